@@ -1,0 +1,51 @@
+// Package objectstore is Tailrace's view of a bucket prefix: the Store
+// interface, its S3 implementation and the create-only self-test.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+var (
+	// ErrNotFound reports that the key was vacant at some moment during the request.
+	ErrNotFound = errors.New("object does not exist")
+	// ErrExists reports that Create found the key occupied, possibly by an
+	// earlier attempt of the same caller.
+	ErrExists = errors.New("object already exists")
+	// ErrThrottled reports that the store asked for a lower request rate.
+	ErrThrottled = errors.New("object store is throttling requests")
+)
+
+// ObjectInfo describes one listed object.
+type ObjectInfo struct {
+	Key          string
+	Size         int64
+	LastModified time.Time
+}
+
+// Store is a strongly consistent object store. Keys are relative to the
+// cluster's prefix.
+//
+// A method makes one attempt, with no timeout other than that of ctx. After a
+// mutation fails with any error except ErrExists, its outcome is unknown: it
+// may have taken effect, or may take effect at any later time.
+type Store interface {
+	// Get returns the whole object, or ErrNotFound.
+	Get(ctx context.Context, key string) ([]byte, error)
+	// GetRange fills buffer with the bytes at offset, or returns an error.
+	GetRange(ctx context.Context, key string, offset int64, buffer []byte) error
+	// Put creates or overwrites the object.
+	Put(ctx context.Context, key string, body []byte) error
+	// Create stores the object only if key is vacant, else returns ErrExists.
+	Create(ctx context.Context, key string, body []byte) error
+	// List returns the objects under prefix in key order: the first limit of
+	// them, or all pages if limit is 0.
+	List(ctx context.Context, prefix string, limit int) ([]ObjectInfo, error)
+	// Delete removes the keys. A vacant key is not an error.
+	Delete(ctx context.Context, keys ...string) error
+	// EstimateTime returns the store's wall-clock time, derived from response
+	// dates and monotonic elapsed time. It is the zero time before the first response.
+	EstimateTime() time.Time
+}

@@ -1,0 +1,80 @@
+package scheduler
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// System is the Scheduler of a real process: goroutines and the monotonic clock.
+type System struct{}
+
+var processStart = time.Now()
+
+// Now implements Scheduler.
+func (System) Now() time.Duration { return time.Since(processStart) }
+
+// Go implements Scheduler.
+func (System) Go(task func()) { go task() }
+
+// Sleep implements Scheduler.
+func (System) Sleep(ctx context.Context, duration time.Duration) error {
+	return channelSignal(nil).Wait(ctx, max(duration, 0))
+}
+
+// WithCancel implements Scheduler.
+func (System) WithCancel(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithCancel(ctx)
+}
+
+// WithTimeout implements Scheduler.
+func (System) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, timeout)
+}
+
+// NewSignal implements Scheduler.
+func (System) NewSignal() Signal { return make(channelSignal, 1) }
+
+// NewLatch implements Scheduler.
+func (System) NewLatch() Latch { return make(channelLatch) }
+
+// Uint64 implements Scheduler. The runtime seeds its ChaCha8 generator from
+// the operating system, so the result can serve as a unique ID.
+func (System) Uint64() uint64 { return rand.Uint64() }
+
+type channelSignal chan struct{}
+
+func (s channelSignal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s channelSignal) Wait(ctx context.Context, timeout time.Duration) error {
+	var expired <-chan time.Time
+	if timeout != NoTimeout {
+		timer := time.NewTimer(timeout)
+		defer timer.Stop()
+		expired = timer.C
+	}
+	select {
+	case <-s:
+	case <-expired:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+type channelLatch chan struct{}
+
+func (l channelLatch) Open() { close(l) }
+
+func (l channelLatch) Wait(ctx context.Context) error {
+	select {
+	case <-l:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
