@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+func init() { registerCommand(newInitCommand) }
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a cluster under an empty prefix of an existing bucket",
+		Args:  cobra.NoArgs,
+	}
+	flags := addStoreFlags(command)
+	segmentSize := command.Flags().Uint64("segment-size", cluster.DefaultSegmentSize, "log `positions` per unit of truncation; cannot be changed later")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		ctx := command.Context()
+		identity, err := cluster.NewIdentity(*segmentSize)
+		if err != nil {
+			return err
+		}
+		store, err := flags.openStore(ctx)
+		if err != nil {
+			return err
+		}
+		if err := objectstore.RunSelfTest(ctx, store); err != nil {
+			return err
+		}
+		if err := cluster.Initialize(ctx, store, identity); err != nil {
+			return fmt.Errorf("%s: %w", store.Location(), err)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Initialised cluster %x at %s\n", identity.ClusterID, store.Location())
+		return err
+	}
+	return command
+}

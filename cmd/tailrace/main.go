@@ -1,0 +1,49 @@
+// Command tailrace runs and operates a Tailrace cluster.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// commandConstructors is filled by the init function of each subcommand's file.
+var commandConstructors []func() *cobra.Command
+
+func registerCommand(constructor func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, constructor)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "tailrace",
+		Short: "A key-value store with the etcd v3 API whose state lives in object storage",
+		Long: "Tailrace is a key-value store with the etcd v3 API whose state lives in object storage.\n\n" +
+			"Every flag has an environment variable: --data-dir is TAILRACE_DATA_DIR.",
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return configureCommand(command) },
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see `%s --help`)", err, command.CommandPath())
+	})
+	addLogFlags(root.PersistentFlags())
+	for _, constructor := range commandConstructors {
+		root.AddCommand(constructor())
+	}
+	return root
+}
+
+func main() {
+	// The first signal cancels the command's context; the second ends the process.
+	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, restoreSignals)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "tailrace:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,154 @@
+// Package cluster defines the identity object that marks a bucket prefix as
+// one Tailrace cluster.
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	// IdentityKey is the key of the identity object.
+	IdentityKey = "cluster.json"
+	// DefaultSegmentSize is the default number of log positions per segment.
+	DefaultSegmentSize = 1024
+	// MinSegmentSize and MaxSegmentSize bound Identity.SegmentSize.
+	MinSegmentSize, MaxSegmentSize = 4, 1 << 20
+
+	formatVersion = 1
+)
+
+var (
+	// ErrNotInitialized reports a prefix without an identity object.
+	ErrNotInitialized = errors.New("store prefix is not initialised (correct --store, or run `tailrace init` to create a new cluster)")
+	// ErrAlreadyInitialized reports a prefix that belongs to a cluster.
+	ErrAlreadyInitialized = errors.New("store prefix is already initialised (run `tailrace serve` to join, or choose another prefix)")
+	// ErrPrefixNotEmpty reports a prefix that has objects but no identity object.
+	ErrPrefixNotEmpty = errors.New("store prefix is not empty (choose an empty prefix)")
+	// ErrUnknownVersion reports an identity object in another format.
+	ErrUnknownVersion = errors.New("unknown format version (upgrade tailrace)")
+)
+
+// Identity is what all members of a cluster must agree on. It never changes.
+type Identity struct {
+	// ClusterID is random and never 0.
+	ClusterID uint64 `json:"cluster_id,string"`
+	// SegmentSize is the number of log positions that are pinned and retired together.
+	SegmentSize uint64 `json:"segment_size"`
+	// PeerCA signs the certificates of peer links.
+	PeerCA Authority `json:"peer_ca"`
+}
+
+type identityObject struct {
+	FormatVersion int `json:"format_version"`
+	Identity
+}
+
+// NewIdentity generates the identity of a new cluster.
+func NewIdentity(segmentSize uint64) (Identity, error) {
+	authority, err := newAuthority()
+	if err != nil {
+		return Identity{}, err
+	}
+	identity := Identity{ClusterID: max(rand.Uint64(), 1), SegmentSize: segmentSize, PeerCA: authority}
+	return identity, identity.validate()
+}
+
+func (i Identity) validate() error {
+	if i.ClusterID == 0 {
+		return errors.New("cluster ID is 0")
+	}
+	if i.SegmentSize < MinSegmentSize || i.SegmentSize > MaxSegmentSize {
+		return fmt.Errorf("segment size %d is outside %d to %d", i.SegmentSize, MinSegmentSize, MaxSegmentSize)
+	}
+	_, err := i.PeerCA.parse()
+	return err
+}
+
+// Initialize writes identity to an empty prefix. Of several concurrent calls
+// exactly one succeeds.
+func Initialize(ctx context.Context, store objectstore.Store, identity Identity) error {
+	if err := CheckVacant(ctx, store); err != nil {
+		return err
+	}
+	body, err := json.MarshalIndent(identityObject{FormatVersion: formatVersion, Identity: identity}, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := objectstore.CreateWithRetry(ctx, store, IdentityKey, body); !errors.Is(err, objectstore.ErrExists) {
+		return err
+	}
+	// The occupant may be an earlier attempt of this call, whose response was lost.
+	stored, err := objectstore.GetWithRetry(ctx, store, IdentityKey)
+	if err == nil && !bytes.Equal(stored, body) {
+		return ErrAlreadyInitialized
+	}
+	return err
+}
+
+// CheckVacant returns nil if the prefix can take a new cluster. Any foreign
+// object disqualifies it, because members delete objects under their prefix.
+func CheckVacant(ctx context.Context, store objectstore.Store) error {
+	var objects []objectstore.ObjectInfo
+	if err := objectstore.Retry(ctx, func(ctx context.Context) (err error) {
+		objects, err = store.List(ctx, "", 100)
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, object := range objects {
+		// A console's "create folder" stores an object at the prefix itself.
+		if object.Key == "" || objectstore.IsSelfTestKey(object.Key) {
+			continue
+		}
+		switch _, err := objectstore.GetWithRetry(ctx, store, IdentityKey); {
+		case err == nil:
+			return ErrAlreadyInitialized
+		case errors.Is(err, objectstore.ErrNotFound):
+			return fmt.Errorf("%w: found %q", ErrPrefixNotEmpty, object.Key)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// Load reads the identity, retrying transient errors for a few seconds before
+// it returns objectstore.ErrUnavailable. After it succeeds, store.EstimateTime
+// is valid.
+func Load(ctx context.Context, store objectstore.Store) (Identity, error) {
+	body, err := objectstore.GetWithRetry(ctx, store, IdentityKey)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return Identity{}, fmt.Errorf("%w: %w", ErrNotInitialized, err)
+	}
+	if err != nil {
+		return Identity{}, err
+	}
+	if store.EstimateTime().IsZero() {
+		return Identity{}, errors.New("object store sends no Date header, from which log time is derived")
+	}
+	identity, err := decodeIdentity(body)
+	if err != nil {
+		return Identity{}, fmt.Errorf("decode %s: %w", IdentityKey, err)
+	}
+	return identity, nil
+}
+
+func decodeIdentity(body []byte) (Identity, error) {
+	var object identityObject
+	err := json.Unmarshal(body, &object)
+	// Unmarshal skips a field of another type, so the version is known even then.
+	if object.FormatVersion != formatVersion && (err == nil || object.FormatVersion != 0) {
+		return Identity{}, fmt.Errorf("%w: found %d, expected %d", ErrUnknownVersion, object.FormatVersion, formatVersion)
+	}
+	if err != nil {
+		return Identity{}, err
+	}
+	return object.Identity, object.validate()
+}

@@ -1,0 +1,205 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// maxKeysPerRequest is S3's limit for a LIST page and for DeleteObjects.
+const maxKeysPerRequest = 1000
+
+// S3 is a Store on an S3-compatible service.
+type S3 struct {
+	client    *s3.Client
+	location  Location
+	transport *datedClient
+	requests  *prometheus.HistogramVec
+}
+
+var _ Store = (*S3)(nil)
+
+// Location returns the bucket and prefix.
+func (s *S3) Location() Location { return s.location }
+
+// Collector returns the counts and durations of requests, by operation and outcome.
+func (s *S3) Collector() prometheus.Collector { return s.requests }
+
+// EstimateTime implements Store.
+func (s *S3) EstimateTime() time.Time { return s.transport.estimateTime() }
+
+// observe runs one request, records it and classifies its error.
+func (s *S3) observe(operation, key string, request func() error) error {
+	start := time.Now()
+	outcome, err := classifyError(request())
+	s.requests.WithLabelValues(operation, outcome).Observe(time.Since(start).Seconds())
+	if err != nil {
+		return fmt.Errorf("%s %s/%s: %w", operation, s.location, key, err)
+	}
+	return nil
+}
+
+func (s *S3) qualifyKey(key string) *string { return aws.String(s.location.Prefix + key) }
+
+// Get implements Store.
+func (s *S3) Get(ctx context.Context, key string) (body []byte, err error) {
+	err = s.observe("get", key, func() error {
+		output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.qualifyKey(key)})
+		if err != nil {
+			return err
+		}
+		defer output.Body.Close()
+		// net/http fails a body that ends before its Content-Length.
+		buffer := bytes.NewBuffer(make([]byte, 0, max(aws.ToInt64(output.ContentLength), 0)+bytes.MinRead))
+		if _, err := buffer.ReadFrom(output.Body); err != nil {
+			return err
+		}
+		body = buffer.Bytes()
+		return nil
+	})
+	return body, err
+}
+
+// GetRange implements Store.
+func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []byte) error {
+	if len(buffer) == 0 {
+		return nil
+	}
+	byteRange := fmt.Sprintf("%d-%d", offset, offset+int64(len(buffer))-1)
+	return s.observe("get", key, func() error {
+		output, err := s.client.GetObject(ctx, &s3.GetObjectInput{
+			Bucket: &s.location.Bucket, Key: s.qualifyKey(key), Range: aws.String("bytes=" + byteRange),
+		})
+		if err != nil {
+			return err
+		}
+		defer output.Body.Close()
+		if actual := aws.ToString(output.ContentRange); !strings.HasPrefix(actual, "bytes "+byteRange+"/") {
+			return fmt.Errorf("requested bytes %s, received Content-Range %q", byteRange, actual)
+		}
+		_, err = io.ReadFull(output.Body, buffer)
+		return err
+	})
+}
+
+// Put implements Store.
+func (s *S3) Put(ctx context.Context, key string, body []byte) error {
+	return s.observe("put", key, func() error { return s.putObject(ctx, key, body, nil) })
+}
+
+// Create implements Store.
+func (s *S3) Create(ctx context.Context, key string, body []byte) error {
+	return s.observe("create", key, func() error { return s.putObject(ctx, key, body, aws.String("*")) })
+}
+
+// putObject sends the checksum as a plain header. Without one, some stores
+// commit an aborted upload as a truncated object (journal/object-store-client.md).
+func (s *S3) putObject(ctx context.Context, key string, body []byte, ifNoneMatch *string) error {
+	checksum := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))
+	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket:        &s.location.Bucket,
+		Key:           s.qualifyKey(key),
+		Body:          bytes.NewReader(body),
+		ChecksumCRC32: aws.String(base64.StdEncoding.EncodeToString(checksum)),
+		IfNoneMatch:   ifNoneMatch,
+	})
+	return err
+}
+
+// List implements Store.
+func (s *S3) List(ctx context.Context, prefix string, limit int) ([]ObjectInfo, error) {
+	var objects []ObjectInfo
+	input := &s3.ListObjectsV2Input{Bucket: &s.location.Bucket, Prefix: s.qualifyKey(prefix)}
+	for {
+		if limit > 0 {
+			input.MaxKeys = aws.Int32(int32(min(limit-len(objects), maxKeysPerRequest)))
+		}
+		var page *s3.ListObjectsV2Output
+		err := s.observe("list", prefix, func() (err error) {
+			page, err = s.client.ListObjectsV2(ctx, input)
+			if err == nil && page.IsTruncated == nil {
+				// The SDK decodes an empty body as an empty page, which could hide a pin.
+				return errors.New("response lacks the IsTruncated element")
+			}
+			if err == nil && *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "" {
+				return errors.New("truncated response lacks a continuation token")
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range page.Contents {
+			objects = append(objects, ObjectInfo{
+				Key:          strings.TrimPrefix(aws.ToString(object.Key), s.location.Prefix),
+				Size:         aws.ToInt64(object.Size),
+				LastModified: aws.ToTime(object.LastModified),
+			})
+		}
+		if limit > 0 && len(objects) >= limit {
+			return objects[:limit], nil
+		}
+		if !*page.IsTruncated {
+			return objects, nil
+		}
+		input.ContinuationToken = page.NextContinuationToken
+	}
+}
+
+// Delete implements Store.
+func (s *S3) Delete(ctx context.Context, keys ...string) error {
+	for chunk := range slices.Chunk(keys, maxKeysPerRequest) {
+		if err := s.observe("delete", chunk[0], func() error { return s.deleteObjects(ctx, chunk) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *S3) deleteObjects(ctx context.Context, keys []string) error {
+	if len(keys) == 1 {
+		_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.location.Bucket, Key: s.qualifyKey(keys[0])})
+		return err
+	}
+	objects := make([]types.ObjectIdentifier, len(keys))
+	for index, key := range keys {
+		objects[index].Key = s.qualifyKey(key)
+	}
+	output, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
+		Bucket: &s.location.Bucket, Delete: &types.Delete{Objects: objects, Quiet: aws.Bool(true)},
+	})
+	if err != nil {
+		return err
+	}
+	if len(output.Errors) > 0 {
+		first := output.Errors[0]
+		return fmt.Errorf("%d of %d keys failed, first %q: %s: %s", len(output.Errors), len(keys),
+			aws.ToString(first.Key), aws.ToString(first.Code), aws.ToString(first.Message))
+	}
+	return nil
+}
+
+// CreateBucket creates the bucket on a local store. It succeeds if the caller
+// already owns the bucket.
+func (s *S3) CreateBucket(ctx context.Context) error {
+	return s.observe("create_bucket", "", func() error {
+		_, err := s.client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &s.location.Bucket})
+		if _, isOwned := errors.AsType[*types.BucketAlreadyOwnedByYou](err); isOwned {
+			return nil
+		}
+		return err
+	})
+}

@@ -1,0 +1,114 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/logging"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// idleConnectionCount covers pipelined claims, probes and a parallel
+	// restore together. The SDK's 10 would put a handshake before most requests.
+	idleConnectionCount = 512
+	// defaultEndpointRegion is what S3-compatible servers accept by default.
+	defaultEndpointRegion = "us-east-1"
+)
+
+// S3Options selects a bucket prefix.
+type S3Options struct {
+	// URL has the form s3://BUCKET/PREFIX.
+	URL string
+	// Endpoint is the base URL of an S3-compatible server, which is addressed
+	// in path style. Empty selects AWS.
+	Endpoint string
+	// Credentials replaces the standard AWS credential chain unless it is nil.
+	Credentials aws.CredentialsProvider
+}
+
+// OpenS3 resolves the region and the credentials. It sends no request to the store.
+func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
+	location, err := ParseLocation(options.URL)
+	if err != nil {
+		return nil, err
+	}
+	loadOptions := []func(*config.LoadOptions) error{
+		config.WithCredentialsProvider(options.Credentials),
+		config.WithLogger(logging.Nop{}),
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+			transport.MaxIdleConns = idleConnectionCount
+			transport.MaxIdleConnsPerHost = idleConnectionCount
+			transport.WriteBufferSize = 64 << 10
+		})),
+	}
+	if options.Endpoint != "" {
+		endpoint, err := url.Parse(options.Endpoint)
+		if err != nil || endpoint.Host == "" || (endpoint.Scheme != "http" && endpoint.Scheme != "https") {
+			return nil, fmt.Errorf("S3 endpoint %q must have the form http(s)://HOST[:PORT]", options.Endpoint)
+		}
+		loadOptions = append(loadOptions, config.WithDefaultRegion(defaultEndpointRegion))
+	}
+	awsConfig, err := config.LoadDefaultConfig(ctx, loadOptions...)
+	if err != nil {
+		return nil, fmt.Errorf("load the AWS configuration: %w", err)
+	}
+	if awsConfig.Region == "" {
+		return nil, errors.New("no AWS region is configured: set AWS_REGION to the bucket's region, or pass --s3-endpoint")
+	}
+	if _, err := awsConfig.Credentials.Retrieve(ctx); err != nil {
+		return nil, fmt.Errorf("no AWS credentials (set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE): %w", err)
+	}
+
+	transport := &datedClient{client: awsConfig.HTTPClient, start: time.Now()}
+	client := s3.NewFromConfig(awsConfig, func(s3Options *s3.Options) {
+		s3Options.HTTPClient = transport
+		// A hidden retry would report the caller's own PUT as a lost race.
+		s3Options.Retryer = aws.NopRetryer{}
+		s3Options.RetryMaxAttempts = 0
+		s3Options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+		s3Options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+		s3Options.ContinueHeaderThresholdBytes = -1
+		// The signed CRC-32 header protects the body; SHA-256 would be a second, slower pass.
+		s3Options.APIOptions = append(s3Options.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+		if options.Endpoint != "" {
+			s3Options.BaseEndpoint = &options.Endpoint
+			s3Options.UsePathStyle = true
+		}
+	})
+	requests := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "tailrace_store_request_duration_seconds",
+		Help:    "Duration of object store requests, by operation and outcome.",
+		Buckets: prometheus.ExponentialBuckets(0.0025, 2, 12),
+	}, []string{"operation", "outcome"})
+	return &S3{client: client, location: location, transport: transport, requests: requests}, nil
+}
+
+// datedClient feeds the Date header of each response into a Clock.
+type datedClient struct {
+	client aws.HTTPClient
+	start  time.Time
+	clock  Clock
+}
+
+func (c *datedClient) Do(request *http.Request) (*http.Response, error) {
+	response, err := c.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		c.clock.Observe(date, time.Since(c.start))
+	}
+	return response, nil
+}
+
+func (c *datedClient) estimateTime() time.Time { return c.clock.Estimate(time.Since(c.start)) }
