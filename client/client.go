@@ -1,0 +1,65 @@
+// Package client adds Tailrace's extensions to etcd's Go client: writes that
+// are safe to retry, failover to another member, and stale reads that never go
+// back in time.
+//
+//	etcd, err := clientv3.New(clientv3.Config{
+//		Endpoints:   endpoints,
+//		DialOptions: client.DialOptions(client.Options{}),
+//	})
+//
+// etcd ignores request IDs, so against etcd a retried write can apply twice.
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+)
+
+// The gRPC metadata keys of the extensions.
+const (
+	RequestIDKey   = "tailrace-request-id"
+	MinRevisionKey = "tailrace-min-revision"
+)
+
+// The values that replace zero fields of Options.
+const (
+	DefaultAttemptTimeout = time.Second
+	DefaultMaxAttempts    = 8
+)
+
+// Options configures DialOptions. The zero value is valid.
+type Options struct {
+	// AttemptTimeout limits the first attempt of a KV or Lease call. It doubles
+	// after each attempt that times out, so that a slow request still completes.
+	AttemptTimeout time.Duration
+	// MaxAttempts limits the attempts of one call, the first included.
+	MaxAttempts int
+}
+
+// DialOptions returns the options for clientv3.Config.DialOptions. They hold
+// the highest revision seen, so use one result for one cluster only.
+func DialOptions(options Options) []grpc.DialOption {
+	retries := retryPolicy{
+		attemptTimeout: cmp.Or(options.AttemptTimeout, DefaultAttemptTimeout),
+		maxAttempts:    cmp.Or(options.MaxAttempts, DefaultMaxAttempts),
+	}
+	revisions := new(revisionTracker)
+	return []grpc.DialOption{
+		grpc.WithChainUnaryInterceptor(revisions.interceptUnary, retries.interceptUnary),
+		grpc.WithChainStreamInterceptor(revisions.interceptStream),
+		// clientv3's resolver would otherwise select plain round robin.
+		grpc.WithDisableServiceConfig(),
+		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig":[{"` + balancerName + `":{}}]}`),
+	}
+}
+
+// WithRequestID sets the ID of the one write that uses the returned context,
+// in place of a generated ID. Use it to repeat a write across calls or
+// processes. Prefer a UUIDv7: the cluster stores any other ID permanently.
+func WithRequestID(ctx context.Context, requestID string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, RequestIDKey, requestID)
+}

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+)
+
+// WithMinRevision makes reads wait until the member has applied revision. Use
+// it for a revision that another client observed.
+func WithMinRevision(ctx context.Context, revision int64) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, MinRevisionKey, strconv.FormatInt(revision, 10))
+}
+
+// revisionTracker sends the highest revision of any response with every read
+// that may be stale.
+type revisionTracker struct {
+	highest atomic.Int64
+}
+
+func (t *revisionTracker) observeResponse(response any) {
+	if chunk, ok := response.(*pb.RangeStreamResponse); ok {
+		response = chunk.GetRangeResponse()
+	}
+	withHeader, ok := response.(interface{ GetHeader() *pb.ResponseHeader })
+	if !ok {
+		return
+	}
+	revision := withHeader.GetHeader().GetRevision()
+	for {
+		highest := t.highest.Load()
+		if revision <= highest || t.highest.CompareAndSwap(highest, revision) {
+			return
+		}
+	}
+}
+
+func (t *revisionTracker) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	read, _ := request.(*pb.RangeRequest)
+	if read.GetSerializable() || method == pb.KV_Txn_FullMethodName {
+		ctx = WithMinRevision(ctx, t.highest.Load())
+	}
+	err := invoke(ctx, method, request, response, conn, options...)
+	if err == nil {
+		t.observeResponse(response)
+	}
+	return err
+}
+
+func (t *revisionTracker) interceptStream(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	if method == pb.KV_RangeStream_FullMethodName {
+		ctx = WithMinRevision(ctx, t.highest.Load())
+	}
+	stream, err := open(ctx, description, conn, method, options...)
+	if err != nil {
+		return nil, err
+	}
+	return trackedStream{stream, t}, nil
+}
+
+type trackedStream struct {
+	grpc.ClientStream
+	tracker *revisionTracker
+}
+
+func (s trackedStream) RecvMsg(response any) error {
+	err := s.ClientStream.RecvMsg(response)
+	if err == nil {
+		s.tracker.observeResponse(response)
+	}
+	return err
+}
