@@ -1,0 +1,137 @@
+package mvcc
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+var (
+	// ErrCompacted reports a revision below the compacted revision.
+	ErrCompacted = rpctypes.ErrGRPCCompacted
+	// ErrFutureRevision reports a revision above the current revision.
+	ErrFutureRevision = rpctypes.ErrGRPCFutureRev
+	// ErrClosed reports a call after Store.Close.
+	ErrClosed = errors.New("mvcc: store is closed")
+	// ErrStorage wraps every disk error and every corruption. The store stays
+	// failed: its owner closes it, deletes the directory and restores it.
+	ErrStorage = errors.New("mvcc: local storage failed")
+	// ErrUnknownFormat reports a directory that another format version wrote.
+	ErrUnknownFormat = errors.New("mvcc: unknown storage format version")
+)
+
+// Options configures Open.
+type Options struct {
+	Directory string
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+	// CacheSize is the total size of the caches in bytes. Zero selects
+	// DefaultCacheSize, or a minimal size if Deterministic is set.
+	CacheSize int64
+	// Deterministic runs all maintenance inside Commit and Flush, so that the
+	// files depend only on the sequence of calls. It is for simulation.
+	Deterministic bool
+	// ReadOnly opens an existing directory, such as a checkpoint, for reading.
+	ReadOnly bool
+	// Logger defaults to a logger that discards its output.
+	Logger *slog.Logger
+	// OnFailure, if set, receives the first ErrStorage, on any goroutine. It
+	// must not block or call the store.
+	OnFailure func(error)
+}
+
+// Stats holds figures that depend only on the sequence of writes, not on batch
+// boundaries or physical compaction, so they are equal on all members.
+type Stats struct {
+	// Revision is 1 in an empty store.
+	Revision int64
+	// CompactedRevision is the oldest readable revision, or -1, as in etcd,
+	// before the first compaction.
+	CompactedRevision int64
+	KeyCount          int64
+	// LiveBytes is the size of the current keys and values.
+	LiveBytes int64
+	// HistoryBytes is the size of the versions superseded after
+	// CompactedRevision, with a fixed overhead for each.
+	HistoryBytes int64
+	// TotalHistoryBytes is HistoryBytes as if nothing was ever compacted.
+	// Compacting at revision R leaves HistoryBytes equal to its growth since R.
+	TotalHistoryBytes int64
+}
+
+// Query selects keys at one revision.
+type Query struct {
+	// Key and End follow etcd: an empty End selects Key alone, "\x00" selects
+	// every key from Key on, and any other End is an exclusive bound.
+	Key, End []byte
+	// Revision of zero or less selects the reader's own revision.
+	Revision int64
+	// KeysOnly omits values and does not read them.
+	KeysOnly bool
+}
+
+// RangeResult is a page of keys in ascending order.
+type RangeResult struct {
+	KeyValues []*mvccpb.KeyValue
+	// Count is the number of keys that the query selects, whatever the limit.
+	Count int64
+}
+
+// Reader is the read interface that View and Batch share. Each returned
+// KeyValue is a new struct that the caller may keep and change, but the bytes
+// of its Key and Value may be shared and must not be modified.
+type Reader interface {
+	// Stats returns the figures as of this reader.
+	Stats() Stats
+	// CheckRevision returns ErrCompacted or ErrFutureRevision if a read at
+	// revision would.
+	CheckRevision(revision int64) error
+	// Get returns the current version of key, or nil if key does not exist.
+	Get(key []byte, keysOnly bool) (*mvccpb.KeyValue, error)
+	// Range returns the first limit keys, or all of them if limit is zero or less.
+	Range(query Query, limit int64) (RangeResult, error)
+	// Scan visits keys in ascending order, in bounded memory, until visit
+	// returns false. visit must not write to the batch.
+	Scan(query Query, visit func(*mvccpb.KeyValue) bool) error
+	// Count counts keys in sublinear time.
+	Count(query Query) (int64, error)
+	// GetMetadata returns a copy of a record of the layer above.
+	GetMetadata(key []byte) (value []byte, found bool, err error)
+	// ScanMetadata visits the records in [start, end) in ascending order until
+	// visit returns false. A nil end is unbounded. The arguments of visit are
+	// valid only during the call. visit may write to the batch; the scan does
+	// not see those writes.
+	ScanMetadata(start, end []byte, visit func(key, value []byte) bool) error
+}
+
+// Event is a committed change. Store.ReadPrevious returns its prev_kv.
+type Event struct {
+	Type mvccpb.Event_EventType
+	// Kv holds only Key and ModRevision in a DELETE event.
+	Kv *mvccpb.KeyValue
+	// previous is the version that the event superseded, or nil.
+	previous *version
+}
+
+// EventQuery selects events from history.
+type EventQuery struct {
+	// Key and End are as in Query.
+	Key, End []byte
+	// FromRevision and ToRevision are inclusive. A ToRevision of zero, or above
+	// the current revision, selects the current revision.
+	FromRevision, ToRevision int64
+	// ByteLimit, if positive, ends the result with the revision in which its
+	// size reaches the limit. A revision is never split.
+	ByteLimit int
+	// WithPrevious fills PrevKv, except in events at the compacted revision.
+	WithPrevious bool
+}
+
+// EventResult holds every selected event below NextRevision, in order.
+type EventResult struct {
+	Events       []*mvccpb.Event
+	NextRevision int64
+}
