@@ -1,0 +1,189 @@
+// Package retention truncates the log safely: members pin the segments that
+// they use, and the collector retires and deletes segments.
+package retention
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/retry"
+	"github.com/nilvane/tailrace/internal/scheduler"
+)
+
+const (
+	pinPrefix     = "pins/"
+	retiredPrefix = "retired/"
+	// pinTimeout is short, because the log waits once it reaches the segment.
+	pinTimeout = time.Second
+)
+
+func formatRetiredKey(segment uint64) string { return fmt.Sprintf("%s%020d", retiredPrefix, segment) }
+func formatPinPrefix(segment uint64) string  { return fmt.Sprintf("%s%020d/", pinPrefix, segment) }
+
+// IsRetired reports whether the collector has retired segment. Without a pin,
+// false may be out of date at once.
+func IsRetired(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
+	_, err := store.Get(ctx, formatRetiredKey(segment))
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// PinsConfig configures Pins.
+type PinsConfig struct {
+	Scheduler scheduler.Scheduler
+	Store     objectstore.Store
+	FS        vfs.FS
+	// Directory holds one empty file for each pin. No other running process
+	// may use it, because OpenPins releases the pins that it finds there.
+	Directory string
+	Logger    *slog.Logger
+}
+
+// Pins implements sharedlog.Pins.
+//
+// A member confirms its pin and then finds the segment not retired. A collector
+// confirms the retirement and then lists the pins. The store is strongly
+// consistent, so a collector sees every valid pin until its owner removes it.
+// Each attempt has a fresh key, which no earlier DELETE can remove.
+type Pins struct {
+	config   PinsConfig
+	store    retry.Store
+	released scheduler.Signal
+
+	mutex        sync.Mutex
+	heldKeys     map[uint64][]string
+	releasedKeys []string
+}
+
+// OpenPins queues the pins that an earlier process recorded, for Run to delete.
+func OpenPins(config PinsConfig) (*Pins, error) {
+	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create pin directory: %w", err)
+	}
+	names, err := config.FS.List(config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("list recorded pins: %w", err)
+	}
+	slices.Sort(names)
+	pins := &Pins{
+		config:   config,
+		store:    retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: pinTimeout},
+		released: config.Scheduler.NewSignal(),
+		heldKeys: map[uint64][]string{},
+	}
+	for _, name := range names {
+		if segment, id, isPin := strings.Cut(name, "-"); isPin {
+			pins.releasedKeys = append(pins.releasedKeys, pinPrefix+segment+"/"+id)
+		}
+	}
+	return pins, nil
+}
+
+// Acquire pins segment, and returns false if it is retired.
+func (p *Pins) Acquire(ctx context.Context, segment uint64) (bool, error) {
+	var key string
+	err := p.store.Do(ctx, formatPinPrefix(segment), func(ctx context.Context) error {
+		key = fmt.Sprintf("%s%016x%016x", formatPinPrefix(segment), p.config.Scheduler.Uint64(), p.config.Scheduler.Uint64())
+		if err := p.recordPin(key); err != nil {
+			// An unrecorded pin costs only tombstones, and only after a crash.
+			p.config.Logger.Warn("cannot record a pin in the data directory", "key", key, "error", err)
+		}
+		// A failed attempt is deleted with the segment's valid pin, which
+		// leaves its PUT the most time to take effect first.
+		p.mutex.Lock()
+		p.heldKeys[segment] = append(p.heldKeys[segment], key)
+		p.mutex.Unlock()
+		return p.config.Store.Put(ctx, key, nil)
+	})
+	if err != nil {
+		return false, err
+	}
+	isRetired, err := IsRetired(ctx, p.store, segment)
+	if err != nil {
+		return false, err
+	}
+	if isRetired {
+		p.Release(segment)
+	}
+	return !isRetired, nil
+}
+
+// Release queues the pins on segment for deletion.
+func (p *Pins) Release(segment uint64) {
+	p.mutex.Lock()
+	p.releasedKeys = append(p.releasedKeys, p.heldKeys[segment]...)
+	delete(p.heldKeys, segment)
+	p.mutex.Unlock()
+	p.released.Notify()
+}
+
+// Run deletes released pins until ctx ends.
+func (p *Pins) Run(ctx context.Context) error {
+	for {
+		if err := p.deleteReleased(ctx); err != nil {
+			return err
+		}
+		if err := p.released.Wait(ctx, scheduler.NoTimeout); err != nil {
+			return err
+		}
+	}
+}
+
+// ReleaseAll deletes every pin. Call it after Run and the log have stopped.
+// Pins that remain when ctx ends are released by the next OpenPins.
+func (p *Pins) ReleaseAll(ctx context.Context) error {
+	p.mutex.Lock()
+	segments := slices.Sorted(maps.Keys(p.heldKeys))
+	p.mutex.Unlock()
+	for _, segment := range segments {
+		p.Release(segment)
+	}
+	return p.deleteReleased(ctx)
+}
+
+func (p *Pins) deleteReleased(ctx context.Context) error {
+	p.mutex.Lock()
+	keys := slices.Clone(p.releasedKeys)
+	p.mutex.Unlock()
+	if err := p.store.Delete(ctx, keys...); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		_ = p.config.FS.Remove(p.getRecordPath(key)) // A remaining record only repeats the DELETE.
+	}
+	p.mutex.Lock()
+	p.releasedKeys = p.releasedKeys[len(keys):]
+	p.mutex.Unlock()
+	return nil
+}
+
+func (p *Pins) getRecordPath(key string) string {
+	return p.config.FS.PathJoin(p.config.Directory, strings.Replace(strings.TrimPrefix(key, pinPrefix), "/", "-", 1))
+}
+
+func (p *Pins) recordPin(key string) error {
+	file, err := p.config.FS.Create(p.getRecordPath(key), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := file.Close(); err != nil {
+		return err
+	}
+	directory, err := p.config.FS.OpenDir(p.config.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
