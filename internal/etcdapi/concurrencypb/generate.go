@@ -1,0 +1,38 @@
+//go:build ignore
+
+// This program runs protoc, which needs protoc-gen-go and protoc-gen-go-grpc in
+// PATH. It supplies the imported files from the descriptors in etcd's API module.
+package main
+
+import (
+	"bytes"
+	"log"
+	"os"
+	"os/exec"
+
+	_ "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protodesc"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/descriptorpb"
+)
+
+func main() {
+	var imports descriptorpb.FileDescriptorSet
+	protoregistry.GlobalFiles.RangeFiles(func(file protoreflect.FileDescriptor) bool {
+		imports.File = append(imports.File, protodesc.ToFileDescriptorProto(file))
+		return true
+	})
+	encoded, err := proto.Marshal(&imports)
+	if err != nil {
+		log.Fatal(err)
+	}
+	protoc := exec.Command("protoc", "--descriptor_set_in=/dev/stdin", "--proto_path=.",
+		"--go_out=paths=source_relative:.", "--go-grpc_out=paths=source_relative,require_unimplemented_servers=false:.",
+		"lock.proto", "election.proto")
+	protoc.Stdin, protoc.Stderr = bytes.NewReader(encoded), os.Stderr
+	if err := protoc.Run(); err != nil {
+		log.Fatal(err)
+	}
+}

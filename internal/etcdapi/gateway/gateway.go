@@ -1,0 +1,149 @@
+// Package gateway serves gRPC services as JSON over HTTP/1.1, in the format of
+// etcd's gateway. It calls the method handlers directly, with the metadata and
+// TLS state of the HTTP request, so they see the client's own identity.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/genproto/googleapis/api/annotations"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+)
+
+const (
+	metadataHeaderPrefix = "Grpc-Metadata-"
+	bodyTimeout          = 30 * time.Second
+	// cancelGracePeriod lets a cancelled call write its error to the client.
+	cancelGracePeriod = time.Second
+)
+
+// Gateway is a grpc.ServiceRegistrar and an http.Handler.
+type Gateway struct {
+	codec           encoding.CodecV2
+	maxMessageBytes int64
+	routes          map[string]route
+}
+
+// route is one method. Either unary or stream is set.
+type route struct {
+	service      any
+	unary        grpc.MethodHandler
+	stream       grpc.StreamDesc
+	responseType protoreflect.MessageType
+}
+
+// New returns a Gateway without services. Responses pass through codec, so a
+// handler may send whatever the gRPC server's codec accepts. maxMessageBytes
+// limits the JSON text of one request message.
+func New(codec encoding.CodecV2, maxMessageBytes int64) *Gateway {
+	return &Gateway{codec: codec, maxMessageBytes: maxMessageBytes, routes: map[string]route{}}
+}
+
+// RegisterService adds the paths in the google.api.http options of a service.
+func (g *Gateway) RegisterService(description *grpc.ServiceDesc, service any) {
+	for _, method := range description.Methods {
+		g.addRoutes(description.ServiceName+"."+method.MethodName, route{service: service, unary: method.Handler})
+	}
+	for _, stream := range description.Streams {
+		g.addRoutes(description.ServiceName+"."+stream.StreamName, route{service: service, stream: stream})
+	}
+}
+
+func (g *Gateway) addRoutes(methodName string, target route) {
+	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(methodName))
+	if err != nil {
+		panic(err) // Generated code registers every descriptor.
+	}
+	method := descriptor.(protoreflect.MethodDescriptor)
+	if target.responseType, err = protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName()); err != nil {
+		panic(err)
+	}
+	rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
+	for _, binding := range append([]*annotations.HttpRule{rule}, rule.GetAdditionalBindings()...) {
+		if suffix, found := strings.CutPrefix(binding.GetPost(), "/v3/"); found {
+			g.routes["/v3/"+suffix], g.routes["/v3beta/"+suffix] = target, target
+		}
+	}
+}
+
+func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	target, found := g.routes[request.URL.Path]
+	if !found {
+		WriteError(writer, status.Error(codes.NotFound, "Not Found"))
+		return
+	}
+	if request.Method != http.MethodPost {
+		writer.Header().Set("Allow", http.MethodPost)
+		writeJSON(writer, http.StatusMethodNotAllowed, newErrorBody(status.New(codes.Unimplemented, "Method Not Allowed")))
+		return
+	}
+	controller := http.NewResponseController(writer)
+	defer context.AfterFunc(request.Context(), func() {
+		// These fail only on a closed connection, which blocks nothing.
+		_ = controller.SetReadDeadline(time.Now())
+		_ = controller.SetWriteDeadline(time.Now().Add(cancelGracePeriod))
+	})()
+	if target.unary == nil {
+		g.serveStream(writer, request, target)
+		return
+	}
+	response, err := target.unary(target.service, newCallContext(request), func(message any) error {
+		return g.readBody(writer, request, message)
+	}, nil)
+	if err == nil {
+		err = g.encodeResponse(response, target.responseType, func(text []byte) error {
+			writer.Header().Set("Content-Type", contentType)
+			_, _ = writer.Write(text) // An error cannot reach a client that is gone.
+			return nil
+		})
+	}
+	if err != nil {
+		WriteError(writer, err)
+	}
+}
+
+// readBody decodes a body that holds at most one message.
+func (g *Gateway) readBody(writer http.ResponseWriter, request *http.Request, message any) error {
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+	text, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, g.maxMessageBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return rpctypes.ErrGRPCRequestTooLarge
+	}
+	if err != nil {
+		return status.Errorf(codes.InvalidArgument, "read the request body: %v", err)
+	}
+	_ = controller.SetReadDeadline(time.Time{}) // The call itself may wait, as Lock does.
+	return decodeRequest(text, message)
+}
+
+func newCallContext(request *http.Request) context.Context {
+	incoming := metadata.MD{}
+	for name, values := range request.Header {
+		if key, found := strings.CutPrefix(name, metadataHeaderPrefix); found || name == "Authorization" {
+			incoming.Append(key, values...)
+		}
+	}
+	client := new(peer.Peer)
+	client.LocalAddr, _ = request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	if request.TLS != nil {
+		client.AuthInfo = credentials.TLSInfo{State: *request.TLS}
+	}
+	return peer.NewContext(metadata.NewIncomingContext(request.Context(), incoming), client)
+}

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"regexp"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+const contentType = "application/json"
+
+// protojsonPrefix matches the start of protojson's errors, which varies by build.
+var protojsonPrefix = regexp.MustCompile(`^proto:[\s\x{a0}]`)
+
+func decodeRequest(text []byte, message any) error {
+	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
+	if len(text) == 0 {
+		return nil
+	}
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(text, message.(proto.Message)); err != nil {
+		return status.Error(codes.InvalidArgument, "invalid JSON request: "+protojsonPrefix.ReplaceAllString(err.Error(), ""))
+	}
+	return nil
+}
+
+// encodeResponse passes the JSON text of response to write. It holds the
+// codec's buffers until then, because the codec accounts for their memory.
+func (g *Gateway) encodeResponse(response any, responseType protoreflect.MessageType, write func(text []byte) error) error {
+	encoded, err := g.codec.Marshal(response)
+	if err != nil {
+		return err
+	}
+	defer encoded.Free()
+	message, isMessage := response.(proto.Message)
+	if !isMessage {
+		message = responseType.New().Interface()
+		if err := proto.Unmarshal(encoded.Materialize(), message); err != nil {
+			return err
+		}
+	}
+	text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+	if err != nil {
+		return err
+	}
+	var compact bytes.Buffer // protojson inserts spaces that vary by build.
+	if err := json.Compact(&compact, text); err != nil {
+		return err
+	}
+	return write(compact.Bytes())
+}
+
+// errorBody repeats the message as "error", the only field that Patroni 3.0 reads.
+type errorBody struct {
+	Error   string     `json:"error"`
+	Code    codes.Code `json:"code"`
+	Message string     `json:"message"`
+}
+
+func newErrorBody(failure *status.Status) errorBody {
+	return errorBody{Error: failure.Message(), Code: failure.Code(), Message: failure.Message()}
+}
+
+// streamErrorBody has the fields of both etcd 3.5 and later versions.
+type streamErrorBody struct {
+	Error struct {
+		Code     codes.Code `json:"code"`
+		GRPCCode codes.Code `json:"grpc_code"`
+		HTTPCode int        `json:"http_code"`
+		Message  string     `json:"message"`
+	} `json:"error"`
+}
+
+func newStreamErrorBody(failure *status.Status) (body streamErrorBody) {
+	body.Error.Code, body.Error.GRPCCode = failure.Code(), failure.Code()
+	body.Error.HTTPCode, body.Error.Message = runtime.HTTPStatusFromCode(failure.Code()), failure.Message()
+	return body
+}
+
+// WriteError writes a gRPC error as the gateway's HTTP response.
+func WriteError(writer http.ResponseWriter, err error) {
+	failure := status.Convert(err)
+	writeJSON(writer, runtime.HTTPStatusFromCode(failure.Code()), newErrorBody(failure))
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, body any) {
+	writer.Header().Set("Content-Type", contentType)
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(body) // An error cannot reach a client that is gone.
+}
