@@ -1,0 +1,100 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+// maxReusedCapacity keeps one burst from enlarging a stream's buffers permanently.
+const maxReusedCapacity = 256
+
+// collector gathers the encoded events of one response: whole revisions, up to Options.ResponseBytes.
+type collector struct {
+	hub     *Hub
+	options watcherOptions
+	// span starts as the revisions to read, and ends as the prefix of them that events covers.
+	span revisionSpan
+
+	events            mem.BufferSlice
+	size              int
+	lastEventRevision int64
+	err               error
+	// indexes is scratch space for segment.collect.
+	indexes []int32
+}
+
+// collect reads w's events in a prefix of span, from the window if possible.
+func (c *collector) collect(ctx context.Context, w *watcher, span revisionSpan) error {
+	c.options, c.span = w.options, span
+	recent := c.hub.window.Load()
+	if span.first >= recent.firstRevision {
+		recent.collect(w.group.keys, c)
+		return c.err
+	}
+	c.span.last = min(span.last, recent.firstRevision-1)
+	return c.collectHistory(ctx, w.group.keys)
+}
+
+// add takes a matching event from the window, and reports false once the response is complete.
+func (c *collector) add(e *event) bool {
+	if c.options.excludes(e.change.Type) {
+		return true
+	}
+	if c.size >= c.hub.options.ResponseBytes && e.revision() != c.lastEventRevision {
+		c.span.last = e.revision() - 1
+		return false
+	}
+	encoded, err := e.encode(c.hub.store, c.options.withPrevKV)
+	if err != nil {
+		c.err = err
+		return false
+	}
+	c.events = append(c.events, encoded)
+	c.size += encoded.Len()
+	c.lastEventRevision = e.revision()
+	return true
+}
+
+func (c *collector) collectHistory(ctx context.Context, keys keyRange) error {
+	select {
+	case c.hub.historyReadSlots <- struct{}{}:
+		defer func() { <-c.hub.historyReadSlots }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	c.hub.historyReadCount.Add(1)
+	result, err := c.hub.store.ReadEvents(mvcc.EventQuery{
+		Key:          []byte(keys.start),
+		End:          []byte(keys.end),
+		FromRevision: c.span.first,
+		ToRevision:   c.span.last,
+		ByteLimit:    c.hub.options.ResponseBytes,
+		WithPrevious: c.options.withPrevKV,
+	})
+	if err != nil {
+		return fmt.Errorf("read events from revision %d: %w", c.span.first, err)
+	}
+	c.span.last = result.NextRevision - 1
+	for _, message := range result.Events {
+		if !c.options.excludes(message.Type) {
+			c.events = append(c.events, encodeEvent(message))
+		}
+	}
+	return nil
+}
+
+func (c *collector) reset() {
+	*c = collector{hub: c.hub, events: clearForReuse(c.events), indexes: clearForReuse(c.indexes)}
+}
+
+func clearForReuse[Element any](buffer []Element) []Element {
+	if cap(buffer) > maxReusedCapacity {
+		return nil
+	}
+	clear(buffer)
+	return buffer[:0]
+}

@@ -1,0 +1,61 @@
+package watch
+
+import "cmp"
+
+// unboundedEnd is the range end that selects every key from the start of the range.
+const unboundedEnd = "\x00"
+
+// keyRange is a set of keys in etcd's notation: one key if end is empty, otherwise [start, end).
+type keyRange struct {
+	start, end string
+}
+
+func newKeyRange(key, rangeEnd []byte) keyRange {
+	if len(key) == 0 {
+		key = []byte{0}
+	}
+	return keyRange{start: string(key), end: string(rangeEnd)}
+}
+
+func (r keyRange) isSingleKey() bool { return r.end == "" }
+
+func (r keyRange) isEmpty() bool {
+	return !r.isSingleKey() && r.end != unboundedEnd && r.start >= r.end
+}
+
+func (r keyRange) contains(key []byte) bool {
+	if r.isSingleKey() {
+		return string(key) == r.start
+	}
+	return string(key) >= r.start && isBeforeEnd(key, r.end)
+}
+
+func (r keyRange) compare(other keyRange) int {
+	return cmp.Or(cmp.Compare(r.start, other.start), cmp.Compare(r.end, other.end))
+}
+
+func isBeforeEnd(key []byte, end string) bool {
+	return end == unboundedEnd || string(key) < end
+}
+
+func maxEnd(left, right string) string {
+	if left == unboundedEnd || right == unboundedEnd {
+		return unboundedEnd
+	}
+	return max(left, right)
+}
+
+// revisionSpan is the closed interval [first, last]. Its zero value is empty.
+type revisionSpan struct {
+	first, last int64
+}
+
+func (s revisionSpan) isEmpty() bool { return s.first == 0 || s.first > s.last }
+
+// extend returns the smallest span that contains s and the non-empty span other.
+func (s revisionSpan) extend(other revisionSpan) revisionSpan {
+	if s.isEmpty() {
+		return other
+	}
+	return revisionSpan{first: min(s.first, other.first), last: max(s.last, other.last)}
+}

@@ -1,0 +1,68 @@
+package watch
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// watcher is one open watch. It has no queue of events, only the span of revisions in which it has
+// undelivered ones, so its memory does not depend on how far behind its client is.
+//
+// Invariant: every matching event from startRevision through the revision of the current window is
+// either sent or within pending. The dispatcher extends pending before it publishes the window, and
+// the stream removes from it only a prefix that it then sends, so there is no gap and no duplicate.
+type watcher struct {
+	id            int64
+	stream        *stream
+	group         *group
+	startRevision int64
+	indexInGroup  int          // guarded by Hub.indexMutex
+	pending       revisionSpan // guarded by stream.mutex
+	options       watcherOptions
+	// isStopped and hasSentEvents belong to the stream's goroutine.
+	isStopped bool
+	// hasSentEvents suppresses the next periodic progress response.
+	hasSentEvents bool
+}
+
+type watcherOptions struct {
+	noPut, noDelete  bool
+	withPrevKV       bool
+	fragment         bool
+	progressNotify   bool
+	hasExplicitStart bool
+}
+
+func parseWatcherOptions(request *pb.WatchCreateRequest) watcherOptions {
+	options := watcherOptions{
+		withPrevKV:       request.PrevKv,
+		fragment:         request.Fragment,
+		progressNotify:   request.ProgressNotify,
+		hasExplicitStart: request.StartRevision != 0,
+	}
+	for _, filter := range request.Filters {
+		switch filter {
+		case pb.WatchCreateRequest_NOPUT:
+			options.noPut = true
+		case pb.WatchCreateRequest_NODELETE:
+			options.noDelete = true
+		}
+	}
+	return options
+}
+
+func (o watcherOptions) excludes(eventType mvccpb.Event_EventType) bool {
+	if eventType == mvccpb.Event_DELETE {
+		return o.noDelete
+	}
+	return o.noPut
+}
+
+// acceptsProgress reports whether a progress response may carry revision. Clients resume after
+// that revision, so an earlier one would move them before their start.
+func (w *watcher) acceptsProgress(revision int64) bool {
+	if w.options.hasExplicitStart {
+		return revision >= w.startRevision
+	}
+	return revision >= w.startRevision-1
+}
