@@ -1,0 +1,101 @@
+package sharedlog
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// probeBudgetFactor is the cluster's rate of probes relative to the PUT budget.
+	probeBudgetFactor = 3.2
+	// probeHedgeCount probes are sent at once while the budget allows it.
+	probeHedgeCount = 3
+)
+
+// proof states that every write acknowledged before the reads of epoch arrived
+// lies at or below position.
+//
+// It follows from position+1 having been vacant at some moment after the epoch
+// was sealed, because no member acknowledges a write at or above a vacant
+// position. Two things show that: a 404 to a GET sent after the seal, and an
+// entry that holds a batch which this member cut after the seal.
+type proof struct {
+	epoch    uint64
+	position uint64
+}
+
+// barriers tracks read barriers. Reads are grouped into epochs, and evidence
+// for one epoch also serves all earlier ones.
+type barriers struct {
+	// releasedEpoch <= provenEpoch <= sealedEpoch.
+	sealedEpoch   uint64
+	provenEpoch   uint64
+	releasedEpoch uint64
+	// tokenEpoch is the epoch of the last batch cut.
+	tokenEpoch uint64
+	// proofs wait for the committed prefix to reach their positions.
+	proofs []proof
+	// lastEvidenceAt is when the last token or probe was sent.
+	lastEvidenceAt time.Duration
+	pacedUntil     time.Duration
+}
+
+func (b *barriers) addProof(epoch, position uint64) {
+	if epoch > b.releasedEpoch {
+		b.provenEpoch = max(b.provenEpoch, epoch)
+		b.proofs = append(b.proofs, proof{epoch: epoch, position: position})
+	}
+}
+
+func (b *barriers) needsToken(requestedEpoch uint64) bool {
+	return requestedEpoch > max(b.tokenEpoch, b.provenEpoch)
+}
+
+// sealEpoch returns the epoch for a token or probe that is about to be created.
+func (p *protocol) sealEpoch() uint64 {
+	p.barriers.sealedEpoch = p.intake.sealEpoch()
+	p.barriers.lastEvidenceAt = p.now
+	return p.barriers.sealedEpoch
+}
+
+// releaseBarriers delivers the highest epoch whose proof the committed prefix has reached.
+func (p *protocol) releaseBarriers() {
+	b := &p.barriers
+	for _, proof := range b.proofs {
+		if proof.position <= p.committed && proof.epoch > b.releasedEpoch {
+			b.releasedEpoch = proof.epoch
+			p.effects.delivery.BarrierEpoch = proof.epoch
+		}
+	}
+	b.proofs = slices.DeleteFunc(b.proofs, func(proof proof) bool { return proof.epoch <= b.releasedEpoch })
+}
+
+// probeTail sends GETs for the reads that no token will serve.
+func (p *protocol) probeTail(requestedEpoch uint64) {
+	b := &p.barriers
+	if requestedEpoch <= b.releasedEpoch {
+		return
+	}
+	// Earlier evidence may be lost, or its proof may lie beyond a tail that has stopped.
+	probeAt := b.lastEvidenceAt + max(p.health.putLatency.getHedgeDelay(), p.health.getLatency.getHedgeDelay())
+	switch {
+	case p.health.isFailing(p.now):
+		return // followTail keeps probing at a low rate.
+	case requestedEpoch > b.sealedEpoch && p.tuning.DisableBarrierTokens:
+		probeAt = p.now
+	case requestedEpoch > b.sealedEpoch:
+		// While positions keep opening, the next one carries a token for free.
+		probeAt = min(probeAt, p.opener.lastOpenAt+min(p.computeInterval(), initialLatency/8)+maxGatherDelay)
+	}
+	spacing := time.Duration(float64(len(p.group.peers)+1) * p.health.slowdown / (probeBudgetFactor * float64(p.tuning.PutBudget)) * float64(time.Second))
+	s := p.getTailSlot(1)
+	if s == nil || !p.isDue(max(probeAt, b.pacedUntil)) {
+		return
+	}
+	// The budget accumulates up to one hedged round.
+	b.pacedUntil = max(b.pacedUntil, p.now-(probeHedgeCount-1)*spacing)
+	for ; b.pacedUntil <= p.now; b.pacedUntil += max(spacing, 1) {
+		p.fetch(s)
+	}
+	p.isDue(p.now + p.health.getLatency.getHedgeDelay())
+}

@@ -1,0 +1,176 @@
+package sharedlog
+
+import (
+	"errors"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	// targetEntryBytes is the size beyond which an entry takes no further batch.
+	targetEntryBytes = 8 << 20
+	// maxGatherDelay is the longest that a racer waits for its peers' proposals.
+	maxGatherDelay = 5 * time.Millisecond
+	// takeoverDelay separates the members that step in for racers who sent no claim notice.
+	takeoverDelay = 20 * time.Millisecond
+)
+
+// resolvePositions drives every position up to the frontier toward a known
+// entry. The outcome of a failed PUT needs no handling of its own: the position
+// is claimed until it is occupied, and then fetched.
+func (p *protocol) resolvePositions() {
+	isFailing := p.health.isFailing(p.now)
+	fetchLimit := p.computeFetchLimit()
+	for position := p.committed + 1; position <= min(p.frontier, max(fetchLimit, p.committed+claimWindow)); position++ {
+		s := p.getSlot(position)
+		if s.entry != nil || !p.pins.isPinned(position) {
+			continue
+		}
+		if position <= p.occupiedThrough && !s.isOccupied {
+			p.markOccupied(s, p.getAnnouncementDelay(s))
+		}
+		if position < p.frontier && !s.isPassed {
+			s.isPassed, s.passedAt = true, p.now
+		}
+		if !s.isOccupied && position <= p.committed+claimWindow {
+			p.claimIfDue(s)
+		}
+		if position <= fetchLimit && p.isDue(p.computeFetchTime(s)) {
+			p.fetch(s)
+		}
+		if isFailing {
+			// One position is enough to notice the end of an outage.
+			return
+		}
+	}
+}
+
+func (p *protocol) claimIfDue(s *slot) {
+	if !s.isOpen {
+		// The group skipped this position. It is a hole if it was still vacant
+		// when a foreign claim from before the skip would have arrived.
+		if !s.isPassed || !s.wasVacant || s.vacantAt < s.passedAt+p.health.putLatency.getHedgeDelay()/2 {
+			return
+		}
+		p.markOpen(s)
+		p.contention.observeHole()
+		p.opener.pacedUntil = min(max(p.opener.pacedUntil, p.now)+p.computeInterval()/2, p.now+initialLatency)
+		p.counters.HoleCount++
+	}
+	if p.isDue(p.computeClaimTime(s)) {
+		p.claim(s)
+	}
+}
+
+// getResolveDelay returns how long a claim of s may take before it is presumed lost.
+func (p *protocol) getResolveDelay(s *slot) time.Duration {
+	return p.health.putLatency.getHedgeDelay() + estimateTransferTime(s.claimedBytes)
+}
+
+// computeClaimTime returns when this member should next claim the open slot s.
+func (p *protocol) computeClaimTime(s *slot) time.Duration {
+	backupRank := time.Duration(s.rank - p.countRacers())
+	switch {
+	case s.claims.count == 1 && s.claims.inFlightCount == 0 && p.health.slowdown == 1:
+		return p.now // The first attempt failed outright.
+	case s.claims.count > 0:
+		return s.claims.lastSentAt + computeBackoff(p.getResolveDelay(s), s.claims.count)
+	case backupRank < 0 && p.hasGathered(s.position):
+		return p.now
+	case backupRank < 0:
+		return s.openedAt + min(p.computeInterval()/2, maxGatherDelay)
+	case len(s.claimedBatchIDs) == 0:
+		return s.openedAt + (backupRank+1)*takeoverDelay
+	default:
+		// Racers that are alive retry first, and their notices postpone this.
+		return s.lastClaimAt + p.getResolveDelay(s) + (backupRank+1)*takeoverDelay
+	}
+}
+
+// hasGathered reports whether every member that keeps up has proposed for position.
+func (p *protocol) hasGathered(position uint64) bool {
+	for _, member := range p.members {
+		if member.canClaim && member.proposedThrough < position {
+			return false
+		}
+	}
+	return true
+}
+
+// claim sends a create-only PUT with the batches that target s, and carries
+// forward those that missed their own targets.
+func (p *protocol) claim(s *slot) {
+	entry := Entry{Position: s.position, Timestamp: p.storeTime, ClaimantID: p.group.self.ID}
+	byteCount := 0
+	for _, batch := range p.pool.batches {
+		if byteCount < targetEntryBytes && (batch.target == s.position && batch.isPending(p.now) || p.isStranded(batch)) {
+			entry.Batches = append(entry.Batches, batch.Batch)
+			byteCount += len(batch.Payload)
+		}
+	}
+	notice := claimNotice{position: s.position, batchIDs: listBatchIDs(entry.Batches)}
+	p.recordClaim(s, notice.batchIDs)
+	p.broadcast(notice)
+	s.claims.observeRequest(p.now)
+	p.health.observeRequest(p.now)
+	p.counters.ClaimCount++
+	p.effects.claims = append(p.effects.claims, entry)
+}
+
+// recordClaim notes a claim of s by any member of the group.
+func (p *protocol) recordClaim(s *slot, ids []BatchID) {
+	byteCount := 0
+	for _, id := range ids {
+		if batch := p.pool.byID[id]; batch != nil {
+			if p.isStranded(batch) {
+				batch.target = s.position
+			}
+			byteCount += len(batch.Payload)
+		}
+	}
+	s.claimedBatchIDs = append(s.claimedBatchIDs, ids)
+	s.lastClaimAt, s.claimedBytes = p.now, max(s.claimedBytes, byteCount)
+}
+
+// claimResult is the response to a create-only PUT.
+type claimResult struct {
+	entry    Entry
+	checksum uint32
+	latency  time.Duration
+	err      error
+}
+
+func (p *protocol) handleClaimResult(result claimResult) {
+	isAnswer := p.health.observeResponse(&p.health.putLatency, result.latency, result.err)
+	switch {
+	case result.err == nil:
+		p.counters.WinCount++
+	case !isAnswer:
+		p.counters.UnknownOutcomeCount++
+	}
+	s := p.slots[result.entry.Position]
+	if s == nil || s.entry != nil || !p.pins.isPinned(s.position) {
+		return
+	}
+	s.claims.inFlightCount--
+	switch {
+	case result.err == nil:
+		p.decide(s, result.entry)
+		p.announce(result.entry, result.checksum)
+	case errors.Is(result.err, objectstore.ErrExists):
+		// The object may be this member's own, from an attempt with an unknown outcome.
+		p.markOccupied(s, 0)
+		if len(s.claimedBatchIDs) == 1 {
+			p.markLost(s)
+		}
+	}
+}
+
+// markLost strands the batches that target s, so that they move to another position.
+func (p *protocol) markLost(s *slot) {
+	if s.isOpen && !s.isLost {
+		s.isLost = true
+		p.contention.observeLoss(s.usedLead)
+	}
+}

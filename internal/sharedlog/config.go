@@ -1,0 +1,90 @@
+package sharedlog
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/scheduler"
+)
+
+// Defaults of Tuning.
+const (
+	DefaultPutBudget  = 250
+	DefaultRacerCount = 2
+)
+
+// Pins protects segments of the log from deletion.
+type Pins interface {
+	// Acquire pins a segment, retrying until it knows whether the pin is valid
+	// (true) or the segment is retired (false). Calls for different segments overlap.
+	Acquire(ctx context.Context, segment uint64) (valid bool, err error)
+	// Release gives up a pin without blocking.
+	Release(segment uint64)
+}
+
+// Transport sends messages to peers.
+type Transport interface {
+	// Send never blocks, may drop the message, and does not modify it.
+	Send(memberID uint64, message []byte)
+}
+
+// Peer is another member of the cluster.
+type Peer struct {
+	ID   uint64
+	Zone string
+}
+
+// Tuning affects latency and cost, never correctness. Members may differ in it.
+// A zero field selects the default.
+type Tuning struct {
+	// PutBudget is the rate of PUT requests per second that the whole cluster
+	// aims to stay under. Probes get four times as many GET requests.
+	PutBudget int
+	// RacerCount is the number of members that claim each position at once.
+	RacerCount int
+	// IsSerial opens a position only after the previous one has committed. It
+	// sends a fifth of the requests but adds up to one PUT of latency, and a lower
+	// PutBudget makes the same trade better, so it serves only as the
+	// comparison in journal/append-strategy.md.
+	IsSerial bool
+	// DisableBarrierTokens confirms reads by probes alone. It gains nothing at
+	// the reference load and costs several hundred GET/s, so it serves only as
+	// the comparison in journal/read-barrier.md.
+	DisableBarrierTokens bool
+}
+
+// Delivery is the next part of the log.
+type Delivery struct {
+	// Entries continue the previous delivery with no gap.
+	Entries []Entry
+	// BarrierEpoch is the highest epoch from RequestBarrier whose reads may be
+	// served once Entries are applied.
+	BarrierEpoch uint64
+}
+
+// Config is the environment of a Log.
+type Config struct {
+	Scheduler scheduler.Scheduler
+	Store     objectstore.Store
+	Pins      Pins
+	// Transport may be nil, for a member that coordinates through the store alone.
+	Transport Transport
+	Logger    *slog.Logger
+
+	ClusterID   uint64
+	SegmentSize uint64
+	MemberID    uint64
+	Zone        string
+	Tuning      Tuning
+
+	// Position and LogTime describe the last entry that the consumer has applied.
+	Position uint64
+	LogTime  int64
+
+	// Apply consumes deliveries, one at a time. An error stops the log.
+	Apply func(ctx context.Context, delivery Delivery) error
+	// Prefetch, if set, is told of batches that are likely to be delivered soon.
+	// It does not block.
+	Prefetch func(batch Batch)
+}

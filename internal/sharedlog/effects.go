@@ -1,0 +1,69 @@
+package sharedlog
+
+import (
+	"context"
+
+	"github.com/nilvane/tailrace/internal/scheduler"
+)
+
+// perform carries out the effects of one step without blocking.
+func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effects, peers []*peerState) {
+	for _, entry := range effects.claims {
+		group.Go(func() error { l.sendClaim(ctx, entry); return nil })
+	}
+	for _, m := range effects.broadcasts {
+		data := encodeMessage(m)
+		for _, peer := range peers {
+			l.config.Transport.Send(peer.ID, data)
+		}
+	}
+	if l.config.Prefetch != nil {
+		for _, batch := range effects.prefetches {
+			l.config.Prefetch(batch)
+		}
+	}
+	if len(effects.delivery.Entries) > 0 || effects.delivery.BarrierEpoch != 0 {
+		l.deliveries.push(effects.delivery)
+		l.hasDelivery.Notify()
+	}
+	for _, request := range effects.fetches {
+		group.Go(func() error { l.sendFetch(ctx, request); return nil })
+	}
+	for _, segment := range effects.acquiredSegments {
+		group.Go(func() error { return l.acquirePin(ctx, segment) })
+	}
+	for _, segment := range effects.releasedSegments {
+		l.config.Pins.Release(segment)
+	}
+}
+
+func (l *Log) sendClaim(ctx context.Context, entry Entry) {
+	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	object := EncodeEntry(entry, l.config.ClusterID)
+	sentAt := l.config.Scheduler.Now()
+	err := l.config.Store.Create(ctx, FormatKey(entry.Position), object)
+	result := claimResult{entry: entry, checksum: readChecksum(object), latency: l.config.Scheduler.Now() - sentAt, err: err}
+	l.post(func(p *protocol) { p.handleClaimResult(result) })
+}
+
+func (l *Log) sendFetch(ctx context.Context, request fetchRequest) {
+	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	object, err := l.config.Store.Get(ctx, FormatKey(request.position))
+	result := fetchResult{fetchRequest: request, latency: l.config.Scheduler.Now() - request.sentAt, err: err, byteCount: len(object)}
+	if err == nil {
+		if result.entry, result.decodeError = DecodeEntry(object, l.config.ClusterID, request.position); result.decodeError == nil {
+			result.checksum = readChecksum(object)
+		}
+	}
+	l.post(func(p *protocol) { p.handleFetchResult(result) })
+}
+
+func (l *Log) acquirePin(ctx context.Context, segment uint64) error {
+	isValid, err := l.config.Pins.Acquire(ctx, segment)
+	if err == nil {
+		l.post(func(p *protocol) { p.handlePinResult(segment, isValid) })
+	}
+	return err
+}

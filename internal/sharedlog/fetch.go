@@ -1,0 +1,190 @@
+package sharedlog
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	// idlePollInterval is how often a member that learns nothing else reads the tail.
+	idlePollInterval = time.Second
+	// fetchBudgetBytes bounds the expected size of the entries fetched ahead.
+	fetchBudgetBytes = 64 << 20
+	// maxDecodeFailures allows for an object that was damaged only in transit.
+	maxDecodeFailures = 3
+)
+
+// fetchRequest is a GET of a position.
+type fetchRequest struct {
+	position uint64
+	sentAt   time.Duration
+	// barrierEpoch was sealed before the request was sent.
+	barrierEpoch uint64
+	// isBeyondFrontier means that nothing was known of the position at the time.
+	isBeyondFrontier bool
+}
+
+// fetchResult is the response to a GET.
+type fetchResult struct {
+	fetchRequest
+	latency time.Duration
+	err     error
+	// If err is nil, the object had byteCount bytes and decoded to entry or decodeError.
+	byteCount   int
+	entry       Entry
+	checksum    uint32
+	decodeError error
+}
+
+// follower finds entries that no peer announces, during replay and when
+// claimants are foreign.
+type follower struct {
+	// readAhead is how many positions beyond the frontier are polled. It grows
+	// with each entry found there and shrinks with each 404.
+	readAhead      uint64
+	lastPollAt     time.Duration
+	meanEntryBytes int
+}
+
+// computeFetchLimit returns the highest position that may be fetched now.
+func (p *protocol) computeFetchLimit() uint64 {
+	return p.committed + uint64(min(max(fetchBudgetBytes/(p.follower.meanEntryBytes+1), 8), fetchWindow))
+}
+
+// computeFetchTime returns when this member should next fetch s, at or below the frontier.
+func (p *protocol) computeFetchTime(s *slot) time.Duration {
+	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.follower.meanEntryBytes))
+	switch {
+	case s.isOccupied && s.fetches.lastSentAt < s.fetchAt, s.isOccupied && s.fetches.count == 0:
+		return s.fetchAt
+	case s.isOccupied:
+		// Parallel downloads share the link, so only the one that blocks the prefix is hedged early.
+		if s.position > p.committed+1 {
+			hedgeDelay *= 4
+		}
+		return s.fetches.lastSentAt + computeBackoff(hedgeDelay, s.fetches.count)
+	case s.isOpen:
+		// The winner's announcement is overdue.
+		overdueAt := s.openedAt + p.getResolveDelay(s) + maxGatherDelay
+		if s.fetches.count == 0 {
+			return overdueAt
+		}
+		return max(overdueAt, s.fetches.lastSentAt+computeBackoff(hedgeDelay, s.fetches.count))
+	case s.fetches.count == 0:
+		return p.now
+	case s.fetches.inFlightCount == 0 && s.wasVacant && s.vacantAt == s.fetches.lastSentAt:
+		return max(s.vacantAt+hedgeDelay/2, s.passedAt+p.health.putLatency.getHedgeDelay()/2)
+	default:
+		return s.fetches.lastSentAt + computeBackoff(hedgeDelay, s.fetches.count)
+	}
+}
+
+// followTail polls the positions beyond the frontier.
+func (p *protocol) followTail() {
+	isFailing := p.health.isFailing(p.now)
+	// Polling slows down as the last foreign entry ages.
+	interval := min(max((p.now-p.contention.lastSeenAt)/4, p.health.getLatency.getHedgeDelay()/2), idlePollInterval)
+	pollAt := p.follower.lastPollAt + interval
+	switch {
+	case isFailing:
+		pollAt = p.follower.lastPollAt + idlePollInterval/4
+	case interval == idlePollInterval:
+		pollAt = max(pollAt, p.confirmedAt+interval)
+	}
+	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) {
+		p.fetch(s)
+		p.follower.lastPollAt = p.now
+		p.isDue(p.now + min(interval, idlePollInterval/4))
+	}
+	for offset := uint64(1); offset <= p.follower.readAhead && !isFailing; offset++ {
+		s := p.getTailSlot(offset)
+		if s == nil {
+			return
+		}
+		if s.fetches.count == 0 || s.fetches.inFlightCount == 0 && p.isDue(s.fetches.lastSentAt+interval) {
+			p.fetch(s)
+		}
+	}
+}
+
+// getTailSlot returns the slot at offset beyond the frontier, if it may be fetched.
+func (p *protocol) getTailSlot(offset uint64) *slot {
+	position := p.frontier + offset
+	if position > p.computeFetchLimit() || !p.pins.isPinned(position) {
+		return nil
+	}
+	return p.getSlot(position)
+}
+
+// fetch sends a GET. If the position may be vacant, it doubles as a barrier probe.
+func (p *protocol) fetch(s *slot) {
+	request := fetchRequest{position: s.position, sentAt: p.now, isBeyondFrontier: s.position > p.frontier}
+	if request.isBeyondFrontier {
+		request.barrierEpoch = p.sealEpoch()
+	} else {
+		request.barrierEpoch = p.barriers.sealedEpoch
+	}
+	s.fetches.observeRequest(p.now)
+	p.health.observeRequest(p.now)
+	p.counters.FetchCount++
+	p.effects.fetches = append(p.effects.fetches, request)
+}
+
+func (p *protocol) handleFetchResult(result fetchResult) {
+	p.health.observeResponse(&p.health.getLatency, result.latency, result.err)
+	if !p.pins.isPinned(result.position) {
+		return
+	}
+	isVacant := errors.Is(result.err, objectstore.ErrNotFound)
+	if isVacant {
+		// Nothing at or above a vacant position has been acknowledged.
+		p.barriers.addProof(result.barrierEpoch, result.position-1)
+		p.confirmedAt = p.now
+	}
+	if result.isBeyondFrontier {
+		p.adaptReadAhead(result, isVacant)
+	}
+	s := p.slots[result.position]
+	if s == nil || s.entry != nil {
+		return
+	}
+	s.fetches.inFlightCount--
+	switch {
+	case isVacant:
+		if !s.wasVacant || result.sentAt > s.vacantAt {
+			s.wasVacant, s.vacantAt = true, result.sentAt
+		}
+	case result.err != nil:
+	case result.byteCount == 0:
+		p.failure = fmt.Errorf("%w: %s is a tombstone", ErrTruncated, FormatKey(s.position))
+	case result.decodeError != nil:
+		p.markOccupied(s, 0)
+		if s.decodeFailureCount++; s.decodeFailureCount >= maxDecodeFailures {
+			p.failure = fmt.Errorf("log object %s is damaged: %w", FormatKey(s.position), result.decodeError)
+		}
+	default:
+		p.follower.meanEntryBytes += (result.byteCount - p.follower.meanEntryBytes) / 8
+		p.decide(s, result.entry)
+		if s.claims.count > 0 {
+			// The winner may be dead or foreign, or may not know that it won.
+			p.announce(result.entry, result.checksum)
+		}
+	}
+}
+
+func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {
+	switch {
+	case isVacant && p.follower.readAhead > 0:
+		p.follower.readAhead--
+	case result.err != nil:
+	case p.slots[result.position] != nil && !p.slots[result.position].isOpen:
+		p.follower.readAhead = min(p.follower.readAhead+2, fetchWindow)
+	}
+	if result.err == nil && result.barrierEpoch == p.barriers.sealedEpoch && p.barriers.tokenEpoch < result.barrierEpoch {
+		// The probe found an entry, so it proves nothing and must be repeated.
+		p.barriers.lastEvidenceAt = distantPast
+	}
+}

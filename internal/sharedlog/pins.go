@@ -1,0 +1,46 @@
+package sharedlog
+
+// pinSet tracks the segments in which store responses can be trusted.
+//
+// Deletion makes a position vacant again, so a 200 to a PUT is a commit, and a
+// 404 is the tail, only if the position's segment was pinned from before the
+// request until the response. The protocol sends a request only if isPinned,
+// and ignores the response unless isPinned still holds. Segments are pinned
+// and released in ascending order and never pinned again, so the two checks
+// cover the whole interval.
+type pinSet struct {
+	segmentSize uint64
+	// Segments in [first, next) have been requested, and those in isValid granted.
+	first, next uint64
+	isValid     map[uint64]bool
+}
+
+func newPinSet(segmentSize, firstPosition uint64) pinSet {
+	segment := firstPosition / segmentSize
+	return pinSet{segmentSize: segmentSize, first: segment, next: segment, isValid: map[uint64]bool{}}
+}
+
+func (s *pinSet) isPinned(position uint64) bool {
+	return s.isValid[position/s.segmentSize]
+}
+
+// advance returns the segments to acquire and to release, so that the pins
+// run one segment ahead of the committed prefix and stay off the request path.
+func (s *pinSet) advance(committed uint64) (acquired, released []uint64) {
+	// Peers can take the prefix past a segment whose pin is still pending.
+	for ; s.first < (committed+1)/s.segmentSize; s.first++ {
+		if s.isValid[s.first] {
+			delete(s.isValid, s.first)
+			released = append(released, s.first)
+		}
+	}
+	for s.next = max(s.next, s.first); s.next <= (committed+max(s.segmentSize, claimWindow))/s.segmentSize; s.next++ {
+		acquired = append(acquired, s.next)
+	}
+	return acquired, released
+}
+
+// isNeeded reports whether the committed prefix has yet to pass segment.
+func (s *pinSet) isNeeded(segment uint64) bool {
+	return segment >= s.first
+}

@@ -1,0 +1,244 @@
+package sharedlog
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// claimWindow bounds how far above the committed prefix a position is claimed.
+	claimWindow = 64
+	// fetchWindow bounds how far above the committed prefix a position is fetched.
+	fetchWindow = 256
+	// peerWindow bounds how far above the committed prefix peer messages are kept.
+	peerWindow = 1024
+
+	distantPast   = time.Duration(math.MinInt64 / 4)
+	distantFuture = time.Duration(math.MaxInt64 / 4)
+)
+
+// ErrTruncated reports that positions this member needs have been collected.
+// It must restore from a checkpoint.
+var ErrTruncated = errors.New("the log has been truncated past this member's position")
+
+// effects is the work that the protocol hands to its caller.
+type effects struct {
+	claims           []Entry
+	fetches          []fetchRequest
+	broadcasts       []message
+	acquiredSegments []uint64
+	releasedSegments []uint64
+	prefetches       []Batch
+	delivery         Delivery
+	// wakeAt is when step must run again, if no input comes first.
+	wakeAt time.Duration
+}
+
+// environment is what the protocol may know of the outside when it runs.
+type environment struct {
+	now time.Duration
+	// storeTime is the estimate of the store's time, in Unix milliseconds.
+	storeTime int64
+	// isConsumerFull stops the committed prefix until the consumer catches up.
+	isConsumerFull bool
+}
+
+// protocol decides which requests and messages to send. It does no I/O, and
+// only one task uses it. That task sets environment, passes inputs to the
+// handle methods, and calls step.
+type protocol struct {
+	environment
+	clusterID uint64
+	tuning    Tuning
+	random    *rand.Rand
+	intake    *intake
+	// incarnation distinguishes this Log's batches from all others.
+	incarnation uint64
+
+	// committed <= occupiedThrough <= highestOccupied <= frontier.
+	// Every entry up to committed has been delivered.
+	committed uint64
+	// Every position up to occupiedThrough is occupied.
+	occupiedThrough uint64
+	highestOccupied uint64
+	// frontier is the highest position known to be occupied or raced for.
+	frontier uint64
+	logTime  int64
+	slots    map[uint64]*slot
+	// confirmedAt is when this member last learnt something from the store, directly or through a peer.
+	confirmedAt time.Duration
+
+	pins       pinSet
+	pool       batchPool
+	group      group
+	health     storeHealth
+	contention contention
+	opener     opener
+	follower   follower
+	barriers   barriers
+
+	// members is the group as of this step.
+	members         []*peerState
+	nextHeartbeatAt time.Duration
+	assemblyBuffer  []byte
+
+	counters Counters
+	effects  effects
+	// failure stops the log.
+	failure error
+}
+
+func newProtocol(config Config, source rand.Source, intake *intake, incarnation uint64) *protocol {
+	tuning := config.Tuning
+	tuning.PutBudget = cmp.Or(tuning.PutBudget, DefaultPutBudget)
+	tuning.RacerCount = cmp.Or(tuning.RacerCount, DefaultRacerCount)
+	p := &protocol{
+		clusterID:       config.ClusterID,
+		tuning:          tuning,
+		random:          rand.New(source),
+		intake:          intake,
+		incarnation:     incarnation,
+		committed:       config.Position,
+		occupiedThrough: config.Position,
+		highestOccupied: config.Position,
+		frontier:        config.Position,
+		logTime:         config.LogTime,
+		slots:           map[uint64]*slot{},
+		confirmedAt:     distantPast,
+		pins:            newPinSet(config.SegmentSize, config.Position+1),
+		pool:            batchPool{byID: map[BatchID]*pooledBatch{}},
+		group:           group{self: peerState{Peer: Peer{ID: config.MemberID, Zone: config.Zone}}},
+		health:          storeHealth{slowdown: 1},
+		contention:      contention{seenAt: map[uint64]time.Duration{}, lastSeenAt: distantPast},
+		opener:          opener{lastOpenAt: distantPast, pacedUntil: distantPast},
+		follower:        follower{lastPollAt: distantPast},
+		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
+		nextHeartbeatAt: distantPast,
+	}
+	p.members = p.group.listMembers(nil, 0)
+	return p
+}
+
+// step acts on all inputs since the previous step.
+func (p *protocol) step() effects {
+	p.effects.wakeAt = distantFuture
+	p.commitPrefix()
+	p.releaseBarriers()
+	acquired, released := p.pins.advance(p.committed)
+	p.effects.acquiredSegments = acquired
+	p.effects.releasedSegments = append(p.effects.releasedSegments, released...)
+	p.updateGroup()
+
+	hasRecords, requestedEpoch := p.intake.getDemand(p.now)
+	p.openPosition(hasRecords, requestedEpoch)
+	p.resolvePositions()
+	p.followTail()
+	p.probeTail(requestedEpoch)
+
+	result := p.effects
+	p.effects = effects{}
+	return result
+}
+
+// isDue reports whether deadline has come, and otherwise arranges a step for it.
+func (p *protocol) isDue(deadline time.Duration) bool {
+	if deadline <= p.now {
+		return true
+	}
+	p.effects.wakeAt = min(p.effects.wakeAt, deadline)
+	return false
+}
+
+// getSlot returns the slot of a position, or nil if the position is committed
+// or too far ahead to track.
+func (p *protocol) getSlot(position uint64) *slot {
+	if position <= p.committed || position > p.committed+peerWindow {
+		return nil
+	}
+	s := p.slots[position]
+	if s == nil {
+		s = &slot{position: position}
+		p.slots[position] = s
+	}
+	return s
+}
+
+// markOccupied records that s holds an object, to be fetched after fetchDelay
+// unless its entry becomes known.
+func (p *protocol) markOccupied(s *slot, fetchDelay time.Duration) {
+	if !s.isOccupied || p.now+fetchDelay < s.fetchAt {
+		s.isOccupied, s.fetchAt = true, p.now+fetchDelay
+	}
+	p.highestOccupied = max(p.highestOccupied, s.position)
+	p.frontier = max(p.frontier, s.position)
+}
+
+// decide records the entry of s. The caller has it from the store under a pin,
+// or from a peer that has; a position is written once, so all members agree.
+func (p *protocol) decide(s *slot, entry Entry) {
+	s.entry, s.announcement = &entry, nil
+	p.markOccupied(s, 0)
+	p.confirmedAt = p.now
+	for _, batch := range entry.Batches {
+		pooled := p.pool.byID[batch.ID]
+		if pooled == nil {
+			pooled = &pooledBatch{Batch: batch, createdAt: p.now}
+			p.addToPool(pooled)
+		}
+		if pooled.isOwn {
+			// The batch was cut after its epoch was sealed, so the position was vacant then.
+			p.barriers.addProof(pooled.barrierEpoch, s.position-1)
+		}
+		pooled.isDecided, pooled.target = true, max(pooled.target, s.position)
+	}
+	switch {
+	case p.group.isForeign(entry.ClaimantID, p.now):
+		p.contention.observeForeignEntry(entry.ClaimantID, p.now)
+		p.markLost(s)
+	case s.isOpen:
+		p.contention.observeWin()
+	}
+}
+
+func (p *protocol) addToPool(batch *pooledBatch) {
+	p.pool.add(batch)
+	if len(batch.Payload) > 0 {
+		p.effects.prefetches = append(p.effects.prefetches, batch.Batch)
+	}
+}
+
+// commitPrefix delivers decided entries in order. An entry above a vacant
+// position waits, so nothing is applied or acknowledged ahead of a hole.
+func (p *protocol) commitPrefix() {
+	previous := p.committed
+	for !p.isConsumerFull {
+		s := p.slots[p.committed+1]
+		if s == nil || s.entry == nil {
+			break
+		}
+		delete(p.slots, s.position)
+		p.committed = s.position
+		p.logTime = max(p.logTime, s.entry.Timestamp)
+		p.effects.delivery.Entries = append(p.effects.delivery.Entries, *s.entry)
+	}
+	p.occupiedThrough = max(p.occupiedThrough, p.committed)
+	if p.committed > previous || p.now >= p.nextHeartbeatAt {
+		p.pool.prune(p.committed, p.now)
+	}
+}
+
+func (p *protocol) handlePinResult(segment uint64, isValid bool) {
+	switch {
+	case !p.pins.isNeeded(segment):
+		if isValid {
+			p.effects.releasedSegments = append(p.effects.releasedSegments, segment)
+		}
+	case isValid:
+		p.pins.isValid[segment] = true
+	default:
+		p.failure = ErrTruncated
+	}
+}
