@@ -55,10 +55,13 @@ type Progress struct {
 	DurablePosition       uint64 `json:"durable_position"`
 	RestoringCheckpointID uint64 `json:"restoring_checkpoint_id,omitempty"`
 	RestoredBytes         uint64 `json:"restored_bytes,omitempty"`
+	// DamagedCheckpointIDs are the last checkpoints that the member could not restore.
+	DamagedCheckpointIDs [2]uint64 `json:"damaged_checkpoint_ids,omitzero"`
 }
 
 func (p Progress) hasOtherPhase(other Progress) bool {
-	return p.IsReady != other.IsReady || p.IsHashConfirmed != other.IsHashConfirmed || p.RestoringCheckpointID != other.RestoringCheckpointID
+	return p.IsReady != other.IsReady || p.IsHashConfirmed != other.IsHashConfirmed ||
+		p.RestoringCheckpointID != other.RestoringCheckpointID || p.DamagedCheckpointIDs != other.DamagedCheckpointIDs
 }
 
 // Record is a member's object in the bucket. Its times are the store's.
@@ -77,6 +80,11 @@ type Record struct {
 // IsLive reports whether the member was running shortly before now.
 func (r Record) IsLive(now time.Time) bool {
 	return !r.IsStopped && now.Sub(r.WrittenAt) < livenessTimeout
+}
+
+// IsProgressing reports whether the member advanced within timeout before now.
+func (r Record) IsProgressing(now time.Time, timeout time.Duration) bool {
+	return now.Sub(r.ProgressedAt) < timeout
 }
 
 func formatKey(memberID uint64) string { return fmt.Sprintf("%s%016x", keyPrefix, memberID) }

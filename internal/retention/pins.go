@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nilvane/tailrace/internal/localfs"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/retry"
 	"github.com/nilvane/tailrace/internal/scheduler"
@@ -96,7 +97,7 @@ func (p *Pins) Acquire(ctx context.Context, segment uint64) (bool, error) {
 	var key string
 	err := p.store.Do(ctx, formatPinPrefix(segment), func(ctx context.Context) error {
 		key = fmt.Sprintf("%s%016x%016x", formatPinPrefix(segment), p.config.Scheduler.Uint64(), p.config.Scheduler.Uint64())
-		if err := p.recordPin(key); err != nil {
+		if err := localfs.CreateMarker(p.config.FS, p.getRecordPath(key)); err != nil {
 			// An unrecorded pin costs only tombstones, and only after a crash.
 			p.config.Logger.Warn("cannot record a pin in the data directory", "key", key, "error", err)
 		}
@@ -171,19 +172,4 @@ func (p *Pins) deleteReleased(ctx context.Context) error {
 
 func (p *Pins) getRecordPath(key string) string {
 	return p.config.FS.PathJoin(p.config.Directory, strings.Replace(strings.TrimPrefix(key, pinPrefix), "/", "-", 1))
-}
-
-func (p *Pins) recordPin(key string) error {
-	file, err := p.config.FS.Create(p.getRecordPath(key), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := file.Close(); err != nil {
-		return err
-	}
-	directory, err := p.config.FS.OpenDir(p.config.Directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

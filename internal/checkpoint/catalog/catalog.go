@@ -19,7 +19,7 @@ const (
 	Verify
 	// Abort cancels the pending checkpoint.
 	Abort
-	// MarkDamaged marks every checkpoint whose Lineage equals ID.
+	// MarkDamaged marks verified checkpoint ID and all others of its lineage.
 	MarkDamaged
 	// Drop removes a checkpoint that is older than two usable ones.
 	Drop
@@ -89,8 +89,8 @@ func (c *Catalog) Apply(operation Operation, logTime int64) bool {
 		c.Pending = Checkpoint{}
 	case operation.Kind == Abort && isPending:
 		c.Pending = Checkpoint{}
-	case operation.Kind == MarkDamaged:
-		c.markDamaged(operation.ID)
+	case operation.Kind == MarkDamaged && c.Contains(operation.ID):
+		c.markDamaged(c.Find(operation.ID).Lineage)
 	case operation.Kind == Drop && c.IsDroppable(operation.ID):
 		c.Verified = slices.DeleteFunc(slices.Clone(c.Verified), func(checkpoint Checkpoint) bool { return checkpoint.ID == operation.ID })
 	default:
@@ -139,10 +139,18 @@ func (c Catalog) findUsable(excludedLineage uint64) Checkpoint {
 	return Checkpoint{}
 }
 
-// Contains reports whether checkpoint id is verified and not yet dropped.
-func (c Catalog) Contains(id uint64) bool {
-	return slices.ContainsFunc(c.Verified, func(checkpoint Checkpoint) bool { return checkpoint.ID == id })
+// Find returns verified checkpoint id, or the zero value.
+func (c Catalog) Find(id uint64) Checkpoint {
+	for _, checkpoint := range c.Verified {
+		if checkpoint.ID == id {
+			return checkpoint
+		}
+	}
+	return Checkpoint{}
 }
+
+// Contains reports whether checkpoint id is verified and not yet dropped.
+func (c Catalog) Contains(id uint64) bool { return c.Find(id).ID != 0 }
 
 // IsDroppable reports whether Drop would remove checkpoint id.
 func (c Catalog) IsDroppable(id uint64) bool {

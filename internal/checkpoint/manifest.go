@@ -1,0 +1,105 @@
+package checkpoint
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	manifestVersion  = 1
+	maximumChunkSize = 64 << 20
+)
+
+// fileNamePattern keeps a manifest from naming a path outside the directory.
+var fileNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+// Manifest lists the files of one checkpoint.
+type Manifest struct {
+	ClusterID uint64 `json:"cluster_id"`
+	ID        uint64 `json:"id"`
+	Position  uint64 `json:"position"`
+	Hash      uint64 `json:"hash"`
+	Files     []File `json:"files"`
+}
+
+// File is a database file, stored as one object for each chunk.
+type File struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+	// OwnerID is the checkpoint that uploaded the chunks.
+	OwnerID   uint64 `json:"owner_id"`
+	ChunkSize int64  `json:"chunk_size"`
+	// Checksums holds the XXH64 of each chunk.
+	Checksums []uint64 `json:"checksums"`
+}
+
+type manifestEnvelope struct {
+	FormatVersion int             `json:"format_version"`
+	Checksum      uint64          `json:"checksum"`
+	Manifest      json.RawMessage `json:"manifest"`
+}
+
+// GetSize returns the total size of the files.
+func (m Manifest) GetSize() (size int64) {
+	for _, file := range m.Files {
+		size += file.Size
+	}
+	return size
+}
+
+func (f File) countChunks() int {
+	if f.Size == 0 {
+		return 0
+	}
+	return int((f.Size-1)/f.ChunkSize + 1)
+}
+
+func (f File) getChunkBounds(index int) (offset, length int64) {
+	offset = int64(index) * f.ChunkSize
+	return offset, min(f.ChunkSize, f.Size-offset)
+}
+
+func encodeManifest(manifest Manifest) ([]byte, error) {
+	body, err := json.Marshal(manifest)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(manifestEnvelope{FormatVersion: manifestVersion, Checksum: xxhash.Sum64(body), Manifest: body})
+}
+
+func decodeManifest(object []byte) (Manifest, error) {
+	var envelope manifestEnvelope
+	if err := json.Unmarshal(object, &envelope); err != nil {
+		return Manifest{}, err
+	}
+	if envelope.FormatVersion != manifestVersion {
+		return Manifest{}, fmt.Errorf("unknown format version %d", envelope.FormatVersion)
+	}
+	if checksum := xxhash.Sum64(envelope.Manifest); checksum != envelope.Checksum {
+		return Manifest{}, fmt.Errorf("checksum is %d, expected %d", checksum, envelope.Checksum)
+	}
+	var manifest Manifest
+	if err := json.Unmarshal(envelope.Manifest, &manifest); err != nil {
+		return Manifest{}, err
+	}
+	return manifest, manifest.validate()
+}
+
+func (m Manifest) validate() error {
+	previousName := ""
+	for _, file := range m.Files {
+		switch {
+		case !fileNamePattern.MatchString(file.Name) || file.Name <= previousName:
+			return fmt.Errorf("file name %q is invalid or out of order", file.Name)
+		case file.OwnerID == 0 || file.OwnerID > m.ID:
+			return fmt.Errorf("file %s has owner_id %d in checkpoint %d", file.Name, file.OwnerID, m.ID)
+		case file.Size < 0 || file.ChunkSize < 1 || file.ChunkSize > maximumChunkSize || len(file.Checksums) != file.countChunks():
+			return fmt.Errorf("file %s has size %d, chunk_size %d and %d checksums", file.Name, file.Size, file.ChunkSize, len(file.Checksums))
+		}
+		previousName = file.Name
+	}
+	return nil
+}

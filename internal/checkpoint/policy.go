@@ -1,0 +1,77 @@
+package checkpoint
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// Policy decides when and how fast checkpoints are taken. A zero field selects
+// its default. Members of one cluster may differ.
+type Policy struct {
+	// Interval is the longest time between checkpoints while the log grows.
+	Interval time.Duration
+	// LogBytes and LogEntries limit the log since the last checkpoint, and so
+	// the replay after a restore.
+	LogBytes   int64
+	LogEntries uint64
+	// UploadRate is in bytes a second. Reading back uses as much downstream.
+	UploadRate int64
+	// ChunkSize is the size of an object, and so of a burst on the link.
+	ChunkSize int64
+}
+
+// The defaults are explained in journal/checkpoints.md.
+const (
+	DefaultInterval   = 10 * time.Minute
+	DefaultLogBytes   = 256 << 20
+	DefaultLogEntries = 4096
+	DefaultUploadRate = 32 << 20
+	DefaultChunkSize  = 2 << 20
+)
+
+// Validate returns an error that names the first invalid field.
+func (p Policy) Validate() error {
+	switch {
+	case p.Interval < 0:
+		return fmt.Errorf("checkpoint interval %v is negative", p.Interval)
+	case p.LogBytes < 0:
+		return fmt.Errorf("checkpoint log size %d is negative", p.LogBytes)
+	case p.UploadRate < 0:
+		return fmt.Errorf("checkpoint upload rate %d is negative", p.UploadRate)
+	case p.ChunkSize < 0 || p.ChunkSize > maximumChunkSize:
+		return fmt.Errorf("checkpoint chunk size %d is not between 0 and %d", p.ChunkSize, maximumChunkSize)
+	}
+	return nil
+}
+
+func (p Policy) applyDefaults() Policy {
+	return Policy{
+		Interval:   cmp.Or(p.Interval, DefaultInterval),
+		LogBytes:   cmp.Or(p.LogBytes, DefaultLogBytes),
+		LogEntries: cmp.Or(p.LogEntries, DefaultLogEntries),
+		UploadRate: cmp.Or(p.UploadRate, DefaultUploadRate),
+		ChunkSize:  cmp.Or(p.ChunkSize, DefaultChunkSize),
+	}
+}
+
+// GetPollInterval returns how often background work looks at local state.
+func (p Policy) GetPollInterval() time.Duration {
+	return min(max(cmp.Or(p.Interval, DefaultInterval)/4, 100*time.Millisecond), time.Second)
+}
+
+// getStallTimeout returns how long a pending checkpoint may show no progress
+// before another replaces it.
+func (p Policy) getStallTimeout() time.Duration {
+	return min(max(4*p.Interval, 6*time.Second), 30*time.Second)
+}
+
+// getTakeoverDelay returns how long the member at rank leaves a due checkpoint
+// to those before it. Any but the first must upload all fullSize bytes, so it
+// first waits for a fraction of the time that this would take.
+func (p Policy) getTakeoverDelay(rank int, fullSize uint64) time.Duration {
+	if rank == 0 {
+		return 0
+	}
+	return time.Duration(rank)*p.getStallTimeout()/6 + time.Duration(fullSize/uint64(p.UploadRate))*time.Second/8
+}
