@@ -1,0 +1,210 @@
+// Package testcluster runs real member processes for tests and injects faults
+// into them. Its methods fail the test on error, so call them from the
+// goroutine of the test that called Start.
+package testcluster
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/latency"
+	"github.com/nilvane/tailrace/internal/teststore"
+	"github.com/nilvane/tailrace/internal/testtool"
+)
+
+const (
+	defaultMemberCount = 3
+	// processTimeout bounds a start or a stop, on a heavily loaded machine.
+	processTimeout = 90 * time.Second
+)
+
+// Options configures Start. The zero value is three members on the development
+// store, without latency.
+type Options struct {
+	MemberCount int
+	Store       teststore.Kind
+	// Faults applies from before the members start.
+	Faults      *devstore.Faults
+	SegmentSize uint64
+	ServeFlags  []string
+	// ProxyPeerLinks routes peer traffic through this process, which CutPeerLink needs.
+	ProxyPeerLinks bool
+}
+
+// NewReferenceFaults returns the store of the reference load: 20-80 ms, and 1
+// unknown outcome in 1,000 mutations.
+func NewReferenceFaults(t testing.TB) *devstore.Faults {
+	t.Helper()
+	distribution, err := latency.Parse("uniform:20ms-80ms")
+	require.NoError(t, err)
+	return &devstore.Faults{Latency: distribution, UnknownRate: 0.001}
+}
+
+// Cluster is a store and its members. It stops when the test ends.
+type Cluster struct {
+	Store   *teststore.Server
+	Members []*Member
+
+	t       testing.TB
+	options Options
+	layout  devcluster.Layout
+	network *peerNetwork
+}
+
+// Start returns once all members serve. If the test fails, their logs are kept.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	executable := testtool.BuildTailrace(t)
+	store := teststore.Start(t, options.Store)
+	require.NoError(t, devcluster.InitializeStore(t.Context(), store.Endpoint, cmp.Or(options.SegmentSize, cluster.DefaultSegmentSize)))
+	if options.Faults != nil {
+		store.UpdateFaults(t, func(faults *devstore.Faults) { *faults = *options.Faults })
+	}
+	directory, err := os.MkdirTemp("", "tailrace-test-")
+	require.NoError(t, err)
+	c := &Cluster{
+		Store: store, t: t, options: options, network: newPeerNetwork(),
+		layout: devcluster.Layout{Executable: executable, Directory: directory, StoreEndpoint: store.Endpoint},
+	}
+	t.Cleanup(c.shutDown)
+	for range cmp.Or(options.MemberCount, defaultMemberCount) {
+		c.AddMember()
+	}
+	c.WaitReady()
+	return c
+}
+
+func (c *Cluster) shutDown() {
+	for _, member := range c.Members {
+		if member.process != nil {
+			member.reportCrash()
+			member.process.Kill()
+		}
+	}
+	c.network.close()
+	if !c.t.Failed() {
+		require.NoError(c.t, os.RemoveAll(c.layout.Directory))
+		return
+	}
+	for _, member := range c.Members {
+		c.t.Logf("last lines of %s:\n%s", member.LogPath, devcluster.ReadLogTail(member.LogPath))
+		require.NoError(c.t, os.RemoveAll(member.DataDirectory))
+	}
+	c.t.Logf("logs are kept in %s", filepath.Join(c.layout.Directory, "logs"))
+}
+
+// AddMember starts another member and does not wait for it.
+func (c *Cluster) AddMember() *Member {
+	c.t.Helper()
+	index := len(c.Members)
+	name := devcluster.FormatMemberName(index)
+	member := &Member{
+		Name: name, Zone: devcluster.FormatZone(index), Address: teststore.ReserveAddress(c.t),
+		DataDirectory: c.layout.GetDataDirectory(name), LogPath: c.layout.GetLogPath(name),
+		ServeFlags: slices.Clone(c.options.ServeFlags), cluster: c, index: index,
+	}
+	if c.options.ProxyPeerLinks {
+		peerAddress := teststore.ReserveAddress(c.t)
+		proxyAddress, err := c.network.startProxy(member, peerAddress)
+		require.NoError(c.t, err)
+		member.ServeFlags = append(member.ServeFlags, "--listen-peer-urls", "https://"+peerAddress, "--advertise-peer-urls", "https://"+proxyAddress)
+	}
+	c.Members = append(c.Members, member)
+	member.Start()
+	return member
+}
+
+// WaitReady waits until every member serves.
+func (c *Cluster) WaitReady() {
+	c.t.Helper()
+	for _, member := range c.Members {
+		member.WaitReady()
+	}
+}
+
+// Endpoints returns the client URLs of all members.
+func (c *Cluster) Endpoints() []string {
+	var endpoints []string
+	for _, member := range c.Members {
+		endpoints = append(endpoints, member.Endpoint())
+	}
+	return endpoints
+}
+
+// NewClient returns a client of all members that is closed when the test ends.
+func (c *Cluster) NewClient() *clientv3.Client {
+	c.t.Helper()
+	return c.newClient(c.Endpoints())
+}
+
+func (c *Cluster) newClient(endpoints []string) *clientv3.Client {
+	c.t.Helper()
+	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop(), Context: context.Background()})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = client.Close() }) // The test may have closed it.
+	return client
+}
+
+// CutFromStore makes every store request of members fail; with no member
+// given, those of every client. It needs the development store.
+func (c *Cluster) CutFromStore(failure devstore.Failure, members ...*Member) {
+	c.t.Helper()
+	c.Store.UpdateFaults(c.t, func(faults *devstore.Faults) {
+		if faults.Outages == nil {
+			faults.Outages = map[string]devstore.Failure{}
+		}
+		if len(members) == 0 {
+			faults.Outages[devstore.AllClients] = failure
+		}
+		for _, member := range members {
+			faults.Outages[member.Name] = failure
+		}
+	})
+}
+
+// HealStore ends all outages.
+func (c *Cluster) HealStore() {
+	c.t.Helper()
+	c.Store.UpdateFaults(c.t, func(faults *devstore.Faults) { faults.Outages = nil })
+}
+
+// CutPeerLink silently stops messages from sender to receiver. The opposite
+// direction is unaffected.
+func (c *Cluster) CutPeerLink(sender, receiver *Member) {
+	c.t.Helper()
+	require.True(c.t, c.options.ProxyPeerLinks, "CutPeerLink needs Options.ProxyPeerLinks")
+	c.network.cutLink(sender, receiver)
+}
+
+// CutFromPeers cuts both directions of every link of members.
+func (c *Cluster) CutFromPeers(members ...*Member) {
+	c.t.Helper()
+	for _, member := range members {
+		for _, other := range c.Members {
+			if other != member {
+				c.CutPeerLink(member, other)
+				c.CutPeerLink(other, member)
+			}
+		}
+	}
+}
+
+// HealPeerLinks restores all peer links.
+func (c *Cluster) HealPeerLinks() { c.network.healLinks() }
+
+// GetPeerByteCount returns how many bytes the proxy has forwarded from sender to receiver.
+func (c *Cluster) GetPeerByteCount(sender, receiver *Member) int64 {
+	return c.network.getByteCount(sender, receiver)
+}
