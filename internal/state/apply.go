@@ -1,0 +1,263 @@
+package state
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/checkpoint/catalog"
+	"github.com/nilvane/tailrace/internal/codec"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+// maxWriteResponseBytes bounds the memory that the response of one write takes.
+const maxWriteResponseBytes = 512 << 20
+
+// applier is the writer's state.
+//
+// Apply is a pure function of the log because each field is either restored by
+// Open or a cache, periodic work runs per entry and not per call, and the
+// response budget decides only what is read, never what is written or hashed.
+// The store has no rollback, so a command makes every check before its first write.
+type applier struct {
+	snapshot
+	batches batchSet
+	marks   []historyMark
+	leases  map[int64]*leaseState
+
+	// The fields below are valid during one call of Apply.
+	batch        *mvcc.Batch
+	leaseChanges []LeaseChange
+
+	// The fields below are valid during one command.
+	query    query
+	identity auth.Identity
+	scratch  codec.Writer
+}
+
+// Apply applies consecutive entries, from Position()+1 on, in one atomic write.
+// An error is local to this member and permanent.
+func (m *Machine) Apply(entries []Entry) (Applied, error) {
+	if m.applyErr != nil {
+		return Applied{}, m.applyErr
+	}
+	applied, err := m.commitEntries(entries)
+	if err != nil {
+		m.applyErr = fmt.Errorf("apply after position %d: %w", m.Position(), err)
+		return Applied{}, m.applyErr
+	}
+	return applied, nil
+}
+
+func (m *Machine) commitEntries(entries []Entry) (Applied, error) {
+	batch, err := m.store.NewBatch()
+	if err != nil {
+		return Applied{}, err
+	}
+	defer batch.Close()
+	a := &m.applier
+	a.batch, a.query.reader, a.leaseChanges = batch, batch, nil
+	applied := Applied{Hashes: make([]uint64, len(entries))}
+	for i := range entries {
+		if err := a.applyEntry(&entries[i], &applied); err != nil {
+			return Applied{}, err
+		}
+		applied.Hashes[i] = a.hash
+	}
+	writeRecord(batch, []byte{prefixProgress}, a.progress.encode)
+	writeRecord(batch, []byte{prefixBatches}, a.batches.encode)
+	m.newestAuth.Store(a.auth)
+	if applied.Events, err = batch.Commit(); err != nil {
+		return Applied{}, err
+	}
+	m.committed.Store(new(a.snapshot))
+	applied.Leases = a.newLeaseChanges(a.leaseChanges)
+	return applied, nil
+}
+
+func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
+	if entry.Position != a.position+1 {
+		return fmt.Errorf("entry has position %d, expected %d", entry.Position, a.position+1)
+	}
+	a.position, a.logTime = entry.Position, max(a.logTime, entry.Timestamp)
+	a.batches.removeExpired(a.logTime)
+	if err := a.evictResponses(); err != nil {
+		return err
+	}
+	if err := a.compactHistory(); err != nil {
+		return err
+	}
+	for i := range entry.Batches {
+		batch := &entry.Batches[i]
+		outcome, err := a.applyBatch(batch)
+		if err != nil {
+			return err
+		}
+		a.updateHash(int64(batch.Incarnation), int64(batch.Sequence), int64(outcome.Status))
+		if batch.NeedsResults {
+			applied.Outcomes = append(applied.Outcomes, outcome)
+		}
+	}
+	stats := a.batch.Stats()
+	a.updateHash(int64(a.position), a.logTime, stats.CompactedRevision, stats.KeyCount, a.getUsedBytes(stats), a.responseCount)
+	return nil
+}
+
+func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
+	outcome := Outcome{Incarnation: batch.Incarnation, Sequence: batch.Sequence, Status: BatchApplied}
+	switch {
+	case batch.ExpiresAt < a.logTime:
+		outcome.Status = BatchExpired
+		return outcome, nil
+	case !a.batches.insert(batch.Incarnation, batch.Sequence, batch.ExpiresAt):
+		outcome.Status = BatchDuplicate
+		return outcome, nil
+	}
+	budget := noResponse
+	if batch.NeedsResults {
+		budget, outcome.Results = maxWriteResponseBytes, make([]Result, len(batch.Commands))
+	}
+	for i := range batch.Commands {
+		a.query.budget = responseBudget{limit: budget}
+		response, err := a.applyCommand(&batch.Commands[i])
+		if err != nil && !isClientError(err) {
+			return Outcome{}, err
+		}
+		revision := a.batch.EndTransaction()
+		a.updateHash(revision)
+		if batch.NeedsResults {
+			outcome.Results[i] = a.newResult(response, err, revision)
+		}
+	}
+	return outcome, nil
+}
+
+func (a *applier) newResult(response proto.Message, err error, revision int64) Result {
+	switch {
+	case err != nil:
+		return Result{Err: err}
+	case a.query.budget.isExceeded():
+		return Result{Err: newLostResponseError(revision, "its response is too large")}
+	}
+	return Result{Response: response}
+}
+
+// newLostResponseError uses a code that no client retries or mistakes for a refusal.
+func newLostResponseError(revision int64, reason string) error {
+	return status.Errorf(codes.AlreadyExists, "tailrace: request was processed at revision %d, but %s", revision, reason)
+}
+
+func (a *applier) applyCommand(c *command.Command) (proto.Message, error) {
+	a.identity = c.Identity
+	err := c.Validate()
+	if err == nil {
+		err = a.authorize(c)
+	}
+	if err != nil {
+		a.hashError(err)
+		return nil, err
+	}
+	if kind := c.Kind(); c.RequestID != "" && kind <= command.KindAuth && kind != command.KindLeaseRenew {
+		return a.executeOnce(c)
+	}
+	return a.execute(c)
+}
+
+// execute runs an authorized command. The response is meaningful only if the
+// error is nil and the response budget is not exceeded.
+func (a *applier) execute(c *command.Command) (proto.Message, error) {
+	response, err := a.dispatch(c)
+	if err != nil {
+		a.hashError(err)
+	}
+	return response, err
+}
+
+func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
+	if err := a.checkAlarms(c); err != nil {
+		return nil, err
+	}
+	switch c.Kind() {
+	case command.KindPut:
+		if err := a.checkPut(c.Put); err != nil {
+			return nil, err
+		}
+		return a.executePut(c.Put)
+	case command.KindDeleteRange:
+		return a.executeDeleteRange(c.DeleteRange)
+	case command.KindTxn:
+		return a.query.executeTxn(c.Txn, a)
+	case command.KindCompact:
+		return &pb.CompactionResponse{Header: a.query.newHeader()}, a.batch.Compact(c.Compact.Revision)
+	case command.KindLeaseGrant:
+		return a.grantLease(c.LeaseGrant)
+	case command.KindLeaseRevoke:
+		err := a.revokeLease(c.LeaseRevoke.ID)
+		return &pb.LeaseRevokeResponse{Header: a.query.newHeader()}, err
+	case command.KindLeaseRenew:
+		return a.executeRenew(c.LeaseRenew.ID), nil
+	case command.KindAlarm:
+		return a.executeAlarm(c.Alarm)
+	case command.KindAuth:
+		return c.Auth.NewResponse(a.query.newHeader()), a.updateAuth(c.Auth)
+	case command.KindLeaseExpire:
+		return nil, a.expireLeases(c.LeaseExpire)
+	case command.KindLeaseTick:
+		a.advanceLeaseClock(c.LeaseTick)
+	case command.KindSettings:
+		a.settings = *c.Settings
+		a.writeHashedRecord([]byte{prefixSettings}, a.settings.Encode)
+	case command.KindCheckpoint:
+		if a.catalog.Apply(*c.Checkpoint, a.logTime) {
+			a.writeHashedRecord([]byte{prefixCatalog}, func(w *codec.Writer) { w.WriteBytes(a.catalog.Encode()) })
+		}
+	case command.KindInvalid:
+		return nil, status.Error(codes.InvalidArgument, "tailrace: empty command")
+	}
+	return nil, nil
+}
+
+func (a *applier) updateAuth(operation *auth.Operation) error {
+	next, err := a.auth.Apply(operation)
+	if err != nil {
+		return err
+	}
+	a.auth = next
+	a.writeHashedRecord([]byte{prefixAuth}, next.Encode)
+	return nil
+}
+
+func (a *applier) decodeCatalog(r *codec.Reader) {
+	var err error
+	if a.catalog, err = catalog.Decode(r.ReadBytes()); err != nil {
+		r.Fail(err)
+	}
+}
+
+// updateHash folds values into the running hash. Each step is a bijection of the
+// hash, so a difference between members persists.
+func (a *applier) updateHash(values ...int64) {
+	for _, value := range values {
+		a.hash = bits.RotateLeft64((a.hash^uint64(value))*0x9e3779b97f4a7c15, 31) + 1
+	}
+}
+
+func (a *applier) hashError(err error) {
+	a.updateHash(int64(status.Code(err)))
+}
+
+func hashBytes(data []byte) int64 { return int64(xxhash.Sum64(data)) }
+
+func (a *applier) writeHashedRecord(key []byte, encode func(*codec.Writer)) {
+	writeRecord(a.batch, key, func(w *codec.Writer) {
+		encode(w)
+		a.updateHash(hashBytes(key), hashBytes(*w))
+	})
+}

@@ -1,0 +1,239 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/codec"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/keyrange"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+// An expiry is void once it is further than both limits from its proposer's
+// state. Positions alone are too short under load, where they advance 100 times a
+// second; log time alone fails on an idle cluster, where it stands still.
+const (
+	expiryPositionLimit = 16
+	expiryMillisLimit   = 3000
+)
+
+// ClockNotStarted is the ClockStart of a lease that was renewed after the last tick.
+const ClockNotStarted = -1
+
+// Lease is the replicated state of a lease.
+type Lease struct {
+	ID int64
+	// TTL is in seconds.
+	TTL int64
+	// RenewedPosition is the position of the grant or the last renewal.
+	RenewedPosition uint64
+	// ClockStart is LeaseClock.Millis after the first tick that followed the renewal.
+	ClockStart int64
+}
+
+// LeaseClock tells a member that did not see a renewal how old it is at least.
+// Each tick adds a duration that a member measured after it applied the previous
+// tick, so the clock never runs faster than real time.
+type LeaseClock struct {
+	TickCount uint64
+	Millis    int64
+}
+
+// LeaseChange is the new state of a lease, or its removal.
+type LeaseChange struct {
+	Lease
+	IsRemoved bool
+}
+
+// LeaseChanges brings a member's lease timers up to Position.
+type LeaseChanges struct {
+	Position uint64
+	LogTime  int64
+	Clock    LeaseClock
+	Changes  []LeaseChange
+}
+
+// leaseWriter is a user under one version of the permissions.
+type leaseWriter struct {
+	permissions *auth.State
+	user        string
+}
+
+type leaseState struct {
+	Lease
+	// authorized caches who may write every attached key, so that a put does
+	// not scan them. It never changes a decision.
+	authorized leaseWriter
+}
+
+func (l *Lease) encode(w *codec.Writer) {
+	w.WriteInt(l.TTL)
+	w.WriteUint(l.RenewedPosition)
+	w.WriteInt(l.ClockStart)
+}
+
+func (l *Lease) decode(r *codec.Reader) {
+	l.TTL, l.RenewedPosition, l.ClockStart = r.ReadInt(), r.ReadUint(), r.ReadInt()
+}
+
+func scanLeases(reader mvcc.Reader, visit func(Lease)) error {
+	return scanRecords(reader, []byte{prefixLease}, []byte{prefixLease + 1}, func(key, value []byte) error {
+		lease := Lease{ID: int64(binary.BigEndian.Uint64(key[1:]))}
+		if err := decodeRecord(key, value, lease.decode); err != nil {
+			return err
+		}
+		visit(lease)
+		return nil
+	})
+}
+
+// allAttachments is the metadata range of the keys attached to any lease.
+var allAttachments = keyrange.Range{Key: []byte{prefixAttachment}, End: []byte{prefixAttachment + 1}}
+
+// getAttachmentRange returns the metadata range of the keys attached to one lease.
+func getAttachmentRange(id int64) keyrange.Range {
+	attachments := keyrange.Range{Key: formatLeaseKey(prefixAttachment, id, nil), End: allAttachments.End}
+	if id != -1 {
+		attachments.End = formatLeaseKey(prefixAttachment, int64(uint64(id)+1), nil)
+	}
+	return attachments
+}
+
+// scanAttachedKeys visits keys in key order. A key is valid only during the call.
+func scanAttachedKeys(reader mvcc.Reader, attachments keyrange.Range, visit func(key []byte) error) error {
+	return scanRecords(reader, attachments.Key, attachments.End, func(key, _ []byte) error { return visit(key[leaseKeySize:]) })
+}
+
+// SnapshotLeases returns every lease as a change. It must not run concurrently with Apply.
+func (m *Machine) SnapshotLeases() LeaseChanges {
+	var changes []LeaseChange
+	for _, lease := range m.applier.selectLeases(func(*leaseState) bool { return true }) {
+		changes = append(changes, LeaseChange{Lease: lease.Lease})
+	}
+	return m.applier.newLeaseChanges(changes)
+}
+
+func (a *applier) newLeaseChanges(changes []LeaseChange) LeaseChanges {
+	return LeaseChanges{Position: a.position, LogTime: a.logTime, Clock: a.leaseClock, Changes: changes}
+}
+
+// selectLeases returns the matching leases in ID order.
+func (a *applier) selectLeases(matches func(*leaseState) bool) []*leaseState {
+	var selected []*leaseState
+	for _, lease := range a.leases {
+		if matches(lease) {
+			selected = append(selected, lease)
+		}
+	}
+	slices.SortFunc(selected, func(x, y *leaseState) int { return cmp.Compare(x.ID, y.ID) })
+	return selected
+}
+
+func (a *applier) attachKey(id int64, key []byte) {
+	if id == 0 {
+		return
+	}
+	a.batch.SetMetadata(formatLeaseKey(prefixAttachment, id, key), nil)
+	if lease := a.leases[id]; lease != nil && lease.authorized.user != a.identity.User {
+		lease.authorized = leaseWriter{}
+	}
+}
+
+func (a *applier) detachKey(id int64, key []byte) {
+	if id != 0 {
+		a.batch.DeleteMetadata(formatLeaseKey(prefixAttachment, id, key))
+	}
+}
+
+func (a *applier) storeLease(lease *leaseState) {
+	a.writeHashedRecord(formatLeaseKey(prefixLease, lease.ID, nil), lease.encode)
+	a.leaseChanges = append(a.leaseChanges, LeaseChange{Lease: lease.Lease})
+}
+
+func (a *applier) grantLease(request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	id := request.ID
+	if a.leases[id] != nil {
+		return nil, rpctypes.ErrGRPCLeaseExist
+	}
+	for id == 0 || a.leases[id] != nil {
+		a.updateHash(id)
+		id = int64(a.hash >> 1)
+	}
+	a.leases[id] = &leaseState{Lease: Lease{ID: id, TTL: max(request.TTL, command.MinLeaseTTL)}}
+	a.leaseCount++
+	return &pb.LeaseGrantResponse{Header: a.query.newHeader(), ID: id, TTL: a.renewLease(id)}, nil
+}
+
+// renewLease returns the TTL, or 0 if the lease is missing.
+func (a *applier) renewLease(id int64) int64 {
+	lease := a.leases[id]
+	if lease == nil {
+		return 0
+	}
+	lease.RenewedPosition, lease.ClockStart = a.position, ClockNotStarted
+	a.storeLease(lease)
+	return lease.TTL
+}
+
+func (a *applier) executeRenew(id int64) *pb.LeaseKeepAliveResponse {
+	ttl := a.renewLease(id)
+	if a.query.budget.isExceeded() {
+		return nil
+	}
+	return &pb.LeaseKeepAliveResponse{Header: a.query.newHeader(), ID: id, TTL: ttl}
+}
+
+// revokeLease deletes the attached keys in one revision, in key order.
+func (a *applier) revokeLease(id int64) error {
+	if a.leases[id] == nil {
+		return rpctypes.ErrGRPCLeaseNotFound
+	}
+	delete(a.leases, id)
+	a.leaseCount--
+	a.batch.DeleteMetadata(formatLeaseKey(prefixLease, id, nil))
+	a.leaseChanges = append(a.leaseChanges, LeaseChange{Lease: Lease{ID: id}, IsRemoved: true})
+	a.updateHash(id)
+	return scanAttachedKeys(a.batch, getAttachmentRange(id), func(key []byte) error {
+		_, err := a.batch.DeleteRange(bytes.Clone(key), nil, false, a.recordDeletion)
+		return err
+	})
+}
+
+// expireLeases skips each lease that was renewed, or granted again, after the
+// position that the proposer had applied.
+func (a *applier) expireLeases(expiry *command.LeaseExpire) error {
+	if expiry.Position >= a.position ||
+		a.position-expiry.Position > expiryPositionLimit && a.logTime-expiry.LogTime > expiryMillisLimit {
+		return nil
+	}
+	for _, id := range expiry.IDs {
+		if lease := a.leases[id]; lease == nil || lease.RenewedPosition > expiry.Position {
+			continue
+		}
+		if err := a.revokeLease(id); err != nil {
+			return err
+		}
+		a.batch.EndTransaction()
+	}
+	return nil
+}
+
+func (a *applier) advanceLeaseClock(tick *command.LeaseTick) {
+	if tick.Sequence != a.leaseClock.TickCount {
+		return
+	}
+	a.leaseClock.TickCount++
+	a.leaseClock.Millis += int64(tick.ElapsedMillis)
+	a.updateHash(a.leaseClock.Millis)
+	for _, lease := range a.selectLeases(func(lease *leaseState) bool { return lease.ClockStart == ClockNotStarted }) {
+		lease.ClockStart = a.leaseClock.Millis
+		a.storeLease(lease)
+	}
+}

@@ -1,0 +1,209 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/checkpoint/catalog"
+	"github.com/nilvane/tailrace/internal/codec"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+// Options configures Open. The fields other than ClusterID are those of mvcc.Options.
+type Options struct {
+	ClusterID     uint64
+	Directory     string
+	FS            vfs.FS
+	CacheSize     int64
+	Deterministic bool
+	Logger        *slog.Logger
+	OnFailure     func(error)
+}
+
+// snapshot is the part of the state that readers get from memory. A copy shares
+// only immutable data with the original.
+type snapshot struct {
+	progress
+	settings command.Settings
+	alarms   []alarm
+	auth     *auth.State
+	catalog  catalog.Catalog
+}
+
+// Machine is the state of one member. Apply and SnapshotLeases belong to one
+// task; every other method is safe for concurrent use and never waits for Apply.
+type Machine struct {
+	options Options
+	store   *mvcc.Store
+	applier applier
+	// applyErr makes a failure permanent: the applier's memory is ahead of the store.
+	applyErr error
+
+	// committed is stored after each commit, so a view opened later includes its position.
+	committed atomic.Pointer[snapshot]
+	// newestAuth is stored before each commit, so no view opened earlier is ahead of it.
+	newestAuth atomic.Pointer[auth.State]
+}
+
+// Open opens or creates the state in options.Directory.
+func Open(options Options) (*Machine, error) {
+	store, err := openStore(options, false)
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{options: options, store: store}
+	if err := m.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open state in %s: %w", options.Directory, err), store.Close())
+	}
+	return m, nil
+}
+
+func openStore(options Options, readOnly bool) (*mvcc.Store, error) {
+	return mvcc.Open(mvcc.Options{
+		Directory:     options.Directory,
+		FS:            options.FS,
+		CacheSize:     options.CacheSize,
+		Deterministic: options.Deterministic,
+		ReadOnly:      readOnly,
+		Logger:        options.Logger,
+		OnFailure:     options.OnFailure,
+	})
+}
+
+func readProgress(reader mvcc.Reader, clusterID uint64) (progress, error) {
+	stored := progress{clusterID: clusterID, hash: clusterID}
+	if _, err := readRecord(reader, []byte{prefixProgress}, stored.decode); err != nil {
+		return progress{}, err
+	}
+	if stored.clusterID != clusterID {
+		return progress{}, fmt.Errorf("%w: it has cluster ID %x, expected %x", ErrWrongCluster, stored.clusterID, clusterID)
+	}
+	return stored, nil
+}
+
+func (m *Machine) load() error {
+	view, err := m.store.NewView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	a := &m.applier
+	a.settings, a.auth, a.leases = command.DefaultSettings(), auth.NewState(), map[int64]*leaseState{}
+	if a.progress, err = readProgress(view, m.options.ClusterID); err != nil {
+		return err
+	}
+	for _, record := range []struct {
+		prefix byte
+		decode func(*codec.Reader)
+	}{
+		{prefixBatches, a.batches.decode},
+		{prefixMarks, a.decodeMarks},
+		{prefixAlarms, a.decodeAlarms},
+		{prefixCatalog, a.decodeCatalog},
+		{prefixSettings, func(r *codec.Reader) { a.settings = command.DecodeSettings(r) }},
+		{prefixAuth, func(r *codec.Reader) { a.auth = auth.DecodeState(r) }},
+	} {
+		if _, err := readRecord(view, []byte{record.prefix}, record.decode); err != nil {
+			return err
+		}
+	}
+	m.newestAuth.Store(a.auth)
+	m.committed.Store(new(a.snapshot))
+	return scanLeases(view, func(lease Lease) { a.leases[lease.ID] = &leaseState{Lease: lease} })
+}
+
+// Close closes the store.
+func (m *Machine) Close() error { return m.store.Close() }
+
+// Flush makes everything applied so far survive a restart.
+func (m *Machine) Flush() error { return m.store.Flush() }
+
+// Checkpoint writes a copy of the state to directory, and returns the position
+// and hash that it reads back from the copy.
+func (m *Machine) Checkpoint(directory string) (position, hash uint64, err error) {
+	if err := m.store.Checkpoint(directory); err != nil {
+		return 0, 0, err
+	}
+	const cacheSize = 1 << 20
+	options := m.options
+	options.Directory, options.CacheSize, options.OnFailure = directory, cacheSize, nil
+	store, err := openStore(options, true)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	view, err := store.NewView()
+	if err != nil {
+		return 0, 0, err
+	}
+	defer view.Close()
+	stored, err := readProgress(view, options.ClusterID)
+	return stored.position, stored.hash, err
+}
+
+// Store returns the underlying store, for reading.
+func (m *Machine) Store() *mvcc.Store { return m.store }
+
+// Position returns the last applied position, or 0.
+func (m *Machine) Position() uint64 { return m.committed.Load().position }
+
+// LogTime returns the greatest timestamp of any applied entry.
+func (m *Machine) LogTime() int64 { return m.committed.Load().logTime }
+
+// Hash returns the running hash of apply results. It depends on the log alone.
+func (m *Machine) Hash() uint64 { return m.committed.Load().hash }
+
+// Revision returns the current revision.
+func (m *Machine) Revision() int64 { return m.store.Revision() }
+
+// Settings returns the current settings.
+func (m *Machine) Settings() command.Settings { return m.committed.Load().settings }
+
+// Auth returns the auth state. The pointer changes whenever the state does.
+func (m *Machine) Auth() *auth.State { return m.committed.Load().auth }
+
+// Catalog returns the checkpoint catalog.
+func (m *Machine) Catalog() catalog.Catalog { return m.committed.Load().catalog }
+
+// LeaseCount returns the number of leases.
+func (m *Machine) LeaseCount() int64 { return m.committed.Load().leaseCount }
+
+// UsedBytes returns the size that is compared with Settings.QuotaBytes.
+func (m *Machine) UsedBytes() int64 { return m.committed.Load().getUsedBytes(m.store.Stats()) }
+
+// Alarms returns the active alarms. An exhausted quota shows as NOSPACE with member ID 0.
+func (m *Machine) Alarms() []*pb.AlarmMember {
+	return m.committed.Load().listAlarms(m.store.Stats(), pb.AlarmType_NONE)
+}
+
+// Prefetch warms the caches for commands that will be applied soon.
+func (m *Machine) Prefetch(commands []command.Command) {
+	var previousKey []byte
+	prefetch := func(key, end []byte) {
+		// A compare-and-swap names its key several times in a row.
+		if len(key) != 0 && len(end) == 0 && !bytes.Equal(key, previousKey) {
+			previousKey = key
+			m.store.Prefetch(key)
+		}
+	}
+	for i := range commands {
+		c := &commands[i]
+		prefetch(c.Put.GetKey(), nil)
+		prefetch(c.DeleteRange.GetKey(), c.DeleteRange.GetRangeEnd())
+		for _, compare := range c.Txn.GetCompare() {
+			prefetch(compare.GetKey(), compare.GetRangeEnd())
+		}
+		for _, operation := range c.Txn.GetSuccess() {
+			prefetch(operation.GetRequestPut().GetKey(), nil)
+			prefetch(operation.GetRequestDeleteRange().GetKey(), operation.GetRequestDeleteRange().GetRangeEnd())
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+const (
+	// keyValueOverhead approximates the memory of a KeyValue without its bytes.
+	keyValueOverhead = 128
+	// noResponse is the budget of a command whose response nobody reads.
+	noResponse int64 = -1
+)
+
+// responseBudget bounds the memory of a response under construction. Until limit
+// is exceeded, peak does not depend on limit.
+type responseBudget struct {
+	limit, used, peak int64
+}
+
+func (b *responseBudget) isExceeded() bool { return b.peak > b.limit }
+
+// charge accounts for keyValue and reports whether it fits.
+func (b *responseBudget) charge(keyValue *mvccpb.KeyValue) bool {
+	b.used += getSize(keyValue)
+	b.peak = max(b.peak, b.used)
+	return !b.isExceeded()
+}
+
+func (b *responseBudget) release(keyValues ...*mvccpb.KeyValue) {
+	for _, keyValue := range keyValues {
+		b.used -= getSize(keyValue)
+	}
+}
+
+func getSize(keyValue *mvccpb.KeyValue) int64 {
+	return int64(keyValueOverhead + len(keyValue.Key) + len(keyValue.Value))
+}
+
+// query evaluates the reading parts of one request, on a view or in the write batch.
+type query struct {
+	reader mvcc.Reader
+	budget responseBudget
+	// path is reused by executeTxn.
+	path []bool
+}
+
+func (q *query) newHeader() *pb.ResponseHeader {
+	return &pb.ResponseHeader{Revision: q.reader.Stats().Revision}
+}
+
+// executeRange returns an incomplete or nil response if the budget is exceeded.
+func (q *query) executeRange(request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if q.budget.isExceeded() {
+		return nil, nil
+	}
+	response := &pb.RangeResponse{Header: q.newHeader()}
+	keys := newStoreQuery(request)
+	var err error
+	switch {
+	case request.CountOnly:
+		response.Count, err = q.reader.Count(keys)
+	case !command.IsKeyOrdered(request) || command.HasRevisionFilter(request):
+		err = q.collectSorted(request, response)
+	case len(keys.End) == 0 && keys.Revision <= 0:
+		var keyValue *mvccpb.KeyValue
+		if keyValue, err = q.reader.Get(keys.Key, keys.KeysOnly); keyValue != nil && q.budget.charge(keyValue) {
+			response.Kvs, response.Count = []*mvccpb.KeyValue{keyValue}, 1
+		}
+	default:
+		err = q.collectInKeyOrder(keys, request.Limit, response)
+	}
+	if err != nil {
+		return nil, err
+	}
+	trimKeyValues(request, response.Kvs)
+	return response, nil
+}
+
+func newStoreQuery(request *pb.RangeRequest) mvcc.Query {
+	return mvcc.Query{Key: request.Key, End: request.RangeEnd, Revision: request.Revision, KeysOnly: request.KeysOnly}
+}
+
+// trimKeyValues removes what etcd 3.7 omits from a keys-only response: the value,
+// and also the lease unless the keys are sorted by value.
+func trimKeyValues(request *pb.RangeRequest, keyValues []*mvccpb.KeyValue) {
+	if !request.KeysOnly {
+		return
+	}
+	for _, keyValue := range keyValues {
+		keyValue.Value = nil
+		if request.SortTarget != pb.RangeRequest_VALUE {
+			keyValue.Lease = 0
+		}
+	}
+}
+
+func (q *query) collectInKeyOrder(keys mvcc.Query, limit int64, response *pb.RangeResponse) error {
+	err := q.reader.Scan(keys, func(keyValue *mvccpb.KeyValue) bool {
+		response.Kvs = append(response.Kvs, keyValue)
+		return q.budget.charge(keyValue) && int64(len(response.Kvs)) != limit
+	})
+	response.Count = int64(len(response.Kvs))
+	if err == nil && limit > 0 && response.Count == limit {
+		response.Count, err = q.reader.Count(keys)
+		response.More = response.Count > limit
+	}
+	return err
+}
+
+// collectSorted holds at most twice the limit in memory, and reads only the
+// values that it returns or sorts by. Equal sort keys stay in key order.
+func (q *query) collectSorted(request *pb.RangeRequest, response *pb.RangeResponse) error {
+	keys := newStoreQuery(request)
+	defersValues := request.SortTarget != pb.RangeRequest_VALUE && !request.KeysOnly && request.Limit > 0
+	keys.KeysOnly = request.SortTarget != pb.RangeRequest_VALUE && (request.KeysOnly || defersValues)
+	sortAndTruncate := func() {
+		slices.SortStableFunc(response.Kvs, func(a, b *mvccpb.KeyValue) int {
+			if request.SortOrder == pb.RangeRequest_DESCEND {
+				a, b = b, a
+			}
+			return compareSortKeys(request.SortTarget, a, b)
+		})
+		if request.Limit > 0 && int64(len(response.Kvs)) > request.Limit {
+			q.budget.release(response.Kvs[request.Limit:]...)
+			response.Kvs, response.More = response.Kvs[:request.Limit], true
+		}
+	}
+	if err := q.reader.Scan(keys, func(keyValue *mvccpb.KeyValue) bool {
+		response.Count++
+		if !isWithin(keyValue.ModRevision, request.MinModRevision, request.MaxModRevision) ||
+			!isWithin(keyValue.CreateRevision, request.MinCreateRevision, request.MaxCreateRevision) {
+			return true
+		}
+		if request.Limit > 0 && int64(len(response.Kvs))/2 >= request.Limit {
+			sortAndTruncate()
+		}
+		response.Kvs = append(response.Kvs, keyValue)
+		return q.budget.charge(keyValue)
+	}); err != nil {
+		return err
+	}
+	sortAndTruncate()
+	if defersValues {
+		return q.loadValues(response.Kvs, request.Revision)
+	}
+	return nil
+}
+
+func (q *query) loadValues(keyValues []*mvccpb.KeyValue, revision int64) error {
+	for _, keyValue := range keyValues {
+		if q.budget.isExceeded() {
+			break
+		}
+		if err := q.reader.Scan(mvcc.Query{Key: keyValue.Key, Revision: revision}, func(loaded *mvccpb.KeyValue) bool {
+			q.budget.release(keyValue)
+			keyValue.Value = loaded.Value
+			return q.budget.charge(keyValue)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isWithin treats a bound of 0 as absent.
+func isWithin(revision, lowest, highest int64) bool {
+	return revision >= lowest && (highest == 0 || revision <= highest)
+}
+
+func compareSortKeys(target pb.RangeRequest_SortTarget, a, b *mvccpb.KeyValue) int {
+	switch target {
+	case pb.RangeRequest_VERSION:
+		return cmp.Compare(a.Version, b.Version)
+	case pb.RangeRequest_CREATE:
+		return cmp.Compare(a.CreateRevision, b.CreateRevision)
+	case pb.RangeRequest_MOD:
+		return cmp.Compare(a.ModRevision, b.ModRevision)
+	case pb.RangeRequest_VALUE:
+		return bytes.Compare(a.Value, b.Value)
+	default:
+		return bytes.Compare(a.Key, b.Key)
+	}
+}

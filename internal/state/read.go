@@ -1,0 +1,202 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+// streamChunkBytes is the size at which RangeStream ends a chunk.
+const streamChunkBytes = 1 << 20
+
+// openView returns a view that authorize permits. If the auth state changes
+// meanwhile, both the older and the newer state must permit it, so that the
+// permission held at the view's revision.
+func (m *Machine) openView(authorize func(*auth.State, mvcc.Reader) error) (*mvcc.View, error) {
+	older := m.Auth()
+	view, err := m.store.NewView()
+	if err != nil {
+		return nil, err
+	}
+	newer := m.newestAuth.Load()
+	if older.IsEnabled() {
+		err = authorize(older, view)
+	}
+	if err == nil && newer != older && newer.IsEnabled() {
+		err = authorize(newer, view)
+	}
+	if err != nil {
+		view.Close()
+		return nil, err
+	}
+	return view, nil
+}
+
+func (m *Machine) openRangeView(identity auth.Identity, request *pb.RangeRequest) (*mvcc.View, error) {
+	return m.openView(func(permissions *auth.State, _ mvcc.Reader) error {
+		return permissions.CheckRead(identity, request.Key, request.RangeEnd)
+	})
+}
+
+func newReadQuery(view *mvcc.View, maxBytes int64) query {
+	return query{reader: view, budget: responseBudget{limit: cmp.Or(maxBytes, math.MaxInt64)}}
+}
+
+// Range answers a validated request from the applied state. It returns
+// ErrResponseTooLarge once it holds more than maxBytes, unless that is 0.
+func (m *Machine) Range(identity auth.Identity, request *pb.RangeRequest, maxBytes int64) (*pb.RangeResponse, error) {
+	view, err := m.openRangeView(identity, request)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	q := newReadQuery(view, maxBytes)
+	response, err := q.executeRange(request)
+	if err == nil && q.budget.isExceeded() {
+		return nil, ErrResponseTooLarge
+	}
+	return response, err
+}
+
+// Txn answers a validated, read-only transaction. maxBytes is as in Range.
+func (m *Machine) Txn(identity auth.Identity, request *pb.TxnRequest, maxBytes int64) (*pb.TxnResponse, error) {
+	if !command.IsReadOnlyTxn(request) {
+		return nil, status.Error(codes.Internal, "tailrace: a transaction that may write must go through the log")
+	}
+	view, err := m.openView(func(permissions *auth.State, _ mvcc.Reader) error {
+		return authorizeTxn(permissions, identity, request, nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	q := newReadQuery(view, maxBytes)
+	response, err := q.executeTxn(request, nil)
+	if err == nil && q.budget.isExceeded() {
+		return nil, ErrResponseTooLarge
+	}
+	return response, err
+}
+
+// RangeStream sends the answer to a validated request in chunks of one revision.
+// Only the last has Header, Count and More. No view is open during send, so a
+// slow client holds nothing back, and a compaction may end its stream.
+func (m *Machine) RangeStream(identity auth.Identity, request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
+	if request.CountOnly || len(request.RangeEnd) == 0 {
+		response, err := m.Range(identity, request, 0)
+		if err != nil {
+			return err
+		}
+		return send(response)
+	}
+	stream := rangeStream{request: request, remaining: newStoreQuery(request)}
+	for {
+		view, err := m.openRangeView(identity, request)
+		if err != nil {
+			return err
+		}
+		chunk, err := stream.readChunk(view)
+		view.Close()
+		if err != nil {
+			return err
+		}
+		isLast := chunk.Header != nil
+		if err := send(chunk); err != nil || isLast {
+			return err
+		}
+	}
+}
+
+type rangeStream struct {
+	request   *pb.RangeRequest
+	remaining mvcc.Query
+	// revision is the current revision when the stream began.
+	revision  int64
+	sentCount int64
+}
+
+func (s *rangeStream) readChunk(view *mvcc.View) (*pb.RangeResponse, error) {
+	if s.revision == 0 {
+		s.revision = view.Stats().Revision
+	}
+	if s.remaining.Revision <= 0 {
+		s.remaining.Revision = s.revision
+	}
+	chunk := &pb.RangeResponse{}
+	budget := responseBudget{limit: streamChunkBytes}
+	isAtLimit := false
+	if err := view.Scan(s.remaining, func(keyValue *mvccpb.KeyValue) bool {
+		chunk.Kvs = append(chunk.Kvs, keyValue)
+		s.sentCount++
+		isAtLimit = s.sentCount == s.request.Limit
+		return !isAtLimit && budget.charge(keyValue)
+	}); err != nil {
+		return nil, err
+	}
+	trimKeyValues(s.request, chunk.Kvs)
+	if len(chunk.Kvs) != 0 {
+		s.remaining.Key = slices.Concat(chunk.Kvs[len(chunk.Kvs)-1].Key, []byte{0})
+	}
+	if budget.isExceeded() {
+		return chunk, nil
+	}
+	chunk.Header, chunk.Count = &pb.ResponseHeader{Revision: s.revision}, s.sentCount
+	if !isAtLimit {
+		return chunk, nil
+	}
+	unsentCount, err := view.Count(s.remaining)
+	chunk.Count, chunk.More = s.sentCount+unsentCount, unsentCount > 0
+	return chunk, err
+}
+
+// LeaseTimeToLive describes a lease. TTL is -1 if it is missing, and otherwise
+// the granted TTL: only the member's timers know the remaining time.
+func (m *Machine) LeaseTimeToLive(identity auth.Identity, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	view, err := m.openView(func(permissions *auth.State, reader mvcc.Reader) error {
+		if !request.Keys {
+			return permissions.CheckAuthenticated(identity)
+		}
+		return authorizeAttachedKeys(permissions, identity, reader, getAttachmentRange(request.ID), permissions.CheckRead)
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	response := &pb.LeaseTimeToLiveResponse{Header: &pb.ResponseHeader{Revision: view.Stats().Revision}, ID: request.ID, TTL: -1}
+	var lease Lease
+	found, err := readRecord(view, formatLeaseKey(prefixLease, request.ID, nil), lease.decode)
+	if err != nil || !found {
+		return response, err
+	}
+	response.TTL, response.GrantedTTL = lease.TTL, lease.TTL
+	if request.Keys {
+		err = scanAttachedKeys(view, getAttachmentRange(request.ID), func(key []byte) error {
+			response.Keys = append(response.Keys, slices.Clone(key))
+			return nil
+		})
+	}
+	return response, err
+}
+
+// LeaseLeases lists all leases.
+func (m *Machine) LeaseLeases(identity auth.Identity) (*pb.LeaseLeasesResponse, error) {
+	view, err := m.openView(func(permissions *auth.State, reader mvcc.Reader) error {
+		return authorizeAttachedKeys(permissions, identity, reader, allAttachments, permissions.CheckRead)
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	response := &pb.LeaseLeasesResponse{Header: &pb.ResponseHeader{Revision: view.Stats().Revision}}
+	err = scanLeases(view, func(lease Lease) { response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID}) })
+	return response, err
+}

@@ -1,0 +1,84 @@
+// Package state is the deterministic state machine that the log drives: keys,
+// transactions, leases, request IDs, auth, settings and the checkpoint catalog.
+package state
+
+import (
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+var (
+	// ErrWrongCluster reports a directory that holds the state of another cluster.
+	ErrWrongCluster = errors.New("data directory belongs to another cluster")
+	// ErrResponseTooLarge reports a read that collected more than its maxBytes.
+	ErrResponseTooLarge = status.Error(codes.ResourceExhausted,
+		"tailrace: response is too large; set a limit or use RangeStream")
+)
+
+// Entry is one decoded position of the log.
+type Entry struct {
+	Position uint64
+	// Timestamp is in Unix milliseconds. Log time is its running maximum.
+	Timestamp int64
+	Batches   []Batch
+}
+
+// Batch is a list of commands that applies at most once, and only while log
+// time is at most ExpiresAt.
+type Batch struct {
+	Incarnation, Sequence uint64
+	ExpiresAt             int64
+	Commands              []command.Command
+	// NeedsResults selects the batch for Applied.Outcomes. It is local to the
+	// member and has no influence on the state.
+	NeedsResults bool
+}
+
+// BatchStatus says what Apply did with one occurrence of a batch.
+type BatchStatus uint8
+
+// BatchExpired takes precedence over BatchDuplicate, so it does not prove that
+// no earlier occurrence was applied.
+const (
+	BatchApplied BatchStatus = iota + 1
+	BatchDuplicate
+	BatchExpired
+)
+
+// Outcome describes one occurrence of a batch.
+type Outcome struct {
+	Incarnation, Sequence uint64
+	Status                BatchStatus
+	// Results has one element per command if Status is BatchApplied.
+	Results []Result
+}
+
+// Result is the answer to a command.
+type Result struct {
+	// Response is the response of the command's RPC, with only Revision set in
+	// its header. It is nil on error, and for commands that only members propose.
+	Response proto.Message
+	// Err is a gRPC status error.
+	Err error
+}
+
+// Applied is what one call of Apply did, in log order.
+type Applied struct {
+	Outcomes []Outcome
+	Events   []mvcc.Event
+	Leases   LeaseChanges
+	// Hashes holds the running hash after each entry.
+	Hashes []uint64
+}
+
+// isClientError tells a refusal, which every member decides alike, from a local failure.
+func isClientError(err error) bool {
+	_, isStatus := err.(interface{ GRPCStatus() *status.Status })
+	return isStatus
+}
