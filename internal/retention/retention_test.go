@@ -1,0 +1,173 @@
+package retention
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/simulation/simscheduler"
+	"github.com/nilvane/tailrace/internal/simulation/simstore"
+)
+
+const (
+	testSegmentSize = 4
+	testTail        = 20
+	testRetention   = time.Minute
+)
+
+type fixture struct {
+	t          *testing.T
+	simulation *simscheduler.Simulation
+	bucket     *simstore.Bucket
+	client     *simstore.Client
+}
+
+// runFixture starts with positions 1 to testTail, all older than the retention.
+func runFixture(t *testing.T, seed uint64, test func(ctx context.Context, f fixture)) {
+	simulation := simscheduler.New(seed)
+	defer simulation.Close()
+	bucket := simstore.NewBucket(simulation)
+	f := fixture{t, simulation, bucket, bucket.NewClient(simulation)}
+	require.NoError(t, simulation.Run(func(ctx context.Context) {
+		for position := range uint64(testTail) {
+			bucket.Set(sharedlog.FormatKey(position+1), []byte("entry"))
+		}
+		f.sleepFor(ctx, 2*testRetention)
+		test(ctx, f)
+	}))
+}
+
+func (f fixture) sleepFor(ctx context.Context, duration time.Duration) {
+	require.NoError(f.t, f.simulation.Sleep(ctx, duration))
+}
+
+func (f fixture) openPins(fs vfs.FS) *Pins {
+	pins, err := OpenPins(PinsConfig{Scheduler: f.simulation, Store: f.client, FS: fs, Directory: "pins", Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(f.t, err)
+	return pins
+}
+
+func (f fixture) acquirePin(ctx context.Context, pins *Pins, segment uint64) bool {
+	isValid, err := pins.Acquire(ctx, segment)
+	require.NoError(f.t, err)
+	return isValid
+}
+
+func (f fixture) newCollector() *Collector {
+	return NewCollector(CollectorConfig{
+		Scheduler: f.simulation, Store: f.client, Logger: slog.New(slog.DiscardHandler), SegmentSize: testSegmentSize, LogRetention: testRetention,
+	})
+}
+
+// describeLog has one character for each position: an entry (e), a tombstone (t) or a vacancy (-).
+func (f fixture) describeLog() string {
+	description := []byte(strings.Repeat("-", testTail))
+	for index := range description {
+		if body, exists := f.bucket.Lookup(sharedlog.FormatKey(uint64(index + 1))); len(body) > 0 {
+			description[index] = 'e'
+		} else if exists {
+			description[index] = 't'
+		}
+	}
+	return string(description)
+}
+
+func TestCollectDeletesWholeSegmentsBelowFloor(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		require.NoError(t, f.newCollector().Collect(ctx, 14))
+		assert.Equal(t, "-----------eeeeeeeee", f.describeLog())
+		pins := f.openPins(vfs.NewMem())
+		assert.False(t, f.acquirePin(ctx, pins, 2))
+		assert.True(t, f.acquirePin(ctx, pins, 3))
+	})
+}
+
+func TestCollectKeepsEntriesForRetention(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		f.bucket.Set(sharedlog.FormatKey(7), []byte("entry"))
+		collector := f.newCollector()
+		require.NoError(t, collector.Collect(ctx, 8))
+		assert.Equal(t, "---eeeeeeeeeeeeeeeee", f.describeLog())
+		assert.False(t, collector.IsDue(8))
+		f.sleepFor(ctx, testRetention+2*time.Second)
+		require.True(t, collector.IsDue(8))
+		require.NoError(t, collector.Collect(ctx, 8))
+		assert.Equal(t, "-------eeeeeeeeeeeee", f.describeLog())
+	})
+}
+
+func TestPinnedSegmentHasTombstonesUntilRestartReleasesIt(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		fs := vfs.NewMem()
+		require.True(t, f.acquirePin(ctx, f.openPins(fs), 1))
+		require.NoError(t, f.newCollector().Collect(ctx, 12))
+		f.bucket.Set(sharedlog.FormatKey(2), []byte("late PUT"))
+		require.NoError(t, f.newCollector().Sweep(ctx, 12))
+		assert.Equal(t, "---tttt----eeeeeeeee", f.describeLog())
+
+		restarted := f.openPins(fs)
+		f.simulation.Go(func() { _ = restarted.Run(ctx) })
+		f.sleepFor(ctx, time.Second)
+		require.NoError(t, f.newCollector().Sweep(ctx, 12))
+		assert.Equal(t, "-----------eeeeeeeee", f.describeLog())
+		names, err := fs.List("pins")
+		require.NoError(t, err)
+		assert.Empty(t, names)
+	})
+}
+
+func TestReleaseAllDeletesFailedAttemptsToo(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		f.client.Intercept = func(simstore.Operation, string) *simstore.Outcome {
+			f.client.Intercept = nil
+			return &simstore.Outcome{Err: simstore.ErrConnectionReset}
+		}
+		pins := f.openPins(vfs.NewMem())
+		require.True(t, f.acquirePin(ctx, pins, 1))
+		assert.Len(t, f.bucket.ListKeys(pinPrefix), 2, "each attempt has its own key")
+		require.NoError(t, pins.ReleaseAll(ctx))
+		assert.Empty(t, f.bucket.ListKeys(pinPrefix))
+	})
+}
+
+func TestNewCollectorSkipsRetiredSegmentsInFewRequests(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		const segmentCount = 10_000
+		for segment := range uint64(segmentCount) {
+			f.bucket.Set(formatRetiredKey(segment), nil)
+		}
+		require.NoError(t, f.newCollector().Sweep(ctx, segmentCount*testSegmentSize))
+		assert.Empty(t, f.bucket.ListKeys(sharedlog.KeyPrefix))
+		assert.LessOrEqual(t, f.client.RequestCounts[simstore.OperationGet], 14)
+	})
+}
+
+func TestValidPinNeverSeesVacancy(t *testing.T) {
+	validCount, retiredCount := 0, 0
+	for seed := range uint64(500) {
+		runFixture(t, seed, func(ctx context.Context, f fixture) {
+			f.bucket.SplitLatency = true
+			f.bucket.Faults = simstore.Faults{LostRequest: 0.05, ErrorAfterCommit: 0.05, LateCommit: 0.2, SlowRequest: 0.1, MaxDelay: 4 * time.Second}
+			for range 2 {
+				f.simulation.Go(func() { _ = f.newCollector().Collect(ctx, 8) })
+			}
+			pins := f.openPins(vfs.NewMem())
+			f.simulation.Go(func() { _ = pins.Run(ctx) })
+			for f.acquirePin(ctx, pins, 1) {
+				validCount++
+				f.sleepFor(ctx, f.simulation.DrawDuration(0, 2*time.Second))
+				require.NotContains(t, f.describeLog()[3:7], "-", "seed %d", seed)
+				pins.Release(1)
+			}
+			retiredCount++
+		})
+	}
+	assert.Greater(t, validCount, retiredCount/2, "too few pins raced with a collector")
+}
