@@ -112,8 +112,8 @@ type Event struct {
 	Type mvccpb.Event_EventType
 	// Kv holds only Key and ModRevision in a DELETE event.
 	Kv *mvccpb.KeyValue
-	// previous is the version that the event superseded, or nil.
-	previous *version
+	// previous is the version that the event superseded. It is not live in a creation.
+	previous version
 }
 
 // EventQuery selects events from history.

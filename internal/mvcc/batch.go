@@ -1,0 +1,286 @@
+package mvcc
+
+import (
+	"errors"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+var errAbandonedBatch = errors.New("a batch that changed keys was closed without Commit")
+
+// Batch is the writer: a Reader that sees its own writes. It holds any number
+// of transactions, each of which takes one revision if it changes a key.
+// There is no rollback.
+//
+// A batch spills its rows to Pebble early when they grow large or a scan needs
+// them. They stay invisible because their revisions are above the committed
+// one, which only Commit advances, atomically with the metadata. After a crash
+// Open removes them.
+type Batch struct {
+	reader
+	*writeBuffers
+	// metadata is separate from rows because it must not spill.
+	metadata *pebble.Batch
+	events   []Event
+	// subrevision is the number of changes in the open transaction.
+	subrevision uint32
+	isClosed    bool
+}
+
+var _ Reader = (*Batch)(nil)
+
+// writeBuffers holds what has not been spilled. Batches reuse it.
+type writeBuffers struct {
+	rows *pebble.Batch
+	// pending holds the newest unspilled version of each changed key.
+	pending        []keyVersion
+	pendingIndexes map[string]int
+	chunk          []byte
+	lastChange     version
+	rowKey         []byte
+}
+
+type keyVersion struct {
+	key []byte
+	version
+}
+
+// NewBatch begins a batch. It blocks while another batch is open.
+func (s *Store) NewBatch() (*Batch, error) {
+	if s.options.ReadOnly {
+		return nil, pebble.ErrReadOnly
+	}
+	s.writerMutex.Lock()
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		s.writerMutex.Unlock()
+		return nil, err
+	}
+	defer current.release()
+	b := &Batch{writeBuffers: &s.writeBuffers, metadata: s.database.NewIndexedBatch()}
+	b.reader = reader{store: s, source: s.database, metadataSource: b.metadata, stats: current.stats, counts: current.counts, batch: b}
+	return b, nil
+}
+
+// Put writes a version of key and returns the previous one, or nil. The result
+// has its value only if withPreviousValue is set. The event aliases key and
+// value, so the caller must not modify them.
+func (b *Batch) Put(key, value []byte, lease int64, withPreviousValue bool) (*mvccpb.KeyValue, error) {
+	previous, err := b.getVersion(key, b.stats.Revision, !withPreviousValue)
+	if err == nil {
+		err = b.writeVersion(key, version{number: previous.number + 1, lease: lease, value: value, valueSize: uint32(len(value))}, previous)
+	}
+	if err != nil {
+		return nil, b.store.fail(err)
+	}
+	return previous.toKeyValue(key, !withPreviousValue), nil
+}
+
+// DeleteRange deletes the keys that key and end select, as in Query, and
+// returns their number. visit, if not nil, receives each deleted version in
+// key order, and may write metadata. The caller must not modify key afterwards.
+func (b *Batch) DeleteRange(key, end []byte, withValues bool, visit func(*mvccpb.KeyValue)) (int64, error) {
+	var count int64
+	err := b.scanVersions(key, end, b.stats.Revision, !withValues, func(key []byte, previous version) (bool, error) {
+		count++
+		if visit != nil {
+			visit(previous.toKeyValue(key, !withValues))
+		}
+		return true, b.writeVersion(key, version{}, previous)
+	})
+	return count, b.store.fail(err)
+}
+
+// EndTransaction makes the next change start a new revision, and returns the
+// current revision. Stats().Revision rises at a transaction's first change.
+func (b *Batch) EndTransaction() int64 {
+	b.subrevision = 0
+	return b.stats.Revision
+}
+
+// writeVersion assigns the revisions of current and records the change.
+func (b *Batch) writeVersion(key []byte, current, previous version) error {
+	if b.subrevision == 0 {
+		b.stats.Revision++
+	}
+	current.revision, current.subrevision, current.createRevision = b.stats.Revision, b.subrevision, b.stats.Revision
+	b.subrevision++
+	if previous.isLive() {
+		current.createRevision = previous.createRevision
+	}
+
+	b.rowKey = appendRowPrefix(b.rowKey[:0], key)
+	headerStart := len(b.rowKey)
+	b.rowKey = appendHeader(b.rowKey, &current)
+	if err := b.rows.Set(b.rowKey, current.value, nil); err != nil {
+		return err
+	}
+	headerEnd := len(b.rowKey)
+	if previous.isLive() {
+		b.rowKey = appendHeader(b.rowKey, &previous)
+	}
+	entry := logEntry{key: key, current: b.rowKey[headerStart:headerEnd], previous: b.rowKey[headerEnd:]}
+	if len(b.chunk) == 0 {
+		b.chunk = appendInteger(b.chunk, b.stats.TotalHistoryBytes)
+	}
+	b.chunk = appendLogEntry(b.chunk, entry)
+	b.lastChange = version{revision: current.revision, subrevision: current.subrevision}
+
+	b.store.counter.recordEvent(&entry)
+	b.updateStats(key, &current, &previous)
+	b.setPending(key, current)
+	event := current.toEvent(key)
+	event.previous = previous
+	b.events = append(b.events, event)
+
+	if b.rows.Len() >= b.store.limits.spillBytes {
+		return b.spill()
+	} else if len(b.chunk) >= b.store.limits.chunkBytes {
+		return b.finishChunk()
+	}
+	return nil
+}
+
+func (b *Batch) updateStats(key []byte, current, previous *version) {
+	if previous.isLive() {
+		b.stats.KeyCount--
+		b.stats.LiveBytes -= int64(len(key)) + int64(previous.valueSize)
+	}
+	if current.isLive() {
+		b.stats.KeyCount++
+		b.stats.LiveBytes += int64(len(key)) + int64(current.valueSize)
+	}
+	historyBytes := getHistoryBytes(key, current, previous)
+	b.stats.HistoryBytes += historyBytes
+	b.stats.TotalHistoryBytes += historyBytes
+}
+
+func (w *writeBuffers) findPending(key []byte) (version, bool) {
+	if index, found := w.pendingIndexes[string(key)]; found {
+		return w.pending[index].version, true
+	}
+	return version{}, false
+}
+
+func (w *writeBuffers) setPending(key []byte, current version) {
+	if index, found := w.pendingIndexes[string(key)]; found {
+		w.pending[index].version = current
+		return
+	}
+	// Keys are immutable, so the map can alias them.
+	w.pendingIndexes[unsafe.String(unsafe.SliceData(key), len(key))] = len(w.pending)
+	w.pending = append(w.pending, keyVersion{key, current})
+}
+
+func (w *writeBuffers) finishChunk() error {
+	if len(w.chunk) == 0 {
+		return nil
+	}
+	err := w.rows.Set(formatChunkKey(w.lastChange.revision, w.lastChange.subrevision), w.chunk, nil)
+	w.chunk = w.chunk[:0]
+	return err
+}
+
+// spill applies the buffered rows, together with their events, to Pebble.
+func (b *Batch) spill() error {
+	if err := b.finishChunk(); err != nil || b.rows.Empty() {
+		return err
+	}
+	if err := b.store.applyRows(b.rows); err != nil {
+		return err
+	}
+	b.rows.Reset()
+	for index := range b.pending {
+		change := &b.pending[index]
+		b.store.heads.update(change.key, &change.version)
+		delete(b.pendingIndexes, string(change.key))
+	}
+	clear(b.pending)
+	b.pending = b.pending[:0]
+	b.counts = b.store.counter.shareRoot()
+	return nil
+}
+
+// Compact makes revisions below revision unreadable. It returns ErrCompacted
+// or ErrFutureRevision as etcd does. Their rows are removed later.
+func (b *Batch) Compact(revision int64) error {
+	if revision <= b.stats.CompactedRevision {
+		return ErrCompacted
+	} else if revision > b.stats.Revision {
+		return ErrFutureRevision
+	}
+	if err := b.spill(); err != nil {
+		return b.store.fail(err)
+	}
+	compactedBytes, err := readTotalHistoryBytes(b.source, revision, b.stats.TotalHistoryBytes)
+	if err != nil {
+		return b.store.fail(err)
+	}
+	b.stats.CompactedRevision, b.stats.HistoryBytes = revision, b.stats.TotalHistoryBytes-compactedBytes
+	return nil
+}
+
+// SetMetadata writes a record of the layer above. It copies key and value.
+func (b *Batch) SetMetadata(key, value []byte) {
+	_ = b.store.fail(b.metadata.Set(formatMetadataKey(key), value, nil)) // Commit returns the failure.
+}
+
+// DeleteMetadata deletes a record of the layer above, if it exists.
+func (b *Batch) DeleteMetadata(key []byte) {
+	_ = b.store.fail(b.metadata.Delete(formatMetadataKey(key), nil)) // Commit returns the failure.
+}
+
+// Commit publishes the batch to readers, closes it, and returns its events in
+// order. The batch is durable after the next Flush.
+func (b *Batch) Commit() ([]Event, error) {
+	defer b.Close()
+	if err := b.store.fail(b.commit()); err != nil {
+		return nil, err
+	}
+	return b.events, nil
+}
+
+func (b *Batch) commit() error {
+	store, counter := b.store, b.store.counter
+	if err := store.Err(); err != nil {
+		return err
+	}
+	if len(counter.oversized) > 0 {
+		if err := b.spill(); err != nil {
+			return err
+		}
+		if err := counter.splitOversized(b.source, b.stats.Revision); err != nil {
+			return err
+		}
+	}
+	// The collector cannot pass the saved count tree.
+	if counter.unsavedEvents >= store.limits.maxUnsavedEvents || counter.savedRevision+1 < b.stats.CompactedRevision {
+		if err := b.rows.Set([]byte{tableBuckets}, counter.encodeForSave(b.stats), nil); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(b.rows.Apply(b.metadata, nil), b.rows.Set([]byte{tableState}, encodeState(b.stats), nil)); err != nil {
+		return err
+	}
+	if err := b.spill(); err != nil {
+		return err
+	}
+	store.publish(b.stats)
+	return store.scheduleMaintenance(len(b.events))
+}
+
+// Close ends the batch, and does nothing after Commit. Abandoning changes to
+// keys fails the store; reopening it discards them.
+func (b *Batch) Close() {
+	if b.isClosed {
+		return
+	}
+	b.isClosed = true
+	if b.stats.Revision != b.store.Revision() {
+		_ = b.store.fail(errAbandonedBatch) // The failure is reported through Err.
+	}
+	_ = b.metadata.Close() // It fails only if the batch is already closed.
+	b.store.writerMutex.Unlock()
+}

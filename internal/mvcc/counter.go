@@ -1,0 +1,117 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// counter is the writer's count tree and its upkeep. The tree is saved whole
+// now and then, and Open replays the event log from the saved revision, so a
+// creation or deletion writes no row for it.
+type counter struct {
+	countTree
+	limits *limits
+	// oversized holds the starts of the buckets to split at the next Commit.
+	oversized [][]byte
+	// savedRevision is the revision of the saved tree. The event log after it
+	// must be kept.
+	savedRevision int64
+	// unsavedEvents is the number of events after savedRevision.
+	unsavedEvents int
+}
+
+// loadCounter returns the counter as of revision.
+func loadCounter(source pebble.Reader, revision int64, limits *limits) (*counter, error) {
+	c := &counter{countTree: newCountTree(nil), limits: limits}
+	buckets := []bucket{{start: []byte{}}}
+	data, found, err := readRow(source, []byte{tableBuckets})
+	if found {
+		c.savedRevision, buckets, err = decodeBuckets(data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.replaceBuckets(keyRange{}, buckets)
+	err = scanLog(source, c.savedRevision+1, revision, func(entry *logEntry) (bool, error) {
+		c.recordEvent(entry)
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, c.splitOversized(source, revision)
+}
+
+func (c *counter) recordEvent(entry *logEntry) {
+	c.unsavedEvents++
+	change := entry.getCountChange()
+	if change == 0 {
+		return
+	}
+	changed := c.addToBucket(entry.key, tally{count: change, weight: max(change, 0), lastChange: entry.current.revision()})
+	if change > 0 && changed.weight == 2*c.limits.bucketWeight {
+		c.oversized = append(c.oversized, changed.start)
+	}
+}
+
+// splitOversized scans each oversized bucket and cuts it into buckets of at
+// most limits.bucketWeight keys. A scan is paid for by as many creations.
+func (c *counter) splitOversized(source pebble.Reader, revision int64) error {
+	for _, start := range c.oversized {
+		old, end := c.root.findBucket(start)
+		pieces := []bucket{{start, tally{lastChange: old.lastChange}}}
+		var lastPrefix []byte
+		err := scanHeads(source, keyRange{start, end}, revision, func(cursor *indexCursor) (bool, error) {
+			if pieces[len(pieces)-1].weight == c.limits.bucketWeight {
+				separator := getSeparator(decodeKey(lastPrefix), decodeKey(cursor.prefix))
+				pieces = append(pieces, bucket{separator, tally{lastChange: old.lastChange}})
+			}
+			piece := &pieces[len(pieces)-1]
+			piece.weight++
+			if cursor.header.isLive() {
+				piece.count++
+			}
+			lastPrefix = append(lastPrefix[:0], cursor.prefix...)
+			return true, nil
+		})
+		if err != nil {
+			return err
+		}
+		c.replaceBuckets(keyRange{start, end}, pieces)
+	}
+	c.oversized = nil
+	return nil
+}
+
+// getSeparator returns the shortest prefix of upper that is above lower.
+func getSeparator(lower, upper []byte) []byte {
+	length := 0
+	for length < len(lower) && lower[length] == upper[length] {
+		length++
+	}
+	return bytes.Clone(upper[:length+1])
+}
+
+// encodeForSave merges adjacent small buckets, so that the tree shrinks with
+// the data, and encodes it. A bucket unchanged since compactedRevision has no
+// deleted keys left once the collector has caught up.
+func (c *counter) encodeForSave(stats Stats) []byte {
+	buckets := c.root.appendBuckets(nil)
+	merged := buckets[:0]
+	for _, b := range buckets {
+		if b.lastChange < stats.CompactedRevision {
+			b.weight = b.count
+		}
+		if last := len(merged) - 1; last >= 0 && merged[last].weight+b.weight <= c.limits.bucketWeight/2 {
+			merged[last].add(b.tally)
+		} else {
+			merged = append(merged, b)
+		}
+	}
+	if len(merged) < len(buckets)-len(buckets)/8 {
+		c.replaceBuckets(keyRange{}, merged)
+	}
+	c.savedRevision, c.unsavedEvents = stats.Revision, 0
+	return encodeBuckets(stats.Revision, merged)
+}

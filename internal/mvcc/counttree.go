@@ -1,0 +1,235 @@
+package mvcc
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+)
+
+// tally describes a set of buckets.
+type tally struct {
+	// count is the number of live keys.
+	count int64
+	// weight is an upper bound of the number of keys that have rows, deleted
+	// keys included. It measures the cost of a scan.
+	weight int64
+	// lastChange is an upper bound of the last revision that created or deleted a key.
+	lastChange int64
+}
+
+func (t *tally) add(other tally) {
+	t.count += other.count
+	t.weight += other.weight
+	t.lastChange = max(t.lastChange, other.lastChange)
+}
+
+// mayHaveKeys reports whether any key can be live at revision.
+func (t *tally) mayHaveKeys(revision int64) bool { return t.count > 0 || t.lastChange > revision }
+
+// bucket covers the keys from start up to the start of the next bucket.
+type bucket struct {
+	start []byte
+	tally
+}
+
+// countNode is a node of a copy-on-write treap of buckets. The first bucket
+// starts at the empty key. Boundaries are local to a member; counts are exact.
+type countNode struct {
+	bucket
+	subtree     tally
+	left, right *countNode
+	priority    uint64
+	// generation identifies the only countTree that may modify the node.
+	generation uint64
+}
+
+func (n *countNode) getSubtree() tally {
+	if n == nil {
+		return tally{}
+	}
+	return n.subtree
+}
+
+func (n *countNode) updateSubtree() *countNode {
+	n.subtree = n.tally
+	n.subtree.add(n.left.getSubtree())
+	n.subtree.add(n.right.getSubtree())
+	return n
+}
+
+// findBucket returns the bucket that contains key, and the start of the next
+// bucket, which is nil after the last.
+func (n *countNode) findBucket(key []byte) (found bucket, end []byte) {
+	for n != nil {
+		if bytes.Compare(key, n.start) < 0 {
+			end, n = n.start, n.left
+		} else {
+			found, n = n.bucket, n.right
+		}
+	}
+	return found, end
+}
+
+// sumBuckets sums the buckets that start in keys. A nil start is unbounded.
+func (n *countNode) sumBuckets(keys keyRange) tally {
+	switch {
+	case n == nil || (keys.start == nil && keys.end == nil):
+		return n.getSubtree()
+	case bytes.Compare(n.start, keys.start) < 0:
+		return n.right.sumBuckets(keys)
+	case !keys.endsAfter(n.start):
+		return n.left.sumBuckets(keys)
+	}
+	sum := n.tally
+	sum.add(n.left.sumBuckets(keyRange{start: keys.start}))
+	sum.add(n.right.sumBuckets(keyRange{end: keys.end}))
+	return sum
+}
+
+// skipEmptyBuckets returns the first key at or after key whose bucket may have
+// keys at revision, or false if there is none.
+func (n *countNode) skipEmptyBuckets(key []byte, revision int64) ([]byte, bool) {
+	if current, _ := n.findBucket(key); current.mayHaveKeys(revision) {
+		return key, true
+	}
+	return n.findOccupiedBucket(key, revision)
+}
+
+func (n *countNode) findOccupiedBucket(after []byte, revision int64) ([]byte, bool) {
+	if n == nil || !n.subtree.mayHaveKeys(revision) {
+		return nil, false
+	}
+	if bytes.Compare(n.start, after) > 0 {
+		if start, found := n.left.findOccupiedBucket(after, revision); found {
+			return start, true
+		}
+		if n.mayHaveKeys(revision) {
+			return n.start, true
+		}
+	}
+	return n.right.findOccupiedBucket(after, revision)
+}
+
+// appendBuckets appends all buckets in key order.
+func (n *countNode) appendBuckets(buckets []bucket) []bucket {
+	if n == nil {
+		return buckets
+	}
+	return n.right.appendBuckets(append(n.left.appendBuckets(buckets), n.bucket))
+}
+
+var lastGeneration atomic.Uint64
+
+// countTree modifies a treap without affecting the roots that it has shared.
+type countTree struct {
+	root       *countNode
+	generation uint64
+}
+
+func newCountTree(root *countNode) countTree {
+	return countTree{root: root, generation: lastGeneration.Add(1)}
+}
+
+// shareRoot returns a root that later changes leave intact.
+func (t *countTree) shareRoot() *countNode {
+	*t = newCountTree(t.root)
+	return t.root
+}
+
+func (t *countTree) makeMutable(n *countNode) *countNode {
+	if n.generation == t.generation {
+		return n
+	}
+	clone := *n
+	clone.generation = t.generation
+	return &clone
+}
+
+// addToBucket adds change to the bucket that contains key, and returns it.
+func (t *countTree) addToBucket(key []byte, change tally) bucket {
+	target, _ := t.root.findBucket(key)
+	for link := &t.root; ; {
+		n := t.makeMutable(*link)
+		*link = n
+		n.subtree.add(change)
+		switch order := bytes.Compare(target.start, n.start); {
+		case order < 0:
+			link = &n.left
+		case order > 0:
+			link = &n.right
+		default:
+			n.add(change)
+			return n.bucket
+		}
+	}
+}
+
+// replaceBuckets replaces the buckets that start in keys.
+func (t *countTree) replaceBuckets(keys keyRange, buckets []bucket) {
+	left, rest := t.split(t.root, keys.start)
+	var right *countNode
+	if keys.end != nil {
+		_, right = t.split(rest, keys.end)
+	}
+	for _, b := range buckets {
+		// The priority shapes the tree but affects no result, so it need not be seeded.
+		n := &countNode{bucket: b, subtree: b.tally, priority: rand.Uint64(), generation: t.generation}
+		left = t.join(left, n)
+	}
+	t.root = t.join(left, right)
+}
+
+// split separates the buckets that start below key from the others.
+func (t *countTree) split(n *countNode, key []byte) (below, rest *countNode) {
+	if n == nil {
+		return nil, nil
+	}
+	n = t.makeMutable(n)
+	if bytes.Compare(n.start, key) < 0 {
+		n.right, rest = t.split(n.right, key)
+		return n.updateSubtree(), rest
+	}
+	below, n.left = t.split(n.left, key)
+	return below, n.updateSubtree()
+}
+
+func (t *countTree) join(left, right *countNode) *countNode {
+	switch {
+	case left == nil:
+		return right
+	case right == nil:
+		return left
+	case left.priority > right.priority:
+		left = t.makeMutable(left)
+		left.right = t.join(left.right, right)
+		return left.updateSubtree()
+	default:
+		right = t.makeMutable(right)
+		right.left = t.join(left, right.left)
+		return right.updateSubtree()
+	}
+}
+
+// encodeBuckets encodes the buckets as of revision.
+func encodeBuckets(revision int64, buckets []bucket) []byte {
+	data := appendInteger(make([]byte, 0, 48*len(buckets)), revision)
+	for _, b := range buckets {
+		data = appendInteger(appendInteger(appendInteger(appendBytes(data, b.start), b.count), b.weight), b.lastChange)
+	}
+	return data
+}
+
+// decodeBuckets returns buckets that alias data.
+func decodeBuckets(data []byte) (revision int64, buckets []bucket, err error) {
+	fields := decoder{data: data}
+	revision = fields.readInteger()
+	for len(fields.data) > 0 {
+		buckets = append(buckets, bucket{fields.readBytes(), tally{fields.readInteger(), fields.readInteger(), fields.readInteger()}})
+	}
+	isSorted := slices.IsSortedFunc(buckets, func(a, b bucket) int { return bytes.Compare(a.start, b.start) })
+	if fields.err != nil || len(buckets) == 0 || len(buckets[0].start) > 0 || !isSorted {
+		return 0, nil, errMalformedRow
+	}
+	return revision, buckets, nil
+}

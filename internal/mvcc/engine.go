@@ -1,0 +1,168 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+)
+
+const (
+	// DefaultCacheSize is the default of Options.CacheSize.
+	DefaultCacheSize = 2 << 30
+	// headCacheDivisor gives the head cache a quarter of CacheSize. It is on
+	// the Go heap, where the garbage collector doubles its footprint.
+	headCacheDivisor = 4
+
+	memtableSize = 64 << 20
+	// maxMemtableCount and maxL0Sublevels are the backlogs at which writes wait.
+	maxMemtableCount = 8
+	maxL0Sublevels   = 40
+	backlogPollDelay = 2 * time.Millisecond
+	// maxDeterministicSublevels is the backlog at which a deterministic store compacts.
+	maxDeterministicSublevels = 8
+)
+
+// limits holds the sizes that simulation and tests shrink, so that small
+// workloads reach every path. None of them affects a result.
+type limits struct {
+	defaultCacheSize int64
+	// spillBytes bounds the rows that a batch buffers.
+	spillBytes int
+	chunkBytes int
+	// pacingBytes is the number of bytes applied between checks of the backlog
+	// or, in a deterministic store, between flushes.
+	pacingBytes int64
+	// bucketWeight is the size of a bucket after a split. It splits at twice that.
+	bucketWeight int64
+	// scanWeight is the largest range that is counted by a scan at an old revision.
+	scanWeight int64
+	// maxUnsavedEvents bounds the events that Open replays into the count tree.
+	maxUnsavedEvents int
+	// collectionEntries is the number of events that the collector handles at once.
+	collectionEntries int
+	// minIndexSteps and maxIndexSteps bound ReadEvents' search in the index.
+	minIndexSteps, maxIndexSteps int64
+}
+
+var productionLimits = limits{
+	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
+	bucketWeight: 256, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 512,
+	minIndexSteps: 32, maxIndexSteps: 32 << 10,
+}
+
+var deterministicLimits = limits{
+	defaultCacheSize: 1 << 20, spillBytes: 16 << 10, chunkBytes: 256, pacingBytes: 128 << 10,
+	bucketWeight: 4, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4,
+	minIndexSteps: 4, maxIndexSteps: 64,
+}
+
+func (s *Store) buildPebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                 fencedFS{s.options.FS, s},
+		Logger:             pebbleLogger{s},
+		ReadOnly:           s.options.ReadOnly,
+		Comparer:           rowComparer,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		// Pebble charges memtables to the block cache.
+		CacheSize:    s.options.CacheSize - s.options.CacheSize/headCacheDivisor,
+		MemTableSize: memtableSize,
+		// Pebble's own stall never ends on a full disk, so applyRows paces writes instead.
+		MemTableStopWritesThreshold: math.MaxInt32,
+		L0StopWritesThreshold:       math.MaxInt32,
+		L0CompactionThreshold:       8,
+		LBaseMaxBytes:               1 << 30,
+		FlushSplitBytes:             1 << 40,
+		MaxOpenFiles:                8192,
+		MaxManifestFileSize:         16 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 2, 3 },
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					_ = s.fail(err) // The failure is reported through Err.
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
+		},
+	}
+	for level := range options.Levels {
+		options.TargetFileSizes[level] = 128 << 20
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize:      4 << 10,
+			IndexBlockSize: 64 << 10,
+			FilterPolicy:   bloom.FilterPolicy(10),
+			Compression:    func() *block.CompressionProfile { return block.MinLZCompression },
+		}
+	}
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:     true,
+			MinimumSize: 64,
+			// Values are rewritten only to reclaim space, never for locality.
+			MaxBlobReferenceDepth: math.MaxInt32,
+			RewriteMinimumAge:     time.Minute,
+			TargetGarbageRatio:    0.25,
+		}
+	}
+	if s.options.Deterministic {
+		options.DisableAutomaticCompactions = true
+		options.DisableTableStats = true
+		options.Experimental.FileCacheShards = 1
+	}
+	return options
+}
+
+// applyRows commits rows to the memtable, and waits while Pebble is too far
+// behind, unless the store fails.
+func (s *Store) applyRows(rows *pebble.Batch) error {
+	size := int64(rows.Len())
+	if err := s.database.Apply(rows, pebble.NoSync); err != nil {
+		return err
+	}
+	if s.uncheckedBytes.Add(size) < s.limits.pacingBytes {
+		return s.Err()
+	}
+	s.uncheckedBytes.Store(0)
+	if s.options.Deterministic {
+		// Flushing long before the memtable is full preempts background flushes.
+		return s.flushMemtables()
+	}
+	for s.Err() == nil {
+		metrics := s.database.Metrics()
+		if metrics.MemTable.Size < maxMemtableCount*memtableSize && metrics.Levels[0].Sublevels < maxL0Sublevels {
+			break
+		}
+		time.Sleep(backlogPollDelay)
+	}
+	return s.Err()
+}
+
+func (s *Store) flushMemtables() error {
+	if err := s.Err(); err != nil || s.options.ReadOnly {
+		return err
+	}
+	flushed, err := s.database.AsyncFlush()
+	if err != nil {
+		return s.fail(err)
+	}
+	select {
+	case <-flushed:
+	case <-s.failed:
+	}
+	if s.options.Deterministic && s.Err() == nil {
+		if s.database.Metrics().Levels[0].Sublevels >= maxDeterministicSublevels {
+			err = s.database.Compact(context.Background(), []byte{0x00}, []byte{0xFF}, false)
+		}
+		s.database.TestOnlyWaitForCleaning()
+	}
+	if err != nil {
+		return s.fail(err)
+	}
+	return s.Err()
+}

@@ -1,0 +1,68 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// failedCreateDelay slows Pebble's endless retries of a failed flush.
+const failedCreateDelay = 5 * time.Millisecond
+
+// Err returns the first ErrStorage, or nil.
+func (s *Store) Err() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// fail records err, unless it is nil, and returns the store's first failure.
+func (s *Store) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	failure := fmt.Errorf("%w: %w", ErrStorage, err)
+	if !errors.Is(err, ErrStorage) && s.failure.CompareAndSwap(nil, &failure) {
+		close(s.failed)
+		s.options.Logger.Error("local storage failed", "directory", s.options.Directory, "error", err)
+		if s.options.OnFailure != nil {
+			s.options.OnFailure(failure)
+		}
+	}
+	return s.Err()
+}
+
+// pebbleLogger turns Pebble's process exit into a failure of the store.
+type pebbleLogger struct{ store *Store }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.store.options.Logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.store.options.Logger.Warn("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	_ = l.store.fail(fmt.Errorf(format, arguments...)) // The failure is reported through Err.
+}
+
+// fencedFS refuses new files once the store has failed. Pebble does not expect
+// Fatalf to return, and must not build on a manifest whose write has failed.
+type fencedFS struct {
+	vfs.FS
+	store *Store
+}
+
+func (f fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.store.Err(); err != nil {
+		time.Sleep(failedCreateDelay)
+		return nil, err
+	}
+	return f.FS.Create(name, category)
+}
+
+func (f fencedFS) Unwrap() vfs.FS { return f.FS }

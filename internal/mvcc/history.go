@@ -1,0 +1,169 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// eventOverhead approximates the encoded size of an event beside keys and values.
+const eventOverhead = 32
+
+// ReadEvents reads history. It returns ErrCompacted if query.FromRevision is
+// below the compacted revision.
+func (s *Store) ReadEvents(query EventQuery) (EventResult, error) {
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		return EventResult{}, err
+	}
+	defer current.release()
+	if query.FromRevision < current.stats.CompactedRevision {
+		return EventResult{}, ErrCompacted
+	}
+	if query.ToRevision <= 0 || query.ToRevision > current.stats.Revision {
+		query.ToRevision = current.stats.Revision
+	}
+	events := eventReader{reader: &current.reader, query: query, rows: pointReader{source: current.source}}
+	events.result.NextRevision = max(query.FromRevision, query.ToRevision+1)
+	if err := events.readEvents(); err != nil {
+		return EventResult{}, s.fail(err)
+	}
+	return events.result, nil
+}
+
+// eventReader builds the result of one EventQuery.
+type eventReader struct {
+	*reader
+	query  EventQuery
+	rows   pointReader
+	result EventResult
+	size   int
+}
+
+func (e *eventReader) readEvents() (err error) {
+	defer e.rows.close(&err)
+	from, to := e.query.FromRevision, e.query.ToRevision
+	if from > to {
+		return nil
+	}
+	if len(e.query.End) == 0 {
+		// Most resumed watches are on keys that have not changed.
+		if newest, err := e.store.loadHead(e.query.Key, true); err != nil || newest.validFrom < from {
+			return err
+		}
+	}
+	keys := newKeyRange(e.query.Key, e.query.End)
+	changes, isComplete, err := e.findChangesInIndex(keys)
+	if err != nil {
+		return err
+	}
+	if isComplete {
+		for _, change := range changes {
+			if proceed, err := e.appendEvent(change.key, change.version); err != nil || !proceed {
+				return err
+			}
+		}
+		return nil
+	}
+	return scanLog(e.source, from, to, func(entry *logEntry) (bool, error) {
+		if !keys.contains(entry.key) {
+			return true, nil
+		}
+		change, err := entry.current.decode()
+		if err != nil {
+			return false, err
+		}
+		return e.appendEvent(bytes.Clone(entry.key), change)
+	})
+}
+
+// findChangesInIndex finds the changes to a narrow range without reading the
+// event log. It gives up when the log is likely to be cheaper.
+func (e *eventReader) findChangesInIndex(keys keyRange) (changes []keyVersion, isComplete bool, err error) {
+	from, to := e.query.FromRevision, e.query.ToRevision
+	limits := e.store.limits
+	// A step through the index costs several times as much as a log entry.
+	budget := min(limits.minIndexSteps+(to-from)/4, limits.maxIndexSteps)
+	if inner, found := findWholeBuckets(e.counts, keys); found && e.counts.sumBuckets(inner).count > budget {
+		return nil, false, nil
+	}
+	err = scanRows(e.source, keys, func(cursor *indexCursor) (bool, error) {
+		budget--
+		switch revision := cursor.header.revision(); {
+		case budget < 0:
+			return false, nil
+		case revision > to:
+			return cursor.seekRevision(to), nil
+		case revision < from:
+			return cursor.iterator.NextPrefix(), nil
+		}
+		change, err := cursor.readVersion(true)
+		changes = append(changes, keyVersion{decodeKey(cursor.prefix), change})
+		return cursor.iterator.Next(), err
+	})
+	if err != nil || budget < 0 {
+		return nil, false, err
+	}
+	slices.SortFunc(changes, func(a, b keyVersion) int {
+		return cmp.Or(cmp.Compare(a.revision, b.revision), cmp.Compare(a.subrevision, b.subrevision))
+	})
+	return changes, true, nil
+}
+
+// appendEvent returns false if the change belongs to the next page.
+func (e *eventReader) appendEvent(key []byte, change version) (bool, error) {
+	events := e.result.Events
+	if e.query.ByteLimit > 0 && e.size >= e.query.ByteLimit && events[len(events)-1].Kv.ModRevision < change.revision {
+		e.result.NextRevision = change.revision
+		return false, nil
+	}
+	if err := e.rows.loadValue(key, &change); err != nil {
+		return false, err
+	}
+	converted := change.toEvent(key)
+	event := &mvccpb.Event{Type: converted.Type, Kv: converted.Kv}
+	if e.query.WithPrevious && !isCreation(event.Kv) && change.revision > e.stats.CompactedRevision {
+		previous, err := e.rows.findVersion(key, change.revision-1, false)
+		if err != nil {
+			return false, err
+		}
+		event.PrevKv = previous.toKeyValue(key, false)
+		e.size += len(key) + len(previous.value)
+	}
+	e.size += len(key) + len(change.value) + eventOverhead
+	e.result.Events = append(events, event)
+	return true, nil
+}
+
+func isCreation(keyValue *mvccpb.KeyValue) bool {
+	return keyValue.CreateRevision == keyValue.ModRevision
+}
+
+// ReadPrevious returns the prev_kv of an event from Commit: the key as it was
+// before the event's revision, or nil if the event created it. It returns
+// ErrCompacted if that version has already been removed.
+func (s *Store) ReadPrevious(event Event) (*mvccpb.KeyValue, error) {
+	key, revision := event.Kv.Key, event.Kv.ModRevision
+	if isCreation(event.Kv) {
+		return nil, nil
+	}
+	if event.previous.revision < revision && event.previous.hasValue() {
+		return event.previous.toKeyValue(key, false), nil
+	}
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer current.release()
+	// Rows are removed oldest first, so any row found is the right one.
+	previous, err := findVersion(current.source, key, revision-1, false)
+	if err != nil {
+		return nil, s.fail(err)
+	}
+	if previous.revision == 0 && revision < current.stats.CompactedRevision {
+		return nil, ErrCompacted
+	}
+	return previous.toKeyValue(key, false), nil
+}

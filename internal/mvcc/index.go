@@ -1,0 +1,161 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// maxVersionSteps is the number of newer versions that a scan steps over
+// before it seeks instead.
+const maxVersionSteps = 4
+
+// indexCursor is an iterator over index rows. prefix and header describe the
+// current row and are valid until the iterator moves.
+type indexCursor struct {
+	iterator *pebble.Iterator
+	prefix   []byte
+	header   header
+	seekKey  []byte
+}
+
+func (c *indexCursor) parseRow() (err error) {
+	c.prefix, c.header, err = splitRow(c.iterator.Key())
+	return err
+}
+
+// readVersion decodes the current row and copies its value unless keysOnly is set.
+func (c *indexCursor) readVersion(keysOnly bool) (version, error) {
+	v, err := c.header.decode()
+	if err != nil || keysOnly || v.valueSize == 0 {
+		return v, err
+	}
+	value, err := c.iterator.ValueAndErr()
+	if err != nil {
+		return v, err
+	}
+	if v.value = bytes.Clone(value); !v.hasValue() {
+		return v, fmt.Errorf("value at revision %d has %d bytes, expected %d", v.revision, len(value), v.valueSize)
+	}
+	return v, nil
+}
+
+// seekRevision moves to the newest row of the current key at or below
+// revision or, if there is none, to the next key.
+func (c *indexCursor) seekRevision(revision int64) bool {
+	c.seekKey = appendSeekRevision(append(c.seekKey[:0], c.prefix...), revision)
+	return c.iterator.SeekGE(c.seekKey)
+}
+
+// scanRows opens a cursor on keys. step is called on the first row, and again
+// for as long as it moves the iterator to a valid row and returns true.
+func scanRows(source pebble.Reader, keys keyRange, step func(*indexCursor) (bool, error)) (err error) {
+	if keys.isEmpty() {
+		return nil
+	}
+	var cursor indexCursor
+	if cursor.iterator, err = source.NewIter(keys.getIndexBounds()); err != nil {
+		return err
+	}
+	defer closeIterator(cursor.iterator, &err)
+	for valid := cursor.iterator.First(); valid && err == nil; {
+		if err = cursor.parseRow(); err == nil {
+			valid, err = step(&cursor)
+		}
+	}
+	return err
+}
+
+// scanHeads visits each key's newest row at or below revision, tombstones
+// included, until visit returns false.
+func scanHeads(source pebble.Reader, keys keyRange, revision int64, visit func(*indexCursor) (bool, error)) error {
+	steps := 0
+	return scanRows(source, keys, func(cursor *indexCursor) (bool, error) {
+		if cursor.header.revision() > revision {
+			if steps++; steps < maxVersionSteps {
+				return cursor.iterator.Next(), nil
+			}
+			steps = 0
+			return cursor.seekRevision(revision), nil
+		}
+		steps = 0
+		proceed, err := visit(cursor)
+		return proceed && err == nil && cursor.iterator.NextPrefix(), err
+	})
+}
+
+// pointReader looks up single rows through one lazily opened iterator.
+type pointReader struct {
+	source pebble.Reader
+	cursor indexCursor
+}
+
+// findVersion returns the newest version of key at or below revision, or the
+// zero version.
+func (p *pointReader) findVersion(key []byte, revision int64, keysOnly bool) (version, error) {
+	p.cursor.seekKey = appendSeekRevision(p.resetSeekKey(key), revision)
+	return p.readAtSeekKey(keysOnly)
+}
+
+// loadValue sets the value of v, whose row must exist.
+func (p *pointReader) loadValue(key []byte, v *version) error {
+	if v.hasValue() {
+		return nil
+	}
+	p.cursor.seekKey = appendHeader(p.resetSeekKey(key), v)
+	found, err := p.readAtSeekKey(false)
+	if err == nil && (found.revision != v.revision || found.subrevision != v.subrevision) {
+		return fmt.Errorf("row of key %q at revision %d is missing", key, v.revision)
+	}
+	v.value = found.value
+	return err
+}
+
+func (p *pointReader) resetSeekKey(key []byte) []byte {
+	if p.cursor.seekKey == nil {
+		p.cursor.seekKey = make([]byte, 0, len(key)+48)
+	}
+	return appendRowPrefix(p.cursor.seekKey[:0], key)
+}
+
+func (p *pointReader) readAtSeekKey(keysOnly bool) (v version, err error) {
+	if p.cursor.iterator == nil {
+		if p.cursor.iterator, err = p.source.NewIter(nil); err != nil {
+			return v, err
+		}
+	}
+	if !p.cursor.iterator.SeekPrefixGE(p.cursor.seekKey) {
+		return v, p.cursor.iterator.Error()
+	}
+	if err := p.cursor.parseRow(); err != nil {
+		return v, err
+	}
+	return p.cursor.readVersion(keysOnly)
+}
+
+func (p *pointReader) close(err *error) {
+	if p.cursor.iterator != nil {
+		closeIterator(p.cursor.iterator, err)
+	}
+}
+
+// findVersion is pointReader.findVersion for a single lookup.
+func findVersion(source pebble.Reader, key []byte, revision int64, keysOnly bool) (v version, err error) {
+	rows := pointReader{source: source}
+	defer rows.close(&err)
+	return rows.findVersion(key, revision, keysOnly)
+}
+
+// readRow returns a copy of the value of a row outside the index.
+func readRow(source pebble.Reader, key []byte) (value []byte, found bool, err error) {
+	value, closer, err := source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	value = bytes.Clone(value)
+	return value, true, closer.Close()
+}

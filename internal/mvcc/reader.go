@@ -1,0 +1,216 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// maxDeletedRun is the number of consecutive deleted keys after which a scan
+// asks the count tree whether it can skip ahead.
+const maxDeletedRun = 64
+
+// reader implements Reader. Rows above stats.Revision may exist in source,
+// and every read ignores them.
+type reader struct {
+	store          *Store
+	source         pebble.Reader
+	metadataSource pebble.Reader
+	stats          Stats
+	counts         *countNode
+	// batch is set if the reader belongs to the writer.
+	batch *Batch
+}
+
+// Stats implements Reader.
+func (r *reader) Stats() Stats { return r.stats }
+
+// CheckRevision implements Reader.
+func (r *reader) CheckRevision(revision int64) error {
+	_, err := r.resolveRevision(revision)
+	return err
+}
+
+func (r *reader) resolveRevision(revision int64) (int64, error) {
+	switch {
+	case revision <= 0:
+		return r.stats.Revision, nil
+	case revision > r.stats.Revision:
+		return 0, ErrFutureRevision
+	case revision < r.stats.CompactedRevision:
+		return 0, ErrCompacted
+	default:
+		return revision, nil
+	}
+}
+
+// prepareScan makes the writer's pending rows visible in source and counts.
+func (r *reader) prepareScan() error {
+	if r.batch == nil {
+		return nil
+	}
+	return r.batch.spill()
+}
+
+// getVersion returns the version of key at revision, which may not be live.
+func (r *reader) getVersion(key []byte, revision int64, keysOnly bool) (version, error) {
+	if r.batch != nil {
+		if pending, found := r.batch.findPending(key); found && pending.revision <= revision {
+			return pending, nil
+		} else if found {
+			if err := r.batch.spill(); err != nil {
+				return version{}, err
+			}
+		}
+	}
+	// Only a read of the latest revision is likely to need the head's value.
+	newest, err := r.store.loadHead(key, keysOnly || revision < r.stats.Revision)
+	if err != nil || (newest.validFrom <= revision && (keysOnly || newest.hasValue())) {
+		return newest.version, err
+	}
+	return findVersion(r.source, key, revision, keysOnly)
+}
+
+// Get implements Reader.
+func (r *reader) Get(key []byte, keysOnly bool) (*mvccpb.KeyValue, error) {
+	found, err := r.getVersion(key, r.stats.Revision, keysOnly)
+	if err != nil {
+		return nil, r.store.fail(err)
+	}
+	return found.toKeyValue(key, keysOnly), nil
+}
+
+// scanLive visits the rows that are live at revision until visit returns false.
+func (r *reader) scanLive(keys keyRange, revision int64, visit func(*indexCursor) (bool, error)) error {
+	start, proceed := r.counts.skipEmptyBuckets(keys.start, revision)
+	for proceed {
+		proceed = false
+		deletedRun := 0
+		err := scanHeads(r.source, keyRange{start, keys.end}, revision, func(cursor *indexCursor) (bool, error) {
+			if cursor.header.isLive() {
+				deletedRun = 0
+				return visit(cursor)
+			}
+			if deletedRun++; deletedRun%maxDeletedRun != 0 {
+				return true, nil
+			}
+			key := decodeKey(cursor.prefix)
+			next, found := r.counts.skipEmptyBuckets(key, revision)
+			if found && bytes.Equal(next, key) {
+				return true, nil
+			}
+			start, proceed = next, found
+			return false, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanVersions is scanLive with decoded keys and versions.
+func (r *reader) scanVersions(key, end []byte, revision int64, keysOnly bool, visit func(key []byte, v version) (bool, error)) error {
+	if len(end) == 0 {
+		found, err := r.getVersion(key, revision, keysOnly)
+		if err == nil && found.isLive() {
+			_, err = visit(key, found)
+		}
+		return err
+	}
+	if err := r.prepareScan(); err != nil {
+		return err
+	}
+	return r.scanLive(newKeyRange(key, end), revision, func(cursor *indexCursor) (bool, error) {
+		found, err := cursor.readVersion(keysOnly)
+		if err != nil {
+			return false, err
+		}
+		return visit(decodeKey(cursor.prefix), found)
+	})
+}
+
+// Scan implements Reader.
+func (r *reader) Scan(query Query, visit func(*mvccpb.KeyValue) bool) error {
+	revision, err := r.resolveRevision(query.Revision)
+	if err != nil {
+		return err
+	}
+	return r.store.fail(r.scanVersions(query.Key, query.End, revision, query.KeysOnly, func(key []byte, v version) (bool, error) {
+		return visit(v.toKeyValue(key, query.KeysOnly)), nil
+	}))
+}
+
+// Range implements Reader.
+func (r *reader) Range(query Query, limit int64) (RangeResult, error) {
+	var result RangeResult
+	err := r.Scan(query, func(keyValue *mvccpb.KeyValue) bool {
+		result.KeyValues = append(result.KeyValues, keyValue)
+		result.Count++
+		return result.Count != limit
+	})
+	if err == nil && limit > 0 && result.Count == limit && len(query.End) > 0 {
+		query.Key = getSuccessor(result.KeyValues[limit-1].Key)
+		result.Count, err = r.Count(query)
+		result.Count += limit
+	}
+	if err != nil {
+		return RangeResult{}, err
+	}
+	return result, nil
+}
+
+// Count implements Reader.
+func (r *reader) Count(query Query) (count int64, err error) {
+	revision, err := r.resolveRevision(query.Revision)
+	if err != nil {
+		return 0, err
+	}
+	if len(query.End) == 0 {
+		var found version
+		if found, err = r.getVersion(query.Key, revision, true); found.isLive() {
+			count = 1
+		}
+	} else if err = r.prepareScan(); err == nil {
+		count, err = r.countKeys(newKeyRange(query.Key, query.End), revision)
+	}
+	return count, r.store.fail(err)
+}
+
+func formatMetadataKey(key []byte) []byte {
+	return append(append(make([]byte, 0, 1+len(key)), tableMetadata), key...)
+}
+
+// GetMetadata implements Reader.
+func (r *reader) GetMetadata(key []byte) (value []byte, found bool, err error) {
+	value, found, err = readRow(r.metadataSource, formatMetadataKey(key))
+	return value, found, r.store.fail(err)
+}
+
+// ScanMetadata implements Reader.
+func (r *reader) ScanMetadata(start, end []byte, visit func(key, value []byte) bool) error {
+	return r.store.fail(r.scanMetadata(keyRange{start, end}, visit))
+}
+
+func (r *reader) scanMetadata(keys keyRange, visit func(key, value []byte) bool) (err error) {
+	if keys.isEmpty() {
+		return nil
+	}
+	bounds := pebble.IterOptions{LowerBound: formatMetadataKey(keys.start), UpperBound: []byte{tableMetadata + 1}}
+	if keys.end != nil {
+		bounds.UpperBound = formatMetadataKey(keys.end)
+	}
+	iterator, err := r.metadataSource.NewIter(&bounds)
+	if err != nil {
+		return err
+	}
+	defer closeIterator(iterator, &err)
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil || !visit(iterator.Key()[1:], value) {
+			return err
+		}
+	}
+	return nil
+}

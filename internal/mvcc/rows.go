@@ -1,0 +1,239 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// The first byte of a Pebble key selects its table.
+const (
+	// tableBuckets is one row with the count tree as of some revision.
+	tableBuckets = 'b'
+	// tableEvents maps the last event ID of a chunk to the chunk.
+	tableEvents = 'e'
+	// tableIndex maps an escaped key, a terminator and a header to a value.
+	tableIndex = 'i'
+	// tableMetadata holds the records of the layer above.
+	tableMetadata = 'm'
+	// tableState is one row with the format version and the committed Stats.
+	tableState = 's'
+)
+
+// eventIDSize is the encoded size of a revision and a subrevision.
+const eventIDSize = 12
+
+var errMalformedRow = errors.New("malformed row")
+
+// keyTerminator ends the key in an index row. A zero byte in a key is escaped
+// as 00 FF, so bytewise row order equals key order.
+var keyTerminator = []byte{0x00, 0x01}
+
+// rowComparer orders rows bytewise, and tells Pebble where the key ends so
+// that bloom filters and NextPrefix work on keys instead of versions.
+var rowComparer = func() *pebble.Comparer {
+	comparer := *pebble.DefaultComparer
+	comparer.Name = "tailrace.mvcc.v1"
+	comparer.Split = findHeaderOffset
+	comparer.ImmediateSuccessor = func(destination, prefix []byte) []byte {
+		destination = append(destination, prefix...)
+		if bytes.HasSuffix(prefix, keyTerminator) && prefix[0] == tableIndex {
+			destination[len(destination)-1]++
+			return destination
+		}
+		return append(destination, 0x00)
+	}
+	return &comparer
+}()
+
+// findHeaderOffset returns len(row) if row has no header.
+func findHeaderOffset(row []byte) int {
+	if len(row) == 0 || row[0] != tableIndex {
+		return len(row)
+	}
+	for offset := 1; ; {
+		index := bytes.IndexByte(row[offset:], keyTerminator[0])
+		if offset += index + 1; index < 0 || offset == len(row) {
+			return len(row)
+		}
+		if row[offset] == keyTerminator[1] {
+			return offset + 1
+		}
+	}
+}
+
+// appendRowPrefix appends the prefix that all index rows of key share.
+func appendRowPrefix(row, key []byte) []byte {
+	row = append(row, tableIndex)
+	for {
+		index := bytes.IndexByte(key, 0x00)
+		if index < 0 {
+			return append(append(row, key...), keyTerminator...)
+		}
+		row = append(append(row, key[:index+1]...), 0xFF)
+		key = key[index+1:]
+	}
+}
+
+// decodeKey returns a copy of the key in a row prefix.
+func decodeKey(prefix []byte) []byte {
+	return bytes.ReplaceAll(prefix[1:len(prefix)-len(keyTerminator)], []byte{0x00, 0xFF}, []byte{0x00})
+}
+
+// appendSeekRevision extends a row prefix to the position of the newest row at
+// or below revision.
+func appendSeekRevision(prefix []byte, revision int64) []byte {
+	return binary.BigEndian.AppendUint64(prefix, ^uint64(revision))
+}
+
+// version is one change of a key. The zero version stands for no row.
+type version struct {
+	revision       int64
+	createRevision int64
+	// number is etcd's version field. It is zero in a tombstone.
+	number int64
+	lease  int64
+	// value is set only if it has been loaded.
+	value []byte
+	// subrevision orders the changes of one revision.
+	subrevision uint32
+	valueSize   uint32
+}
+
+func (v *version) isLive() bool { return v.number != 0 }
+
+func (v *version) hasValue() bool { return len(v.value) == int(v.valueSize) }
+
+func (v *version) toKeyValue(key []byte, keysOnly bool) *mvccpb.KeyValue {
+	if !v.isLive() {
+		return nil
+	}
+	keyValue := &mvccpb.KeyValue{Key: key, CreateRevision: v.createRevision, ModRevision: v.revision, Version: v.number, Lease: v.lease}
+	if !keysOnly && v.valueSize > 0 {
+		keyValue.Value = v.value
+	}
+	return keyValue
+}
+
+func (v *version) toEvent(key []byte) Event {
+	if v.isLive() {
+		return Event{Type: mvccpb.Event_PUT, Kv: v.toKeyValue(key, false)}
+	}
+	return Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: key, ModRevision: v.revision}}
+}
+
+// header is an encoded version without its value: the inverted event ID, so
+// that newer rows sort first, then the other fields unless it is a tombstone.
+// Its methods require a length of at least eventIDSize.
+type header []byte
+
+func appendHeader(row []byte, v *version) []byte {
+	row = binary.BigEndian.AppendUint32(appendSeekRevision(row, v.revision), ^v.subrevision)
+	if !v.isLive() {
+		return row
+	}
+	for _, field := range [...]int64{v.revision - v.createRevision, v.number, v.lease, int64(v.valueSize)} {
+		row = binary.AppendUvarint(row, uint64(field))
+	}
+	return row
+}
+
+func (h header) revision() int64 { return int64(^binary.BigEndian.Uint64(h)) }
+
+func (h header) subrevision() uint32 { return ^binary.BigEndian.Uint32(h[8:]) }
+
+func (h header) isLive() bool { return len(h) > eventIDSize }
+
+func (h header) decode() (version, error) {
+	v := version{revision: h.revision(), subrevision: h.subrevision()}
+	if !h.isLive() {
+		return v, nil
+	}
+	fields := decoder{data: h[eventIDSize:]}
+	v.createRevision = v.revision - fields.readInteger()
+	v.number, v.lease, v.valueSize = fields.readInteger(), fields.readInteger(), uint32(fields.readInteger())
+	return v, fields.err
+}
+
+// splitRow splits the Pebble key of an index row.
+func splitRow(row []byte) (prefix []byte, rowHeader header, err error) {
+	offset := findHeaderOffset(row)
+	if len(row)-offset < eventIDSize {
+		return nil, nil, errMalformedRow
+	}
+	return row[:offset], row[offset:], nil
+}
+
+// decoder reads varints and length-prefixed bytes. After the first error it
+// has no data and returns zero values.
+type decoder struct {
+	data []byte
+	err  error
+}
+
+func (d *decoder) readInteger() int64 {
+	value, size := binary.Uvarint(d.data)
+	if size <= 0 {
+		d.data, d.err = nil, errMalformedRow
+		return 0
+	}
+	d.data = d.data[size:]
+	return int64(value)
+}
+
+func (d *decoder) readBytes() []byte {
+	size := d.readInteger()
+	if size < 0 || size > int64(len(d.data)) {
+		d.data, d.err = nil, errMalformedRow
+		return nil
+	}
+	field := d.data[:size:size]
+	d.data = d.data[size:]
+	return field
+}
+
+func appendInteger(data []byte, value int64) []byte {
+	return binary.AppendUvarint(data, uint64(value))
+}
+
+func appendBytes(data, field []byte) []byte {
+	return append(appendInteger(data, int64(len(field))), field...)
+}
+
+// keyRange is the interval [start, end). A nil end is unbounded.
+type keyRange struct{ start, end []byte }
+
+// newKeyRange converts etcd's key and range_end.
+func newKeyRange(key, end []byte) keyRange {
+	switch {
+	case len(end) == 0:
+		return keyRange{key, getSuccessor(key)}
+	case len(end) == 1 && end[0] == 0:
+		return keyRange{key, nil}
+	default:
+		return keyRange{key, end}
+	}
+}
+
+// getSuccessor returns the smallest key above key.
+func getSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0x00) }
+
+func (r keyRange) endsAfter(key []byte) bool { return r.end == nil || bytes.Compare(key, r.end) < 0 }
+
+func (r keyRange) isEmpty() bool { return !r.endsAfter(r.start) }
+
+func (r keyRange) contains(key []byte) bool {
+	return bytes.Compare(key, r.start) >= 0 && r.endsAfter(key)
+}
+
+// getIndexBounds returns iterator options for the index rows of a non-empty range.
+func (r keyRange) getIndexBounds() *pebble.IterOptions {
+	bounds := &pebble.IterOptions{LowerBound: appendRowPrefix(nil, r.start), UpperBound: []byte{tableIndex + 1}}
+	if r.end != nil {
+		bounds.UpperBound = appendRowPrefix(nil, r.end)
+	}
+	return bounds
+}

@@ -1,0 +1,228 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const formatVersion = 1
+
+// Store has one writer and any number of concurrent readers.
+type Store struct {
+	options  Options
+	limits   *limits
+	database *pebble.DB
+	heads    *headCache
+
+	current       atomic.Pointer[snapshot]
+	openSnapshots sync.WaitGroup
+	historicTrees historicTrees
+
+	// writerMutex is held while a Batch is open, and guards the next two fields.
+	writerMutex  sync.Mutex
+	counter      *counter
+	writeBuffers writeBuffers
+
+	// uncheckedBytes counts the bytes applied since applyRows last paced writes.
+	uncheckedBytes atomic.Int64
+
+	// collectorCursor is a key below which the event log is empty.
+	collectorCursor []byte
+	collectorWakeup chan struct{}
+	collector       sync.WaitGroup
+
+	isClosed atomic.Bool
+	closing  chan struct{}
+	failure  atomic.Pointer[error]
+	failed   chan struct{}
+}
+
+// Open opens or creates a store. Any error but ErrUnknownFormat wraps ErrStorage.
+func Open(options Options) (*Store, error) {
+	if options.Deterministic {
+		return openWithLimits(options, &deterministicLimits)
+	}
+	return openWithLimits(options, &productionLimits)
+}
+
+func openWithLimits(options Options, limits *limits) (*Store, error) {
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.CacheSize <= 0 {
+		options.CacheSize = limits.defaultCacheSize
+	}
+	s := &Store{
+		options:         options,
+		limits:          limits,
+		heads:           newHeadCache(options.CacheSize / headCacheDivisor),
+		collectorCursor: formatChunkKey(0, 0),
+		collectorWakeup: make(chan struct{}, 1),
+		closing:         make(chan struct{}),
+		failed:          make(chan struct{}),
+	}
+	var err error
+	if s.database, err = pebble.Open(options.Directory, s.buildPebbleOptions()); err != nil {
+		return nil, fmt.Errorf("%w: open %s: %w", ErrStorage, options.Directory, err)
+	}
+	if err := s.recoverState(); err != nil {
+		if !errors.Is(err, ErrUnknownFormat) {
+			err = s.fail(err)
+		}
+		return nil, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), s.database.Close())
+	}
+	if !options.ReadOnly && !options.Deterministic {
+		s.collector.Go(s.runCollector)
+	}
+	return s, nil
+}
+
+func (s *Store) recoverState() error {
+	stats := Stats{Revision: 1, CompactedRevision: -1}
+	data, found, err := readRow(s.database, []byte{tableState})
+	if found {
+		stats, err = decodeState(data)
+	}
+	if err != nil {
+		return err
+	}
+	if !s.options.ReadOnly {
+		if err := s.removeUncommittedRows(stats.Revision); err != nil {
+			return err
+		}
+	}
+	if s.counter, err = loadCounter(s.database, stats.Revision, s.limits); err != nil {
+		return err
+	}
+	if count := s.counter.root.subtree.count; count != stats.KeyCount {
+		return fmt.Errorf("count tree has %d keys, expected %d", count, stats.KeyCount)
+	}
+	rows := s.database.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * s.limits.spillBytes))
+	s.writeBuffers = writeBuffers{rows: rows, pendingIndexes: map[string]int{}}
+	s.publish(stats)
+	return nil
+}
+
+func encodeState(stats Stats) []byte {
+	data := make([]byte, 0, 48)
+	for _, field := range [...]int64{
+		formatVersion, stats.Revision, stats.CompactedRevision, stats.KeyCount,
+		stats.LiveBytes, stats.HistoryBytes, stats.TotalHistoryBytes,
+	} {
+		data = appendInteger(data, field)
+	}
+	return data
+}
+
+func decodeState(data []byte) (Stats, error) {
+	fields := decoder{data: data}
+	if found := fields.readInteger(); fields.err == nil && found != formatVersion {
+		return Stats{}, fmt.Errorf("%w %d, expected %d", ErrUnknownFormat, found, formatVersion)
+	}
+	stats := Stats{
+		Revision: fields.readInteger(), CompactedRevision: fields.readInteger(), KeyCount: fields.readInteger(),
+		LiveBytes: fields.readInteger(), HistoryBytes: fields.readInteger(), TotalHistoryBytes: fields.readInteger(),
+	}
+	return stats, fields.err
+}
+
+// Close waits for the open batch and views, flushes, and closes the store.
+func (s *Store) Close() error {
+	if s.isClosed.Swap(true) {
+		return ErrClosed
+	}
+	close(s.closing)
+	s.collector.Wait()
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
+	s.current.Load().release()
+	s.openSnapshots.Wait()
+	return errors.Join(s.flushMemtables(), s.database.Close())
+}
+
+// Stats returns the figures of the last committed batch.
+func (s *Store) Stats() Stats { return s.current.Load().stats }
+
+// Revision returns the last committed revision.
+func (s *Store) Revision() int64 { return s.current.Load().stats.Revision }
+
+// CompactedRevision returns the oldest readable revision, or -1.
+func (s *Store) CompactedRevision() int64 { return s.current.Load().stats.CompactedRevision }
+
+// DiskBytes returns the size of the local files, or zero if the store is
+// closed or failed. It differs between members.
+func (s *Store) DiskBytes() int64 {
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		return 0
+	}
+	defer current.release()
+	return int64(s.database.Metrics().DiskSpaceUsage())
+}
+
+// Prefetch loads what a write to key will read. Any goroutine may call it.
+func (s *Store) Prefetch(key []byte) {
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		return
+	}
+	defer current.release()
+	_, err = s.loadHead(key, true)
+	_ = s.fail(err) // The failure is reported through Err.
+}
+
+// loadHead returns the newest version of key that has been applied to Pebble.
+func (s *Store) loadHead(key []byte, keysOnly bool) (head, error) {
+	newest, ticket := s.heads.lookup(key, keysOnly)
+	if ticket == 0 {
+		return newest, nil
+	}
+	var err error
+	if newest.version, err = findVersion(s.database, key, math.MaxInt64, keysOnly); err != nil {
+		return head{}, err
+	}
+	if newest.validFrom = newest.revision; newest.revision == 0 {
+		// The collector may have removed a tombstone below this revision.
+		newest.validFrom = max(s.CompactedRevision()-1, 0)
+	}
+	s.heads.fill(key, newest, ticket)
+	return newest, nil
+}
+
+// Flush makes every committed batch durable. It may run concurrently with the writer.
+func (s *Store) Flush() error {
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		return err
+	}
+	defer current.release()
+	return s.flushMemtables()
+}
+
+// Checkpoint flushes, and creates in directory, which must not exist, a store
+// that holds every batch committed before the call and possibly later ones.
+// Its *.sst and *.blob files are hard links. It does not block the writer.
+func (s *Store) Checkpoint(directory string) error {
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		return err
+	}
+	defer current.release()
+	if err := s.flushMemtables(); err != nil {
+		return err
+	}
+	if err := s.database.Checkpoint(directory); err != nil {
+		return fmt.Errorf("create checkpoint in %s: %w", directory, err)
+	}
+	return s.Err()
+}

@@ -1,0 +1,77 @@
+package mvcc
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// snapshot is the state after one Commit. All views of that commit share it.
+// Its Pebble snapshot hides later removals, so a reader that has passed its
+// revision check is unaffected by compaction.
+type snapshot struct {
+	reader
+	rows *pebble.Snapshot
+	// savedCountRevision is counter.savedRevision as of this commit.
+	savedCountRevision int64
+	// references counts the users, and the store while the snapshot is current.
+	references atomic.Int64
+}
+
+// publish makes everything applied to Pebble visible to new views.
+func (s *Store) publish(stats Stats) {
+	rows := s.database.NewSnapshot()
+	next := &snapshot{rows: rows, savedCountRevision: s.counter.savedRevision}
+	next.reader = reader{store: s, source: rows, metadataSource: rows, stats: stats, counts: s.counter.shareRoot()}
+	next.references.Store(1)
+	s.openSnapshots.Add(1)
+	if previous := s.current.Swap(next); previous != nil {
+		previous.release()
+	}
+}
+
+// acquireSnapshot returns the current snapshot. Store.Close waits for its release.
+func (s *Store) acquireSnapshot() (*snapshot, error) {
+	for {
+		if s.isClosed.Load() {
+			return nil, ErrClosed
+		}
+		if err := s.Err(); err != nil {
+			return nil, err
+		}
+		current := s.current.Load()
+		if count := current.references.Load(); count > 0 && current.references.CompareAndSwap(count, count+1) {
+			return current, nil
+		}
+	}
+}
+
+func (s *snapshot) release() {
+	if s.references.Add(-1) == 0 {
+		_ = s.store.fail(s.rows.Close()) // The failure is reported through Err.
+		s.store.openSnapshots.Done()
+	}
+}
+
+// View is a consistent Reader of the last committed batch. It is cheap to open
+// and never blocks the writer, but delays the release of disk space.
+type View struct{ *snapshot }
+
+var _ Reader = (*View)(nil)
+
+// NewView returns a View, which the caller must close.
+func (s *Store) NewView() (*View, error) {
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	return &View{current}, nil
+}
+
+// Close releases the view. Further calls to Close do nothing.
+func (v *View) Close() {
+	if v.snapshot != nil {
+		v.release()
+		v.snapshot = nil
+	}
+}
