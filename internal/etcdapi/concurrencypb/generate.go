@@ -9,6 +9,8 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"path"
+	"strings"
 
 	_ "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -21,7 +23,13 @@ import (
 func main() {
 	var imports descriptorpb.FileDescriptorSet
 	protoregistry.GlobalFiles.RangeFiles(func(file protoreflect.FileDescriptor) bool {
-		imports.File = append(imports.File, protodesc.ToFileDescriptorProto(file))
+		descriptor := protodesc.ToFileDescriptorProto(file)
+		for index, dependency := range descriptor.Dependency {
+			if strings.HasPrefix(dependency, "etcd/") { // etcd registers its files under their base names.
+				descriptor.Dependency[index] = path.Base(dependency)
+			}
+		}
+		imports.File = append(imports.File, descriptor)
 		return true
 	})
 	encoded, err := proto.Marshal(&imports)

@@ -29,8 +29,6 @@ import (
 const (
 	metadataHeaderPrefix = "Grpc-Metadata-"
 	bodyTimeout          = 30 * time.Second
-	// cancelGracePeriod lets a cancelled call write its error to the client.
-	cancelGracePeriod = time.Second
 )
 
 // Gateway is a grpc.ServiceRegistrar and an http.Handler.
@@ -90,15 +88,9 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	if request.Method != http.MethodPost {
 		writer.Header().Set("Allow", http.MethodPost)
-		writeJSON(writer, http.StatusMethodNotAllowed, newErrorBody(status.New(codes.Unimplemented, "Method Not Allowed")))
+		WriteJSON(writer, http.StatusMethodNotAllowed, newErrorBody(status.New(codes.Unimplemented, "Method Not Allowed")))
 		return
 	}
-	controller := http.NewResponseController(writer)
-	defer context.AfterFunc(request.Context(), func() {
-		// These fail only on a closed connection, which blocks nothing.
-		_ = controller.SetReadDeadline(time.Now())
-		_ = controller.SetWriteDeadline(time.Now().Add(cancelGracePeriod))
-	})()
 	if target.unary == nil {
 		g.serveStream(writer, request, target)
 		return

@@ -86,10 +86,11 @@ func newStreamErrorBody(failure *status.Status) (body streamErrorBody) {
 // WriteError writes a gRPC error as the gateway's HTTP response.
 func WriteError(writer http.ResponseWriter, err error) {
 	failure := status.Convert(err)
-	writeJSON(writer, runtime.HTTPStatusFromCode(failure.Code()), newErrorBody(failure))
+	WriteJSON(writer, runtime.HTTPStatusFromCode(failure.Code()), newErrorBody(failure))
 }
 
-func writeJSON(writer http.ResponseWriter, statusCode int, body any) {
+// WriteJSON writes body as a whole HTTP response.
+func WriteJSON(writer http.ResponseWriter, statusCode int, body any) {
 	writer.Header().Set("Content-Type", contentType)
 	writer.WriteHeader(statusCode)
 	_ = json.NewEncoder(writer).Encode(body) // An error cannot reach a client that is gone.

@@ -43,6 +43,9 @@ func (g *Gateway) serveStream(writer http.ResponseWriter, request *http.Request,
 		writer: writer, controller: http.NewResponseController(writer), body: io.LimitedReader{R: request.Body},
 	}
 	stream.decoder = json.NewDecoder(&stream.body)
+	if target.stream.ClientStreams {
+		writer.Header().Set("Connection", "close") // finishReceiving makes the connection unusable.
+	}
 	err := stream.controller.EnableFullDuplex()
 	if err == nil {
 		writer.Header().Set("Content-Type", contentType)
@@ -63,19 +66,17 @@ func (s *httpStream) finishSending(err error) {
 	if s.hasSent {
 		_ = json.NewEncoder(s.writer).Encode(body) // An error cannot reach a client that is gone.
 	} else {
-		writeJSON(s.writer, body.Error.HTTPCode, body)
+		WriteJSON(s.writer, body.Error.HTTPCode, body)
 	}
 }
 
 func (s *httpStream) finishReceiving() {
-	if !s.receiveMutex.TryLock() {
-		_ = s.controller.SetReadDeadline(time.Now()) // Interrupts RecvMsg.
-		s.receiveMutex.Lock()
+	if s.route.stream.ClientStreams {
+		// Interrupts RecvMsg, and net/http's wait for the rest of the body.
+		_ = s.controller.SetReadDeadline(time.Now())
 	}
+	s.receiveMutex.Lock()
 	defer s.receiveMutex.Unlock()
-	if !errors.Is(s.receiveErr, io.EOF) && s.route.stream.ClientStreams {
-		_ = s.controller.SetReadDeadline(time.Now()) // Keeps net/http from waiting for the rest of the body.
-	}
 	s.receiveErr = io.EOF
 }
 
