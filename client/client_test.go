@@ -1,0 +1,178 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/nilvane/tailrace/client"
+)
+
+// call is one attempt, as a fake member received it.
+type call struct {
+	memberIndex int
+	metadata    metadata.MD
+}
+
+// fakeCluster records attempts, and answers each with respond.
+type fakeCluster struct {
+	*clientv3.Client
+	mutex   sync.Mutex
+	calls   []call
+	respond func(ctx context.Context, callIndex int) (revision int64, err error)
+}
+
+type fakeMember struct {
+	pb.UnimplementedKVServer
+	cluster *fakeCluster
+	index   int
+}
+
+func (m *fakeMember) recordCall(ctx context.Context) (*pb.ResponseHeader, error) {
+	incoming, _ := metadata.FromIncomingContext(ctx)
+	m.cluster.mutex.Lock()
+	callIndex, respond := len(m.cluster.calls), m.cluster.respond
+	m.cluster.calls = append(m.cluster.calls, call{m.index, incoming})
+	m.cluster.mutex.Unlock()
+	revision, err := respond(ctx, callIndex)
+	return &pb.ResponseHeader{Revision: revision, MemberId: uint64(m.index)}, err
+}
+
+func (m *fakeMember) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutResponse, error) {
+	header, err := m.recordCall(ctx)
+	return &pb.PutResponse{Header: header}, err
+}
+
+func (m *fakeMember) Range(ctx context.Context, _ *pb.RangeRequest) (*pb.RangeResponse, error) {
+	header, err := m.recordCall(ctx)
+	return &pb.RangeResponse{Header: header}, err
+}
+
+// startCluster returns once the client is connected to all three members.
+func startCluster(t *testing.T, options client.Options, respond func(ctx context.Context, callIndex int) (int64, error)) *fakeCluster {
+	cluster := &fakeCluster{respond: func(context.Context, int) (int64, error) { return 1, nil }}
+	var endpoints []string
+	for index := range 3 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server := grpc.NewServer()
+		pb.RegisterKVServer(server, &fakeMember{cluster: cluster, index: index})
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		endpoints = append(endpoints, listener.Addr().String())
+	}
+	var err error
+	cluster.Client, err = clientv3.New(clientv3.Config{Endpoints: endpoints, DialOptions: client.DialOptions(options), Logger: zap.NewNop()})
+	require.NoError(t, err)
+	t.Cleanup(func() { cluster.Close() })
+	for answered := map[uint64]bool{}; len(answered) < len(endpoints); {
+		response, err := cluster.Get(t.Context(), "key")
+		require.NoError(t, err)
+		answered[response.Header.MemberId] = true
+	}
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	cluster.calls, cluster.respond = nil, respond
+	return cluster
+}
+
+func (c *fakeCluster) getCalls() []call {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.calls
+}
+
+// failWith answers the first attempts with errs, and later ones with success.
+func failWith(errs ...error) func(context.Context, int) (int64, error) {
+	return func(_ context.Context, callIndex int) (int64, error) {
+		if callIndex < len(errs) {
+			return 0, errs[callIndex]
+		}
+		return 1, nil
+	}
+}
+
+var withoutTimeout = client.Options{AttemptTimeout: time.Hour, MaxAttempts: 3}
+
+func TestWriteIsRetriedOnOtherMembersWithOneID(t *testing.T) {
+	cluster := startCluster(t, withoutTimeout, failWith(rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCStopped))
+	for range 4 {
+		_, err := cluster.Put(t.Context(), "key", "value")
+		require.NoError(t, err)
+	}
+	calls := cluster.getCalls()
+	require.Len(t, calls, 6)
+	requestID := calls[0].metadata[client.RequestIDKey]
+	require.Equal(t, uuid.Version(7), uuid.MustParse(requestID[0]).Version())
+	require.Equal(t, requestID, calls[1].metadata[client.RequestIDKey])
+	require.Equal(t, requestID, calls[2].metadata[client.RequestIDKey])
+	require.ElementsMatch(t, []int{0, 1, 2}, []int{calls[0].memberIndex, calls[1].memberIndex, calls[2].memberIndex})
+	for _, later := range calls[3:] {
+		require.NotEqual(t, requestID, later.metadata[client.RequestIDKey])
+		require.Equal(t, calls[2].memberIndex, later.memberIndex, "failed members are skipped")
+	}
+}
+
+func TestSilentMemberCostsOneAttempt(t *testing.T) {
+	cluster := startCluster(t, client.Options{}, func(ctx context.Context, callIndex int) (int64, error) {
+		if callIndex == 0 {
+			<-ctx.Done()
+		}
+		return 1, ctx.Err()
+	})
+	_, err := cluster.Put(client.WithRequestID(t.Context(), "chosen"), "key", "value")
+	require.NoError(t, err)
+	calls := cluster.getCalls()
+	require.NotEqual(t, calls[0].memberIndex, calls[1].memberIndex)
+	require.Equal(t, []string{"chosen"}, calls[1].metadata[client.RequestIDKey])
+}
+
+// clientv3 repeats a write after some errors, which would generate a second ID.
+func TestWriteErrors(t *testing.T) {
+	timedOut, overloaded := context.DeadlineExceeded, rpctypes.ErrGRPCRequestTooManyRequests
+	for name, test := range map[string]struct {
+		errs     []error
+		expected error
+	}{
+		"definite error":                    {[]error{rpctypes.ErrGRPCLeaseNotFound}, rpctypes.ErrLeaseNotFound},
+		"every attempt times out":           {[]error{timedOut, timedOut, timedOut}, rpctypes.ErrTimeout},
+		"overload":                          {[]error{overloaded, overloaded, overloaded}, rpctypes.ErrTooManyRequests},
+		"overload after unknown outcome":    {[]error{timedOut, overloaded, overloaded}, rpctypes.ErrTimeout},
+		"token error after unknown outcome": {[]error{timedOut, rpctypes.ErrGRPCInvalidAuthToken}, rpctypes.ErrTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, withoutTimeout, failWith(test.errs...))
+			_, err := cluster.Put(t.Context(), "key", "value")
+			require.ErrorIs(t, err, test.expected)
+			require.Len(t, cluster.getCalls(), len(test.errs))
+		})
+	}
+}
+
+func TestStaleReadCarriesHighestRevision(t *testing.T) {
+	revisions := []int64{40, 30, 50, 60}
+	cluster := startCluster(t, withoutTimeout, func(_ context.Context, callIndex int) (int64, error) { return revisions[callIndex], nil })
+	_, err := cluster.Put(t.Context(), "key", "value")
+	require.NoError(t, err)
+	_, err = cluster.Get(t.Context(), "key")
+	require.NoError(t, err)
+	for range 2 {
+		_, err = cluster.Get(t.Context(), "key", clientv3.WithSerializable())
+		require.NoError(t, err)
+	}
+	calls := cluster.getCalls()
+	require.Empty(t, calls[1].metadata[client.MinRevisionKey])
+	require.Equal(t, []string{"40"}, calls[2].metadata[client.MinRevisionKey])
+	require.Equal(t, []string{"50"}, calls[3].metadata[client.MinRevisionKey])
+}
