@@ -1,0 +1,157 @@
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/auth"
+)
+
+var errAuthDisabled = status.Error(codes.PermissionDenied, "tailrace: authentication is disabled, so this member serves only loopback clients")
+
+// permissionCheck is a method expression of auth.State, or a function like one.
+type permissionCheck func(*auth.State, auth.Identity) error
+
+// authorize returns the caller's identity if it passes check. This member may
+// lag behind the one that issued the token or granted the permission, so only
+// a refusal after a barrier is final.
+func (s *Server) authorize(ctx context.Context, check permissionCheck) (auth.Identity, error) {
+	if identity, err := s.authorizeLocally(ctx, check); err == nil {
+		return identity, nil
+	}
+	return s.authorizeAfterBarrier(ctx, check)
+}
+
+func (s *Server) authorizeAfterBarrier(ctx context.Context, check permissionCheck) (auth.Identity, error) {
+	if err := s.backend.Barrier(ctx); err != nil {
+		return auth.Identity{}, err
+	}
+	return s.authorizeLocally(ctx, check)
+}
+
+// authorizeRead checks read permission on [key, end), for a watch.
+func (s *Server) authorizeRead(ctx context.Context, key, end []byte) error {
+	_, err := s.authorize(ctx, func(state *auth.State, identity auth.Identity) error {
+		return state.CheckRead(identity, key, end)
+	})
+	return err
+}
+
+func (s *Server) authorizeLocally(ctx context.Context, check permissionCheck) (auth.Identity, error) {
+	authState := s.state.Auth()
+	if !authState.IsEnabled() {
+		if s.listener.needsAuthEnabled && !isLoopbackCall(ctx) {
+			return auth.Identity{}, errAuthDisabled
+		}
+		return auth.Identity{}, nil
+	}
+	identity, err := s.identifyCaller(ctx, authState)
+	if err != nil {
+		return auth.Identity{}, err
+	}
+	return identity, check(authState, identity)
+}
+
+// identifyCaller prefers a token to a client certificate, as etcd does.
+func (s *Server) identifyCaller(ctx context.Context, authState *auth.State) (auth.Identity, error) {
+	if identity, isPinned := ctx.Value(pinnedIdentityKey{}).(auth.Identity); isPinned {
+		return identity, nil
+	}
+	if token := cmp.Or(getMetadata(ctx, rpctypes.TokenFieldNameGRPC), getMetadata(ctx, rpctypes.TokenFieldNameSwagger)); token != "" {
+		return s.tokens.verifyToken(strings.TrimPrefix(token, "Bearer "), authState, time.Now())
+	}
+	if client, found := peer.FromContext(ctx); found && s.config.ClientCertAuth {
+		if info, ok := client.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
+			return auth.Identity{User: info.State.VerifiedChains[0][0].Subject.CommonName}, nil
+		}
+	}
+	return auth.Identity{}, nil
+}
+
+type pinnedIdentityKey struct{}
+
+// pinIdentity makes a token that is valid now last as long as a stream, which
+// cannot present another. Permissions and password changes still take effect.
+func (s *Server) pinIdentity(ctx context.Context) context.Context {
+	if identity, err := s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated); err == nil && identity.User != "" {
+		return context.WithValue(ctx, pinnedIdentityKey{}, identity)
+	}
+	return ctx
+}
+
+func isLoopbackCall(ctx context.Context) bool {
+	client, found := peer.FromContext(ctx)
+	if !found {
+		return false
+	}
+	address, ok := client.LocalAddr.(*net.TCPAddr)
+	return ok && address.IP.IsLoopback()
+}
+
+// tokenCache saves the signature check, and extends a token on this member at
+// each use. Some clients never authenticate again, and rely on etcd doing that.
+type tokenCache struct {
+	ttl     time.Duration
+	entries sync.Map // token to *cachedToken
+}
+
+type cachedToken struct {
+	identity auth.Identity
+	// verifiedAt is a time at which the token's own expiry had not passed.
+	verifiedAt time.Time
+	authState  *auth.State
+	// usedAfter is the time.Duration from verifiedAt to the last use.
+	usedAfter atomic.Int64
+}
+
+func (t *cachedToken) getIdleTime(now time.Time) time.Duration {
+	return now.Sub(t.verifiedAt) - time.Duration(t.usedAfter.Load())
+}
+
+func (c *tokenCache) verifyToken(token string, authState *auth.State, now time.Time) (auth.Identity, error) {
+	value, _ := c.entries.Load(token)
+	entry, _ := value.(*cachedToken)
+	verifiedAt := now
+	isFresh := entry != nil && entry.getIdleTime(now) < c.ttl
+	if isFresh {
+		verifiedAt = entry.verifiedAt
+	}
+	if !isFresh || entry.authState != authState {
+		identity, err := authState.VerifyToken(token, verifiedAt)
+		if err != nil {
+			return auth.Identity{}, err
+		}
+		entry = &cachedToken{identity: identity, verifiedAt: verifiedAt, authState: authState}
+		defer c.entries.Store(token, entry)
+	}
+	entry.usedAfter.Store(int64(now.Sub(verifiedAt)))
+	return entry.identity, nil
+}
+
+func (c *tokenCache) runEviction(ctx context.Context) {
+	ticker := time.NewTicker(c.ttl)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticker.C:
+			for token, entry := range c.entries.Range {
+				if entry.(*cachedToken).getIdleTime(now) >= c.ttl {
+					c.entries.CompareAndDelete(token, entry)
+				}
+			}
+		}
+	}
+}

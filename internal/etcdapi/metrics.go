@@ -1,0 +1,61 @@
+package etcdapi
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// metrics uses etcd's names, so that its dashboards and alerts keep working.
+type metrics struct {
+	handled  *prometheus.CounterVec
+	duration *prometheus.HistogramVec
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	m := &metrics{
+		handled: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "grpc_server_handled_total", Help: "Completed client calls, over gRPC and JSON.",
+		}, []string{"grpc_type", "grpc_service", "grpc_method", "grpc_code"}),
+		duration: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "grpc_server_handling_seconds", Help: "Duration of unary client calls.",
+			Buckets: []float64{.001, .01, .025, .05, .075, .1, .15, .25, .5, 1, 5},
+		}, []string{"grpc_type", "grpc_service", "grpc_method"}),
+	}
+	registerer.MustRegister(m.handled, m.duration)
+	return m
+}
+
+// methodMetrics resolves labels once, so that a successful call needs no lookup.
+type methodMetrics struct {
+	handled   *prometheus.CounterVec
+	succeeded prometheus.Counter
+	duration  prometheus.Observer // nil for a stream
+}
+
+func (m *metrics) forUnary(service, method string) *methodMetrics {
+	metrics := m.forMethod("unary", service, method)
+	metrics.duration = m.duration.WithLabelValues("unary", service, method)
+	return metrics
+}
+
+func (m *metrics) forStream(service string, stream grpc.StreamDesc) *methodMetrics {
+	if stream.ClientStreams {
+		return m.forMethod("bidi_stream", service, stream.StreamName)
+	}
+	return m.forMethod("server_stream", service, stream.StreamName)
+}
+
+func (m *metrics) forMethod(callType, service, method string) *methodMetrics {
+	handled := m.handled.MustCurryWith(prometheus.Labels{"grpc_type": callType, "grpc_service": service, "grpc_method": method})
+	return &methodMetrics{handled: handled, succeeded: handled.WithLabelValues(codes.OK.String())}
+}
+
+func (m *methodMetrics) countResult(err error) {
+	if err == nil {
+		m.succeeded.Inc()
+	} else {
+		m.handled.WithLabelValues(status.Code(err).String()).Inc()
+	}
+}

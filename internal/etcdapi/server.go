@@ -1,0 +1,211 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/etcdapi/clientport"
+	"github.com/nilvane/tailrace/internal/etcdapi/concurrencypb"
+	"github.com/nilvane/tailrace/internal/etcdapi/gateway"
+	"github.com/nilvane/tailrace/internal/lease"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/watch"
+)
+
+const (
+	// maxMessageBytes exceeds the request limit, so that a request just above
+	// that limit gets etcd's error instead of gRPC's.
+	maxMessageBytes = command.MaxRequestBytes + 512<<10
+	// maxJSONMessageBytes allows for base64.
+	maxJSONMessageBytes = 2 * maxMessageBytes
+	// Static windows turn off gRPC's bandwidth estimation, which costs a ping
+	// for nearly every request on a quiet connection.
+	streamWindowBytes     = 256 << 10
+	connectionWindowBytes = 4 << 20
+	// streamWorkerCount goroutines keep their grown stacks between calls. A call
+	// occupies its worker while it waits for the store, so many are needed.
+	streamWorkerCount = 4096
+	monitorInterval   = 100 * time.Millisecond
+)
+
+// Backend is the replica that a Server serves. Its blocking methods time out by
+// themselves if ctx has no deadline.
+type Backend interface {
+	// Propose returns once State has applied the command.
+	Propose(ctx context.Context, proposal command.Command) (state.Result, error)
+	// Barrier returns once State includes every write acknowledged before the call.
+	Barrier(ctx context.Context) error
+	// WaitRevision returns once State has reached revision.
+	WaitRevision(ctx context.Context, revision int64) error
+	State() *state.Machine
+	Leases() *lease.Expirer
+	IsStoreReachable() bool
+	// Members returns the live members, this one included. The result is read-only.
+	Members() []*pb.Member
+}
+
+// Generation is a replica that has caught up, from its start or restore until its stop.
+type Generation struct {
+	Backend   Backend
+	Hub       *watch.Hub
+	ClusterID uint64
+	MemberID  uint64
+}
+
+// Server serves one Generation on the ports of a Listener.
+type Server struct {
+	listener  *Listener
+	config    *Config
+	backend   Backend
+	state     *state.Machine
+	hub       *watch.Hub
+	clusterID uint64
+	memberID  uint64
+
+	grpc      *grpc.Server
+	gateway   *gateway.Gateway
+	health    *health.Server
+	responses *responseBudget
+	tokens    *tokenCache
+
+	inflightCount atomic.Int64
+	httpCalls     sync.WaitGroup
+	tasks         sync.WaitGroup
+
+	// drainCtx ends when Stop begins, and abortCtx when Stop stops waiting.
+	drainCtx, abortCtx context.Context
+	drain, abort       context.CancelFunc
+	// leaderCtx ends when the store becomes unreachable, and is then replaced.
+	leaderCtx atomic.Pointer[context.Context]
+}
+
+// Serve starts to serve generation. The previous Server must have stopped.
+func (l *Listener) Serve(generation Generation) (*Server, error) {
+	s := &Server{
+		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
+		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID,
+		health: health.NewServer(), responses: newResponseBudget(),
+		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second},
+	}
+	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {
+		return nil, errors.New("--listen-client-urls has an address beyond loopback, but clients are not authenticated: " +
+			"set --trusted-ca-file, enable authentication through a loopback listener first, or set --allow-insecure")
+	}
+	s.drainCtx, s.drain = context.WithCancel(context.Background())
+	s.abortCtx, s.abort = context.WithCancel(context.Background())
+	codec := codec{s.responses}
+	s.gateway = gateway.New(codec, maxJSONMessageBytes)
+	s.grpc = grpc.NewServer(
+		grpc.Creds(clientport.NewCredentials()),
+		grpc.ForceServerCodecV2(codec),
+		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ConnectionTimeout(httpHeaderTimeout),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: l.config.KeepaliveMinTime, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: l.config.KeepaliveInterval, Timeout: l.config.KeepaliveTimeout}),
+	)
+	s.registerServices(registrar{s})
+
+	endLeadership := s.renewLeaderContext()
+	s.tasks.Go(func() { s.monitorStore(endLeadership) })
+	s.tasks.Go(func() { s.tokens.runEviction(s.drainCtx) })
+	connections := l.clients.NewGRPCListener()
+	s.tasks.Go(func() { _ = s.grpc.Serve(connections) }) // It returns only after Stop.
+	l.setServer(s)
+	return s, nil
+}
+
+func (s *Server) registerServices(registrar grpc.ServiceRegistrar) {
+	pb.RegisterKVServer(registrar, &kvService{Server: s})
+	pb.RegisterLeaseServer(registrar, &leaseService{Server: s})
+	pb.RegisterClusterServer(registrar, &clusterService{Server: s})
+	pb.RegisterMaintenanceServer(registrar, &maintenanceService{Server: s})
+	pb.RegisterAuthServer(registrar, newAuthService(s))
+	concurrencypb.RegisterLockServer(registrar, &lockService{s})
+	concurrencypb.RegisterElectionServer(registrar, &electionService{s})
+	grpc_health_v1.RegisterHealthServer(registrar, s.health)
+}
+
+// Stop tells clients to move, ends their streams with Unavailable, and lets the
+// calls in flight finish until ctx ends. No handler runs after it returns.
+func (s *Server) Stop(ctx context.Context) {
+	s.listener.setServer(nil)
+	s.health.Shutdown()
+	defer s.abort()
+	defer context.AfterFunc(ctx, func() {
+		s.abort()
+		s.grpc.Stop()
+	})()
+	s.drain()
+	s.grpc.GracefulStop()
+	s.httpCalls.Wait()
+	s.tasks.Wait()
+}
+
+// monitorStore presents an unreachable store as the loss of etcd's leader.
+func (s *Server) monitorStore(endLeadership context.CancelFunc) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.drainCtx.Done():
+			return
+		case <-ticker.C:
+		}
+		if s.backend.IsStoreReachable() {
+			s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_SERVING)
+			continue
+		}
+		s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+		endPrevious := endLeadership
+		endLeadership = s.renewLeaderContext()
+		endPrevious()
+	}
+}
+
+func (s *Server) renewLeaderContext() context.CancelFunc {
+	ctx, cancel := context.WithCancel(context.Background())
+	s.leaderCtx.Store(&ctx)
+	return cancel
+}
+
+// newHeader returns the header of a response at revision.
+func (s *Server) newHeader(revision int64) *pb.ResponseHeader {
+	header := &pb.ResponseHeader{Revision: revision}
+	s.completeHeader(header)
+	return header
+}
+
+func (s *Server) newCurrentHeader() *pb.ResponseHeader { return s.newHeader(s.state.Revision()) }
+
+// completeHeader fills the fields that the state machine leaves empty.
+func (s *Server) completeHeader(header *pb.ResponseHeader) {
+	header.ClusterId, header.MemberId, header.RaftTerm = s.clusterID, s.memberID, s.getTerm()
+}
+
+// getTerm rises with the applied log time, in seconds, because Patroni detects
+// a lagging member by a term below one that it has seen.
+func (s *Server) getTerm() uint64 { return uint64(max(1, s.state.LogTime()/1000)) }
+
+// checkLeader implements the metadata key "hasleader" at the start of a call.
+func (s *Server) checkLeader(ctx context.Context) error {
+	if !s.backend.IsStoreReachable() && requiresLeader(ctx) {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return nil
+}
