@@ -48,14 +48,12 @@ func (p *protocol) resolvePositions() {
 
 func (p *protocol) claimIfDue(s *slot) {
 	if !s.isOpen {
-		// The group skipped this position. It is a hole if it was still vacant
-		// when a foreign claim from before the skip would have arrived.
-		if !s.isPassed || !s.wasVacant || s.vacantAt < s.passedAt+p.health.putLatency.getHedgeDelay()/2 {
+		// The group skipped this position. It is a hole if it was still vacant after that.
+		if !s.isPassed || !s.wasVacant || s.vacantAt < s.passedAt {
 			return
 		}
 		p.markOpen(s)
-		p.contention.observeHole()
-		p.opener.pacedUntil = min(max(p.opener.pacedUntil, p.now)+p.computeInterval()/2, p.now+initialLatency)
+		s.isHole = true
 		p.counters.HoleCount++
 	}
 	if p.isDue(p.computeClaimTime(s)) {
@@ -171,6 +169,9 @@ func (p *protocol) handleClaimResult(result claimResult) {
 func (p *protocol) markLost(s *slot) {
 	if s.isOpen && !s.isLost {
 		s.isLost = true
-		p.contention.observeLoss(s.usedLead)
+		if !s.isHole {
+			p.contention.observeLoss(s.usedLead)
+			p.opener.pacedUntil = p.now
+		}
 	}
 }

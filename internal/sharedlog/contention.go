@@ -35,7 +35,7 @@ func (c *contention) countForeignClaimants(now time.Duration) int {
 // observeLoss starts from the lead of the lost claim, so that several
 // pipelined losses count as one.
 func (c *contention) observeLoss(usedLead float64) {
-	c.lead = min(max(c.lead, usedLead*1.5+1), maxLead)
+	c.lead = min(max(c.lead, usedLead*1.2+1), maxLead)
 }
 
 func (c *contention) observeWin() {
@@ -43,5 +43,5 @@ func (c *contention) observeWin() {
 }
 
 func (c *contention) observeHole() {
-	c.lead *= 0.8
+	c.lead *= 0.5
 }

@@ -76,7 +76,7 @@ func (p *protocol) computeFetchTime(s *slot) time.Duration {
 	case s.fetches.count == 0:
 		return p.now
 	case s.fetches.inFlightCount == 0 && s.wasVacant && s.vacantAt == s.fetches.lastSentAt:
-		return max(s.vacantAt+hedgeDelay/2, s.passedAt+p.health.putLatency.getHedgeDelay()/2)
+		return s.vacantAt + hedgeDelay/2
 	default:
 		return s.fetches.lastSentAt + computeBackoff(hedgeDelay, s.fetches.count)
 	}
@@ -104,7 +104,7 @@ func (p *protocol) followTail() {
 		if s == nil {
 			return
 		}
-		if s.fetches.count == 0 || s.fetches.inFlightCount == 0 && p.isDue(s.fetches.lastSentAt+interval) {
+		if s.entry == nil && (s.fetches.count == 0 || s.fetches.inFlightCount == 0 && p.isDue(s.fetches.lastSentAt+interval)) {
 			p.fetch(s)
 		}
 	}
@@ -181,7 +181,7 @@ func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {
 		p.follower.readAhead--
 	case result.err != nil:
 	case p.slots[result.position] != nil && !p.slots[result.position].isOpen:
-		p.follower.readAhead = min(p.follower.readAhead+2, fetchWindow)
+		p.follower.readAhead = min(p.follower.readAhead+1, fetchWindow)
 	}
 	if result.err == nil && result.barrierEpoch == p.barriers.sealedEpoch && p.barriers.tokenEpoch < result.barrierEpoch {
 		// The probe found an entry, so it proves nothing and must be repeated.

@@ -9,6 +9,8 @@ const (
 	batchLifetime = 30 * time.Second
 	// openingBudgetShare leaves the rest of the PUT budget to retries, pins and checkpoints.
 	openingBudgetShare = 0.9
+	// contendedBudgetShare leaves room for the lost races and holes that foreign claimants cause.
+	contendedBudgetShare = 0.3
 )
 
 // opener paces the opening of positions. Whichever member of a group first has
@@ -32,7 +34,10 @@ func (p *protocol) computeInterval() time.Duration {
 	for _, member := range p.members {
 		slowdown = max(slowdown, member.slowdown)
 	}
-	share := float64(len(p.members)) / float64(len(p.members)+p.contention.countForeignClaimants(p.now))
+	share := 1.0
+	if foreignCount := p.contention.countForeignClaimants(p.now); foreignCount > 0 {
+		share = contendedBudgetShare * float64(len(p.members)) / float64(len(p.members)+foreignCount)
+	}
 	putRate := float64(p.tuning.PutBudget) * openingBudgetShare * share / slowdown
 	return time.Duration(float64(p.countRacers()) / putRate * float64(time.Second))
 }
@@ -74,8 +79,8 @@ func (p *protocol) openPosition(hasRecords bool, requestedEpoch uint64) {
 		return
 	}
 	// A random part of the lead keeps foreign groups from choosing the same positions.
-	lead := uint64(p.contention.lead * (0.5 + p.random.Float64()))
-	target := min(max(p.frontier+1, p.highestOccupied+1+lead), limit)
+	lead := uint64(p.contention.lead * (0.75 + p.random.Float64()/2))
+	target := min(p.skipOccupied(max(p.frontier, p.occupiedThrough+lead))+1, limit)
 	p.observeOpening(target)
 	p.propose(target, requestedEpoch)
 }

@@ -58,13 +58,13 @@ type protocol struct {
 	// incarnation distinguishes this Log's batches from all others.
 	incarnation uint64
 
-	// committed <= occupiedThrough <= highestOccupied <= frontier.
+	// committed <= occupiedThrough <= frontier.
 	// Every entry up to committed has been delivered.
 	committed uint64
 	// Every position up to occupiedThrough is occupied.
 	occupiedThrough uint64
-	highestOccupied uint64
-	// frontier is the highest position known to be occupied or raced for.
+	// frontier is the highest position that the group must resolve. A foreign
+	// entry further ahead does not move it, so the group leaves no holes below one.
 	frontier uint64
 	logTime  int64
 	slots    map[uint64]*slot
@@ -103,7 +103,6 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		incarnation:     incarnation,
 		committed:       config.Position,
 		occupiedThrough: config.Position,
-		highestOccupied: config.Position,
 		frontier:        config.Position,
 		logTime:         config.LogTime,
 		slots:           map[uint64]*slot{},
@@ -172,8 +171,14 @@ func (p *protocol) markOccupied(s *slot, fetchDelay time.Duration) {
 	if !s.isOccupied || p.now+fetchDelay < s.fetchAt {
 		s.isOccupied, s.fetchAt = true, p.now+fetchDelay
 	}
-	p.highestOccupied = max(p.highestOccupied, s.position)
-	p.frontier = max(p.frontier, s.position)
+}
+
+// skipOccupied returns the last position of the occupied run that follows position.
+func (p *protocol) skipOccupied(position uint64) uint64 {
+	for s := p.slots[position+1]; s != nil && s.isOccupied; s = p.slots[position+1] {
+		position++
+	}
+	return position
 }
 
 // decide records the entry of s. The caller has it from the store under a pin,
@@ -198,6 +203,8 @@ func (p *protocol) decide(s *slot, entry Entry) {
 	case p.group.isForeign(entry.ClaimantID, p.now):
 		p.contention.observeForeignEntry(entry.ClaimantID, p.now)
 		p.markLost(s)
+	case s.isHole:
+		p.contention.observeHole()
 	case s.isOpen:
 		p.contention.observeWin()
 	}
@@ -224,7 +231,8 @@ func (p *protocol) commitPrefix() {
 		p.logTime = max(p.logTime, s.entry.Timestamp)
 		p.effects.delivery.Entries = append(p.effects.delivery.Entries, *s.entry)
 	}
-	p.occupiedThrough = max(p.occupiedThrough, p.committed)
+	p.occupiedThrough = p.skipOccupied(max(p.occupiedThrough, p.committed))
+	p.frontier = p.skipOccupied(max(p.frontier, p.occupiedThrough))
 	if p.committed > previous || p.now >= p.nextHeartbeatAt {
 		p.pool.prune(p.committed, p.now)
 	}

@@ -62,8 +62,6 @@ func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
 	sender.canClaim = m.canClaim
 	sender.slowdown = min(float64(m.slowdownPercent)/100, maxSlowdown)
 	p.occupiedThrough = max(p.occupiedThrough, m.committed)
-	p.highestOccupied = max(p.highestOccupied, m.committed)
-	p.frontier = max(p.frontier, m.committed)
 }
 
 // getAnnouncementDelay returns how long to wait for the announcement of a
@@ -91,7 +89,7 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 			pooled.target = m.target
 		}
 	}
-	for position := p.committed + 1; position <= min(p.highestOccupied, p.committed+claimWindow); position++ {
+	for position := p.committed + 1; position <= min(p.frontier, p.committed+claimWindow); position++ {
 		if s := p.slots[position]; s != nil && s.announcement != nil {
 			p.assembleEntry(s)
 		}
@@ -111,6 +109,7 @@ func (p *protocol) announce(entry Entry, checksum uint32) {
 func (p *protocol) handleAnnouncement(m announcement) {
 	if s := p.getSlot(m.position); s != nil && s.entry == nil {
 		s.announcement = &m
+		p.frontier = max(p.frontier, m.position)
 		p.markOccupied(s, announcementDelay)
 		p.assembleEntry(s)
 	}

@@ -35,6 +35,8 @@ type slot struct {
 	openedAt time.Duration
 	rank     int
 	usedLead float64
+	// isHole means that the position was opened only to fill it.
+	isHole bool
 	// isLost means that a foreign claimant has taken the open position.
 	isLost bool
 	// claimedBatchIDs has one element for each claim by a member of the group.

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// applyDelivery applies entries, and only then answers the calls that they complete.
+func (r *Replica) applyDelivery(_ context.Context, delivery sharedlog.Delivery) error {
+	if len(delivery.Entries) > 0 {
+		if err := r.applyEntries(delivery.Entries); err != nil {
+			return err
+		}
+	}
+	if delivery.BarrierEpoch != 0 {
+		r.reads.releaseThrough(delivery.BarrierEpoch)
+	}
+	return nil
+}
+
+func (r *Replica) applyEntries(logEntries []sharedlog.Entry) error {
+	entries := make([]state.Entry, len(logEntries))
+	for index, logEntry := range logEntries {
+		var err error
+		if entries[index], err = convertEntry(logEntry, r.log.Incarnation(), r.decoder.take); err != nil {
+			return err
+		}
+	}
+	applied, err := r.machine.Apply(entries)
+	if err != nil {
+		return fmt.Errorf("apply positions %d to %d: %w", entries[0].Position, entries[len(entries)-1].Position, err)
+	}
+	if r.config.OnApplied != nil {
+		r.config.OnApplied(entries, applied)
+	}
+	r.expirer.Observe(applied.Leases)
+	if r.config.OnEvents != nil && len(applied.Events) > 0 {
+		r.config.OnEvents(applied.Events)
+	}
+	for _, outcome := range applied.Outcomes {
+		isBatch := func(group *waitGroup) bool { return group.key == outcome.Sequence }
+		switch outcome.Status {
+		case state.BatchApplied:
+			r.writes.release(isBatch, outcome.Results, nil)
+		case state.BatchExpired:
+			r.writes.release(isBatch, nil, rpctypes.ErrGRPCTimeout)
+		case state.BatchDuplicate:
+			// The first occurrence has answered the callers.
+		}
+	}
+	r.revisions.releaseThrough(uint64(r.machine.Revision()))
+	return nil
+}

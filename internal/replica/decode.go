@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// DecodeEntry turns a log entry into the input of the state machine.
+func DecodeEntry(entry sharedlog.Entry) (state.Entry, error) {
+	return convertEntry(entry, 0, decodeBatch)
+}
+
+// convertEntry asks for the results of the batches of ownIncarnation.
+func convertEntry(entry sharedlog.Entry, ownIncarnation uint64, decode func(sharedlog.Batch) ([]command.Command, error)) (state.Entry, error) {
+	converted := state.Entry{Position: entry.Position, Timestamp: entry.Timestamp, Batches: make([]state.Batch, 0, len(entry.Batches))}
+	for _, batch := range entry.Batches {
+		if len(batch.Payload) == 0 {
+			continue // A barrier token.
+		}
+		commands, err := decode(batch)
+		if err != nil {
+			return state.Entry{}, fmt.Errorf("log object %s cannot be decoded (it may need a newer release): %w", sharedlog.FormatKey(entry.Position), err)
+		}
+		converted.Batches = append(converted.Batches, state.Batch{
+			Incarnation: batch.ID.Incarnation, Sequence: batch.ID.Sequence, ExpiresAt: batch.ExpiresAt,
+			Commands: commands, NeedsResults: batch.ID.Incarnation == ownIncarnation,
+		})
+	}
+	return converted, nil
+}
+
+func decodeBatch(batch sharedlog.Batch) ([]command.Command, error) {
+	records, err := batch.DecodeRecords()
+	if err != nil {
+		return nil, err
+	}
+	commands := make([]command.Command, len(records))
+	for index, record := range records {
+		if commands[index], err = command.Decode(record); err != nil {
+			return nil, fmt.Errorf("command %d of batch %x/%d: %w", index, batch.ID.Incarnation, batch.ID.Sequence, err)
+		}
+	}
+	return commands, nil
+}
+
+type prefetchedBatch struct {
+	receivedAt time.Duration
+	decode     func() ([]command.Command, error)
+}
+
+// batchDecoder decodes batches and warms the caches for them in parallel,
+// during the PUT that commits them, which keeps that work off the apply task.
+type batchDecoder struct {
+	scheduler scheduler.Scheduler
+	machine   *state.Machine
+	tasks     *scheduler.Group
+
+	mutex   sync.Mutex
+	batches map[sharedlog.BatchID]prefetchedBatch
+}
+
+func newBatchDecoder(s scheduler.Scheduler, machine *state.Machine) *batchDecoder {
+	tasks, _ := scheduler.NewGroup(context.Background(), s)
+	return &batchDecoder{scheduler: s, machine: machine, tasks: tasks, batches: map[sharedlog.BatchID]prefetchedBatch{}}
+}
+
+func (d *batchDecoder) prefetch(batch sharedlog.Batch) {
+	decode := sync.OnceValues(func() ([]command.Command, error) { return decodeBatch(batch) })
+	d.mutex.Lock()
+	d.batches[batch.ID] = prefetchedBatch{receivedAt: d.scheduler.Now(), decode: decode}
+	d.mutex.Unlock()
+	d.tasks.Go(func() error {
+		// An error matters only if the batch commits, and take reports it then.
+		if commands, err := decode(); err == nil {
+			d.machine.Prefetch(commands)
+		}
+		return nil
+	})
+}
+
+// take returns the commands of a committed batch.
+func (d *batchDecoder) take(batch sharedlog.Batch) ([]command.Command, error) {
+	d.mutex.Lock()
+	prefetched, isPrefetched := d.batches[batch.ID]
+	delete(d.batches, batch.ID)
+	d.mutex.Unlock()
+	if isPrefetched {
+		return prefetched.decode()
+	}
+	return decodeBatch(batch)
+}
+
+// evictBefore drops batches that never committed.
+func (d *batchDecoder) evictBefore(deadline time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.DeleteFunc(d.batches, func(_ sharedlog.BatchID, batch prefetchedBatch) bool { return batch.receivedAt < deadline })
+}
+
+// wait returns once no prefetch uses the machine.
+func (d *batchDecoder) wait() {
+	_ = d.tasks.Wait() // The tasks return no error.
+}

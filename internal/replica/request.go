@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const (
+	// RequestTimeout is etcd's default.
+	RequestTimeout       = 7 * time.Second
+	timeoutCheckInterval = 250 * time.Millisecond
+	// maxApplyBacklog is the number of committed, unapplied positions above
+	// which new writes are refused: about a second of a busy log.
+	maxApplyBacklog = 100
+)
+
+// Propose appends a command to the log and returns its result once it is
+// applied. After an error other than ErrGRPCRequestTooManyRequests, the
+// command may still take effect.
+func (r *Replica) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
+	if isSheddable(proposal) && r.log.Status().Committed > r.machine.Position()+maxApplyBacklog {
+		return state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	record := command.Encode(proposal)
+	var ticket sharedlog.Ticket
+	group, err := r.writes.join(func() (sequence uint64, err error) {
+		ticket, err = r.log.Append(record)
+		return ticket.Sequence, err
+	})
+	if errors.Is(err, sharedlog.ErrOverloaded) {
+		return state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	if err == nil {
+		err = group.wait(ctx)
+	}
+	if err != nil {
+		return state.Result{}, err
+	}
+	return group.results[ticket.Index], nil
+}
+
+// isSheddable spares lease renewals and the members' own commands, so that
+// overload neither releases locks nor stops checkpoints.
+func isSheddable(proposal command.Command) bool {
+	return proposal.LeaseRenew == nil && proposal.Kind() <= command.KindAuth
+}
+
+// Barrier returns once State includes every write acknowledged before the call.
+func (r *Replica) Barrier(ctx context.Context) error {
+	group, err := r.reads.join(func() (uint64, error) { return r.log.RequestBarrier(), nil })
+	if err != nil {
+		return err
+	}
+	return group.wait(ctx)
+}
+
+// WaitReady returns once the replica has passed its first barrier, however long that takes.
+func (r *Replica) WaitReady(ctx context.Context) error {
+	for !r.isReady.Load() {
+		if err := r.Barrier(ctx); err == nil {
+			r.isReady.Store(true)
+		} else if !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			return err
+		}
+	}
+	return nil
+}
+
+// WaitRevision returns once State has reached revision.
+func (r *Replica) WaitRevision(ctx context.Context, revision int64) error {
+	if r.machine.Revision() >= revision {
+		return nil
+	}
+	group, err := r.revisions.join(func() (uint64, error) { return uint64(revision), nil })
+	if err != nil || r.machine.Revision() >= revision {
+		return err
+	}
+	// Without peers, only a probe finds the revision before the next idle poll.
+	r.log.RequestBarrier()
+	return group.wait(ctx)
+}
+
+func (r *Replica) listWaitQueues() []*waitQueue {
+	return []*waitQueue{r.writes, r.reads, r.revisions}
+}
+
+func (r *Replica) runTimeouts(ctx context.Context) error {
+	for {
+		if err := r.config.Scheduler.Sleep(ctx, timeoutCheckInterval); err != nil {
+			return err
+		}
+		now := r.config.Scheduler.Now()
+		for _, queue := range r.listWaitQueues() {
+			queue.release(func(group *waitGroup) bool { return now-group.createdAt > RequestTimeout }, nil, rpctypes.ErrGRPCTimeout)
+		}
+		r.decoder.evictBefore(now - sharedlog.RetryPeriod)
+	}
+}

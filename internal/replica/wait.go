@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// waitGroup is the calls that wait for the same key. They share one latch and
+// one deadline, so a call needs no timer or channel of its own.
+type waitGroup struct {
+	createdAt time.Duration
+	key       uint64
+	done      scheduler.Latch
+	// results and err are set before done opens.
+	results []state.Result
+	err     error
+}
+
+func (g *waitGroup) wait(ctx context.Context) error {
+	if err := g.done.Wait(ctx); err != nil {
+		return err
+	}
+	return g.err
+}
+
+// waitQueue holds waiting calls, in groups that are ordered by creation.
+type waitQueue struct {
+	scheduler scheduler.Scheduler
+
+	mutex     sync.Mutex
+	groups    []*waitGroup
+	isStopped bool
+}
+
+func newWaitQueue(scheduler scheduler.Scheduler) *waitQueue {
+	return &waitQueue{scheduler: scheduler}
+}
+
+// join calls start and returns the group of the key that it yields. It holds
+// the lock meanwhile, so the key cannot be released before the group exists.
+func (q *waitQueue) join(start func() (key uint64, err error)) (*waitGroup, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isStopped {
+		return nil, rpctypes.ErrGRPCStopped
+	}
+	key, err := start()
+	if err != nil {
+		return nil, err
+	}
+	now := q.scheduler.Now()
+	if last := len(q.groups) - 1; last < 0 || q.groups[last].key != key || now-q.groups[last].createdAt > timeoutCheckInterval {
+		q.groups = append(q.groups, &waitGroup{createdAt: now, key: key, done: q.scheduler.NewLatch()})
+	}
+	return q.groups[len(q.groups)-1], nil
+}
+
+// release ends the wait of the groups that isSelected.
+func (q *waitQueue) release(isSelected func(*waitGroup) bool, results []state.Result, err error) {
+	var released []*waitGroup
+	q.mutex.Lock()
+	q.groups = slices.DeleteFunc(q.groups, func(group *waitGroup) bool {
+		if !isSelected(group) {
+			return false
+		}
+		released = append(released, group)
+		return true
+	})
+	q.mutex.Unlock()
+	for _, group := range released {
+		group.results, group.err = results, err
+		group.done.Open()
+	}
+}
+
+func (q *waitQueue) releaseThrough(key uint64) {
+	q.release(func(group *waitGroup) bool { return group.key <= key }, nil, nil)
+}
+
+// stop fails all present and future calls.
+func (q *waitQueue) stop() {
+	q.mutex.Lock()
+	q.isStopped = true
+	q.mutex.Unlock()
+	q.release(func(*waitGroup) bool { return true }, nil, rpctypes.ErrGRPCStopped)
+}
