@@ -1,0 +1,31 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nilvane/tailrace/internal/member"
+)
+
+func init() { registerCommand(newServeCommand) }
+
+func newServeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one member",
+		Long:  "Run one member. It needs only the bucket: it restores its state and finds its peers from there.",
+		Args:  cobra.NoArgs,
+	}
+	flags := addStoreFlags(command)
+	config := member.DefaultConfig(getVersion())
+	config.AddFlags(command.Flags())
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		store, err := flags.openStore(command.Context())
+		if err != nil {
+			return err
+		}
+		return member.Run(command.Context(), config, store, slog.Default())
+	}
+	return command
+}

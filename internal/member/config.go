@@ -1,0 +1,60 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/pflag"
+
+	"github.com/nilvane/tailrace/internal/etcdapi"
+	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+)
+
+const (
+	minPutBudget = 5
+	minCacheMiB  = 16
+)
+
+// Config holds the settings of a member. AddFlags describes each field.
+type Config struct {
+	Version       string
+	DataDirectory string
+	Name          string
+	Zone          string
+	CacheMiB      int64
+	Tuning        sharedlog.Tuning
+	API           etcdapi.Config
+}
+
+// DefaultConfig returns the defaults of every setting but DataDirectory.
+func DefaultConfig(version string) Config {
+	return Config{
+		Version:  version,
+		CacheMiB: mvcc.DefaultCacheSize >> 20,
+		Tuning:   sharedlog.Tuning{PutBudget: sharedlog.DefaultPutBudget, RacerCount: sharedlog.DefaultRacerCount},
+		API:      etcdapi.DefaultConfig(),
+	}
+}
+
+// AddFlags binds a flag to each field, with the field's value as its default.
+func (c *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "`directory` for the local copy of the state, which may be wiped at any time (required)")
+	flags.StringVar(&c.Name, "name", c.Name, "unique `name` of this member (default: host name and client port)")
+	flags.StringVar(&c.Zone, "zone", c.Zone, "failure `zone` of this member; racers are chosen from different zones")
+	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB`")
+	flags.IntVar(&c.Tuning.PutBudget, "put-budget", c.Tuning.PutBudget, "PUT `requests` per second for the whole cluster; fewer cost less and add latency")
+	c.API.AddFlags(flags)
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.DataDirectory == "":
+		return errors.New("--data-dir is required")
+	case c.CacheMiB < minCacheMiB:
+		return fmt.Errorf("--cache-mib must be at least %d, not %d", minCacheMiB, c.CacheMiB)
+	case c.Tuning.PutBudget < minPutBudget:
+		return fmt.Errorf("--put-budget must be at least %d, not %d", minPutBudget, c.Tuning.PutBudget)
+	}
+	return nil
+}

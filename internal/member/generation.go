@@ -1,0 +1,95 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/etcdapi"
+	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/watch"
+)
+
+// generation is a replica and what is built on it. A restore replaces the
+// whole generation, so nothing has its state swapped while it reads.
+type generation struct {
+	*replica.Replica
+	hub      *watch.Hub
+	registry *registry.Registry
+}
+
+// Members implements etcdapi.Backend.
+func (g *generation) Members() []*pb.Member {
+	var members []*pb.Member
+	for _, live := range g.registry.GetLiveMembers() {
+		members = append(members, &pb.Member{ID: live.ID, Name: live.Name, ClientURLs: live.ClientURLs, PeerURLs: live.PeerURLs})
+	}
+	return members
+}
+
+// runGeneration opens a replica, and serves it until ctx ends or it fails.
+func (m *member) runGeneration(ctx context.Context) (err error) {
+	startedAt := time.Now()
+	g := &generation{registry: m.registry}
+	g.Replica, err = replica.Open(ctx, replica.Config{
+		Scheduler: scheduler.System{}, Store: m.store, FS: vfs.Default, Directory: m.config.DataDirectory, Logger: m.logger,
+		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry, Tuning: m.config.Tuning,
+		CacheSize: m.config.CacheMiB << 20,
+		OnEvents:  func(events []mvcc.Event) { g.hub.Publish(events) },
+	})
+	if err != nil {
+		return fmt.Errorf("open --data-dir %s: %w", m.config.DataDirectory, err)
+	}
+	defer func() {
+		if closeErr := g.Close(); closeErr != nil {
+			m.logger.Warn("closing the local state failed; the next start replays more of the log", "error", closeErr)
+		}
+	}()
+	g.hub = watch.NewHub(g.State().Store(), watch.Options{})
+	defer g.hub.Close()
+	m.current.Store(g)
+	defer m.current.Store(nil)
+
+	// The replica outlives ctx, so that it can finish the calls in flight.
+	replicaCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
+	replicaResult := make(chan error, 1)
+	go func() {
+		replicaResult <- g.Run(replicaCtx)
+		stopReplica()
+	}()
+	serveErr := m.serveClients(ctx, replicaCtx, g, startedAt)
+	stopReplica()
+	if err := <-replicaResult; !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return serveErr
+}
+
+// serveClients serves g once it has caught up, until ctx or replicaCtx ends.
+func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, startedAt time.Time) error {
+	m.logger.Info("catching up", "name", m.config.Name, "position", g.State().Position())
+	if err := g.WaitReady(ctx); err != nil {
+		return err
+	}
+	server, err := m.listener.Serve(etcdapi.Generation{Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id})
+	if err != nil {
+		return err
+	}
+	m.logger.Info("serving clients", "urls", m.listener.AdvertisedURLs(), "position", g.State().Position(),
+		"revision", g.State().Revision(), "startup_time", time.Since(startedAt).Round(time.Millisecond))
+	select {
+	case <-ctx.Done():
+	case <-replicaCtx.Done():
+	}
+	drainCtx, cancel := context.WithTimeout(replicaCtx, shutdownTimeout)
+	defer cancel()
+	server.Stop(drainCtx)
+	return ctx.Err()
+}

@@ -1,0 +1,125 @@
+// Package member runs one member as a process: it connects a replica to the
+// object store, the peers and the clients, and manages their lifecycle.
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/etcdapi"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/scheduler"
+)
+
+// shutdownTimeout bounds each step of a graceful stop.
+const shutdownTimeout = 5 * time.Second
+
+// member holds what outlives a generation.
+type member struct {
+	config   Config
+	logger   *slog.Logger
+	store    *objectstore.S3
+	identity cluster.Identity
+	id       uint64
+	listener *etcdapi.Listener
+	registry *registry.Registry
+	// current is nil between generations.
+	current atomic.Pointer[generation]
+}
+
+// Run serves clients until ctx ends, and then stops gracefully and returns nil.
+func Run(ctx context.Context, config Config, store *objectstore.S3, logger *slog.Logger) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	m := &member{config: config, logger: logger, store: store}
+	err := m.run(ctx)
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (m *member) run(ctx context.Context) error {
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), m.store.Collector(), collector{m})
+	var err error
+	m.listener, err = etcdapi.Listen(m.config.API, etcdapi.ListenerOptions{
+		Logger: m.logger, Registerer: metrics, MetricsHandler: promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}),
+	})
+	if err != nil {
+		return err
+	}
+	defer m.listener.Close()
+	if m.config.Name == "" {
+		if m.config.Name, err = deriveName(m.listener.AdvertisedURLs()[0]); err != nil {
+			return err
+		}
+	}
+	m.id = registry.DeriveMemberID(m.config.Name)
+	if err := m.waitForStore(ctx); err != nil {
+		return err
+	}
+
+	m.registry = registry.New(registry.Config{
+		Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger,
+		Member:        registry.Member{ID: m.id, Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.listener.AdvertisedURLs(), Version: m.config.Version},
+		LogRetention:  10 * time.Minute,
+		GetStatistics: m.getStatistics,
+	})
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.registry.Run(groupCtx) })
+	group.Go(func() error { return m.runGeneration(groupCtx) })
+	err = group.Wait()
+
+	stopCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := m.registry.MarkStopped(stopCtx); err != nil {
+		m.logger.Warn("member stays listed until its record expires", "error", err)
+	}
+	return err
+}
+
+// deriveName returns a name that differs between members on one host and survives a wipe.
+func deriveName(clientURL string) (string, error) {
+	hostname, err := os.Hostname()
+	if err != nil {
+		return "", fmt.Errorf("derive the default of --name: %w", err)
+	}
+	parsed, err := url.Parse(clientURL)
+	if err != nil {
+		return "", fmt.Errorf("derive the default of --name: %w", err)
+	}
+	return hostname + "-" + parsed.Port(), nil
+}
+
+// waitForStore loads the cluster identity and tests the store. It waits out an
+// outage, and fails on any error that waiting cannot fix.
+func (m *member) waitForStore(ctx context.Context) error {
+	for {
+		var err error
+		if m.identity, err = cluster.Load(ctx, m.store); err == nil {
+			err = objectstore.RunSelfTest(ctx, m.store)
+		}
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, objectstore.ErrUnavailable) || ctx.Err() != nil {
+			return fmt.Errorf("%s: %w", m.store.Location(), err)
+		}
+		m.logger.Warn("waiting for the object store (check --s3-endpoint and the network)", "store", m.store.Location().String(), "error", err)
+	}
+}
