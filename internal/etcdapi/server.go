@@ -132,6 +132,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 
 func (s *Server) registerServices(registrar grpc.ServiceRegistrar) {
 	pb.RegisterKVServer(registrar, &kvService{Server: s})
+	pb.RegisterWatchServer(registrar, newWatchService(s))
 	pb.RegisterLeaseServer(registrar, &leaseService{Server: s})
 	pb.RegisterClusterServer(registrar, &clusterService{Server: s})
 	pb.RegisterMaintenanceServer(registrar, &maintenanceService{Server: s})
