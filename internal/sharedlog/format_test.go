@@ -1,0 +1,117 @@
+package sharedlog
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"hash/crc32"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	sampleRecords = [][]byte{[]byte("first"), nil, []byte("third")}
+	sampleEntry   = Entry{Position: 5, Timestamp: 1000, ClaimantID: 3, Batches: []Batch{
+		{ID: BatchID{Incarnation: 9, Sequence: 300}, ExpiresAt: 31000, Payload: encodeRecords(sampleRecords)},
+		{ID: BatchID{Incarnation: 8, Sequence: 1}, ExpiresAt: 31000},
+	}}
+	sampleMessages = []message{
+		heartbeat{committed: 4, canClaim: true, slowdownPercent: 125, heardIDs: []uint64{1, 2}},
+		proposal{target: 5, batches: sampleEntry.Batches},
+		claimNotice{position: 5, batchIDs: listBatchIDs(sampleEntry.Batches)},
+		announcement{position: 5, timestamp: 1000, claimantID: 3, checksum: 77, batchIDs: listBatchIDs(sampleEntry.Batches)},
+	}
+)
+
+func encodeRecords(records [][]byte) []byte {
+	var framed []byte
+	for _, record := range records {
+		framed = appendLengthPrefixed(framed, record)
+	}
+	return compressPayload(framed)
+}
+
+func TestVersion1EntryDecodes(t *testing.T) {
+	object, err := hex.DecodeString("54524c47010000000000000007000000000000000500000000000003e80000000000000003020000000000000009ac0298f20110010d300566697273740005746869726400000000000000080198f20100e9b0a82b")
+	require.NoError(t, err)
+	entry, err := DecodeEntry(object, testClusterID, 5)
+	require.NoError(t, err)
+	require.Equal(t, sampleEntry, entry)
+	require.Equal(t, object, EncodeEntry(entry, testClusterID))
+	records, err := entry.Batches[0].DecodeRecords()
+	require.NoError(t, err)
+	require.Equal(t, sampleRecords, records)
+}
+
+func TestDecodeEntryRefusesWrongObjects(t *testing.T) {
+	object := EncodeEntry(sampleEntry, testClusterID)
+	_, err := DecodeEntry(object, testClusterID+1, 5)
+	require.ErrorContains(t, err, "cluster ID")
+	_, err = DecodeEntry(object, testClusterID, 6)
+	require.ErrorContains(t, err, "position 5, expected 6")
+	for index := range object {
+		damaged := slices.Clone(object)
+		damaged[index] ^= 2
+		_, err = DecodeEntry(damaged, testClusterID, 5)
+		require.Error(t, err, "byte %d", index)
+		if index == len(entryMagic) {
+			require.ErrorContains(t, err, "format version 3")
+		}
+		_, err = DecodeEntry(object[:index], testClusterID, 5)
+		require.Error(t, err, "length %d", index)
+	}
+}
+
+func TestMessagesRoundTrip(t *testing.T) {
+	for _, expected := range sampleMessages {
+		actual, err := decodeMessage(encodeMessage(expected))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestKeysRoundTripAndSort(t *testing.T) {
+	position, ok := ParseKey(FormatKey(10))
+	require.True(t, ok)
+	require.EqualValues(t, 10, position)
+	require.Less(t, FormatKey(9), FormatKey(10))
+	_, ok = ParseKey("log/10")
+	require.False(t, ok)
+}
+
+func FuzzDecodeEntry(f *testing.F) {
+	object := EncodeEntry(sampleEntry, testClusterID)
+	f.Add(object[:len(object)-crc32.Size])
+	f.Fuzz(func(t *testing.T, content []byte) {
+		// A valid checksum lets the input reach the field decoders.
+		object := binary.BigEndian.AppendUint32(slices.Clone(content), crc32.Checksum(content, castagnoliTable))
+		entry, err := DecodeEntry(object, testClusterID, 5)
+		if err != nil {
+			return
+		}
+		again, err := DecodeEntry(EncodeEntry(entry, testClusterID), testClusterID, 5)
+		require.NoError(t, err)
+		require.Equal(t, entry, again)
+		for _, batch := range entry.Batches {
+			if records, err := batch.DecodeRecords(); err == nil {
+				recordsAgain, err := Batch{Payload: encodeRecords(records)}.DecodeRecords()
+				require.NoError(t, err)
+				require.Equal(t, records, recordsAgain)
+			}
+		}
+	})
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	for _, m := range sampleMessages {
+		f.Add(encodeMessage(m))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if decoded, err := decodeMessage(data); err == nil {
+			again, err := decodeMessage(encodeMessage(decoded))
+			require.NoError(t, err)
+			require.Equal(t, decoded, again)
+		}
+	})
+}

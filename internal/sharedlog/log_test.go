@@ -1,0 +1,202 @@
+package sharedlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/simulation/simnetwork"
+	"github.com/nilvane/tailrace/internal/simulation/simstore"
+)
+
+func TestAllRequestsCompleteUnderFaults(t *testing.T) {
+	topologies := map[string]func(*testCluster){
+		"connected":   func(*testCluster) {},
+		"one cut off": func(c *testCluster) { c.cutPeerLinks(1) },
+		"all cut off": func(c *testCluster) { c.cutPeerLinks(5) },
+		"one-way": func(c *testCluster) {
+			for id := range uint64(5) {
+				c.network.CutLink(1, id+1)
+			}
+		},
+		"lossy": func(c *testCluster) {
+			c.network.Faults = simnetwork.Faults{Loss: 0.1, Duplication: 0.1, Delay: 0.1, MaxDelay: time.Second}
+		},
+	}
+	for name, configure := range topologies {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				c := newTestCluster(t, seed)
+				c.bucket.SplitLatency = seed%2 == 0
+				c.bucket.Faults = simstore.Faults{
+					LostRequest: 0.02, LostResponse: 0.02, ErrorBeforeCommit: 0.02, ErrorAfterCommit: 0.02,
+					LateCommit: 0.02, SlowRequest: 0.01, Conflict: 0.02, Throttle: 0.01, MaxDelay: 3 * time.Second,
+				}
+				c.run(func(ctx context.Context) {
+					c.startMembers(ctx, 5)
+					configure(c)
+					c.runLoad(ctx, 5*time.Second, 30, 30)
+					c.sleep(ctx, 5*time.Second)
+				})
+				requireAllCompleted(t, c.members)
+				for _, member := range c.members {
+					require.Equal(t, c.members[0].position, member.position)
+					require.NotEmpty(t, member.writeLatencies)
+				}
+			})
+		}
+	}
+}
+
+func TestCutOffMemberDoesNotStarve(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 7)
+		c.cutPeerLinks(1)
+		c.runLoad(ctx, 10*time.Second, 200, 20)
+	})
+	member := c.members[0]
+	for _, startedAt := range member.writeStartedAt {
+		require.Less(t, member.process.Now()-startedAt, 2*time.Second)
+	}
+	require.Less(t, computePercentile(member.writeLatencies, 100), 2000.0)
+}
+
+func TestSurvivorsFillPositionsOfDeadRacers(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 7)
+		c.simulation.AfterFunc(2*time.Second, func() {
+			for _, member := range c.members[1:] {
+				member.process.Kill()
+			}
+		})
+		c.runLoad(ctx, 3*time.Second, 200, 50)
+		c.sleep(ctx, time.Second)
+	})
+	requireAllCompleted(t, c.members[:1])
+}
+
+func TestIdleClusterOnlyPollsTheTail(t *testing.T) {
+	const idleSeconds = 60
+	c := newTestCluster(t, 3)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 7)
+		c.runLoad(ctx, time.Second, 50, 50)
+		c.sleep(ctx, 10*time.Second)
+		c.bucket.RequestCounts = simstore.RequestCounts{}
+		c.sleep(ctx, idleSeconds*time.Second)
+	})
+	require.Zero(t, c.bucket.RequestCounts[simstore.OperationCreate])
+	require.InDelta(t, 7*idleSeconds, c.bucket.RequestCounts[simstore.OperationGet], 7*idleSeconds/10)
+}
+
+func TestOutageAnswersNothingAndDropsOldWrites(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 3)
+		c.sleep(ctx, time.Second)
+		c.bucket.Outage = simstore.OutageRefuse
+		c.runLoad(ctx, 3*time.Second, 50, 50)
+		c.sleep(ctx, 2*RetryPeriod)
+		for _, member := range c.members {
+			require.Empty(t, member.writeLatencies)
+			require.Empty(t, member.readLatencies)
+		}
+		c.bucket.Outage = simstore.OutageNone
+		c.sleep(ctx, 5*time.Second)
+		for _, member := range c.members {
+			require.Empty(t, member.writeLatencies, "a write older than RetryPeriod was proposed")
+			clear(member.writeStartedAt)
+		}
+		c.runLoad(ctx, time.Second, 50, 50)
+		c.sleep(ctx, time.Second)
+	})
+	requireAllCompleted(t, c.members)
+}
+
+func TestLateMemberReplaysInParallel(t *testing.T) {
+	const positionCount = 5000
+	c := newTestCluster(t, 5)
+	for position := uint64(1); position <= positionCount; position++ {
+		c.bucket.Set(FormatKey(position), EncodeEntry(Entry{Position: position, ClaimantID: 99}, testClusterID))
+	}
+	c.acknowledgedPosition = positionCount
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.members[0].startRead()
+		// Sequential GETs would take 250 s.
+		c.sleep(ctx, 5*time.Second)
+	})
+	requireAllCompleted(t, c.members)
+	require.Equal(t, map[uint64]bool{4: true, 5: true}, c.members[0].pinnedSegments)
+}
+
+func TestRunStopsAtUnusableObject(t *testing.T) {
+	valid := EncodeEntry(Entry{Position: 1}, testClusterID)
+	for name, testCase := range map[string]struct {
+		object      []byte
+		isRetired   bool
+		isTruncated bool
+	}{
+		"tombstone":       {object: []byte{}, isTruncated: true},
+		"retired segment": {object: valid, isRetired: true, isTruncated: true},
+		"damaged":         {object: valid[:len(valid)-1]},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 6)
+			c.bucket.Set(FormatKey(1), testCase.object)
+			if testCase.isRetired {
+				c.retiredSegmentCount = 1
+			}
+			c.run(func(ctx context.Context) {
+				c.startMembers(ctx, 1)
+				c.members[0].startWrite()
+				c.members[0].startRead()
+				c.sleep(ctx, 5*time.Second)
+			})
+			member := c.members[0]
+			require.Equal(t, testCase.isTruncated, errors.Is(member.runErr, ErrTruncated))
+			require.Equal(t, !testCase.isRetired, strings.Contains(member.runErr.Error(), FormatKey(1)))
+			require.Zero(t, member.position)
+			require.Empty(t, member.readLatencies)
+			require.Empty(t, member.pinnedSegments)
+		})
+	}
+}
+
+func TestAppendRefusesUnboundedInput(t *testing.T) {
+	c := newTestCluster(t, 7)
+	log := New(Config{Scheduler: c.simulation})
+	_, err := log.Append(make([]byte, MaxRecordBytes+1))
+	require.ErrorContains(t, err, "above the limit")
+	record := make([]byte, 1<<20)
+	for range maxIntakeBytes/len(record) - 1 {
+		_, err = log.Append(record)
+		require.NoError(t, err)
+	}
+	_, err = log.Append(record)
+	require.ErrorIs(t, err, ErrOverloaded)
+}
+
+func TestRacersAreInDifferentZonesAndCanClaim(t *testing.T) {
+	var members []*peerState
+	for id := range uint64(7) {
+		members = append(members, &peerState{Peer: Peer{ID: id, Zone: fmt.Sprint(id % 3)}, canClaim: id != 4})
+	}
+	for position := range uint64(200) {
+		var ordered [7]*peerState
+		for index, member := range members {
+			rotated := append(append([]*peerState{}, members[index:]...), members[:index]...)
+			ordered[computeRank(rotated, position)] = member
+		}
+		require.ElementsMatch(t, members, ordered[:])
+		require.ElementsMatch(t, []string{"0", "1", "2"}, []string{ordered[0].Zone, ordered[1].Zone, ordered[2].Zone})
+		require.False(t, ordered[6].canClaim)
+	}
+}
