@@ -1,0 +1,57 @@
+package objectstore_test
+
+import (
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/teststore"
+)
+
+// The benchmarks run the client and the development store in one process.
+
+func BenchmarkCreateSmall(b *testing.B) {
+	for _, isDurable := range []bool{true, false} {
+		b.Run(fmt.Sprintf("fsync=%t", isDurable), func(b *testing.B) {
+			server, err := devstore.Start(devstore.Options{
+				Directory: b.TempDir(), Address: "127.0.0.1:0", Buckets: []string{devcluster.Bucket}, DisableSync: !isDurable,
+			})
+			require.NoError(b, err)
+			defer server.Close()
+			store := (&teststore.Server{Endpoint: server.Endpoint()}).Open(b, devcluster.StoreURL)
+			body := generateBody(1 << 10)
+			var position atomic.Int64
+			b.SetParallelism(8)
+			b.ResetTimer()
+			b.RunParallel(func(iterations *testing.PB) {
+				for iterations.Next() {
+					assert.NoError(b, store.Create(b.Context(), strconv.FormatInt(position.Add(1), 10), body))
+				}
+			})
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "PUT/s")
+		})
+	}
+}
+
+func BenchmarkTransferLarge(b *testing.B) {
+	store := teststore.Start(b, teststore.Devstore).Open(b, devcluster.StoreURL)
+	body := generateBody(16 << 20)
+	require.NoError(b, store.Put(b.Context(), "key", body))
+	for name, transfer := range map[string]func() error{
+		"Put":      func() error { return store.Put(b.Context(), "key", body) },
+		"GetRange": func() error { return store.GetRange(b.Context(), "key", 0, body) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(body)))
+			for b.Loop() {
+				require.NoError(b, transfer())
+			}
+		})
+	}
+}

@@ -1,0 +1,81 @@
+package objectstore_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/teststore"
+)
+
+// createOverride replaces Create.
+type createOverride struct {
+	objectstore.Store
+	create func(ctx context.Context, key string, body []byte) error
+}
+
+func (s createOverride) Create(ctx context.Context, key string, body []byte) error {
+	return s.create(ctx, key, body)
+}
+
+func runSelfTest(t *testing.T, newCreate func(objectstore.Store) func(context.Context, string, []byte) error) error {
+	store := teststore.Start(t, teststore.Devstore).Open(t, devcluster.StoreURL)
+	selfTestErr := objectstore.RunSelfTest(t.Context(), createOverride{store, newCreate(store)})
+	objects, err := store.List(t.Context(), "", 0)
+	require.NoError(t, err)
+	assert.Empty(t, objects)
+	return selfTestErr
+}
+
+func TestSelfTestDetectsIgnoredCondition(t *testing.T) {
+	err := runSelfTest(t, func(store objectstore.Store) func(context.Context, string, []byte) error { return store.Put })
+	assert.ErrorIs(t, err, objectstore.ErrCreateOnlyViolated)
+}
+
+func TestSelfTestDetectsNonAtomicCondition(t *testing.T) {
+	err := runSelfTest(t, func(store objectstore.Store) func(context.Context, string, []byte) error {
+		var gates sync.Map
+		return func(ctx context.Context, key string, body []byte) error {
+			if _, err := store.Get(ctx, key); err == nil {
+				return objectstore.ErrExists
+			}
+			// The first racer waits for a second to pass the check too.
+			gate, isLoaded := gates.LoadOrStore(key, make(chan struct{}, 16))
+			if isLoaded {
+				gate.(chan struct{}) <- struct{}{}
+			} else {
+				<-gate.(chan struct{})
+			}
+			return store.Put(ctx, key, body)
+		}
+	})
+	assert.ErrorIs(t, err, objectstore.ErrCreateOnlyViolated)
+}
+
+func TestSelfTestToleratesLostResponses(t *testing.T) {
+	assert.NoError(t, runSelfTest(t, func(store objectstore.Store) func(context.Context, string, []byte) error {
+		return func(ctx context.Context, key string, body []byte) error {
+			if err := store.Create(ctx, key, body); err != nil {
+				return err
+			}
+			return errors.New("connection reset")
+		}
+	}))
+}
+
+func TestRetryReportsUnavailableStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		err := objectstore.Retry(t.Context(), func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		assert.ErrorIs(t, err, objectstore.ErrUnavailable)
+	})
+}

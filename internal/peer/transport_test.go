@@ -1,0 +1,222 @@
+package peer
+
+import (
+	"io"
+	"log/slog"
+	"net"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+)
+
+const waitTimeout = time.Minute
+
+type delivery struct {
+	senderID uint64
+	message  []byte
+}
+
+type testPeer struct {
+	*Transport
+	self       Member
+	deliveries chan delivery
+	dialers    chan Member
+}
+
+func generateIdentity(t testing.TB) cluster.Identity {
+	identity, err := cluster.NewIdentity(cluster.DefaultSegmentSize)
+	require.NoError(t, err)
+	return identity
+}
+
+func listen(t testing.TB, id uint64) (net.Listener, Member) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener, Member{ID: id, Zone: "zone", URL: "https://" + listener.Addr().String()}
+}
+
+func startPeer(t testing.TB, identity cluster.Identity, id uint64, idleTimeout time.Duration) *testPeer {
+	listener, self := listen(t, id)
+	started := &testPeer{self: self, deliveries: make(chan delivery, 4096), dialers: make(chan Member, 4096)}
+	var err error
+	started.Transport, err = New(Config{
+		Identity: identity, Self: self, Listener: listener, IdleTimeout: idleTimeout, Logger: slog.New(slog.DiscardHandler),
+		OnMessage: func(senderID uint64, message []byte) { started.deliveries <- delivery{senderID, message} },
+		OnPeer:    func(dialer Member) { started.dialers <- dialer },
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = started.Close() })
+	return started
+}
+
+func startPair(t testing.TB) (identity cluster.Identity, sender, receiver *testPeer) {
+	identity = generateIdentity(t)
+	sender, receiver = startPeer(t, identity, 1, waitTimeout), startPeer(t, identity, 2, waitTimeout)
+	sender.SetPeers([]Member{sender.self, receiver.self})
+	require.Equal(t, sender.self, receive(t, receiver.dialers))
+	return identity, sender, receiver
+}
+
+func receive[T any](t testing.TB, channel <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-channel:
+	case <-time.After(waitTimeout):
+		require.FailNow(t, "nothing arrived")
+	}
+	return value
+}
+
+func TestMessagesArriveInOrderInBothDirections(t *testing.T) {
+	_, sender, receiver := startPair(t)
+	for index := range 1000 {
+		sender.Send(2, []byte(strconv.Itoa(index)))
+		receiver.Send(1, []byte(strconv.Itoa(index))) // Known only from the hello.
+	}
+	for index := range 1000 {
+		require.Equal(t, delivery{1, []byte(strconv.Itoa(index))}, receive(t, receiver.deliveries))
+		require.Equal(t, delivery{2, []byte(strconv.Itoa(index))}, receive(t, sender.deliveries))
+	}
+}
+
+func TestSendDropsOversizedMessageAndUnknownPeer(t *testing.T) {
+	_, sender, receiver := startPair(t)
+	sender.Send(3, nil)
+	sender.Send(2, make([]byte, MaxMessageSize+1))
+	sender.Send(2, make([]byte, MaxMessageSize))
+	sender.Send(2, nil)
+	assert.Equal(t, MaxMessageSize, len(receive(t, receiver.deliveries).message))
+	assert.Empty(t, receive(t, receiver.deliveries).message)
+	assert.EqualValues(t, 2, sender.Stats().DroppedMessageCount)
+}
+
+func TestStalledPeerDelaysNoOther(t *testing.T) {
+	_, sender, receiver := startPair(t)
+	_, stalled := listen(t, 3)
+	sender.SetPeers([]Member{receiver.self, stalled})
+	message := make([]byte, 1<<20)
+	for range 1000 {
+		sender.Send(3, message)
+	}
+	assert.EqualValues(t, 1000-maxQueueBytes/(len(message)+queueEntryOverhead), sender.Stats().DroppedMessageCount)
+	sender.Send(2, []byte("message"))
+	assert.Equal(t, "message", string(receive(t, receiver.deliveries).message))
+}
+
+func TestHelloOverridesStaleURL(t *testing.T) {
+	identity, sender, receiver := startPair(t)
+	receive(t, sender.dialers)
+	require.NoError(t, receiver.Close())
+	restarted := startPeer(t, identity, 2, waitTimeout)
+	restarted.SetPeers([]Member{sender.self})
+	require.Equal(t, restarted.self, receive(t, sender.dialers))
+	for _, listing := range [][]Member{{receiver.self}, nil} {
+		sender.SetPeers(listing)
+		sender.Send(2, []byte("message"))
+		assert.Equal(t, "message", string(receive(t, restarted.deliveries).message))
+	}
+}
+
+func TestSetPeersRemovesDisconnectedMember(t *testing.T) {
+	sender := startPeer(t, generateIdentity(t), 1, waitTimeout)
+	listener, removed := listen(t, 2)
+	sender.SetPeers([]Member{removed})
+	socket, err := listener.Accept()
+	require.NoError(t, err)
+	defer socket.Close()
+	sender.SetPeers(nil)
+	_, _ = io.Copy(io.Discard, socket) // Returns when the sender closes.
+	sender.Send(2, nil)
+	assert.EqualValues(t, 1, sender.Stats().DroppedMessageCount)
+}
+
+func TestSilentConnectionIsReplaced(t *testing.T) {
+	identity := generateIdentity(t)
+	sender := startPeer(t, identity, 1, 300*time.Millisecond)
+	listener, silent := listen(t, 2)
+	acceptor, err := newHandshaker(identity, silent)
+	require.NoError(t, err)
+	sender.SetPeers([]Member{silent})
+	for handshakeCount := 0; handshakeCount < 2; {
+		socket, err := listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		if _, _, err := acceptor.acceptStream(socket); err == nil {
+			handshakeCount++
+		}
+	}
+}
+
+func TestHandshakeVerifiesBothEnds(t *testing.T) {
+	identity := generateIdentity(t)
+	foreignAuthority, otherCluster := identity, identity
+	foreignAuthority.PeerCA = generateIdentity(t).PeerCA
+	otherCluster.ClusterID++
+	adoptCertificate := func(source cluster.Identity) func(*handshaker) {
+		return func(dialer *handshaker) {
+			other, err := newHandshaker(source, dialer.self)
+			require.NoError(t, err)
+			dialer.tlsConfig.Certificates = other.tlsConfig.Certificates
+		}
+	}
+	for name, test := range map[string]struct {
+		acceptorID uint64
+		modify     func(dialer *handshaker)
+		isAccepted bool
+	}{
+		"valid":            {2, func(*handshaker) {}, true},
+		"wrong acceptor":   {3, func(*handshaker) {}, false},
+		"wrong dialer ID":  {2, func(dialer *handshaker) { dialer.self.ID = 4 }, false},
+		"invalid URL":      {2, func(dialer *handshaker) { dialer.self.URL = "host" }, false},
+		"no certificate":   {2, func(dialer *handshaker) { dialer.tlsConfig.Certificates = nil }, false},
+		"unknown version":  {2, func(dialer *handshaker) { dialer.tlsConfig.NextProtos = []string{"tailrace-peer/2"} }, false},
+		"foreign CA":       {2, adoptCertificate(foreignAuthority), false},
+		"other cluster ID": {2, adoptCertificate(otherCluster), false},
+	} {
+		listener, member := listen(t, 2)
+		acceptor, err := newHandshaker(identity, member)
+		require.NoError(t, err)
+		dialer, err := newHandshaker(identity, Member{ID: 1, URL: member.URL})
+		require.NoError(t, err)
+		test.modify(dialer)
+		outbound, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		inbound, err := listener.Accept()
+		require.NoError(t, err)
+		go func() { _, _ = dialer.openStream(outbound, test.acceptorID) }()
+		_, _, err = acceptor.acceptStream(inbound)
+		assert.Equal(t, test.isAccepted, err == nil, "%s: %v", name, err)
+		_, _ = inbound.Close(), outbound.Close()
+	}
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	_, sender, receiver := startPair(b)
+	message := make([]byte, 1<<10)
+	for b.Loop() {
+		sender.Send(2, message)
+		receiver.Send(1, (<-receiver.deliveries).message)
+		<-sender.deliveries
+	}
+}
+
+func BenchmarkThroughput(b *testing.B) {
+	const burstCount = 256
+	_, sender, receiver := startPair(b)
+	message := make([]byte, 16<<10)
+	b.SetBytes(int64(burstCount * len(message)))
+	for b.Loop() {
+		for range burstCount {
+			sender.Send(2, message)
+		}
+		for range burstCount {
+			<-receiver.deliveries
+		}
+	}
+}
