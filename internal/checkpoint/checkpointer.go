@@ -36,6 +36,8 @@ type Config struct {
 	FS         vfs.FS
 	// Directory holds the snapshot during an upload, on the database's file system.
 	Directory string
+	// CatalogChanged makes Run read the catalog before its next poll.
+	CatalogChanged scheduler.Signal
 	// RestoredFiles are the files from which the open database was restored, if any.
 	RestoredFiles []File
 	// WriteSnapshot creates a copy of the database, and reads position and hash from the copy.
@@ -53,7 +55,6 @@ type Checkpointer struct {
 	config     Config
 	limiter    rateLimiter
 	localFiles map[string]File
-	changed    scheduler.Signal
 
 	startTime time.Duration
 	// lastPending was first seen at pendingTime.
@@ -70,12 +71,8 @@ func NewCheckpointer(config Config) *Checkpointer {
 		config:     config,
 		limiter:    rateLimiter{scheduler: config.Scheduler, bytesPerSecond: config.UploadRate},
 		localFiles: indexFiles(config.RestoredFiles),
-		changed:    config.Scheduler.NewSignal(),
 	}
 }
-
-// NotifyCatalogChange makes Run read the catalog now.
-func (c *Checkpointer) NotifyCatalogChange() { c.changed.Notify() }
 
 // Run returns when ctx ends, or with ErrLocalDamage.
 func (c *Checkpointer) Run(ctx context.Context) error {
@@ -85,7 +82,7 @@ func (c *Checkpointer) Run(ctx context.Context) error {
 		if err := c.advance(ctx); err != nil {
 			return err
 		}
-		if err := c.changed.Wait(ctx, c.config.GetPollInterval()); err != nil {
+		if err := c.config.CatalogChanged.Wait(ctx, c.config.GetPollInterval()); err != nil {
 			return err
 		}
 	}

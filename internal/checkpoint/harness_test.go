@@ -87,6 +87,7 @@ func (c *testCluster) startMember(ctx context.Context, member *testMember) {
 	checkpointer := NewCheckpointer(Config{
 		Policy: testPolicy, Scheduler: member.process, Repository: repository, Log: testLog{c, member.process},
 		History: member.history, Logger: repository.store.Logger, MemberID: member.id, FS: fs, Directory: "snapshot",
+		CatalogChanged: member.process.NewSignal(),
 		WriteSnapshot: func(directory string) (uint64, uint64, error) {
 			member.snapshots[c.position] = maps.Clone(member.files)
 			writeFiles(c.t, fs, directory, member.files)

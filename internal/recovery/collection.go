@@ -1,0 +1,147 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/checkpoint"
+	"github.com/nilvane/tailrace/internal/checkpoint/catalog"
+	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/retention"
+)
+
+// The sweep for objects that late PUTs recreated runs once in this many
+// retention periods, within the limits below.
+const (
+	sweepRetentionFactor = 5
+	minimumSweepInterval = 5 * time.Second
+	maximumSweepInterval = time.Hour
+)
+
+// collection deletes old checkpoints and log. It is safe on any number of
+// members at once, with any old catalog.
+type collection struct {
+	*Manager
+	log       catalogLog
+	collector *retention.Collector
+	// reconciled is the last catalog whose checkpoints are known to be listed.
+	reconciled    catalog.Catalog
+	nextSweepTime time.Duration
+}
+
+func newCollection(m *Manager, log catalogLog) *collection {
+	return &collection{Manager: m, log: log, nextSweepTime: m.config.Scheduler.Now(), collector: retention.NewCollector(retention.CollectorConfig{
+		Scheduler: m.config.Scheduler, Store: m.config.Store, Logger: m.config.Logger,
+		SegmentSize: m.config.Identity.SegmentSize, LogRetention: m.config.LogRetention,
+	})}
+}
+
+func (c *collection) run(ctx context.Context) error {
+	for {
+		if err := c.collectGarbage(ctx); errors.Is(err, checkpoint.ErrDamaged) {
+			c.config.Logger.Warn("cannot read a checkpoint's manifest", "error", err)
+		} else if err != nil {
+			return err
+		}
+		if err := c.collectorWakeup.Wait(ctx, c.config.Checkpoints.GetPollInterval()); err != nil {
+			return err
+		}
+	}
+}
+
+// isResponsible selects the newest checkpoint's author, or else the lowest ID.
+func (c *collection) isResponsible() bool {
+	authorID := c.log.GetCatalog().GetNewest().AuthorID
+	return authorID == c.config.MemberID || !slices.ContainsFunc(c.getServingPeers(), func(peer registry.Record) bool {
+		return peer.ID == authorID || peer.ID < c.config.MemberID
+	})
+}
+
+func (c *collection) collectGarbage(ctx context.Context) error {
+	if err := c.proposeAll(ctx, c.findDamageReports()); err != nil || !c.isResponsible() {
+		return err
+	}
+	if len(c.findDrops()) > 0 || c.collector.IsDue(c.computeFloor()) {
+		if err := c.config.Registry.Refresh(ctx); err != nil { // A member may have begun a restore.
+			return err
+		}
+		if err := c.proposeAll(ctx, c.findDrops()); err != nil {
+			return err
+		}
+	}
+	current, isSweepDue := c.log.GetCatalog(), c.config.Scheduler.Now() >= c.nextSweepTime
+	if isSweepDue || !slices.Equal(current.Verified, c.reconciled.Verified) || countFinished(current) != countFinished(c.reconciled) {
+		if err := c.repository.Reconcile(ctx, c.log, current); err != nil {
+			return err
+		}
+		c.reconciled = current
+	}
+	if floor := c.computeFloor(); c.collector.IsDue(floor) {
+		if err := c.collector.Collect(ctx, floor); err != nil {
+			return err
+		}
+	}
+	if !isSweepDue {
+		return nil
+	}
+	c.nextSweepTime = c.config.Scheduler.Now() + min(max(sweepRetentionFactor*c.config.LogRetention, minimumSweepInterval), maximumSweepInterval)
+	return c.collector.Sweep(ctx, current.GetNewest().Position)
+}
+
+// countFinished returns the number of checkpoints that were verified or cancelled.
+func countFinished(current catalog.Catalog) uint64 {
+	return current.LastID - min(current.Pending.ID, 1)
+}
+
+func (c *collection) proposeAll(ctx context.Context, operations []catalog.Operation) error {
+	for _, operation := range operations {
+		if err := c.log.ProposeOperation(ctx, operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findDamageReports relays what restoring members found. They cannot propose
+// until they have restored, which may need the replacement.
+func (c *collection) findDamageReports() (operations []catalog.Operation) {
+	for _, verified := range c.log.GetCatalog().Verified {
+		if !verified.IsDamaged && slices.ContainsFunc(c.config.Registry.GetRecords(), func(record registry.Record) bool {
+			return slices.Contains(record.DamagedCheckpointIDs[:], verified.ID)
+		}) {
+			operations = append(operations, catalog.Operation{Kind: catalog.MarkDamaged, ID: verified.ID})
+		}
+	}
+	return operations
+}
+
+func (c *collection) getProgressingRecords() []registry.Record {
+	now := c.config.Store.EstimateTime()
+	return slices.DeleteFunc(slices.Clone(c.config.Registry.GetRecords()), func(record registry.Record) bool {
+		return !record.IsProgressing(now, c.config.LogRetention)
+	})
+}
+
+func (c *collection) findDrops() (operations []catalog.Operation) {
+	current := c.log.GetCatalog()
+	for _, verified := range current.Verified {
+		if current.IsDroppable(verified.ID) && !slices.ContainsFunc(c.getProgressingRecords(), func(record registry.Record) bool {
+			return record.RestoringCheckpointID == verified.ID
+		}) {
+			operations = append(operations, catalog.Operation{Kind: catalog.Drop, ID: verified.ID})
+		}
+	}
+	return operations
+}
+
+// computeFloor returns the position below which neither of two listed
+// checkpoints nor any progressing member needs the log.
+func (c *collection) computeFloor() uint64 {
+	floor := c.reconciled.GetFallback().Position
+	for _, record := range c.getProgressingRecords() {
+		floor = min(floor, record.DurablePosition)
+	}
+	return floor
+}
