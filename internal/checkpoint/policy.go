@@ -2,12 +2,11 @@ package checkpoint
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 )
 
 // Policy decides when and how fast checkpoints are taken. A zero field selects
-// its default. Members of one cluster may differ.
+// its default, and none may be negative. Members of one cluster may differ.
 type Policy struct {
 	// Interval is the longest time between checkpoints while the log grows.
 	Interval time.Duration
@@ -29,21 +28,6 @@ const (
 	DefaultUploadRate = 32 << 20
 	DefaultChunkSize  = 2 << 20
 )
-
-// Validate returns an error that names the first invalid field.
-func (p Policy) Validate() error {
-	switch {
-	case p.Interval < 0:
-		return fmt.Errorf("checkpoint interval %v is negative", p.Interval)
-	case p.LogBytes < 0:
-		return fmt.Errorf("checkpoint log size %d is negative", p.LogBytes)
-	case p.UploadRate < 0:
-		return fmt.Errorf("checkpoint upload rate %d is negative", p.UploadRate)
-	case p.ChunkSize < 0 || p.ChunkSize > maximumChunkSize:
-		return fmt.Errorf("checkpoint chunk size %d is not between 0 and %d", p.ChunkSize, maximumChunkSize)
-	}
-	return nil
-}
 
 func (p Policy) applyDefaults() Policy {
 	return Policy{

@@ -3,17 +3,22 @@ package member
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/pflag"
 
+	"github.com/nilvane/tailrace/internal/checkpoint"
 	"github.com/nilvane/tailrace/internal/etcdapi"
 	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/retention"
 	"github.com/nilvane/tailrace/internal/sharedlog"
 )
 
 const (
 	minPutBudget = 5
 	minCacheMiB  = 16
+	// minUploadRate lets an upload report progress before another member replaces it.
+	minUploadRate = 1 << 20
 )
 
 // Config holds the settings of a member. AddFlags describes each field.
@@ -24,16 +29,20 @@ type Config struct {
 	Zone          string
 	CacheMiB      int64
 	Tuning        sharedlog.Tuning
+	Checkpoints   checkpoint.Policy
+	LogRetention  time.Duration
 	API           etcdapi.Config
 }
 
 // DefaultConfig returns the defaults of every setting but DataDirectory.
 func DefaultConfig(version string) Config {
 	return Config{
-		Version:  version,
-		CacheMiB: mvcc.DefaultCacheSize >> 20,
-		Tuning:   sharedlog.Tuning{PutBudget: sharedlog.DefaultPutBudget, RacerCount: sharedlog.DefaultRacerCount},
-		API:      etcdapi.DefaultConfig(),
+		Version:      version,
+		CacheMiB:     mvcc.DefaultCacheSize >> 20,
+		Tuning:       sharedlog.Tuning{PutBudget: sharedlog.DefaultPutBudget, RacerCount: sharedlog.DefaultRacerCount},
+		Checkpoints:  checkpoint.Policy{Interval: checkpoint.DefaultInterval, UploadRate: checkpoint.DefaultUploadRate},
+		LogRetention: retention.DefaultLogRetention,
+		API:          etcdapi.DefaultConfig(),
 	}
 }
 
@@ -44,6 +53,9 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Zone, "zone", c.Zone, "failure `zone` of this member; racers are chosen from different zones")
 	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB`")
 	flags.IntVar(&c.Tuning.PutBudget, "put-budget", c.Tuning.PutBudget, "PUT `requests` per second for the whole cluster; fewer cost less and add latency")
+	flags.DurationVar(&c.Checkpoints.Interval, "checkpoint-interval", c.Checkpoints.Interval, "longest time between checkpoints while the log grows")
+	flags.Int64Var(&c.Checkpoints.UploadRate, "checkpoint-upload-rate", c.Checkpoints.UploadRate, "`bytes` per second for uploading a checkpoint, and as many for reading it back")
+	flags.DurationVar(&c.LogRetention, "log-retention", c.LogRetention, "least time that log entries are kept, and how long a silent member holds the log back")
 	c.API.AddFlags(flags)
 }
 
@@ -53,6 +65,12 @@ func (c *Config) validate() error {
 		return errors.New("--data-dir is required")
 	case c.CacheMiB < minCacheMiB:
 		return fmt.Errorf("--cache-mib must be at least %d, not %d", minCacheMiB, c.CacheMiB)
+	case c.Checkpoints.Interval <= 0:
+		return fmt.Errorf("--checkpoint-interval must be positive, not %v", c.Checkpoints.Interval)
+	case c.Checkpoints.UploadRate < minUploadRate:
+		return fmt.Errorf("--checkpoint-upload-rate must be at least %d bytes per second, not %d", minUploadRate, c.Checkpoints.UploadRate)
+	case c.LogRetention <= 0:
+		return fmt.Errorf("--log-retention must be positive, not %v", c.LogRetention)
 	case c.Tuning.PutBudget < minPutBudget:
 		return fmt.Errorf("--put-budget must be at least %d, not %d", minPutBudget, c.Tuning.PutBudget)
 	}

@@ -17,6 +17,8 @@ import (
 	"github.com/nilvane/tailrace/internal/watch"
 )
 
+const restoreDelay = 200 * time.Millisecond
+
 // generation is a replica and what is built on it. A restore replaces the
 // whole generation, so nothing has its state swapped while it reads.
 type generation struct {
@@ -34,6 +36,21 @@ func (g *generation) Members() []*pb.Member {
 	return members
 }
 
+// runGenerations starts a new generation whenever one needs a restore.
+func (m *member) runGenerations(ctx context.Context) error {
+	for {
+		err := m.runGeneration(ctx)
+		if !errors.Is(err, replica.ErrRestoreRequired) {
+			return err
+		}
+		m.logger.Warn("restoring from a checkpoint", "reason", err)
+		// The delay paces a failure that recurs, such as a disk that is too small.
+		if err := (scheduler.System{}).Sleep(ctx, restoreDelay); err != nil {
+			return err
+		}
+	}
+}
+
 // runGeneration opens a replica, and serves it until ctx ends or it fails.
 func (m *member) runGeneration(ctx context.Context) (err error) {
 	startedAt := time.Now()
@@ -41,6 +58,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 	g.Replica, err = replica.Open(ctx, replica.Config{
 		Scheduler: scheduler.System{}, Store: m.store, FS: vfs.Default, Directory: m.config.DataDirectory, Logger: m.logger,
 		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry, Tuning: m.config.Tuning,
+		Checkpoints: m.config.Checkpoints, LogRetention: m.config.LogRetention,
 		CacheSize: m.config.CacheMiB << 20,
 		OnEvents:  func(events []mvcc.Event) { g.hub.Publish(events) },
 	})

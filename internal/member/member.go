@@ -77,12 +77,12 @@ func (m *member) run(ctx context.Context) error {
 	m.registry = registry.New(registry.Config{
 		Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger,
 		Member:        registry.Member{ID: m.id, Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.listener.AdvertisedURLs(), Version: m.config.Version},
-		LogRetention:  10 * time.Minute,
+		LogRetention:  m.config.LogRetention,
 		GetStatistics: m.getStatistics,
 	})
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.registry.Run(groupCtx) })
-	group.Go(func() error { return m.runGeneration(groupCtx) })
+	group.Go(func() error { return m.runGenerations(groupCtx) })
 	err = group.Wait()
 
 	stopCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)

@@ -28,8 +28,8 @@ import (
 
 const (
 	requestTimeout = 2 * time.Second
-	// releaseTimeout bounds Close when the store is unreachable.
-	releaseTimeout       = 2 * time.Second
+	// stopTimeout bounds the requests that follow the end of Run.
+	stopTimeout          = 2 * time.Second
 	maximumFlushInterval = 30 * time.Second
 	proposalRetryDelay   = 250 * time.Millisecond
 )
@@ -90,9 +90,6 @@ type Manager struct {
 // Open locks the data directory and opens its state, after a restore if that is
 // necessary or faster. It waits out store outages and a full disk.
 func Open(ctx context.Context, config Config) (*Manager, error) {
-	if err := config.Checkpoints.Validate(); err != nil {
-		return nil, err
-	}
 	config.LogRetention = cmp.Or(config.LogRetention, retention.DefaultLogRetention)
 	directory, err := lockDataDirectory(config.State.FS, config.State.Directory)
 	if err != nil {
@@ -234,19 +231,18 @@ func (m *Manager) getServingPeers() (peers []registry.Record) {
 
 // ClassifyFailure wraps cause in ErrRestoreRequired if a restore repairs it,
 // and then ensures that the next Open restores.
-func (m *Manager) ClassifyFailure(ctx context.Context, cause error) error {
+func (m *Manager) ClassifyFailure(cause error) error {
 	switch {
-	case errors.Is(cause, mvcc.ErrStorage), errors.Is(cause, checkpoint.ErrLocalDamage), errors.Is(cause, errWrongState):
+	case m.machine.Store().Err() != nil, errors.Is(cause, checkpoint.ErrLocalDamage), errors.Is(cause, errWrongState):
 		if err := m.directory.requireRestore(); err != nil {
 			return errors.Join(cause, err)
 		}
 	case errors.Is(cause, sharedlog.ErrTruncated):
 		// Retired segments are a prefix, so a real truncation includes this member's next position.
-		isTruncated, err := m.isTruncatedAbove(ctx, m.machine.Position())
-		if err != nil {
-			return err
-		}
-		if !isTruncated {
+		// If the store does not answer, the next Open asks again.
+		ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
+		defer cancel()
+		if isTruncated, err := m.isTruncatedAbove(ctx, m.machine.Position()); err == nil && !isTruncated {
 			return fmt.Errorf("log object is damaged, because it is empty outside a retired segment: %w", cause)
 		}
 	default:
@@ -264,7 +260,7 @@ func (m *Manager) isTruncatedAbove(ctx context.Context, position uint64) (bool, 
 // and the log have stopped.
 func (m *Manager) Close() error {
 	m.updateProgress(func(progress *registry.Progress) { progress.IsReady = false })
-	ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), releaseTimeout)
+	ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	if err := m.pins.ReleaseAll(ctx); err != nil {
 		m.config.Logger.Warn("pins remain until the next start", "error", err)

@@ -12,13 +12,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nilvane/tailrace/internal/checkpoint"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/lease"
 	"github.com/nilvane/tailrace/internal/mvcc"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/recovery"
 	"github.com/nilvane/tailrace/internal/registry"
-	"github.com/nilvane/tailrace/internal/retention"
 	"github.com/nilvane/tailrace/internal/scheduler"
 	"github.com/nilvane/tailrace/internal/sharedlog"
 	"github.com/nilvane/tailrace/internal/state"
@@ -27,6 +28,9 @@ import (
 // unreachableTimeout is how long the store may be silent before it counts as
 // unreachable. An idle member reads the tail once a second.
 const unreachableTimeout = 2500 * time.Millisecond
+
+// ErrRestoreRequired reports a truncated log, or a local state that is damaged or wrong.
+var ErrRestoreRequired = recovery.ErrRestoreRequired
 
 // Config is the environment of a Replica.
 type Config struct {
@@ -43,6 +47,9 @@ type Config struct {
 	// Transport may be nil, for a member that coordinates through the store alone.
 	Transport sharedlog.Transport
 	Tuning    sharedlog.Tuning
+	// Zero values of Checkpoints and LogRetention select the defaults.
+	Checkpoints  checkpoint.Policy
+	LogRetention time.Duration
 
 	// CacheSize and Deterministic are those of mvcc.Options.
 	CacheSize     int64
@@ -56,20 +63,21 @@ type Config struct {
 
 // Replica is one member's copy of the state, from a start or restore until it stops.
 type Replica struct {
-	config  Config
-	machine *state.Machine
-	pins    *retention.Pins
-	log     *sharedlog.Log
-	expirer *lease.Expirer
-	decoder *batchDecoder
+	config   Config
+	machine  *state.Machine
+	recovery *recovery.Manager
+	log      *sharedlog.Log
+	expirer  *lease.Expirer
+	decoder  *batchDecoder
 
 	// Callers wait by batch sequence, barrier epoch and revision.
 	writes, reads, revisions *waitQueue
 	isReady                  atomic.Bool
 }
 
-// Open loads the local state. The replica makes no progress until Run is called.
-func Open(_ context.Context, config Config) (*Replica, error) {
+// Open loads the local state, or restores a checkpoint. The replica makes no
+// progress until Run is called.
+func Open(ctx context.Context, config Config) (*Replica, error) {
 	r := &Replica{
 		config:    config,
 		writes:    newWaitQueue(config.Scheduler),
@@ -77,22 +85,19 @@ func Open(_ context.Context, config Config) (*Replica, error) {
 		revisions: newWaitQueue(config.Scheduler),
 	}
 	var err error
-	r.pins, err = retention.OpenPins(retention.PinsConfig{
-		Scheduler: config.Scheduler, Store: config.Store, FS: config.FS, Directory: config.FS.PathJoin(config.Directory, "pins"), Logger: config.Logger,
+	r.recovery, err = recovery.Open(ctx, recovery.Config{
+		Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger,
+		Identity: config.Identity, MemberID: config.MemberID, Registry: config.Registry,
+		State:       state.Options{Directory: config.Directory, FS: config.FS, CacheSize: config.CacheSize, Deterministic: config.Deterministic},
+		Checkpoints: config.Checkpoints, LogRetention: config.LogRetention, DecodeEntry: DecodeEntry,
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.machine, err = state.Open(state.Options{
-		ClusterID: config.Identity.ClusterID, Directory: config.FS.PathJoin(config.Directory, "state"), FS: config.FS,
-		CacheSize: config.CacheSize, Deterministic: config.Deterministic, Logger: config.Logger,
-	})
-	if err != nil {
-		return nil, err
-	}
+	r.machine = r.recovery.Machine()
 	r.decoder = newBatchDecoder(config.Scheduler, r.machine)
 	r.log = sharedlog.New(sharedlog.Config{
-		Scheduler: config.Scheduler, Store: config.Store, Pins: r.pins, Transport: config.Transport, Logger: config.Logger,
+		Scheduler: config.Scheduler, Store: config.Store, Pins: r.recovery.Pins(), Transport: config.Transport, Logger: config.Logger,
 		ClusterID: config.Identity.ClusterID, SegmentSize: config.Identity.SegmentSize,
 		MemberID: config.MemberID, Zone: config.Zone, Tuning: config.Tuning,
 		Position: r.machine.Position(), LogTime: r.machine.LogTime(),
@@ -110,11 +115,12 @@ func Open(_ context.Context, config Config) (*Replica, error) {
 }
 
 // Run follows the log until ctx ends or the replica fails. Calls that are
-// still waiting then fail with an unknown outcome.
+// still waiting then fail with an unknown outcome. After ErrRestoreRequired,
+// Close the replica and Open another.
 func (r *Replica) Run(ctx context.Context) error {
 	group, ctx := scheduler.NewGroup(ctx, r.config.Scheduler)
 	group.Go(func() error { return r.log.Run(ctx) })
-	group.Go(func() error { return r.pins.Run(ctx) })
+	group.Go(func() error { return r.recovery.Run(ctx, r) })
 	group.Go(func() error { return r.runTimeouts(ctx) })
 	group.Go(func() error {
 		if err := r.WaitReady(ctx); err != nil {
@@ -127,12 +133,13 @@ func (r *Replica) Run(ctx context.Context) error {
 	for _, queue := range r.listWaitQueues() {
 		queue.stop()
 	}
-	return err
+	return r.recovery.ClassifyFailure(err)
 }
 
-// Close flushes and closes the state. Run and all readers must have returned.
+// Close releases the pins, and flushes and closes the state. Run and all readers
+// must have returned.
 func (r *Replica) Close() error {
-	return r.machine.Close()
+	return r.recovery.Close()
 }
 
 // State returns the state machine, for reading. It must not be shown to
