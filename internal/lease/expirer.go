@@ -113,9 +113,9 @@ func (e *Expirer) advanceTime() {
 // Run proposes until ctx ends, and returns its error.
 func (e *Expirer) Run(ctx context.Context) error {
 	for {
-		isServing := e.probeStore(ctx)
+		status := e.probeStore(ctx)
 		delay := time.Duration(min(e.config.GetRank(), maxRank)) * rankDelay
-		proposal, isDue := e.poll(isServing, delay)
+		proposal, isDue := e.poll(status, delay)
 		if isDue {
 			err := e.callWithTimeout(ctx, func(ctx context.Context) error { return e.config.Propose(ctx, proposal) })
 			if err != nil {
@@ -130,16 +130,28 @@ func (e *Expirer) Run(ctx context.Context) error {
 	}
 }
 
-// probeStore reports whether the store is answering. Near a deadline it asks the
-// store, so every expiry directly follows a barrier that began after the last poll.
-func (e *Expirer) probeStore(ctx context.Context) bool {
-	if !e.config.IsStoreReachable() {
-		return false
-	}
+type storeStatus uint8
+
+const (
+	storeUnreachable storeStatus = iota
+	storeReachable
+	// storeConfirmed means that a barrier has just passed. Only then is an expiry proposed.
+	storeConfirmed
+)
+
+func (e *Expirer) probeStore(ctx context.Context) storeStatus {
 	e.mutex.Lock()
 	isNearDeadline := e.timers.earliestDeadline-e.timers.now <= probeLead
 	e.mutex.Unlock()
-	return !isNearDeadline || e.callWithTimeout(ctx, e.config.Barrier) == nil
+	switch {
+	case !e.config.IsStoreReachable():
+		return storeUnreachable
+	case !isNearDeadline:
+		return storeReachable
+	case e.callWithTimeout(ctx, e.config.Barrier) != nil:
+		return storeUnreachable
+	}
+	return storeConfirmed
 }
 
 func (e *Expirer) callWithTimeout(ctx context.Context, call func(context.Context) error) error {
@@ -149,9 +161,10 @@ func (e *Expirer) callWithTimeout(ctx context.Context, call func(context.Context
 }
 
 // poll records whether the store is answering, and returns a command if one is due.
-func (e *Expirer) poll(isServing bool, delay time.Duration) (proposal command.Command, isDue bool) {
+func (e *Expirer) poll(status storeStatus, delay time.Duration) (proposal command.Command, isDue bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	isServing := status != storeUnreachable
 	e.isServing = e.isServing && isServing
 	e.advanceTime()
 	e.stallLimit = minStallLimit
@@ -163,7 +176,7 @@ func (e *Expirer) poll(isServing bool, delay time.Duration) (proposal command.Co
 		return command.Command{}, false
 	}
 	timers := &e.timers
-	if expired := timers.findExpired(delay); len(expired) != 0 {
+	if expired := timers.findExpired(delay); len(expired) != 0 && status == storeConfirmed {
 		expired = expired[:min(len(expired), maxExpiriesPerCommand)]
 		return command.Command{LeaseExpire: &command.LeaseExpire{Position: timers.position, LogTime: timers.logTime, IDs: expired}}, true
 	}

@@ -1,0 +1,85 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/command/commandtest"
+)
+
+func TestRequestTakesEffectAtMostOnce(t *testing.T) {
+	for id, expectedLateError := range map[string]error{
+		commandtest.FormatUUIDv7(startTime, 1): ErrRequestIDTooOld,
+		"any text":                             newLostResponseError(3, "its response is no longer stored"),
+	} {
+		h := newHarness(t)
+		h.requireApplied(newPutCommand("k", "old", 0))
+		c := command.Command{RequestID: id, Txn: newTxn(newRange("k", ""), newPut("k", "new", 0))}
+		// Another member proposed the first attempt.
+		h.applyBatches(Batch{Incarnation: 2, ExpiresAt: h.now, Commands: []command.Command{c}})
+		h.restart()
+		h.advanceTime(RequestWindow)
+		retry := h.applyCommand(c)
+		require.NoError(t, retry.Err)
+		response := retry.Response.(*pb.TxnResponse)
+		assert.EqualValues(t, 3, response.Header.Revision)
+		assert.Equal(t, []string{"k=old"}, formatKeyValues(response.Responses[0].GetResponseRange().Kvs))
+
+		assert.Equal(t, ErrRequestIDReused, h.applyCommand(command.Command{RequestID: id, Put: newPut("k", "", 0)}).Err)
+		assert.Equal(t, ErrRequestIDReused, h.applyCommand(command.Command{RequestID: id, Txn: c.Txn, Identity: auth.Identity{User: "bob"}}).Err)
+
+		h.advanceTime(time.Second)
+		assert.Zero(t, h.applier.responseCount)
+		h.now = startTime
+		assert.ErrorIs(t, h.applyCommand(c).Err, expectedLateError)
+		assert.EqualValues(t, 3, h.Revision())
+	}
+}
+
+func TestRequestIDFromTheFutureIsRefused(t *testing.T) {
+	h := newHarness(t)
+	c := command.Command{RequestID: commandtest.FormatUUIDv7(startTime+RequestWindow.Milliseconds()+1, 1), Put: newPut("k", "", 0)}
+	assert.Equal(t, ErrRequestIDInFuture, h.applyCommand(c).Err)
+	assert.Empty(t, h.listKeys())
+}
+
+func TestRetryRepeatsARefusal(t *testing.T) {
+	h := newHarness(t)
+	c := command.Command{RequestID: "id", Put: newPut("k", "", 1)}
+	results := h.applyCommands(c, newGrantCommand(1), c)
+	assert.ErrorIs(t, results[0].Err, rpctypes.ErrGRPCLeaseNotFound)
+	assert.ErrorIs(t, results[2].Err, rpctypes.ErrGRPCLeaseNotFound)
+}
+
+func TestRetriedGrantReturnsTheSameLeaseWithAFullTTL(t *testing.T) {
+	h := newHarness(t)
+	c := command.Command{RequestID: "id", LeaseGrant: &pb.LeaseGrantRequest{TTL: 5}}
+	first, second := h.applyCommand(c), h.applyCommand(c)
+	assert.True(t, proto.Equal(first.Response, second.Response))
+	leases := h.SnapshotLeases().Changes
+	require.Len(t, leases, 1)
+	assert.Equal(t, h.Position(), leases[0].RenewedPosition)
+}
+
+func TestLargeResponseIsReturnedOnceAndNotStored(t *testing.T) {
+	origin, follower := newHarness(t), newHarness(t)
+	c := command.Command{RequestID: "id", DeleteRange: &pb.DeleteRangeRequest{Key: []byte("a"), RangeEnd: []byte("z"), PrevKv: true}}
+	batch := Batch{Incarnation: 2, ExpiresAt: startTime, Commands: []command.Command{c}}
+	origin.putLargeValues(10)
+	follower.putLargeValues(10)
+	follower.applyBatches(batch)
+	batch.NeedsResults = true
+	assert.Len(t, origin.applyBatches(batch)[0].Results[0].Response.(*pb.DeleteRangeResponse).PrevKvs, 10)
+	assert.Equal(t, origin.dumpState(), follower.dumpState())
+	assert.Equal(t, codes.AlreadyExists, status.Code(origin.applyCommand(c).Err))
+}
