@@ -70,7 +70,8 @@ func (p *protocol) releaseBarriers() {
 	b.proofs = slices.DeleteFunc(b.proofs, func(proof proof) bool { return proof.epoch <= b.releasedEpoch })
 }
 
-// probeTail sends GETs for the reads that no token will serve.
+// probeTail sends GETs for waiting reads. Beside tokens they are a hedge, and
+// one that finds an entry may do so before the winner's announcement.
 func (p *protocol) probeTail(requestedEpoch uint64) {
 	b := &p.barriers
 	if requestedEpoch <= b.releasedEpoch {
@@ -81,7 +82,7 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 	switch {
 	case p.health.isFailing(p.now):
 		return // followTail keeps probing at a low rate.
-	case requestedEpoch > b.sealedEpoch && p.tuning.DisableBarrierTokens:
+	case requestedEpoch > b.sealedEpoch && (p.tuning.DisableBarrierTokens || !p.growth.isFast()):
 		probeAt = p.now
 	case requestedEpoch > b.sealedEpoch:
 		// While positions keep opening, the next one carries a token for free.

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/nilvane/tailrace/internal/codec"
 )
 
 const (
@@ -12,8 +14,12 @@ const (
 	MaxRecordBytes = 8 << 20
 	// targetBatchBytes is the uncompressed size beyond which a batch takes no further record.
 	targetBatchBytes = 2 << 20
+)
 
-	codecS2 = 1
+// The constructors fail only on invalid options. The entry has its own checksum.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*MaxRecordBytes))
 )
 
 // BatchID identifies a batch in the whole life of a cluster.
@@ -38,61 +44,67 @@ func (b Batch) DecodeRecords() ([][]byte, error) {
 	if len(b.Payload) == 0 {
 		return nil, nil
 	}
-	codec, compressed := b.Payload[0], b.Payload[1:]
-	if codec != codecS2 {
-		return nil, fmt.Errorf("batch payload has unknown codec %d", codec)
-	}
-	if length, err := s2.DecodedLen(compressed); err == nil && length > 2*MaxRecordBytes {
-		return nil, fmt.Errorf("batch payload expands to %d bytes, above the limit of %d", length, 2*MaxRecordBytes)
-	}
-	framed, err := s2.Decode(nil, compressed)
+	list, err := decompressor.DecodeAll(b.Payload, nil)
 	if err != nil {
 		return nil, fmt.Errorf("decompress batch payload: %w", err)
 	}
-	var records [][]byte
-	reader := fieldReader{data: framed}
-	for len(reader.data) > 0 {
-		records = append(records, readLengthPrefixed(&reader))
-	}
-	if err := reader.finish(); err != nil {
+	reader := codec.NewReader(list)
+	records := codec.ReadList(reader, reader.ReadBytes)
+	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("split batch payload into records: %w", err)
 	}
 	return records, nil
 }
 
-// compressPayload turns length-prefixed records into a batch payload.
-func compressPayload(framed []byte) []byte {
-	if len(framed) == 0 {
+// encodePayload is the inverse of DecodeRecords.
+func encodePayload(records [][]byte) []byte {
+	if len(records) == 0 {
 		return nil
 	}
-	payload := make([]byte, 1+s2.MaxEncodedLen(len(framed)))
-	payload[0] = codecS2
-	return payload[:1+len(s2.Encode(payload[1:], framed))]
+	byteCount := binary.MaxVarintLen32
+	for _, record := range records {
+		byteCount += binary.MaxVarintLen32 + len(record)
+	}
+	list := make(codec.Writer, 0, byteCount)
+	writeList(&list, records, (*codec.Writer).WriteBytes)
+	return compressor.EncodeAll(list, make([]byte, 0, byteCount*2/3))
 }
 
-func appendBatchID(buffer []byte, id BatchID) []byte {
-	return binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, id.Incarnation), id.Sequence)
+func writeList[T any](w *codec.Writer, elements []T, writeElement func(*codec.Writer, T)) {
+	w.WriteCount(len(elements))
+	for _, element := range elements {
+		writeElement(w, element)
+	}
 }
 
-func readBatchID(r *fieldReader) BatchID {
-	return BatchID{Incarnation: r.readFixed64(), Sequence: r.readUvarint()}
+func writeBatchID(w *codec.Writer, id BatchID) {
+	w.WriteUint(id.Incarnation)
+	w.WriteUint(id.Sequence)
 }
 
-func appendBatch(buffer []byte, batch Batch) []byte {
-	buffer = binary.AppendUvarint(appendBatchID(buffer, batch.ID), uint64(batch.ExpiresAt))
-	return appendLengthPrefixed(buffer, batch.Payload)
+func readBatchID(r *codec.Reader) BatchID {
+	return BatchID{Incarnation: r.ReadUint(), Sequence: r.ReadUint()}
 }
 
-func readBatch(r *fieldReader) Batch {
-	return Batch{ID: readBatchID(r), ExpiresAt: int64(r.readUvarint()), Payload: readLengthPrefixed(r)}
+func readBatchIDs(r *codec.Reader) []BatchID {
+	return codec.ReadList(r, func() BatchID { return readBatchID(r) })
+}
+
+func writeBatch(w *codec.Writer, batch Batch) {
+	writeBatchID(w, batch.ID)
+	w.WriteInt(batch.ExpiresAt)
+	w.WriteBytes(batch.Payload)
+}
+
+func readBatches(r *codec.Reader) []Batch {
+	return codec.ReadList(r, func() Batch { return Batch{ID: readBatchID(r), ExpiresAt: r.ReadInt(), Payload: r.ReadBytes()} })
 }
 
 // estimateEncodedBytes returns an upper bound of the size of the encoded batches.
 func estimateEncodedBytes(batches []Batch) int {
-	const maxBatchHeaderBytes = 8 + 3*binary.MaxVarintLen64
 	byteCount := binary.MaxVarintLen64
 	for _, batch := range batches {
-		byteCount += maxBatchHeaderBytes + len(batch.Payload)
+		byteCount += 4*binary.MaxVarintLen64 + len(batch.Payload)
 	}
 	return byteCount
 }

@@ -11,7 +11,7 @@ import (
 // Defaults of Tuning.
 const (
 	DefaultPutBudget  = 250
-	DefaultRacerCount = 2
+	DefaultRacerCount = 3
 )
 
 // Pins protects segments of the log from deletion.
@@ -41,16 +41,17 @@ type Tuning struct {
 	// PutBudget is the rate of PUT requests per second that the whole cluster
 	// aims to stay under. Probes get four times as many GET requests.
 	PutBudget int
-	// RacerCount is the number of members that claim each position at once.
+	// RacerCount is the number of members that claim each position at once. A
+	// log that grows quickly has at most two.
 	RacerCount int
 	// IsSerial opens a position only after the previous one has committed. It
 	// sends a fifth of the requests but adds up to one PUT of latency, and a lower
 	// PutBudget makes the same trade better, so it serves only as the
 	// comparison in journal/append-strategy.md.
 	IsSerial bool
-	// DisableBarrierTokens confirms reads by probes alone. It gains nothing at
-	// the reference load and costs several hundred GET/s, so it serves only as
-	// the comparison in journal/read-barrier.md.
+	// DisableBarrierTokens confirms reads by probes alone. It saves a few
+	// bytes per entry and raises read p99 by half, so it serves only as the
+	// comparison in journal/read-barrier.md.
 	DisableBarrierTokens bool
 }
 

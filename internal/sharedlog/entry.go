@@ -6,14 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/nilvane/tailrace/internal/codec"
 )
 
 const (
 	// FormatVersion is the version of the entry format.
 	FormatVersion = 1
 
-	entryMagic       = "TRLG"
-	entryHeaderBytes = len(entryMagic) + 1 + 4*8
+	entryMagic          = "TRLG"
+	entryPrefixBytes    = len(entryMagic) + 1
+	maxEntryHeaderBytes = entryPrefixBytes + 4*binary.MaxVarintLen64
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -31,23 +34,24 @@ type Entry struct {
 
 // EncodeEntry returns the object for an entry. Equal entries give equal bytes.
 func EncodeEntry(entry Entry, clusterID uint64) []byte {
-	return appendEntry(make([]byte, 0, entryHeaderBytes+estimateEncodedBytes(entry.Batches)+crc32.Size), entry, clusterID)
+	return appendEntry(make([]byte, 0, maxEntryHeaderBytes+estimateEncodedBytes(entry.Batches)+crc32.Size), entry, clusterID)
 }
 
 // appendEntry encodes entry into the empty slice object.
-func appendEntry(object []byte, entry Entry, clusterID uint64) []byte {
+func appendEntry(object codec.Writer, entry Entry, clusterID uint64) []byte {
 	object = append(append(object, entryMagic...), FormatVersion)
-	for _, field := range []uint64{clusterID, entry.Position, uint64(entry.Timestamp), entry.ClaimantID} {
-		object = binary.BigEndian.AppendUint64(object, field)
-	}
-	object = appendList(object, entry.Batches, appendBatch)
+	object.WriteUint(clusterID)
+	object.WriteUint(entry.Position)
+	object.WriteInt(entry.Timestamp)
+	object.WriteUint(entry.ClaimantID)
+	writeList(&object, entry.Batches, writeBatch)
 	return binary.BigEndian.AppendUint32(object, crc32.Checksum(object, castagnoliTable))
 }
 
 // DecodeEntry parses and verifies the object found at position. The payloads
 // of the result alias object.
 func DecodeEntry(object []byte, clusterID, position uint64) (Entry, error) {
-	if len(object) < entryHeaderBytes+crc32.Size || !bytes.HasPrefix(object, []byte(entryMagic)) {
+	if len(object) < entryPrefixBytes+crc32.Size || !bytes.HasPrefix(object, []byte(entryMagic)) {
 		return Entry{}, errors.New("object is not a log entry")
 	}
 	if version := object[len(entryMagic)]; version != FormatVersion {
@@ -57,17 +61,17 @@ func DecodeEntry(object []byte, clusterID, position uint64) (Entry, error) {
 	if actual, expected := crc32.Checksum(content, castagnoliTable), readChecksum(object); actual != expected {
 		return Entry{}, fmt.Errorf("entry has checksum %08x, expected %08x", actual, expected)
 	}
-	reader := fieldReader{data: content[len(entryMagic)+1:]}
-	if actual := reader.readFixed64(); actual != clusterID {
+	reader := codec.NewReader(content[entryPrefixBytes:])
+	if actual := reader.ReadUint(); actual != clusterID {
 		return Entry{}, fmt.Errorf("entry has cluster ID %x, expected %x", actual, clusterID)
 	}
 	entry := Entry{
-		Position:   reader.readFixed64(),
-		Timestamp:  int64(reader.readFixed64()),
-		ClaimantID: reader.readFixed64(),
-		Batches:    readList(&reader, readBatch),
+		Position:   reader.ReadUint(),
+		Timestamp:  reader.ReadInt(),
+		ClaimantID: reader.ReadUint(),
+		Batches:    readBatches(reader),
 	}
-	if err := reader.finish(); err != nil {
+	if err := reader.Finish(); err != nil {
 		return Entry{}, fmt.Errorf("decode entry: %w", err)
 	}
 	if entry.Position != position {

@@ -24,10 +24,10 @@ type Ticket struct {
 }
 
 type openBatch struct {
-	sequence    uint64
-	createdAt   time.Duration
-	framed      []byte
-	recordCount int
+	sequence  uint64
+	createdAt time.Duration
+	records   [][]byte
+	byteCount int
 }
 
 // intake collects records and barrier requests from concurrent callers until
@@ -37,7 +37,6 @@ type intake struct {
 	batches      []*openBatch
 	byteCount    int
 	lastSequence uint64
-	sizeHint     int
 	// sealedEpoch is the highest barrier epoch that takes no further reads.
 	sealedEpoch uint64
 	hasReaders  bool
@@ -56,19 +55,18 @@ func (in *intake) addRecord(record []byte, now time.Duration) (ticket Ticket, is
 	isFirst = len(in.batches) == 0
 	if isFirst || in.batches[len(in.batches)-1].isFull(now) {
 		in.lastSequence++
-		in.batches = append(in.batches, &openBatch{sequence: in.lastSequence, createdAt: now, framed: make([]byte, 0, in.sizeHint)})
+		in.batches = append(in.batches, &openBatch{sequence: in.lastSequence, createdAt: now})
 	}
 	batch := in.batches[len(in.batches)-1]
-	in.byteCount -= len(batch.framed)
-	batch.framed = appendLengthPrefixed(batch.framed, record)
-	in.byteCount += len(batch.framed)
-	batch.recordCount++
-	return Ticket{Sequence: batch.sequence, Index: batch.recordCount - 1}, isFirst, nil
+	batch.records = append(batch.records, record)
+	batch.byteCount += len(record)
+	in.byteCount += len(record)
+	return Ticket{Sequence: batch.sequence, Index: len(batch.records) - 1}, isFirst, nil
 }
 
 // isFull also closes an old batch, because its records share one deadline.
 func (b *openBatch) isFull(now time.Duration) bool {
-	return len(b.framed) >= targetBatchBytes || now-b.createdAt > RetryPeriod/20
+	return b.byteCount >= targetBatchBytes || now-b.createdAt > RetryPeriod/20
 }
 
 // takeBatch removes the oldest batch that is still within RetryPeriod, or returns nil.
@@ -86,8 +84,7 @@ func (in *intake) removeOldestBatch() *openBatch {
 	batch := in.batches[0]
 	in.batches[0] = nil
 	in.batches = in.batches[1:]
-	in.byteCount -= len(batch.framed)
-	in.sizeHint = (in.sizeHint + len(batch.framed)*3/2) / 2
+	in.byteCount -= batch.byteCount
 	return batch
 }
 

@@ -42,7 +42,7 @@ func New(config Config) *Log {
 // Incarnation is the BatchID.Incarnation of this Log's batches.
 func (l *Log) Incarnation() uint64 { return l.incarnation }
 
-// Append queues a copy of record, and proposes it until it commits or
+// Append takes ownership of record, and proposes it until it commits or
 // RetryPeriod has passed. The record's batch appears in a Delivery if it commits.
 func (l *Log) Append(record []byte) (Ticket, error) {
 	ticket, isFirst, err := l.intake.addRecord(record, l.config.Scheduler.Now())

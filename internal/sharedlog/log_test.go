@@ -176,7 +176,7 @@ func TestAppendRefusesUnboundedInput(t *testing.T) {
 	_, err := log.Append(make([]byte, MaxRecordBytes+1))
 	require.ErrorContains(t, err, "above the limit")
 	record := make([]byte, 1<<20)
-	for range maxIntakeBytes/len(record) - 1 {
+	for range maxIntakeBytes / len(record) {
 		_, err = log.Append(record)
 		require.NoError(t, err)
 	}

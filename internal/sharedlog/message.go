@@ -1,8 +1,9 @@
 package sharedlog
 
 import (
-	"encoding/binary"
 	"fmt"
+
+	"github.com/nilvane/tailrace/internal/codec"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 
 // message is what members broadcast. Any message may be lost, delayed or duplicated.
 type message interface {
-	appendTo(buffer []byte) []byte
+	writeTo(w *codec.Writer)
 }
 
 // heartbeat tells peers how the sender can take part in races.
@@ -50,56 +51,59 @@ type announcement struct {
 	batchIDs   []BatchID
 }
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
+func (m heartbeat) writeTo(w *codec.Writer) {
+	w.WriteUint(kindHeartbeat)
+	w.WriteUint(m.committed)
+	w.WriteBool(m.canClaim)
+	w.WriteUint(m.slowdownPercent)
+	writeList(w, m.heardIDs, (*codec.Writer).WriteUint)
 }
 
-func (m heartbeat) appendTo(buffer []byte) []byte {
-	var canClaim uint64
-	if m.canClaim {
-		canClaim = 1
-	}
-	buffer = appendUvarints(buffer, kindHeartbeat, m.committed, canClaim, m.slowdownPercent)
-	return appendList(buffer, m.heardIDs, binary.AppendUvarint)
+func (m proposal) writeTo(w *codec.Writer) {
+	w.WriteUint(kindProposal)
+	w.WriteUint(m.target)
+	writeList(w, m.batches, writeBatch)
 }
 
-func (m proposal) appendTo(buffer []byte) []byte {
-	return appendList(appendUvarints(buffer, kindProposal, m.target), m.batches, appendBatch)
+func (m claimNotice) writeTo(w *codec.Writer) {
+	w.WriteUint(kindClaimNotice)
+	w.WriteUint(m.position)
+	writeList(w, m.batchIDs, writeBatchID)
 }
 
-func (m claimNotice) appendTo(buffer []byte) []byte {
-	return appendList(appendUvarints(buffer, kindClaimNotice, m.position), m.batchIDs, appendBatchID)
-}
-
-func (m announcement) appendTo(buffer []byte) []byte {
-	buffer = appendUvarints(buffer, kindAnnouncement, m.position, uint64(m.timestamp), m.claimantID, uint64(m.checksum))
-	return appendList(buffer, m.batchIDs, appendBatchID)
+func (m announcement) writeTo(w *codec.Writer) {
+	w.WriteUint(kindAnnouncement)
+	w.WriteUint(m.position)
+	w.WriteInt(m.timestamp)
+	w.WriteUint(m.claimantID)
+	w.WriteUint(uint64(m.checksum))
+	writeList(w, m.batchIDs, writeBatchID)
 }
 
 func encodeMessage(m message) []byte {
-	return m.appendTo(append(make([]byte, 0, 256), messageVersion))
+	w := make(codec.Writer, 0, 256)
+	w.WriteUint(messageVersion)
+	m.writeTo(&w)
+	return w
 }
 
 func decodeMessage(data []byte) (message, error) {
-	r := &fieldReader{data: data}
-	if version := r.readUvarint(); version != messageVersion {
+	r := codec.NewReader(data)
+	if version := r.ReadUint(); version != messageVersion {
 		return nil, fmt.Errorf("peer message has version %d, expected %d", version, messageVersion)
 	}
 	var decoded message
-	switch kind := r.readUvarint(); kind {
+	switch kind := r.ReadUint(); kind {
 	case kindHeartbeat:
-		decoded = heartbeat{r.readUvarint(), r.readUvarint() != 0, r.readUvarint(), readList(r, (*fieldReader).readUvarint)}
+		decoded = heartbeat{r.ReadUint(), r.ReadBool(), r.ReadUint(), codec.ReadList(r, r.ReadUint)}
 	case kindProposal:
-		decoded = proposal{r.readUvarint(), readList(r, readBatch)}
+		decoded = proposal{r.ReadUint(), readBatches(r)}
 	case kindClaimNotice:
-		decoded = claimNotice{r.readUvarint(), readList(r, readBatchID)}
+		decoded = claimNotice{r.ReadUint(), readBatchIDs(r)}
 	case kindAnnouncement:
-		decoded = announcement{r.readUvarint(), int64(r.readUvarint()), r.readUvarint(), uint32(r.readUvarint()), readList(r, readBatchID)}
+		decoded = announcement{r.ReadUint(), r.ReadInt(), r.ReadUint(), uint32(r.ReadUint()), readBatchIDs(r)}
 	default:
 		return nil, fmt.Errorf("peer message has unknown kind %d", kind)
 	}
-	return decoded, r.finish()
+	return decoded, r.Finish()
 }

@@ -24,7 +24,11 @@ type opener struct {
 }
 
 func (p *protocol) countRacers() int {
-	return min(p.tuning.RacerCount, len(p.members))
+	racerCount := min(p.tuning.RacerCount, len(p.members))
+	if p.growth.isFast() {
+		return min(racerCount, 2)
+	}
+	return racerCount
 }
 
 // computeInterval returns the time between positions that spends the group's
@@ -136,7 +140,7 @@ func (p *protocol) cutBatch(target, requestedEpoch uint64) *pooledBatch {
 	batch.Batch = Batch{
 		ID:        BatchID{Incarnation: p.incarnation, Sequence: open.sequence},
 		ExpiresAt: max(p.logTime, p.storeTime) + (batchLifetime - (p.now - open.createdAt)).Milliseconds(),
-		Payload:   compressPayload(open.framed),
+		Payload:   encodePayload(open.records),
 	}
 	p.addToPool(batch)
 	return batch

@@ -76,6 +76,7 @@ type protocol struct {
 	group      group
 	health     storeHealth
 	contention contention
+	growth     growthMeter
 	opener     opener
 	follower   follower
 	barriers   barriers
@@ -115,6 +116,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		opener:          opener{lastOpenAt: distantPast, pacedUntil: distantPast},
 		follower:        follower{lastPollAt: distantPast},
 		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
+		growth:          growthMeter{measuredAt: distantPast},
 		nextHeartbeatAt: distantPast,
 	}
 	p.members = p.group.listMembers(nil, 0)
@@ -125,6 +127,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 func (p *protocol) step() effects {
 	p.effects.wakeAt = distantFuture
 	p.commitPrefix()
+	p.growth.update(p.now)
 	p.releaseBarriers()
 	acquired, released := p.pins.advance(p.committed)
 	p.effects.acquiredSegments = acquired
@@ -229,6 +232,7 @@ func (p *protocol) commitPrefix() {
 		delete(p.slots, s.position)
 		p.committed = s.position
 		p.logTime = max(p.logTime, s.entry.Timestamp)
+		p.growth.byteCount += estimateEncodedBytes(s.entry.Batches)
 		p.effects.delivery.Entries = append(p.effects.delivery.Entries, *s.entry)
 	}
 	p.occupiedThrough = p.skipOccupied(max(p.occupiedThrough, p.committed))
