@@ -38,7 +38,7 @@ type writeBuffers struct {
 	pending        []keyVersion
 	pendingIndexes map[string]int
 	chunk          []byte
-	lastChange     version
+	lastEvent      eventID
 	rowKey         []byte
 }
 
@@ -126,7 +126,7 @@ func (b *Batch) writeVersion(key []byte, current, previous version) error {
 		b.chunk = appendInteger(b.chunk, b.stats.TotalHistoryBytes)
 	}
 	b.chunk = appendLogEntry(b.chunk, entry)
-	b.lastChange = version{revision: current.revision, subrevision: current.subrevision}
+	b.lastEvent = current.getEventID()
 
 	b.store.counter.recordEvent(&entry)
 	b.updateStats(key, &current, &previous)
@@ -178,7 +178,7 @@ func (w *writeBuffers) finishChunk() error {
 	if len(w.chunk) == 0 {
 		return nil
 	}
-	err := w.rows.Set(formatChunkKey(w.lastChange.revision, w.lastChange.subrevision), w.chunk, nil)
+	err := w.rows.Set(formatChunkKey(w.lastEvent.revision, w.lastEvent.subrevision), w.chunk, nil)
 	w.chunk = w.chunk[:0]
 	return err
 }
@@ -194,7 +194,7 @@ func (b *Batch) spill() error {
 	b.rows.Reset()
 	for index := range b.pending {
 		change := &b.pending[index]
-		b.store.heads.update(change.key, &change.version)
+		b.store.updateHead(change.key, &change.version)
 		delete(b.pendingIndexes, string(change.key))
 	}
 	clear(b.pending)

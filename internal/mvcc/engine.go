@@ -14,9 +14,9 @@ import (
 const (
 	// DefaultCacheSize is the default of Options.CacheSize.
 	DefaultCacheSize = 2 << 30
-	// headCacheDivisor gives the head cache a quarter of CacheSize. It is on
-	// the Go heap, where the garbage collector doubles its footprint.
-	headCacheDivisor = 4
+	// heapCacheDivisor gives a fifth of CacheSize each to the head cache and the
+	// value cache. They are on the Go heap, where their footprint doubles.
+	heapCacheDivisor = 5
 
 	memtableSize = 64 << 20
 	// maxMemtableCount and maxL0Sublevels are the backlogs at which writes wait.
@@ -32,8 +32,9 @@ const (
 type limits struct {
 	defaultCacheSize int64
 	// spillBytes bounds the rows that a batch buffers.
-	spillBytes int
-	chunkBytes int
+	spillBytes      int
+	chunkBytes      int
+	fileBufferBytes int
 	// pacingBytes is the number of bytes applied between checks of the backlog
 	// or, in a deterministic store, between flushes.
 	pacingBytes int64
@@ -52,25 +53,25 @@ type limits struct {
 var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
 	bucketWeight: 256, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 512,
-	minIndexSteps: 32, maxIndexSteps: 32 << 10,
+	minIndexSteps: 32, maxIndexSteps: 32 << 10, fileBufferBytes: 256 << 10,
 }
 
 var deterministicLimits = limits{
 	defaultCacheSize: 1 << 20, spillBytes: 16 << 10, chunkBytes: 256, pacingBytes: 128 << 10,
 	bucketWeight: 4, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4,
-	minIndexSteps: 4, maxIndexSteps: 64,
+	minIndexSteps: 4, maxIndexSteps: 64, fileBufferBytes: 256,
 }
 
 func (s *Store) buildPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 fencedFS{s.options.FS, s},
+		FS:                 engineFS{s.options.FS, s},
 		Logger:             pebbleLogger{s},
 		ReadOnly:           s.options.ReadOnly,
 		Comparer:           rowComparer,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		// Pebble charges memtables to the block cache.
-		CacheSize:    s.options.CacheSize - s.options.CacheSize/headCacheDivisor,
+		CacheSize:    s.options.CacheSize - 2*s.options.CacheSize/heapCacheDivisor,
 		MemTableSize: memtableSize,
 		// Pebble's own stall never ends on a full disk, so applyRows paces writes instead.
 		MemTableStopWritesThreshold: math.MaxInt32,

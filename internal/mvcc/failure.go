@@ -3,13 +3,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// failedCreateDelay slows Pebble's endless retries of a failed flush.
-const failedCreateDelay = 5 * time.Millisecond
 
 // Err returns the first ErrStorage, or nil.
 func (s *Store) Err() error {
@@ -49,20 +43,3 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	_ = l.store.fail(fmt.Errorf(format, arguments...)) // The failure is reported through Err.
 }
-
-// fencedFS refuses new files once the store has failed. Pebble does not expect
-// Fatalf to return, and must not build on a manifest whose write has failed.
-type fencedFS struct {
-	vfs.FS
-	store *Store
-}
-
-func (f fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.store.Err(); err != nil {
-		time.Sleep(failedCreateDelay)
-		return nil, err
-	}
-	return f.FS.Create(name, category)
-}
-
-func (f fencedFS) Unwrap() vfs.FS { return f.FS }

@@ -1,161 +1,224 @@
 package mvcc
 
 import (
-	"bytes"
-	"hash/maphash"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"sync"
+	"unsafe"
 )
 
 const (
-	// slotOverhead approximates the memory of a slot and its map entry.
-	slotOverhead = 160
 	// minShardSize keeps small caches from being cut into useless shards.
 	minShardSize  = 1 << 20
 	maxShardCount = 256
+	slotsPerSet   = 8
 )
+
+func getShardCount(capacity int64) int64 { return min(max(capacity/minShardSize, 1), maxShardCount) }
 
 // head is the newest version of a key.
 type head struct {
 	version
 	// validFrom is a revision since which the key has not changed.
 	validFrom int64
+	// isRead is set once a reader has asked for the value. Only the values of
+	// such keys are cached, so a key that is only written costs no copy.
+	isRead bool
 }
 
-// headCache is a CLOCK cache of heads, with values for the keys that are read.
+// fingerprint stands for a key: 128 bits of its SHA-256 under a secret salt,
+// so that collisions can neither be crafted nor expected.
+type fingerprint [2]uint64
+
+// headCache is a set-associative CLOCK cache of heads without their values. It
+// holds no pointers, so the garbage collector does not scan it, and a lookup
+// touches one memory page.
 //
 // The writer applies rows to Pebble, then calls update, then publishes the
 // revision. So a cached head is never older than a published revision, and it
 // is the answer at every published revision from validFrom on. A reader that
-// misses takes a ticket before it reads Pebble, and update revokes the ticket,
-// so a slow reader cannot insert a head that has been superseded.
+// misses takes a ticket before it reads Pebble, and fill refuses a ticket that
+// predates an update of the set, so a slow reader cannot insert a stale head.
 type headCache struct {
-	seed   maphash.Seed
-	shards []cacheShard
+	salt   [16]byte
+	shards []headShard
 }
 
-type cacheShard struct {
+type headShard struct {
 	mutex sync.Mutex
-	// indexes maps a key's hash to its slot. Keys with equal hashes evict each other.
-	indexes        map[uint64]int32
-	slots          []cacheSlot
-	freeSlots      []int32
-	clockHand      int
-	size, capacity int
-	lastTicket     uint64
+	// sets doubles, up to maxSetCount, when half of the slots are occupied.
+	sets          []headSet
+	maxSetCount   int
+	occupiedCount int
+	updateCount   uint64
+	_             [8]byte // Pads the shard to a cache line.
 }
 
-type cacheSlot struct {
-	head
-	key  string
-	hash uint64
-	// ticket is non-zero while a reader loads the head or its value.
-	ticket       uint64
-	isOccupied   bool
-	hasHead      bool
-	isReferenced bool
-	// keepsValue is set once a reader has asked for the value. Keys that are
-	// only written cost no copy of their values.
-	keepsValue bool
+type headSet struct {
+	// tags holds 16 bits of each fingerprint, and zero for a free slot.
+	tags [slotsPerSet]uint16
+	// lastUpdate is the shard's updateCount after the last update of the set.
+	lastUpdate uint64
+	// referencedMask and readMask have a bit for each slot.
+	referencedMask, readMask uint8
+	clockHand                uint8
+	slots                    [slotsPerSet]headSlot
+}
+
+type headSlot struct {
+	fingerprint fingerprint
+	// createRevision holds validFrom if the key is not live.
+	revision, createRevision, number, lease int64
+	subrevision, valueSize                  uint32
 }
 
 func newHeadCache(capacity int64) *headCache {
-	shardCount := min(max(capacity/minShardSize, 1), maxShardCount)
-	cache := &headCache{seed: maphash.MakeSeed(), shards: make([]cacheShard, shardCount)}
+	shardCount := getShardCount(capacity)
+	cache := &headCache{shards: make([]headShard, shardCount)}
+	rand.Read(cache.salt[:])
+	maxSetCount := max(int(capacity/shardCount)/int(unsafe.Sizeof(headSet{})), 1)
 	for index := range cache.shards {
-		cache.shards[index] = cacheShard{indexes: map[uint64]int32{}, capacity: int(capacity / shardCount)}
+		cache.shards[index] = headShard{sets: make([]headSet, 1), maxSetCount: maxSetCount}
 	}
 	return cache
 }
 
-// lockSlot locks the shard of key and returns its slot, which is nil if there
-// is none and create is false.
-func (c *headCache) lockSlot(key []byte, create bool) (*cacheShard, *cacheSlot) {
-	hash := maphash.Bytes(c.seed, key)
-	shard := &c.shards[(hash>>32)*uint64(len(c.shards))>>32]
-	shard.mutex.Lock()
-	index, found := shard.indexes[hash]
-	if found && shard.slots[index].key == string(key) {
-		return shard, &shard.slots[index]
-	}
-	if !create {
-		return shard, nil
-	}
-	if found {
-		shard.evictSlot(index)
-	}
-	if last := len(shard.freeSlots) - 1; last >= 0 {
-		index, shard.freeSlots = shard.freeSlots[last], shard.freeSlots[:last]
-	} else {
-		index, shard.slots = int32(len(shard.slots)), append(shard.slots, cacheSlot{})
-	}
-	shard.slots[index] = cacheSlot{key: string(key), hash: hash, isOccupied: true}
-	shard.indexes[hash] = index
-	shard.size += slotOverhead + len(key)
-	return shard, &shard.slots[index]
+func (c *headCache) computeFingerprint(key []byte) fingerprint {
+	var buffer [256]byte
+	sum := sha256.Sum256(append(append(buffer[:0], c.salt[:]...), key...))
+	return fingerprint{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
 }
 
-// lookup returns the head of key or, on a miss, a non-zero ticket for fill.
-func (c *headCache) lookup(key []byte, keysOnly bool) (cached head, ticket uint64) {
-	shard, slot := c.lockSlot(key, true)
-	defer shard.trimAndUnlock()
-	slot.isReferenced = true
-	slot.keepsValue = slot.keepsValue || !keysOnly
-	if slot.hasHead && (keysOnly || slot.hasValue()) {
-		return slot.head, 0
+func (f fingerprint) getTag() uint16 { return uint16(f[1]) | 1 }
+
+// scaleHash maps a hash evenly to [0, count).
+func scaleHash(hash uint32, count int) int { return int(uint64(hash) * uint64(count) >> 32) }
+
+func (c *headCache) lockShard(key fingerprint) *headShard {
+	shard := &c.shards[scaleHash(uint32(key[0]), len(c.shards))]
+	shard.mutex.Lock()
+	return shard
+}
+
+// findSlot returns the set of key, and its index there or -1.
+func (s *headShard) findSlot(key fingerprint) (*headSet, int) {
+	set := &s.sets[scaleHash(uint32(key[0]>>32), len(s.sets))]
+	for index, tag := range set.tags {
+		if tag == key.getTag() && set.slots[index].fingerprint == key {
+			return set, index
+		}
 	}
-	if slot.ticket == 0 {
-		shard.lastTicket++
-		slot.ticket = shard.lastTicket
+	return set, -1
+}
+
+// lookup returns the head of key or, on a miss, a ticket for fill.
+func (c *headCache) lookup(key fingerprint, isRead bool) (cached head, ticket uint64, found bool) {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	set, index := shard.findSlot(key)
+	if index < 0 {
+		return head{}, shard.updateCount, false
 	}
-	return head{}, slot.ticket
+	if set.referencedMask |= 1 << index; isRead {
+		set.readMask |= 1 << index
+	}
+	return set.getHead(index), 0, true
 }
 
 // fill stores a head that was read from Pebble after lookup returned ticket.
-func (c *headCache) fill(key []byte, loaded head, ticket uint64) {
-	shard, slot := c.lockSlot(key, false)
-	defer shard.trimAndUnlock()
-	if slot != nil && slot.ticket == ticket {
-		shard.setHead(slot, loaded, false)
+func (c *headCache) fill(key fingerprint, loaded *head, ticket uint64) {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	if set, index := shard.findSlot(key); index < 0 && set.lastUpdate <= ticket {
+		shard.insertHead(key, loaded)
 	}
 }
 
-// update records a version that has been applied to Pebble. Tombstones take no
-// new slot, so that a large deletion does not empty the cache.
-func (c *headCache) update(key []byte, written *version) {
-	shard, slot := c.lockSlot(key, written.isLive())
-	defer shard.trimAndUnlock()
-	if slot != nil {
-		shard.setHead(slot, head{*written, written.revision}, true)
+// update records a version that has been applied to Pebble, and returns the
+// head that it replaces. Tombstones take no new slot, so that a large deletion
+// does not empty the cache.
+func (c *headCache) update(key fingerprint, written *version) (replaced head) {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	set, index := shard.findSlot(key)
+	shard.updateCount++
+	set.lastUpdate = shard.updateCount
+	newest := head{version: *written, validFrom: written.revision}
+	if index >= 0 {
+		replaced = set.getHead(index)
+		newest.isRead = replaced.isRead
+		set.setHead(index, key, &newest)
+	} else if written.isLive() {
+		shard.insertHead(key, &newest)
 	}
+	return replaced
 }
 
-func (s *cacheShard) setHead(slot *cacheSlot, newHead head, copyValue bool) {
-	if !slot.keepsValue || len(newHead.value) > s.capacity/2 {
-		newHead.value = nil
-	} else if copyValue {
-		// The writer's slice may be part of a much larger buffer.
-		newHead.value = bytes.Clone(newHead.value)
+// insertHead requires key to be absent.
+func (s *headShard) insertHead(key fingerprint, newest *head) {
+	if s.occupiedCount*2 >= len(s.sets)*slotsPerSet && len(s.sets) < s.maxSetCount {
+		s.growSets()
 	}
-	s.size += cap(newHead.value) - cap(slot.value)
-	slot.head, slot.hasHead, slot.ticket = newHead, true, 0
+	set, _ := s.findSlot(key)
+	index := set.chooseVictim()
+	if set.tags[index] == 0 {
+		s.occupiedCount++
+	}
+	set.setHead(index, key, newest)
 }
 
-func (s *cacheShard) trimAndUnlock() {
-	for s.size > s.capacity {
-		s.clockHand = (s.clockHand + 1) % len(s.slots)
-		if slot := &s.slots[s.clockHand]; slot.isReferenced {
-			slot.isReferenced = false
-		} else if slot.isOccupied {
-			s.evictSlot(int32(s.clockHand))
+func (s *headShard) growSets() {
+	oldSets := s.sets
+	s.sets, s.occupiedCount = make([]headSet, min(2*len(oldSets), s.maxSetCount)), 0
+	for index := range s.sets {
+		s.sets[index].lastUpdate = s.updateCount
+	}
+	for setIndex := range oldSets {
+		set := &oldSets[setIndex]
+		for index, tag := range set.tags {
+			if tag != 0 {
+				moved := set.getHead(index)
+				s.insertHead(set.slots[index].fingerprint, &moved)
+			}
 		}
 	}
-	s.mutex.Unlock()
 }
 
-func (s *cacheShard) evictSlot(index int32) {
+// chooseVictim returns a free slot, or else one that has not been looked up
+// since the clock hand last passed it.
+func (s *headSet) chooseVictim() int {
+	for index, tag := range s.tags {
+		if tag == 0 {
+			return index
+		}
+	}
+	for {
+		s.clockHand = (s.clockHand + 1) % slotsPerSet
+		if s.referencedMask&(1<<s.clockHand) == 0 {
+			return int(s.clockHand)
+		}
+		s.referencedMask &^= 1 << s.clockHand
+	}
+}
+
+func (s *headSet) getHead(index int) head {
 	slot := &s.slots[index]
-	s.size -= slotOverhead + len(slot.key) + cap(slot.value)
-	delete(s.indexes, slot.hash)
-	*slot = cacheSlot{}
-	s.freeSlots = append(s.freeSlots, index)
+	cached := head{version: version{revision: slot.revision, subrevision: slot.subrevision}, isRead: s.readMask&(1<<index) != 0}
+	if cached.validFrom = slot.createRevision; slot.number != 0 {
+		cached.validFrom, cached.createRevision = slot.revision, slot.createRevision
+		cached.number, cached.lease, cached.valueSize = slot.number, slot.lease, slot.valueSize
+	}
+	return cached
+}
+
+func (s *headSet) setHead(index int, key fingerprint, h *head) {
+	s.tags[index] = key.getTag()
+	s.slots[index] = headSlot{key, h.revision, h.createRevision, h.number, h.lease, h.subrevision, h.valueSize}
+	if !h.isLive() {
+		s.slots[index].createRevision = h.validFrom
+	}
+	if s.readMask &^= 1 << index; h.isRead {
+		s.readMask |= 1 << index
+	}
 }

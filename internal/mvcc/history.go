@@ -133,7 +133,7 @@ func (e *eventReader) appendEvent(key []byte, change version) (bool, error) {
 		e.size += len(key) + len(previous.value)
 	}
 	e.size += len(key) + len(change.value) + eventOverhead
-	e.result.Events = append(events, event)
+	e.result.Events = append(e.result.Events, event)
 	return true, nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +19,7 @@ type Store struct {
 	limits   *limits
 	database *pebble.DB
 	heads    *headCache
+	values   *valueCache
 
 	current       atomic.Pointer[snapshot]
 	openSnapshots sync.WaitGroup
@@ -65,7 +65,8 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 	s := &Store{
 		options:         options,
 		limits:          limits,
-		heads:           newHeadCache(options.CacheSize / headCacheDivisor),
+		heads:           newHeadCache(options.CacheSize / heapCacheDivisor),
+		values:          newValueCache(options.CacheSize / heapCacheDivisor),
 		collectorCursor: formatChunkKey(0, 0),
 		collectorWakeup: make(chan struct{}, 1),
 		closing:         make(chan struct{}),
@@ -168,35 +169,6 @@ func (s *Store) DiskBytes() int64 {
 	}
 	defer current.release()
 	return int64(s.database.Metrics().DiskSpaceUsage())
-}
-
-// Prefetch loads what a write to key will read. Any goroutine may call it.
-func (s *Store) Prefetch(key []byte) {
-	current, err := s.acquireSnapshot()
-	if err != nil {
-		return
-	}
-	defer current.release()
-	_, err = s.loadHead(key, true)
-	_ = s.fail(err) // The failure is reported through Err.
-}
-
-// loadHead returns the newest version of key that has been applied to Pebble.
-func (s *Store) loadHead(key []byte, keysOnly bool) (head, error) {
-	newest, ticket := s.heads.lookup(key, keysOnly)
-	if ticket == 0 {
-		return newest, nil
-	}
-	var err error
-	if newest.version, err = findVersion(s.database, key, math.MaxInt64, keysOnly); err != nil {
-		return head{}, err
-	}
-	if newest.validFrom = newest.revision; newest.revision == 0 {
-		// The collector may have removed a tombstone below this revision.
-		newest.validFrom = max(s.CompactedRevision()-1, 0)
-	}
-	s.heads.fill(key, newest, ticket)
-	return newest, nil
 }
 
 // Flush makes every committed batch durable. It may run concurrently with the writer.

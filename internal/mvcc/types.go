@@ -116,6 +116,9 @@ type Event struct {
 	previous version
 }
 
+// Size returns the bytes of keys and values that the event keeps in memory.
+func (e Event) Size() int { return len(e.Kv.Key) + len(e.Kv.Value) + len(e.previous.value) }
+
 // EventQuery selects events from history.
 type EventQuery struct {
 	// Key and End are as in Query.

@@ -1,0 +1,149 @@
+package mvcc
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	benchmarkKeyCount  = flag.Int("mvcc.keys", 1_000_000, "number of keys that the benchmarks load")
+	benchmarkHistory   = flag.Int64("mvcc.history", 1_000_000, "number of revisions that BenchmarkOverwrite retains")
+	benchmarkSkew      = flag.Float64("mvcc.skew", 0.99, "Zipf exponent below 1; 0 is uniform")
+	benchmarkWriteRate = flag.Int("mvcc.rate", 0, "writes per second in BenchmarkOverwrite; 0 is unlimited")
+)
+
+const benchmarkBatchSize = 1000
+
+// benchmarkValues is 2:1 compressible: random 32-byte runs, each stored twice.
+var benchmarkValues = sync.OnceValue(func() []byte {
+	values := make([]byte, 64<<20)
+	source := rand.NewChaCha8([32]byte{})
+	for run := range slices.Chunk(values, 64) {
+		_, _ = source.Read(run[:32])
+		copy(run[32:], run)
+	}
+	return values
+})
+
+// drawValue returns a lognormally sized value of 1 KB on average.
+func drawValue() []byte {
+	values, size := benchmarkValues(), min(int(math.Exp(6.6+0.8*rand.NormFloat64())), 1<<20)
+	return values[rand.IntN(len(values)-size):][:size]
+}
+
+// formatBenchmarkKey scatters consecutive ranks over the key space.
+func formatBenchmarkKey(rank int) []byte {
+	index := uint64(rank) * 2654435761 % uint64(*benchmarkKeyCount)
+	return fmt.Appendf(nil, "/registry/services/%04d/%010d", index/10000, index)
+}
+
+func drawSkewedKey() []byte {
+	exponent := 1 - *benchmarkSkew
+	return formatBenchmarkKey(int(math.Pow(rand.Float64()*(math.Pow(float64(*benchmarkKeyCount), exponent)-1)+1, 1/exponent)) - 1)
+}
+
+// writeKeys commits one put per key, with keys prefetched on other goroutines.
+// It returns the duration of each batch.
+func writeKeys(b *testing.B, store *Store, count, rate int, getKey func(int) []byte) []time.Duration {
+	const prefetcherCount = 4
+	batches := make(chan [][]byte, 8)
+	var prefetchers sync.WaitGroup
+	for worker := range prefetcherCount {
+		prefetchers.Go(func() {
+			for start := worker * benchmarkBatchSize; start < count; start += prefetcherCount * benchmarkBatchSize {
+				keys := make([][]byte, min(benchmarkBatchSize, count-start))
+				for index := range keys {
+					keys[index] = getKey(start + index)
+					store.Prefetch(keys[index])
+				}
+				batches <- keys
+			}
+		})
+	}
+	go func() {
+		prefetchers.Wait()
+		close(batches)
+	}()
+	var durations []time.Duration
+	origin := time.Now()
+	for keys := range batches {
+		if rate > 0 {
+			time.Sleep(time.Until(origin.Add(time.Duration(len(durations)*benchmarkBatchSize) * time.Second / time.Duration(rate))))
+		}
+		start := time.Now()
+		commitBatch(b, store, func(batch *Batch) {
+			for _, key := range keys {
+				if _, err := batch.Put(key, drawValue(), 0, false); err != nil {
+					b.Fatal(err)
+				}
+				batch.EndTransaction()
+			}
+			if target := batch.Stats().Revision - *benchmarkHistory; target > batch.Stats().CompactedRevision+*benchmarkHistory/10 {
+				require.NoError(b, batch.Compact(target))
+			}
+		})
+		durations = append(durations, time.Since(start))
+	}
+	return durations
+}
+
+func openLoadedStore(b *testing.B) *Store {
+	store, err := Open(Options{Directory: b.TempDir()})
+	require.NoError(b, err)
+	b.Cleanup(func() { _ = store.Close() })
+	writeKeys(b, store, *benchmarkKeyCount, 0, formatBenchmarkKey)
+	return store
+}
+
+// getUsage returns the CPU time of the process and the bytes that it has written to disk.
+func getUsage(b *testing.B) (cpuTime time.Duration, writtenBytes, peakKilobytes int64) {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Oublock * 512, usage.Maxrss
+}
+
+// BenchmarkOverwrite measures skewed overwrites with history and compaction.
+// Each iteration is one million writes, so run it with -benchtime=Nx.
+func BenchmarkOverwrite(b *testing.B) {
+	const writeCount = 1_000_000
+	store := openLoadedStore(b)
+	var durations []time.Duration
+	startCPU, startBytes, _ := getUsage(b)
+	for b.Loop() {
+		durations = append(durations, writeKeys(b, store, writeCount, *benchmarkWriteRate, func(int) []byte { return drawSkewedKey() })...)
+		if testing.Verbose() {
+			stats := store.Stats()
+			fmt.Printf("%v: disk %d MB, logical %d MB\n", b.Elapsed().Round(time.Second), store.DiskBytes()>>20, (stats.LiveBytes+stats.HistoryBytes)>>20)
+		}
+	}
+	endCPU, endBytes, peakKilobytes := getUsage(b)
+	total, stats := float64(b.N*writeCount), store.Stats()
+	slices.Sort(durations)
+	b.ReportMetric(total/b.Elapsed().Seconds(), "writes/s")
+	b.ReportMetric(float64((endCPU-startCPU).Microseconds())/total, "cpu-µs/write")
+	b.ReportMetric(float64(endBytes-startBytes)/total, "disk-B/write")
+	b.ReportMetric(float64(store.DiskBytes())/float64(stats.LiveBytes+stats.HistoryBytes), "disk/logical")
+	b.ReportMetric(durations[len(durations)/2].Seconds()*1e3, "batch-p50-ms")
+	b.ReportMetric(durations[len(durations)*99/100].Seconds()*1e3, "batch-p99-ms")
+	b.ReportMetric(durations[len(durations)-1].Seconds()*1e3, "batch-max-ms")
+	b.ReportMetric(float64(peakKilobytes>>10), "peak-MB")
+	if testing.Verbose() {
+		fmt.Println(store.database.Metrics())
+	}
+
+	require.NoError(b, store.Close())
+	start := time.Now()
+	store, err := Open(store.options)
+	require.NoError(b, err)
+	b.ReportMetric(time.Since(start).Seconds()*1e3, "reopen-ms")
+	require.NoError(b, store.Close())
+}
