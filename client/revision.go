@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -40,8 +41,7 @@ func (t *revisionTracker) observeResponse(response any) {
 }
 
 func (t *revisionTracker) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	read, _ := request.(*pb.RangeRequest)
-	if read.GetSerializable() || method == pb.KV_Txn_FullMethodName {
+	if allowsStaleRead(request) {
 		ctx = WithMinRevision(ctx, t.highest.Load())
 	}
 	err := invoke(ctx, method, request, response, conn, options...)
@@ -49,6 +49,15 @@ func (t *revisionTracker) interceptUnary(ctx context.Context, method string, req
 		t.observeResponse(response)
 	}
 	return err
+}
+
+func allowsStaleRead(request any) bool {
+	if txn, isTxn := request.(*pb.TxnRequest); isTxn {
+		isStale := func(operation *pb.RequestOp) bool { return operation.GetRequestRange().GetSerializable() }
+		return slices.ContainsFunc(txn.Success, isStale) || slices.ContainsFunc(txn.Failure, isStale)
+	}
+	read, _ := request.(*pb.RangeRequest)
+	return read.GetSerializable()
 }
 
 func (t *revisionTracker) interceptStream(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {

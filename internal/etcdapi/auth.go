@@ -66,8 +66,7 @@ func changeAuth[Response response](ctx context.Context, s *authService, request 
 	if err != nil {
 		return none, err
 	}
-	// A request ID cannot apply: the operation has a new salt at each attempt.
-	return proposeCommand[Response](ctx, s.Server, command.Command{Auth: operation})
+	return proposeRequest[Response](ctx, s.Server, command.Command{Auth: operation})
 }
 
 func (s *authService) UserGet(ctx context.Context, request *pb.AuthUserGetRequest) (response *pb.AuthUserGetResponse, err error) {

@@ -51,6 +51,9 @@ func proposeCommand[Response response](ctx context.Context, s *Server, proposal 
 // returns the caller's identity.
 func (s *Server) prepareRead(ctx context.Context, allowsStale bool) (auth.Identity, error) {
 	minRevision, err := parseMinRevision(ctx)
+	if err == nil && !allowsStale {
+		err = s.backend.Barrier(ctx)
+	}
 	if err == nil && minRevision > s.state.Revision() {
 		err = s.backend.WaitRevision(ctx, minRevision)
 	}
@@ -60,5 +63,5 @@ func (s *Server) prepareRead(ctx context.Context, allowsStale bool) (auth.Identi
 	if allowsStale {
 		return s.authorize(ctx, (*auth.State).CheckAuthenticated)
 	}
-	return s.authorizeAfterBarrier(ctx, (*auth.State).CheckAuthenticated)
+	return s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated)
 }

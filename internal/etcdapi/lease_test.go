@@ -1,0 +1,78 @@
+package etcdapi
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/nilvane/tailrace/internal/command"
+)
+
+func newGrantCommand(id, ttl int64) command.Command {
+	return command.Command{LeaseGrant: &pb.LeaseGrantRequest{ID: id, TTL: ttl}}
+}
+
+func TestLeaseLifecycle(t *testing.T) {
+	f, ctx := startFixture(t), t.Context()
+	client := f.newClient("", "")
+	f.backend.commitElsewhere(newGrantCommand(7, 1000))
+	require.EqualValues(t, 1000, requireOK(client.TimeToLive(ctx, 7))(t).GrantedTTL)
+
+	id := requireOK(client.Grant(ctx, 1000))(t).ID
+	require.NoError(t, getError(client.Put(ctx, "key", "value", clientv3.WithLease(id))))
+	require.Equal(t, [][]byte{testKey}, requireOK(client.TimeToLive(ctx, id, clientv3.WithAttachedKeys()))(t).Keys)
+	require.Len(t, requireOK(client.Leases(ctx))(t).Leases, 2)
+	require.Positive(t, requireOK(client.KeepAliveOnce(ctx, id))(t).TTL)
+
+	require.NoError(t, getError(client.Revoke(ctx, id)))
+	require.EqualValues(t, -1, requireOK(client.TimeToLive(ctx, id))(t).TTL)
+	require.Zero(t, requireOK(client.Get(ctx, "key"))(t).Count)
+}
+
+func TestKeepAlivesArePipelinedAndOrdered(t *testing.T) {
+	const leaseCount, ttl = 100, 1000
+	f := startFixture(t)
+	for id := int64(1); id <= leaseCount; id += 2 {
+		f.backend.commitElsewhere(newGrantCommand(id, ttl))
+	}
+	stream := requireOK(pb.NewLeaseClient(f.dial()).LeaseKeepAlive(t.Context()))(t)
+	openGate := f.backend.closeGate(t)
+	for id := range int64(leaseCount) {
+		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+	}
+	require.NoError(t, stream.CloseSend())
+	f.backend.waitUntilBlocked(t, leaseCount)
+	openGate()
+	for id := range int64(leaseCount) {
+		response := requireOK(stream.Recv())(t)
+		require.Equal(t, id, response.ID)
+		require.Equal(t, id%2 == 1, response.TTL > 0, "only odd IDs exist")
+	}
+	require.ErrorIs(t, getError(stream.Recv()), io.EOF)
+}
+
+func TestSlowRenewalShortensTTLButNeverToZero(t *testing.T) {
+	f := startFixture(t)
+	leases := pb.NewLeaseClient(f.dial())
+	f.backend.commitElsewhere(newGrantCommand(1, 1000), newGrantCommand(2, 2))
+	stream := requireOK(leases.LeaseKeepAlive(t.Context()))(t)
+	openGate := f.backend.closeGate(t)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 2}))
+	var granted *pb.LeaseGrantResponse
+	grantErr := runAsync(func() (err error) {
+		granted, err = leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 2})
+		return err
+	})
+	f.backend.waitUntilBlocked(t, 3)
+	time.Sleep(1500 * time.Millisecond)
+	openGate()
+	require.LessOrEqual(t, requireOK(stream.Recv())(t).TTL, int64(998))
+	require.Positive(t, requireOK(stream.Recv())(t).TTL)
+	require.NoError(t, <-grantErr)
+	require.Positive(t, granted.TTL)
+}
