@@ -19,6 +19,7 @@ type Config struct {
 	AdvertiseURLs     []string
 	ListenMetricsURLs []string
 	AllowInsecure     bool
+	EnablePprof       bool
 
 	CertFile       string
 	KeyFile        string
@@ -57,6 +58,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.AdvertiseURLs, "advertise-client-urls", c.AdvertiseURLs, "client `URLs` in the member list (default: --listen-client-urls)")
 	flags.StringSliceVar(&c.ListenMetricsURLs, "listen-metrics-urls", c.ListenMetricsURLs, "additional `URLs` that serve only metrics and health checks")
 	flags.BoolVar(&c.AllowInsecure, "allow-insecure", c.AllowInsecure, "serve clients beyond loopback without TLS or authentication")
+	flags.BoolVar(&c.EnablePprof, "enable-pprof", c.EnablePprof, "serve Go profiles under /debug/pprof/ on the client URLs")
 	flags.StringVar(&c.CertFile, "cert-file", c.CertFile, "PEM `file` with the certificate of https client URLs")
 	flags.StringVar(&c.KeyFile, "key-file", c.KeyFile, "PEM `file` with the key of --cert-file")
 	flags.StringVar(&c.TrustedCAFile, "trusted-ca-file", c.TrustedCAFile, "PEM `file` with CAs; https clients must present a certificate from one of them")

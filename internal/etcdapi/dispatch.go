@@ -39,7 +39,12 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		wrapped.Methods[index].Handler = measureUnary(handler, r.listener.metrics.forUnary(description.ServiceName, method.MethodName))
 	}
 	for index, stream := range wrapped.Streams {
-		wrapped.Streams[index].Handler = r.wrapStream(stream.Handler, r.listener.metrics.forStream(description.ServiceName, stream))
+		run := r.runLongCall
+		switch "/" + description.ServiceName + "/" + stream.StreamName {
+		case pb.KV_RangeStream_FullMethodName, pb.Maintenance_Snapshot_FullMethodName:
+			run = r.runShortCall
+		}
+		wrapped.Streams[index].Handler = wrapStream(stream.Handler, run, r.listener.metrics.forStream(description.ServiceName, stream))
 	}
 	r.grpc.RegisterService(&wrapped, service)
 	r.gateway.RegisterService(&wrapped, service)
@@ -56,18 +61,13 @@ func measureUnary(handler grpc.MethodHandler, metrics *methodMetrics) grpc.Metho
 	}
 }
 
-// wrapShortCall bounds the calls in flight. Streams are outside the bound, so
-// lease renewals and watches continue in overload.
 func (s *Server) wrapShortCall(handler grpc.MethodHandler) grpc.MethodHandler {
-	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		defer s.inflightCount.Add(-1)
-		if s.inflightCount.Add(1) > s.config.MaxInflightRequests {
-			return nil, rpctypes.ErrGRPCRequestTooManyRequests
-		}
-		if err := s.checkLeader(ctx); err != nil {
-			return nil, err
-		}
-		return handler(service, ctx, decode, nil)
+	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
+		err = s.runShortCall(ctx, func(ctx context.Context) error {
+			response, err = handler(service, ctx, decode, nil)
+			return err
+		})
+		return response, err
 	}
 }
 
@@ -81,14 +81,27 @@ func (s *Server) wrapLongCall(handler grpc.MethodHandler) grpc.MethodHandler {
 	}
 }
 
-func (s *Server) wrapStream(handler grpc.StreamHandler, metrics *methodMetrics) grpc.StreamHandler {
+func wrapStream(handler grpc.StreamHandler, run func(context.Context, func(context.Context) error) error, metrics *methodMetrics) grpc.StreamHandler {
 	return func(service any, stream grpc.ServerStream) error {
-		err := convertError(s.runLongCall(stream.Context(), func(ctx context.Context) error {
+		err := convertError(run(stream.Context(), func(ctx context.Context) error {
 			return handler(service, streamWithContext{stream, ctx})
 		}))
 		metrics.countResult(err)
 		return err
 	}
+}
+
+// runShortCall runs a call that ends by itself, and bounds the number of those.
+// Long calls are outside the bound, so renewals and watches go on in overload.
+func (s *Server) runShortCall(ctx context.Context, run func(context.Context) error) error {
+	defer s.inflightCount.Add(-1)
+	if s.inflightCount.Add(1) > s.config.MaxInflightRequests {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	if err := s.checkLeader(ctx); err != nil {
+		return err
+	}
+	return run(ctx)
 }
 
 // runLongCall runs a call without a natural end. It cancels the call when the

@@ -46,8 +46,6 @@ type localBackend struct {
 	expirer *lease.Expirer
 
 	isUnreachable atomic.Bool
-	// delay is the time.Duration that each barrier takes.
-	delay atomic.Int64
 	// gate blocks proposals and barriers while a test holds it for writing.
 	gate         sync.RWMutex
 	waitingCount atomic.Int64
@@ -102,7 +100,6 @@ func (b *localBackend) Propose(_ context.Context, proposal command.Command) (sta
 
 func (b *localBackend) Barrier(context.Context) error {
 	b.barrierCount.Add(1)
-	time.Sleep(time.Duration(b.delay.Load()))
 	if err := b.waitForStore(); err != nil {
 		return err
 	}

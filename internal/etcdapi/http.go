@@ -84,6 +84,10 @@ func (l *Listener) checkHealth(request *http.Request) error {
 }
 
 func (l *Listener) serveGateway(writer http.ResponseWriter, request *http.Request) {
+	if request.ContentLength < 0 {
+		// net/http would otherwise hold a refusal back until the body has ended.
+		writer.Header().Set("Connection", "close")
+	}
 	server := l.enterServer()
 	if server == nil {
 		gateway.WriteError(writer, rpctypes.ErrGRPCStopped)

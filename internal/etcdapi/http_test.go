@@ -36,6 +36,8 @@ func TestGatewayUnaryCalls(t *testing.T) {
 		require.Equal(t, test.statusCode, statusCode, test.path)
 	}
 	require.Equal(t, http.StatusMethodNotAllowed, f.getStatusCode("/v3/kv/range"))
+	require.Equal(t, http.StatusNotFound, f.getStatusCode("/debug/pprof/"))
+	require.Equal(t, http.StatusOK, startFixture(t, func(c *Config) { c.EnablePprof = true }).getStatusCode("/debug/pprof/"))
 	_, version := f.callHTTP(http.MethodGet, "/version", "")
 	require.JSONEq(t, `{"etcdserver":"3.7.4","etcdcluster":"3.7.0","storage":"3.7.0"}`, version)
 }

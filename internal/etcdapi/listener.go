@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"os"
 	"strconv"
 	"sync"
@@ -66,6 +67,11 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 	mux := l.newMonitoringMux(options.MetricsHandler)
 	// A web page must not write through the loopback port of its visitor.
 	mux.Handle("/", http.NewCrossOriginProtection().Handler(http.HandlerFunc(l.serveGateway)))
+	if config.EnablePprof {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
 	l.serveHTTP(l.clients, mux)
 	return l, nil
 }
