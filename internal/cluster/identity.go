@@ -18,8 +18,9 @@ const (
 	IdentityKey = "cluster.json"
 	// DefaultSegmentSize is the default number of log positions per segment.
 	DefaultSegmentSize = 1024
-	// MinSegmentSize and MaxSegmentSize bound Identity.SegmentSize.
-	MinSegmentSize, MaxSegmentSize = 4, 1 << 20
+
+	minSegmentSize = 4
+	maxSegmentSize = 1 << 20
 
 	formatVersion = 1
 )
@@ -64,8 +65,8 @@ func (i Identity) validate() error {
 	if i.ClusterID == 0 {
 		return errors.New("cluster ID is 0")
 	}
-	if i.SegmentSize < MinSegmentSize || i.SegmentSize > MaxSegmentSize {
-		return fmt.Errorf("segment size %d is outside %d to %d", i.SegmentSize, MinSegmentSize, MaxSegmentSize)
+	if i.SegmentSize < minSegmentSize || i.SegmentSize > maxSegmentSize {
+		return fmt.Errorf("segment size %d is outside %d to %d", i.SegmentSize, minSegmentSize, maxSegmentSize)
 	}
 	_, err := i.PeerCA.parse()
 	return err

@@ -11,8 +11,8 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
+// The location and the credentials of a local cluster.
 const (
-	// Bucket and StoreURL locate a local cluster.
 	Bucket   = "tailrace"
 	StoreURL = "s3://" + Bucket + "/dev"
 	// AccessKey and SecretKey are the credentials of local stores. Members use
