@@ -75,7 +75,7 @@ func (i Identity) validate() error {
 // Initialize writes identity to an empty prefix. Of several concurrent calls
 // exactly one succeeds.
 func Initialize(ctx context.Context, store objectstore.Store, identity Identity) error {
-	if err := CheckVacant(ctx, store); err != nil {
+	if err := checkVacant(ctx, store); err != nil {
 		return err
 	}
 	body, err := json.MarshalIndent(identityObject{FormatVersion: formatVersion, Identity: identity}, "", "  ")
@@ -93,9 +93,9 @@ func Initialize(ctx context.Context, store objectstore.Store, identity Identity)
 	return err
 }
 
-// CheckVacant returns nil if the prefix can take a new cluster. Any foreign
+// checkVacant returns nil if the prefix can take a new cluster. Any foreign
 // object disqualifies it, because members delete objects under their prefix.
-func CheckVacant(ctx context.Context, store objectstore.Store) error {
+func checkVacant(ctx context.Context, store objectstore.Store) error {
 	var objects []objectstore.ObjectInfo
 	if err := objectstore.Retry(ctx, func(ctx context.Context) (err error) {
 		objects, err = store.List(ctx, "", 100)

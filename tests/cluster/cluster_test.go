@@ -42,6 +42,7 @@ func startFixture(t *testing.T, options testcluster.Options) *fixture {
 }
 
 func TestCluster(t *testing.T) {
+	t.Parallel()
 	for _, kind := range teststore.Kinds {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
@@ -75,12 +76,14 @@ func TestCluster(t *testing.T) {
 }
 
 func TestUnknownOutcomesAreInvisibleToClients(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, testcluster.Options{Faults: &devstore.Faults{UnknownRate: 0.1, ConflictRate: 0.05, MaxLateDelay: time.Second}})
 	f.checkCounter(t, "counter", 10)
 	f.checkReadsSeeWrites(t, "key")
 }
 
 func TestMembersServeWithoutPeerLinks(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, testcluster.Options{ProxyPeerLinks: true})
 	require.Eventually(t, func() bool { return f.GetPeerByteCount(f.Members[0], f.Members[1]) > 0 }, testTimeout, pollInterval)
 	f.CutPeerLink(f.Members[0], f.Members[1])
@@ -93,6 +96,7 @@ func TestMembersServeWithoutPeerLinks(t *testing.T) {
 }
 
 func TestPausedMemberBlocksNobodyAndCatchesUp(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, testcluster.Options{})
 	f.Members[2].Pause()
 	for index := range 20 {
@@ -105,6 +109,7 @@ func TestPausedMemberBlocksNobodyAndCatchesUp(t *testing.T) {
 }
 
 func TestOnlyStaleReadsSucceedDuringStoreOutage(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, testcluster.Options{})
 	f.checkReadsSeeWrites(t, "key")
 	expected := f.readAll(t, 0)
