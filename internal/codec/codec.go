@@ -68,6 +68,9 @@ func (r *Reader) Finish() error {
 	return r.err
 }
 
+// HasMore reports whether unread bytes remain.
+func (r *Reader) HasMore() bool { return len(r.remaining) != 0 }
+
 // ReadUint reads an unsigned varint.
 func (r *Reader) ReadUint() uint64 {
 	value, size := binary.Uvarint(r.remaining)

@@ -95,7 +95,7 @@ func (e *Expirer) GetRemainingTTL(id int64) (seconds int64, found bool) {
 // have started it up to elapsed earlier. A result below 1 means that nothing can
 // be promised, and the caller should renew again; a ttl of 0 stays 0.
 func AdjustTTL(ttl int64, elapsed time.Duration) int64 {
-	lostSeconds := (max(elapsed-responseAllowance, 0) + time.Second - 1) / time.Second
+	lostSeconds := math.Ceil(max(elapsed-responseAllowance, 0).Seconds())
 	return max(ttl-int64(lostSeconds), 0)
 }
 

@@ -17,8 +17,12 @@ import (
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
 
-// maxWriteResponseBytes bounds the memory that the response of one write takes.
-const maxWriteResponseBytes = 512 << 20
+const (
+	// maxResultBytes bounds the memory that the large responses of one call of Apply take.
+	maxResultBytes = 512 << 20
+	// maxCommitResponseBytes is the size of stored responses after which Apply commits early.
+	maxCommitResponseBytes = 64 << 20
+)
 
 // applier is the writer's state.
 //
@@ -28,58 +32,73 @@ const maxWriteResponseBytes = 512 << 20
 // The store has no rollback, so a command makes every check before its first write.
 type applier struct {
 	snapshot
-	batches batchSet
-	marks   []historyMark
-	leases  map[int64]*leaseState
+	batches   batchSet
+	marks     []historyMark
+	leases    map[int64]*leaseState
+	responses responseStore
 
 	// The fields below are valid during one call of Apply.
 	batch        *mvcc.Batch
 	leaseChanges []LeaseChange
+	resultBytes  int64
+	// entryResponseBytes is the size of the keys and values in the responses that this entry stored.
+	entryResponseBytes int64
 
 	// The fields below are valid during one command.
 	query    query
 	identity auth.Identity
-	scratch  codec.Writer
+	// scratch and responseBuffer are reused for encoding.
+	scratch        codec.Writer
+	responseBuffer []byte
 }
 
-// Apply applies consecutive entries, from Position()+1 on, in one atomic write.
-// An error is local to this member and permanent.
+// Apply applies consecutive entries, from Position()+1 on. Readers and restarts
+// see whole entries. An error is local to this member and permanent.
 func (m *Machine) Apply(entries []Entry) (Applied, error) {
+	a := &m.applier
+	a.leaseChanges, a.resultBytes = nil, 0
+	applied := Applied{Hashes: make([]uint64, 0, len(entries))}
+	for m.applyErr == nil && len(applied.Hashes) < len(entries) {
+		if err := m.commitEntries(entries[len(applied.Hashes):], &applied); err != nil {
+			m.applyErr = fmt.Errorf("apply after position %d: %w", m.Position(), err)
+		}
+	}
 	if m.applyErr != nil {
 		return Applied{}, m.applyErr
 	}
-	applied, err := m.commitEntries(entries)
-	if err != nil {
-		m.applyErr = fmt.Errorf("apply after position %d: %w", m.Position(), err)
-		return Applied{}, m.applyErr
-	}
+	applied.Leases = a.newLeaseChanges(a.leaseChanges)
 	return applied, nil
 }
 
-func (m *Machine) commitEntries(entries []Entry) (Applied, error) {
+// commitEntries applies a prefix of entries, usually all of them, in one atomic write.
+func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	batch, err := m.store.NewBatch()
 	if err != nil {
-		return Applied{}, err
+		return err
 	}
 	defer batch.Close()
 	a := &m.applier
-	a.batch, a.query.reader, a.leaseChanges = batch, batch, nil
-	applied := Applied{Hashes: make([]uint64, len(entries))}
-	for i := range entries {
-		if err := a.applyEntry(&entries[i], &applied); err != nil {
-			return Applied{}, err
+	a.batch, a.query.reader = batch, batch
+	for i, responseBytes := 0, int64(0); i < len(entries) && responseBytes < maxCommitResponseBytes; i++ {
+		if err := a.applyEntry(&entries[i], applied); err != nil {
+			return err
 		}
-		applied.Hashes[i] = a.hash
+		applied.Hashes = append(applied.Hashes, a.hash)
+		responseBytes += a.entryResponseBytes
 	}
-	writeRecord(batch, []byte{prefixProgress}, a.progress.encode)
+	writeRecord(batch, []byte{prefixProgress}, a.encodeProgress)
 	writeRecord(batch, []byte{prefixBatches}, a.batches.encode)
 	m.newestAuth.Store(a.auth)
-	if applied.Events, err = batch.Commit(); err != nil {
-		return Applied{}, err
+	events, err := batch.Commit()
+	if err != nil {
+		return err
 	}
 	m.committed.Store(new(a.snapshot))
-	applied.Leases = a.newLeaseChanges(a.leaseChanges)
-	return applied, nil
+	if applied.Events != nil {
+		events = append(applied.Events, events...)
+	}
+	applied.Events = events
+	return nil
 }
 
 func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
@@ -87,6 +106,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 		return fmt.Errorf("entry has position %d, expected %d", entry.Position, a.position+1)
 	}
 	a.position, a.logTime = entry.Position, max(a.logTime, entry.Timestamp)
+	a.entryResponseBytes = 0
 	a.batches.removeExpired(a.logTime)
 	if err := a.evictResponses(); err != nil {
 		return err
@@ -105,8 +125,9 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 			applied.Outcomes = append(applied.Outcomes, outcome)
 		}
 	}
+	a.chunkCount += a.responses.finishEntry(a.batch)
 	stats := a.batch.Stats()
-	a.updateHash(int64(a.position), a.logTime, stats.CompactedRevision, stats.KeyCount, a.getUsedBytes(stats), a.responseCount)
+	a.updateHash(int64(a.position), a.logTime, stats.CompactedRevision, stats.KeyCount, a.getUsedBytes(stats), a.chunkCount)
 	return nil
 }
 
@@ -120,12 +141,14 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 		outcome.Status = BatchDuplicate
 		return outcome, nil
 	}
-	budget := noResponse
 	if batch.NeedsResults {
-		budget, outcome.Results = maxWriteResponseBytes, make([]Result, len(batch.Commands))
+		outcome.Results = make([]Result, len(batch.Commands))
 	}
 	for i := range batch.Commands {
-		a.query.budget = responseBudget{limit: budget}
+		a.query.budget = responseBudget{limit: noResponse}
+		if batch.NeedsResults {
+			a.query.budget.limit = max(maxResultBytes-a.resultBytes, maxStoredResponseBytes)
+		}
 		response, err := a.applyCommand(&batch.Commands[i])
 		if err != nil && !isClientError(err) {
 			return Outcome{}, err
@@ -146,6 +169,7 @@ func (a *applier) newResult(response proto.Message, err error, revision int64) R
 	case a.query.budget.isExceeded():
 		return Result{Err: newLostResponseError(revision, "its response is too large")}
 	}
+	a.resultBytes += a.query.budget.used
 	return Result{Response: response}
 }
 

@@ -90,6 +90,7 @@ func TestStateDependsOnlyOnTheLog(t *testing.T) {
 			}
 			for start := 0; start < len(entries); start = int(follower.Position()) {
 				end := min(start+1+generator.IntN(20), len(entries))
+				follower.applier.responses.indexLimit = generator.IntN(200)
 				applied, err := follower.Apply(entries[start:end])
 				require.NoError(t, err)
 				require.Equal(t, hashes[start:end], applied.Hashes, "from position %d", start+1)

@@ -80,7 +80,7 @@ func openStore(options Options, readOnly bool) (*mvcc.Store, error) {
 
 func readProgress(reader mvcc.Reader, clusterID uint64) (progress, error) {
 	stored := progress{clusterID: clusterID, hash: clusterID}
-	if _, err := readRecord(reader, []byte{prefixProgress}, stored.decode); err != nil {
+	if _, err := readRecord(reader, []byte{prefixProgress}, stored.decodeProgress); err != nil {
 		return progress{}, err
 	}
 	if stored.clusterID != clusterID {
@@ -97,6 +97,7 @@ func (m *Machine) load() error {
 	defer view.Close()
 	a := &m.applier
 	a.settings, a.auth, a.leases = command.DefaultSettings(), auth.NewState(), map[int64]*leaseState{}
+	a.responses = newResponseStore()
 	if a.progress, err = readProgress(view, m.options.ClusterID); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ const (
 	prefixRequestID  = 'i' // + hash of the ID
 	prefixAttachment = 'k' // + lease ID + key
 	prefixLease      = 'l' // + lease ID
-	prefixResponse   = 'r' // + 48-bit time + rest of the UUIDv7, or hash of the ID
+	prefixResponses  = 'r' // + bucket + position
 )
 
 // progress holds the scalars that nearly every entry changes.
@@ -37,28 +37,29 @@ type progress struct {
 	leaseClock LeaseClock
 
 	// requestFloor is the time below which responses are evicted and UUIDv7 IDs refused.
-	requestFloor   int64
-	responseCount  int64
+	requestFloor int64
+	// chunkCount counts the chunks of responses, requestIDCount the IDs that are remembered for good.
+	chunkCount     int64
 	requestIDCount int64
 }
 
-func (p *progress) encode(w *codec.Writer) {
+func (p *progress) encodeProgress(w *codec.Writer) {
 	for _, field := range [...]uint64{formatVersion, p.clusterID, p.position, p.hash, p.leaseClock.TickCount} {
 		w.WriteUint(field)
 	}
-	for _, field := range [...]int64{p.logTime, p.leaseCount, p.leaseClock.Millis, p.requestFloor, p.responseCount, p.requestIDCount} {
+	for _, field := range [...]int64{p.logTime, p.leaseCount, p.leaseClock.Millis, p.requestFloor, p.chunkCount, p.requestIDCount} {
 		w.WriteInt(field)
 	}
 }
 
-func (p *progress) decode(r *codec.Reader) {
+func (p *progress) decodeProgress(r *codec.Reader) {
 	if version := r.ReadUint(); version != formatVersion {
 		r.Fail(fmt.Errorf("%w: state version %d", mvcc.ErrUnknownFormat, version))
 	}
 	for _, field := range [...]*uint64{&p.clusterID, &p.position, &p.hash, &p.leaseClock.TickCount} {
 		*field = r.ReadUint()
 	}
-	for _, field := range [...]*int64{&p.logTime, &p.leaseCount, &p.leaseClock.Millis, &p.requestFloor, &p.responseCount, &p.requestIDCount} {
+	for _, field := range [...]*int64{&p.logTime, &p.leaseCount, &p.leaseClock.Millis, &p.requestFloor, &p.chunkCount, &p.requestIDCount} {
 		*field = r.ReadInt()
 	}
 }

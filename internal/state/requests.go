@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -22,12 +21,11 @@ const (
 	// RequestWindow is how long responses are kept, and how far the timestamp
 	// of a UUIDv7 request ID may differ from log time.
 	RequestWindow = 10 * time.Minute
-	// evictionStepMillis is the granularity of the floor, so that few entries scan.
-	evictionStepMillis = 100
 	// maxStoredResponseBytes fits the previous value of any one key.
 	maxStoredResponseBytes = 2 << 20
-	timeSize               = 6
-	requestHashSize        = 16
+	// maxEntryResponseBytes bounds the keys and values that one entry's small
+	// requests can copy into stored responses.
+	maxEntryResponseBytes = 32 << 20
 )
 
 // Errors about request IDs. The request that receives one had no effect.
@@ -74,28 +72,48 @@ func (record *requestRecord) decode(r *codec.Reader) {
 	}
 }
 
-// formatResponseKey orders responses by time, as the bytes of a UUIDv7 do.
-func formatResponseKey(unixMillis int64, suffix []byte) []byte {
-	var encoded [8]byte
-	binary.BigEndian.PutUint64(encoded[:], uint64(min(unixMillis, 1<<(8*timeSize)-1)))
-	return slices.Concat([]byte{prefixResponse}, encoded[8-timeSize:], suffix)
+// requestID is a parsed request ID.
+type requestID struct {
+	key      requestKey
+	isUUIDv7 bool
+	// timestamp is that of a UUIDv7, and otherwise the log time of the first attempt.
+	timestamp int64
 }
 
-// getRequestKey returns the key of the record that decides whether id was seen.
-func (a *applier) getRequestKey(id string) ([]byte, error) {
-	parsed, err := uuid.Parse(id)
-	if err != nil || parsed.Version() != 7 || parsed.Variant() != uuid.RFC4122 {
-		digest := sha256.Sum256([]byte(id))
-		return slices.Concat([]byte{prefixRequestID}, digest[:requestHashSize]), nil
+func (a *applier) parseRequestID(text string) requestID {
+	if parsed, err := uuid.Parse(text); err == nil && parsed.Version() == 7 && parsed.Variant() == uuid.RFC4122 {
+		return requestID{key: requestKey(parsed), isUUIDv7: true, timestamp: int64(binary.BigEndian.Uint64(parsed[:]) >> 16)}
 	}
-	switch timestamp := int64(binary.BigEndian.Uint64(parsed[:]) >> 16); {
-	case timestamp < a.requestFloor:
-		return nil, ErrRequestIDTooOld
-	case timestamp-a.logTime > RequestWindow.Milliseconds():
-		return nil, ErrRequestIDInFuture
-	default:
-		return formatResponseKey(timestamp, parsed[timeSize:]), nil
+	digest := sha256.Sum256([]byte(text))
+	return requestID{key: requestKey(digest[:]), timestamp: a.logTime}
+}
+
+func (id *requestID) formatPermanentKey() []byte {
+	return append([]byte{prefixRequestID}, id.key[:]...)
+}
+
+// findRequest reports whether id was seen, and if so fills record.
+func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, err error) {
+	switch {
+	case !id.isUUIDv7:
+		if found, err = readRecord(a.batch, id.formatPermanentKey(), record.decode); !found || err != nil || record.logTime < a.requestFloor {
+			return found, err
+		}
+		id.timestamp = record.logTime
+	case id.timestamp < a.requestFloor:
+		return false, ErrRequestIDTooOld
+	case id.timestamp-a.logTime > RequestWindow.Milliseconds():
+		return false, ErrRequestIDInFuture
 	}
+	bucket, err := a.responses.openBucket(a.batch, id.timestamp, a.position)
+	if err != nil {
+		return false, err
+	}
+	encoded, err := bucket.findRecord(a.batch, id.key)
+	if err != nil || encoded == nil {
+		return found, err
+	}
+	return true, decodeRecord([]byte{prefixResponses}, encoded, record.decode)
 }
 
 func (a *applier) computeFingerprint(c *command.Command) int64 {
@@ -112,59 +130,64 @@ func (a *applier) computeFingerprint(c *command.Command) int64 {
 
 // executeOnce executes an authorized command that has a request ID, or repeats the first answer.
 func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
-	key, err := a.getRequestKey(c.RequestID)
+	id, fingerprint := a.parseRequestID(c.RequestID), a.computeFingerprint(c)
+	var record requestRecord
+	found, err := a.findRequest(id, &record)
+	if err == nil && found && (record.fingerprint != fingerprint || record.user != c.Identity.User) {
+		err = ErrRequestIDReused
+	}
 	if err != nil {
 		a.hashError(err)
 		return nil, err
 	}
-	fingerprint := a.computeFingerprint(c)
-	var record requestRecord
-	found, err := readRecord(a.batch, key, record.decode)
-	switch {
-	case err != nil:
-		return nil, err
-	case found && (record.fingerprint != fingerprint || record.user != c.Identity.User):
-		a.hashError(ErrRequestIDReused)
-		return nil, ErrRequestIDReused
-	case found:
-		return a.repeatResponse(c, key, record)
+	if found {
+		return a.repeatResponse(c, &record)
 	}
 
-	a.query.budget.limit = max(a.query.budget.limit, maxStoredResponseBytes)
+	// Every member builds the response up to the same size, whether or not it proposed c.
+	budget, storedLimit := &a.query.budget, min(maxStoredResponseBytes, maxEntryResponseBytes-a.entryResponseBytes)
+	budget.limit = max(budget.limit, storedLimit)
 	response, refusal := a.execute(c)
 	// Remembering a NOSPACE refusal would grow the state beyond its quota.
 	if refusal != nil && (!isClientError(refusal) || errors.Is(refusal, rpctypes.ErrGRPCNoSpace)) {
 		return nil, refusal
 	}
 	record = requestRecord{user: c.Identity.User, fingerprint: fingerprint, revision: a.batch.Stats().Revision, logTime: a.logTime}
-	if key[0] == prefixRequestID {
-		writeRecord(a.batch, key, record.encode)
+	if !id.isUUIDv7 {
+		writeRecord(a.batch, id.formatPermanentKey(), record.encode)
 		a.requestIDCount++
-		key = formatResponseKey(a.logTime, key[1:])
 	}
 	if refusal != nil {
 		record.hasResponse, record.code, record.body = true, status.Code(refusal), []byte(status.Convert(refusal).Message())
-	} else if a.query.budget.peak <= maxStoredResponseBytes {
-		if a.scratch, err = (proto.MarshalOptions{}).MarshalAppend(a.scratch[:0], response); err != nil {
+	} else if budget.peak <= storedLimit {
+		if a.responseBuffer, err = (proto.MarshalOptions{}).MarshalAppend(a.responseBuffer[:0], response); err != nil {
 			return nil, err
 		}
-		record.hasResponse, record.body = true, a.scratch
+		record.hasResponse, record.body = true, a.responseBuffer
+		a.entryResponseBytes += budget.peak
 	}
-	writeRecord(a.batch, key, record.encode)
-	a.responseCount++
-	a.updateHash(hashBytes(key), fingerprint)
+	if err := a.storeRequest(id, &record); err != nil {
+		return nil, err
+	}
 	return response, refusal
 }
 
-func (a *applier) repeatResponse(c *command.Command, key []byte, record requestRecord) (proto.Message, error) {
-	if key[0] == prefixRequestID {
-		if _, err := readRecord(a.batch, formatResponseKey(record.logTime, key[1:]), record.decode); err != nil {
-			return nil, err
-		}
+func (a *applier) storeRequest(id requestID, record *requestRecord) error {
+	bucket, err := a.responses.openBucket(a.batch, id.timestamp, a.position)
+	if err != nil {
+		return err
 	}
+	a.scratch = a.scratch[:0]
+	record.encode(&a.scratch)
+	a.responses.addRecord(bucket, id.key, a.scratch)
+	a.updateHash(hashBytes(id.key[:]), record.fingerprint, a.entryResponseBytes)
+	return nil
+}
+
+func (a *applier) repeatResponse(c *command.Command, record *requestRecord) (proto.Message, error) {
 	a.updateHash(record.revision)
 	if !record.hasResponse {
-		return nil, newLostResponseError(record.revision, "its response is no longer stored")
+		return nil, newLostResponseError(record.revision, "its response is not stored")
 	}
 	if record.code != codes.OK {
 		return nil, status.Error(record.code, string(record.body))
@@ -203,18 +226,16 @@ func newEmptyResponse(c *command.Command) proto.Message {
 
 // evictResponses raises the floor and deletes the responses that it passes.
 func (a *applier) evictResponses() error {
-	floor := (a.logTime - RequestWindow.Milliseconds()) / evictionStepMillis * evictionStepMillis
+	floor := (a.logTime - RequestWindow.Milliseconds()) / bucketMillis * bucketMillis
 	if floor <= a.requestFloor {
 		return nil
 	}
 	previousFloor := a.requestFloor
 	a.requestFloor = floor
-	if a.responseCount == 0 {
+	if a.chunkCount == 0 {
 		return nil
 	}
-	return a.batch.ScanMetadata(formatResponseKey(previousFloor, nil), formatResponseKey(floor, nil), func(key, _ []byte) bool {
-		a.batch.DeleteMetadata(slices.Clone(key))
-		a.responseCount--
-		return true
-	})
+	evictedCount, err := a.responses.evict(a.batch, previousFloor, floor)
+	a.chunkCount -= evictedCount
+	return err
 }

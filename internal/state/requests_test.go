@@ -20,7 +20,7 @@ import (
 func TestRequestTakesEffectAtMostOnce(t *testing.T) {
 	for id, expectedLateError := range map[string]error{
 		commandtest.FormatUUIDv7(startTime, 1): ErrRequestIDTooOld,
-		"any text":                             newLostResponseError(3, "its response is no longer stored"),
+		"any text":                             newLostResponseError(3, "its response is not stored"),
 	} {
 		h := newHarness(t)
 		h.requireApplied(newPutCommand("k", "old", 0))
@@ -39,7 +39,7 @@ func TestRequestTakesEffectAtMostOnce(t *testing.T) {
 		assert.Equal(t, ErrRequestIDReused, h.applyCommand(command.Command{RequestID: id, Txn: c.Txn, Identity: auth.Identity{User: "bob"}}).Err)
 
 		h.advanceTime(time.Second)
-		assert.Zero(t, h.applier.responseCount)
+		assert.Zero(t, h.applier.chunkCount)
 		h.now = startTime
 		assert.ErrorIs(t, h.applyCommand(c).Err, expectedLateError)
 		assert.EqualValues(t, 3, h.Revision())
@@ -82,4 +82,27 @@ func TestLargeResponseIsReturnedOnceAndNotStored(t *testing.T) {
 	assert.Len(t, origin.applyBatches(batch)[0].Results[0].Response.(*pb.DeleteRangeResponse).PrevKvs, 10)
 	assert.Equal(t, origin.dumpState(), follower.dumpState())
 	assert.Equal(t, codes.AlreadyExists, status.Code(origin.applyCommand(c).Err))
+}
+
+func TestStoredResponsesOfOneEntryAreBounded(t *testing.T) {
+	h := newHarness(t)
+	h.putLargeValues(6)
+	entries := make([]Entry, 4)
+	for i := range entries {
+		batch := Batch{Incarnation: 2, Sequence: uint64(i), ExpiresAt: startTime}
+		for j := range 20 {
+			id := commandtest.FormatUUIDv7(startTime, uint64(20*i+j))
+			batch.Commands = append(batch.Commands, command.Command{RequestID: id, Txn: newTxn(newRange("key", "kez"), newPut("z", "", 0))})
+		}
+		entries[i] = Entry{Position: h.Position() + 1 + uint64(i), Batches: []Batch{batch}}
+	}
+	applied, err := h.Apply(entries)
+	require.NoError(t, err)
+	assert.Len(t, applied.Events, 80, "an early commit loses no event")
+
+	commands := entries[3].Batches[0].Commands
+	results := h.applyCommands(commands[0], commands[19])
+	assert.NoError(t, results[0].Err)
+	assert.Equal(t, codes.AlreadyExists, status.Code(results[1].Err))
+	assert.Empty(t, h.applied.Events)
 }

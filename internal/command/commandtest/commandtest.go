@@ -149,7 +149,7 @@ func (g *Generator) DrawCommand() command.Command {
 		c.RequestID = fmt.Sprint("request-", g.IntN(200))
 	case 1:
 		timestamp := max(g.LogTime-g.Int64N(11*time.Minute.Milliseconds()), 0)
-		c.RequestID = FormatUUIDv7(timestamp, 0)
+		c.RequestID = FormatUUIDv7(timestamp/10_000*10_000, g.Uint64N(4))
 	}
 	switch choice := g.IntN(40); {
 	case choice < 10:
