@@ -53,7 +53,7 @@ func TestStopDrainsAndListenerOutlivesServer(t *testing.T) {
 	openGate()
 	require.NoError(t, <-putErr)
 	require.Equal(t, http.StatusOK, <-httpStatus)
-	<-stopped
+	require.NoError(t, <-stopped)
 
 	require.Equal(t, http.StatusOK, f.getStatusCode("/livez"))
 	require.Equal(t, http.StatusServiceUnavailable, f.getStatusCode("/health"))
@@ -79,7 +79,7 @@ func TestStopWithEndedContextClosesConnections(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(<-putErr))
 	require.Empty(t, stopped, "a handler is still running")
 	openGate()
-	<-stopped
+	require.NoError(t, <-stopped)
 }
 
 func TestUnreachableStoreIsReportedAsNoLeader(t *testing.T) {
