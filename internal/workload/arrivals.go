@@ -1,0 +1,113 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+)
+
+// getArrivalRates returns the arrivals per second of each class, over all shards.
+func (c *Config) getArrivalRates() (rates [classCount]float64, total float64) {
+	rates[classGet] = c.ReadRate * (1 - c.RangeShare)
+	rates[classRange] = c.ReadRate * c.RangeShare
+	rates[classStaleRead] = c.StaleReadRate
+	rates[classPut] = c.WriteRate * max(1-c.CASShare-c.DeleteShare-c.LockShare, 0)
+	rates[classCAS] = c.WriteRate * c.CASShare
+	rates[classDelete] = c.WriteRate * c.DeleteShare
+	rates[classLock] = c.WriteRate * c.LockShare / 2 // An arrival acquires and releases.
+	for class := range rates {
+		rates[class] *= c.Scale
+		total += rates[class]
+	}
+	return rates, total
+}
+
+// getBurstFactor returns the rate multiplier at an offset into the measurement.
+func (c *Config) getBurstFactor(offset time.Duration) float64 {
+	if c.BurstAt > 0 && offset >= c.BurstAt && offset < c.BurstAt+c.BurstDuration {
+		return c.BurstFactor
+	}
+	return 1
+}
+
+// generateLoad runs independent Poisson processes, whose sum is one, and
+// returns when every operation has ended.
+func (r *run) generateLoad(ctx context.Context) {
+	dispatcherCount := min(max(runtime.GOMAXPROCS(0)/4, 1), 4, r.config.MaxInFlight)
+	var dispatchers sync.WaitGroup
+	for range dispatcherCount {
+		random := splitRandom(r.random)
+		dispatchers.Go(func() { r.dispatchArrivals(ctx, random, dispatcherCount) })
+	}
+	dispatchers.Wait()
+}
+
+// dispatchArrivals never waits for a response. It reuses workers to keep their
+// grown stacks, and counts an arrival as an error when all of them are busy.
+func (r *run) dispatchArrivals(ctx context.Context, random *rand.Rand, dispatcherCount int) {
+	rates, totalRate := r.config.getArrivalRates()
+	if totalRate == 0 {
+		return
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	idleWorkers := make(chan operation)
+	defer close(idleWorkers)
+	spareWorkerCount := r.config.MaxInFlight / dispatcherCount
+	meanInterval := float64(time.Second) * float64(dispatcherCount*r.config.ShardCount) / totalRate
+	locks := newZipf(r.config.LockCount, r.config.Skew/2)
+	start := r.getMeasurementStart()
+
+	for due := start - r.config.WarmUp; ctx.Err() == nil; {
+		interval := random.ExpFloat64() * meanInterval / r.config.getBurstFactor(due-start)
+		if interval >= float64(start+r.config.Duration-due) {
+			return
+		}
+		due += time.Duration(interval)
+		if delay := due - r.clock.getTime(); delay > time.Second {
+			sleepFor(ctx, delay)
+		} else {
+			time.Sleep(delay)
+		}
+		next := operation{class: drawClass(random, &rates, totalRate), client: r.clients[random.IntN(len(r.clients))], intendedTime: due}
+		if next.rank = r.ranks.drawRank(random); next.class == classLock {
+			next.rank = locks.drawRank(random)
+		}
+		select {
+		case idleWorkers <- next:
+		default:
+			if spareWorkerCount == 0 {
+				next.client.getRecorder(next.class).recordError(errorDropped)
+				continue
+			}
+			spareWorkerCount--
+			workerRandom := splitRandom(random)
+			workers.Go(func() { r.executeOperations(ctx, workerRandom, next, idleWorkers) })
+		}
+	}
+}
+
+func (r *run) executeOperations(ctx context.Context, random *rand.Rand, first operation, queue <-chan operation) {
+	// A shared cancelable parent would put every request behind its mutex.
+	ctx = context.WithoutCancel(ctx)
+	for next, ok := first, true; ok; next, ok = <-queue {
+		r.schedulingLag.recordLatency(r.clock.getTime() - next.intendedTime)
+		next.execute(ctx, random)
+	}
+}
+
+func drawClass(random *rand.Rand, rates *[classCount]float64, totalRate float64) (drawn class) {
+	remaining := random.Float64() * totalRate
+	for index, rate := range rates {
+		if rate > 0 && remaining >= 0 {
+			drawn, remaining = class(index), remaining-rate
+		}
+	}
+	return drawn
+}
+
+func splitRandom(parent *rand.Rand) *rand.Rand {
+	return rand.New(rand.NewPCG(parent.Uint64(), parent.Uint64()))
+}

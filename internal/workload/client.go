@@ -1,0 +1,198 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	retryDelay = 20 * time.Millisecond
+	// rebalanceWindow spreads the return of clients to a recovered endpoint.
+	rebalanceWindow = 10 * time.Second
+	requestIDHeader = "tailrace-request-id"
+)
+
+// client is one connection with its leases and watches. It uses its home
+// endpoint whenever that is up.
+type client struct {
+	run    *run
+	index  int
+	home   *endpoint
+	cohort *cohort
+
+	session   atomic.Pointer[session] // nil while disconnected
+	reconnect chan struct{}           // nil unless the client takes part in the mass reconnect
+	isReady   atomic.Bool             // every watch has been created once
+
+	leases        []lease
+	watchGroups   []keyGroup
+	watches       []watch
+	watchProgress watermark
+}
+
+// session is one connection to one endpoint.
+type session struct {
+	connection *grpc.ClientConn
+	endpoint   *endpoint
+	evacuation <-chan struct{}
+	// staleRevision is the highest revision of a stale read on this connection.
+	staleRevision watermark
+}
+
+func (c *client) getRecorder(class class) *recorder { return &c.cohort.recorders[class] }
+
+// connect returns a session, or nil once ctx is done.
+func (c *client) connect(ctx context.Context) *session {
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		endpoints := c.run.endpoints
+		sequence := c.index/len(endpoints) + attempt
+		preferred := c.home
+		if attempt > 0 {
+			preferred = endpoints[sequence%len(endpoints)]
+		}
+		if session := c.openSession(ctx, c.run.chooseEndpoint(preferred, sequence)); session != nil {
+			return session
+		}
+		sleepFor(ctx, time.Duration(min(attempt, 10))*retryDelay)
+	}
+	return nil
+}
+
+// openSession returns nil if e does not accept a connection.
+func (c *client) openSession(ctx context.Context, e *endpoint) *session {
+	evacuation := *e.evacuation.Load()
+	connection, err := dialEndpoint(ctx, e.address, c.run.config.HangTimeout)
+	if err != nil {
+		return nil
+	}
+	return &session{connection: connection, endpoint: e, evacuation: evacuation}
+}
+
+// maintainSession keeps the client connected until ctx is done, starting with current.
+func (c *client) maintainSession(ctx context.Context, current *session) {
+	onResumed := func() { c.isReady.Store(true) }
+	for current != nil {
+		c.session.Store(current)
+		next := c.serveSession(ctx, current, sync.OnceFunc(onResumed))
+		disconnectTime := c.run.clock.getTime()
+		onResumed = func() {
+			c.isReady.Store(true)
+			c.getRecorder(classReconnect).recordResult(disconnectTime, nil)
+		}
+		if next == nil {
+			next = c.connect(ctx)
+		}
+		current = next
+	}
+}
+
+// serveSession runs the streams of current until it ends, and closes it. It
+// returns the next session if the client moved back to its home endpoint.
+func (c *client) serveSession(ctx context.Context, current *session, onResumed func()) (next *session) {
+	streamContext, cancel := context.WithCancel(ctx)
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	defer cancel()
+	keepOpen := func(serveStream func()) {
+		streams.Go(func() {
+			for serveStream(); sleepFor(streamContext, 5*retryDelay); {
+				serveStream()
+			}
+		})
+	}
+	if len(c.leases) > 0 {
+		keepOpen(func() { c.streamRenewals(streamContext, current) })
+	}
+	if len(c.watches) > 0 {
+		keepOpen(func() { c.streamWatches(streamContext, current, onResumed) })
+	} else {
+		onResumed()
+	}
+	streams.Go(func() {
+		current.connection.WaitForStateChange(streamContext, connectivity.Ready)
+		cancel()
+	})
+
+	next = c.waitForSessionEnd(streamContext, current)
+	c.session.Store(next)
+	if ctx.Err() == nil && c.run.clock.measurementStart.Load() != 0 {
+		c.cohort.disconnectCount.Add(1)
+	}
+	if next == nil {
+		_ = current.connection.Close()
+		return nil
+	}
+	c.run.background.Go(func() { // Requests in flight complete on the old connection.
+		sleepFor(ctx, c.run.config.RequestTimeout)
+		_ = current.connection.Close()
+	})
+	return next
+}
+
+func (c *client) waitForSessionEnd(ctx context.Context, current *session) (next *session) {
+	for next == nil {
+		var rebalance <-chan time.Time
+		if current.endpoint != c.home {
+			rebalance = time.After(rebalanceWindow/2 + rand.N(rebalanceWindow))
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-current.evacuation:
+			return nil
+		case <-c.reconnect:
+			return nil
+		case <-rebalance:
+			if !c.home.isDown.Load() {
+				next = c.openSession(ctx, c.home)
+			}
+		}
+	}
+	return next
+}
+
+// invoke sends a request within the request timeout, and returns the session
+// that answered. After a disconnection it sends it again if isIdempotent.
+func (c *client) invoke(ctx context.Context, method string, request, response any, isIdempotent bool) (*session, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.run.config.RequestTimeout)
+	defer cancel()
+	for {
+		if current := c.session.Load(); current != nil {
+			err := current.connection.Invoke(ctx, method, request, response)
+			if !isIdempotent || !isDisconnection(err) {
+				return current, err
+			}
+		}
+		if !sleepFor(ctx, retryDelay) {
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+// invokeWrite sends a write, which only a request ID makes safe to retry.
+func (c *client) invokeWrite(ctx context.Context, method string, request, response any) error {
+	if c.run.config.UseRequestIDs {
+		ctx = metadata.AppendToOutgoingContext(ctx, requestIDHeader, uuid.Must(uuid.NewV7()).String())
+	}
+	_, err := c.invoke(ctx, method, request, response, c.run.config.UseRequestIDs)
+	return err
+}
+
+// sleepFor reports false if ctx is done first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	}
+}

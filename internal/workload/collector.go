@@ -1,0 +1,113 @@
+package workload
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const progressPeriodSeconds = 5
+
+// measureLoad runs the scenario and closes one interval each second. A last
+// interval holds what completed after the end, so that slow requests count.
+func (r *run) measureLoad(ctx context.Context) Shard {
+	shard := Shard{
+		Config: r.config, CoreCount: runtime.GOMAXPROCS(0),
+		MeasurementStart: r.clock.origin.Add(r.getMeasurementStart()),
+	}
+	collectorContext, stopCollector := context.WithCancel(ctx)
+	defer stopCollector()
+	var load, monitors sync.WaitGroup
+	load.Go(func() {
+		scenarioFunctions[r.config.Scenario](r, ctx)
+		stopCollector()
+	})
+	if r.config.ShardIndex == 0 {
+		shard.Servers = make([]ServerUsage, len(r.endpoints))
+		for index, e := range r.endpoints {
+			monitors.Go(func() { shard.Servers[index] = r.monitorUsage(collectorContext, e.address) })
+		}
+		if r.config.CompactInterval > 0 {
+			monitors.Go(func() { r.compactPeriodically(collectorContext) })
+		}
+	}
+
+	if r.config.WarmUp > 0 {
+		r.printProgress("warm-up: measurement starts at %s", shard.MeasurementStart.UTC().Format(time.RFC3339Nano))
+		r.sleepUntil(ctx, 0)
+		r.closeInterval(false)
+		r.schedulingLag.drainSamples()
+	}
+	r.sleepUntil(ctx, 0)
+	initialCPUTime := getCPUTime()
+	var recent [classCount]Interval
+	for ; shard.Seconds < int(r.config.Duration.Seconds()) && collectorContext.Err() == nil; shard.Seconds++ {
+		r.sleepUntil(collectorContext, time.Duration(shard.Seconds+1)*time.Second)
+		for class, interval := range r.closeInterval(true) {
+			recent[class].merge(interval)
+		}
+		if (shard.Seconds+1)%progressPeriodSeconds == 0 {
+			r.printRecent(shard.Seconds+1, &recent)
+			recent = [classCount]Interval{}
+		}
+	}
+	shard.CPUSeconds = (getCPUTime() - initialCPUTime).Seconds()
+	stopCollector()
+	monitors.Wait()
+	load.Wait()
+	r.drainWatches(r.backgroundContext)
+	r.closeInterval(true)
+
+	shard.SchedulingLag = r.schedulingLag.drainSamples()
+	for _, c := range r.cohorts {
+		exported := Cohort{Name: c.name, DisconnectCount: c.disconnectCount.Load(), Series: map[string]Series{}}
+		for class := range c.recorders {
+			if series, ok := c.recorders[class].exportSeries(); ok {
+				exported.Series[classNames[class]] = series
+			}
+		}
+		shard.Cohorts = append(shard.Cohorts, exported)
+	}
+	return shard
+}
+
+// closeInterval drains every recorder and returns the totals of each class.
+func (r *run) closeInterval(isMeasured bool) (totals [classCount]Interval) {
+	for _, c := range r.cohorts {
+		for class := range c.recorders {
+			recorder := &c.recorders[class]
+			interval := recorder.drainInterval()
+			totals[class].merge(interval)
+			if isMeasured {
+				recorder.intervals = append(recorder.intervals, interval)
+			}
+		}
+	}
+	return totals
+}
+
+func (r *run) printRecent(second int, recent *[classCount]Interval) {
+	sumClasses := func(classes ...class) (total Interval) {
+		for _, class := range classes {
+			total.merge(recent[class])
+		}
+		return total
+	}
+	getRate := func(interval Interval) uint64 { return interval.getSuccessCount() / progressPeriodSeconds }
+	writes, reads, events := sumClasses(writeClasses...), sumClasses(readClasses...), recent[classWatch]
+	var errorCount uint64
+	for class := range recent {
+		errorCount += recent[class].getErrorCount()
+	}
+	r.printProgress("%4d s: writes %d/s p99 %.0f ms, reads %d/s p99 %.0f ms, events %d/s p99 %.0f ms, errors %d, wrong answers %d", second,
+		getRate(writes), writes.Latency.getQuantile(0.99), getRate(reads), reads.Latency.getQuantile(0.99),
+		getRate(events), events.Latency.getQuantile(0.99), errorCount, r.checker.countViolations())
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,131 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	probeInterval  = 250 * time.Millisecond
+	windowSize     = 4 << 20
+	maxMessageSize = 1<<31 - 1
+)
+
+// endpoint is one server with a control connection for probes, preload and final checks.
+type endpoint struct {
+	address string
+	control *grpc.ClientConn
+	isDown  atomic.Bool
+	// evacuation is closed, and replaced, to move every client off this endpoint.
+	evacuation atomic.Pointer[chan struct{}]
+}
+
+func newConnection(address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(), grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
+		// Fixed windows disable bandwidth probes, which cost a ping for each response.
+		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: probeInterval, Multiplier: 1, MaxDelay: probeInterval},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)))
+}
+
+// dialEndpoint returns an established connection.
+func dialEndpoint(ctx context.Context, address string, timeout time.Duration) (*grpc.ClientConn, error) {
+	connection, err := newConnection(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	connection.Connect()
+	for state := connection.GetState(); state != connectivity.Ready; state = connection.GetState() {
+		if state == connectivity.TransientFailure || !connection.WaitForStateChange(ctx, state) {
+			_ = connection.Close()
+			return nil, fmt.Errorf("connection to %s is in state %v", address, state)
+		}
+	}
+	return connection, nil
+}
+
+func newEndpoint(address string) (*endpoint, error) {
+	control, err := newConnection(address)
+	if err != nil {
+		return nil, fmt.Errorf("endpoint %q: %w", address, err)
+	}
+	e := &endpoint{address: address, control: control}
+	e.evacuation.Store(new(make(chan struct{})))
+	return e, nil
+}
+
+// readRevision returns the current revision through a linearizable read.
+func (e *endpoint) readRevision(ctx context.Context, timeout time.Duration) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := pb.NewKVClient(e.control).Range(ctx, &pb.RangeRequest{Key: []byte("health")})
+	return response.GetHeader().GetRevision(), err
+}
+
+// monitorEndpoint evacuates an endpoint that fails a probe, provided that
+// another one answers: an outage of the whole cluster moves nobody.
+func (r *run) monitorEndpoint(ctx context.Context, e *endpoint) {
+	for sleepFor(ctx, probeInterval) {
+		_, err := e.readRevision(ctx, r.config.HangTimeout)
+		e.isDown.Store(err != nil && status.Code(err) != codes.ResourceExhausted)
+		if !e.isDown.Load() {
+			continue
+		}
+		if other := r.chooseEndpoint(e, 0); other != e {
+			if _, err := other.readRevision(ctx, r.config.HangTimeout); err == nil {
+				close(*e.evacuation.Swap(new(make(chan struct{}))))
+			}
+		}
+	}
+}
+
+// chooseEndpoint returns preferred unless it is down and another endpoint is
+// up. Consecutive values of sequence spread evenly over the alternatives.
+func (r *run) chooseEndpoint(preferred *endpoint, sequence int) *endpoint {
+	if !preferred.isDown.Load() {
+		return preferred
+	}
+	var alternatives []*endpoint
+	for _, e := range r.endpoints {
+		if !e.isDown.Load() {
+			alternatives = append(alternatives, e)
+		}
+	}
+	if len(alternatives) == 0 {
+		return preferred
+	}
+	return alternatives[sequence%len(alternatives)]
+}
+
+// invokeControl sends an idempotent request on control connections, and
+// retries it on successive endpoints until timeout.
+func (r *run) invokeControl(ctx context.Context, sequence int, timeout time.Duration, method string, request, response any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ; ; sequence++ {
+		e := r.chooseEndpoint(r.endpoints[sequence%len(r.endpoints)], sequence)
+		attemptContext, cancelAttempt := context.WithTimeout(ctx, timeout/3)
+		err := e.control.Invoke(attemptContext, method, request, response)
+		cancelAttempt()
+		if !isTransient(err) || !sleepFor(ctx, 10*retryDelay) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package workload
+
+import (
+	"errors"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Kinds of error that do not come from a gRPC status.
+const (
+	errorTimeout        = "timeout"
+	errorConnectionLost = "connection lost"
+	errorDropped        = "not sent: max-in-flight reached"
+	errorLeaseExpired   = "lease expired without a timely renewal"
+	errorWatchCanceled  = "watch canceled"
+	errorWatchCompacted = "watch compacted"
+	errorWatchBehind    = "watch stream behind at the end"
+)
+
+// classifyError maps err to one of a bounded set of kinds.
+func classifyError(err error) string {
+	var etcdError rpctypes.EtcdError
+	if errors.As(rpctypes.Error(err), &etcdError) && strings.HasPrefix(etcdError.Error(), "etcdserver: ") {
+		return etcdError.Error()
+	}
+	switch code := status.Code(err); code {
+	case codes.DeadlineExceeded:
+		return errorTimeout
+	case codes.Unavailable, codes.Canceled:
+		return errorConnectionLost
+	default:
+		return code.String()
+	}
+}
+
+// isDisconnection reports whether another connection could serve the request.
+func isDisconnection(err error) bool {
+	code := status.Code(err)
+	return code == codes.Unavailable || code == codes.Canceled
+}
+
+func isTransient(err error) bool {
+	return isDisconnection(err) || status.Code(err) == codes.DeadlineExceeded ||
+		errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests)
+}

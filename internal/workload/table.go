@@ -1,0 +1,77 @@
+package workload
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// FormatTable renders the summary for a terminal.
+func (s *Summary) FormatTable() string {
+	var text strings.Builder
+	printLine := func(format string, arguments ...any) { fmt.Fprintf(&text, format+"\n", arguments...) }
+	printRow := func(label string, classes map[string]Figures, name string) {
+		if f, ok := classes[name]; ok {
+			printLine("%-18s %9.1f %8d %9d %8.1f %8.1f %8.1f %8.1f %12.1f %8d", label+name, f.Rate, sumCounts(f.ErrorCounts),
+				f.ConflictCount, f.P50, f.P99, f.P999, f.Max, f.WorstSecondP99, f.LongestGap)
+		}
+	}
+	printLine("%-18s %9s %8s %9s %8s %8s %8s %8s %12s %8s", fmt.Sprintf("%d s, times in ms", s.Seconds),
+		"rate/s", "errors", "conflicts", "p50", "p99", "p99.9", "max", "worst 1s p99", "max gap")
+	for index, name := range classNames {
+		switch class(index) {
+		case writeClasses[0]:
+			printRow("", s.Classes, nameWrite)
+		case readClasses[0]:
+			printRow("", s.Classes, nameRead)
+		}
+		indentation := ""
+		if slices.Contains(writeClasses, class(index)) || slices.Contains(readClasses, class(index)) {
+			indentation = "  "
+		}
+		printRow(indentation, s.Classes, name)
+	}
+	if s.DisconnectCount > 0 {
+		printLine("\n%d disconnects. Undisturbed clients:", s.DisconnectCount)
+		for _, name := range []string{nameWrite, nameRead, classNames[classWatch]} {
+			printRow("", s.Groups[groupUndisturbed], name)
+		}
+	}
+	printLine("")
+	for _, name := range classNames {
+		counts := s.Classes[name].ErrorCounts
+		for _, kind := range slices.Sorted(maps.Keys(counts)) {
+			printLine("errors: %s: %d x %q", name, counts[kind], kind)
+		}
+	}
+	if count := len(s.SlowSeconds); count > 0 {
+		printLine("slow seconds: %d, from second %d to second %d", count, s.SlowSeconds[0], s.SlowSeconds[count-1])
+	}
+	printLine("generator: %.1f cores, busiest shard at %.0f%%; scheduling lag p99 %.1f ms, max %.1f ms",
+		s.GeneratorCores, 100*s.GeneratorUtilization, s.SchedulingLagP99, s.SchedulingLagMax)
+	if s.ServerCores > 0 {
+		var residentBytes float64
+		measuredCount := 0
+		for _, server := range s.Servers {
+			if residentBytes = max(residentBytes, server.MaxResidentBytes); server.Cores > 0 {
+				measuredCount++
+			}
+		}
+		printLine("servers: %.1f cores on %d of %d endpoints, %.0f us of CPU per request, largest resident memory %.0f MB",
+			s.ServerCores, measuredCount, len(s.Servers), s.ServerCPUPerRequest, residentBytes/1e6)
+	}
+	if s.HashCheck != "" {
+		printLine("HashKV: %s", s.HashCheck)
+	}
+	printLine("wrong answers: %d", s.CountWrongAnswers())
+	for _, example := range s.Violations.Examples {
+		printLine("  %s", example)
+	}
+	if s.IsSustained {
+		printLine("sustained: yes")
+	} else {
+		printLine("sustained: no (%s)", strings.Join(s.Shortfalls, "; "))
+	}
+	return text.String()
+}
