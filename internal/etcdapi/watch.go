@@ -2,16 +2,11 @@ package etcdapi
 
 import (
 	"context"
-	"errors"
-	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/watch"
 )
-
-// watchRequestBuffer lets a client send a few requests before it reads their responses.
-const watchRequestBuffer = 16
 
 // watchService connects gRPC streams to the watch hub.
 type watchService struct {
@@ -26,15 +21,8 @@ func newWatchService(server *Server) pb.WatchServer {
 func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	requests := make(chan *pb.WatchRequest, watchRequestBuffer)
-	go func() {
-		// Events continue after the client half-closes.
-		if err := receiveWatchRequests(ctx, stream, requests); !errors.Is(err, io.EOF) {
-			cancel(err)
-		}
-	}()
 	return s.server.hub.Serve(ctx, watch.Connection{
-		Requests: requests,
+		Requests: receiveRequests(ctx, cancel, stream.Recv),
 		Send: func(response *watch.Response) error {
 			return stream.SendMsg(encodedMessage(response.Encode(s.server.newHeader(response.Revision))))
 		},
@@ -42,18 +30,4 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 		ProgressInterval: s.server.config.WatchProgressNotifyInterval,
 		FragmentBytes:    maxMessageBytes,
 	})
-}
-
-func receiveWatchRequests(ctx context.Context, stream pb.Watch_WatchServer, requests chan<- *pb.WatchRequest) error {
-	for {
-		request, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		select {
-		case requests <- request:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 }

@@ -50,7 +50,7 @@ func startFleet(hub *Hub, streamCount, watcherCount int, newRequest func(index i
 		if response.watchID == invalidWatchID {
 			f.progress.Done()
 		}
-		return nil
+		return ctx.Err()
 	}
 	for streamIndex := range streamCount {
 		requests := make(chan *pb.WatchRequest)

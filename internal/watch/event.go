@@ -14,7 +14,7 @@ import (
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
 
-// eventOverheadBytes estimates the memory of an event apart from its key and value.
+// eventOverheadBytes estimates the memory of an event apart from its key and values.
 const eventOverheadBytes = 256
 
 // event is a recent change, which all of its watchers share.
@@ -52,7 +52,7 @@ func wrapEvents(changes []mvcc.Event) []*event {
 // estimateSize returns the approximate memory of changes in bytes.
 func estimateSize(changes []mvcc.Event) (size int) {
 	for _, change := range changes {
-		size += eventOverheadBytes + len(change.Kv.Key) + len(change.Kv.Value)
+		size += eventOverheadBytes + change.Size()
 	}
 	return size
 }

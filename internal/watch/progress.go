@@ -10,6 +10,8 @@ type progressState struct {
 	requestCount int
 	// minRevision is the store's revision at the latest progress or create request.
 	minRevision int64
+	// maxStartRevision bounds the explicit start revisions, which saves a scan of the watchers.
+	maxStartRevision int64
 	// nextWindow is set while an answer waits for the dispatcher to reach minRevision.
 	nextWindow <-chan struct{}
 
@@ -46,9 +48,11 @@ func (s *stream) reportProgress(revision int64, isComplete bool) error {
 func (s *stream) answerProgressRequests(revision int64) error {
 	requestCount := s.progress.requestCount
 	s.progress.requestCount = 0
-	for _, w := range s.watchers {
-		if !w.acceptsProgress(revision) {
-			return nil
+	if revision < s.progress.maxStartRevision {
+		for _, w := range s.watchers {
+			if !w.acceptsProgress(revision) {
+				return nil
+			}
 		}
 	}
 	for range requestCount {

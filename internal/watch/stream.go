@@ -19,7 +19,7 @@ const (
 
 // Connection is the client's side of a stream. Serve calls its functions from its own goroutine.
 type Connection struct {
-	// Requests carries the client's requests. It is never closed: events continue after a half-close.
+	// Requests carries the client's requests. Events continue after it is closed.
 	Requests <-chan *pb.WatchRequest
 	// Send writes one response. It may block for as long as the client does not read.
 	Send func(*Response) error
@@ -80,7 +80,10 @@ func (s *stream) run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case request := <-s.connection.Requests:
+		case request, isOpen := <-s.connection.Requests:
+			if !isOpen {
+				s.connection.Requests = nil
+			}
 			err = s.handleRequest(request)
 		case <-s.wakeup:
 		case <-s.progress.nextWindow:
@@ -150,6 +153,7 @@ func (s *stream) createWatcher(request *pb.WatchCreateRequest) error {
 	s.watchers[id] = w
 	s.hub.addWatcher(w, keys)
 	s.progress.minRevision = revision
+	s.progress.maxStartRevision = max(s.progress.maxStartRevision, request.StartRevision)
 	if w.options.progressNotify && s.progress.ticks == nil && s.connection.ProgressInterval > 0 {
 		// The jitter spreads out the notifications of streams that were opened together.
 		s.progress.ticks = time.Tick(s.connection.ProgressInterval + rand.N(s.connection.ProgressInterval/10+1))
