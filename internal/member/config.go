@@ -23,26 +23,29 @@ const (
 
 // Config holds the settings of a member. AddFlags describes each field.
 type Config struct {
-	Version       string
-	DataDirectory string
-	Name          string
-	Zone          string
-	CacheMiB      int64
-	Tuning        sharedlog.Tuning
-	Checkpoints   checkpoint.Policy
-	LogRetention  time.Duration
-	API           etcdapi.Config
+	Version          string
+	DataDirectory    string
+	Name             string
+	Zone             string
+	ListenPeerURL    string
+	AdvertisePeerURL string
+	CacheMiB         int64
+	Tuning           sharedlog.Tuning
+	Checkpoints      checkpoint.Policy
+	LogRetention     time.Duration
+	API              etcdapi.Config
 }
 
 // DefaultConfig returns the defaults of every setting but DataDirectory.
 func DefaultConfig(version string) Config {
 	return Config{
-		Version:      version,
-		CacheMiB:     mvcc.DefaultCacheSize >> 20,
-		Tuning:       sharedlog.Tuning{PutBudget: sharedlog.DefaultPutBudget, RacerCount: sharedlog.DefaultRacerCount},
-		Checkpoints:  checkpoint.Policy{Interval: checkpoint.DefaultInterval, UploadRate: checkpoint.DefaultUploadRate},
-		LogRetention: retention.DefaultLogRetention,
-		API:          etcdapi.DefaultConfig(),
+		Version:       version,
+		ListenPeerURL: "https://127.0.0.1:0",
+		CacheMiB:      mvcc.DefaultCacheSize >> 20,
+		Tuning:        sharedlog.Tuning{PutBudget: sharedlog.DefaultPutBudget, RacerCount: sharedlog.DefaultRacerCount},
+		Checkpoints:   checkpoint.Policy{Interval: checkpoint.DefaultInterval, UploadRate: checkpoint.DefaultUploadRate},
+		LogRetention:  retention.DefaultLogRetention,
+		API:           etcdapi.DefaultConfig(),
 	}
 }
 
@@ -51,6 +54,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "`directory` for the local copy of the state, which may be wiped at any time (required)")
 	flags.StringVar(&c.Name, "name", c.Name, "unique `name` of this member (default: host name and client port)")
 	flags.StringVar(&c.Zone, "zone", c.Zone, "failure `zone` of this member; racers are chosen from different zones")
+	flags.StringVar(&c.ListenPeerURL, "listen-peer-urls", c.ListenPeerURL, "`URL` on which to accept other members; port 0 selects a free port")
+	flags.StringVar(&c.AdvertisePeerURL, "advertise-peer-urls", c.AdvertisePeerURL, "`URL` at which other members reach this one (default: --listen-peer-urls)")
 	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB`")
 	flags.IntVar(&c.Tuning.PutBudget, "put-budget", c.Tuning.PutBudget, "PUT `requests` per second for the whole cluster; fewer cost less and add latency")
 	flags.DurationVar(&c.Checkpoints.Interval, "checkpoint-interval", c.Checkpoints.Interval, "longest time between checkpoints while the log grows")

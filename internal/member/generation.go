@@ -57,7 +57,8 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 	g := &generation{registry: m.registry}
 	g.Replica, err = replica.Open(ctx, replica.Config{
 		Scheduler: scheduler.System{}, Store: m.store, FS: vfs.Default, Directory: m.config.DataDirectory, Logger: m.logger,
-		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry, Tuning: m.config.Tuning,
+		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry,
+		Transport: m.peers.transport, Tuning: m.config.Tuning,
 		Checkpoints: m.config.Checkpoints, LogRetention: m.config.LogRetention,
 		CacheSize: m.config.CacheMiB << 20,
 		OnEvents:  func(events []mvcc.Event) { g.hub.Publish(events) },
@@ -74,6 +75,8 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 	defer g.hub.Close()
 	m.current.Store(g)
 	defer m.current.Store(nil)
+	m.peers.setLog(g.Log())
+	defer m.peers.setLog(nil)
 
 	// The replica outlives ctx, so that it can finish the calls in flight.
 	replicaCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))

@@ -20,6 +20,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/etcdapi"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/peer"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/scheduler"
 )
@@ -36,6 +37,7 @@ type member struct {
 	id       uint64
 	listener *etcdapi.Listener
 	registry *registry.Registry
+	peers    peerLinks
 	// current is nil between generations.
 	current atomic.Pointer[generation]
 }
@@ -64,6 +66,11 @@ func (m *member) run(ctx context.Context) error {
 		return err
 	}
 	defer m.listener.Close()
+	peerListener, peerURL, err := listenForPeers(m.config)
+	if err != nil {
+		return err
+	}
+	defer peerListener.Close()
 	if m.config.Name == "" {
 		if m.config.Name, err = deriveName(m.listener.AdvertisedURLs()[0]); err != nil {
 			return err
@@ -76,10 +83,19 @@ func (m *member) run(ctx context.Context) error {
 
 	m.registry = registry.New(registry.Config{
 		Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger,
-		Member:        registry.Member{ID: m.id, Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.listener.AdvertisedURLs(), Version: m.config.Version},
+		Member: registry.Member{
+			ID: m.id, Name: m.config.Name, Zone: m.config.Zone, Version: m.config.Version,
+			ClientURLs: m.listener.AdvertisedURLs(), PeerURLs: []string{peerURL},
+		},
 		LogRetention:  m.config.LogRetention,
 		GetStatistics: m.getStatistics,
+		OnChange:      m.peers.setLiveMembers,
 	})
+	self := peer.Member{ID: m.id, Zone: m.config.Zone, URL: peerURL}
+	if err := m.peers.start(m.identity, self, peerListener, m.registry.RequestRefresh, m.logger); err != nil {
+		return err
+	}
+	defer m.peers.transport.Close()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.registry.Run(groupCtx) })
 	group.Go(func() error { return m.runGenerations(groupCtx) })

@@ -1,0 +1,98 @@
+package member
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/peer"
+	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+)
+
+// listenForPeers opens the peer port and returns the URL to advertise for it.
+func listenForPeers(config Config) (net.Listener, string, error) {
+	address, err := peer.ParseURL(config.ListenPeerURL)
+	if err != nil {
+		return nil, "", fmt.Errorf("--listen-peer-urls: %w", err)
+	}
+	if config.AdvertisePeerURL != "" {
+		if _, err := peer.ParseURL(config.AdvertisePeerURL); err != nil {
+			return nil, "", fmt.Errorf("--advertise-peer-urls: %w", err)
+		}
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, "", fmt.Errorf("--listen-peer-urls: %w (stop the process that uses the port, or choose another)", err)
+	}
+	bound := listener.Addr().(*net.TCPAddr)
+	if bound.IP.IsUnspecified() && config.AdvertisePeerURL == "" {
+		return nil, "", errors.Join(fmt.Errorf("--listen-peer-urls %s is a wildcard address, so --advertise-peer-urls is required", config.ListenPeerURL), listener.Close())
+	}
+	host, _, _ := net.SplitHostPort(address) // Listen has accepted the address.
+	return listener, cmp.Or(config.AdvertisePeerURL, "https://"+net.JoinHostPort(host, strconv.Itoa(bound.Port))), nil
+}
+
+// peerLinks connects the transport, which outlives generations, to the current log.
+type peerLinks struct {
+	log atomic.Pointer[sharedlog.Log]
+
+	// mutex orders the updates of the log's peers.
+	mutex     sync.Mutex
+	transport *peer.Transport
+}
+
+// start begins to accept connections. onConnect is called for each peer that dials in.
+func (p *peerLinks) start(identity cluster.Identity, self peer.Member, listener net.Listener, onConnect func(), logger *slog.Logger) (err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.transport, err = peer.New(peer.Config{
+		Identity: identity, Self: self, Listener: listener, Logger: logger,
+		OnMessage: func(memberID uint64, message []byte) {
+			if log := p.log.Load(); log != nil {
+				log.Receive(memberID, message)
+			}
+		},
+		OnPeer: func(peer.Member) {
+			p.publishPeers()
+			onConnect()
+		},
+	})
+	return err
+}
+
+// setLiveMembers dials the members that the registry lists.
+func (p *peerLinks) setLiveMembers(live []registry.Member) {
+	var listed []peer.Member
+	for _, member := range live {
+		if len(member.PeerURLs) > 0 {
+			listed = append(listed, peer.Member{ID: member.ID, Zone: member.Zone, URL: member.PeerURLs[0]})
+		}
+	}
+	p.transport.SetPeers(listed)
+	p.publishPeers()
+}
+
+// setLog directs peer messages to log, or drops them if it is nil.
+func (p *peerLinks) setLog(log *sharedlog.Log) {
+	p.log.Store(log)
+	p.publishPeers()
+}
+
+func (p *peerLinks) publishPeers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if log := p.log.Load(); log != nil {
+		var peers []sharedlog.Peer
+		for _, member := range p.transport.ListPeers() {
+			peers = append(peers, sharedlog.Peer{ID: member.ID, Zone: member.Zone})
+		}
+		log.SetPeers(peers)
+	}
+}
