@@ -41,7 +41,8 @@ type Violations struct {
 type watermark struct{ atomic.Int64 }
 
 func (w *watermark) raiseTo(revision int64) {
-	for current := w.Load(); revision > current && !w.CompareAndSwap(current, revision); current = w.Load() {
+	for current := w.Load(); revision > current && !w.CompareAndSwap(current, revision); {
+		current = w.Load()
 	}
 }
 

@@ -71,27 +71,27 @@ func newEndpoint(address string) (*endpoint, error) {
 	return e, nil
 }
 
-// readRevision returns the current revision through a linearizable read.
-func (e *endpoint) readRevision(ctx context.Context, timeout time.Duration) (int64, error) {
+// probe sends a linearizable read.
+func (e *endpoint) probe(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := pb.NewKVClient(e.control).Range(ctx, &pb.RangeRequest{Key: []byte("health")})
-	return response.GetHeader().GetRevision(), err
+	_, err := pb.NewKVClient(e.control).Range(ctx, &pb.RangeRequest{Key: []byte("health")})
+	return err
 }
 
-// monitorEndpoint evacuates an endpoint that fails a probe, provided that
-// another one answers: an outage of the whole cluster moves nobody.
+// monitorEndpoint evacuates an endpoint that fails a probe before and after
+// another endpoint answers one, so a stall of the whole cluster moves nobody.
 func (r *run) monitorEndpoint(ctx context.Context, e *endpoint) {
-	for sleepFor(ctx, probeInterval) {
-		_, err := e.readRevision(ctx, r.config.HangTimeout)
-		e.isDown.Store(err != nil && status.Code(err) != codes.ResourceExhausted)
-		if !e.isDown.Load() {
+	isAnswering := func(e *endpoint) bool {
+		err := e.probe(ctx, r.config.HangTimeout/2)
+		return err == nil || status.Code(err) == codes.ResourceExhausted
+	}
+	for sequence := 0; sleepFor(ctx, probeInterval); sequence++ {
+		if e.isDown.Store(!isAnswering(e)); !e.isDown.Load() {
 			continue
 		}
-		if other := r.chooseEndpoint(e, 0); other != e {
-			if _, err := other.readRevision(ctx, r.config.HangTimeout); err == nil {
-				close(*e.evacuation.Swap(new(make(chan struct{}))))
-			}
+		if other := r.chooseEndpoint(e, sequence); other != e && isAnswering(other) && !isAnswering(e) {
+			close(*e.evacuation.Swap(new(make(chan struct{}))))
 		}
 	}
 }

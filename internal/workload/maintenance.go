@@ -126,7 +126,7 @@ func (r *run) checkHashes(ctx context.Context) (outcome string) {
 
 func (e *endpoint) readHash(ctx context.Context, revision int64, readTimeout time.Duration) (*pb.HashKVResponse, error) {
 	// A linearizable read makes the member apply revision first.
-	if _, err := e.readRevision(ctx, readTimeout); err != nil {
+	if err := e.probe(ctx, readTimeout); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, hashTimeout)

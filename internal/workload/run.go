@@ -105,7 +105,7 @@ func openRun(ctx context.Context, config Config, progress io.Writer) (*run, erro
 		r.background.Go(func() { r.monitorEndpoint(r.backgroundContext, e) })
 	}
 	for _, e := range r.endpoints {
-		_, err := e.readRevision(ctx, config.RequestTimeout)
+		err := e.probe(ctx, config.RequestTimeout)
 		if err == nil {
 			return r, nil
 		}

@@ -33,7 +33,7 @@ func (s *Summary) FormatTable() string {
 		printRow(indentation, s.Classes, name)
 	}
 	if s.DisconnectCount > 0 {
-		printLine("\n%d disconnects. Undisturbed clients:", s.DisconnectCount)
+		printLine("\n%d disconnects; clients of the endpoints that had none:", s.DisconnectCount)
 		for _, name := range []string{nameWrite, nameRead, classNames[classWatch]} {
 			printRow("", s.Groups[groupUndisturbed], name)
 		}
