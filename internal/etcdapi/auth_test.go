@@ -131,6 +131,50 @@ func TestLaggingMemberAcceptsNewToken(t *testing.T) {
 	require.ErrorIs(t, getError(kv.Put(withMetadata(t, "token", "unsigned"), &pb.PutRequest{Key: testKey})), rpctypes.ErrGRPCInvalidAuthToken)
 }
 
+func TestWatchEndsWhenReadAccessIsReduced(t *testing.T) {
+	permission := auth.Permission{Range: keyrange.Range{Key: []byte("alice/"), End: []byte("alice0")}}
+	for name, test := range map[string]struct {
+		operation auth.Operation
+		expected  error
+	}{
+		"unrelated change":   {auth.Operation{Kind: auth.RoleAdd, Role: "other"}, nil},
+		"granted role":       {auth.Operation{Kind: auth.UserGrantRole, User: "alice", Role: "root"}, nil},
+		"disabled":           {auth.Operation{Kind: auth.Disable}, nil},
+		"revoked permission": {auth.Operation{Kind: auth.RoleRevokePermission, Role: "alice", Permission: permission}, errAccessReduced},
+		"changed password":   {auth.Operation{Kind: auth.UserChangePassword, User: "alice"}, errAccessReduced},
+		"deleted user":       {auth.Operation{Kind: auth.UserDelete, User: "alice"}, errAccessReduced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.enableAuth(t)
+			stream := f.openWatch(withMetadata(t, "token", f.issueToken(t, "alice")))
+			f.applyAsRoot(command.Command{Auth: &test.operation})
+			f.applyAsRoot(newPutCommand("alice/key", "secret"))
+			require.ErrorIs(t, getError(stream.Recv()), test.expected)
+		})
+	}
+	t.Run("enabled", func(t *testing.T) {
+		f := startFixture(t)
+		stream := f.openWatch(t.Context())
+		f.enableAuth(t)
+		f.applyAsRoot(newPutCommand("alice/key", "secret"))
+		require.ErrorIs(t, getError(stream.Recv()), errAccessReduced)
+	})
+}
+
+func (f *fixture) openWatch(ctx context.Context) pb.Watch_WatchClient {
+	stream := requireOK(pb.NewWatchClient(f.dial()).Watch(ctx))(f.t)
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("alice/key")}}
+	require.NoError(f.t, stream.Send(&pb.WatchRequest{RequestUnion: create}))
+	require.False(f.t, requireOK(stream.Recv())(f.t).Canceled)
+	return stream
+}
+
+func (f *fixture) applyAsRoot(proposal command.Command) {
+	proposal.Identity.User = "root"
+	require.NoError(f.t, requireOK(f.backend.applyCommands(proposal))(f.t).Err)
+}
+
 func TestTokenExpiresOnlyWithoutUse(t *testing.T) {
 	f := startFixture(t)
 	f.enableAuth(t)
@@ -138,19 +182,16 @@ func TestTokenExpiresOnlyWithoutUse(t *testing.T) {
 	verifyAfter := func(token string, minutes time.Duration) error {
 		return getError(cache.verifyToken(token, f.backend.machine.Auth(), start.Add(minutes*time.Minute)))
 	}
-	applyAsRoot := func(operation *auth.Operation) {
-		require.NoError(t, requireOK(f.backend.applyCommands(command.Command{Identity: auth.Identity{User: "root"}, Auth: operation}))(t).Err)
-	}
 	alice, root := f.issueToken(t, "alice"), f.issueToken(t, "root")
 	require.ErrorIs(t, verifyAfter(alice, 70), rpctypes.ErrGRPCInvalidAuthToken)
 	require.NoError(t, verifyAfter(alice, 50))
 	require.NoError(t, verifyAfter(alice, 100))
-	applyAsRoot(&auth.Operation{Kind: auth.RoleAdd, Role: "unrelated"})
+	f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.RoleAdd, Role: "unrelated"}})
 	require.NoError(t, verifyAfter(alice, 150))
 	require.ErrorIs(t, verifyAfter(alice, 220), rpctypes.ErrGRPCInvalidAuthToken)
 
 	require.NoError(t, verifyAfter(root, 1))
-	applyAsRoot(&auth.Operation{Kind: auth.UserChangePassword, User: "root"})
+	f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.UserChangePassword, User: "root"}})
 	require.ErrorIs(t, verifyAfter(root, 2), rpctypes.ErrGRPCInvalidAuthToken)
 }
 

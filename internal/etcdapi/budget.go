@@ -2,55 +2,97 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/mem"
+
+	"github.com/nilvane/tailrace/internal/state"
 )
 
 const (
-	// largeResponseBytes is the size above which a read uses the responseBudget.
-	// A single key stays below it, so that it never queues behind a large range.
-	largeResponseBytes = maxMessageBytes
-	// maxResponseBytes leaves room below gRPC's message limit of 2 GiB.
-	maxResponseBytes = 1536 << 20
-	// maxLargeReads limits the large responses that are built at the same time.
-	maxLargeReads = 2
-	// maxUnsentBytes limits the large responses that wait for the network.
+	// smallResponseBytes is the size up to which a read never waits for memory.
+	smallResponseBytes = 64 << 10
+	// mediumResponseBytes fits any one key, which so never waits for large ranges.
+	mediumResponseBytes = maxMessageBytes
+	// largeResponseBytes leaves room below gRPC's message limit of 2 GiB.
+	largeResponseBytes = 1536 << 20
+	// maxQueuedReads limits the reads of one sizeClass that leave its queue at a time.
+	maxQueuedReads = 2
+	// maxUnsentBytes limits the responses of one sizeClass that wait for the network.
 	maxUnsentBytes = 256 << 20
 	// unsentTimeout ends the accounting of a response that its client does not
 	// read, or that gRPC dropped with its connection, so that others go on.
 	unsentTimeout = 30 * time.Second
 )
 
-// responseBudget bounds the memory of large responses, whatever the number of
+// responseBudget bounds the memory of read responses, whatever the number of
 // concurrent requests. A response is one message, so it cannot be bounded itself.
 type responseBudget struct {
-	readSlots chan struct{}
-
-	mutex       sync.Mutex
-	unsentBytes int
-	released    chan struct{} // closed and replaced when unsentBytes falls
+	medium, large *sizeClass
 }
 
 func newResponseBudget() *responseBudget {
-	return &responseBudget{readSlots: make(chan struct{}, maxLargeReads), released: make(chan struct{})}
+	return &responseBudget{medium: newSizeClass(mediumResponseBytes), large: newSizeClass(largeResponseBytes)}
 }
 
-// runLargeRead runs read, in arrival order, once the budget allows another response.
-func (b *responseBudget) runLargeRead(ctx context.Context, read func() error) error {
+// runRead calls read with a rising maxBytes until the response fits, and queues
+// for each size that needs it. The size is unknown until the read has run.
+func (b *responseBudget) runRead(ctx context.Context, read func(maxBytes int64) error) (err error) {
+	if b.medium.hasCapacity() {
+		err = read(mediumResponseBytes)
+	} else if err = read(smallResponseBytes); errors.Is(err, state.ErrResponseTooLarge) {
+		err = b.medium.queueRead(ctx, read)
+	}
+	if err != nil && errors.Is(err, state.ErrResponseTooLarge) {
+		err = b.large.queueRead(ctx, read)
+	}
+	return err
+}
+
+// selectPool returns the source of the buffer for a response of size bytes.
+func (b *responseBudget) selectPool(size int) mem.BufferPool {
+	switch {
+	case size > mediumResponseBytes:
+		return b.large.newAccountedPool(size, mem.NopBufferPool{})
+	case size > smallResponseBytes:
+		return b.medium.newAccountedPool(size, mem.DefaultBufferPool())
+	}
+	return mem.DefaultBufferPool()
+}
+
+// sizeClass accounts for the responses in one range of sizes.
+type sizeClass struct {
+	maxBytes    int64
+	readSlots   chan struct{}
+	unsentBytes atomic.Int64
+
+	mutex    sync.Mutex
+	released chan struct{} // closed and replaced after unsentBytes falls
+}
+
+func newSizeClass(maxBytes int64) *sizeClass {
+	return &sizeClass{maxBytes: maxBytes, readSlots: make(chan struct{}, maxQueuedReads), released: make(chan struct{})}
+}
+
+func (c *sizeClass) hasCapacity() bool { return c.unsentBytes.Load() < maxUnsentBytes }
+
+// queueRead runs read, in arrival order, once there is capacity for its response.
+func (c *sizeClass) queueRead(ctx context.Context, read func(maxBytes int64) error) error {
 	select {
-	case b.readSlots <- struct{}{}:
-		defer func() { <-b.readSlots }()
+	case c.readSlots <- struct{}{}:
+		defer func() { <-c.readSlots }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	for {
-		b.mutex.Lock()
-		hasCapacity, released := b.unsentBytes < maxUnsentBytes, b.released
-		b.mutex.Unlock()
-		if hasCapacity {
-			return read()
+		c.mutex.Lock()
+		released := c.released
+		c.mutex.Unlock()
+		if c.hasCapacity() {
+			return read(c.maxBytes)
 		}
 		select {
 		case <-released:
@@ -62,27 +104,26 @@ func (b *responseBudget) runLargeRead(ctx context.Context, read func() error) er
 
 // newAccountedPool counts size as unsent until the pool's one buffer is
 // returned, which gRPC does after it has written the last byte.
-func (b *responseBudget) newAccountedPool(size int) mem.BufferPool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.unsentBytes += size
+func (c *sizeClass) newAccountedPool(size int, source mem.BufferPool) mem.BufferPool {
+	c.unsentBytes.Add(int64(size))
 	release := func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.unsentBytes -= size
-		close(b.released)
-		b.released = make(chan struct{})
+		c.unsentBytes.Add(-int64(size))
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		close(c.released)
+		c.released = make(chan struct{})
 	}
-	return accountedPool{release: release, timeout: time.AfterFunc(unsentTimeout, release)}
+	return accountedPool{BufferPool: source, release: release, timeout: time.AfterFunc(unsentTimeout, release)}
 }
 
 type accountedPool struct {
-	mem.NopBufferPool
+	mem.BufferPool
 	release func()
 	timeout *time.Timer
 }
 
-func (p accountedPool) Put(*[]byte) {
+func (p accountedPool) Put(buffer *[]byte) {
+	p.BufferPool.Put(buffer)
 	if p.timeout.Stop() {
 		p.release()
 	}

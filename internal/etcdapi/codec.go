@@ -34,10 +34,7 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 		encoded, err := options.MarshalAppend(make([]byte, 0, size), message)
 		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	if size > largeResponseBytes {
-		pool = c.responses.newAccountedPool(size)
-	}
+	pool := c.responses.selectPool(size)
 	buffer := pool.Get(size)
 	if _, err := options.MarshalAppend((*buffer)[:0], message); err != nil {
 		pool.Put(buffer)

@@ -39,12 +39,14 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		wrapped.Methods[index].Handler = measureUnary(handler, r.listener.metrics.forUnary(description.ServiceName, method.MethodName))
 	}
 	for index, stream := range wrapped.Streams {
-		run := r.runLongCall
+		handler, run := stream.Handler, r.runLongCall
 		switch "/" + description.ServiceName + "/" + stream.StreamName {
 		case pb.KV_RangeStream_FullMethodName, pb.Maintenance_Snapshot_FullMethodName:
 			run = r.runShortCall
+		case pb.Watch_Watch_FullMethodName:
+			handler = r.guardWatch(handler)
 		}
-		wrapped.Streams[index].Handler = wrapStream(stream.Handler, run, r.listener.metrics.forStream(description.ServiceName, stream))
+		wrapped.Streams[index].Handler = wrapStream(handler, run, r.listener.metrics.forStream(description.ServiceName, stream))
 	}
 	r.grpc.RegisterService(&wrapped, service)
 	r.gateway.RegisterService(&wrapped, service)

@@ -40,21 +40,13 @@ func (s *Server) authorizeAfterBarrier(ctx context.Context, check permissionChec
 	return s.authorizeLocally(ctx, check)
 }
 
-// authorizeRead checks read permission on [key, end), for a watch.
-func (s *Server) authorizeRead(ctx context.Context, key, end []byte) error {
-	_, err := s.authorize(ctx, func(state *auth.State, identity auth.Identity) error {
-		return state.CheckRead(identity, key, end)
-	})
-	return err
-}
-
 func (s *Server) authorizeLocally(ctx context.Context, check permissionCheck) (auth.Identity, error) {
 	authState := s.state.Auth()
 	if !authState.IsEnabled() {
 		if s.listener.needsAuthEnabled && !isLoopbackCall(ctx) {
 			return auth.Identity{}, errAuthDisabled
 		}
-		return auth.Identity{}, nil
+		return auth.Identity{}, check(authState, auth.Identity{})
 	}
 	identity, err := s.identifyCaller(ctx, authState)
 	if err != nil {

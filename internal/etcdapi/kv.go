@@ -2,7 +2,6 @@ package etcdapi
 
 import (
 	"context"
-	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -67,8 +66,7 @@ func (s *kvService) Compact(ctx context.Context, request *pb.CompactionRequest) 
 	return proposeRequest[*pb.CompactionResponse](ctx, s.Server, command.Command{Compact: request})
 }
 
-// readState answers a read at once if its response is small, and otherwise
-// repeats it within the response budget.
+// readState answers a valid read within the response budget.
 func readState[Request any, Response response](ctx context.Context, s *Server, request Request, allowsStale bool,
 	read func(machine *state.Machine, identity auth.Identity, request Request, maxBytes int64) (Response, error),
 ) (none Response, err error) {
@@ -76,13 +74,11 @@ func readState[Request any, Response response](ctx context.Context, s *Server, r
 	if err != nil {
 		return none, err
 	}
-	result, err := read(s.state, identity, request, largeResponseBytes)
-	if errors.Is(err, state.ErrResponseTooLarge) {
-		err = s.responses.runLargeRead(ctx, func() error {
-			result, err = read(s.state, identity, request, maxResponseBytes)
-			return err
-		})
-	}
+	var result Response
+	err = s.responses.runRead(ctx, func(maxBytes int64) (err error) {
+		result, err = read(s.state, identity, request, maxBytes)
+		return err
+	})
 	if err != nil {
 		return none, err
 	}

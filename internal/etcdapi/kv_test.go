@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/command"
@@ -111,31 +112,46 @@ func putLargeRange(t *testing.T, f *fixture) *pb.RangeRequest {
 	return &pb.RangeRequest{Key: []byte("large/"), RangeEnd: []byte("large0")}
 }
 
-func TestLargeReadsWaitForBudgetAndSmallReadsDoNot(t *testing.T) {
+func TestReadsWaitOnlyForTheirOwnSizeClass(t *testing.T) {
 	f := startFixture(t)
-	kv, large, budget := pb.NewKVClient(f.dial()), putLargeRange(t, f), f.server.responses
-	unsent := budget.newAccountedPool(maxUnsentBytes)
-	var reads errgroup.Group
-	for range 5 {
-		reads.Go(func() error {
-			response, err := kv.Range(t.Context(), large)
-			if err == nil && len(response.Kvs) != largeKeyCount {
-				err = fmt.Errorf("range has %d keys", len(response.Kvs))
-			}
-			return err
-		})
-	}
-	waitUntil(t, func() bool { return len(budget.readSlots) == maxLargeReads })
-	require.Len(t, requireOK(kv.Range(t.Context(), &pb.RangeRequest{Key: []byte("large/1")}))(t).Kvs, 1)
-	require.Len(t, budget.readSlots, maxLargeReads)
+	kv, budget := pb.NewKVClient(f.dial()), f.server.responses
+	large, medium := putLargeRange(t, f), &pb.RangeRequest{Key: []byte("large/1")}
+	for _, test := range []struct {
+		exhausted         *sizeClass
+		blocked, admitted *pb.RangeRequest
+	}{
+		{budget.large, large, medium},
+		{budget.medium, medium, &pb.RangeRequest{Key: medium.Key, KeysOnly: true}},
+	} {
+		unsent := test.exhausted.newAccountedPool(maxUnsentBytes, mem.NopBufferPool{})
+		var reads errgroup.Group
+		for range 5 {
+			reads.Go(func() error {
+				response, err := kv.Range(t.Context(), test.blocked)
+				if err == nil && int64(len(response.Kvs)) != response.Count {
+					err = fmt.Errorf("response has %d of %d keys", len(response.Kvs), response.Count)
+				}
+				return err
+			})
+		}
+		waitUntil(t, func() bool { return len(test.exhausted.readSlots) == maxQueuedReads })
+		require.Len(t, requireOK(kv.Range(t.Context(), test.admitted))(t).Kvs, 1)
+		require.Len(t, test.exhausted.readSlots, maxQueuedReads)
 
-	unsent.Put(nil)
-	require.NoError(t, reads.Wait())
-	waitUntil(t, func() bool {
-		budget.mutex.Lock()
-		defer budget.mutex.Unlock()
-		return budget.unsentBytes == 0
-	})
+		unsent.Put(nil)
+		require.NoError(t, reads.Wait())
+		waitUntil(t, func() bool { return test.exhausted.unsentBytes.Load() == 0 })
+	}
+}
+
+func TestResponseIsAccountedUntilItsBufferIsFreed(t *testing.T) {
+	budget := newResponseBudget()
+	for size, class := range map[int]*sizeClass{smallResponseBytes: budget.medium, mediumResponseBytes: budget.large} {
+		encoded := requireOK(codec{budget}.Marshal(&pb.SnapshotResponse{Blob: make([]byte, size)}))(t)
+		require.EqualValues(t, encoded.Len(), class.unsentBytes.Load())
+		encoded.Free()
+		require.Zero(t, class.unsentBytes.Load())
+	}
 }
 
 func TestRangeStreamSendsHeaderLast(t *testing.T) {

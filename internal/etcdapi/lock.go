@@ -68,6 +68,9 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 		return nil, nil, err
 	}
 	owner, header, err := s.waitForOwnership(ctx, name, put.Key)
+	if err == nil && owner.Version == 1 {
+		err = ctx.Err() // No other call knows this key, so nobody would unlock it.
+	}
 	if err != nil && !errors.Is(err, errSessionExpired) {
 		unchanged := &pb.Compare{Key: put.Key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: added.Header.Revision}}
 		removal := &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: []*pb.RequestOp{newDeleteOperation(put.Key)}}
@@ -80,7 +83,7 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 // waitForOwnership needs no barrier. Every revision that it reads follows the
 // caller's put, so the caller was the owner at some moment during its call.
 func (s *Server) waitForOwnership(ctx context.Context, name, key []byte) (*mvccpb.KeyValue, *pb.ResponseHeader, error) {
-	for ctx.Err() == nil {
+	for {
 		own, err := s.readCandidates(ctx, &pb.RangeRequest{Key: key})
 		if err != nil {
 			return nil, nil, err
@@ -104,7 +107,6 @@ func (s *Server) waitForOwnership(ctx context.Context, name, key []byte) (*mvccp
 			return nil, nil, err
 		}
 	}
-	return nil, nil, ctx.Err()
 }
 
 // readCandidates reads the local state with the caller's permissions.
