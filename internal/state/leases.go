@@ -69,7 +69,8 @@ type leaseWriter struct {
 type leaseState struct {
 	Lease
 	// authorized caches who may write every attached key, so that a put does
-	// not scan them. It never changes a decision.
+	// not scan them. It stays true when a key is attached, because that put has
+	// just made its own sender the cached user.
 	authorized leaseWriter
 }
 
@@ -137,12 +138,8 @@ func (a *applier) selectLeases(matches func(*leaseState) bool) []*leaseState {
 }
 
 func (a *applier) attachKey(id int64, key []byte) {
-	if id == 0 {
-		return
-	}
-	a.batch.SetMetadata(formatLeaseKey(prefixAttachment, id, key), nil)
-	if lease := a.leases[id]; lease != nil && lease.authorized.user != a.identity.User {
-		lease.authorized = leaseWriter{}
+	if id != 0 {
+		a.batch.SetMetadata(formatLeaseKey(prefixAttachment, id, key), nil)
 	}
 }
 
