@@ -13,8 +13,9 @@ import (
 	"github.com/nilvane/tailrace/internal/workload"
 )
 
-// benchGCPercent trades memory for fewer collections, which delay arrivals.
-const benchGCPercent = 400
+// benchGCPercent lets the heap grow to --memory-limit, because each collection
+// scans every connection's stacks and delays arrivals.
+const benchGCPercent = 5000
 
 func init() { registerCommand(newBenchCommand) }
 
@@ -28,7 +29,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchScenarioCommand(workload.ScenarioSequential, "Alternate writes and reads, one at a time", 1, 1000, 1000),
 		newBenchScenarioCommand(workload.ScenarioLargeValues, "Alternate writes and reads of 1 MB values", 4, 100, 100),
 		newBenchScenarioCommand(workload.ScenarioPaging, "Page through a prefix, 1,000 keys at a time", 1, 2_000_000, 100),
-		newBenchScenarioCommand(workload.ScenarioUnlimitedRanges, "Read a whole prefix on every client at once", 100, 50_000, 1000),
+		newBenchScenarioCommand(workload.ScenarioUnlimitedRanges, "Read a whole prefix on every client at once", 100, 20_000, 1000),
 		newBenchScenarioCommand(workload.ScenarioDeletePrefix, "Delete a prefix with one request", 1, 1_000_000, 100),
 	)
 	return command
@@ -60,6 +61,11 @@ func newBenchRunCommand(name, summary string, flags *benchFlags) *cobra.Command 
 		if config.ShardCount > 1 && config.StartTime.IsZero() {
 			return errors.New("--shard needs --start-time, the same on every shard")
 		}
+		memoryLimit, err := parseSize("memory-limit", flags.memoryLimit)
+		if err != nil {
+			return err
+		}
+		debug.SetMemoryLimit(memoryLimit)
 		debug.SetGCPercent(benchGCPercent)
 		return emitReport(command, *reportPath, func() (*workload.Report, error) {
 			return workload.Run(command.Context(), config, command.ErrOrStderr())

@@ -17,9 +17,10 @@ import (
 
 // benchFlags binds flags to a configuration, whose values are their defaults.
 type benchFlags struct {
-	config   workload.Config
-	dataSize string
-	shard    string
+	config      workload.Config
+	dataSize    string
+	shard       string
+	memoryLimit string
 }
 
 func (b *benchFlags) addDataFlags(flags *pflag.FlagSet) {
@@ -45,6 +46,7 @@ func (b *benchFlags) addRunFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.RequestTimeout, "request-timeout", c.RequestTimeout, "timeout of a request, retries included")
 	flags.DurationVar(&c.HangTimeout, "hang-timeout", c.HangTimeout, "clients leave an endpoint that answers no probe for this long")
 	flags.BoolVar(&c.UseRequestIDs, "request-ids", c.UseRequestIDs, "send request IDs and retry writes (unsafe with etcd, which ignores them)")
+	flags.StringVar(&b.memoryLimit, "memory-limit", "4GB", "soft limit of the generator's memory; more means fewer garbage collections and less scheduling lag")
 	flags.BoolVar(&c.CheckHashes, "check-hashes", c.CheckHashes, "compare HashKV across endpoints at the end")
 }
 
@@ -90,11 +92,11 @@ func (b *benchFlags) buildConfig(flags *pflag.FlagSet) (workload.Config, error) 
 		if flags.Changed("keys") {
 			return config, errors.New("--data-size and --keys exclude each other")
 		}
-		size, err := humanize.ParseBytes(b.dataSize)
+		size, err := parseSize("data-size", b.dataSize)
 		if err != nil {
-			return config, fmt.Errorf("--data-size is %q, expected a size such as 20GB: %w", b.dataSize, err)
+			return config, err
 		}
-		config.KeyCount = int(min(size, math.MaxInt64)) / max(config.ValueSize, 1)
+		config.KeyCount = int(size) / max(config.ValueSize, 1)
 	}
 	if flags.Lookup("leases") != nil && !flags.Changed("leases") {
 		config.LeaseCount = config.ClientCount
@@ -103,4 +105,12 @@ func (b *benchFlags) buildConfig(flags *pflag.FlagSet) (workload.Config, error) 
 		config.Seed = uint64(rand.Uint32())
 	}
 	return config, config.Validate()
+}
+
+func parseSize(flagName, text string) (int64, error) {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size == 0 || size > math.MaxInt64 {
+		return 0, fmt.Errorf("--%s is %q, expected a size such as 20GB", flagName, text)
+	}
+	return int64(size), nil
 }
