@@ -27,6 +27,10 @@ const (
 	operationCount
 )
 
+func (o Operation) String() string {
+	return [operationCount]string{"GET", "PUT", "create-only PUT", "LIST", "DELETE"}[o]
+}
+
 // RequestCounts holds the number of requests sent, indexed by Operation.
 type RequestCounts [operationCount]int
 

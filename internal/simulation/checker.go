@@ -1,0 +1,259 @@
+package simulation
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/lease"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// property is what a violation names. The numbers are those of the promises in docs/testing.md.
+type property string
+
+const (
+	propertyDurability  property = "promise 1 (durability)"
+	propertyAgreement   property = "promise 2 (agreement)"
+	propertyFreshReads  property = "promise 3 (fresh reads)"
+	propertyAtMostOnce  property = "promise 4 (one winner, at most once)"
+	propertyNoGuesses   property = "promise 5 (no answer without the store)"
+	propertyLeaseSafety property = "lease safety"
+	propertyProgress    property = "progress"
+)
+
+// leasePromise is the TTL that a client was last told.
+type leasePromise struct {
+	requestStart
+	// duration runs from the start of the request to the end of the reported TTL.
+	duration time.Duration
+}
+
+// requestStart is the state of the world when a member received a request.
+type requestStart struct {
+	time           time.Duration
+	position       uint64
+	totalClockJump time.Duration
+}
+
+// checker compares what members do with the oracle, at the moment they do it.
+type checker struct {
+	world *world
+	// exposedRevision is the highest revision that any client was told.
+	exposedRevision int64
+	// lastRequestTime is when any process last sent a request outside an outage.
+	lastRequestTime time.Duration
+	hashes          map[uint64]uint64
+	// valueRevisions holds the revision at which a member stored each value. Values are unique.
+	valueRevisions map[string]int64
+	// winners holds the transaction that replaced each revision of a key.
+	winners map[keyVersion]string
+
+	leasePromises  map[int64]leasePromise
+	leaseEndTimes  map[int64]time.Duration
+	maxClockRate   float64
+	totalClockJump time.Duration
+}
+
+func newChecker(w *world) *checker {
+	return &checker{
+		world: w, hashes: map[uint64]uint64{}, valueRevisions: map[string]int64{}, winners: map[keyVersion]string{},
+		leasePromises: map[int64]leasePromise{}, leaseEndTimes: map[int64]time.Duration{}, maxClockRate: 1,
+	}
+}
+
+func (c *checker) startRequest() requestStart {
+	return requestStart{time: c.world.Now(), position: c.world.oracle.reference.getPosition(), totalClockJump: c.totalClockJump}
+}
+
+// checkOpenedState checks a state that came from the disk or from a checkpoint.
+func (c *checker) checkOpenedState(g *generation) {
+	machine := g.State()
+	c.world.recorder.tracef("%s: opened position %d", g.process.name, machine.Position())
+	c.checkHash(g, machine.Position(), machine.Hash())
+	c.checkRevision(g)
+}
+
+func (c *checker) checkHash(g *generation, position, hash uint64) {
+	if expected, isKnown := c.hashes[position]; isKnown && hash != expected {
+		c.world.failf(propertyAgreement, "%s has hash %x at position %d, and another member had %x", g.process.name, hash, position, expected)
+	}
+	c.hashes[position] = hash
+}
+
+func (c *checker) checkRevision(g *generation) {
+	reference, position := c.world.oracle.reference, g.State().Position()
+	if position > reference.getPosition() {
+		c.world.failf(propertyDurability, "%s is at position %d, but position %d is vacant", g.process.name, position, reference.getPosition()+1)
+	} else if actual, expected := g.State().Revision(), reference.revisions[position]; actual != expected {
+		c.world.failf(propertyAgreement, "%s has revision %d at position %d, expected %d", g.process.name, actual, position, expected)
+	}
+}
+
+// checkApplied checks one call of Apply: its input, and the events that watches would get.
+func (c *checker) checkApplied(g *generation, entries []state.Entry, applied state.Applied) {
+	w, name := c.world, g.process.name
+	for _, entry := range entries {
+		expected, exists := w.oracle.entries[entry.Position]
+		isSameBatch := func(x, y state.Batch) bool { return x.Incarnation == y.Incarnation && x.Sequence == y.Sequence }
+		if !exists {
+			w.failf(propertyDurability, "%s applied position %d, which is vacant", name, entry.Position)
+		} else if entry.Timestamp != expected.Timestamp || !slices.EqualFunc(entry.Batches, expected.Batches, isSameBatch) {
+			w.failf(propertyAgreement, "%s applied an entry at position %d that is not the first one stored there", name, entry.Position)
+		}
+	}
+	var events []keyVersion
+	for _, event := range applied.Events {
+		change := convertKeyValue(event.Kv)
+		if first, isKnown := c.valueRevisions[change.value]; isKnown && change.version > 0 && first != change.modRevision {
+			w.failf(propertyAtMostOnce, "%s stored %.20q at revision %d, which was stored at revision %d", name, change.value, change.modRevision, first)
+		}
+		c.valueRevisions[change.value] = change.modRevision
+		events = append(events, change)
+	}
+	c.checkRevision(g)
+	reference, first, last := w.oracle.reference, entries[0].Position, entries[len(entries)-1].Position
+	if last > reference.getPosition() {
+		return
+	}
+	if expected := slices.Concat(reference.changes[reference.revisions[first-1]+1 : reference.revisions[last]+1]...); !slices.Equal(events, expected) {
+		w.failf(propertyAgreement, "%s has events %v for positions %d to %d, expected %v", name, events, first, last, expected)
+	}
+	for index, entry := range entries {
+		c.checkHash(g, entry.Position, applied.Hashes[index])
+	}
+}
+
+// checkStoreWasUsed checks that an answer rests on a store request from after start.
+func (c *checker) checkStoreWasUsed(g *generation, start requestStart) {
+	lastRequestTime := g.process.lastRequestTime
+	if c.world.scenario.HasPeers {
+		lastRequestTime = c.lastRequestTime
+	}
+	if lastRequestTime < start.time {
+		c.world.failf(propertyNoGuesses, "%s answered a request from %v, and the store was last reached at %v", g.process.name, start.time, lastRequestTime)
+	}
+}
+
+// checkWrite checks the answer to a command.
+func (c *checker) checkWrite(g *generation, start requestStart, proposal command.Command, result state.Result) {
+	w, name := c.world, proposal.Identity.User
+	c.checkStoreWasUsed(g, start)
+	if errors.Is(result.Err, state.ErrRequestIDTooOld) || errors.Is(result.Err, state.ErrRequestIDInFuture) {
+		// A wrong date has moved log time. The reference decides whether that was a refusal, in checkApplied.
+		w.recorder.addCount("answer: request ID outside the window", 1)
+		return
+	}
+	expected, isCommitted := w.oracle.reference.effects[name]
+	if !isCommitted {
+		w.failf(propertyDurability, "%s acknowledged %s, which is not in the committed prefix", g.process.name, name)
+		return
+	}
+	if status.Code(result.Err) == codes.AlreadyExists {
+		w.recorder.addCount("answer: response evicted", 1)
+		return
+	}
+	actual := effect{revision: expected.revision}
+	if response, hasHeader := result.Response.(interface{ GetHeader() *pb.ResponseHeader }); hasHeader {
+		actual = effect{revision: response.GetHeader().GetRevision(), isSuccess: true}
+	}
+	switch response := result.Response.(type) {
+	case *pb.TxnResponse:
+		if actual.isSuccess = response.Succeeded; actual.isSuccess {
+			c.checkWinner(name, proposal.Txn.Compare[0])
+		} else {
+			w.recorder.addCount("answer: failed comparison", 1)
+		}
+	case *pb.LeaseGrantResponse:
+		c.recordLeasePromise(start, response.ID, response.TTL)
+	case *pb.LeaseKeepAliveResponse:
+		actual.isSuccess = response.TTL > 0
+		c.recordLeasePromise(start, response.ID, response.TTL)
+	}
+	if actual != expected {
+		w.failf(propertyAgreement, "%s answered %s with %+v (error %v), expected %+v", g.process.name, name, actual, result.Err, expected)
+	}
+	c.exposedRevision = max(c.exposedRevision, actual.revision)
+}
+
+func (c *checker) checkWinner(name string, compare *pb.Compare) {
+	replaced := keyVersion{key: string(compare.Key), modRevision: compare.GetModRevision()}
+	// Revision 0 means that the key is absent, which it can be more than once.
+	if winner := cmp.Or(c.winners[replaced], name); winner != name && replaced.modRevision != 0 {
+		c.world.failf(propertyAtMostOnce, "%s and %s both replaced revision %d of %s", winner, name, replaced.modRevision, replaced.key)
+	}
+	c.winners[replaced] = name
+}
+
+// checkBarrier is stricter than the promise: it requires every entry that any
+// member could have acknowledged when the read began.
+func (c *checker) checkBarrier(g *generation, start requestStart) {
+	c.checkStoreWasUsed(g, start)
+	if position := g.State().Position(); position < start.position {
+		c.world.failf(propertyFreshReads, "%s passed a barrier at position %d, but position %d had committed before the read began at %v",
+			g.process.name, position, start.position, start.time)
+	}
+}
+
+// checkRange checks the answer to a read of all keys.
+func (c *checker) checkRange(g *generation, request *pb.RangeRequest, minimumRevision int64, response *pb.RangeResponse, err error) {
+	w, name := c.world, g.process.name
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) && request.Revision > 0 && request.Revision < w.oracle.reference.compactedRevision {
+		return
+	} else if err != nil {
+		w.failf(propertyAgreement, "%s failed to read revision %d: %v", name, request.Revision, err)
+		return
+	}
+	revision := response.Header.Revision
+	if revision < minimumRevision {
+		w.failf(propertyFreshReads, "%s read revision %d, below the client's minimum %d", name, revision, minimumRevision)
+	}
+	if revision < g.minimumRevision {
+		w.failf(propertyAgreement, "%s shows revision %d after revision %d", name, revision, g.minimumRevision)
+	}
+	g.minimumRevision, c.exposedRevision = revision, max(c.exposedRevision, revision)
+
+	var actual []keyVersion
+	for _, kv := range response.Kvs {
+		actual = append(actual, convertKeyValue(kv))
+	}
+	revision = cmp.Or(request.Revision, revision)
+	if expected := w.oracle.reference.listVersions(revision); !slices.Equal(actual, expected) || response.Count != int64(len(expected)) {
+		w.failf(propertyAgreement, "%s read %v with count %d at revision %d, expected %v", name, actual, response.Count, revision, expected)
+	}
+}
+
+// recordLeasePromise notes the TTL that the API layer would report.
+func (c *checker) recordLeasePromise(start requestStart, id, ttl int64) {
+	elapsed := c.world.Now() - start.time
+	reportedTTL := time.Duration(lease.AdjustTTL(ttl, elapsed)) * time.Second
+	if previous := c.leasePromises[id]; reportedTTL > 0 && start.time+elapsed+reportedTTL > previous.time+previous.duration {
+		c.leasePromises[id] = leasePromise{requestStart: start, duration: elapsed + reportedTTL}
+		c.checkLeasePromise(id)
+	}
+}
+
+// checkLeaseExpiry runs when an expiry commits, which is before any member applies it.
+func (c *checker) checkLeaseExpiry(id int64) {
+	c.world.recorder.addCount("apply: lease expired", 1)
+	c.leaseEndTimes[id] = c.world.Now()
+	c.checkLeasePromise(id)
+}
+
+// checkLeasePromise allows for exactly the injected errors of members' clocks,
+// because clocks decide expiry.
+func (c *checker) checkLeasePromise(id int64) {
+	promise, isPromised := c.leasePromises[id]
+	endTime, hasExpired := c.leaseEndTimes[id]
+	earliestEnd := promise.time + time.Duration(float64(promise.duration)/c.maxClockRate) - (c.totalClockJump - promise.totalClockJump)
+	if isPromised && hasExpired && endTime < earliestEnd {
+		c.world.failf(propertyLeaseSafety, "lease %d expired at %v, but a request from %v was promised %v", id, endTime, promise.time, earliestEnd)
+	}
+}

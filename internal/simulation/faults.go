@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"context"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/simulation/simstore"
+)
+
+const (
+	minClockRate = 0.5
+	maxClockRate = 1.5
+)
+
+// fault is a disturbance that lasts for a time. inject starts it, calls wait,
+// and ends it.
+type fault struct {
+	name string
+	// isExclusive faults stop or pause their target, so they do not overlap on one member.
+	isExclusive bool
+	inject      func(w *world, target *member, wait func())
+}
+
+func (f fault) String() string { return f.name }
+
+func listFaults() []fault {
+	return []fault{
+		{"crash", true, injectRestart(func(m *member) { m.crash(false) })},
+		{"power loss", true, injectRestart(func(m *member) { m.crash(true) })},
+		{"wipe", true, injectRestart((*member).wipe)},
+		{"old disk", true, injectRestart(rollBackDisk)},
+		{"clean stop", true, injectRestart(stopCleanly)},
+		{"pause", true, injectPause},
+		{"replacement of a paused member", true, injectReplacement},
+		{"wipe of all members", false, injectTotalWipe},
+		{"clock rate", false, injectClockRate},
+		{"clock jump", false, injectClockJump},
+		{"store outage of one member", false, injectMemberOutage},
+		{"store outage", false, injectStoreOutage},
+		{"store latency spike", false, injectLatencySpike},
+		{"peer partition", false, injectPartition},
+	}
+}
+
+// injectFaults starts faults in group until ctx ends, which also ends them all.
+func (w *world) injectFaults(ctx context.Context, group *scheduler.Group) error {
+	for len(w.scenario.Faults) > 0 {
+		if err := w.Sleep(ctx, w.DrawDuration(0, w.scenario.MaxFaultInterval)); err != nil {
+			return err
+		}
+		chosen, target := chooseOne(w.Random, w.scenario.Faults...), chooseOne(w.Random, w.members...)
+		duration := w.DrawDuration(0, w.scenario.MaxFaultDuration>>w.Random.IntN(3))
+		group.Go(func() error {
+			if chosen.isExclusive {
+				if target.isFaulted {
+					return nil
+				}
+				target.isFaulted = true
+				defer func() { target.isFaulted = false }()
+			}
+			w.recorder.addCount("fault: "+chosen.name, 1)
+			w.recorder.tracef("fault: %s at %s for %v", chosen.name, target.record.Name, duration)
+			chosen.inject(w, target, func() { _ = w.Sleep(ctx, duration) })
+			return nil
+		})
+	}
+	return nil
+}
+
+func injectRestart(stop func(*member)) func(*world, *member, func()) {
+	return func(_ *world, target *member, wait func()) {
+		stop(target)
+		wait()
+		target.start()
+	}
+}
+
+func rollBackDisk(m *member) {
+	m.crash(false)
+	m.disk = copyDisk(chooseOne(m.world.Random, m.oldDisks...), false)
+}
+
+func stopCleanly(m *member) {
+	m.process.stop()
+	_ = m.process.exited.Wait(context.Background()) // The context never ends.
+	m.process.endpoint.Detach()
+}
+
+func injectPause(_ *world, target *member, wait func()) {
+	target.process.Pause()
+	wait()
+	target.process.Resume()
+}
+
+// injectReplacement starts a second process with the same name on an empty
+// disk, as an orchestrator does, and then lets the first one run beside it.
+func injectReplacement(_ *world, target *member, wait func()) {
+	replaced := target.process
+	replaced.Pause()
+	target.replaceDisk()
+	target.start()
+	wait()
+	replaced.Resume()
+	wait()
+	replaced.crash()
+}
+
+func injectTotalWipe(w *world, _ *member, _ func()) {
+	for _, m := range w.members {
+		if !m.isFaulted {
+			m.wipe()
+			m.start()
+		}
+	}
+}
+
+func injectClockRate(w *world, target *member, wait func()) {
+	process, rate := target.process, minClockRate+w.Random.Float64()*(maxClockRate-minClockRate)
+	w.checker.maxClockRate = max(w.checker.maxClockRate, rate)
+	process.SetClockRate(rate)
+	wait()
+	process.SetClockRate(1)
+}
+
+func injectClockJump(w *world, target *member, _ func()) {
+	distance := w.DrawDuration(0, time.Minute>>w.Random.IntN(8))
+	w.checker.totalClockJump += distance
+	target.process.JumpClock(distance)
+}
+
+func (w *world) drawOutage() simstore.Outage {
+	return chooseOne(w.Random, simstore.OutageRefuse, simstore.OutageDropRequests, simstore.OutageDropResponses)
+}
+
+func injectMemberOutage(w *world, target *member, wait func()) {
+	target.outage = w.drawOutage()
+	wait()
+	target.outage = simstore.OutageNone
+}
+
+func injectStoreOutage(w *world, _ *member, wait func()) {
+	w.bucket.Outage = w.drawOutage()
+	wait()
+	w.bucket.Outage = simstore.OutageNone
+}
+
+// injectLatencySpike delays many requests at once, so that they overtake each other.
+func injectLatencySpike(w *world, _ *member, wait func()) {
+	w.bucket.Faults.SlowRequest, w.bucket.Faults.SlowResponse = 0.2, 0.2
+	wait()
+	w.bucket.Faults.SlowRequest, w.bucket.Faults.SlowResponse = w.scenario.StoreFaults.SlowRequest, w.scenario.StoreFaults.SlowResponse
+}
+
+// injectPartition cuts the links to target, from target, both, or random ones.
+func injectPartition(w *world, target *member, wait func()) {
+	isCut := chooseOne(w.Random,
+		func(sender, _ *member) bool { return sender == target },
+		func(_, receiver *member) bool { return receiver == target },
+		func(sender, receiver *member) bool { return sender == target || receiver == target },
+		func(_, _ *member) bool { return w.DrawChance(0.5) },
+	)
+	for _, sender := range w.members {
+		for _, receiver := range w.members {
+			if isCut(sender, receiver) {
+				w.network.CutLink(sender.record.ID, receiver.record.ID)
+			}
+		}
+	}
+	wait()
+	w.network.RestoreLinks()
+}

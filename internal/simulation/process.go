@@ -1,0 +1,202 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/simulation/simnetwork"
+	"github.com/nilvane/tailrace/internal/simulation/simscheduler"
+	"github.com/nilvane/tailrace/internal/simulation/simstore"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const restoreDelay = 200 * time.Millisecond
+
+// process does what package member does in a real process: it runs the registry
+// and one replica after another.
+type process struct {
+	*simscheduler.Process
+	world    *world
+	member   *member
+	name     string
+	disk     *vfs.MemFS
+	store    *simstore.Client
+	endpoint *simnetwork.Endpoint
+	logger   *slog.Logger
+	registry *registry.Registry
+	// generation is nil unless a replica is open.
+	generation *generation
+
+	stop      context.CancelFunc
+	exited    scheduler.Latch
+	isCrashed atomic.Bool
+	// lastRequestTime is when the process last sent a request outside an outage.
+	lastRequestTime time.Duration
+}
+
+// generation is one open replica.
+type generation struct {
+	*replica.Replica
+	process  *process
+	isReady  bool
+	handlers *scheduler.Group
+	// minimumRevision is the lowest revision that the replica may still show.
+	minimumRevision int64
+}
+
+func startProcess(m *member) *process {
+	w := m.world
+	p := &process{world: w, member: m, name: fmt.Sprintf("%s.%d", m.record.Name, m.startCount), disk: m.disk, exited: w.NewLatch()}
+	p.Process = w.NewProcess(p.name)
+	p.logger = slog.New(logHandler{p})
+	p.store = w.bucket.NewClient(p)
+	p.store.Intercept = p.interceptRequest
+	p.endpoint = w.network.Attach(p, m.record.ID)
+	p.endpoint.Receive = func(senderID uint64, message []byte) {
+		if p.generation != nil {
+			p.generation.Log().Receive(senderID, message)
+		}
+	}
+	p.registry = registry.New(registry.Config{
+		Scheduler: p, Store: p.store, Logger: p.logger, Member: m.record, LogRetention: w.scenario.LogRetention,
+		OnChange: func([]registry.Member) { p.updatePeers() },
+	})
+
+	var ctx context.Context
+	ctx, p.stop = p.WithCancel(context.Background())
+	w.recorder.tracef("%s: start", p.name)
+	group, ctx := scheduler.NewGroup(ctx, p)
+	group.Go(func() error { return p.registry.Run(ctx) })
+	group.Go(func() error { return p.runGenerations(ctx) })
+	w.processes.Go(func() error {
+		if err := group.Wait(); !errors.Is(err, context.Canceled) && !p.isCrashed.Load() {
+			w.failf(propertyProgress, "%s exited: %v", p.name, err)
+		}
+		p.exited.Open()
+		return nil
+	})
+	return p
+}
+
+// crash cuts the process off from the store, the network, its clients and the
+// checkers, and the caller replaces its disk. It then shuts down without any
+// effect, which frees its database. Requests that it has sent still land.
+func (p *process) crash() {
+	p.isCrashed.Store(true)
+	p.endpoint.Detach()
+	p.stop()
+	p.Resume()
+}
+
+func (p *process) interceptRequest(operation simstore.Operation, key string) *simstore.Outcome {
+	if p.isCrashed.Load() {
+		return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
+	}
+	p.store.Outage = p.member.outage
+	if cmp.Or(p.store.Outage, p.world.bucket.Outage) == simstore.OutageNone {
+		p.lastRequestTime, p.world.checker.lastRequestTime = p.world.Now(), p.world.Now()
+	}
+	if p.world.recorder.trace != nil {
+		p.world.recorder.tracef("%s: send %v %s", p.name, operation, key)
+	}
+	return nil
+}
+
+func (p *process) updatePeers() {
+	if p.generation == nil {
+		return
+	}
+	var peers []sharedlog.Peer
+	for _, live := range p.registry.GetLiveMembers() {
+		if live.ID != p.member.record.ID {
+			peers = append(peers, sharedlog.Peer{ID: live.ID, Zone: live.Zone})
+		}
+	}
+	p.generation.Log().SetPeers(peers)
+}
+
+func (p *process) runGenerations(ctx context.Context) error {
+	for {
+		err := p.runGeneration(ctx)
+		if !errors.Is(err, replica.ErrRestoreRequired) || p.isCrashed.Load() {
+			return err
+		}
+		// The simulation damages no disk, so any other cause is a wrong state hash or a storage bug.
+		if !errors.Is(err, sharedlog.ErrTruncated) {
+			p.world.failf(propertyAgreement, "%s discarded its state: %v", p.name, err)
+		}
+		p.logger.Info("restoring after a truncation", "error", err)
+		if err := p.Sleep(ctx, restoreDelay); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *process) runGeneration(ctx context.Context) (err error) {
+	w := p.world
+	g := &generation{process: p, minimumRevision: w.checker.exposedRevision}
+	config := replica.Config{
+		Scheduler: p, Store: p.store, FS: p.disk, Directory: "/", Logger: p.logger, Deterministic: true,
+		Identity: w.identity, MemberID: p.member.record.ID, Zone: p.member.record.Zone, Registry: p.registry,
+		Tuning: w.scenario.Tuning, Checkpoints: w.scenario.Checkpoints, LogRetention: w.scenario.LogRetention,
+		OnApplied: func(entries []state.Entry, applied state.Applied) {
+			if !p.isCrashed.Load() {
+				w.checker.checkApplied(g, entries, applied)
+			}
+		},
+	}
+	if w.scenario.HasPeers {
+		config.Transport = p.endpoint
+	}
+	if g.Replica, err = replica.Open(ctx, config); err != nil {
+		return err
+	}
+	if !p.isCrashed.Load() {
+		w.checker.checkOpenedState(g)
+	}
+	p.generation = g
+	p.updatePeers()
+	g.handlers, _ = scheduler.NewGroup(context.Background(), p)
+	g.handlers.Go(func() error {
+		g.isReady = g.WaitReady(ctx) == nil
+		return nil
+	})
+	err = g.Run(ctx)
+	p.generation = nil
+	_ = g.handlers.Wait() // Handlers return no error.
+
+	counters := g.Log().Status().Counters
+	w.recorder.addCount("claim: hole", int(counters.HoleCount))
+	w.recorder.addCount("claim: unknown outcome", int(counters.UnknownOutcomeCount))
+	return errors.Join(err, g.Close())
+}
+
+// handler serves one request of a client, and reports whether it answered.
+type handler func(ctx context.Context, g *generation) bool
+
+// call runs handle in the process. It reports false if
+// the process does not serve, or if ctx ends first; the handler then keeps running.
+func (p *process) call(ctx context.Context, handle handler) bool {
+	g := p.generation
+	if g == nil || !g.isReady || p.isCrashed.Load() {
+		return false
+	}
+	finished, isSuccess := p.world.NewLatch(), false
+	g.handlers.Go(func() error {
+		isSuccess = handle(context.Background(), g)
+		finished.Open()
+		return nil
+	})
+	return finished.Wait(ctx) == nil && isSuccess
+}

@@ -1,0 +1,97 @@
+package simulation
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/checkpoint"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/simulation/simnetwork"
+	"github.com/nilvane/tailrace/internal/simulation/simstore"
+)
+
+// scenario is the configuration that a seed draws. Each seed enables only a
+// subset of the faults, because some faults hide the effects of others.
+type scenario struct {
+	MemberCount  int
+	HasPeers     bool
+	SegmentSize  uint64
+	Tuning       sharedlog.Tuning
+	Checkpoints  checkpoint.Policy
+	LogRetention time.Duration
+
+	// Store latency is lognormal. A LatencySigma of 0 makes it constant.
+	MedianLatency time.Duration
+	LatencySigma  float64
+	SplitLatency  bool
+	ListPageSize  int
+
+	ClientCount  int
+	KeyCount     int
+	MaxThinkTime time.Duration
+
+	Duration         time.Duration
+	StoreFaults      simstore.Faults
+	NetworkFaults    simnetwork.Faults
+	Faults           []fault
+	MaxFaultInterval time.Duration
+	MaxFaultDuration time.Duration
+}
+
+func chooseOne[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
+
+func drawScenario(random *rand.Rand) scenario {
+	const millisecond, second = time.Millisecond, time.Second
+	s := scenario{
+		MemberCount: chooseOne(random, 1, 2, 2, 3, 3, 3, 3, 4, 5, 7),
+		HasPeers:    random.IntN(4) != 0,
+		SegmentSize: chooseOne[uint64](random, 4, 4, 8, 16, 64),
+		Tuning: sharedlog.Tuning{
+			PutBudget:            chooseOne(random, 0, 0, 30, 100),
+			RacerCount:           chooseOne(random, 0, 0, 1, 3, 7),
+			IsSerial:             random.IntN(10) == 0,
+			DisableBarrierTokens: random.IntN(10) == 0,
+		},
+		Checkpoints: checkpoint.Policy{
+			Interval:   chooseOne(random, second, 2*second, 4*second),
+			LogEntries: chooseOne[uint64](random, 0, 32),
+			ChunkSize:  chooseOne[int64](random, 0, 2<<10),
+		},
+		LogRetention: chooseOne(random, 200*millisecond, second, 4*second),
+
+		MedianLatency: chooseOne(random, 5*millisecond, 30*millisecond, 30*millisecond, 70*millisecond),
+		LatencySigma:  chooseOne(random, 0, 0.3, 0.8),
+		SplitLatency:  random.IntN(3) != 0,
+		ListPageSize:  chooseOne(random, 8, 1000),
+
+		ClientCount: chooseOne(random, 2, 4, 6),
+		KeyCount:    chooseOne(random, 1, 3, 8),
+
+		MaxThinkTime:     chooseOne(random, 100*millisecond, 400*millisecond, second),
+		Duration:         chooseOne(random, 8*second, 12*second, 20*second),
+		MaxFaultInterval: chooseOne(random, second, 3*second, 6*second),
+		MaxFaultDuration: chooseOne(random, second, 4*second, 10*second),
+	}
+	if random.IntN(16) == 0 {
+		// Only a long run outlasts the lifetime of a batch and the timeout of a request.
+		s.Duration, s.MaxFaultDuration, s.MaxFaultInterval, s.MaxThinkTime = 70*second, 50*second, 20*second, 2*second
+	}
+	drawRate := func() float64 { return chooseOne(random, 0, 0, 0, 0.002, 0.01, 0.05) }
+	s.StoreFaults = simstore.Faults{
+		LostRequest: drawRate(), LostResponse: drawRate(), ErrorBeforeCommit: drawRate(), ErrorAfterCommit: drawRate(),
+		LateCommit: drawRate(), SlowRequest: drawRate(), SlowResponse: drawRate(), Conflict: drawRate(), Throttle: drawRate(),
+		WrongDate: drawRate(), MaxDelay: s.Duration,
+	}
+	s.NetworkFaults = simnetwork.Faults{Loss: 4 * drawRate(), Duplication: 4 * drawRate(), Delay: 4 * drawRate(), MaxDelay: s.Duration}
+	for _, candidate := range listFaults() {
+		if random.IntN(2) == 0 {
+			s.Faults = append(s.Faults, candidate)
+		}
+	}
+	return s
+}
+
+func (s *scenario) drawLatency(random *rand.Rand) time.Duration {
+	return time.Duration(float64(s.MedianLatency) * math.Exp(s.LatencySigma*random.NormFloat64()))
+}

@@ -1,0 +1,83 @@
+package simulation_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/simulation"
+)
+
+const (
+	fixedSeedCount  = 150
+	replaySeedCount = 20
+)
+
+// expectedEvents are the rare branches that the fixed seeds must reach. If one
+// is missing, the faults have stopped exercising that part of the protocol.
+var expectedEvents = []string{
+	"answer: failed comparison",
+	"answer: failed read",
+	"answer: failed write",
+	"apply: duplicate batch",
+	"apply: expiry void by renewal",
+	"apply: lease expired",
+	"apply: repeated request ID",
+	"bucket: deleted position created again",
+	"bucket: entry above a vacant position",
+	"bucket: entry deleted",
+	"bucket: tombstone",
+	"claim: hole",
+	"claim: unknown outcome",
+	"log: restored a checkpoint",
+	"log: restoring after a truncation",
+}
+
+func TestFixedSeeds(t *testing.T) {
+	results := make([]simulation.Result, fixedSeedCount)
+	t.Run("seed", func(t *testing.T) {
+		for index := range results {
+			seed := uint64(index + 1)
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				results[index] = simulation.RunSeed(seed, nil)
+				require.NoError(t, results[index].Err, "replay with: go run ./internal/simulation/simulate -trace -first-seed %d", seed)
+			})
+		}
+	})
+	for _, event := range expectedEvents {
+		count := 0
+		for _, result := range results {
+			count += result.Counts[event]
+		}
+		assert.Positive(t, count, event)
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(replaySeedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var trace lineCounter
+			first, second := simulation.RunSeed(seed, nil), simulation.RunSeed(seed, &trace)
+			assert.Equal(t, first.Digest, second.Digest)
+			assert.Equal(t, first.SimulatedTime, second.SimulatedTime)
+			assert.Positive(t, trace)
+		})
+	}
+}
+
+type lineCounter int
+
+func (c *lineCounter) Write(line []byte) (int, error) {
+	*c++
+	return len(line), nil
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		_ = simulation.RunSeed(seed, nil)
+	}
+}

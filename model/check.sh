@@ -1,0 +1,62 @@
+#!/usr/bin/env bash
+# Checks each model exhaustively with spin, then checks that dropping any one
+# rule violates the expected property. Needs spin and a C compiler.
+set -euo pipefail
+
+model_directory=$(cd "$(dirname "$0")" && pwd)
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+
+# Usage: run_verifier MODEL OPTIMIZATION_FLAG [SPIN_FLAG...]. Writes output.txt.
+run_verifier() {
+	cp "$model_directory/$1.pml" .
+	spin "${@:3}" -a "$1.pml"
+	cc "$2" -w -DSAFETY -DNOFAIR -DMEMLIM=12000 -o pan pan.c
+	./pan -E -n -m1000000 -w26 >output.txt
+}
+
+fail_check() {
+	cat output.txt
+	echo "FAIL: $1"
+	exit 1
+}
+
+expect_no_violation() {
+	run_verifier "$1" -O2 "${@:2}"
+	grep -q 'errors: 0' output.txt || fail_check "$1 violates a property"
+	if grep -qE 'Search not completed|max search depth too small' output.txt; then
+		fail_check "the search of $1 is incomplete"
+	fi
+	echo "ok    $*: no violation in $(awk '/states, stored/ { print $1 }' output.txt) states"
+}
+
+expect_violation() {
+	local model=$1 bug=$2 property=$3
+	run_verifier "$model" -O0 "-D$bug"
+	grep -q "assertion violated $property " output.txt || fail_check "$model with $bug does not violate $property"
+	echo "ok    $model with $bug: violates $property"
+}
+
+expect_no_violation log
+expect_violation log BUG_EXISTS_MEANS_OWN_OBJECT agreement
+expect_violation log BUG_ANNOUNCE_BEFORE_RESPONSE agreement
+expect_violation log BUG_SKIP_HOLE agreement
+expect_violation log BUG_NO_HOLE_FILLING progress
+expect_violation log BUG_SKIP_DEDUPLICATION atMostOnce
+expect_violation log BUG_ACKNOWLEDGE_ABOVE_HOLE freshRead
+expect_violation log BUG_PROBE_SENT_BEFORE_READ freshRead
+expect_violation log BUG_TOKEN_CUT_BEFORE_READ freshRead
+expect_violation log BUG_TOKEN_OF_OTHER_MEMBER freshRead
+expect_violation log BUG_SERVE_BEFORE_APPLY freshRead
+
+expect_no_violation truncation
+expect_violation truncation BUG_SKIP_RETIREMENT_CHECK immutability
+expect_violation truncation BUG_UNCONFIRMED_PIN immutability
+expect_violation truncation BUG_REUSE_PIN_ID immutability
+expect_violation truncation BUG_RELEASE_BEFORE_RESPONSE immutability
+expect_violation truncation BUG_TOMBSTONE_AS_ENTRY immutability
+expect_violation truncation BUG_UNCONFIRMED_RETIREMENT immutability
+expect_violation truncation BUG_LIST_BEFORE_RETIREMENT immutability
+expect_violation truncation BUG_IGNORE_PINS immutability
+expect_violation truncation BUG_DELETE_RETIREMENT_MARKER immutability
