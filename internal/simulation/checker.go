@@ -43,18 +43,24 @@ type requestStart struct {
 	totalClockJump time.Duration
 }
 
+// storeContact is when a request that could reach the store was last sent, and
+// when a response last arrived.
+type storeContact struct{ requestTime, responseTime time.Duration }
+
 // checker compares what members do with the oracle, at the moment they do it.
 type checker struct {
 	world *world
 	// exposedRevision is the highest revision that any client was told.
 	exposedRevision int64
-	// lastRequestTime is when any process last sent a request outside an outage.
-	lastRequestTime time.Duration
-	hashes          map[uint64]uint64
+	// lastContact covers all processes.
+	lastContact storeContact
+	hashes      map[uint64]uint64
 	// valueRevisions holds the revision at which a member stored each value. Values are unique.
 	valueRevisions map[string]int64
-	// winners holds the transaction that replaced each revision of a key.
-	winners map[keyVersion]string
+	// comparisons holds, by its value, the revision of a key that each compare-and-swap
+	// expects, and winners the value that replaced that revision.
+	comparisons map[string]keyVersion
+	winners     map[keyVersion]string
 
 	leasePromises  map[int64]leasePromise
 	leaseEndTimes  map[int64]time.Duration
@@ -64,7 +70,8 @@ type checker struct {
 
 func newChecker(w *world) *checker {
 	return &checker{
-		world: w, hashes: map[uint64]uint64{}, valueRevisions: map[string]int64{}, winners: map[keyVersion]string{},
+		world: w, hashes: map[uint64]uint64{}, valueRevisions: map[string]int64{},
+		comparisons: map[string]keyVersion{}, winners: map[keyVersion]string{},
 		leasePromises: map[int64]leasePromise{}, leaseEndTimes: map[int64]time.Duration{}, maxClockRate: 1,
 	}
 }
@@ -112,10 +119,9 @@ func (c *checker) checkApplied(g *generation, entries []state.Entry, applied sta
 	var events []keyVersion
 	for _, event := range applied.Events {
 		change := convertKeyValue(event.Kv)
-		if first, isKnown := c.valueRevisions[change.value]; isKnown && change.version > 0 && first != change.modRevision {
-			w.failf(propertyAtMostOnce, "%s stored %.20q at revision %d, which was stored at revision %d", name, change.value, change.modRevision, first)
+		if change.version > 0 {
+			c.checkStoredValue(name, change)
 		}
-		c.valueRevisions[change.value] = change.modRevision
 		events = append(events, change)
 	}
 	c.checkRevision(g)
@@ -131,14 +137,30 @@ func (c *checker) checkApplied(g *generation, entries []state.Entry, applied sta
 	}
 }
 
-// checkStoreWasUsed checks that an answer rests on a store request from after start.
-func (c *checker) checkStoreWasUsed(g *generation, start requestStart) {
-	lastRequestTime := g.process.lastRequestTime
-	if c.world.scenario.HasPeers {
-		lastRequestTime = c.lastRequestTime
+func (c *checker) checkStoredValue(processName string, stored keyVersion) {
+	if first := cmp.Or(c.valueRevisions[stored.value], stored.modRevision); first != stored.modRevision {
+		c.world.failf(propertyAtMostOnce, "%s stored %.12q at revision %d, which was stored at revision %d", processName, stored.value, stored.modRevision, first)
 	}
-	if lastRequestTime < start.time {
-		c.world.failf(propertyNoGuesses, "%s answered a request from %v, and the store was last reached at %v", g.process.name, start.time, lastRequestTime)
+	c.valueRevisions[stored.value] = stored.modRevision
+	// Revision 0 means that the key is absent, which it can be more than once.
+	if replaced := c.comparisons[stored.value]; replaced.modRevision != 0 {
+		if winner := cmp.Or(c.winners[replaced], stored.value); winner != stored.value {
+			c.world.failf(propertyAtMostOnce, "%.12q and %.12q both replaced revision %d of %s", winner, stored.value, replaced.modRevision, replaced.key)
+		}
+		c.winners[replaced] = stored.value
+	}
+}
+
+// checkStoreWasUsed checks that an answer rests on a request to the store, and a
+// response from it, after start. A member with peers may use theirs.
+func (c *checker) checkStoreWasUsed(g *generation, start requestStart) {
+	contact := g.process.lastContact
+	if c.world.scenario.HasPeers {
+		contact = c.lastContact
+	}
+	if min(contact.requestTime, contact.responseTime) < start.time {
+		c.world.failf(propertyNoGuesses, "%s answered a request from %v, but the last request to the store was at %v and the last response at %v",
+			g.process.name, start.time, contact.requestTime, contact.responseTime)
 	}
 }
 
@@ -166,9 +188,7 @@ func (c *checker) checkWrite(g *generation, start requestStart, proposal command
 	}
 	switch response := result.Response.(type) {
 	case *pb.TxnResponse:
-		if actual.isSuccess = response.Succeeded; actual.isSuccess {
-			c.checkWinner(name, proposal.Txn.Compare[0])
-		} else {
+		if actual.isSuccess = response.Succeeded; !actual.isSuccess {
 			w.recorder.addCount("answer: failed comparison", 1)
 		}
 	case *pb.LeaseGrantResponse:
@@ -181,15 +201,6 @@ func (c *checker) checkWrite(g *generation, start requestStart, proposal command
 		w.failf(propertyAgreement, "%s answered %s with %+v (error %v), expected %+v", g.process.name, name, actual, result.Err, expected)
 	}
 	c.exposedRevision = max(c.exposedRevision, actual.revision)
-}
-
-func (c *checker) checkWinner(name string, compare *pb.Compare) {
-	replaced := keyVersion{key: string(compare.Key), modRevision: compare.GetModRevision()}
-	// Revision 0 means that the key is absent, which it can be more than once.
-	if winner := cmp.Or(c.winners[replaced], name); winner != name && replaced.modRevision != 0 {
-		c.world.failf(propertyAtMostOnce, "%s and %s both replaced revision %d of %s", winner, name, replaced.modRevision, replaced.key)
-	}
-	c.winners[replaced] = name
 }
 
 // checkBarrier is stricter than the promise: it requires every entry that any

@@ -100,9 +100,11 @@ func (c *client) newPut(key []byte) *pb.PutRequest {
 }
 
 func (c *client) newCompareAndSwap(key []byte) *pb.TxnRequest {
+	put, modRevision := c.newPut(key), c.modRevisions[string(key)]
+	c.world.checker.comparisons[string(put.Value)] = keyVersion{key: string(key), modRevision: modRevision}
 	return &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: c.modRevisions[string(key)]}}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: c.newPut(key)}}},
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: modRevision}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}},
 	}
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/scheduler"
@@ -19,27 +20,29 @@ type fault struct {
 	name string
 	// isExclusive faults stop or pause their target, so they do not overlap on one member.
 	isExclusive bool
-	inject      func(w *world, target *member, wait func())
+	// canOutlastLog faults may continue until the log that their target needs is removed.
+	canOutlastLog bool
+	inject        func(w *world, target *member, wait func())
 }
 
 func (f fault) String() string { return f.name }
 
 func listFaults() []fault {
 	return []fault{
-		{"crash", true, injectRestart(func(m *member) { m.crash(false) })},
-		{"power loss", true, injectRestart(func(m *member) { m.crash(true) })},
-		{"wipe", true, injectRestart((*member).wipe)},
-		{"old disk", true, injectRestart(rollBackDisk)},
-		{"clean stop", true, injectRestart(stopCleanly)},
-		{"pause", true, injectPause},
-		{"replacement of a paused member", true, injectReplacement},
-		{"wipe of all members", false, injectTotalWipe},
-		{"clock rate", false, injectClockRate},
-		{"clock jump", false, injectClockJump},
-		{"store outage of one member", false, injectMemberOutage},
-		{"store outage", false, injectStoreOutage},
-		{"store latency spike", false, injectLatencySpike},
-		{"peer partition", false, injectPartition},
+		{name: "crash", isExclusive: true, inject: injectRestart(func(m *member) { m.crash(false) })},
+		{name: "power loss", isExclusive: true, inject: injectRestart(func(m *member) { m.crash(true) })},
+		{name: "wipe", isExclusive: true, inject: injectRestart((*member).wipe)},
+		{name: "old disk", isExclusive: true, inject: injectRestart(rollBackDisk)},
+		{name: "clean stop", isExclusive: true, inject: injectRestart(stopCleanly)},
+		{name: "pause", isExclusive: true, canOutlastLog: true, inject: injectPause},
+		{name: "replacement of a paused member", isExclusive: true, canOutlastLog: true, inject: injectReplacement},
+		{name: "wipe of all members", inject: injectTotalWipe},
+		{name: "clock rate", inject: injectClockRate},
+		{name: "clock jump", inject: injectClockJump},
+		{name: "store outage of one member", canOutlastLog: true, inject: injectMemberOutage},
+		{name: "store outage", inject: injectStoreOutage},
+		{name: "store latency spike", inject: injectLatencySpike},
+		{name: "peer partition", inject: injectPartition},
 	}
 }
 
@@ -61,11 +64,37 @@ func (w *world) injectFaults(ctx context.Context, group *scheduler.Group) error 
 			}
 			w.recorder.addCount("fault: "+chosen.name, 1)
 			w.recorder.tracef("fault: %s at %s for %v", chosen.name, target.record.Name, duration)
-			chosen.inject(w, target, func() { _ = w.Sleep(ctx, duration) })
+			chosen.inject(w, target, func() {
+				position := w.oracle.reference.getPosition()
+				_ = w.Sleep(ctx, duration)
+				if chosen.canOutlastLog && w.DrawChance(0.5) {
+					w.waitForTruncation(ctx, position)
+				}
+			})
 			return nil
 		})
 	}
 	return nil
+}
+
+// waitForTruncation returns once the object after position, or one up to two
+// segments later, has been deleted or overwritten.
+func (w *world) waitForTruncation(ctx context.Context, position uint64) {
+	position += 1 + w.Random.Uint64N(2*w.scenario.SegmentSize)
+	for w.oracle.highestRemovedPosition < position && w.Sleep(ctx, 100*time.Millisecond) == nil {
+		continue
+	}
+}
+
+// drawTruncationFault makes the few requests that decide truncation land late
+// more often than the others. It returns nil for a request that it leaves alone.
+func (w *world) drawTruncationFault(operation simstore.Operation, key string) *simstore.Outcome {
+	isRelevant := operation == simstore.OperationDelete || strings.HasPrefix(key, "pins/") || strings.HasPrefix(key, "retired/")
+	if !isRelevant || !w.DrawChance(w.truncationFaultRate) {
+		return nil
+	}
+	delay := w.DrawDuration(0, w.scenario.Duration>>w.Random.IntN(4))
+	return chooseOne(w.Random, &simstore.Outcome{Err: simstore.ErrConnectionReset, CommitDelay: delay}, &simstore.Outcome{ResponseDelay: delay / 8})
 }
 
 func injectRestart(stop func(*member)) func(*world, *member, func()) {

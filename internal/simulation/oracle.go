@@ -14,6 +14,8 @@ type oracle struct {
 	entries map[uint64]state.Entry
 	// reference has applied the gapless prefix of entries.
 	reference *referenceMachine
+	// highestRemovedPosition is the highest that was deleted or overwritten.
+	highestRemovedPosition uint64
 }
 
 func newOracle(w *world) *oracle {
@@ -32,6 +34,9 @@ func (o *oracle) observeMutation(mutation simstore.Mutation) {
 		return
 	}
 	w.recorder.updateDigest(mutation.Key, mutation.Body)
+	if mutation.Operation != simstore.OperationCreate {
+		o.highestRemovedPosition = max(o.highestRemovedPosition, position)
+	}
 	_, wasOccupied := o.entries[position]
 	switch {
 	case mutation.Operation != simstore.OperationCreate && position > o.reference.getPosition():

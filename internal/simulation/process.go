@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,14 +36,15 @@ type process struct {
 	endpoint *simnetwork.Endpoint
 	logger   *slog.Logger
 	registry *registry.Registry
+	// senderIDs are the members that have connected, which are peers even before the registry lists them.
+	senderIDs map[uint64]bool
 	// generation is nil unless a replica is open.
 	generation *generation
 
-	stop      context.CancelFunc
-	exited    scheduler.Latch
-	isCrashed atomic.Bool
-	// lastRequestTime is when the process last sent a request outside an outage.
-	lastRequestTime time.Duration
+	stop        context.CancelFunc
+	exited      scheduler.Latch
+	isCrashed   atomic.Bool
+	lastContact storeContact
 }
 
 // generation is one open replica.
@@ -59,11 +61,17 @@ func startProcess(m *member) *process {
 	w := m.world
 	p := &process{world: w, member: m, name: fmt.Sprintf("%s.%d", m.record.Name, m.startCount), disk: m.disk, exited: w.NewLatch()}
 	p.Process = w.NewProcess(p.name)
+	p.senderIDs = map[uint64]bool{}
 	p.logger = slog.New(logHandler{p})
 	p.store = w.bucket.NewClient(p)
 	p.store.Intercept = p.interceptRequest
+	p.store.OnResponse = func() { p.lastContact.responseTime, w.checker.lastContact.responseTime = w.Now(), w.Now() }
 	p.endpoint = w.network.Attach(p, m.record.ID)
 	p.endpoint.Receive = func(senderID uint64, message []byte) {
+		if !p.senderIDs[senderID] {
+			p.senderIDs[senderID] = true
+			p.updatePeers()
+		}
 		if p.generation != nil {
 			p.generation.Log().Receive(senderID, message)
 		}
@@ -100,17 +108,22 @@ func (p *process) crash() {
 }
 
 func (p *process) interceptRequest(operation simstore.Operation, key string) *simstore.Outcome {
+	w := p.world
 	if p.isCrashed.Load() {
 		return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
 	}
 	p.store.Outage = p.member.outage
-	if cmp.Or(p.store.Outage, p.world.bucket.Outage) == simstore.OutageNone {
-		p.lastRequestTime, p.world.checker.lastRequestTime = p.world.Now(), p.world.Now()
+	if w.recorder.trace != nil {
+		w.recorder.tracef("%s: send %v %s", p.name, operation, key)
 	}
-	if p.world.recorder.trace != nil {
-		p.world.recorder.tracef("%s: send %v %s", p.name, operation, key)
+	outage := cmp.Or(p.store.Outage, w.bucket.Outage)
+	if outage == simstore.OutageNone || outage == simstore.OutageDropResponses {
+		p.lastContact.requestTime, w.checker.lastContact.requestTime = w.Now(), w.Now()
 	}
-	return nil
+	if outage != simstore.OutageNone {
+		return nil
+	}
+	return w.drawTruncationFault(operation, key)
 }
 
 func (p *process) updatePeers() {
@@ -118,9 +131,11 @@ func (p *process) updatePeers() {
 		return
 	}
 	var peers []sharedlog.Peer
-	for _, live := range p.registry.GetLiveMembers() {
-		if live.ID != p.member.record.ID {
-			peers = append(peers, sharedlog.Peer{ID: live.ID, Zone: live.Zone})
+	for _, other := range p.world.members {
+		id := other.record.ID
+		isLive := slices.ContainsFunc(p.registry.GetLiveMembers(), func(live registry.Member) bool { return live.ID == id })
+		if other != p.member && (isLive || p.senderIDs[id]) {
+			peers = append(peers, sharedlog.Peer{ID: id, Zone: other.record.Zone})
 		}
 	}
 	p.generation.Log().SetPeers(peers)

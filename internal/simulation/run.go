@@ -41,7 +41,8 @@ type world struct {
 	oracle    *oracle
 	checker   *checker
 
-	lastOperationID int64
+	truncationFaultRate float64
+	lastOperationID     int64
 }
 
 // RunSeed runs one simulation. If trace is not nil, it receives every event.
@@ -93,7 +94,7 @@ func (w *world) runPhases(ctx context.Context) {
 }
 
 func (w *world) runWorkloadWithFaults(ctx context.Context) {
-	w.bucket.Faults, w.network.Faults = w.scenario.StoreFaults, w.scenario.NetworkFaults
+	w.bucket.Faults, w.network.Faults, w.truncationFaultRate = w.scenario.StoreFaults, w.scenario.NetworkFaults, w.scenario.TruncationFaultRate
 	ctx, cancel := w.WithTimeout(ctx, w.scenario.Duration)
 	defer cancel()
 	group, ctx := scheduler.NewGroup(ctx, w)
@@ -103,7 +104,7 @@ func (w *world) runWorkloadWithFaults(ctx context.Context) {
 	group.Go(func() error { return newClient(w, w.scenario.ClientCount).runLeaseOperations(ctx) })
 	group.Go(func() error { return w.injectFaults(ctx, group) })
 	_ = group.Wait() // The tasks return only the error of ctx.
-	w.bucket.Faults, w.network.Faults = simstore.Faults{}, simnetwork.Faults{}
+	w.bucket.Faults, w.network.Faults, w.truncationFaultRate = simstore.Faults{}, simnetwork.Faults{}, 0
 }
 
 func (w *world) failf(violated property, format string, arguments ...any) {

@@ -31,12 +31,14 @@ type scenario struct {
 	KeyCount     int
 	MaxThinkTime time.Duration
 
-	Duration         time.Duration
-	StoreFaults      simstore.Faults
-	NetworkFaults    simnetwork.Faults
-	Faults           []fault
-	MaxFaultInterval time.Duration
-	MaxFaultDuration time.Duration
+	Duration    time.Duration
+	StoreFaults simstore.Faults
+	// TruncationFaultRate is the share of pins, retirements and deletions that land late.
+	TruncationFaultRate float64
+	NetworkFaults       simnetwork.Faults
+	Faults              []fault
+	MaxFaultInterval    time.Duration
+	MaxFaultDuration    time.Duration
 }
 
 func chooseOne[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
@@ -44,9 +46,9 @@ func chooseOne[T any](random *rand.Rand, options ...T) T { return options[random
 func drawScenario(random *rand.Rand) scenario {
 	const millisecond, second = time.Millisecond, time.Second
 	s := scenario{
-		MemberCount: chooseOne(random, 1, 2, 2, 3, 3, 3, 3, 4, 5, 7),
+		MemberCount: chooseOne(random, 1, 2, 2, 2, 2, 3, 3, 3, 3, 3, 4, 5, 7),
 		HasPeers:    random.IntN(4) != 0,
-		SegmentSize: chooseOne[uint64](random, 4, 4, 8, 16, 64),
+		SegmentSize: chooseOne[uint64](random, 4, 4, 4, 8, 16, 64),
 		Tuning: sharedlog.Tuning{
 			PutBudget:            chooseOne(random, 0, 0, 30, 100),
 			RacerCount:           chooseOne(random, 0, 0, 1, 3, 7),
@@ -54,11 +56,11 @@ func drawScenario(random *rand.Rand) scenario {
 			DisableBarrierTokens: random.IntN(10) == 0,
 		},
 		Checkpoints: checkpoint.Policy{
-			Interval:   chooseOne(random, second, 2*second, 4*second),
+			Interval:   chooseOne(random, 400*millisecond, second, 3*second),
 			LogEntries: chooseOne[uint64](random, 0, 32),
 			ChunkSize:  chooseOne[int64](random, 0, 2<<10),
 		},
-		LogRetention: chooseOne(random, 200*millisecond, second, 4*second),
+		LogRetention: chooseOne(random, 200*millisecond, 200*millisecond, second, 4*second),
 
 		MedianLatency: chooseOne(random, 5*millisecond, 30*millisecond, 30*millisecond, 70*millisecond),
 		LatencySigma:  chooseOne(random, 0, 0.3, 0.8),
@@ -68,8 +70,8 @@ func drawScenario(random *rand.Rand) scenario {
 		ClientCount: chooseOne(random, 2, 4, 6),
 		KeyCount:    chooseOne(random, 1, 3, 8),
 
-		MaxThinkTime:     chooseOne(random, 100*millisecond, 400*millisecond, second),
-		Duration:         chooseOne(random, 8*second, 12*second, 20*second),
+		MaxThinkTime:     chooseOne(random, 100*millisecond, 400*millisecond, 400*millisecond, second, second),
+		Duration:         chooseOne(random, 8*second, 12*second, 16*second),
 		MaxFaultInterval: chooseOne(random, second, 3*second, 6*second),
 		MaxFaultDuration: chooseOne(random, second, 4*second, 10*second),
 	}
@@ -83,6 +85,7 @@ func drawScenario(random *rand.Rand) scenario {
 		LateCommit: drawRate(), SlowRequest: drawRate(), SlowResponse: drawRate(), Conflict: drawRate(), Throttle: drawRate(),
 		WrongDate: drawRate(), MaxDelay: s.Duration,
 	}
+	s.TruncationFaultRate = chooseOne(random, 0, 0, 0.05, 0.3)
 	s.NetworkFaults = simnetwork.Faults{Loss: 4 * drawRate(), Duplication: 4 * drawRate(), Delay: 4 * drawRate(), MaxDelay: s.Duration}
 	for _, candidate := range listFaults() {
 		if random.IntN(2) == 0 {

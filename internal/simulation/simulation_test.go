@@ -78,6 +78,6 @@ func (c *lineCounter) Write(line []byte) (int, error) {
 
 func BenchmarkSeed(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
-		_ = simulation.RunSeed(seed, nil)
+		require.NoError(b, simulation.RunSeed(seed, nil).Err)
 	}
 }

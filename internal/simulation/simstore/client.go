@@ -24,6 +24,8 @@ type Client struct {
 	Intercept func(operation Operation, key string) *Outcome
 	// RequestCounts covers this client.
 	RequestCounts RequestCounts
+	// OnResponse, if set, is called when a response that is no injected error arrives.
+	OnResponse func()
 
 	bucket    *Bucket
 	scheduler scheduler.Scheduler
@@ -135,6 +137,13 @@ func (c *Client) writeObject(ctx context.Context, operation Operation, key strin
 	})
 }
 
+func (c *Client) observeResponse() {
+	c.clock.Observe(c.bucket.drawResponseDate(), c.scheduler.Now())
+	if c.OnResponse != nil {
+		c.OnResponse()
+	}
+}
+
 func (c *Client) getOutage() Outage { return cmp.Or(c.Outage, c.bucket.Outage) }
 
 func (c *Client) chooseOutcome(operation Operation, key string) Outcome {
@@ -175,7 +184,7 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 		// Timers with equal deadlines expire in the order of their start, so the commit comes first.
 		simulation.AfterFunc(responseTime, func() {
 			if outcome.Err == nil {
-				c.clock.Observe(bucket.drawResponseDate(), c.scheduler.Now())
+				c.observeResponse()
 			}
 			responded.Open()
 		})

@@ -1,0 +1,90 @@
+package main
+
+// substitution replaces the one occurrence of original in a file under internal/.
+type substitution struct {
+	path, original, replacement string
+}
+
+// bug is a deliberate violation of the protocol.
+type bug struct {
+	name string
+	// expectedProperties is a regular expression for the checkers that may report the bug.
+	expectedProperties string
+	substitutions      []substitution
+}
+
+// A member that follows a false log shows it first in its entries or in its reads.
+const falseLog = "promise [123]"
+
+var bugs = []bug{
+	// Claims.
+	{"412-counts-as-success", "promise [12]", []substitution{{"sharedlog/claim.go",
+		"case result.err == nil:\n\t\tp.decide(", "case isAnswer:\n\t\tp.decide("}}},
+	{"unknown-outcome-counts-as-success", "promise [12]", []substitution{{"sharedlog/claim.go",
+		"case result.err == nil:\n\t\tp.decide(", "case result.err == nil || !isAnswer:\n\t\tp.decide("}}},
+	{"acknowledge-before-hole-is-filled", "promise [12]", []substitution{{"sharedlog/fetch.go",
+		"case isVacant:\n\t\tif !s.wasVacant",
+		"case isVacant && s.position < p.highestOccupied:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase isVacant:\n\t\tif !s.wasVacant"}}},
+	{"never-fill-holes", "progress", []substitution{{"sharedlog/claim.go",
+		"if !s.isPassed ||", "if true || !s.isPassed ||"}}},
+
+	// Peers.
+	{"announce-before-response", "promise [12]", []substitution{{"sharedlog/claim.go",
+		"p.broadcast(notice)", "p.broadcast(notice)\n\tp.announce(entry, readChecksum(EncodeEntry(entry, p.clusterID)))"}}},
+	{"assemble-entry-with-missing-batches", "promise 2", []substitution{
+		{"sharedlog/share.go", "if !isComplete {", "if !isComplete && false {"},
+		{"sharedlog/share.go", "== m.checksum {", "== m.checksum || !isComplete {"},
+	}},
+	{"heartbeat-serves-as-barrier", "promise [35]", []substitution{{"sharedlog/share.go",
+		"sender.canClaim = m.canClaim", "sender.canClaim = m.canClaim\n\tp.barriers.addProof(p.sealEpoch(), m.committed)"}}},
+	{"peer-batch-serves-as-token", "promise [35]", []substitution{{"sharedlog/protocol.go",
+		"if pooled.isOwn {", "if !pooled.isOwn {\n\t\t\tp.barriers.addProof(p.barriers.sealedEpoch, s.position-1)\n\t\t} else {"}}},
+
+	// Reads.
+	{"reuse-probe-sent-before-read", "promise [35]", []substitution{{"sharedlog/fetch.go",
+		"addProof(result.barrierEpoch,", "addProof(p.sealEpoch(),"}}},
+	{"reuse-token-cut-before-read", "promise [35]", []substitution{{"sharedlog/protocol.go",
+		"addProof(pooled.barrierEpoch,", "addProof(p.sealEpoch(),"}}},
+	{"read-before-barrier-is-applied", "promise 3", []substitution{{"sharedlog/barrier.go",
+		"proof.position <= p.committed && ", ""}}},
+	{"failed-probe-counts-as-404", "promise [35]", []substitution{{"sharedlog/fetch.go",
+		"errors.Is(result.err, objectstore.ErrNotFound)", "errors.Is(result.err, objectstore.ErrNotFound) || result.err != nil"}}},
+	{"read-locally-during-outage", "promise 5", []substitution{{"replica/request.go",
+		"func (r *Replica) Barrier(ctx context.Context) error {",
+		"func (r *Replica) Barrier(ctx context.Context) error {\n\tif r.isReady.Load() && !r.IsStoreReachable() {\n\t\treturn nil\n\t}"}}},
+	{"serve-before-catching-up", "promise 2", []substitution{{"replica/request.go",
+		"for !r.isReady.Load() {", "for !r.isReady.Load() && false {"}}},
+
+	// Truncation and checkpoints.
+	{"skip-retirement-check-after-pin", falseLog, []substitution{
+		{"retention/pins.go", "if isRetired {", "if isRetired = false; isRetired {"},
+	}},
+	{"use-unconfirmed-pin", falseLog, []substitution{{"retention/pins.go",
+		"return p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\treturn nil"}}},
+	{"delete-pinned-segment", falseLog, []substitution{{"retention/collector.go",
+		"if len(pins) == 0 {", "if len(pins) >= 0 {"}}},
+	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"sharedlog/fetch.go",
+		"case result.byteCount == 0:", "case result.byteCount == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
+	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"recovery/collection.go",
+		"floor := c.reconciled.GetFallback().Position", "floor := c.machine.Position()"}}},
+	{"checkpoint-without-flush", "promise 1|progress", []substitution{
+		{"mvcc/store.go", "if err := s.flushMemtables(); err != nil {\n\t\treturn err\n\t}\n\tif err := s.database.Checkpoint(", "if err := s.database.Checkpoint("},
+		{"state/machine.go", "return stored.position, stored.hash, err", "return max(stored.position, m.Position()), m.Hash(), err"},
+	}},
+
+	// Apply.
+	{"skip-batch-deduplication", "promise 4", []substitution{{"state/apply.go",
+		"batch.Sequence, batch.ExpiresAt):", "batch.Sequence, batch.ExpiresAt) && false:"}}},
+	{"skip-request-id-deduplication", "promise 4", []substitution{{"state/requests.go",
+		"if found {\n\t\treturn a.repeatResponse(", "if found && false {\n\t\treturn a.repeatResponse("}}},
+	{"ignore-failed-comparison", "promise [24]", []substitution{{"state/txn.go",
+		"q.path = append(q.path, succeeded)", "succeeded = true\n\tq.path = append(q.path, succeeded)"}}},
+
+	// Leases.
+	{"expire-lease-unconditionally", "promise 2", []substitution{{"state/leases.go",
+		" || lease.RenewedPosition > expiry.Position", ""}}},
+	{"renewal-keeps-old-timer", "lease safety", []substitution{{"lease/timers.go",
+		"if t.RenewedPosition != change.RenewedPosition {", "if t.RenewedPosition == 0 {"}}},
+	{"report-full-ttl-after-slow-renewal", "lease safety", []substitution{{"lease/expirer.go",
+		"ttl-int64(lostSeconds)", "ttl-0*int64(lostSeconds)"}}},
+}
