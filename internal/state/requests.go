@@ -196,9 +196,9 @@ func (a *applier) repeatResponse(c *command.Command, record *requestRecord) (pro
 	if err := proto.Unmarshal(record.body, response); err != nil {
 		return nil, err
 	}
-	if grant, isGrant := response.(*pb.LeaseGrantResponse); isGrant {
-		// The client starts the TTL when this response arrives.
-		a.renewLease(grant.ID)
+	// The client starts the TTL when this response arrives, so the lease must last that long.
+	if grant, isGrant := response.(*pb.LeaseGrantResponse); isGrant && a.renewLease(grant.ID) == 0 {
+		return nil, rpctypes.ErrGRPCLeaseNotFound
 	}
 	return response, nil
 }

@@ -106,3 +106,12 @@ func TestStoredResponsesOfOneEntryAreBounded(t *testing.T) {
 	assert.Equal(t, codes.AlreadyExists, status.Code(results[1].Err))
 	assert.Empty(t, h.applied.Events)
 }
+
+func TestRetriedGrantOfAnEndedLeaseReportsNoTTL(t *testing.T) {
+	h := newHarness(t)
+	grant := command.Command{RequestID: "id", LeaseGrant: &pb.LeaseGrantRequest{ID: 1, TTL: 5}}
+	results := h.applyCommands(grant, command.Command{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 1}}, grant)
+	require.NoError(t, results[0].Err)
+	assert.ErrorIs(t, results[2].Err, rpctypes.ErrGRPCLeaseNotFound)
+	assert.Zero(t, h.LeaseCount())
+}
