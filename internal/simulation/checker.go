@@ -182,6 +182,10 @@ func (c *checker) checkWrite(g *generation, start requestStart, proposal command
 		w.recorder.addCount("answer: response evicted", 1)
 		return
 	}
+	if proposal.LeaseGrant != nil && errors.Is(result.Err, rpctypes.ErrGRPCLeaseNotFound) && w.oracle.reference.leases[proposal.LeaseGrant.ID] == 0 {
+		w.recorder.addCount("answer: repeated grant of an ended lease", 1)
+		return
+	}
 	actual := effect{revision: expected.revision}
 	if response, hasHeader := result.Response.(interface{ GetHeader() *pb.ResponseHeader }); hasHeader {
 		actual = effect{revision: response.GetHeader().GetRevision(), isSuccess: true}

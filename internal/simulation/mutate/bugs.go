@@ -24,7 +24,7 @@ var bugs = []bug{
 		"case result.err == nil:\n\t\tp.decide(", "case result.err == nil || !isAnswer:\n\t\tp.decide("}}},
 	{"acknowledge-before-hole-is-filled", "promise [12]", []substitution{{"sharedlog/fetch.go",
 		"case isVacant:\n\t\tif !s.wasVacant",
-		"case isVacant && s.position < p.highestOccupied:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase isVacant:\n\t\tif !s.wasVacant"}}},
+		"case isVacant && s.position < p.frontier:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase isVacant:\n\t\tif !s.wasVacant"}}},
 	{"never-fill-holes", "progress", []substitution{{"sharedlog/claim.go",
 		"if !s.isPassed ||", "if true || !s.isPassed ||"}}},
 
