@@ -1,0 +1,182 @@
+package recovery_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/checkpoint"
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/simulation/simscheduler"
+	"github.com/nilvane/tailrace/internal/simulation/simstore"
+)
+
+const (
+	dataDirectory = "data"
+	logRetention  = 4 * time.Second
+)
+
+var identity = cluster.Identity{ClusterID: 1, SegmentSize: 8}
+
+// fixture runs replicas on simulated time.
+type fixture struct {
+	*simscheduler.Simulation
+	t          *testing.T
+	ctx        context.Context
+	bucket     *simstore.Bucket
+	members    []*testMember
+	writeCount int64
+}
+
+type testMember struct {
+	name       string
+	fs         *vfs.MemFS
+	isDiskFull atomic.Bool
+	client     *simstore.Client
+	process    *simscheduler.Process
+	log        messageLog
+	// replica is nil unless the member serves.
+	replica *replica.Replica
+	stop    func()
+}
+
+// messageLog collects log output, which Pebble's goroutines write too.
+type messageLog struct {
+	mutex sync.Mutex
+	text  strings.Builder
+}
+
+func (l *messageLog) Write(line []byte) (int, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.text.Write(line)
+}
+
+func (l *messageLog) countMessages(message string) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return strings.Count(l.text.String(), message)
+}
+
+func runFixture(t *testing.T, memberCount int, test func(f *fixture)) {
+	t.Parallel()
+	simulation := simscheduler.New(1)
+	defer simulation.Close()
+	require.NoError(t, simulation.Run(func(ctx context.Context) {
+		f := &fixture{Simulation: simulation, t: t, ctx: ctx, bucket: simstore.NewBucket(simulation)}
+		for index := range memberCount {
+			member := &testMember{name: fmt.Sprint("member-", index), fs: vfs.NewCrashableMem()}
+			f.members = append(f.members, member)
+			f.startMember(member)
+		}
+		test(f)
+		for _, member := range f.members {
+			member.stop()
+		}
+	}))
+}
+
+func (f *fixture) startMember(member *testMember) {
+	member.process = f.NewProcess(member.name)
+	member.client = f.bucket.NewClient(member.process)
+	config := replica.Config{
+		Scheduler: member.process, Store: member.client, Directory: dataDirectory, Logger: slog.New(slog.NewTextHandler(&member.log, nil)),
+		Identity: identity, MemberID: registry.DeriveMemberID(member.name), Deterministic: true,
+		Checkpoints: checkpoint.Policy{Interval: 2 * time.Second, ChunkSize: 256}, LogRetention: logRetention,
+		FS: errorfs.Wrap(member.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if member.isDiskFull.Load() && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})),
+	}
+	config.Registry = registry.New(registry.Config{
+		Scheduler: member.process, Store: member.client, Logger: config.Logger,
+		Member: registry.Member{ID: config.MemberID, Name: member.name}, LogRetention: logRetention,
+	})
+	ctx, cancel := member.process.WithCancel(f.ctx)
+	stopped := f.NewLatch()
+	member.stop = func() {
+		cancel()
+		require.NoError(f.t, stopped.Wait(f.ctx))
+	}
+	member.process.Go(func() { _ = config.Registry.Run(ctx) })
+	member.process.Go(func() {
+		err := replica.ErrRestoreRequired
+		for errors.Is(err, replica.ErrRestoreRequired) {
+			err = member.runGeneration(ctx, config)
+		}
+		require.ErrorIs(f.t, err, context.Canceled)
+		stopped.Open()
+	})
+}
+
+func (m *testMember) runGeneration(ctx context.Context, config replica.Config) error {
+	opened, err := replica.Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	m.process.Go(func() {
+		if opened.WaitReady(ctx) == nil {
+			m.replica = opened
+		}
+	})
+	err = opened.Run(ctx)
+	m.replica = nil
+	return errors.Join(err, opened.Close())
+}
+
+func (f *fixture) sleepFor(duration time.Duration) { require.NoError(f.t, f.Sleep(f.ctx, duration)) }
+
+// writeUntil writes new keys through member until condition holds.
+func (f *fixture) writeUntil(member *testMember, description string, condition func() bool) {
+	for deadline := f.Now() + 5*time.Minute; !condition(); f.sleepFor(100 * time.Millisecond) {
+		require.Less(f.t, f.Now(), deadline, "timed out waiting until %s", description)
+		if member.replica == nil {
+			continue
+		}
+		// A write with an unknown outcome is repeated with the same key.
+		if _, err := member.replica.Propose(f.ctx, newPut(fmt.Sprint("key-", f.writeCount))); err == nil {
+			f.writeCount++
+		}
+	}
+}
+
+func (f *fixture) writeFor(member *testMember, duration time.Duration) {
+	endTime := f.Now() + duration
+	f.writeUntil(member, "the duration has passed", func() bool { return f.Now() >= endTime })
+}
+
+func (f *fixture) countRetired() int { return len(f.bucket.ListKeys("retired/")) }
+
+func (f *fixture) writeUntilTruncated(member *testMember) {
+	expectedCount := f.countRetired() + 3
+	f.writeUntil(member, "the log is truncated", func() bool { return f.countRetired() >= expectedCount })
+}
+
+// requireWrites checks that member serves exactly the keys written so far.
+func (f *fixture) requireWrites(member *testMember) {
+	f.writeUntil(member, "the member serves", func() bool { return member.replica != nil })
+	f.writeFor(member, time.Second)
+	require.NoError(f.t, member.replica.Barrier(f.ctx))
+	require.Equal(f.t, f.writeCount, member.replica.State().Store().Stats().KeyCount)
+}
+
+func newPut(key string) command.Command {
+	return command.Command{Put: &pb.PutRequest{Key: []byte(key), Value: []byte("value")}}
+}
