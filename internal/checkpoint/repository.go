@@ -108,7 +108,7 @@ func (r *Repository) writeManifest(ctx context.Context, key string, manifest Man
 		return err
 	}
 	if _, err := r.readManifestCopy(ctx, key, manifest.ID); err != nil {
-		return fmt.Errorf("read back %s: %w", key, err)
+		return fmt.Errorf("%w: read back %s: %w", ErrDamaged, key, err)
 	}
 	return nil
 }

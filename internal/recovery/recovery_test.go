@@ -91,11 +91,11 @@ func delayReads(member *testMember, prefix string, delay time.Duration) {
 func TestSlowRestoreHoldsBackItsCheckpointAndLog(t *testing.T) {
 	runFixture(t, 2, func(f *fixture) {
 		writer, wiped := f.members[0], f.members[1]
-		f.writeFor(writer, 3*time.Minute)
+		f.writeFor(writer, time.Minute)
 		wiped.stop()
 		wiped.fs = vfs.NewCrashableMem()
 		f.startMember(wiped)
-		delayReads(wiped, "checkpoints/data/", 1500*time.Millisecond)
+		delayReads(wiped, "checkpoints/data/", 3*time.Second)
 		firstID := writer.replica.State().Catalog().LastID
 		f.writeUntil(writer, "the member serves", func() bool { return wiped.replica != nil })
 
