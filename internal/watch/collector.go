@@ -40,22 +40,22 @@ func (c *collector) collect(ctx context.Context, w *watcher, span revisionSpan) 
 }
 
 // add takes a matching event from the window, and reports false once the response is complete.
-func (c *collector) add(e *event) bool {
-	if c.options.excludes(e.change.Type) {
+func (c *collector) add(e entry) bool {
+	if c.options.excludes(e.event.change.Type) {
 		return true
 	}
-	if c.size >= c.hub.options.ResponseBytes && e.revision() != c.lastEventRevision {
-		c.span.last = e.revision() - 1
+	if c.size >= c.hub.options.ResponseBytes && e.revision != c.lastEventRevision {
+		c.span.last = e.revision - 1
 		return false
 	}
-	encoded, err := e.encode(c.hub.store, c.options.withPrevKV)
+	encoded, err := e.event.encode(c.hub.store, c.options.withPrevKV)
 	if err != nil {
 		c.err = err
 		return false
 	}
 	c.events = append(c.events, encoded)
 	c.size += encoded.Len()
-	c.lastEventRevision = e.revision()
+	c.lastEventRevision = e.revision
 	return true
 }
 
@@ -80,9 +80,14 @@ func (c *collector) collectHistory(ctx context.Context, keys keyRange) error {
 	}
 	c.span.last = result.NextRevision - 1
 	for _, message := range result.Events {
-		if !c.options.excludes(message.Type) {
-			c.events = append(c.events, encodeEvent(message))
+		if c.options.excludes(message.Type) {
+			continue
 		}
+		encoded, err := encodeEvent(message)
+		if err != nil {
+			return err
+		}
+		c.events = append(c.events, encoded)
 	}
 	return nil
 }

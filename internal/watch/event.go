@@ -3,6 +3,7 @@ package watch
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"weak"
@@ -10,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
@@ -38,28 +40,37 @@ func (c *encodingCache) load() *mem.SliceBuffer {
 	return nil
 }
 
-// wrapEvents allocates the events for changes in one block.
-func wrapEvents(changes []mvcc.Event) []*event {
-	block := make([]event, len(changes))
-	events := make([]*event, len(changes))
-	for index, change := range changes {
-		block[index].change = change
-		events[index] = &block[index]
+// entry holds what a search needs to know about an event. Entries and their keys are contiguous in
+// memory, because following the pointers of each event made searches mostly cache misses.
+type entry struct {
+	revision int64
+	key      string
+	event    *event
+}
+
+func newEntries(changes []mvcc.Event) []entry {
+	var buffer strings.Builder
+	for _, change := range changes {
+		buffer.Write(change.Kv.Key)
 	}
-	return events
+	keys := buffer.String()
+	events := make([]event, len(changes))
+	entries := make([]entry, len(changes))
+	for index, change := range changes {
+		events[index].change = change
+		entries[index] = entry{revision: change.Kv.ModRevision, key: keys[:len(change.Kv.Key)], event: &events[index]}
+		keys = keys[len(change.Kv.Key):]
+	}
+	return entries
 }
 
 // estimateSize returns the approximate memory of changes in bytes.
 func estimateSize(changes []mvcc.Event) (size int) {
 	for _, change := range changes {
-		size += eventOverheadBytes + change.Size()
+		size += eventOverheadBytes + len(change.Kv.Key) + change.Size()
 	}
 	return size
 }
-
-func (e *event) revision() int64 { return e.change.Kv.ModRevision }
-
-func (e *event) key() []byte { return e.change.Kv.Key }
 
 // encode returns the shared encoding of the event. As in etcd, a compacted prev_kv is omitted.
 func (e *event) encode(store *mvcc.Store, withPrevKV bool) (*mem.SliceBuffer, error) {
@@ -79,15 +90,19 @@ func (e *event) encode(store *mvcc.Store, withPrevKV bool) (*mem.SliceBuffer, er
 	if withPrevKV {
 		var err error
 		if message.PrevKv, err = store.ReadPrevious(e.change); err != nil && !errors.Is(err, mvcc.ErrCompacted) {
-			return nil, fmt.Errorf("read prev_kv for revision %d: %w", e.revision(), err)
+			return nil, fmt.Errorf("read prev_kv for revision %d: %w", e.change.Kv.ModRevision, err)
 		}
 	}
-	encoded := encodeEvent(message)
+	encoded, err := encodeEvent(message)
+	if err != nil {
+		return nil, err
+	}
 	cache.pointer.Store(new(weak.Make(encoded)))
 	return encoded, nil
 }
 
 // encodeEvent returns message as one element of the protobuf field WatchResponse.events.
-func encodeEvent(message *mvccpb.Event) *mem.SliceBuffer {
-	return new(marshal(&pb.WatchResponse{Events: []*mvccpb.Event{message}}))
+func encodeEvent(message *mvccpb.Event) (*mem.SliceBuffer, error) {
+	encoded, err := proto.Marshal(&pb.WatchResponse{Events: []*mvccpb.Event{message}})
+	return new(mem.SliceBuffer(encoded)), err
 }

@@ -132,7 +132,7 @@ func (h *Hub) runDispatcher() {
 			return change.Kv.ModRevision <= dispatchedRevision
 		})
 		if len(changes) > 0 {
-			for _, s := range h.dispatch(newSegment(wrapEvents(changes), estimateSize(changes))) {
+			for _, s := range h.dispatch(newSegment(newEntries(changes), estimateSize(changes))) {
 				notify(s.wakeup)
 			}
 		}
@@ -159,8 +159,8 @@ func (h *Hub) dispatch(batch *segment) (streams []*stream) {
 		base = newEmptyWindow(span.last)
 	}
 	for _, event := range batch.events {
-		span = revisionSpan{first: event.revision(), last: event.revision()}
-		h.index.visitContaining(event.key(), matchGroup)
+		span = revisionSpan{first: event.revision, last: event.revision}
+		h.index.visitContaining(event.key, matchGroup)
 	}
 
 	for _, g := range groups {
@@ -170,7 +170,7 @@ func (h *Hub) dispatch(batch *segment) (streams []*stream) {
 				streams = append(streams, w.stream)
 			}
 		}
-		g.matched = revisionSpan{}
+		g.lastRevision, g.matched = g.matched.last, revisionSpan{}
 	}
 	h.window.Store(base.extend(batch, h.options.WindowBytes))
 	close(previous.superseded)
@@ -181,7 +181,10 @@ func (h *Hub) addWatcher(w *watcher, keys keyRange) {
 	h.indexMutex.Lock()
 	defer h.indexMutex.Unlock()
 	h.index.add(w, keys)
-	w.stream.markPending(w, revisionSpan{first: w.startRevision, last: h.window.Load().revision})
+	if len(w.group.watchers) == 1 {
+		w.group.lastRevision = h.window.Load().revision
+	}
+	w.stream.markPending(w, revisionSpan{first: w.startRevision, last: w.group.lastRevision})
 	h.watcherCount.Add(1)
 }
 

@@ -6,6 +6,9 @@ type group struct {
 	watchers []*watcher
 	// matched covers the group's events in the batch that is being dispatched.
 	matched revisionSpan
+	// lastRevision bounds the revisions of the group's dispatched events. A watcher that resumes
+	// after it reads nothing, however wide its range and however old its start.
+	lastRevision int64
 }
 
 // index finds the groups that contain a key.
@@ -58,8 +61,8 @@ func (x *index) remove(w *watcher) {
 	}
 }
 
-func (x *index) visitContaining(key []byte, visit func(*group)) {
-	if found := x.singleKeys[string(key)]; found != nil {
+func (x *index) visitContaining(key string, visit func(*group)) {
+	if found := x.singleKeys[key]; found != nil {
 		visit(found)
 	}
 	x.intervals.visitContaining(key, visit)

@@ -94,10 +94,10 @@ func (n *intervalNode) updateSubtreeEnd() *intervalNode {
 }
 
 // visitContaining calls visit for each group whose range contains key.
-func (n *intervalNode) visitContaining(key []byte, visit func(*group)) {
+func (n *intervalNode) visitContaining(key string, visit func(*group)) {
 	for ; n != nil && isBeforeEnd(key, n.subtreeEnd); n = n.right {
 		n.left.visitContaining(key, visit)
-		if string(key) < n.keys.start {
+		if key < n.keys.start {
 			return
 		}
 		if isBeforeEnd(key, n.keys.end) {

@@ -23,19 +23,19 @@ func (r keyRange) isEmpty() bool {
 	return !r.isSingleKey() && r.end != unboundedEnd && r.start >= r.end
 }
 
-func (r keyRange) contains(key []byte) bool {
+func (r keyRange) contains(key string) bool {
 	if r.isSingleKey() {
-		return string(key) == r.start
+		return key == r.start
 	}
-	return string(key) >= r.start && isBeforeEnd(key, r.end)
+	return key >= r.start && isBeforeEnd(key, r.end)
 }
 
 func (r keyRange) compare(other keyRange) int {
 	return cmp.Or(cmp.Compare(r.start, other.start), cmp.Compare(r.end, other.end))
 }
 
-func isBeforeEnd(key []byte, end string) bool {
-	return end == unboundedEnd || string(key) < end
+func isBeforeEnd(key, end string) bool {
+	return end == unboundedEnd || key < end
 }
 
 func maxEnd(left, right string) string {

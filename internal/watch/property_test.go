@@ -47,7 +47,7 @@ func TestIndexFindsExactlyTheContainingRanges(t *testing.T) {
 					expected = append(expected, w.id)
 				}
 			}
-			x.visitContaining([]byte(key), func(g *group) {
+			x.visitContaining(key, func(g *group) {
 				for _, w := range g.watchers {
 					actual = append(actual, w.id)
 				}
@@ -67,13 +67,13 @@ func TestWindowHoldsBoundedContiguousSuffix(t *testing.T) {
 			for index := range changes {
 				changes[index].Kv = &mvccpb.KeyValue{ModRevision: current.revision + int64(index) + 1}
 			}
-			current = current.extend(newSegment(wrapEvents(changes), estimateSize(changes)), maxBytes)
+			current = current.extend(newSegment(newEntries(changes), estimateSize(changes)), maxBytes)
 			require.Less(t, current.size-current.segments[0].size, maxBytes)
 		}
 		var revisions, expected []int64
 		for _, s := range current.segments {
 			for _, e := range s.events {
-				revisions = append(revisions, e.revision())
+				revisions = append(revisions, e.revision)
 			}
 		}
 		for revision := current.firstRevision; revision <= current.revision; revision++ {
@@ -132,7 +132,8 @@ func (m *model) applyBatch(t *rapid.T) {
 }
 
 func (m *model) createWatcher(t *rapid.T) {
-	keys := rangeGenerator.Draw(t, "range")
+	// Some ranges repeat often, so that watchers join existing groups.
+	keys := rapid.OneOf(rangeGenerator, rapid.SampledFrom([]keyRange{{start: "ab"}, {start: "c", end: "d"}})).Draw(t, "range")
 	request := &pb.WatchCreateRequest{
 		Key:            []byte(keys.start),
 		RangeEnd:       []byte(keys.end),

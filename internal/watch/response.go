@@ -1,11 +1,9 @@
 package watch
 
 import (
-	"fmt"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // invalidWatchID marks a refused create request, and a progress response for the whole stream.
@@ -33,16 +31,20 @@ type Response struct {
 // Encode returns the protobuf encoding of the response. Protobuf messages concatenate, so the
 // result is a new envelope followed by references to each event's shared encoding.
 func (r *Response) Encode(header *pb.ResponseHeader) mem.BufferSlice {
+	// The envelope is encoded for every watcher, and proto.Marshal takes longer.
+	envelope := make([]byte, 0, envelopeBytes+len(r.cancelReason))
+	envelope = append(protowire.AppendTag(envelope, 1, protowire.BytesType), 0)
+	envelope = appendVarintFields(envelope, 1, header.ClusterId, header.MemberId, uint64(header.Revision), header.RaftTerm)
+	envelope[1] = byte(len(envelope) - 2) // The header has at most 44 bytes, so its length is a one-byte varint.
+	envelope = appendVarintFields(envelope, 2,
+		uint64(r.watchID), protowire.EncodeBool(r.created), protowire.EncodeBool(r.canceled), uint64(r.compactRevision))
+	if r.cancelReason != "" {
+		envelope = protowire.AppendString(protowire.AppendTag(envelope, 6, protowire.BytesType), r.cancelReason)
+	}
+	envelope = appendVarintFields(envelope, 7, protowire.EncodeBool(r.fragment))
+
 	buffers := make(mem.BufferSlice, 1, 1+len(r.events))
-	buffers[0] = marshal(&pb.WatchResponse{
-		Header:          header,
-		WatchId:         r.watchID,
-		Created:         r.created,
-		Canceled:        r.canceled,
-		CompactRevision: r.compactRevision,
-		CancelReason:    r.cancelReason,
-		Fragment:        r.fragment,
-	})
+	buffers[0] = mem.SliceBuffer(envelope)
 	return append(buffers, r.events...)
 }
 
@@ -58,12 +60,13 @@ func countFragmentEvents(events mem.BufferSlice, maxBytes int) int {
 	return len(events)
 }
 
-// marshal panics on an error: the only possible one is invalid UTF-8 in the cancel reason,
-// which stream.refuse replaces.
-func marshal(response *pb.WatchResponse) mem.SliceBuffer {
-	encoded, err := proto.Marshal(response)
-	if err != nil {
-		panic(fmt.Sprintf("marshal WatchResponse: %v", err))
+// appendVarintFields appends the non-zero values as consecutive fields, starting at firstNumber.
+func appendVarintFields(buffer []byte, firstNumber protowire.Number, values ...uint64) []byte {
+	for index, value := range values {
+		if value != 0 {
+			buffer = protowire.AppendTag(buffer, firstNumber+protowire.Number(index), protowire.VarintType)
+			buffer = protowire.AppendVarint(buffer, value)
+		}
 	}
-	return encoded
+	return buffer
 }

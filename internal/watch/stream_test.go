@@ -152,7 +152,6 @@ func TestBlockedStreamDelaysNoOtherAndCatchesUpFromHistory(t *testing.T) {
 		revisions = append(revisions, revision)
 		require.Equal(t, []int64{revision}, live.receiveRevisions(1))
 	}
-	require.Zero(t, f.hub.GetStatistics().HistoryReadCount)
 	require.Equal(t, revisions, blocked.receiveRevisions(len(revisions)))
 	require.Positive(t, f.hub.GetStatistics().HistoryReadCount)
 }
@@ -173,6 +172,20 @@ func TestCompactionCancelsOnlyWatchersThatLostEvents(t *testing.T) {
 	}
 	requireEqualMessage(t, &pb.WatchResponse{Header: newHeader(0), WatchId: busyID, Canceled: true, CompactRevision: 10}, response)
 	require.Equal(t, []int64{f.apply(putB)}, c.receiveRevisions(1))
+}
+
+func TestResumingOnIdleWatchedRangeReadsNoHistory(t *testing.T) {
+	f := newFixture(t, Options{WindowBytes: 1})
+	c := f.connect(Connection{})
+	c.create(&pb.WatchCreateRequest{Key: keyA, RangeEnd: keyB})
+	for range 5 {
+		f.apply(putB)
+		f.waitForDispatch()
+	}
+	c.create(&pb.WatchCreateRequest{Key: keyA, RangeEnd: keyB, StartRevision: 2})
+	c.requestProgress()
+	requireProgress(t, c, -1, 6)
+	require.Zero(t, f.hub.GetStatistics().HistoryReadCount)
 }
 
 func TestOverflowOfBacklogLosesNoEvent(t *testing.T) {

@@ -1,10 +1,10 @@
 package watch
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 )
 
@@ -19,17 +19,17 @@ const (
 
 // segment holds the events of consecutive whole revisions, in order. It is immutable.
 type segment struct {
-	events    []*event
+	events    []entry
 	revisions revisionSpan
 	size      int
 	// getKeyOrder returns the indexes of events, sorted by key and then by index.
 	getKeyOrder func() []int32
 }
 
-func newSegment(events []*event, size int) *segment {
+func newSegment(events []entry, size int) *segment {
 	return &segment{
 		events:    events,
-		revisions: revisionSpan{first: events[0].revision(), last: events[len(events)-1].revision()},
+		revisions: revisionSpan{first: events[0].revision, last: events[len(events)-1].revision},
 		size:      size,
 		getKeyOrder: sync.OnceValue(func() []int32 {
 			order := make([]int32, len(events))
@@ -37,7 +37,7 @@ func newSegment(events []*event, size int) *segment {
 				order[index] = int32(index)
 			}
 			slices.SortFunc(order, func(left, right int32) int {
-				return cmp.Or(bytes.Compare(events[left].key(), events[right].key()), cmp.Compare(left, right))
+				return cmp.Or(strings.Compare(events[left].key, events[right].key), cmp.Compare(left, right))
 			})
 			return order
 		}),
@@ -52,7 +52,7 @@ func (s *segment) findRevision(revision int64) int {
 	case revision > s.revisions.last:
 		return len(s.events)
 	}
-	return sort.Search(len(s.events), func(index int) bool { return s.events[index].revision() >= revision })
+	return sort.Search(len(s.events), func(index int) bool { return s.events[index].revision >= revision })
 }
 
 // collect passes the events within keys and c.span to c, in order. It returns false once c is full.
@@ -72,7 +72,7 @@ func (s *segment) collect(keys keyRange, c *collector) bool {
 		}
 	}
 	for _, event := range s.events[begin:end] {
-		if keys.contains(event.key()) && !c.add(event) {
+		if keys.contains(event.key) && !c.add(event) {
 			return false
 		}
 	}
@@ -82,9 +82,9 @@ func (s *segment) collect(keys keyRange, c *collector) bool {
 // findKeys returns the indexes of the events within keys, in key order.
 func (s *segment) findKeys(keys keyRange) []int32 {
 	order := s.getKeyOrder()
-	isAtOrAfterStart := func(index int) bool { return string(s.events[order[index]].key()) >= keys.start }
+	isAtOrAfterStart := func(index int) bool { return s.events[order[index]].key >= keys.start }
 	order = order[sort.Search(len(order), isAtOrAfterStart):]
-	isAfterEnd := func(index int) bool { return !keys.contains(s.events[order[index]].key()) }
+	isAfterEnd := func(index int) bool { return !keys.contains(s.events[order[index]].key) }
 	if len(order) == 0 || isAfterEnd(0) {
 		return nil
 	}
@@ -136,7 +136,7 @@ func (w *window) mergeTrailingSegments(maxBytes int) {
 	if len(trailing) < mergeSegmentCount && eventCount < mergeEventCount && size < maxBytes/8 {
 		return
 	}
-	events := make([]*event, 0, eventCount)
+	events := make([]entry, 0, eventCount)
 	for _, s := range trailing {
 		events = append(events, s.events...)
 	}

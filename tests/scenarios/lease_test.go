@@ -2,11 +2,13 @@ package scenarios_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -107,10 +109,13 @@ func TestMassExpiry(t *testing.T) {
 	var writers errgroup.Group
 	writers.SetLimit(500)
 	for index := range leaseCount {
-		writers.Go(func() error {
-			lease, err := client.Grant(ctx, int64(shortTTL.Seconds()))
-			if err == nil {
-				_, err = client.Put(ctx, formatKey("small/", index), "v", clientv3.WithLease(lease.ID))
+		writers.Go(func() (err error) {
+			// On a loaded machine the lease may expire before the put.
+			for err = rpctypes.ErrLeaseNotFound; errors.Is(err, rpctypes.ErrLeaseNotFound); {
+				var lease *clientv3.LeaseGrantResponse
+				if lease, err = client.Grant(ctx, int64(shortTTL.Seconds())); err == nil {
+					_, err = client.Put(ctx, formatKey("small/", index), "v", clientv3.WithLease(lease.ID))
+				}
 			}
 			return err
 		})
@@ -119,7 +124,12 @@ func TestMassExpiry(t *testing.T) {
 
 	lease, err := client.Grant(ctx, int64(shortTTL.Seconds()))
 	require.NoError(t, err)
+	renewalCtx, stopRenewal := context.WithCancel(ctx)
+	defer stopRenewal()
+	_, err = client.KeepAlive(renewalCtx, lease.ID)
+	require.NoError(t, err)
 	putKeys(ctx, t, client, "large/", keyCount, "v", clientv3.WithLease(lease.ID))
+	stopRenewal()
 	events := receiveEvents(t, client.Watch(ctx, "large/", clientv3.WithPrefix(), clientv3.WithRev(1)), 2*keyCount)[keyCount:]
 	for index, event := range events {
 		require.Equal(t, mvccpb.Event_DELETE, event.Type)

@@ -1,0 +1,36 @@
+package watch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+)
+
+func TestEnvelopeEqualsProtobufEncoding(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		message := &pb.WatchResponse{
+			Header: &pb.ResponseHeader{
+				ClusterId: rapid.Uint64().Draw(t, "clusterID"),
+				MemberId:  rapid.Uint64().Draw(t, "memberID"),
+				Revision:  rapid.Int64().Draw(t, "revision"),
+				RaftTerm:  rapid.Uint64().Draw(t, "term"),
+			},
+			WatchId:         rapid.Int64().Draw(t, "watchID"),
+			Created:         rapid.Bool().Draw(t, "created"),
+			Canceled:        rapid.Bool().Draw(t, "canceled"),
+			CompactRevision: rapid.Int64().Draw(t, "compactRevision"),
+			CancelReason:    rapid.String().Draw(t, "cancelReason"),
+			Fragment:        rapid.Bool().Draw(t, "fragment"),
+		}
+		response := Response{
+			watchID: message.WatchId, created: message.Created, canceled: message.Canceled,
+			compactRevision: message.CompactRevision, cancelReason: message.CancelReason, fragment: message.Fragment,
+		}
+		expected, err := proto.Marshal(message)
+		require.NoError(t, err)
+		require.Equal(t, expected, response.Encode(message.Header).Materialize())
+	})
+}
