@@ -31,6 +31,10 @@ const (
 	DefaultMaxAttempts    = 8
 )
 
+// windowBytes is a static flow-control window. It turns off gRPC's bandwidth
+// pings, which double a member's system calls. See journal/client-listener.md.
+const windowBytes = 4 << 20
+
 // Options configures DialOptions. The zero value is valid.
 type Options struct {
 	// AttemptTimeout limits the first attempt of a KV or Lease call. It doubles
@@ -51,6 +55,8 @@ func DialOptions(options Options) []grpc.DialOption {
 	return []grpc.DialOption{
 		grpc.WithChainUnaryInterceptor(revisions.interceptUnary, retries.interceptUnary),
 		grpc.WithChainStreamInterceptor(revisions.interceptStream),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
 		// clientv3's resolver would otherwise select plain round robin.
 		grpc.WithDisableServiceConfig(),
 		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig":[{"` + balancerName + `":{}}]}`),

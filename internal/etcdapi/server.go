@@ -35,6 +35,7 @@ const (
 	connectionWindowBytes = 4 << 20
 	// streamWorkerCount goroutines keep their grown stacks between calls. A call
 	// occupies its worker while it waits for the store, so many are needed.
+	// See journal/client-listener.md for what this and the windows gain.
 	streamWorkerCount = 4096
 	monitorInterval   = 100 * time.Millisecond
 )
