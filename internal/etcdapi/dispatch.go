@@ -63,6 +63,7 @@ func measureUnary(handler grpc.MethodHandler, metrics *methodMetrics) grpc.Metho
 	}
 }
 
+// wrapShortCall calls runShortCall directly, so that its closure stays on the stack.
 func (s *Server) wrapShortCall(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
 		err = s.runShortCall(ctx, func(ctx context.Context) error {

@@ -42,6 +42,17 @@ func TestGatewayUnaryCalls(t *testing.T) {
 	require.JSONEq(t, `{"etcdserver":"3.7.4","etcdcluster":"3.7.0","storage":"3.7.0"}`, version)
 }
 
+func TestMetricsPortServesNoAPI(t *testing.T) {
+	f := startFixture(t)
+	// --listen-metrics-urls does not report its port, so open one in the same way.
+	address := requireOK(f.listener.monitoring.Listen("127.0.0.1:0", nil))(t)
+	f.url = "http://" + address.String()
+	for path, expected := range map[string]int{"/metrics": 200, "/readyz": 200, "/health": 200, "/v3/kv/range": 404} {
+		require.Equal(t, expected, f.getStatusCode(path), path)
+	}
+	require.Error(t, <-startPut(t, f.dial()))
+}
+
 func TestGatewayHeaders(t *testing.T) {
 	f := startFixture(t)
 	for range 2 {

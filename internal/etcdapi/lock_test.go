@@ -78,6 +78,17 @@ func TestCancelledLockRemovesOnlyItsOwnCandidate(t *testing.T) {
 	require.NoError(t, <-retry)
 }
 
+func TestCancelledLockKeepsOnlyEarlierOwnership(t *testing.T) {
+	f := startLockFixture(t)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for name, expectedCount := range map[string]int64{"lock": 1, "free": 0} {
+		_, _, err := f.server.acquireOwnership(cancelled, []byte(name), 1, nil)
+		require.Equal(t, expectedCount == 1, err == nil, name)
+		require.Equal(t, expectedCount, requireOK(f.client.Get(t.Context(), name+"/1"))(t).Count, name)
+	}
+}
+
 func TestElection(t *testing.T) {
 	f, ctx, name := startFixture(t), t.Context(), []byte("election")
 	elections := concurrencypb.NewElectionClient(f.dial())
