@@ -13,10 +13,6 @@ import (
 	"github.com/nilvane/tailrace/internal/workload"
 )
 
-// benchGCPercent lets the heap grow to --memory-limit, because each collection
-// scans every connection's stacks and delays arrivals.
-const benchGCPercent = 5000
-
 func init() { registerCommand(newBenchCommand) }
 
 func newBenchCommand() *cobra.Command {
@@ -65,8 +61,9 @@ func newBenchRunCommand(name, summary string, flags *benchFlags) *cobra.Command 
 		if err != nil {
 			return err
 		}
+		// A collection scans every connection's stacks and stalls the load, so only the limit starts one.
 		debug.SetMemoryLimit(memoryLimit)
-		debug.SetGCPercent(benchGCPercent)
+		debug.SetGCPercent(-1)
 		return emitReport(command, *reportPath, func() (*workload.Report, error) {
 			return workload.Run(command.Context(), config, command.ErrOrStderr())
 		})

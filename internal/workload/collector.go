@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"syscall"
 	"time"
@@ -41,12 +42,15 @@ func (r *run) measureLoad(ctx context.Context) Shard {
 		r.schedulingLag.drainSamples()
 	}
 	r.sleepUntil(ctx, 0)
-	initialCPUTime := getCPUTime()
+	initialCPUTime, gcCount := getCPUTime(), getGCCount()
 	var recent [classCount]Interval
 	for ; shard.Seconds < int(r.config.Duration.Seconds()) && collectorContext.Err() == nil; shard.Seconds++ {
 		r.sleepUntil(collectorContext, time.Duration(shard.Seconds+1)*time.Second)
 		for class, interval := range r.closeInterval(true) {
 			recent[class].merge(interval)
+		}
+		if count := getGCCount(); count != gcCount {
+			gcCount, shard.GCSeconds = count, append(shard.GCSeconds, shard.Seconds)
 		}
 		if (shard.Seconds+1)%progressPeriodSeconds == 0 {
 			r.printRecent(shard.Seconds+1, &recent)
@@ -110,4 +114,10 @@ func getCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func getGCCount() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }

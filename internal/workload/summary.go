@@ -43,6 +43,8 @@ type Summary struct {
 	SchedulingLagP99 float64 `json:"scheduling_lag_p99_ms"`
 	SchedulingLagMax float64 `json:"scheduling_lag_max_ms"`
 	GeneratorCores   float64 `json:"generator_cores"`
+	// GeneratorGCSeconds lists the seconds in which a shard finished a garbage collection.
+	GeneratorGCSeconds []int `json:"generator_gc_seconds,omitempty"`
 	// GeneratorUtilization is the share of its cores that the busiest shard used.
 	GeneratorUtilization float64       `json:"generator_utilization"`
 	Servers              []ServerUsage `json:"servers,omitempty"`
@@ -130,10 +132,12 @@ func summarizeShards(shards []Shard) Summary {
 		cores := shard.CPUSeconds / float64(max(shard.Seconds, 1))
 		summary.GeneratorCores += cores
 		summary.GeneratorUtilization = max(summary.GeneratorUtilization, cores/float64(max(shard.CoreCount, 1)))
+		summary.GeneratorGCSeconds = append(summary.GeneratorGCSeconds, shard.GCSeconds...)
 		lag.merge(shard.SchedulingLag)
 		cohorts = append(cohorts, shard.Cohorts...)
 	}
 	summary.SchedulingLagP99, summary.SchedulingLagMax = lag.getQuantile(0.99), lag.getQuantile(1)
+	slices.Sort(summary.GeneratorGCSeconds)
 	summary.addCohorts(cohorts)
 
 	var requestRate float64

@@ -48,8 +48,8 @@ func (s *Summary) FormatTable() string {
 	if count := len(s.SlowSeconds); count > 0 {
 		printLine("slow seconds: %d, from second %d to second %d", count, s.SlowSeconds[0], s.SlowSeconds[count-1])
 	}
-	printLine("generator: %.1f cores, busiest shard at %.0f%%; scheduling lag p99 %.1f ms, max %.1f ms",
-		s.GeneratorCores, 100*s.GeneratorUtilization, s.SchedulingLagP99, s.SchedulingLagMax)
+	printLine("generator: %.1f cores, busiest shard at %.0f%%; scheduling lag p99 %.1f ms, max %.1f ms; %d garbage collections",
+		s.GeneratorCores, 100*s.GeneratorUtilization, s.SchedulingLagP99, s.SchedulingLagMax, len(s.GeneratorGCSeconds))
 	if s.ServerCores > 0 {
 		var residentBytes float64
 		measuredCount := 0
