@@ -16,9 +16,9 @@ for a deleted position, or take a 404 for the tail.
 
 ## Decisions
 
-- **A failed pin attempt is deleted with the segment's valid pin**, not at once. Its PUT may still be in
-  flight, and a DELETE that overtakes it would leave a pin with no owner. A PUT that is later still costs
-  one segment of tombstones, never safety.
+- **A failed pin attempt is deleted again with every release for 10 minutes**, in the same request. The
+  first version deleted it once, so a PUT that landed after that DELETE left a pin with no owner. A PUT
+  that is later still costs one segment of tombstones, never safety.
 - **A pin that cannot be recorded on the local disk is taken anyway.** The record only saves tombstones.
 - **The data directory is locked before recorded pins are read**, or a second process on the same
   directory would release the pins of the first.

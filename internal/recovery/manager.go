@@ -166,8 +166,17 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 	group, ctx := scheduler.NewGroup(ctx, m.config.Scheduler)
 	group.Go(func() error { return m.pins.Run(ctx) })
 	group.Go(func() error { return m.runFlushes(ctx) })
+	replayContext, stopReports := m.config.Scheduler.WithCancel(ctx)
 	group.Go(func() error {
-		if err := replica.WaitReady(ctx); err != nil {
+		for m.config.Scheduler.Sleep(replayContext, progressLogPeriod) == nil {
+			m.config.Logger.Info("replaying the log", "position", m.machine.Position(), "log_time", time.UnixMilli(m.machine.LogTime()).UTC())
+		}
+		return nil
+	})
+	group.Go(func() error {
+		err := replica.WaitReady(ctx)
+		stopReports()
+		if err != nil {
 			return err
 		}
 		m.updateProgress(func(progress *registry.Progress) { progress.IsReady = true })

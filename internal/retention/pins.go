@@ -26,6 +26,9 @@ const (
 	retiredPrefix = "retired/"
 	// pinTimeout is short, because the log waits once it reaches the segment.
 	pinTimeout = time.Second
+	// latePutHorizon is how long the key of a failed PUT is deleted again with
+	// each release. A PUT that is later still costs one segment of tombstones.
+	latePutHorizon = 10 * time.Minute
 )
 
 func formatRetiredKey(segment uint64) string { return fmt.Sprintf("%s%020d", retiredPrefix, segment) }
@@ -66,6 +69,10 @@ type Pins struct {
 	mutex        sync.Mutex
 	heldKeys     map[uint64][]string
 	releasedKeys []string
+	// failureTimes holds the keys whose PUT may yet take effect.
+	failureTimes map[string]time.Duration
+	// repeatedKeys are those of them that were deleted before.
+	repeatedKeys []string
 }
 
 // OpenPins queues the pins that an earlier process recorded, for Run to delete.
@@ -79,10 +86,11 @@ func OpenPins(config PinsConfig) (*Pins, error) {
 	}
 	slices.Sort(names)
 	pins := &Pins{
-		config:   config,
-		store:    retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: pinTimeout},
-		released: config.Scheduler.NewSignal(),
-		heldKeys: map[uint64][]string{},
+		config:       config,
+		store:        retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: pinTimeout},
+		released:     config.Scheduler.NewSignal(),
+		heldKeys:     map[uint64][]string{},
+		failureTimes: map[string]time.Duration{},
 	}
 	for _, name := range names {
 		if segment, id, isPin := strings.Cut(name, "-"); isPin {
@@ -101,12 +109,14 @@ func (p *Pins) Acquire(ctx context.Context, segment uint64) (bool, error) {
 			// An unrecorded pin costs only tombstones, and only after a crash.
 			p.config.Logger.Warn("cannot record a pin in the data directory", "key", key, "error", err)
 		}
-		// A failed attempt is deleted with the segment's valid pin, which
-		// leaves its PUT the most time to take effect first.
+		err := p.config.Store.Put(ctx, key, nil)
 		p.mutex.Lock()
+		defer p.mutex.Unlock()
 		p.heldKeys[segment] = append(p.heldKeys[segment], key)
-		p.mutex.Unlock()
-		return p.config.Store.Put(ctx, key, nil)
+		if err != nil {
+			p.failureTimes[key] = p.config.Scheduler.Now()
+		}
+		return err
 	})
 	if err != nil {
 		return false, err
@@ -156,17 +166,26 @@ func (p *Pins) ReleaseAll(ctx context.Context) error {
 
 func (p *Pins) deleteReleased(ctx context.Context) error {
 	p.mutex.Lock()
-	keys := slices.Clone(p.releasedKeys)
+	releasedCount, keys := len(p.releasedKeys), slices.Concat(p.releasedKeys, p.repeatedKeys)
 	p.mutex.Unlock()
 	if err := p.store.Delete(ctx, keys...); err != nil {
 		return err
 	}
+	var finishedKeys []string
+	p.mutex.Lock()
+	p.releasedKeys, p.repeatedKeys = p.releasedKeys[releasedCount:], nil
 	for _, key := range keys {
+		if failureTime, hasFailed := p.failureTimes[key]; hasFailed && p.config.Scheduler.Now()-failureTime < latePutHorizon {
+			p.repeatedKeys = append(p.repeatedKeys, key)
+		} else {
+			delete(p.failureTimes, key)
+			finishedKeys = append(finishedKeys, key)
+		}
+	}
+	p.mutex.Unlock()
+	for _, key := range finishedKeys {
 		_ = p.config.FS.Remove(p.getRecordPath(key)) // A remaining record only repeats the DELETE.
 	}
-	p.mutex.Lock()
-	p.releasedKeys = p.releasedKeys[len(keys):]
-	p.mutex.Unlock()
 	return nil
 }
 

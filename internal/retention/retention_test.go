@@ -137,6 +137,23 @@ func TestReleaseAllDeletesFailedAttemptsToo(t *testing.T) {
 	})
 }
 
+func TestPinThatLandsAfterItsReleaseIsDeletedAgain(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		f.client.Intercept = func(simstore.Operation, string) *simstore.Outcome {
+			f.client.Intercept = nil
+			return &simstore.Outcome{Err: simstore.ErrConnectionReset, CommitDelay: time.Minute}
+		}
+		pins := f.openPins(vfs.NewMem())
+		f.simulation.Go(func() { _ = pins.Run(ctx) })
+		for segment, expectedCount := range []int{1, 0} {
+			require.True(t, f.acquirePin(ctx, pins, uint64(segment)))
+			pins.Release(uint64(segment))
+			f.sleepFor(ctx, 2*time.Minute)
+			assert.Len(t, f.bucket.ListKeys(pinPrefix), expectedCount)
+		}
+	})
+}
+
 func TestNewCollectorSkipsRetiredSegmentsInFewRequests(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		const segmentCount = 10_000

@@ -50,7 +50,7 @@ func TestMemberPausedAcrossTruncationRestores(t *testing.T) {
 	assert.Contains(t, paused.ReadLog(), restoredMessage)
 	f.waitUntil("the start of the log is swept", func() bool {
 		position, _ := sharedlog.ParseKey(f.listObjects(sharedlog.KeyPrefix)[0].Key)
-		return position/segmentSize > lastPinnedSegment/2
+		return position/segmentSize > lastPinnedSegment
 	})
 }
 
