@@ -34,6 +34,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.Directory, "data-dir", "tailrace-data", "`directory` for the store, the members and their logs")
 	flags.IntVar(&options.ClientPort, "client-port", 2379, "client `port` of member 0; member i listens on this port + i")
 	flags.IntVar(&options.StorePort, "store-port", 0, "`port` of the store (default: a free one)")
+	settings := addSettingsFlags(flags, true)
 
 	// Each behaviour flag of `tailrace store` appears here with a prefix.
 	storeFlagSet := pflag.NewFlagSet("store", pflag.ContinueOnError)
@@ -46,6 +47,9 @@ func newDevCommand() *cobra.Command {
 
 	command.RunE = func(command *cobra.Command, serveFlags []string) (err error) {
 		if _, err := behaviour.buildFaults(); err != nil {
+			return err
+		}
+		if options.Settings, err = settings.buildInitialSettings(); err != nil {
 			return err
 		}
 		storeFlagSet.VisitAll(func(flag *pflag.Flag) {

@@ -19,10 +19,14 @@ func newInitCommand() *cobra.Command {
 	}
 	flags := addStoreFlags(command)
 	segmentSize := command.Flags().Uint64("segment-size", cluster.DefaultSegmentSize, "log `positions` per unit of truncation; cannot be changed later")
+	settings := addSettingsFlags(command.Flags(), true)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
 		identity, err := cluster.NewIdentity(*segmentSize)
 		if err != nil {
+			return err
+		}
+		if identity.InitialSettings, err = settings.buildInitialSettings(); err != nil {
 			return err
 		}
 		store, err := flags.openStore(ctx)

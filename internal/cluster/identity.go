@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -42,6 +43,8 @@ type Identity struct {
 	ClusterID uint64 `json:"cluster_id,string"`
 	// SegmentSize is the number of log positions that are pinned and retired together.
 	SegmentSize uint64 `json:"segment_size"`
+	// InitialSettings apply until the log changes them. The zero value selects the defaults.
+	InitialSettings command.Settings `json:"initial_settings,omitzero"`
 	// PeerCA signs the certificates of peer links.
 	PeerCA Authority `json:"peer_ca"`
 }
@@ -67,6 +70,11 @@ func (i Identity) validate() error {
 	}
 	if i.SegmentSize < minSegmentSize || i.SegmentSize > maxSegmentSize {
 		return fmt.Errorf("segment size %d is outside %d to %d", i.SegmentSize, minSegmentSize, maxSegmentSize)
+	}
+	if i.InitialSettings != (command.Settings{}) {
+		if err := command.ValidateSettings(i.InitialSettings); err != nil {
+			return err
+		}
 	}
 	_, err := i.PeerCA.parse()
 	return err

@@ -37,6 +37,9 @@ type Command struct {
 	LeaseTick   *LeaseTick
 	Settings    *Settings
 	Checkpoint  *catalog.Operation
+
+	// ExpectedSettings, unless zero, makes Settings apply only if it replaces these.
+	ExpectedSettings Settings
 }
 
 // LeaseExpire revokes those of the leases that were not renewed after Position.
@@ -60,14 +63,14 @@ const FeatureVersion = 1
 
 // Settings holds every parameter that affects apply. As a command it replaces them all.
 type Settings struct {
-	FeatureVersion uint64
+	FeatureVersion uint64 `json:"feature_version"`
 	// AutoCompaction compacts history that is older than HistoryRetention
 	// while there is more than HistoryBytes of it.
-	AutoCompaction   bool
-	HistoryRetention time.Duration
-	HistoryBytes     int64
+	AutoCompaction   bool          `json:"auto_compaction"`
+	HistoryRetention time.Duration `json:"history_retention_nanoseconds"`
+	HistoryBytes     int64         `json:"history_bytes"`
 	// QuotaBytes limits live data, history, leases and remembered request IDs together.
-	QuotaBytes int64
+	QuotaBytes int64 `json:"quota_bytes"`
 }
 
 // DefaultSettings returns the settings of a new cluster. They are part of the

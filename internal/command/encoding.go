@@ -82,6 +82,7 @@ func (c *Command) EncodePayload(w *codec.Writer) {
 		w.WriteUint(uint64(c.LeaseTick.ElapsedMillis))
 	case KindSettings:
 		c.Settings.Encode(w)
+		c.ExpectedSettings.Encode(w)
 	case KindCheckpoint:
 		w.WriteBytes(c.Checkpoint.Encode())
 	case KindInvalid:
@@ -122,7 +123,7 @@ func Decode(data []byte) (Command, error) {
 	case KindLeaseTick:
 		c.LeaseTick = &LeaseTick{Sequence: r.ReadUint(), ElapsedMillis: uint32(r.ReadUint())}
 	case KindSettings:
-		c.Settings = new(DecodeSettings(r))
+		c.Settings, c.ExpectedSettings = new(DecodeSettings(r)), DecodeSettings(r)
 	case KindCheckpoint:
 		operation, err := catalog.DecodeOperation(r.ReadBytes())
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -68,7 +69,7 @@ func OpenStore(ctx context.Context, endpoint, storeURL, accessKey string) (*obje
 }
 
 // InitializeStore is `tailrace init` for the store at endpoint.
-func InitializeStore(ctx context.Context, endpoint string, segmentSize uint64) error {
+func InitializeStore(ctx context.Context, endpoint string, segmentSize uint64, settings command.Settings) error {
 	store, err := OpenStore(ctx, endpoint, StoreURL, AccessKey)
 	if err != nil {
 		return err
@@ -77,5 +78,6 @@ func InitializeStore(ctx context.Context, endpoint string, segmentSize uint64) e
 	if err != nil {
 		return err
 	}
+	identity.InitialSettings = settings
 	return cluster.Initialize(ctx, store, identity)
 }

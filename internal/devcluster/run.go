@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/devstore"
 )
 
@@ -34,6 +35,8 @@ type Options struct {
 	StorePort  int
 	StoreFlags []string
 	ServeFlags []string
+	// Settings apply if Directory holds no cluster yet.
+	Settings command.Settings
 	// Output receives the table of processes once all members serve.
 	Output io.Writer
 }
@@ -91,7 +94,7 @@ func Run(ctx context.Context, options Options) error {
 	defer memberSupervisor.stopProcesses()
 
 	fmt.Fprintf(options.Output, "Starting a store and %d members; logs are in %s\n", options.MemberCount, filepath.Dir(layout.GetLogPath(storeName)))
-	store, err := startStore(ctx, storeSupervisor, storeAddress, options.StoreFlags)
+	store, err := startStore(ctx, storeSupervisor, storeAddress, options)
 	var members []*Process
 	if err == nil {
 		members, err = startMembers(ctx, memberSupervisor, options)
@@ -106,12 +109,12 @@ func Run(ctx context.Context, options Options) error {
 	return nil
 }
 
-func startStore(ctx context.Context, supervisor *supervisor, address string, flags []string) (*Process, error) {
+func startStore(ctx context.Context, supervisor *supervisor, address string, options Options) (*Process, error) {
 	layout := supervisor.layout
 	process, err := supervisor.superviseProcess(ProcessSpec{
 		Name:       storeName,
 		Executable: layout.Executable,
-		Arguments:  append([]string{"store", "--data-dir", layout.GetDataDirectory(storeName), "--listen", address, "--bucket", Bucket}, flags...),
+		Arguments:  append([]string{"store", "--data-dir", layout.GetDataDirectory(storeName), "--listen", address, "--bucket", Bucket}, options.StoreFlags...),
 		LogPath:    layout.GetLogPath(storeName),
 		ReadyURL:   layout.StoreEndpoint + devstore.StatsPath,
 	})
@@ -121,8 +124,11 @@ func startStore(ctx context.Context, supervisor *supervisor, address string, fla
 	if err := process.WaitReady(ctx); err != nil {
 		return nil, err
 	}
-	if err := InitializeStore(ctx, layout.StoreEndpoint, cluster.DefaultSegmentSize); !errors.Is(err, cluster.ErrAlreadyInitialized) {
+	if err := InitializeStore(ctx, layout.StoreEndpoint, cluster.DefaultSegmentSize, options.Settings); !errors.Is(err, cluster.ErrAlreadyInitialized) {
 		return process, err
+	}
+	if options.Settings != command.DefaultSettings() {
+		fmt.Fprintf(options.Output, "%s already holds a cluster, which keeps its settings; `tailrace settings` changes them\n", options.Directory)
 	}
 	return process, nil
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/etcdapi/adminpb"
 	"github.com/nilvane/tailrace/internal/etcdapi/clientport"
 	"github.com/nilvane/tailrace/internal/etcdapi/concurrencypb"
 	"github.com/nilvane/tailrace/internal/etcdapi/gateway"
@@ -140,6 +141,7 @@ func (s *Server) registerServices(registrar grpc.ServiceRegistrar) {
 	pb.RegisterAuthServer(registrar, newAuthService(s))
 	concurrencypb.RegisterLockServer(registrar, &lockService{s})
 	concurrencypb.RegisterElectionServer(registrar, &electionService{s})
+	adminpb.RegisterAdminServer(registrar, &adminService{s})
 	grpc_health_v1.RegisterHealthServer(registrar, s.health)
 }
 

@@ -51,7 +51,7 @@ type Config struct {
 	// Registry must be running.
 	Registry *registry.Registry
 	// State has the data directory as its Directory, and needs an FS. Open
-	// sets ClusterID, Logger and OnFailure.
+	// sets ClusterID, InitialSettings, Logger and OnFailure.
 	State        state.Options
 	Checkpoints  checkpoint.Policy
 	LogRetention time.Duration

@@ -34,6 +34,7 @@ func (m *Manager) openMachine(name string, cacheSize int64) (*state.Machine, err
 	options := m.config.State
 	options.ClusterID, options.Directory, options.CacheSize = m.config.Identity.ClusterID, m.directory.getPath(name), cacheSize
 	options.Logger, options.OnFailure = m.config.Logger, func(error) { m.storageFailed.Notify() }
+	options.InitialSettings = m.config.Identity.InitialSettings
 	return state.Open(options)
 }
 

@@ -236,6 +236,9 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 	case command.KindLeaseTick:
 		a.advanceLeaseClock(c.LeaseTick)
 	case command.KindSettings:
+		if c.ExpectedSettings != (command.Settings{}) && c.ExpectedSettings != a.settings {
+			return nil, ErrSettingsChanged
+		}
 		a.settings = *c.Settings
 		a.writeHashedRecord([]byte{prefixSettings}, a.settings.Encode)
 	case command.KindCheckpoint:

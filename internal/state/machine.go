@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,9 +18,13 @@ import (
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
 
-// Options configures Open. The fields other than ClusterID are those of mvcc.Options.
+// Options configures Open. The fields from Directory on are those of mvcc.Options.
 type Options struct {
-	ClusterID     uint64
+	ClusterID uint64
+	// InitialSettings apply until the log changes them. They are the same on all
+	// members. The zero value selects command.DefaultSettings.
+	InitialSettings command.Settings
+
 	Directory     string
 	FS            vfs.FS
 	CacheSize     int64
@@ -96,7 +101,7 @@ func (m *Machine) load() error {
 	}
 	defer view.Close()
 	a := &m.applier
-	a.settings, a.auth, a.leases = command.DefaultSettings(), auth.NewState(), map[int64]*leaseState{}
+	a.settings, a.auth, a.leases = cmp.Or(m.options.InitialSettings, command.DefaultSettings()), auth.NewState(), map[int64]*leaseState{}
 	a.responses = newResponseStore()
 	if a.progress, err = readProgress(view, m.options.ClusterID); err != nil {
 		return err

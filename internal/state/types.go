@@ -16,6 +16,8 @@ import (
 var (
 	// ErrWrongCluster reports a directory that holds the state of another cluster.
 	ErrWrongCluster = errors.New("data directory belongs to another cluster")
+	// ErrSettingsChanged reports a command whose ExpectedSettings are not the current ones.
+	ErrSettingsChanged = status.Error(codes.Aborted, "tailrace: settings were changed concurrently")
 	// ErrResponseTooLarge reports a read that collected more than its maxBytes.
 	ErrResponseTooLarge = status.Error(codes.ResourceExhausted,
 		"tailrace: response is too large; set a limit or use RangeStream")

@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/devcluster"
 	"github.com/nilvane/tailrace/internal/devstore"
 	"github.com/nilvane/tailrace/internal/latency"
@@ -39,6 +40,10 @@ type Options struct {
 	Faults      *devstore.Faults
 	SegmentSize uint64
 	ServeFlags  []string
+	// Settings are the initial ones. The zero value selects the defaults.
+	Settings command.Settings
+	// InitializedStore, if set, already holds a cluster at devcluster.StoreURL.
+	InitializedStore *teststore.Server
 	// ProxyPeerLinks routes peer traffic through this process, which CutPeerLink needs.
 	ProxyPeerLinks bool
 }
@@ -67,8 +72,11 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	executable := testtool.BuildTailrace(t)
-	store := teststore.Start(t, options.Store)
-	require.NoError(t, devcluster.InitializeStore(t.Context(), store.Endpoint, cmp.Or(options.SegmentSize, cluster.DefaultSegmentSize)))
+	store := options.InitializedStore
+	if store == nil {
+		store = teststore.Start(t, options.Store)
+		require.NoError(t, devcluster.InitializeStore(t.Context(), store.Endpoint, cmp.Or(options.SegmentSize, cluster.DefaultSegmentSize), options.Settings))
+	}
 	if options.Faults != nil {
 		store.UpdateFaults(t, func(faults *devstore.Faults) { *faults = *options.Faults })
 	}

@@ -2,4 +2,4 @@
 // services, which etcd publishes only as a part of its server module.
 package concurrencypb
 
-//go:generate go run generate.go
+//go:generate go run generate.go lock.proto election.proto

@@ -1,7 +1,7 @@
 //go:build ignore
 
-// This program runs protoc, which needs protoc-gen-go and protoc-gen-go-grpc in
-// PATH. It supplies the imported files from the descriptors in etcd's API module.
+// This program runs protoc on its arguments, with protoc-gen-go and protoc-gen-go-grpc
+// from PATH. It supplies the imported files from the descriptors in etcd's API module.
 package main
 
 import (
@@ -36,9 +36,9 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	protoc := exec.Command("protoc", "--descriptor_set_in=/dev/stdin", "--proto_path=.",
+	protoc := exec.Command("protoc", append([]string{"--descriptor_set_in=/dev/stdin", "--proto_path=.",
 		"--go_out=paths=source_relative:.", "--go-grpc_out=paths=source_relative,require_unimplemented_servers=false:.",
-		"lock.proto", "election.proto")
+	}, os.Args[1:]...)...)
 	protoc.Stdin, protoc.Stderr = bytes.NewReader(encoded), os.Stderr
 	if err := protoc.Run(); err != nil {
 		log.Fatal(err)
