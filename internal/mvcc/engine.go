@@ -48,12 +48,14 @@ type limits struct {
 	collectionEntries int
 	// minIndexSteps and maxIndexSteps bound ReadEvents' search in the index.
 	minIndexSteps, maxIndexSteps int64
+	// minRewriteAge is the age from which a blob file may be rewritten to reclaim space.
+	minRewriteAge time.Duration
 }
 
 var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
 	bucketWeight: 256, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 512,
-	minIndexSteps: 32, maxIndexSteps: 32 << 10, fileBufferBytes: 256 << 10,
+	minIndexSteps: 32, maxIndexSteps: 32 << 10, fileBufferBytes: 256 << 10, minRewriteAge: time.Minute,
 }
 
 var deterministicLimits = limits{
@@ -63,8 +65,9 @@ var deterministicLimits = limits{
 }
 
 func (s *Store) buildPebbleOptions() *pebble.Options {
+	fileSystem := &engineFS{FS: s.options.FS, store: s}
 	options := &pebble.Options{
-		FS:                 engineFS{s.options.FS, s},
+		FS:                 fileSystem,
 		Logger:             pebbleLogger{s},
 		ReadOnly:           s.options.ReadOnly,
 		Comparer:           rowComparer,
@@ -88,7 +91,8 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 					_ = s.fail(err) // The failure is reported through Err.
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
+			BlobFileRewriteBegin: fileSystem.noteRewrite,
+			DataCorruption:       func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
 		},
 	}
 	for level := range options.Levels {
@@ -107,7 +111,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 			MinimumSize: 64,
 			// Values are rewritten only to reclaim space, never for locality.
 			MaxBlobReferenceDepth: math.MaxInt32,
-			RewriteMinimumAge:     time.Minute,
+			RewriteMinimumAge:     s.limits.minRewriteAge,
 			TargetGarbageRatio:    0.25,
 		}
 	}

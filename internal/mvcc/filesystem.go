@@ -2,55 +2,181 @@ package mvcc
 
 import (
 	"bufio"
+	"context"
 	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// failedCreateDelay slows Pebble's endless retries of a failed flush.
-const failedCreateDelay = 5 * time.Millisecond
+const (
+	// failedCreateDelay slows Pebble's endless retries of a failed flush.
+	failedCreateDelay = 5 * time.Millisecond
+	blobSuffix        = ".blob"
+	tableSuffix       = ".sst"
+	// rewriteCategory is the write category of the output of a blob rewrite.
+	rewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
+)
 
-// engineFS is the file system as Pebble sees it.
+// engineFS is the file system as Pebble sees it. It turns the disk faults on
+// which Pebble 2.1.7 exits or panics, on its own goroutines, into a failure of
+// the store:
+//
+//   - a failed write to anything but a table. The error is hidden from Pebble,
+//     which is safe because a failed store answers nothing and drops all further
+//     writes and removals, so the directory stays as after a crash;
+//   - a missing blob file or a damaged blob footer;
+//   - a damaged block in a blob file that is being rewritten.
 type engineFS struct {
 	vfs.FS
 	store *Store
+	// rewriteInputs is the set of blob files that are about to be rewritten.
+	rewriteInputs sync.Map
 }
 
-// Create refuses new files once the store has failed. Pebble does not expect
-// Fatalf to return, and must not build on a manifest whose write has failed.
-func (f engineFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.store.Err(); err != nil {
-		time.Sleep(failedCreateDelay)
-		return nil, err
+func (f *engineFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	if category == rewriteCategory {
+		f.validateRewriteInputs()
 	}
-	file, err := f.FS.Create(name, category)
+	if err = f.store.Err(); err == nil {
+		file, err = f.FS.Create(name, category)
+	}
+	isTable := strings.HasSuffix(name, tableSuffix)
+	if err = f.store.fail(err); err != nil {
+		if isTable || strings.HasSuffix(name, blobSuffix) {
+			time.Sleep(failedCreateDelay)
+			return nil, err
+		}
+		file = vfs.NewMemFile(nil)
+	}
+	buffer := bufio.NewWriterSize(file, f.store.limits.fileBufferBytes)
+	return &createdFile{File: file, store: f.store, buffer: buffer, hidesErrors: !isTable}, nil
+}
+
+func (f *engineFS) Remove(name string) error {
+	if err := f.store.Err(); err != nil {
+		return err
+	}
+	return f.FS.Remove(name)
+}
+
+// noteRewrite runs under Pebble's mutex, so it leaves the validation to the
+// Create of the rewrite's output, which precedes any read of the input.
+func (f *engineFS) noteRewrite(info pebble.BlobFileRewriteInfo) {
+	f.rewriteInputs.Store(f.PathJoin(f.store.options.Directory, info.Input.DiskFileNum.String()+blobSuffix), nil)
+}
+
+func (f *engineFS) validateRewriteInputs() {
+	for path := range f.rewriteInputs.Range {
+		// The file is gone if a concurrent rewrite has finished with it.
+		if err := ValidateFile(f.FS, path.(string)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			_ = f.store.fail(fmt.Errorf("validate %s: %w", path, err)) // Create returns the failure.
+		}
+		f.rewriteInputs.Delete(path)
+	}
+}
+
+func (f *engineFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(name, blobSuffix) {
+		if err := validateBlobFooter(f.FS, name); err != nil {
+			// Only the text is kept, so that Pebble cannot classify it as corruption.
+			return nil, f.store.fail(errors.New("open " + name + ": " + err.Error()))
+		}
+	}
+	return f.FS.Open(name, options...)
+}
+
+func validateBlobFooter(fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (f *engineFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := f.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
 	}
-	return bufferedFile{file, bufio.NewWriterSize(file, f.store.limits.fileBufferBytes)}, nil
+	return openedDirectory{directory, f.store}, nil
 }
 
-func (f engineFS) Unwrap() vfs.FS { return f.FS }
+func (f *engineFS) Unwrap() vfs.FS { return f.FS }
 
-// bufferedFile merges Pebble's 4 KiB writes. Pebble only appends to a file that
-// it has created, and syncs or closes it before anything reads it.
-type bufferedFile struct {
+type openedDirectory struct {
 	vfs.File
-	buffer *bufio.Writer
+	store *Store
 }
 
-func (f bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (d openedDirectory) Sync() error {
+	_ = d.store.fail(d.File.Sync()) // See engineFS.
+	return nil
+}
 
-func (f bufferedFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+// createdFile merges Pebble's 4 KiB writes. Pebble only appends to a file that
+// it has created, and syncs or closes it before anything reads it.
+type createdFile struct {
+	vfs.File
+	store       *Store
+	buffer      *bufio.Writer
+	hidesErrors bool
+}
 
-func (f bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
-
-func (f bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
-	if err := f.buffer.Flush(); err != nil {
-		return false, err
+// runUnlessFailed runs operation only while the store is intact.
+func (f *createdFile) runUnlessFailed(operation func() error) error {
+	err := f.store.Err()
+	if err == nil {
+		err = f.store.fail(operation())
 	}
-	return f.File.SyncTo(length)
+	if f.hidesErrors {
+		return nil
+	}
+	return err
 }
 
-func (f bufferedFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+func (f *createdFile) Write(data []byte) (int, error) {
+	err := f.runUnlessFailed(func() error {
+		_, err := f.buffer.Write(data)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (f *createdFile) Sync() error {
+	return f.runUnlessFailed(func() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) })
+}
+
+func (f *createdFile) SyncData() error {
+	return f.runUnlessFailed(func() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) })
+}
+
+func (f *createdFile) SyncTo(length int64) (fullSync bool, err error) {
+	err = f.runUnlessFailed(func() (err error) {
+		if err = f.buffer.Flush(); err == nil {
+			fullSync, err = f.File.SyncTo(length)
+		}
+		return err
+	})
+	return fullSync, err
+}
+
+func (f *createdFile) Close() error {
+	flushErr := f.runUnlessFailed(f.buffer.Flush)
+	closeErr := f.File.Close()
+	return errors.Join(flushErr, f.runUnlessFailed(func() error { return closeErr }))
+}

@@ -157,5 +157,9 @@ func readRow(source pebble.Reader, key []byte) (value []byte, found bool, err er
 		return nil, false, err
 	}
 	value = bytes.Clone(value)
-	return value, true, closer.Close()
+	// Pebble reports a failed read of the value only here.
+	if err := closer.Close(); err != nil {
+		return nil, false, err
+	}
+	return value, true, nil
 }

@@ -97,6 +97,9 @@ func (s *Store) recoverState() error {
 	if err != nil {
 		return err
 	}
+	if err := s.Err(); err != nil {
+		return err
+	}
 	if !s.options.ReadOnly {
 		if err := s.removeUncommittedRows(stats.Revision); err != nil {
 			return err

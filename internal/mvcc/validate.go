@@ -26,7 +26,7 @@ func ValidateFile(fs vfs.FS, path string) error {
 	if strings.HasSuffix(path, ".blob") {
 		return errors.Join(validateBlobFile(readable), readable.Close())
 	}
-	options := (&Store{}).buildPebbleOptions()
+	options := (&Store{limits: &productionLimits}).buildPebbleOptions()
 	options.EnsureDefaults()
 	reader, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
 	if err != nil {
