@@ -84,7 +84,8 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		FlushSplitBytes:             1 << 40,
 		MaxOpenFiles:                8192,
 		MaxManifestFileSize:         16 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 2, 3 },
+		// Blob rewrites run only in a slot that no other compaction needs.
+		CompactionConcurrencyRange: func() (int, int) { return 3, 4 },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {

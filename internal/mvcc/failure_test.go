@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -174,6 +175,10 @@ func overwriteUntil(store *Store, isDone func() bool) (map[string][]byte, error)
 		}
 		if err := store.Flush(); err != nil {
 			return nil, err
+		}
+		// Rewrites have the lowest priority, so Pebble must become idle.
+		for store.Err() == nil && store.database.Metrics().Compact.NumInProgress > 0 {
+			time.Sleep(time.Millisecond)
 		}
 	}
 	return expected, nil
