@@ -18,7 +18,7 @@ func newInitCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	flags := addStoreFlags(command)
-	segmentSize := command.Flags().Uint64("segment-size", cluster.DefaultSegmentSize, "log `positions` per unit of truncation; cannot be changed later")
+	segmentSize := addSegmentSizeFlag(command)
 	settings := addSettingsFlags(command.Flags(), true)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
@@ -43,4 +43,8 @@ func newInitCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+func addSegmentSizeFlag(command *cobra.Command) *uint64 {
+	return command.Flags().Uint64("segment-size", cluster.DefaultSegmentSize, "log `positions` per unit of truncation; cannot be changed later")
 }

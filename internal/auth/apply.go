@@ -59,11 +59,11 @@ func (s *State) isSatisfied(operation *Operation) bool {
 }
 
 func (s *State) enable(tokenKey []byte) error {
-	root, found := s.users[rootName]
+	root, found := s.users[RootName]
 	switch {
 	case !found:
 		return rpctypes.ErrGRPCRootUserNotExist
-	case !root.hasRole(rootName):
+	case !root.hasRole(RootName):
 		return rpctypes.ErrGRPCRootRoleNotExist
 	case len(tokenKey) == 0:
 		return rpctypes.ErrGRPCInvalidAuthMgmt
@@ -92,7 +92,7 @@ func (s *State) updateUser(operation *Operation) error {
 	if !found {
 		return rpctypes.ErrGRPCUserNotFound
 	}
-	isProtected := s.IsEnabled() && operation.User == rootName
+	isProtected := s.IsEnabled() && operation.User == RootName
 	switch operation.Kind {
 	case UserDelete:
 		if isProtected {
@@ -103,13 +103,13 @@ func (s *State) updateUser(operation *Operation) error {
 	case UserChangePassword:
 		account.passwordHash, account.credentialRevision = bytes.Clone(operation.Secret), s.revision
 	case UserGrantRole:
-		if _, found := s.roles[operation.Role]; !found && operation.Role != rootName {
+		if _, found := s.roles[operation.Role]; !found && operation.Role != RootName {
 			return rpctypes.ErrGRPCRoleNotFound
 		}
 		account.roles = slices.Concat(account.roles, []string{operation.Role})
 		slices.Sort(account.roles)
 	case UserRevokeRole:
-		if isProtected && operation.Role == rootName {
+		if isProtected && operation.Role == RootName {
 			return rpctypes.ErrGRPCInvalidAuthMgmt
 		}
 		if !account.hasRole(operation.Role) {
@@ -137,7 +137,7 @@ func (s *State) addRole(role string) error {
 }
 
 func (s *State) deleteRole(role string) error {
-	if s.IsEnabled() && role == rootName {
+	if s.IsEnabled() && role == RootName {
 		return rpctypes.ErrGRPCInvalidAuthMgmt
 	}
 	if _, found := s.roles[role]; !found {

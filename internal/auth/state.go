@@ -13,8 +13,8 @@ import (
 	"github.com/nilvane/tailrace/internal/keyrange"
 )
 
-// rootName names both the administrator and the role that grants everything.
-const rootName = "root"
+// RootName names both the administrator and the role that grants everything.
+const RootName = "root"
 
 // Identity is the authenticated sender of a request. The zero value is anonymous.
 type Identity struct {
@@ -88,7 +88,7 @@ func (s *State) CheckAdmin(identity Identity) error {
 	if !found {
 		return rpctypes.ErrGRPCUserNotFound
 	}
-	if !account.hasRole(rootName) {
+	if !account.hasRole(RootName) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	return nil
@@ -113,7 +113,7 @@ func (s *State) checkRange(identity Identity, keys keyrange.Range, access authpb
 	if access == authpb.Permission_WRITE {
 		granted = account.writable
 	}
-	if account.hasRole(rootName) || granted.Covers(keys) {
+	if account.hasRole(RootName) || granted.Covers(keys) {
 		return nil
 	}
 	return rpctypes.ErrGRPCPermissionDenied
@@ -140,7 +140,7 @@ func (s *State) GetRole(identity Identity, name string) (*pb.AuthRoleGetResponse
 	if !found {
 		return nil, rpctypes.ErrGRPCRoleNotFound
 	}
-	if name == rootName {
+	if name == RootName {
 		permissions = []Permission{{Type: authpb.Permission_READWRITE, Range: keyrange.Range{End: []byte{0}}}}
 	}
 	response := &pb.AuthRoleGetResponse{}

@@ -33,6 +33,9 @@ var (
 	ErrAlreadyInitialized = errors.New("store prefix is already initialised (run `tailrace serve` to join, or choose another prefix)")
 	// ErrPrefixNotEmpty reports a prefix that has objects but no identity object.
 	ErrPrefixNotEmpty = errors.New("store prefix is not empty (choose an empty prefix)")
+	// ErrIncomplete reports a prefix whose import or restore has not finished.
+	ErrIncomplete = errors.New("store prefix holds an import or restore that has not finished " +
+		"(wait for it or, if it was interrupted, delete the prefix's objects or choose another prefix, and run it again)")
 	// ErrUnknownVersion reports an identity object in another format.
 	ErrUnknownVersion = errors.New("unknown format version (upgrade tailrace)")
 )
@@ -51,6 +54,8 @@ type Identity struct {
 
 type identityObject struct {
 	FormatVersion int `json:"format_version"`
+	// IsIncomplete reserves the prefix while its contents are uploaded.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 	Identity
 }
 
@@ -83,10 +88,39 @@ func (i Identity) validate() error {
 // Initialize writes identity to an empty prefix. Of several concurrent calls
 // exactly one succeeds.
 func Initialize(ctx context.Context, store objectstore.Store, identity Identity) error {
-	if err := checkVacant(ctx, store); err != nil {
+	return createIdentity(ctx, store, identityObject{Identity: identity})
+}
+
+// InitializeWithContents is Initialize for a cluster whose first objects
+// writeContents stores. Load fails until that has succeeded.
+func InitializeWithContents(ctx context.Context, store objectstore.Store, identity Identity, writeContents func() error) error {
+	if err := createIdentity(ctx, store, identityObject{IsIncomplete: true, Identity: identity}); err != nil {
 		return err
 	}
-	body, err := json.MarshalIndent(identityObject{FormatVersion: formatVersion, Identity: identity}, "", "  ")
+	if err := writeContents(); err != nil {
+		return err
+	}
+	body, err := identityObject{Identity: identity}.encode()
+	if err != nil {
+		return err
+	}
+	// A late attempt of the reservation is create-only, so it cannot undo this.
+	return objectstore.Retry(ctx, func(ctx context.Context) error { return store.Put(ctx, IdentityKey, body) })
+}
+
+func (o identityObject) encode() ([]byte, error) {
+	if err := o.validate(); err != nil {
+		return nil, err
+	}
+	o.FormatVersion = formatVersion
+	return json.MarshalIndent(o, "", "  ")
+}
+
+func createIdentity(ctx context.Context, store objectstore.Store, object identityObject) error {
+	if err := CheckVacant(ctx, store); err != nil {
+		return err
+	}
+	body, err := object.encode()
 	if err != nil {
 		return err
 	}
@@ -101,9 +135,9 @@ func Initialize(ctx context.Context, store objectstore.Store, identity Identity)
 	return err
 }
 
-// checkVacant returns nil if the prefix can take a new cluster. Any foreign
+// CheckVacant returns nil if the prefix can take a new cluster. Any foreign
 // object disqualifies it, because members delete objects under their prefix.
-func checkVacant(ctx context.Context, store objectstore.Store) error {
+func CheckVacant(ctx context.Context, store objectstore.Store) error {
 	var objects []objectstore.ObjectInfo
 	if err := objectstore.Retry(ctx, func(ctx context.Context) (err error) {
 		objects, err = store.List(ctx, "", 100)
@@ -116,8 +150,11 @@ func checkVacant(ctx context.Context, store objectstore.Store) error {
 		if object.Key == "" || objectstore.IsSelfTestKey(object.Key) {
 			continue
 		}
-		switch _, err := objectstore.GetWithRetry(ctx, store, IdentityKey); {
+		switch body, err := objectstore.GetWithRetry(ctx, store, IdentityKey); {
 		case err == nil:
+			if _, err := decodeIdentity(body); errors.Is(err, ErrIncomplete) {
+				return err
+			}
 			return ErrAlreadyInitialized
 		case errors.Is(err, objectstore.ErrNotFound):
 			return fmt.Errorf("%w: found %q", ErrPrefixNotEmpty, object.Key)
@@ -144,7 +181,7 @@ func Load(ctx context.Context, store objectstore.Store) (Identity, error) {
 	}
 	identity, err := decodeIdentity(body)
 	if err != nil {
-		return Identity{}, fmt.Errorf("decode %s: %w", IdentityKey, err)
+		return Identity{}, fmt.Errorf("%s: %w", IdentityKey, err)
 	}
 	return identity, nil
 }
@@ -158,6 +195,9 @@ func decodeIdentity(body []byte) (Identity, error) {
 	}
 	if err != nil {
 		return Identity{}, err
+	}
+	if object.IsIncomplete {
+		return Identity{}, ErrIncomplete
 	}
 	return object.Identity, object.validate()
 }

@@ -71,16 +71,25 @@ func Open(options Options) (*Machine, error) {
 	return m, nil
 }
 
+func (o Options) toStoreOptions() mvcc.Options {
+	return mvcc.Options{
+		Directory:     o.Directory,
+		FS:            o.FS,
+		CacheSize:     o.CacheSize,
+		Deterministic: o.Deterministic,
+		Logger:        o.Logger,
+		OnFailure:     o.OnFailure,
+	}
+}
+
 func openStore(options Options, readOnly bool) (*mvcc.Store, error) {
-	return mvcc.Open(mvcc.Options{
-		Directory:     options.Directory,
-		FS:            options.FS,
-		CacheSize:     options.CacheSize,
-		Deterministic: options.Deterministic,
-		ReadOnly:      readOnly,
-		Logger:        options.Logger,
-		OnFailure:     options.OnFailure,
-	})
+	storeOptions := options.toStoreOptions()
+	storeOptions.ReadOnly = readOnly
+	return mvcc.Open(storeOptions)
+}
+
+func (m *Machine) getInitialSettings() command.Settings {
+	return cmp.Or(m.options.InitialSettings, command.DefaultSettings())
 }
 
 func readProgress(reader mvcc.Reader, clusterID uint64) (progress, error) {
@@ -101,7 +110,7 @@ func (m *Machine) load() error {
 	}
 	defer view.Close()
 	a := &m.applier
-	a.settings, a.auth, a.leases = cmp.Or(m.options.InitialSettings, command.DefaultSettings()), auth.NewState(), map[int64]*leaseState{}
+	a.settings, a.auth, a.leases = m.getInitialSettings(), auth.NewState(), map[int64]*leaseState{}
 	a.responses = newResponseStore()
 	if a.progress, err = readProgress(view, m.options.ClusterID); err != nil {
 		return err

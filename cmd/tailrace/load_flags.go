@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/migrate"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// loader holds what `restore` and `import` share.
+type loader struct {
+	command       *cobra.Command
+	store         *storeFlags
+	settings      *settingsFlags
+	segmentSize   *uint64
+	workDirectory *string
+
+	options   migrate.Options
+	location  objectstore.Location
+	startedAt time.Time
+}
+
+func addLoadFlags(command *cobra.Command, showsDefaultSettings bool) *loader {
+	return &loader{
+		command: command, store: addStoreFlags(command), settings: addSettingsFlags(command.Flags(), showsDefaultSettings),
+		segmentSize:   addSegmentSizeFlag(command),
+		workDirectory: command.Flags().String("work-dir", ".", "`directory` for temporary files, which are as large as the data"),
+	}
+}
+
+// run checks the flags and the prefix, and then calls load with a temporary
+// directory in l.options.
+func (l *loader) run(load func(ctx context.Context) error) (err error) {
+	ctx := l.command.Context()
+	l.startedAt, l.options.Logger = time.Now(), slog.Default()
+	if _, err := l.settings.buildUpdate(); err != nil {
+		return err
+	}
+	if l.options.Identity, err = cluster.NewIdentity(*l.segmentSize); err != nil {
+		return err
+	}
+	store, err := l.store.openStore(ctx)
+	if err != nil {
+		return err
+	}
+	l.options.Store, l.location = store, store.Location()
+	if err := cluster.CheckVacant(ctx, store); err != nil {
+		return fmt.Errorf("%s: %w", l.location, err)
+	}
+	if err := objectstore.RunSelfTest(ctx, store); err != nil {
+		return err
+	}
+	if l.options.Directory, err = os.MkdirTemp(*l.workDirectory, "tailrace-load-"); err != nil {
+		return fmt.Errorf("--work-dir: %w", err)
+	}
+	defer os.RemoveAll(l.options.Directory)
+	return load(ctx)
+}
+
+// loadContents creates the cluster and prints what it holds.
+func (l *loader) loadContents(ctx context.Context, source state.Contents) error {
+	summary := source.GetSummary()
+	update, err := l.settings.buildUpdate()
+	if err != nil {
+		return err
+	}
+	l.options.Identity.InitialSettings = update.ApplyTo(summary.Settings)
+	revision, err := migrate.Load(ctx, l.options, source)
+	if err != nil {
+		return err
+	}
+	userCount, roleCount := summary.Auth.CountAccounts()
+	_, err = fmt.Fprintf(l.command.OutOrStdout(),
+		"Loaded and compared %d keys, %d leases, %d users and %d roles of revision %d in %v (authentication enabled: %t)\n"+
+			"Initialised cluster %x at %s with revision %d\n",
+		summary.KeyCount, len(summary.LeaseTTLs), userCount, roleCount, summary.Revision, time.Since(l.startedAt).Round(time.Millisecond),
+		summary.Auth.IsEnabled(), l.options.Identity.ClusterID, l.location, revision)
+	return err
+}

@@ -1,0 +1,56 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/rand"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+
+	"github.com/nilvane/tailrace/internal/keyrange"
+)
+
+// Import returns the state that etcd's stored users and roles describe, in the
+// form of RedactTokenKey.
+func Import(isEnabled bool, revision uint64, users []*authpb.User, roles []*authpb.Role) *State {
+	s := NewState()
+	s.revision = max(revision, s.revision)
+	if isEnabled {
+		s.tokenKey = []byte(redactedTokenKey)
+	}
+	for _, role := range roles {
+		var permissions []Permission
+		for _, granted := range role.KeyPermission {
+			permissions = append(permissions, Permission{Type: granted.PermType, Range: keyrange.Range{Key: granted.Key, End: granted.RangeEnd}})
+		}
+		slices.SortStableFunc(permissions, func(a, b Permission) int { return bytes.Compare(a.Range.Key, b.Range.Key) })
+		s.roles[string(role.Name)] = permissions
+	}
+	for _, account := range users {
+		s.storeUser(string(account.Name), user{
+			passwordHash: account.Password, noPassword: account.Options.GetNoPassword(),
+			credentialRevision: s.revision, roles: slices.Sorted(slices.Values(account.Roles)),
+		})
+	}
+	return s
+}
+
+const redactedTokenKey = "redacted"
+
+// RedactTokenKey returns a copy with which nobody can forge a token of this
+// cluster. It must pass through RenewTokenKey before it authenticates anyone.
+func (s *State) RedactTokenKey() *State { return s.replaceTokenKey(redactedTokenKey) }
+
+// RenewTokenKey returns a copy with a random token key.
+func (s *State) RenewTokenKey() *State { return s.replaceTokenKey(rand.Text()) }
+
+func (s *State) replaceTokenKey(key string) *State {
+	replaced := *s
+	if s.IsEnabled() {
+		replaced.tokenKey = []byte(key)
+	}
+	return &replaced
+}
+
+// CountAccounts returns the numbers of users and roles.
+func (s *State) CountAccounts() (userCount, roleCount int) { return len(s.users), len(s.roles) }

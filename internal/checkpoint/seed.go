@@ -1,0 +1,24 @@
+package checkpoint
+
+import (
+	"context"
+	"math"
+
+	"github.com/nilvane/tailrace/internal/checkpoint/catalog"
+)
+
+// SeedID is the checkpoint from which a restored or imported cluster starts.
+const SeedID = 1
+
+// UploadSeed uploads and reads back a snapshot at full speed, and lists it as
+// verified. The prefix must have no members yet. It uses only the Scheduler,
+// Repository, Logger, FS, Directory, WriteSnapshot and ValidateFile of config.
+func UploadSeed(ctx context.Context, config Config) (Manifest, error) {
+	config.Policy = config.applyDefaults()
+	transfer := &upload{config: &config, limiter: &rateLimiter{scheduler: config.Scheduler, bytesPerSecond: math.MaxInt64}}
+	manifest, err := transfer.run(ctx, catalog.Checkpoint{ID: SeedID})
+	if err != nil {
+		return Manifest{}, err
+	}
+	return manifest, config.Repository.writeManifest(ctx, formatVerifiedKey(SeedID), manifest)
+}

@@ -1,0 +1,102 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// comparisonPageBytes is the approximate size of one Range response from etcd.
+const comparisonPageBytes = 4 << 20
+
+// ErrSourceChanged reports writes that etcd accepted after its snapshot.
+var ErrSourceChanged = errors.New("etcd accepted writes that the import would lose (stop its clients, or pass --ignore-later-writes)")
+
+// Etcd is a running etcd cluster.
+type Etcd struct {
+	Client *clientv3.Client
+	Logger *slog.Logger
+}
+
+// SaveSnapshot downloads a snapshot. Unlike the other calls of etcd's API, it
+// yields the password hashes, and the leases and keys of one instant.
+func (e Etcd) SaveSnapshot(ctx context.Context, path string) error {
+	stream, err := pb.NewMaintenanceClient(e.Client.ActiveConnection()).Snapshot(ctx, &pb.SnapshotRequest{})
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var download *progress
+	for {
+		response, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return file.Close()
+		} else if err != nil {
+			return fmt.Errorf("download etcd's snapshot, which needs the root role: %w", err)
+		}
+		if download == nil {
+			download = newProgress(e.Logger, "downloading etcd's snapshot", "bytes", int64(response.RemainingBytes)+int64(len(response.Blob)))
+		}
+		download.addCount(len(response.Blob))
+		if _, err := file.Write(response.Blob); err != nil {
+			return err
+		}
+	}
+}
+
+// CheckRevision returns ErrSourceChanged unless revision is etcd's current one.
+func (e Etcd) CheckRevision(ctx context.Context, revision int64) error {
+	response, err := e.Client.Get(ctx, "\x00", clientv3.WithCountOnly())
+	if err == nil && response.Header.Revision != revision {
+		return fmt.Errorf("%w: it is at revision %d, its snapshot at %d", ErrSourceChanged, response.Header.Revision, revision)
+	}
+	return err
+}
+
+// CompareKeys compares loaded with what etcd's API returns at revision. The
+// check is thus independent of how the snapshot was parsed.
+func (e Etcd) CompareKeys(ctx context.Context, loaded state.Contents, revision int64) error {
+	var page []*mvccpb.KeyValue
+	start, pageBytes := "\x00", 0
+	// Each request is bounded by a key and not by a limit, because etcd counts the whole range.
+	comparePage := func(end string) error {
+		response, err := e.Client.Get(ctx, start, clientv3.WithRange(end), clientv3.WithRev(revision), clientv3.WithLimit(int64(len(page)+1)))
+		if err != nil {
+			return fmt.Errorf("read etcd's keys at revision %d: %w", revision, err)
+		}
+		if len(response.Kvs) != len(page) {
+			return fmt.Errorf("%w: it has %d keys from %q to %q, etcd has %d", errMismatch, len(page), start, end, response.Count)
+		}
+		for index, expected := range response.Kvs {
+			if !proto.Equal(page[index], expected) {
+				return fmt.Errorf("%w: at etcd's key %q", errMismatch, expected.Key)
+			}
+		}
+		page, start, pageBytes = page[:0], end, 0
+		return nil
+	}
+	if err := trackProgress(ctx, loaded, e.Logger, "comparing keys with etcd").ScanKeys(func(keyValue *mvccpb.KeyValue) error {
+		page = append(page, proto.CloneOf(keyValue))
+		if pageBytes += proto.Size(keyValue); pageBytes < comparisonPageBytes {
+			return nil
+		}
+		return comparePage(string(keyValue.Key) + "\x00")
+	}); err != nil {
+		return err
+	}
+	return comparePage("\x00")
+}

@@ -1,0 +1,106 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/codec"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+// Contents is what moves from one cluster to another: the state at one
+// revision, without history. Scans may be repeated and may run concurrently.
+// The arguments of visit are valid only during the call.
+type Contents interface {
+	GetSummary() Summary
+	// ScanKeys visits the keys in ascending order.
+	ScanKeys(visit func(*mvccpb.KeyValue) error) error
+	// ScanRequestIDs visits the permanently remembered request IDs in ascending order.
+	ScanRequestIDs(visit func(id, record []byte) error) error
+}
+
+// Summary is the part of Contents that a member holds in memory.
+type Summary struct {
+	Revision, KeyCount int64
+	Settings           command.Settings
+	// Auth has its token key redacted.
+	Auth *auth.State
+	// LeaseTTLs maps lease IDs to granted TTLs in seconds.
+	LeaseTTLs map[int64]int64
+}
+
+// Export is the Contents of a Machine. It delays the release of disk space until Close.
+type Export struct {
+	view    *mvcc.View
+	summary Summary
+}
+
+// Export returns the current contents, if identity has the root role.
+func (m *Machine) Export(identity auth.Identity) (*Export, error) {
+	view, err := m.openView(func(permissions *auth.State, _ mvcc.Reader) error { return permissions.CheckAdmin(identity) })
+	if err != nil {
+		return nil, err
+	}
+	// Every field comes from the view, because Apply may have advanced since it was opened.
+	summary := Summary{
+		Revision: view.Stats().Revision, KeyCount: view.Stats().KeyCount, LeaseTTLs: map[int64]int64{},
+		Settings: m.getInitialSettings(), Auth: auth.NewState(),
+	}
+	_, settingsErr := readRecord(view, []byte{prefixSettings}, func(r *codec.Reader) { summary.Settings = command.DecodeSettings(r) })
+	_, authErr := readRecord(view, []byte{prefixAuth}, func(r *codec.Reader) { summary.Auth = auth.DecodeState(r).RedactTokenKey() })
+	leasesErr := scanLeases(view, func(lease Lease) { summary.LeaseTTLs[lease.ID] = lease.TTL })
+	if err := cmp.Or(settingsErr, authErr, leasesErr); err != nil {
+		view.Close()
+		return nil, err
+	}
+	return &Export{view: view, summary: summary}, nil
+}
+
+// Close releases the export.
+func (e *Export) Close() { e.view.Close() }
+
+// GetSummary implements Contents.
+func (e *Export) GetSummary() Summary { return e.summary }
+
+// ScanKeys implements Contents.
+func (e *Export) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
+	var visitErr error
+	err := e.view.Scan(mvcc.Query{Key: []byte{0}, End: []byte{0}}, func(keyValue *mvccpb.KeyValue) bool {
+		visitErr = visit(keyValue)
+		return visitErr == nil
+	})
+	return cmp.Or(err, visitErr)
+}
+
+// ScanRequestIDs implements Contents.
+func (e *Export) ScanRequestIDs(visit func(id, record []byte) error) error {
+	return scanRecords(e.view, []byte{prefixRequestID}, []byte{prefixRequestID + 1}, func(key, value []byte) error { return visit(key[1:], value) })
+}
+
+// Encode appends the summary to w. Equal summaries have equal encodings.
+func (s *Summary) Encode(w *codec.Writer) {
+	w.WriteInt(s.Revision)
+	w.WriteInt(s.KeyCount)
+	s.Settings.Encode(w)
+	s.Auth.Encode(w)
+	w.WriteCount(len(s.LeaseTTLs))
+	for _, id := range slices.Sorted(maps.Keys(s.LeaseTTLs)) {
+		w.WriteInt(id)
+		w.WriteInt(s.LeaseTTLs[id])
+	}
+}
+
+// DecodeSummary reads what Summary.Encode wrote.
+func DecodeSummary(r *codec.Reader) Summary {
+	s := Summary{Revision: r.ReadInt(), KeyCount: r.ReadInt(), Settings: command.DecodeSettings(r), Auth: auth.DecodeState(r), LeaseTTLs: map[int64]int64{}}
+	for range r.ReadCount() {
+		id := r.ReadInt()
+		s.LeaseTTLs[id] = r.ReadInt()
+	}
+	return s
+}
