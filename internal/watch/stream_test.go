@@ -102,6 +102,36 @@ func TestPeriodicProgressReachesOnlyWatchersThatAskedForIt(t *testing.T) {
 	}
 }
 
+// The filter makes the watcher look idle while it reads its backlog.
+func TestPeriodicProgressWaitsForBacklog(t *testing.T) {
+	f := newFixture(t, Options{WindowBytes: 1, ResponseBytes: 1})
+	for range 300 {
+		f.apply(putA)
+	}
+	revision := f.apply(write{key: "a"})
+	f.waitForDispatch()
+	c := f.connect(Connection{ProgressInterval: time.Microsecond})
+	c.create(&pb.WatchCreateRequest{
+		Key: keyA, StartRevision: 2, ProgressNotify: true,
+		Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT},
+	})
+	require.Equal(t, []int64{revision}, c.receiveRevisions(1))
+	requireProgress(t, c, 0, revision)
+}
+
+// The dispatcher marks watchers before it publishes the window that holds their events.
+func TestRoundLeavesLaterRevisionsPending(t *testing.T) {
+	s, partlyPublished, unpublished := new(stream), new(watcher), new(watcher)
+	s.markPending(partlyPublished, revisionSpan{3, 9})
+	s.markPending(unpublished, revisionSpan{7, 8})
+	s.takeDeliveries(5)
+	require.Len(t, s.deliveries, 1)
+	require.Equal(t, revisionSpan{3, 5}, s.deliveries[0].span)
+	require.Equal(t, revisionSpan{6, 9}, partlyPublished.pending)
+	require.Equal(t, revisionSpan{7, 8}, unpublished.pending)
+	require.Len(t, s.ready, 2)
+}
+
 func TestCompactedStartIsCanceledAndKeepsItsID(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.apply(putA)

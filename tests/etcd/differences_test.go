@@ -30,7 +30,7 @@ func TestSortTargetWithoutOrderDiffersFromEtcd(t *testing.T) {
 func TestPutOfDeletedKeyWithIgnoreValue(t *testing.T) {
 	t.Parallel()
 	key := []byte("a")
-	client := pb.NewKVClient(dial(t, startTailrace(t)[0]))
+	client := pb.NewKVClient(dial(t, startTailrace(t).Endpoints()[0]))
 	_, err := client.Put(t.Context(), &pb.PutRequest{Key: key, Value: []byte("old")})
 	require.NoError(t, err)
 	response, err := client.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{

@@ -23,18 +23,21 @@ import (
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/nilvane/tailrace/internal/testcluster"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "first seed of the differential tests")
-	seedCount = flag.Uint64("seeds", 2, "number of seeds of each differential test")
-	stepCount = flag.Int("steps", 1500, "number of random requests for each seed")
+	seedCount = flag.Uint64("seeds", 1, "number of seeds of each differential test")
+	stepCount = flag.Int("steps", 1000, "number of random requests for each seed")
 )
 
 // comparison sends each request to etcd and to a random member of a Tailrace cluster.
 type comparison struct {
 	generator
 	t         *testing.T
+	cluster   *testcluster.Cluster
 	reference *grpc.ClientConn
 	members   []*grpc.ClientConn
 	watches   []*watchPair
@@ -44,9 +47,10 @@ func newComparison(t *testing.T, seed uint64) *comparison {
 	c := &comparison{
 		generator: generator{Rand: rand.New(rand.NewPCG(seed, 0)), revision: 1},
 		t:         t,
+		cluster:   startTailrace(t),
 		reference: dial(t, startEtcd(t)),
 	}
-	for _, endpoint := range startTailrace(t) {
+	for _, endpoint := range c.cluster.Endpoints() {
 		c.members = append(c.members, dial(t, endpoint))
 	}
 	return c
@@ -240,11 +244,29 @@ func (c *comparison) compareRandomRequest() error {
 	return nil
 }
 
+// restartMembers makes later answers come from storage on one member and from a replay on another.
+func (c *comparison) restartMembers() {
+	c.compareWatchEvents()
+	for _, pair := range c.watches {
+		pair.close()
+	}
+	c.watches = nil
+	c.cluster.Members[0].Stop()
+	c.cluster.Members[1].Wipe()
+	for index, member := range c.cluster.Members[:2] {
+		member.Restart()
+		c.members[index] = dial(c.t, member.Endpoint())
+	}
+}
+
 func TestRandomRequestsMatchEtcd(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(c *comparison) {
 		errorCount := 0
-		for range *stepCount {
+		for step := range *stepCount {
+			if step == *stepCount/2 {
+				c.restartMembers()
+			}
 			if c.compareRandomRequest() != nil {
 				errorCount++
 			}

@@ -67,7 +67,7 @@ func (e etcdctl) readLines(commandLine string, lineCount int) (lines []string) {
 func TestEtcdctl(t *testing.T) {
 	t.Parallel()
 	binary := buildEtcdctl(t)
-	tailrace := etcdctl{t, binary, startTailrace(t)}
+	tailrace := etcdctl{t, binary, startTailrace(t).Endpoints()}
 	reference := etcdctl{t, binary, []string{startEtcd(t)}}
 
 	const transaction = "value(\"/a/1\") = \"three\"\n\nput /b yes\nget /a/1\n\nput /b no\n\n"

@@ -24,9 +24,8 @@ const (
 	requestTimeout = time.Minute
 )
 
-// startTailrace starts a cluster of member processes and returns their endpoints.
-func startTailrace(t *testing.T) []string {
-	return testcluster.Start(t, testcluster.Options{MemberCount: memberCount}).Endpoints()
+func startTailrace(t *testing.T) *testcluster.Cluster {
+	return testcluster.Start(t, testcluster.Options{MemberCount: memberCount})
 }
 
 // startEtcd starts one etcd member in this process and returns its endpoint.
