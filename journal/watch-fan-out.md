@@ -52,8 +52,8 @@ same member could deliver that put. Progress requests wait for the dispatcher fo
 bounds and CPU times are the better guide.
 
 A profile of one member under `tailrace bench` (36,000 watches, 100,000 events/s, half of the clients
-reconnecting) put the streams' goroutines at 5.5 µs of CPU for each event. Nearly half of it was the
-search in the window, where each comparison followed three pointers, and an eighth was the envelope.
+reconnecting) put the streams' goroutines at 5.5 µs of CPU for each event. A quarter of it was the
+search in the window, where each comparison followed three pointers, and a seventh was the envelope.
 CPU milliseconds in `deliverRound`, three runs of all variants side by side, `-cpu 4`:
 
 | Change | FanOut/36k_watches, 100 batches | FanOut/10k_on_one_prefix, 100 batches | Resume/30000, 10 times |
