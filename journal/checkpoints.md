@@ -1,0 +1,83 @@
+# Checkpoints
+
+## Problem
+
+A wiped member must serve soon after one download, at 20 GB and 9,000 writes/s, while uploads leave the
+write latency alone. Pebble's files differ between members, so "upload only what the parent lacks" works
+only for a member that has the parent's files.
+
+## What a checkpoint shares
+
+| Option | Verdict |
+|---|---|
+| Full upload each time | 11 GB at 32 MiB/s takes over 5 minutes, so a restore would replay up to 11 minutes of log. Rejected. |
+| Parent is the predecessor | Least storage, but the two retained checkpoints share nearly every object, so one damaged object destroys both, and the log below them is gone. Rejected. |
+| Parent is the one before the predecessor | Two disjoint lineages, normally from two members' disks. Costs a second copy, and each file is uploaded twice. Chosen. |
+
+The first two were rejected by this reasoning and not built.
+
+- **Files are matched by name, size and checksums**, since two databases reuse each other's file numbers.
+  A local record of uploaded files would have to survive crashes and old disks. Instead a restarted author
+  hashes its files once, and a restored member takes the checksums from the manifest.
+- **The parent's author goes first**, and the newest checkpoint's author last. Others wait for an eighth of
+  a full upload's duration, so that a short restart does not cost a full upload.
+- **Damage in a reused object would be inherited forever.** Each upload lists the parent's objects and reads
+  one reused file in 64. A restoring member reports damage through its registry record, not the log: if
+  both checkpoints are damaged it cannot reach the log until another member has replaced one.
+- **A damaged checkpoint is marked, not deleted**, until two usable ones are newer. A member with bad
+  memory then costs uploads and never data.
+
+## Verification
+
+The author reads each chunk back right after its PUT, and another member confirms the hash from its own
+history of hashes. A second member that downloads the checkpoint would be more independent, but would
+double the time until the checkpoint is usable, and that time is replayed after every restore. Before the
+upload the author checks Pebble's block checksums, or the chunk checksums would certify a damaged disk.
+
+The running hash covers apply results, not stored bytes. No step opens the uploaded files and scans them.
+
+## Defaults
+
+| Setting | Value | Reason |
+|---|---|---|
+| Chunk size | 2 MiB | One chunk occupies a 130 MB/s link for 16 ms; 8 MiB would take 65 ms, a whole write latency. 16 PUT/s at the full rate. |
+| Upload rate | 32 MiB/s | A quarter of that link, and 3 times the 10 MB/s that the reference load needs (below). |
+| Log between checkpoints | 4,096 entries or 256 MiB | About 55 s of the reference load. |
+
+The chunk size and rate are computed, not swept.
+
+## Measured
+
+Three members, the development store (uniform 20-80 ms, no fsync) and `tailrace bench --data-size 4GB
+--read-rate 0 --watches 0 --event-rate 0 --clients 100 --duration 330s` (9,000 writes/s), with
+`--log-retention 30s --cache-mib 1024`. One run, on one 32-core machine whose load average was 40-70 from
+other work.
+
+| What | Result |
+|---|---|
+| Steady checkpoints | Every 52-59 s; 539-577 MB uploaded of 3.0-3.7 GB, in 19-21 s |
+| Upload for each byte of database growth | 2.1-2.2, so Pebble rewrote little: values are in blob files |
+| During a preload at 65 MB/s | Checkpoints ran back to back and lengthened to 57 s; steady again two checkpoints later |
+| Wiped member under load | Download of 3.5 GB in 7.6 s, replay of 3,936 entries (53 s of log) in 5.2 s, serving after 13.1 s |
+| Bucket | 7.7 GB for a 3.75 GB database: 2.05 times. History was still accumulating at the end. |
+| Peak memory | 2.7 GB for an author, 1.3 GB for the restored member |
+| Write p99 in 5 s windows | 97-315 ms, both with and without an upload: the machine's load hides any effect |
+
+With a download at 460 MB/s, replay makes the start 1.7 times the download. Replay depends on the write
+rate and not on the data size, so its share falls with a slower link or more data.
+
+## Mistakes
+
+- `Reconcile` treated a failed read-back of the listed manifest as fatal. Another member that has applied
+  the checkpoint's `Drop` deletes that object legitimately. The cluster simulation found it in 2 of 1,000 seeds.
+- The check that tells a tombstone from an emptied entry used the replica's context, which is cancelled as
+  soon as the replica stops serving. A truncation during catch-up then ended the process instead of
+  restoring. It now has its own timeout.
+
+## Hash mismatches
+
+Replaying beside the live state needs a second copy on the disk, and all six healthy members would do it
+for one wrong member. So an outnumbered member restores at once, which is itself a replay, and only a tie
+or a mismatch that survives that restore uses the second directory. Members in a majority replay only
+after a replay has confirmed their opponent. Hashes travel in registry records, so a mismatch is noticed
+within about 10 s under load and 90 s when idle, and the wrong member serves until then.
