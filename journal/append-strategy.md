@@ -1,0 +1,96 @@
+# Append strategy
+
+## Problem
+
+A write is acknowledged once its entry and all before it occupy log objects, so one PUT is the floor.
+Plain racing wins one position in seven and has a p99 near a second. One writer with serial group
+commit needs a leader and waits for two PUTs.
+
+All figures here are simulated time with the production protocol, seven members in three zones,
+uniform 20-80 ms, 1 lost PUT in 1,000, 60 s per row:
+
+    go test ./internal/sharedlog -run '^$' -bench SimulatedLatency -benchtime 1x
+
+"Before" puts the whole store delay before the commit, "split" puts the commit at a random point of it.
+Figures from real machines are in `docs/performance.md`.
+
+## Shape of the protocol
+
+- **No common clock.** Whichever member first has a write after the interval opens the next position.
+  Its proposal makes the others cut their batches for the same position. A racer claims when every peer
+  has proposed, or after 5 ms. An idle cluster therefore claims at once.
+- **One copy.** Racers broadcast the batch IDs of each claim. A batch is carried forward only if some
+  claim of its target lacks it. Re-sending late payloads was rejected without a trial: it adds traffic
+  exactly when links are congested.
+- **No unknown-outcome path.** A position is claimed until it is occupied, then fetched. A timeout, a
+  reset, a 409 and a 412 on the member's own object all take that one path.
+- **One protocol.** A member with no peers is a group of one.
+
+## Serial against pipelined, and the number of racers
+
+Write p50 / p99 / p99.9 in ms at the same budget of 250 PUT/s, with probes running (see `read-barrier.md`).
+
+| Strategy | PUT/s | Before | Split |
+|---|---|---|---|
+| Serial, 1 racer | 20-27 | 79 / 140 / 151 | 64 / 130 / 173 |
+| Serial, 7 racers | 212-224 | 46 / 77 / 86 | 34 / 60 / 70 |
+| Pipelined, 1 racer, 4 ms | 223 | 68 / 89 / 145 | 66 / 107 / 143 |
+| Pipelined, 2 racers, 9 ms | 225 | 52 / 80 / 86 | 49 / 83 / 88 |
+| **Pipelined, 3 racers, 13 ms** | 225 | 44 / 76 / 84 | 39 / 78 / 88 |
+| Pipelined, 4 racers, 18 ms | 225 | 42 / 73 / 83 | 36 / 69 / 84 |
+| Pipelined, 7 racers, 31 ms | 225 | 44 / 72 / 80 | 34 / 61 / 71 |
+
+Without probes, split gives 60 / 86 / 102 (2 racers), 57 / 89 / 94 (3) and 56 / 92 / 97 (4). So the gain
+of many racers under split delay comes from the probes: a GET can find an entry before the winner has its
+response. That was not planned. It showed up as an impossibly good row, and we first suspected the harness.
+
+More racers look best in this table, but each uploads every byte, and on a store with no spread the longer
+interval is pure loss (fixed 30 ms: p99 40 with 2 racers, 45 with 3, about 61 by arithmetic with 7). Three
+racers, one per zone, is the default. Above 10 MiB/s of log growth it drops to two.
+
+## The interval (3 racers)
+
+| `--put-budget` | Interval | Before | Split | GET/s |
+|---|---|---|---|---|
+| 50 | 67 ms | 70 / 120 / 131 | 69 / 125 / 139 | 160 |
+| 125 | 27 ms | 49 / 86 / 97 | 45 / 88 / 100 | 410 |
+| **250** | 13 ms | 44 / 76 / 84 | 39 / 78 / 88 | 815 |
+| 500 | 7 ms | 45 / 73 / 80 | 41 / 74 / 83 | 1,590 |
+
+## Other distributions and sizes (defaults)
+
+| Case | Before | Split |
+|---|---|---|
+| Fixed 5 ms | 13 / 20 / 20 | 12 / 20 / 20 |
+| Fixed 30 ms | 38 / 45 / 45 | 30 / 43 / 45 |
+| Lognormal 30 / 80 | 30 / 51 / 60 | 27 / 57 / 71 |
+| Lognormal 70 / 140 | 66 / 99 / 116 | 59 / 104 / 135 |
+| 1 member | 65 / 83 / 126 | 61 / 83 / 152 |
+| 3 members | 44 / 76 / 85 | 35 / 72 / 85 |
+| 21 members | 44 / 77 / 85 | 48 / 87 / 104 |
+| A zone of three killed halfway | 44 / 76 / 84, worst 89 | 40 / 77 / 88, worst 93 |
+
+## Members that cannot hear each other
+
+This took the most tries. Write p50 / p99 over all members, split delay, then PUT/s and GET/s.
+
+| Attempt | One member cut off | All cut off |
+|---|---|---|
+| Lead counted from the highest known entry; full budget | 148 / 727, 450, 1,805 | 355 / 1,226, 726, 4,827 |
+| Lead counted from the occupied prefix | 140 / 514, 385, 1,429 | 316 / 1,007, 601, 5,052 |
+| Lost hole fills no longer raise the lead; half the budget; slower read-ahead | 104 / 496, 205, 1,444 | 292 / 873, 373, 3,383 |
+| Lead grows by 1.2, not 1.5; holes are filled at the first 404 | 61 / 422, 146, 1,096 | 250 / 710, 199, 1,990 |
+| **30% of the budget, and a loss is retried at once** | 82 / 384, 215, 1,212 | 225 / 528, 216, 2,026 |
+
+- Counting the lead from the highest known entry made groups leapfrog each other, and each jump left
+  holes that every member then raced to fill.
+- The wrong guess was that more claims would mean lower latency. With contention, a lower rate was better
+  on every measure.
+- Giving each contender its own residue class of positions would avoid collisions, but the connected
+  members would then wait for the cut-off member at each of its positions. It was not built.
+
+## Compression
+
+Batches are compressed by their origin with zstd's fastest level, so a byte crosses each link once and
+compressed. S2 was used first and replaced before any measurement, because it has no entropy coder and
+leaves text such as hex or base64 uncompressed.
