@@ -1,0 +1,81 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+const maxReportedViolations = 5
+
+// reportFunc records one violation.
+type reportFunc func(format string, arguments ...any)
+
+var checks = []struct {
+	name string
+	run  func(*resolution, reportFunc)
+}{
+	{"linearizability", checkLinearizability},
+	{"revision order", checkRevisionOrder},
+	{"monotonic sessions", checkMonotonicSessions},
+	{"catch-up after restart", checkRestarts},
+	{"responses match revisions", checkResponses},
+	{"durability", checkDurability},
+	{"no spurious events", checkEventCauses},
+	{"atomic transactions", checkAtomicity},
+	{"one winner", checkConflicts},
+	{"at most once", checkAtMostOnce},
+	{"watches", checkWatches},
+	{"store outages", checkOutages},
+	{"leases", checkLeases},
+	{"equal hashes", checkHashes},
+}
+
+// Result is the outcome of one check.
+type Result struct {
+	Name           string
+	ViolationCount int
+	// Violations describes the first few.
+	Violations []string
+}
+
+// Report is the outcome of all checks.
+type Report struct {
+	Results  []Result
+	Coverage Coverage
+}
+
+// Check runs every check.
+func Check(h *History) Report {
+	resolved := resolveHistory(h)
+	report := Report{Coverage: measureCoverage(resolved)}
+	for _, check := range checks {
+		result := Result{Name: check.name}
+		check.run(resolved, func(format string, arguments ...any) {
+			if result.ViolationCount++; result.ViolationCount <= maxReportedViolations {
+				result.Violations = append(result.Violations, fmt.Sprintf(format, arguments...))
+			}
+		})
+		report.Results = append(report.Results, result)
+	}
+	return report
+}
+
+// Err describes the violations, and whatever occurred too seldom for a check to be meaningful.
+func (r Report) Err() error {
+	var failures []error
+	for _, result := range r.Results {
+		if result.ViolationCount > 0 {
+			failures = append(failures, fmt.Errorf("%s: %d violations:\n  %s", result.Name, result.ViolationCount, strings.Join(result.Violations, "\n  ")))
+		}
+	}
+	return errors.Join(append(failures, r.Coverage.Err())...)
+}
+
+func (r Report) String() string {
+	var text strings.Builder
+	for _, result := range r.Results {
+		fmt.Fprintf(&text, "%-40s %d violations\n", result.Name, result.ViolationCount)
+	}
+	return text.String() + r.Coverage.String()
+}

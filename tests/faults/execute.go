@@ -1,0 +1,131 @@
+package faults
+
+import (
+	"context"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/history"
+)
+
+// execute sends one request, or several puts as one transaction, and records
+// them. It returns the response to the first.
+func (r *Recorder) execute(ctx context.Context, session *session, requests ...history.Request) (history.Response, error) {
+	if requestID := requests[0].RequestID; requestID != "" {
+		ctx = client.WithRequestID(ctx, requestID)
+	}
+	call := history.Interval{Start: r.getTime()}
+	responses, err := sendRequests(ctx, session, requests)
+	call.End = r.getTime()
+	operation := history.Operation{Session: session.name, Interval: call, Outcome: classifyOutcome(err)}
+	if err != nil {
+		operation.Error, responses = err.Error(), make([]history.Response, len(requests))
+	} else if requests[0].Kind != history.Get {
+		session.writeCount.Add(1)
+	}
+	r.updateHistory(func(h *history.History) {
+		for index, request := range requests {
+			operation.Request, operation.Response = request, responses[index]
+			h.Operations = append(h.Operations, operation)
+		}
+		r.highestRevision.Store(max(r.highestRevision.Load(), operation.Revision))
+	})
+	return responses[0], err
+}
+
+// classifyOutcome follows the documentation: only a timeout, a cancellation or
+// an unavailable member leaves the outcome open.
+func classifyOutcome(err error) history.Outcome {
+	if err == nil {
+		return history.Succeeded
+	}
+	code := status.Code(err)
+	if etcdError, ok := errors.AsType[rpctypes.EtcdError](err); ok {
+		code = etcdError.Code()
+	} else if code == codes.Unknown {
+		code = status.FromContextError(err).Code()
+	}
+	if code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
+		return history.Unknown
+	}
+	return history.Refused
+}
+
+func sendRequests(ctx context.Context, kv clientv3.KV, requests []history.Request) ([]history.Response, error) {
+	var operations []clientv3.Op
+	for _, request := range requests {
+		operations = append(operations, buildOperation(request))
+	}
+	operation := operations[0]
+	if len(operations) > 1 {
+		operation = clientv3.OpTxn(nil, operations, nil)
+	}
+	result, err := kv.Do(ctx, operation)
+	switch {
+	case err != nil:
+		return nil, err
+	case operation.IsGet():
+		return []history.Response{newResponse(result.Get().Header, result.Get().Kvs...)}, nil
+	case operation.IsPut():
+		return []history.Response{newResponse(result.Put().Header, result.Put().PrevKv)}, nil
+	case operation.IsDelete():
+		return []history.Response{newResponse(result.Del().Header, result.Del().PrevKvs...)}, nil
+	}
+	var responses []history.Response
+	for _, part := range result.Txn().Responses {
+		response := newResponse(result.Txn().Header, append(part.GetResponseRange().GetKvs(), part.GetResponsePut().GetPrevKv())...)
+		response.IsSwapped = requests[0].Kind == history.CompareAndSwap && result.Txn().Succeeded
+		responses = append(responses, response)
+	}
+	return responses, nil
+}
+
+func buildOperation(request history.Request) clientv3.Op {
+	put := clientv3.OpPut(request.Key, request.Value, clientv3.WithPrevKV(), clientv3.WithLease(clientv3.LeaseID(request.Lease)))
+	switch request.Kind {
+	case history.Put:
+		return put
+	case history.Delete:
+		return clientv3.OpDelete(request.Key, clientv3.WithPrevKV())
+	case history.CompareAndSwap:
+		comparison := clientv3.Compare(clientv3.ModRevision(request.Key), "=", request.ExpectedRevision)
+		return clientv3.OpTxn([]clientv3.Cmp{comparison}, []clientv3.Op{put}, []clientv3.Op{clientv3.OpGet(request.Key)})
+	}
+	options := buildRangeOptions(request.KeyRange, request.ReadRevision)
+	if request.IsStale {
+		options = append(options, clientv3.WithSerializable())
+	}
+	return clientv3.OpGet(request.Key, options...)
+}
+
+func buildRangeOptions(keyRange history.KeyRange, revision int64) []clientv3.OpOption {
+	options := []clientv3.OpOption{clientv3.WithRev(revision)}
+	if keyRange.IsPrefix {
+		options = append(options, clientv3.WithPrefix())
+	}
+	return options
+}
+
+func newResponse(header *pb.ResponseHeader, keyValues ...*mvccpb.KeyValue) history.Response {
+	response := history.Response{Revision: header.Revision}
+	for _, keyValue := range keyValues {
+		if keyValue != nil {
+			response.KeyValues = append(response.KeyValues, convertKeyValue(keyValue))
+		}
+	}
+	return response
+}
+
+func convertKeyValue(keyValue *mvccpb.KeyValue) history.KeyValue {
+	return history.KeyValue{
+		Key: string(keyValue.GetKey()), Value: string(keyValue.GetValue()), Lease: keyValue.GetLease(),
+		CreateRevision: keyValue.GetCreateRevision(), ModRevision: keyValue.GetModRevision(), Version: keyValue.GetVersion(),
+	}
+}

@@ -1,0 +1,168 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/latency"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testcluster"
+)
+
+const (
+	segmentSize = 16
+	waitTimeout = 2 * time.Minute
+	// progressWriteCount is how many writes a member acknowledges to count as serving.
+	progressWriteCount = 3
+)
+
+// errorLine matches what a member logs about wrong hashes and damaged files. It
+// repairs those by itself, so they would not show in the history.
+var errorLine = regexp.MustCompile(`(?m)^.*(\bERROR\b|\bERR\b|hash).*$`)
+
+// fixture is a cluster under a recorded workload that truncates its log all the time.
+type fixture struct {
+	*testcluster.Cluster
+	t        *testing.T
+	recorder *Recorder
+	store    devstore.ControlClient
+	bucket   objectstore.Store
+}
+
+func startFixture(t *testing.T, memberCount, requestRate int) *fixture {
+	cluster := testcluster.Start(t, testcluster.Options{
+		MemberCount: memberCount, SegmentSize: segmentSize, ProxyPeerLinks: true,
+		Faults:     &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01},
+		ServeFlags: []string{"--checkpoint-interval", "500ms", "--log-retention", "1s"},
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	recorder, err := StartRecorder(ctx, Config{
+		Endpoints: cluster.Endpoints(), RequestRate: requestRate, KeyCount: 8, HashInterval: time.Second, CompactionInterval: 5 * time.Second,
+	})
+	require.NoError(t, err)
+	t.Cleanup(recorder.Close)
+	return &fixture{
+		Cluster: cluster, t: t, recorder: recorder,
+		store: devstore.ControlClient{Endpoint: cluster.Store.Endpoint}, bucket: cluster.Store.Open(t, devcluster.StoreURL),
+	}
+}
+
+func parseLatency(t *testing.T, text string) latency.Distribution {
+	distribution, err := latency.Parse(text)
+	require.NoError(t, err)
+	return distribution
+}
+
+// runFault requires every member to serve again afterwards.
+func (f *fixture) runFault(fault fault) {
+	start := f.recorder.getTime()
+	f.t.Logf("%v: %s", start.Round(time.Millisecond), fault.name)
+	members := make([]*testcluster.Member, len(f.Members))
+	for index, shuffledIndex := range rand.Perm(len(members)) {
+		members[index] = f.Members[shuffledIndex]
+	}
+	fault.inject(f, members[0], members[1:])
+	f.waitForWrites(f.Members...)
+}
+
+// checkHistory keeps the history in a file if the test fails.
+func (f *fixture) checkHistory() {
+	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
+	defer cancel()
+	recorded, err := f.recorder.Finish(ctx)
+	assert.NoError(f.t, err)
+	report := history.Check(recorded)
+	f.t.Logf("\n%s%d restores", report, f.countRestores(f.Members...))
+	assert.NoError(f.t, report.Err())
+	for _, member := range f.Members {
+		assert.Empty(f.t, errorLine.FindAllString(member.ReadLog(), 3), member.Name)
+	}
+	if f.t.Failed() {
+		file, err := os.CreateTemp("", "tailrace-history-*.json.gz")
+		require.NoError(f.t, err)
+		require.NoError(f.t, file.Close())
+		require.NoError(f.t, recorded.WriteFile(file.Name()))
+		f.t.Logf("the history, which starts at %s, is kept in %s", f.recorder.startTime.Format(time.RFC3339Nano), file.Name())
+	}
+}
+
+func (f *fixture) countRestores(members ...*testcluster.Member) (count int) {
+	for _, member := range members {
+		count += strings.Count(member.ReadLog(), "restored a checkpoint")
+	}
+	return count
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(retryInterval) {
+		require.True(f.t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+// waitForWrites waits until each of members has acknowledged new writes.
+func (f *fixture) waitForWrites(members ...*testcluster.Member) {
+	f.t.Helper()
+	initialCounts := make([]int64, len(members))
+	for index, member := range members {
+		initialCounts[index] = f.recorder.CountWrites(member.Endpoint())
+	}
+	for index, member := range members {
+		f.waitUntil(member.Name+" acknowledges writes", func() bool {
+			return f.recorder.CountWrites(member.Endpoint()) >= initialCounts[index]+progressWriteCount
+		})
+	}
+}
+
+// getLastSegment returns the highest segment in the keys below prefix, or -1.
+func (f *fixture) getLastSegment(prefix string) int {
+	var objects []objectstore.ObjectInfo
+	require.NoError(f.t, retryUntilSuccess(f.t.Context(), func(ctx context.Context) (err error) {
+		objects, err = f.bucket.List(ctx, prefix, 0)
+		return err
+	}))
+	segment := -1
+	if len(objects) > 0 {
+		_, err := fmt.Sscanf(objects[len(objects)-1].Key, prefix+"%d", &segment)
+		require.NoError(f.t, err)
+	}
+	return segment
+}
+
+// waitForTruncation waits until positions above all present pins are deleted, and so writable again.
+func (f *fixture) waitForTruncation() {
+	f.t.Helper()
+	lastPinned := f.getLastSegment("pins/")
+	f.waitUntil("the log is truncated", func() bool { return f.getLastSegment("retired/") > lastPinned+2 })
+}
+
+// startMembers starts members that are not running.
+func (f *fixture) startMembers(members ...*testcluster.Member) {
+	for _, member := range members {
+		f.recorder.RecordRestart(member.Endpoint())
+		member.Start()
+	}
+	for _, member := range members {
+		member.WaitReady()
+	}
+}
+
+func (f *fixture) runWithStoreFaults(update func(*devstore.Faults), run func()) {
+	require.NoError(f.t, RunWithStoreFaults(f.t.Context(), f.store, update, func() error {
+		run()
+		return nil
+	}))
+}

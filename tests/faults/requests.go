@@ -1,0 +1,145 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/nilvane/tailrace/internal/history"
+)
+
+const (
+	// maxRequestsInFlight bounds the requests of one session that wait at a paused member.
+	maxRequestsInFlight = 256
+	// One request in shortTimeoutPeriod is abandoned early, so unknown outcomes occur all the time.
+	shortTimeoutPeriod = 20
+	maxShortTimeout    = 60 * time.Millisecond
+	// maxRepeatDelay is long enough for a member to be wiped and restored in between.
+	maxRepeatDelay = 6 * time.Second
+	maxReadAge     = 200
+)
+
+func drawElement[Element any](elements []Element) Element { return elements[rand.N(len(elements))] }
+
+// startRequests uses open-loop arrivals, so that requests keep reaching a member that does not answer.
+func (r *Recorder) startRequests() {
+	meanInterval := float64(time.Second) / float64(r.config.RequestRate)
+	r.workload.start(func(ctx context.Context) {
+		for arrival := time.Now(); sleep(ctx, time.Until(arrival)); arrival = arrival.Add(time.Duration(rand.ExpFloat64() * meanInterval)) {
+			r.workload.start(r.runArrival)
+		}
+	})
+}
+
+func (r *Recorder) runArrival(ctx context.Context) {
+	switch draw := rand.N(100); {
+	case draw < 45:
+		r.sendToRandomSession(ctx, r.drawRead())
+	case draw < 60:
+		read := r.drawRead()
+		read.IsStale = true
+		r.sendToRandomSession(ctx, read)
+	case draw < 82:
+		r.sendToRandomSession(ctx, r.drawWrite()...)
+	case draw < 92:
+		r.runConflict(ctx)
+	default:
+		r.repeatWrite(ctx)
+	}
+}
+
+// sendToRandomSession returns the zero Response unless the requests succeed.
+func (r *Recorder) sendToRandomSession(ctx context.Context, requests ...history.Request) history.Response {
+	session := drawElement(r.sessions)
+	select {
+	case session.slots <- struct{}{}:
+		defer func() { <-session.slots }()
+	default:
+		return history.Response{}
+	}
+	timeout := requestTimeout
+	if rand.N(shortTimeoutPeriod) == 0 {
+		timeout = rand.N(maxShortTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, _ := r.execute(ctx, session, requests...) // The history has the error.
+	return response
+}
+
+func (r *Recorder) formatKey(index int) history.KeyRange {
+	return history.KeyRange{Key: fmt.Sprintf("%sk/%04d", r.prefix, index)}
+}
+
+func (r *Recorder) drawKey() history.KeyRange { return r.formatKey(rand.N(r.config.KeyCount)) }
+
+func (r *Recorder) newPut(key history.KeyRange) history.Request {
+	return history.Request{Kind: history.Put, KeyRange: key, Value: strconv.FormatInt(r.valueCount.Add(1), 10)}
+}
+
+func (r *Recorder) newSwap(key history.KeyRange, expectedRevision int64) history.Request {
+	swap := r.newPut(key)
+	swap.Kind, swap.ExpectedRevision = history.CompareAndSwap, expectedRevision
+	return swap
+}
+
+func (r *Recorder) drawRead() history.Request {
+	read := history.Request{Kind: history.Get, KeyRange: r.drawKey()}
+	if rand.N(20) == 0 {
+		read.KeyRange = history.KeyRange{Key: r.prefix, IsPrefix: true}
+	}
+	if rand.N(10) == 0 {
+		read.ReadRevision = max(1, r.highestRevision.Load()-rand.Int64N(maxReadAge))
+	}
+	return read
+}
+
+func (r *Recorder) drawWrite() []history.Request {
+	switch rand.N(6) {
+	case 0:
+		return []history.Request{{Kind: history.Delete, KeyRange: r.drawKey()}}
+	case 1:
+		return []history.Request{r.newSwap(r.drawKey(), 0)}
+	case 2:
+		// Ascending keys give the events the order that the checker expects.
+		index := rand.N(r.config.KeyCount - 1)
+		first := r.newPut(r.formatKey(index))
+		second := first
+		second.KeyRange = r.formatKey(index + 1)
+		return []history.Request{first, second}
+	default:
+		return []history.Request{r.newPut(r.drawKey())}
+	}
+}
+
+// runConflict sends two swaps that expect the same revision.
+func (r *Recorder) runConflict(ctx context.Context) {
+	key := r.drawKey()
+	var expectedRevision int64
+	for _, keyValue := range r.sendToRandomSession(ctx, history.Request{Kind: history.Get, KeyRange: key, IsStale: true}).KeyValues {
+		expectedRevision = keyValue.ModRevision
+	}
+	for range 2 {
+		r.workload.start(func(ctx context.Context) { r.sendToRandomSession(ctx, r.newSwap(key, expectedRevision)) })
+	}
+}
+
+// repeatWrite sends one write with one request ID twice at once, and again later.
+func (r *Recorder) repeatWrite(ctx context.Context) {
+	requests := r.drawWrite()
+	// The cluster stores UUIDv7 IDs differently from other IDs.
+	requestID := uuid.Must(drawElement([]func() (uuid.UUID, error){uuid.NewV7, uuid.NewRandom})()).String()
+	for index := range requests {
+		requests[index].RequestID = requestID
+	}
+	for range 2 {
+		r.workload.start(func(ctx context.Context) { r.sendToRandomSession(ctx, requests...) })
+	}
+	if sleep(ctx, rand.N(maxRepeatDelay)) {
+		r.sendToRandomSession(ctx, requests...)
+	}
+}
