@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -11,12 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
 var (
 	benchmarkKeyCount  = flag.Int("mvcc.keys", 1_000_000, "number of keys that the benchmarks load")
 	benchmarkHistory   = flag.Int64("mvcc.history", 1_000_000, "number of revisions that BenchmarkOverwrite retains")
+	benchmarkDigest    = flag.Bool("mvcc.digest", false, "end BenchmarkOverwrite with a full scan that checks every row and count")
 	benchmarkSkew      = flag.Float64("mvcc.skew", 0.99, "Zipf exponent below 1; 0 is uniform")
 	benchmarkWriteRate = flag.Int("mvcc.rate", 0, "writes per second in BenchmarkOverwrite; 0 is unlimited")
 )
@@ -145,5 +148,92 @@ func BenchmarkOverwrite(b *testing.B) {
 	store, err := Open(store.options)
 	require.NoError(b, err)
 	b.ReportMetric(time.Since(start).Seconds()*1e3, "reopen-ms")
+	if *benchmarkDigest {
+		start = time.Now()
+		computeDigest(b, store)
+		b.ReportMetric(time.Since(start).Seconds(), "digest-s")
+	}
 	require.NoError(b, store.Close())
+}
+
+// BenchmarkRead measures reads of a loaded and then overwritten store.
+func BenchmarkRead(b *testing.B) {
+	store := openLoadedStore(b)
+	oldRevision, everything := store.Revision(), Query{Key: []byte("/registry/"), End: []byte("/registry0")}
+	writeKeys(b, store, *benchmarkKeyCount/10, 0, func(int) []byte { return drawSkewedKey() })
+	writeKeys(b, store, *benchmarkKeyCount/10, 0, func(int) []byte { return append(drawSkewedKey(), 'x') })
+	runReads := func(name string, read func(view *View) error) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				view, err := store.NewView()
+				if err == nil {
+					err = read(view)
+					view.Close()
+				}
+				if err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	for name, drawKey := range map[string]func() []byte{
+		"GetHot":     func() []byte { return formatBenchmarkKey(rand.IntN(1000)) },
+		"GetSkewed":  drawSkewedKey,
+		"GetUniform": func() []byte { return formatBenchmarkKey(rand.IntN(*benchmarkKeyCount)) },
+	} {
+		runReads(name, func(view *View) error {
+			_, err := view.Get(drawKey(), false)
+			return err
+		})
+	}
+	runReads("Count", func(view *View) error {
+		_, err := view.Count(Query{Key: drawSkewedKey(), End: everything.End})
+		return err
+	})
+	runReads("PageAllKeysAtOldRevision", func(view *View) error {
+		query := everything
+		query.Revision, query.KeysOnly = oldRevision, true
+		for remaining := int64(*benchmarkKeyCount); remaining > 0; {
+			page, err := view.Range(query, 500)
+			if err != nil || page.Count != remaining {
+				return errors.Join(err, fmt.Errorf("count is %d, expected %d", page.Count, remaining))
+			}
+			remaining -= int64(len(page.KeyValues))
+			query.Key = getSuccessor(page.KeyValues[len(page.KeyValues)-1].Key)
+		}
+		return nil
+	})
+	for name, prefixTrim := range map[string]int{"ResumeKeyWatch": 0, "ResumeTenKeyWatch": 1} {
+		runReads(name, func(*View) error {
+			key := formatBenchmarkKey(rand.IntN(*benchmarkKeyCount))
+			query := EventQuery{Key: key[:len(key)-prefixTrim], FromRevision: oldRevision + 1, ByteLimit: 1 << 20}
+			if prefixTrim > 0 {
+				query.End = append(slices.Clone(query.Key), 0xFF)
+			}
+			_, err := store.ReadEvents(query)
+			return err
+		})
+	}
+}
+
+func BenchmarkDeleteAllKeys(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		store := openLoadedStore(b)
+		b.StartTimer()
+		events := commitBatch(b, store, func(batch *Batch) {
+			_, err := batch.DeleteRange([]byte{0}, []byte{0}, false, nil)
+			require.NoError(b, err)
+		})
+		require.Len(b, events, *benchmarkKeyCount)
+	}
+}
+
+func BenchmarkOpenDeterministic(b *testing.B) {
+	b.ReportAllocs()
+	for b.Loop() {
+		store, err := Open(Options{Directory: "store", FS: vfs.NewMem(), Deterministic: true})
+		require.NoError(b, err)
+		require.NoError(b, store.Close())
+	}
 }
