@@ -255,11 +255,9 @@ func (b *Batch) commit() error {
 			return err
 		}
 	}
-	// The collector cannot pass the saved count tree.
-	if counter.unsavedEvents >= store.limits.maxUnsavedEvents || counter.savedRevision+1 < b.stats.CompactedRevision {
-		if err := b.rows.Set([]byte{tableBuckets}, counter.encodeForSave(b.stats), nil); err != nil {
-			return err
-		}
+	if counter.needsMerge.Swap(false) {
+		buckets, _ := mergeBuckets(counter.root, b.stats.CompactedRevision, store.limits)
+		counter.replaceBuckets(keyRange{}, buckets)
 	}
 	if err := errors.Join(b.rows.Apply(b.metadata, nil), b.rows.Set([]byte{tableState}, encodeState(b.stats), nil)); err != nil {
 		return err

@@ -66,7 +66,10 @@ func selectObsoleteRows(entry *logEntry) [2]header {
 // crash without the Compact that allowed it.
 func (s *Store) collectGarbage(entryLimit int) (hasMore bool, err error) {
 	current := s.current.Load()
-	end := formatChunkKey(max(min(current.stats.CompactedRevision, current.savedCountRevision+1), 0), 0)
+	if err := s.saveCounts(current); err != nil {
+		return false, err
+	}
+	end := formatChunkKey(max(current.stats.CompactedRevision, 0), 0)
 	if bytes.Compare(s.collectorCursor, end) >= 0 {
 		return false, nil
 	}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -14,11 +15,15 @@ type counter struct {
 	limits *limits
 	// oversized holds the starts of the buckets to split at the next Commit.
 	oversized [][]byte
-	// savedRevision is the revision of the saved tree. The event log after it
-	// must be kept.
-	savedRevision int64
-	// unsavedEvents is the number of events after savedRevision.
-	unsavedEvents int
+	// eventCount is the number of events recorded since the tree was loaded.
+	eventCount int
+
+	// savedRevision and savedEventCount describe the saved tree. They belong to
+	// the collector.
+	savedRevision   int64
+	savedEventCount int
+	// needsMerge is the collector's request that the writer merge buckets.
+	needsMerge atomic.Bool
 }
 
 // loadCounter returns the counter as of revision.
@@ -44,7 +49,7 @@ func loadCounter(source pebble.Reader, revision int64, limits *limits) (*counter
 }
 
 func (c *counter) recordEvent(entry *logEntry) {
-	c.unsavedEvents++
+	c.eventCount++
 	change := entry.getCountChange()
 	if change == 0 {
 		return
@@ -93,25 +98,40 @@ func getSeparator(lower, upper []byte) []byte {
 	return bytes.Clone(upper[:length+1])
 }
 
-// encodeForSave merges adjacent small buckets, so that the tree shrinks with
-// the data, and encodes it. A bucket unchanged since compactedRevision has no
-// deleted keys left once the collector has caught up.
-func (c *counter) encodeForSave(stats Stats) []byte {
-	buckets := c.root.appendBuckets(nil)
-	merged := buckets[:0]
+// mergeBuckets merges adjacent small buckets, so that the tree shrinks with the
+// data, and reports whether it shrank enough to be worth rebuilding. A bucket
+// unchanged since compactedRevision has no deleted keys left once the
+// collector has caught up.
+func mergeBuckets(root *countNode, compactedRevision int64, limits *limits) (merged []bucket, hasShrunk bool) {
+	buckets := root.appendBuckets(nil)
+	merged = buckets[:0]
 	for _, b := range buckets {
-		if b.lastChange < stats.CompactedRevision {
+		if b.lastChange < compactedRevision {
 			b.weight = b.count
 		}
-		if last := len(merged) - 1; last >= 0 && merged[last].weight+b.weight <= c.limits.bucketWeight/2 {
+		if last := len(merged) - 1; last >= 0 && merged[last].weight+b.weight <= limits.bucketWeight/2 {
 			merged[last].add(b.tally)
 		} else {
 			merged = append(merged, b)
 		}
 	}
-	if len(merged) < len(buckets)-len(buckets)/8 {
-		c.replaceBuckets(keyRange{}, merged)
+	return merged, len(merged) < len(buckets)-len(buckets)/8
+}
+
+// saveCounts saves the tree of a committed snapshot if Open would replay too
+// many events or the collector needs to remove them. It runs on the collector.
+func (s *Store) saveCounts(current *snapshot) error {
+	c, stats := s.counter, current.stats
+	if current.eventCount-c.savedEventCount < s.limits.maxUnsavedEvents && stats.CompactedRevision <= c.savedRevision+1 {
+		return nil
 	}
-	c.savedRevision, c.unsavedEvents = stats.Revision, 0
-	return encodeBuckets(stats.Revision, merged)
+	buckets, hasShrunk := mergeBuckets(current.counts, stats.CompactedRevision, s.limits)
+	c.needsMerge.Store(hasShrunk)
+	row := s.database.NewBatch()
+	defer row.Close()
+	if err := row.Set([]byte{tableBuckets}, encodeBuckets(stats.Revision, buckets), nil); err != nil {
+		return err
+	}
+	c.savedRevision, c.savedEventCount = stats.Revision, current.eventCount
+	return s.applyRows(row)
 }

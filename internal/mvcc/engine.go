@@ -48,6 +48,8 @@ type limits struct {
 	collectionEntries int
 	// minIndexSteps and maxIndexSteps bound ReadEvents' search in the index.
 	minIndexSteps, maxIndexSteps int64
+	// maxLogEntries bounds ReadEvents' scan of the event log.
+	maxLogEntries int
 	// minRewriteAge is the age from which a blob file may be rewritten to reclaim space.
 	minRewriteAge time.Duration
 }
@@ -55,13 +57,13 @@ type limits struct {
 var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
 	bucketWeight: 256, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 512,
-	minIndexSteps: 32, maxIndexSteps: 32 << 10, fileBufferBytes: 256 << 10, minRewriteAge: time.Minute,
+	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: time.Minute,
 }
 
 var deterministicLimits = limits{
 	defaultCacheSize: 1 << 20, spillBytes: 16 << 10, chunkBytes: 256, pacingBytes: 128 << 10,
 	bucketWeight: 4, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4,
-	minIndexSteps: 4, maxIndexSteps: 64, fileBufferBytes: 256,
+	minIndexSteps: 4, maxIndexSteps: 64, maxLogEntries: 64, fileBufferBytes: 256,
 }
 
 func (s *Store) buildPebbleOptions() *pebble.Options {

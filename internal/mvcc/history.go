@@ -12,7 +12,8 @@ import (
 const eventOverhead = 32
 
 // ReadEvents reads history. It returns ErrCompacted if query.FromRevision is
-// below the compacted revision.
+// below the compacted revision. Its work is bounded, so a result may end before
+// query.ToRevision even if it is empty.
 func (s *Store) ReadEvents(query EventQuery) (EventResult, error) {
 	current, err := s.acquireSnapshot()
 	if err != nil {
@@ -67,7 +68,12 @@ func (e *eventReader) readEvents() (err error) {
 		}
 		return nil
 	}
+	remainingEntries := e.store.limits.maxLogEntries
 	return scanLog(e.source, from, to, func(entry *logEntry) (bool, error) {
+		if remainingEntries--; remainingEntries < 0 && entry.current.subrevision() == 0 {
+			e.result.NextRevision = entry.current.revision()
+			return false, nil
+		}
 		if !keys.contains(entry.key) {
 			return true, nil
 		}

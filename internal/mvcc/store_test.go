@@ -124,6 +124,7 @@ func TestCountTreeShrinksAfterDeletion(t *testing.T) {
 
 	putKeys(t, store, 0, 2)
 	compactStore(t, store, store.Revision())
+	putKeys(t, store, 0, 1)
 	require.Less(t, len(store.counter.root.appendBuckets(nil)), 5)
 }
 

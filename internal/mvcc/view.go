@@ -12,8 +12,8 @@ import (
 type snapshot struct {
 	reader
 	rows *pebble.Snapshot
-	// savedCountRevision is counter.savedRevision as of this commit.
-	savedCountRevision int64
+	// eventCount is counter.eventCount as of this commit.
+	eventCount int
 	// references counts the users, and the store while the snapshot is current.
 	references atomic.Int64
 }
@@ -21,7 +21,7 @@ type snapshot struct {
 // publish makes everything applied to Pebble visible to new views.
 func (s *Store) publish(stats Stats) {
 	rows := s.database.NewSnapshot()
-	next := &snapshot{rows: rows, savedCountRevision: s.counter.savedRevision}
+	next := &snapshot{rows: rows, eventCount: s.counter.eventCount}
 	next.reader = reader{store: s, source: rows, metadataSource: rows, stats: stats, counts: s.counter.shareRoot()}
 	next.references.Store(1)
 	s.openSnapshots.Add(1)
