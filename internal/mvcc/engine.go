@@ -57,7 +57,7 @@ type limits struct {
 var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
 	bucketWeight: 256, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 512,
-	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: time.Minute,
+	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
 }
 
 var deterministicLimits = limits{

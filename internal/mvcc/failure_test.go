@@ -120,6 +120,23 @@ func TestDamagedFileGivesErrorOrRightAnswer(t *testing.T) {
 	require.Greater(t, detectedCount, 20)
 }
 
+func TestMissingBlobFileFailsOpen(t *testing.T) {
+	store := openTestStore(t, Options{Deterministic: true})
+	putKeys(t, store, 0, 10)
+	require.NoError(t, store.Close())
+	fileSystem := store.options.FS
+	names, err := fileSystem.List("store")
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, blobSuffix) {
+			require.NoError(t, fileSystem.Remove(fileSystem.PathJoin("store", name)))
+		}
+	}
+	_, err = Open(store.options)
+	require.ErrorIs(t, err, ErrStorage)
+	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
 func readDigest(directory string) (uint64, error) {
 	store, err := Open(Options{Directory: directory, Deterministic: true, ReadOnly: true})
 	if err != nil {

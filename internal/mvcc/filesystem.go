@@ -5,9 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,13 +36,14 @@ const (
 type engineFS struct {
 	vfs.FS
 	store *Store
-	// rewriteInputs is the set of blob files that are about to be rewritten.
-	rewriteInputs sync.Map
+	// rewriteInput is the path of the blob file being rewritten. Pebble runs one
+	// rewrite at a time.
+	rewriteInput atomic.Pointer[string]
 }
 
 func (f *engineFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
 	if category == rewriteCategory {
-		f.validateRewriteInputs()
+		f.validateRewriteInput()
 	}
 	if err = f.store.Err(); err == nil {
 		file, err = f.FS.Create(name, category)
@@ -70,17 +70,41 @@ func (f *engineFS) Remove(name string) error {
 // noteRewrite runs under Pebble's mutex, so it leaves the validation to the
 // Create of the rewrite's output, which precedes any read of the input.
 func (f *engineFS) noteRewrite(info pebble.BlobFileRewriteInfo) {
-	f.rewriteInputs.Store(f.PathJoin(f.store.options.Directory, info.Input.DiskFileNum.String()+blobSuffix), nil)
+	path := f.store.formatBlobPath(info.Input.DiskFileNum)
+	f.rewriteInput.Store(&path)
 }
 
-func (f *engineFS) validateRewriteInputs() {
-	for path := range f.rewriteInputs.Range {
-		// The file is gone if a concurrent rewrite has finished with it.
-		if err := ValidateFile(f.FS, path.(string)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			_ = f.store.fail(fmt.Errorf("validate %s: %w", path, err)) // Create returns the failure.
-		}
-		f.rewriteInputs.Delete(path)
+func (f *engineFS) validateRewriteInput() {
+	path := *f.rewriteInput.Load()
+	if err := ValidateFile(f.FS, path); err != nil {
+		_ = f.store.fail(fmt.Errorf("validate %s: %w", path, err)) // Create returns the failure.
 	}
+}
+
+func (s *Store) formatBlobPath(fileNumber fmt.Stringer) string {
+	return s.options.FS.PathJoin(s.options.Directory, fileNumber.String()+blobSuffix)
+}
+
+// checkBlobFilesExist covers the files that are missing at Open. Pebble checks
+// only tables then, and panics on a read without calling engineFS.Open.
+func (s *Store) checkBlobFilesExist() (err error) {
+	current := s.database.DebugCurrentVersion()
+	// The iterator pins the version and its files, unless a compaction has
+	// replaced it in between.
+	iterator, err := s.database.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer closeIterator(iterator, &err)
+	if current != s.database.DebugCurrentVersion() {
+		return s.checkBlobFilesExist()
+	}
+	for file := range current.BlobFiles.All() {
+		if _, err := s.options.FS.Stat(s.formatBlobPath(file.Physical.FileNum)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *engineFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {

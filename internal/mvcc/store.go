@@ -89,6 +89,9 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 }
 
 func (s *Store) recoverState() error {
+	if err := s.checkBlobFilesExist(); err != nil {
+		return err
+	}
 	stats := Stats{Revision: 1, CompactedRevision: -1}
 	data, found, err := readRow(s.database, []byte{tableState})
 	if found {
