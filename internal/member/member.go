@@ -47,6 +47,7 @@ func Run(ctx context.Context, config Config, store *objectstore.S3, logger *slog
 	if err := config.validate(); err != nil {
 		return err
 	}
+	configureGarbageCollector(config.CacheMiB << 20)
 	m := &member{config: config, logger: logger, store: store}
 	err := m.run(ctx)
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
