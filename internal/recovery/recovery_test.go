@@ -44,25 +44,19 @@ func (f *fixture) corruptStates(writer *testMember, members ...*testMember) {
 	}
 }
 
-func TestOutnumberedMemberRestores(t *testing.T) {
-	runFixture(t, 3, func(f *fixture) {
-		correct, wrong := f.members[0], f.members[2]
-		f.corruptStates(correct, wrong)
-		f.writeUntil(correct, "the wrong member restores", func() bool { return wrong.log.countMessages(restoredMessage) > 0 })
-		f.requireWrites(wrong)
-		assert.Zero(t, correct.log.countMessages(restoredMessage))
-	})
-}
-
-func TestReplayDecidesTie(t *testing.T) {
-	runFixture(t, 2, func(f *fixture) {
-		correct, wrong := f.members[0], f.members[1]
-		f.corruptStates(correct, wrong)
-		f.writeUntil(correct, "the wrong member restores", func() bool { return wrong.log.countMessages(restoredMessage) > 0 })
-		f.requireWrites(wrong)
-		assert.Zero(t, correct.log.countMessages(restoredMessage))
-		assert.Zero(t, wrong.log.countMessages(confirmedMessage))
-	})
+func TestOnlyDivergentMemberRestores(t *testing.T) {
+	for name, memberCount := range map[string]int{"tie": 2, "outnumbered": 3} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, memberCount, func(f *fixture) {
+				correct, wrong := f.members[0], f.members[1]
+				f.corruptStates(correct, wrong)
+				f.writeUntil(correct, "the wrong member restores", func() bool { return wrong.log.countMessages(restoredMessage) > 0 })
+				f.requireWrites(wrong)
+				assert.Zero(t, correct.log.countMessages(restoredMessage))
+				assert.Zero(t, wrong.log.countMessages(confirmedMessage))
+			})
+		})
+	}
 }
 
 func TestReplayOverrulesWrongMajority(t *testing.T) {
