@@ -8,6 +8,8 @@ import (
 const (
 	// probeBudgetFactor is the cluster's rate of probes relative to the PUT budget.
 	probeBudgetFactor = 3.2
+	// minProbeShareDivisor keeps a member of a small cluster from spending CPU on probes that no longer help.
+	minProbeShareDivisor = 5
 	// probeHedgeCount probes are sent at once while the budget allows it.
 	probeHedgeCount = 3
 )
@@ -88,7 +90,7 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 		// While positions keep opening, the next one carries a token for free.
 		probeAt = min(probeAt, p.opener.lastOpenAt+min(p.computeInterval(), initialLatency/8)+maxGatherDelay)
 	}
-	spacing := time.Duration(float64(len(p.group.peers)+1) * p.health.slowdown / (probeBudgetFactor * float64(p.tuning.PutBudget)) * float64(time.Second))
+	spacing := time.Duration(float64(max(len(p.group.peers)+1, minProbeShareDivisor)) * p.health.slowdown / (probeBudgetFactor * float64(p.tuning.PutBudget)) * float64(time.Second))
 	s := p.getTailSlot(1)
 	if s == nil || !p.isDue(max(probeAt, b.pacedUntil)) {
 		return
