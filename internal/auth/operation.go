@@ -44,6 +44,30 @@ type Operation struct {
 	Secret []byte
 }
 
+var operationNames = map[OperationKind]string{
+	Enable: "Enable", Disable: "Disable", UserAdd: "UserAdd", UserDelete: "UserDelete", UserChangePassword: "UserChangePassword",
+	UserGrantRole: "UserGrantRole", UserRevokeRole: "UserRevokeRole", RoleAdd: "RoleAdd", RoleDelete: "RoleDelete",
+	RoleGrantPermission: "RoleGrantPermission", RoleRevokePermission: "RoleRevokePermission",
+}
+
+// String describes the operation without its Secret.
+func (o *Operation) String() string {
+	text := operationNames[o.Kind]
+	if o.User != "" {
+		text += fmt.Sprintf(" name=%q", o.User)
+	}
+	if o.Role != "" {
+		text += fmt.Sprintf(" role=%q", o.Role)
+	}
+	if o.Kind == RoleGrantPermission {
+		text += " " + o.Permission.Type.String()
+	}
+	if keys := o.Permission.Range; len(keys.Key) != 0 {
+		text += fmt.Sprintf(" %q..%q", keys.Key, keys.End)
+	}
+	return text
+}
+
 // NewOperation converts a mutating request of etcd's Auth service. It does the
 // nondeterministic work, so that no password reaches the log: it hashes
 // passwords, which takes tens of milliseconds, and generates the token key.

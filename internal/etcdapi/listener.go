@@ -79,6 +79,13 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 // AdvertisedURLs returns the client URLs for the member list.
 func (l *Listener) AdvertisedURLs() []string { return l.advertisedURLs }
 
+// IsServing reports whether a Server is running and not stopping.
+func (l *Listener) IsServing() bool {
+	l.serverMutex.Lock()
+	defer l.serverMutex.Unlock()
+	return l.server != nil
+}
+
 // Close closes the ports and the HTTP connections. Stop the Server first.
 func (l *Listener) Close() {
 	for _, server := range l.httpServers {

@@ -43,6 +43,7 @@ func (m *member) runGenerations(ctx context.Context) error {
 		if !errors.Is(err, replica.ErrRestoreRequired) {
 			return err
 		}
+		m.restoreCount.Add(1)
 		m.logger.Warn("restoring from a checkpoint", "reason", err)
 		// The delay paces a failure that recurs, such as a disk that is too small.
 		if err := (scheduler.System{}).Sleep(ctx, restoreDelay); err != nil {

@@ -40,6 +40,9 @@ type member struct {
 	peers    peerLinks
 	// current is nil between generations.
 	current atomic.Pointer[generation]
+
+	restoreCount atomic.Uint64
+	requestRates requestRates
 }
 
 // Run serves clients until ctx ends, and then stops gracefully and returns nil.
@@ -58,7 +61,7 @@ func Run(ctx context.Context, config Config, store *objectstore.S3, logger *slog
 
 func (m *member) run(ctx context.Context) error {
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), m.store.Collector(), collector{m})
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), m.store.Collector())
 	var err error
 	m.listener, err = etcdapi.Listen(m.config.API, etcdapi.ListenerOptions{
 		Logger: m.logger, Registerer: metrics, MetricsHandler: promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}),
@@ -67,6 +70,7 @@ func (m *member) run(ctx context.Context) error {
 		return err
 	}
 	defer m.listener.Close()
+	metrics.MustRegister(collector{m})
 	peerListener, peerURL, err := listenForPeers(m.config)
 	if err != nil {
 		return err

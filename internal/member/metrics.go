@@ -1,19 +1,24 @@
 package member
 
 import (
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/nilvane/tailrace/internal/checkpoint/catalog"
+	"github.com/nilvane/tailrace/internal/registry"
 )
 
-// statistic is a figure of the current generation. It is exported as a metric
+// statistic is a figure of the process or its generation. It is exported as a metric
 // and in the member's registry record. A name that ends in "_total" is a counter.
-type statistic struct {
+type statistic[Source any] struct {
 	name, help string
-	get        func(*generation) float64
+	get        func(Source) float64
 }
 
-var statistics = []statistic{
+var generationStatistics = []statistic[*generation]{
 	{"log_committed_position", "End of the gapless prefix of the log.", func(g *generation) float64 { return float64(g.Log().Status().Committed) }},
 	{"log_applied_position", "Last position applied to the local state.", func(g *generation) float64 { return float64(g.State().Position()) }},
 	{"log_frontier_position", "Highest position known to be in use.", func(g *generation) float64 { return float64(g.Log().Status().Frontier) }},
@@ -24,54 +29,66 @@ var statistics = []statistic{
 	{"log_fetches_total", "GETs of log positions, probes included.", func(g *generation) float64 { return float64(g.Log().Status().FetchCount) }},
 	{"log_group_members", "Members that share proposals with this one, itself included.", func(g *generation) float64 { return float64(g.Log().Status().GroupSize) }},
 	{"live_members", "Members with a recent record in the bucket.", func(g *generation) float64 { return float64(len(g.registry.GetLiveMembers())) }},
-	{"store_reachable", "1 if the object store has recently confirmed an entry or the tail.", func(g *generation) float64 {
-		if g.IsStoreReachable() {
-			return 1
-		}
-		return 0
-	}},
+	{"store_reachable", "1 if the object store has recently confirmed an entry or the tail.", func(g *generation) float64 { return convertBool(g.IsStoreReachable()) }},
 	{"revision", "Current revision.", func(g *generation) float64 { return float64(g.State().Revision()) }},
 	{"used_bytes", "Size that counts against the quota.", func(g *generation) float64 { return float64(g.State().UsedBytes()) }},
 	{"quota_bytes", "Storage quota.", func(g *generation) float64 { return float64(g.State().Settings().QuotaBytes) }},
+	{"alarms", "Active alarms, such as NOSPACE.", func(g *generation) float64 { return float64(len(g.State().Alarms())) }},
+	{"keys", "Keys at the current revision.", func(g *generation) float64 { return float64(g.State().Store().Stats().KeyCount) }},
+	{"history_bytes", "Part of used_bytes that compaction can free.", func(g *generation) float64 { return float64(g.State().Store().Stats().HistoryBytes) }},
+	{"compacted_revision", "Oldest readable revision, or -1.", func(g *generation) float64 { return float64(g.State().Store().CompactedRevision()) }},
+	{"disk_used_bytes", "Size of the local database.", func(g *generation) float64 { return float64(g.State().Store().DiskBytes()) }},
+	{"checkpoint_position", "Position of the newest verified checkpoint.", func(g *generation) float64 { return float64(g.State().Catalog().GetNewest().Position) }},
+	{"checkpoint_bytes", "Size of the newest verified checkpoint.", func(g *generation) float64 { return float64(g.State().Catalog().GetNewest().Size) }},
+	{"checkpoints_started_total", "Checkpoints that the cluster has started.", func(g *generation) float64 { return float64(g.State().Catalog().LastID) }},
+	{"checkpoint_damaged", "1 while the cluster has a damaged checkpoint.", func(g *generation) float64 {
+		return convertBool(slices.ContainsFunc(g.State().Catalog().Verified, func(c catalog.Checkpoint) bool { return c.IsDamaged }))
+	}},
 	{"leases", "Leases in the cluster.", func(g *generation) float64 { return float64(g.State().LeaseCount()) }},
 	{"watchers", "Watches open on this member.", func(g *generation) float64 { return float64(g.hub.GetStatistics().WatcherCount) }},
 	{"watch_events_total", "Events sent to watchers.", func(g *generation) float64 { return float64(g.hub.GetStatistics().SentEventCount) }},
 	{"watch_history_reads_total", "Reads of stored history for watchers that were behind.", func(g *generation) float64 { return float64(g.hub.GetStatistics().HistoryReadCount) }},
 }
 
-func (m *member) getStatistics() map[string]float64 {
-	values := map[string]float64{}
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// visitStatistics omits those of the generation while there is none.
+func (m *member) visitStatistics(visit func(name, help string, value float64)) {
+	for _, s := range processStatistics {
+		visit(s.name, s.help, s.get(m))
+	}
 	if g := m.current.Load(); g != nil {
-		for _, s := range statistics {
-			values[s.name] = s.get(g)
+		for _, s := range generationStatistics {
+			visit(s.name, s.help, s.get(g))
 		}
 	}
+}
+
+// getStatistics returns the figures for the member's registry record.
+func (m *member) getStatistics() map[string]float64 {
+	values := map[string]float64{}
+	m.visitStatistics(func(name, _ string, value float64) { values[name] = value })
+	values[registry.PutRateStatistic], values[registry.GetRateStatistic] = m.requestRates.addSample(time.Now(), m.store.CountRequests())
 	return values
 }
 
 // collector exports the statistics to Prometheus.
 type collector struct{ member *member }
 
-func (s statistic) describe() *prometheus.Desc {
-	return prometheus.NewDesc("tailrace_"+s.name, s.help, nil, nil)
-}
-
-func (collector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, s := range statistics {
-		descriptions <- s.describe()
-	}
-}
+// Describe describes nothing, because the set of metrics varies.
+func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
-	g := c.member.current.Load()
-	if g == nil {
-		return
-	}
-	for _, s := range statistics {
+	c.member.visitStatistics(func(name, help string, value float64) {
 		valueType := prometheus.GaugeValue
-		if strings.HasSuffix(s.name, "_total") {
+		if strings.HasSuffix(name, "_total") {
 			valueType = prometheus.CounterValue
 		}
-		metrics <- prometheus.MustNewConstMetric(s.describe(), valueType, s.get(g))
-	}
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("tailrace_"+name, help, nil, nil), valueType, value)
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -28,6 +29,8 @@ type S3 struct {
 	location  Location
 	transport *datedClient
 	requests  *prometheus.HistogramVec
+
+	putCount, getCount atomic.Uint64
 }
 
 var _ Store = (*S3)(nil)
@@ -38,11 +41,25 @@ func (s *S3) Location() Location { return s.location }
 // Collector returns the counts and durations of requests, by operation and outcome.
 func (s *S3) Collector() prometheus.Collector { return s.requests }
 
+// RequestCounts counts requests by S3's price classes: a LIST counts as a PUT, and a DELETE is free.
+type RequestCounts struct{ PutCount, GetCount uint64 }
+
+// CountRequests returns the requests sent so far.
+func (s *S3) CountRequests() RequestCounts {
+	return RequestCounts{s.putCount.Load(), s.getCount.Load()}
+}
+
 // EstimateTime implements Store.
 func (s *S3) EstimateTime() time.Time { return s.transport.estimateTime() }
 
 // observe runs one request, records it and classifies its error.
 func (s *S3) observe(operation, key string, request func() error) error {
+	switch operation {
+	case "get":
+		s.getCount.Add(1)
+	case "put", "create", "list":
+		s.putCount.Add(1)
+	}
 	start := time.Now()
 	outcome, err := classifyError(request())
 	s.requests.WithLabelValues(operation, outcome).Observe(time.Since(start).Seconds())

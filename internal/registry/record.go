@@ -23,6 +23,12 @@ const (
 	readConcurrency = 16
 )
 
+// The keys in Record.Statistics of the member's recent store requests per second.
+const (
+	PutRateStatistic = "store_puts_per_second"
+	GetRateStatistic = "store_gets_per_second"
+)
+
 // DeriveMemberID returns the non-zero ID of the member called name. A wiped
 // member keeps its name, so it replaces its own record.
 func DeriveMemberID(name string) uint64 { return max(xxhash.Sum64String(name), 1) }

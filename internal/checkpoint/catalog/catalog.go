@@ -25,6 +25,12 @@ const (
 	Drop
 )
 
+var kindNames = map[Kind]string{
+	Start: "Start", Progress: "Progress", Publish: "Publish", Verify: "Verify", Abort: "Abort", MarkDamaged: "MarkDamaged", Drop: "Drop",
+}
+
+func (k Kind) String() string { return kindNames[k] }
+
 // Operation is a log command. One whose precondition fails has no effect, so
 // repeating an operation is safe.
 type Operation struct {

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nilvane/tailrace/internal/inspect"
+)
+
+func init() { registerCommand(newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show members, the log, checkpoints and the request cost, from the bucket alone",
+		Args:  cobra.NoArgs,
+	}
+	flags, output := addStoreFlags(command), addOutputFlag(command.Flags())
+	var prices inspect.Prices
+	command.Flags().Float64Var(&prices.Put, "put-price", 0.005, "`dollars` for 1,000 PUT or LIST requests")
+	command.Flags().Float64Var(&prices.Get, "get-price", 0.0004, "`dollars` for 1,000 GET requests")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !(prices.Put >= 0 && prices.Get >= 0) {
+			return fmt.Errorf("--put-price and --get-price must be at least 0, not %v and %v", prices.Put, prices.Get)
+		}
+		bucket, err := flags.openBucket(command.Context())
+		if err != nil {
+			return err
+		}
+		status, err := bucket.ReadStatus(command.Context(), prices)
+		if err != nil {
+			return err
+		}
+		return output.write(command.OutOrStdout(), status, status.WriteTable)
+	}
+	return command
+}
+
+func (f *storeFlags) openBucket(ctx context.Context) (*inspect.Bucket, error) {
+	store, err := f.openStore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucket, err := inspect.Open(ctx, store, slog.Default())
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", store.Location(), err)
+	}
+	return bucket, nil
+}

@@ -1,0 +1,68 @@
+// Package inspect describes a cluster from its bucket alone. It writes nothing
+// and holds no pin, so its results are for people and never decide anything.
+package inspect
+
+import (
+	"context"
+	"log/slog"
+	"sort"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/retention"
+	"github.com/nilvane/tailrace/internal/retry"
+	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+)
+
+// requestTimeout allows for listing a log of 100 pages in one attempt.
+const requestTimeout = 30 * time.Second
+
+// Bucket is the prefix of one cluster.
+type Bucket struct {
+	store    retry.Store
+	identity cluster.Identity
+}
+
+// Open reads the cluster's identity.
+func Open(ctx context.Context, store objectstore.Store, logger *slog.Logger) (*Bucket, error) {
+	identity, err := cluster.Load(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	return &Bucket{identity: identity, store: retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: logger, Timeout: requestTimeout}}, nil
+}
+
+type logObject struct {
+	objectstore.ObjectInfo
+	position uint64
+}
+
+// listLog returns the objects of the segments that are not retired, in order.
+// A retired segment may hold tombstones and late PUTs, which are not entries.
+func (b *Bucket) listLog(ctx context.Context) ([]logObject, error) {
+	listed, err := b.store.List(ctx, sharedlog.KeyPrefix, 0)
+	if err != nil {
+		return nil, err
+	}
+	var objects []logObject
+	for _, object := range listed {
+		if position, isEntry := sharedlog.ParseKey(object.Key); isEntry {
+			objects = append(objects, logObject{object, position})
+		}
+	}
+	// The retired segments are a prefix of the log.
+	first := sort.Search(len(objects), func(index int) bool {
+		isRetired := false
+		if err == nil {
+			isRetired, err = b.isRetired(ctx, objects[index].position)
+		}
+		return !isRetired
+	})
+	return objects[first:], err
+}
+
+func (b *Bucket) isRetired(ctx context.Context, position uint64) (bool, error) {
+	return retention.IsRetired(ctx, b.store, position/b.identity.SegmentSize)
+}

@@ -1,0 +1,61 @@
+package member
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/peer"
+)
+
+// rateWindow is the least time over which request rates are averaged, once the process is that old.
+const rateWindow = time.Minute
+
+// processStatistics outlive generations, so they are also exported during a restore.
+var processStatistics = []statistic[*member]{
+	{"ready", "1 if the member serves clients.", func(m *member) float64 { return convertBool(m.listener.IsServing()) }},
+	{"restores_total", "Restores that a running member needed, after damage, a wrong hash or truncation.", func(m *member) float64 { return float64(m.restoreCount.Load()) }},
+	{"peer_sent_bytes_total", "Bytes sent to peers.", func(m *member) float64 { return float64(m.peers.getStats().SentByteCount) }},
+	{"peer_received_bytes_total", "Bytes received from peers.", func(m *member) float64 { return float64(m.peers.getStats().ReceivedByteCount) }},
+	{"peer_dropped_messages_total", "Messages for peers that were unreachable or slow.", func(m *member) float64 { return float64(m.peers.getStats().DroppedMessageCount) }},
+	{"disk_available_bytes", "Free space on the file system of --data-dir.", func(m *member) float64 {
+		usage, _ := vfs.Default.GetDiskUsage(m.config.DataDirectory) // A directory that cannot be read has no usable space.
+		return float64(usage.AvailBytes)
+	}},
+}
+
+func (p *peerLinks) getStats() peer.Stats {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.transport == nil {
+		return peer.Stats{}
+	}
+	return p.transport.Stats()
+}
+
+type requestSample struct {
+	time   time.Time
+	counts objectstore.RequestCounts
+}
+
+// requestRates averages the store's request counters over a sliding window.
+type requestRates struct {
+	mutex   sync.Mutex
+	samples []requestSample
+}
+
+// addSample returns requests per second, or zeros for the first sample.
+func (r *requestRates) addSample(now time.Time, counts objectstore.RequestCounts) (putRate, getRate float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.samples = append(r.samples, requestSample{now, counts})
+	for len(r.samples) > 1 && now.Sub(r.samples[1].time) >= rateWindow {
+		r.samples = r.samples[1:]
+	}
+	// The floor keeps the burst of a start from passing for a rate.
+	oldest := r.samples[0]
+	seconds := max(now.Sub(oldest.time), 5*time.Second).Seconds()
+	return float64(counts.PutCount-oldest.counts.PutCount) / seconds, float64(counts.GetCount-oldest.counts.GetCount) / seconds
+}
