@@ -1,0 +1,118 @@
+# Storage layout
+
+Every member applies every write on one thread, so the cost of a write in `internal/mvcc` caps the
+cluster. The first trial (values inline, values separated, or a key index apart from a value table)
+applied 59,000-88,000 writes/s at 65-85 µs of CPU each. The goal was well over 100,000 with 20 GB
+live, memory bounded by caches, sublinear counts at old revisions, and a reopen in about a second.
+
+## Layout
+
+| Table | Pebble key | Value |
+|---|---|---|
+| Index | escaped key, inverted revision and subrevision, create revision, version, lease, value size | the value; from 64 bytes on, in a blob file |
+| Event log | last revision and subrevision of a 16 KiB chunk | for each event: key, new header, previous header |
+| Buckets | one row | the count tree at some revision |
+| Metadata, state | the caller's key; one row | the caller's records; format version and `Stats` |
+
+A put is one row and about 1/200 of a chunk. Its later removal is one `SingleDelete`.
+
+- **The header is in the row's key.** Keys-only reads, counts and the writer's lookup touch no value,
+  and compactions move only a blob handle.
+- **Values are rewritten only to reclaim space**: the blob reference depth is unlimited, and a rewrite
+  starts at 25% garbage. Checkpoints can therefore share most blob files. The price is locality: a
+  scan with values reads a different file for nearly every key.
+- **A batch spills to Pebble before it commits.** Rows are versioned, so rows above the committed
+  revision are invisible, and `Open` removes them through the event log. The writer needs no indexed
+  batch or merging iterator to see its own writes, and a million-key deletion buffers 4 MiB of rows.
+- **One Pebble snapshot per commit** is shared by all views. A hot read opens no iterator.
+
+Considered and not built:
+
+| Option | Why not |
+|---|---|
+| Values in a revision-ordered table | Two rows and two deletions per write, two lookups per cold read, and its tombstones span the whole table. |
+| Our own value log files | Least CPU, but it needs its own garbage collection, checkpoint and crash protocol. |
+| A head row per key, with a chain of previous revisions | An old read of a hot key walks thousands of links. |
+| All keys in an in-memory tree, as in etcd | Memory and reopen time grow with the data. |
+
+## Counting
+
+A copy-on-write treap holds buckets of 256-512 keys, cut by a scan when they fill, so key order does
+not matter. A count sums whole buckets and scans two partial ones. For an old revision, the tree is
+derived by replaying the event log from the nearest known tree, and kept in an LRU cache of 32. The
+first page pays for the events since its revision; the others cost as much as at the current
+revision. Versioned count rows in Pebble would avoid the replay, but cost a row per creation and
+deletion and a seek per changed bucket on every page.
+
+The tree is saved whole every 262,144 events and `Open` replays the rest. Saving first ran inside
+`Commit`; it moved to the collector because it walks every bucket (not measured separately).
+
+## Measurements
+
+`go test ./internal/mvcc -run '^$' -bench Overwrite -benchtime 18x -v -mvcc.keys 4000000 -mvcc.history 2000000`
+with `GOMAXPROCS=8`: Zipf 0.99, lognormal values of 1 KB on average, 2:1 compressible, batches of
+1,000, four prefetching goroutines, compaction running. CPU includes prefetching, the generator and
+all background work. The machine was a 32-core AMD EPYC VM **shared with other jobs** (load average
+7-95) and each row is **one run**, so wall-clock figures are noisy and differences under 10% mean nothing.
+
+Five variants, run at the same time: 2 million keys, 1 million revisions of history, 3 million overwrites.
+
+| Variant | CPU µs/write | Disk B/write | Writes/s | Peak MB |
+|---|---|---|---|---|
+| Chosen layout | 22.9 | 883 | 77,700 | 1,183 |
+| Values inline | 34.4 | 2,142 | 94,100 | 5,547 |
+| Head cache as a Go map with string keys, unbuffered files, 2-3 compactions | 27.1 | 936 | 70,700 | 1,449 |
+| Without the 256 KiB file buffer | 23.5 | 869 | 78,800 | 1,242 |
+| `L0CompactionThreshold` 16 and `LBaseMaxBytes` 4 GiB | 21.9 | 833 | 82,100 | 1,133 |
+
+The inline variant loaded more slowly and overwrote after the others had finished, so its rate is not
+comparable; its peak memory was not investigated. The file buffer was a wrong guess: `write` was 8%
+of the profile, but larger calls gained nothing measurable. The larger L0 was left out because it
+adds sublevels to every cold read, and reads outnumber writes.
+
+Longer runs:
+
+| Keys, history, overwrites | Code | Writes/s | CPU µs | Disk B/write | Batch p99, max (ms) | Disk, logical (GB) | Peak MB | Reopen |
+|---|---|---|---|---|---|---|---|---|
+| 4 M, 2 M, 8 M | first version | 114,700 | 44.6 | 1,174 | 18, 31 | 6.6, 6.3 | 2,299 | 126 ms |
+| 4 M, 2 M, 25 M | rewrite age 60 s | 147,200 | 30.3 | 1,271 | 15, 2,087 | 7.7, 6.2 | 2,139 | 179 ms |
+| 4 M, 2 M, 18 M | final (age 10 s) | 141,300 | 30.0 | 1,232 | 16, 35 | 6.6, 6.2 | 1,830 | 203 ms |
+| 20 M, 5 M, 20 M | first version | 86,400 | 51.9 | 1,173 | 33, 113 | 24.6, 25.7 | 3,827 | 3.2 s |
+
+- The 3.2 s reopen used 0.19 s of CPU; the rest was waiting, probably for `fsync` on the shared disk.
+  The single 2 s batch was not diagnosed. The 20 GB run has not been repeated with the final code.
+- Disk use levels off at 6.2-6.6 GB after 7 million overwrites. That is about the uncompressed logical
+  size: compression halves it, and dead values that await compaction or a rewrite double it again. The
+  20 GB run had only begun to level off.
+- Pebble runs one blob rewrite at a time, at the lowest priority. A test that flushed continuously
+  did not reach 30 rewrites in nine minutes, so compaction concurrency is now 3-4. Nothing slows
+  the writer if rewrites alone fall behind.
+- The first profile was dominated by memory latency: memtable skiplist searches 15%, head cache map
+  lookups 11%, table compactions 18%, flushes 8%. The head cache became a pointer-free
+  set-associative table. The skiplist remains, and is about half of the apply thread.
+
+Reads (`-bench 'Read|DeleteAll|OpenDeterministic'`, 1 million keys, load average about 78; the first
+two rows with 500,000 keys, after a shorter run with 1 million gave 7.9 and 66 µs):
+
+| Operation | Time |
+|---|---|
+| Hot point read, with its view | 1.1 µs |
+| Uniform point read, caches cold | 38 µs |
+| Count over a large range | 0.22 ms |
+| Paging through all keys at an old revision, 500 a page, keys only | 1.3 s |
+| Resuming a watch on one key; on ten keys | 8 µs; 109 µs |
+| Deleting all keys in one revision | 6.4 s |
+| Deterministic open and close | 0.6 ms |
+
+`ComputeDigest` took 107 s for 6 million versions, and `HashKV` makes the same scan: this is the lost locality.
+
+## Disk faults
+
+Injecting faults found that Pebble 2.1.7 panics, mostly on its own goroutines, when a blob file fails
+to sync or close, is missing, has a damaged footer, or has a damaged block while it is rewritten,
+and when a directory fails to sync. It calls `Fatalf` on a failed manifest write. Letting `Fatalf`
+return was tried first and left its version state half updated, which its invariant checks caught.
+`engineFS` now intercepts all of these and fails the store.
+
+Pebble retries a failed flush forever, so its write stall would never end on a full disk. Its stall
+thresholds are disabled, and `applyRows` waits for the backlog instead, until the store fails.
