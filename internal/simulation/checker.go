@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/lease"
+	"github.com/nilvane/tailrace/internal/mvcc"
 	"github.com/nilvane/tailrace/internal/state"
 )
 
@@ -28,13 +28,6 @@ const (
 	propertyLeaseSafety property = "lease safety"
 	propertyProgress    property = "progress"
 )
-
-// leasePromise is the TTL that a client was last told.
-type leasePromise struct {
-	requestStart
-	// duration runs from the start of the request to the end of the reported TTL.
-	duration time.Duration
-}
 
 // requestStart is the state of the world when a member received a request.
 type requestStart struct {
@@ -62,22 +55,25 @@ type checker struct {
 	comparisons map[string]keyVersion
 	winners     map[keyVersion]string
 
-	leasePromises  map[int64]leasePromise
-	leaseEndTimes  map[int64]time.Duration
-	maxClockRate   float64
-	totalClockJump time.Duration
+	leases *leaseChecker
 }
 
 func newChecker(w *world) *checker {
 	return &checker{
 		world: w, hashes: map[uint64]uint64{}, valueRevisions: map[string]int64{},
 		comparisons: map[string]keyVersion{}, winners: map[keyVersion]string{},
-		leasePromises: map[int64]leasePromise{}, leaseEndTimes: map[int64]time.Duration{}, maxClockRate: 1,
+		leases: newLeaseChecker(w),
 	}
 }
 
+func (c *checker) observeResponse(p *process) {
+	now := c.world.Now()
+	c.leases.observeStoreSilence(c.lastContact.responseTime, now)
+	p.lastContact.responseTime, c.lastContact.responseTime = now, now
+}
+
 func (c *checker) startRequest() requestStart {
-	return requestStart{time: c.world.Now(), position: c.world.oracle.reference.getPosition(), totalClockJump: c.totalClockJump}
+	return requestStart{time: c.world.Now(), position: c.world.oracle.reference.getPosition(), totalClockJump: c.leases.totalClockJump}
 }
 
 // checkOpenedState checks a state that came from the disk or from a checkpoint.
@@ -196,10 +192,10 @@ func (c *checker) checkWrite(g *generation, start requestStart, proposal command
 			w.recorder.addCount("answer: failed comparison", 1)
 		}
 	case *pb.LeaseGrantResponse:
-		c.recordLeasePromise(start, response.ID, response.TTL)
+		c.leases.recordPromise(start, response.ID, response.TTL)
 	case *pb.LeaseKeepAliveResponse:
 		actual.isSuccess = response.TTL > 0
-		c.recordLeasePromise(start, response.ID, response.TTL)
+		c.leases.recordPromise(start, response.ID, response.TTL)
 	}
 	if actual != expected {
 		w.failf(propertyAgreement, "%s answered %s with %+v (error %v), expected %+v", g.process.name, name, actual, result.Err, expected)
@@ -222,6 +218,9 @@ func (c *checker) checkRange(g *generation, request *pb.RangeRequest, minimumRev
 	w, name := c.world, g.process.name
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) && request.Revision > 0 && request.Revision < w.oracle.reference.compactedRevision {
 		return
+	} else if errors.Is(err, mvcc.ErrStorage) && g.process.member.wasDiskDamaged {
+		w.recorder.addCount("answer: storage error", 1)
+		return
 	} else if err != nil {
 		w.failf(propertyAgreement, "%s failed to read revision %d: %v", name, request.Revision, err)
 		return
@@ -242,33 +241,5 @@ func (c *checker) checkRange(g *generation, request *pb.RangeRequest, minimumRev
 	revision = cmp.Or(request.Revision, revision)
 	if expected := w.oracle.reference.listVersions(revision); !slices.Equal(actual, expected) || response.Count != int64(len(expected)) {
 		w.failf(propertyAgreement, "%s read %v with count %d at revision %d, expected %v", name, actual, response.Count, revision, expected)
-	}
-}
-
-// recordLeasePromise notes the TTL that the API layer would report.
-func (c *checker) recordLeasePromise(start requestStart, id, ttl int64) {
-	elapsed := c.world.Now() - start.time
-	reportedTTL := time.Duration(lease.AdjustTTL(ttl, elapsed)) * time.Second
-	if previous := c.leasePromises[id]; reportedTTL > 0 && start.time+elapsed+reportedTTL > previous.time+previous.duration {
-		c.leasePromises[id] = leasePromise{requestStart: start, duration: elapsed + reportedTTL}
-		c.checkLeasePromise(id)
-	}
-}
-
-// checkLeaseExpiry runs when an expiry commits, which is before any member applies it.
-func (c *checker) checkLeaseExpiry(id int64) {
-	c.world.recorder.addCount("apply: lease expired", 1)
-	c.leaseEndTimes[id] = c.world.Now()
-	c.checkLeasePromise(id)
-}
-
-// checkLeasePromise allows for exactly the injected errors of members' clocks,
-// because clocks decide expiry.
-func (c *checker) checkLeasePromise(id int64) {
-	promise, isPromised := c.leasePromises[id]
-	endTime, hasExpired := c.leaseEndTimes[id]
-	earliestEnd := promise.time + time.Duration(float64(promise.duration)/c.maxClockRate) - (c.totalClockJump - promise.totalClockJump)
-	if isPromised && hasExpired && endTime < earliestEnd {
-		c.world.failf(propertyLeaseSafety, "lease %d expired at %v, but a request from %v was promised %v", id, endTime, promise.time, earliestEnd)
 	}
 }

@@ -33,6 +33,8 @@ func listFaults() []fault {
 		{name: "power loss", isExclusive: true, inject: injectRestart(func(m *member) { m.crash(true) })},
 		{name: "wipe", isExclusive: true, inject: injectRestart((*member).wipe)},
 		{name: "old disk", isExclusive: true, inject: injectRestart(rollBackDisk)},
+		{name: "crash during a disk write", isExclusive: true, inject: injectCrashDuringWrite},
+		{name: "disk damage", isExclusive: true, inject: injectRestart(damageDisk)},
 		{name: "clean stop", isExclusive: true, inject: injectRestart(stopCleanly)},
 		{name: "pause", isExclusive: true, canOutlastLog: true, inject: injectPause},
 		{name: "replacement of a paused member", isExclusive: true, canOutlastLog: true, inject: injectReplacement},
@@ -113,7 +115,6 @@ func rollBackDisk(m *member) {
 func stopCleanly(m *member) {
 	m.process.stop()
 	_ = m.process.exited.Wait(context.Background()) // The context never ends.
-	m.process.endpoint.Detach()
 }
 
 func injectPause(_ *world, target *member, wait func()) {
@@ -146,7 +147,7 @@ func injectTotalWipe(w *world, _ *member, _ func()) {
 
 func injectClockRate(w *world, target *member, wait func()) {
 	process, rate := target.process, minClockRate+w.Random.Float64()*(maxClockRate-minClockRate)
-	w.checker.maxClockRate = max(w.checker.maxClockRate, rate)
+	w.checker.leases.maxClockRate = max(w.checker.leases.maxClockRate, rate)
 	process.SetClockRate(rate)
 	wait()
 	process.SetClockRate(1)
@@ -154,7 +155,7 @@ func injectClockRate(w *world, target *member, wait func()) {
 
 func injectClockJump(w *world, target *member, _ func()) {
 	distance := w.DrawDuration(0, time.Minute>>w.Random.IntN(8))
-	w.checker.totalClockJump += distance
+	w.checker.leases.totalClockJump += distance
 	target.process.JumpClock(distance)
 }
 

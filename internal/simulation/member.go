@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +21,8 @@ type member struct {
 	outage     simstore.Outage
 	// isFaulted is set during a fault that stops, pauses or replaces the process.
 	isFaulted bool
+	// wasDiskDamaged permits storage errors, but no wrong answer.
+	wasDiskDamaged bool
 }
 
 func newMember(w *world, index int) *member {
@@ -51,12 +52,3 @@ func (m *member) wipe() {
 }
 
 func (m *member) replaceDisk() { m.disk = vfs.NewCrashableMem() }
-
-// copyDisk keeps either all unsynced data or none, because MemFS draws a
-// partial loss in map order, which no seed controls.
-func copyDisk(disk *vfs.MemFS, dropUnsynced bool) *vfs.MemFS {
-	if dropUnsynced {
-		return disk.CrashClone(vfs.CrashCloneCfg{})
-	}
-	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
-}

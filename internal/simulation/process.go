@@ -44,6 +44,7 @@ type process struct {
 	stop        context.CancelFunc
 	exited      scheduler.Latch
 	isCrashed   atomic.Bool
+	crashPoint  crashPoint
 	lastContact storeContact
 }
 
@@ -65,9 +66,12 @@ func startProcess(m *member) *process {
 	p.logger = slog.New(logHandler{p})
 	p.store = w.bucket.NewClient(p)
 	p.store.Intercept = p.interceptRequest
-	p.store.OnResponse = func() { p.lastContact.responseTime, w.checker.lastContact.responseTime = w.Now(), w.Now() }
+	p.store.OnResponse = func() { w.checker.observeResponse(p) }
 	p.endpoint = w.network.Attach(p, m.record.ID)
 	p.endpoint.Receive = func(senderID uint64, message []byte) {
+		if p.isCrashed.Load() {
+			return
+		}
 		if !p.senderIDs[senderID] {
 			p.senderIDs[senderID] = true
 			p.updatePeers()
@@ -102,7 +106,6 @@ func startProcess(m *member) *process {
 // effect, which frees its database. Requests that it has sent still land.
 func (p *process) crash() {
 	p.isCrashed.Store(true)
-	p.endpoint.Detach()
 	p.stop()
 	p.Resume()
 }
@@ -126,6 +129,13 @@ func (p *process) interceptRequest(operation simstore.Operation, key string) *si
 	return w.drawTruncationFault(operation, key)
 }
 
+// Send implements sharedlog.Transport.
+func (p *process) Send(memberID uint64, message []byte) {
+	if !p.isCrashed.Load() {
+		p.endpoint.Send(memberID, message)
+	}
+}
+
 func (p *process) updatePeers() {
 	if p.generation == nil {
 		return
@@ -147,11 +157,14 @@ func (p *process) runGenerations(ctx context.Context) error {
 		if !errors.Is(err, replica.ErrRestoreRequired) || p.isCrashed.Load() {
 			return err
 		}
-		// The simulation damages no disk, so any other cause is a wrong state hash or a storage bug.
-		if !errors.Is(err, sharedlog.ErrTruncated) {
-			p.world.failf(propertyAgreement, "%s discarded its state: %v", p.name, err)
+		switch {
+		case errors.Is(err, sharedlog.ErrTruncated):
+			p.logger.Info("restoring after a truncation", "error", err)
+		case p.member.wasDiskDamaged:
+			p.logger.Info("restoring after disk damage", "error", err)
+		default:
+			p.world.failf(propertyAgreement, "%s discarded the state on an intact disk: %v", p.name, err)
 		}
-		p.logger.Info("restoring after a truncation", "error", err)
 		if err := p.Sleep(ctx, restoreDelay); err != nil {
 			return err
 		}
@@ -162,7 +175,7 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	w := p.world
 	g := &generation{process: p, minimumRevision: w.checker.exposedRevision}
 	config := replica.Config{
-		Scheduler: p, Store: p.store, FS: p.disk, Directory: "/", Logger: p.logger, Deterministic: true,
+		Scheduler: p, Store: p.store, FS: p.wrapDisk(), Directory: "/", Logger: p.logger, Deterministic: true,
 		Identity: w.identity, MemberID: p.member.record.ID, Zone: p.member.record.Zone, Registry: p.registry,
 		Tuning: w.scenario.Tuning, Checkpoints: w.scenario.Checkpoints, LogRetention: w.scenario.LogRetention,
 		OnApplied: func(entries []state.Entry, applied state.Applied) {
@@ -172,7 +185,7 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 		},
 	}
 	if w.scenario.HasPeers {
-		config.Transport = p.endpoint
+		config.Transport = p
 	}
 	if g.Replica, err = replica.Open(ctx, config); err != nil {
 		return err

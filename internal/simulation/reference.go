@@ -224,7 +224,7 @@ func (r *referenceMachine) expireLeases(expiry *command.LeaseExpire, position ui
 			r.world.recorder.addCount("apply: expiry void by renewal", 1)
 		} else if r.revokeLease(id) {
 			r.endTransaction()
-			r.world.checker.checkLeaseExpiry(id)
+			r.world.checker.leases.checkExpiry(id)
 		}
 	}
 }

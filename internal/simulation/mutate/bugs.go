@@ -85,6 +85,8 @@ var bugs = []bug{
 		" || lease.RenewedPosition > expiry.Position", ""}}},
 	{"renewal-keeps-old-timer", "lease safety", []substitution{{"lease/timers.go",
 		"if t.RenewedPosition != change.RenewedPosition {", "if t.RenewedPosition == 0 {"}}},
+	{"outage-counts-toward-ttl", "lease safety", []substitution{{"lease/expirer.go",
+		"if e.isServing && now-e.polledAt <= e.stallLimit {", "if e.advancedAt != 0 {"}}},
 	{"report-full-ttl-after-slow-renewal", "lease safety", []substitution{{"lease/expirer.go",
 		"ttl-int64(lostSeconds)", "ttl-0*int64(lostSeconds)"}}},
 }

@@ -56,10 +56,9 @@ type Endpoint struct {
 	// process. Messages are dropped while it is nil.
 	Receive func(senderID uint64, message []byte)
 
-	network    *Network
-	process    scheduler.Scheduler
-	memberID   uint64
-	isDetached bool
+	network  *Network
+	process  scheduler.Scheduler
+	memberID uint64
 }
 
 // Attach returns an endpoint that replaces memberID's previous one, also as the
@@ -69,15 +68,12 @@ func (n *Network) Attach(process scheduler.Scheduler, memberID uint64) *Endpoint
 	return n.endpoints[memberID]
 }
 
-// Detach makes the endpoint drop all that it would send or receive from now on.
-func (e *Endpoint) Detach() { e.isDetached, e.Receive = true, nil }
-
 // Send transmits message to receiverID. It never blocks.
 func (e *Endpoint) Send(receiverID uint64, message []byte) {
 	network, simulation := e.network, e.network.simulation
 	network.MessageCount++
 	network.ByteCount += len(message)
-	if e.isDetached || network.cutLinks[link{e.memberID, receiverID}] || simulation.DrawChance(network.Faults.Loss) {
+	if network.cutLinks[link{e.memberID, receiverID}] || simulation.DrawChance(network.Faults.Loss) {
 		return
 	}
 	e.scheduleDelivery(receiverID, message)
