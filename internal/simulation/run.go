@@ -54,6 +54,15 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	return Result{Err: err, Digest: w.recorder.digest.Sum64(), Counts: w.recorder.copyCounts(), SimulatedTime: simulation.Now()}
 }
 
+// RunSeedTwice also fails if a second run, with tracing, differs from the first.
+func RunSeedTwice(seed uint64) Result {
+	first, second := RunSeed(seed, nil), RunSeed(seed, io.Discard)
+	if first.Err == nil && first.Digest != second.Digest {
+		first.Err = fmt.Errorf("seed %d is not deterministic: digest %x, then %x", seed, first.Digest, second.Digest)
+	}
+	return first
+}
+
 func newWorld(simulation *simscheduler.Simulation, trace io.Writer) *world {
 	w := &world{
 		Simulation: simulation,

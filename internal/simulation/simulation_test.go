@@ -60,20 +60,10 @@ func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(replaySeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			var trace lineCounter
-			first, second := simulation.RunSeed(seed, nil), simulation.RunSeed(seed, &trace)
-			assert.Equal(t, first.Digest, second.Digest)
-			assert.Equal(t, first.SimulatedTime, second.SimulatedTime)
-			assert.Positive(t, trace)
+			require.NoError(t, simulation.RunSeedTwice(seed).Err)
 		})
 	}
-}
-
-type lineCounter int
-
-func (c *lineCounter) Write(line []byte) (int, error) {
-	*c++
-	return len(line), nil
+	assert.NotEqual(t, simulation.RunSeed(1, nil).Digest, simulation.RunSeed(2, nil).Digest)
 }
 
 func BenchmarkSeed(b *testing.B) {

@@ -35,12 +35,17 @@ func main() {
 	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run at once")
 	maxFailures := flag.Int("max-failures", 10, "stop after this many failed seeds")
 	isTracing := flag.Bool("trace", false, "run only the first seed, and print every event")
+	isReplaying := flag.Bool("check-replay", false, "run each seed twice, and require the same events")
 	flag.Parse()
 	if flag.NArg() > 0 || *workerCount < 1 || *maxFailures < 1 || *seedCount < 1 {
 		fmt.Fprintln(os.Stderr, "simulate takes only flags, and -seeds, -workers and -max-failures must be positive")
 		os.Exit(2)
 	}
 
+	runSeed := func(seed uint64) simulation.Result { return simulation.RunSeed(seed, nil) }
+	if *isReplaying {
+		runSeed = simulation.RunSeedTwice
+	}
 	total := &summary{counts: map[string]int{}, seedCounts: map[string]int{}}
 	startTime := time.Now()
 	if *isTracing {
@@ -49,7 +54,7 @@ func main() {
 		_ = trace.Flush() // A closed pipe ends the program by itself.
 		total.addResult(result)
 	} else {
-		total.runSeeds(*firstSeed, *seedCount, *workerCount, *maxFailures)
+		total.runSeeds(runSeed, *firstSeed, *seedCount, *workerCount, *maxFailures)
 	}
 	total.printCounts()
 	fmt.Printf("%d seeds, %d failed, %v simulated in %v\n",
@@ -59,7 +64,7 @@ func main() {
 	}
 }
 
-func (s *summary) runSeeds(firstSeed, seedCount uint64, workerCount, maxFailures int) {
+func (s *summary) runSeeds(runSeed func(uint64) simulation.Result, firstSeed, seedCount uint64, workerCount, maxFailures int) {
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(int64(workerCount+1) * heapBudgetPerWorker)
 	var startedCount atomic.Uint64
@@ -67,7 +72,7 @@ func (s *summary) runSeeds(firstSeed, seedCount uint64, workerCount, maxFailures
 	for range workerCount {
 		workers.Go(func() {
 			for index := startedCount.Add(1) - 1; index < seedCount; index = startedCount.Add(1) - 1 {
-				if s.addResult(simulation.RunSeed(firstSeed+index, nil)) >= maxFailures {
+				if s.addResult(runSeed(firstSeed+index)) >= maxFailures {
 					return
 				}
 			}
