@@ -4,6 +4,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -78,11 +79,14 @@ func damageDisk(m *member) {
 	m.wasDiskDamaged = true
 	w := m.world
 	names, _ := m.disk.List(stateDirectory) // The process may have crashed before it created the directory.
+	// Pebble removes its unused write-ahead logs concurrently, so their presence is not deterministic.
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") })
 	if len(names) == 0 {
 		return
 	}
 	slices.Sort(names)
 	path := m.disk.PathJoin(stateDirectory, chooseOne(w.Random, names...))
+	w.recorder.tracef("damaging %s", path)
 	var err error
 	if w.DrawChance(0.2) {
 		err = m.disk.RemoveAll(path)

@@ -182,8 +182,14 @@ func injectLatencySpike(w *world, _ *member, wait func()) {
 	w.bucket.Faults.SlowRequest, w.bucket.Faults.SlowResponse = w.scenario.StoreFaults.SlowRequest, w.scenario.StoreFaults.SlowResponse
 }
 
-// injectPartition cuts the links to target, from target, both, or random ones.
 func injectPartition(w *world, target *member, wait func()) {
+	w.cutPeerLinks(target)
+	wait()
+	w.network.RestoreLinks()
+}
+
+// cutPeerLinks cuts the links from target, to target, both, or random ones.
+func (w *world) cutPeerLinks(target *member) {
 	isCut := chooseOne(w.Random,
 		func(sender, _ *member) bool { return sender == target },
 		func(_, receiver *member) bool { return receiver == target },
@@ -197,6 +203,4 @@ func injectPartition(w *world, target *member, wait func()) {
 			}
 		}
 	}
-	wait()
-	w.network.RestoreLinks()
 }

@@ -37,10 +37,16 @@ func (w *world) waitUntilServing(ctx context.Context, violated property, m *memb
 
 // checkProgress requires every member to serve again and every abandoned lease to expire.
 func (w *world) checkProgress(ctx context.Context) {
+	startTime := w.Now()
 	_ = scheduler.ForEach(ctx, w, len(w.members), len(w.members), func(ctx context.Context, index int) error {
 		w.waitUntilServing(ctx, propertyProgress, w.members[index])
 		return nil
 	})
+	for _, threshold := range []time.Duration{2 * time.Second, 10 * time.Second, 20 * time.Second} {
+		if w.Now()-startTime > threshold {
+			w.recorder.addCount("recovery: slower than "+threshold.String(), 1)
+		}
+	}
 	w.waitUntil(ctx, propertyProgress, "all leases expired", func(context.Context) bool { return len(w.oracle.reference.leases) == 0 })
 }
 

@@ -93,6 +93,10 @@ func (w *world) runPhases(ctx context.Context) {
 	w.runWorkloadWithFaults(ctx)
 
 	w.recorder.tracef("faults have ended")
+	if w.scenario.HasPermanentPeerFaults {
+		w.network.Faults = w.scenario.NetworkFaults
+		w.cutPeerLinks(chooseOne(w.Random, w.members...))
+	}
 	w.checkProgress(ctx)
 	w.checkDurability(ctx)
 

@@ -36,9 +36,11 @@ type scenario struct {
 	// TruncationFaultRate is the share of pins, retirements and deletions that land late.
 	TruncationFaultRate float64
 	NetworkFaults       simnetwork.Faults
-	Faults              []fault
-	MaxFaultInterval    time.Duration
-	MaxFaultDuration    time.Duration
+	// HasPermanentPeerFaults keeps the peers partitioned and lossy while progress is checked.
+	HasPermanentPeerFaults bool
+	Faults                 []fault
+	MaxFaultInterval       time.Duration
+	MaxFaultDuration       time.Duration
 }
 
 func chooseOne[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
@@ -86,6 +88,7 @@ func drawScenario(random *rand.Rand) scenario {
 		WrongDate: drawRate(), MaxDelay: s.Duration,
 	}
 	s.TruncationFaultRate = chooseOne(random, 0, 0, 0.05, 0.3)
+	s.HasPermanentPeerFaults = random.IntN(3) == 0
 	s.NetworkFaults = simnetwork.Faults{Loss: 4 * drawRate(), Duplication: 4 * drawRate(), Delay: 4 * drawRate(), MaxDelay: s.Duration}
 	for _, candidate := range listFaults() {
 		if random.IntN(2) == 0 {
