@@ -89,7 +89,7 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 }
 
 func (s *Store) recoverState() error {
-	if err := s.checkBlobFilesExist(); err != nil {
+	if err := errors.Join(s.checkBlobFilesExist(), s.checkSequenceNumber()); err != nil {
 		return err
 	}
 	stats := Stats{Revision: 1, CompactedRevision: -1}
