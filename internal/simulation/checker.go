@@ -216,12 +216,13 @@ func (c *checker) checkBarrier(g *generation, start requestStart) {
 // checkRange checks the answer to a read of all keys.
 func (c *checker) checkRange(g *generation, request *pb.RangeRequest, minimumRevision int64, response *pb.RangeResponse, err error) {
 	w, name := c.world, g.process.name
-	if errors.Is(err, rpctypes.ErrGRPCCompacted) && request.Revision > 0 && request.Revision < w.oracle.reference.compactedRevision {
+	switch {
+	case errors.Is(err, rpctypes.ErrGRPCCompacted) && request.Revision > 0 && request.Revision < w.oracle.reference.compactedRevision:
 		return
-	} else if errors.Is(err, mvcc.ErrStorage) && g.process.member.wasDiskDamaged {
+	case errors.Is(err, mvcc.ErrStorage) && g.process.member.wasDiskDamaged:
 		w.recorder.addCount("answer: storage error", 1)
 		return
-	} else if err != nil {
+	case err != nil:
 		w.failf(propertyAgreement, "%s failed to read revision %d: %v", name, request.Revision, err)
 		return
 	}
