@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOpenRefusesManifestWithoutSequenceNumber(t *testing.T) {
+func TestDamagedManifestNeverHidesItsTables(t *testing.T) {
 	options := Options{Directory: t.TempDir(), Deterministic: true}
 	store, err := Open(options)
 	require.NoError(t, err)
@@ -22,7 +22,7 @@ func TestOpenRefusesManifestWithoutSequenceNumber(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, store.Close())
 
-	// Opening starts a manifest of two records, and the second has the sequence number.
+	// Opening starts a manifest whose first record lists the table.
 	store, err = Open(options)
 	require.NoError(t, err)
 	require.NoError(t, store.Close())
@@ -30,10 +30,17 @@ func TestOpenRefusesManifestWithoutSequenceNumber(t *testing.T) {
 	require.NoError(t, err)
 	manifest, err := os.ReadFile(slices.Max(paths))
 	require.NoError(t, err)
-	manifest[len(manifest)-1] ^= 1
-	require.NoError(t, os.WriteFile(slices.Max(paths), manifest, 0o600))
 
-	_, err = Open(options)
-	require.ErrorIs(t, err, ErrStorage)
-	require.ErrorContains(t, err, "sequence number")
+	options.ReadOnly = true
+	for offset := range manifest {
+		damaged := slices.Clone(manifest)
+		damaged[offset] ^= 1
+		require.NoError(t, os.WriteFile(slices.Max(paths), damaged, 0o600))
+		if store, err = Open(options); err != nil {
+			require.ErrorIs(t, err, ErrStorage)
+			continue
+		}
+		require.EqualValues(t, 2, store.Revision(), "damage at offset %d", offset)
+		require.NoError(t, store.Close())
+	}
 }
