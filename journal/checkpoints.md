@@ -66,6 +66,20 @@ other work.
 With a download at 460 MB/s, replay makes the start 1.7 times the download. Replay depends on the write
 rate and not on the data size, so its share falls with a slower link or more data.
 
+### Start-up and the log's age
+
+One member on a store without latency (`--put-budget 1000000 --log-retention 2s`), with 24 clients that
+overwrite 24 keys and compact every second, wiped five times at each point:
+
+| Positions appended | Time until it serves |
+|---|---|
+| 13,728 | 116-144 ms |
+| 1,988,269 | 72-82 ms |
+
+The replay differs between the two, because it depends on where the last checkpoint fell: 3 entries in the
+second case. After 366 checkpoints the bucket held 11,018 objects and 1.6 MB, against 15,448 objects and
+2.3 MB at position 80,000. The run lasted 12 minutes at 2,800 positions/s, so 10 million was not reached.
+
 ## Mistakes
 
 - `Reconcile` treated a failed read-back of the listed manifest as fatal. Another member that has applied
