@@ -150,7 +150,7 @@ func TestEachFault(t *testing.T) {
 	for name, faults := range map[string][]fault{"process": processFaults, "truncation": truncationFaults, "network": networkFaults} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, 4, 250)
+			f := startFixture(t, 4, 250, 16)
 			f.waitUntil("the workload has run", func() bool { return f.recorder.highestRevision.Load() > 200 })
 			for _, fault := range faults {
 				f.runFault(fault)
@@ -165,7 +165,7 @@ func TestRandomFaults(t *testing.T) {
 	if *randomDuration == 0 {
 		t.Skip("set -random-faults to a duration")
 	}
-	f := startFixture(t, 7, 600)
+	f := startFixture(t, 7, 600, 256)
 	defer f.checkHistory()
 	for deadline := time.Now().Add(*randomDuration); time.Now().Before(deadline); f.HealPeerLinks() {
 		for range drawElement([]int{0, 0, 4, 20}) {

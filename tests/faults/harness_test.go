@@ -22,7 +22,6 @@ import (
 )
 
 const (
-	segmentSize = 16
 	waitTimeout = 2 * time.Minute
 	// progressWriteCount is how many writes a member acknowledges to count as serving.
 	progressWriteCount = 3
@@ -41,7 +40,9 @@ type fixture struct {
 	bucket   objectstore.Store
 }
 
-func startFixture(t *testing.T, memberCount, requestRate int) *fixture {
+// startFixture needs a segmentSize that takes longer to fill than the four store
+// round trips in which the collector removes a segment.
+func startFixture(t *testing.T, memberCount, requestRate int, segmentSize uint64) *fixture {
 	cluster := testcluster.Start(t, testcluster.Options{
 		MemberCount: memberCount, SegmentSize: segmentSize, ProxyPeerLinks: true,
 		Faults:     &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01},
