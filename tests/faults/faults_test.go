@@ -46,6 +46,17 @@ var processFaults = []fault{
 		f.waitForWrites(survivors...)
 		f.startMembers(zone...)
 	}},
+	{"run two members under one name", func(f *fixture, target *member, others []*member) {
+		flags := target.ServeFlags
+		target.Kill()
+		target.ServeFlags = slices.Concat(flags, []string{"--name", others[0].Name})
+		f.startMembers(target)
+		time.Sleep(drawFaultDuration())
+		f.waitForWrites(f.Members...)
+		target.Kill()
+		target.ServeFlags = flags
+		f.startMembers(target)
+	}},
 	{"kill all members", func(f *fixture, _ *member, _ []*member) {
 		applyToAll(f.Members, (*member).Kill)
 		f.startMembers(f.Members...)

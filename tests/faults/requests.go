@@ -21,16 +21,23 @@ const (
 	// maxRepeatDelay is long enough for a member to be wiped and restored in between.
 	maxRepeatDelay = 6 * time.Second
 	maxReadAge     = 200
+	// The end of each phasePeriod is a quiet phase.
+	phasePeriod        = 7 * time.Second
+	quietPhaseDuration = 1500 * time.Millisecond
+	quietRateDivisor   = 25
 )
 
 func drawElement[Element any](elements []Element) Element { return elements[rand.N(len(elements))] }
 
-// startRequests uses open-loop arrivals, so that requests keep reaching a member that does not answer.
+// startRequests uses open-loop arrivals, so that requests keep reaching a member
+// that does not answer. Quiet phases exercise the paths of an idle log.
 func (r *Recorder) startRequests() {
 	meanInterval := float64(time.Second) / float64(r.config.RequestRate)
 	r.workload.start(func(ctx context.Context) {
 		for arrival := time.Now(); sleep(ctx, time.Until(arrival)); arrival = arrival.Add(time.Duration(rand.ExpFloat64() * meanInterval)) {
-			r.workload.start(r.runArrival)
+			if r.getTime()%phasePeriod < phasePeriod-quietPhaseDuration || rand.N(quietRateDivisor) == 0 {
+				r.workload.start(r.runArrival)
+			}
 		}
 	})
 }
