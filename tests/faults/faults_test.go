@@ -146,8 +146,8 @@ func cutFromStore(target *member) func(*devstore.Faults) {
 
 func (f *fixture) runWhilePaused(members []*member, run func()) {
 	applyToAll(members, (*member).Pause)
+	defer applyToAll(members, (*member).Resume)
 	run()
-	applyToAll(members, (*member).Resume)
 }
 
 // waitThenHealPeerLinks requires every member to serve before the links are healed.
@@ -162,11 +162,11 @@ func TestEachFault(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, 4, 250, 16)
+			defer f.checkHistory()
 			f.waitUntil("the workload has run", func() bool { return f.recorder.highestRevision.Load() > 200 })
 			for _, fault := range faults {
 				f.runFault(fault)
 			}
-			f.checkHistory()
 		})
 	}
 }
