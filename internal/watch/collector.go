@@ -48,7 +48,7 @@ func (c *collector) add(e entry) bool {
 		c.span.last = e.revision - 1
 		return false
 	}
-	encoded, err := e.event.encode(c.hub.store, c.options.withPrevKV)
+	encoded, err := e.event.encode(c.hub.store, c.options.includesPrevKV(e.revision))
 	if err != nil {
 		c.err = err
 		return false
@@ -82,6 +82,9 @@ func (c *collector) collectHistory(ctx context.Context, keys keyRange) error {
 	for _, message := range result.Events {
 		if c.options.excludes(message.Type) {
 			continue
+		}
+		if !c.options.includesPrevKV(message.Kv.ModRevision) {
+			message.PrevKv = nil
 		}
 		encoded, err := encodeEvent(message)
 		if err != nil {

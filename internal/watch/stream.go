@@ -146,7 +146,7 @@ func (s *stream) createWatcher(request *pb.WatchCreateRequest) error {
 
 	compactedRevision := s.hub.store.CompactedRevision()
 	revision := s.hub.store.Revision()
-	w := &watcher{id: id, stream: s, startRevision: request.StartRevision, options: parseWatcherOptions(request)}
+	w := &watcher{id: id, stream: s, startRevision: request.StartRevision, options: parseWatcherOptions(request, compactedRevision)}
 	if !w.options.hasExplicitStart {
 		w.startRevision = revision + 1
 	}

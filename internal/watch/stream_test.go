@@ -243,6 +243,25 @@ func TestCloseEndsStreamsAndReleasesWatchers(t *testing.T) {
 	require.Equal(t, newIndex(), f.hub.index)
 }
 
+// The storage suite of Kubernetes expects a watch from the compacted revision to fail for this reason.
+func TestEventAtCompactedRevisionHasNoPrevKV(t *testing.T) {
+	for name, options := range map[string]Options{"window": {}, "history": {WindowBytes: 1}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, options)
+			f.apply(putA)
+			compactedRevision := f.apply(putA)
+			f.apply(putA)
+			f.compact(compactedRevision)
+			f.waitForDispatch()
+			for revision, hasPrevKV := range map[int64]bool{compactedRevision: false, compactedRevision + 1: true} {
+				events, err := f.hub.WaitForEvents(t.Context(), &pb.WatchCreateRequest{Key: keyA, StartRevision: revision, PrevKv: true})
+				require.NoError(t, err)
+				require.Equal(t, hasPrevKV, events[0].PrevKv != nil, "revision %d", revision)
+			}
+		})
+	}
+}
+
 func TestWaitForEvents(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.apply(putA)

@@ -26,6 +26,9 @@ type watcher struct {
 }
 
 type watcherOptions struct {
+	// compactedRevision is the store's when the watcher was created.
+	compactedRevision int64
+
 	noPut, noDelete  bool
 	withPrevKV       bool
 	fragment         bool
@@ -33,12 +36,13 @@ type watcherOptions struct {
 	hasExplicitStart bool
 }
 
-func parseWatcherOptions(request *pb.WatchCreateRequest) watcherOptions {
+func parseWatcherOptions(request *pb.WatchCreateRequest, compactedRevision int64) watcherOptions {
 	options := watcherOptions{
-		withPrevKV:       request.PrevKv,
-		fragment:         request.Fragment,
-		progressNotify:   request.ProgressNotify,
-		hasExplicitStart: request.StartRevision != 0,
+		compactedRevision: compactedRevision,
+		withPrevKV:        request.PrevKv,
+		fragment:          request.Fragment,
+		progressNotify:    request.ProgressNotify,
+		hasExplicitStart:  request.StartRevision != 0,
 	}
 	for _, filter := range request.Filters {
 		switch filter {
@@ -56,6 +60,12 @@ func (o watcherOptions) excludes(eventType mvccpb.Event_EventType) bool {
 		return o.noDelete
 	}
 	return o.noPut
+}
+
+// includesPrevKV reports whether the events of revision carry prev_kv. Those of a revision that was
+// compacted before the watch began do not, as in etcd, even if memory still holds the value.
+func (o watcherOptions) includesPrevKV(revision int64) bool {
+	return o.withPrevKV && revision > o.compactedRevision
 }
 
 // acceptsProgress reports whether a progress response may carry revision. Clients resume after

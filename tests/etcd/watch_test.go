@@ -136,14 +136,6 @@ func (c *comparison) compareWatchEvents() {
 		}
 		expected, expectedCancel := pair.reference.receiveThrough(c.revision)
 		actual, actualCancel := pair.actual.receiveThrough(c.revision)
-		if len(expected) == len(actual) {
-			for eventIndex, event := range expected {
-				// etcd has no prev_kv at the compacted revision; Tailrace may still have it in memory.
-				if event.PrevKv == nil && event.Kv.ModRevision == c.compactedRevision {
-					actual[eventIndex].PrevKv = nil
-				}
-			}
-		}
 		description := fmt.Sprintf("watch %v at revision %d, compacted at %d", pair.request, c.revision, c.compactedRevision)
 		c.requireNoDifference(&pb.WatchResponse{Events: expected}, &pb.WatchResponse{Events: actual}, description)
 		c.requireNoDifference(expectedCancel, actualCancel, description)
