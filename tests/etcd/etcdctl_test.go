@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testcluster"
 )
 
 // etcdctl runs the unmodified client against a list of endpoints.
@@ -67,7 +69,8 @@ func (e etcdctl) readLines(commandLine string, lineCount int) (lines []string) {
 func TestEtcdctl(t *testing.T) {
 	t.Parallel()
 	binary := buildEtcdctl(t)
-	tailrace := etcdctl{t, binary, startTailrace(t).Endpoints()}
+	cluster := testcluster.Start(t, testcluster.Options{MemberCount: memberCount, Faults: testcluster.NewReferenceFaults(t)})
+	tailrace := etcdctl{t, binary, cluster.Endpoints()}
 	reference := etcdctl{t, binary, []string{startEtcd(t)}}
 
 	const transaction = "value(\"/a/1\") = \"three\"\n\nput /b yes\nget /a/1\n\nput /b no\n\n"

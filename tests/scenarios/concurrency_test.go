@@ -13,9 +13,9 @@ import (
 	"github.com/nilvane/tailrace/internal/testcluster"
 )
 
-// openSessions returns one session on each member of a new cluster.
+// openSessions returns one session on each member of a new cluster with the reference latency.
 func openSessions(ctx context.Context, t *testing.T) (sessions []*concurrency.Session) {
-	for _, member := range testcluster.Start(t, testcluster.Options{}).Members {
+	for _, member := range testcluster.Start(t, testcluster.Options{Faults: testcluster.NewReferenceFaults(t)}).Members {
 		session, err := concurrency.NewSession(member.NewClient(), concurrency.WithContext(ctx))
 		require.NoError(t, err)
 		sessions = append(sessions, session)
