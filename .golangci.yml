@@ -30,4 +30,6 @@ issues:
   max-same-issues: 0
 
 run:
+  build-tags:
+    - clients
   allow-parallel-runners: true

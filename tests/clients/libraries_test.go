@@ -1,0 +1,79 @@
+//go:build clients
+
+package clients_test
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/nilvane/tailrace/internal/command"
+)
+
+// password belongs to both users of enableAuth.
+const password = "test password"
+
+// enableAuth creates the users root and app. The latter may access only /app/.
+func enableAuth(t *testing.T, client *clientv3.Client) {
+	ctx := t.Context()
+	requireSuccess := func(_ any, err error) { require.NoError(t, err) }
+	for _, name := range []string{"root", "app"} {
+		requireSuccess(client.RoleAdd(ctx, name))
+		requireSuccess(client.UserAdd(ctx, name, password))
+		requireSuccess(client.UserGrantRole(ctx, name, name))
+	}
+	requireSuccess(client.RoleGrantPermission(ctx, "app", "/app/", clientv3.GetPrefixRangeEnd("/app/"), clientv3.PermissionType(clientv3.PermReadWrite)))
+	requireSuccess(client.AuthEnable(ctx))
+}
+
+// librarySuite is the tests of a client library, in that library's language. They get the cluster
+// from the environment variables that run sets.
+type librarySuite struct {
+	directory string
+	// commandLine is followed by the files to run.
+	commandLine           []string
+	apiFile, securityFile string
+}
+
+func (s librarySuite) run(t *testing.T) {
+	t.Run("Plaintext", func(t *testing.T) {
+		t.Parallel()
+		cluster := startCluster(t, command.DefaultSettings())
+		s.runFile(t, s.apiFile, "ENDPOINTS="+strings.Join(cluster.Endpoints(), ","))
+	})
+	t.Run("TLSAndAuth", func(t *testing.T) {
+		t.Parallel()
+		cluster := startCluster(t, command.DefaultSettings())
+		access := enableTLS(t, cluster)
+		enableAuth(t, cluster.NewClient())
+		for _, file := range []string{s.apiFile, s.securityFile} {
+			s.runFile(t, file, "ENDPOINTS="+strings.Join(access.endpoints, ","), "PASSWORD="+password,
+				"CA_FILE="+access.authority.CertificateFile, "CERT_FILE="+access.identity.CertificateFile, "KEY_FILE="+access.identity.KeyFile)
+		}
+	})
+}
+
+func (s librarySuite) runFile(t *testing.T, file string, environment ...string) {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	program := exec.CommandContext(ctx, s.commandLine[0], append(s.commandLine[1:], file)...)
+	program.Dir, program.Env = s.directory, append(os.Environ(), environment...)
+	program.Stdout, program.Stderr = t.Output(), t.Output()
+	require.NoError(t, program.Run(), file)
+}
+
+func TestNodeEtcd3(t *testing.T) {
+	t.Parallel()
+	librarySuite{"node", []string{"node", "--test", "--test-force-exit", "--test-reporter=spec"}, "api.test.js", "security.test.js"}.run(t)
+}
+
+func TestPythonEtcd3(t *testing.T) {
+	t.Parallel()
+	// Only Debian's own interpreter finds Debian's Python packages.
+	librarySuite{"python", []string{"/usr/bin/python3", "-B", "-m", "unittest", "--verbose"}, "test_api.py", "test_security.py"}.run(t)
+}

@@ -1,0 +1,22 @@
+const { readFileSync } = require('node:fs');
+const { Etcd3 } = require('etcd3');
+
+const { ENDPOINTS, PASSWORD, CA_FILE, CERT_FILE, KEY_FILE } = process.env;
+const endpoints = ENDPOINTS.split(',');
+const secureOptions = CA_FILE && {
+  auth: { username: 'root', password: PASSWORD },
+  credentials: {
+    rootCertificate: readFileSync(CA_FILE),
+    certChain: readFileSync(CERT_FILE),
+    privateKey: readFileSync(KEY_FILE),
+  },
+};
+
+// Returns one client for each member. They close when the test ends.
+function connectToMembers(t, options = {}) {
+  const clients = endpoints.map(hosts => new Etcd3({ hosts, ...secureOptions, ...options }));
+  t.after(() => clients.forEach(client => client.close()));
+  return clients;
+}
+
+module.exports = { connectToMembers, endpoints, secureOptions };
