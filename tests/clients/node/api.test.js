@@ -71,6 +71,18 @@ test('a watch delivers history, then new events', async t => {
   await watcher.cancel();
 });
 
+// create() resolves in a microtask after the `created` response. The client would emit an event in
+// the same HTTP/2 frame before that, when the caller has no listener yet.
+test('a listener that is added after create() receives the history', { timeout: 60_000 }, async t => {
+  const [client] = connectToMembers(t);
+  const { header } = await client.put('/history').value('x');
+  for (let attempt = 0; attempt < 50; attempt++) {
+    const watcher = await client.watch().key('/history').startRevision(header.revision).create();
+    const [pair] = await once(watcher, 'put');
+    assert.equal(pair.mod_revision, header.revision);
+  }
+});
+
 test('a lease lives while it is renewed, and then expires', async t => {
   const [first, second] = connectToMembers(t);
   const ttlSeconds = 10;
