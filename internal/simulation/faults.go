@@ -37,6 +37,7 @@ func listFaults() []fault {
 		{name: "disk damage", isExclusive: true, inject: injectRestart(damageDisk)},
 		{name: "clean stop", isExclusive: true, inject: injectRestart(stopCleanly)},
 		{name: "pause", isExclusive: true, canOutlastLog: true, inject: injectPause},
+		{name: "pause during a start", isExclusive: true, canOutlastLog: true, inject: injectPauseDuringStart},
 		{name: "replacement of a paused member", isExclusive: true, canOutlastLog: true, inject: injectReplacement},
 		{name: "wipe of all members", inject: injectTotalWipe},
 		{name: "clock rate", inject: injectClockRate},
@@ -69,7 +70,7 @@ func (w *world) injectFaults(ctx context.Context, group *scheduler.Group) error 
 			chosen.inject(w, target, func() {
 				position := w.oracle.reference.getPosition()
 				_ = w.Sleep(ctx, duration)
-				if chosen.canOutlastLog && w.DrawChance(0.5) {
+				if chosen.canOutlastLog && (w.scenario.IsTruncationFocused || w.DrawChance(0.5)) {
 					w.waitForTruncation(ctx, position)
 				}
 			})
@@ -88,15 +89,19 @@ func (w *world) waitForTruncation(ctx context.Context, position uint64) {
 	}
 }
 
-// drawTruncationFault makes the few requests that decide truncation land late
+// drawTruncationFault makes the few requests that decide truncation fail or land late
 // more often than the others. It returns nil for a request that it leaves alone.
 func (w *world) drawTruncationFault(operation simstore.Operation, key string) *simstore.Outcome {
 	isRelevant := operation == simstore.OperationDelete || strings.HasPrefix(key, "pins/") || strings.HasPrefix(key, "retired/")
 	if !isRelevant || !w.DrawChance(w.truncationFaultRate) {
 		return nil
 	}
-	delay := w.DrawDuration(0, w.scenario.Duration>>w.Random.IntN(4))
-	return chooseOne(w.Random, &simstore.Outcome{Err: simstore.ErrConnectionReset, CommitDelay: delay}, &simstore.Outcome{ResponseDelay: delay / 8})
+	delay := w.DrawDuration(0, w.scenario.Duration>>w.Random.IntN(3))
+	return chooseOne(w.Random,
+		&simstore.Outcome{Err: simstore.ErrConnectionReset, DropRequest: true},
+		&simstore.Outcome{Err: simstore.ErrConnectionReset, CommitDelay: delay},
+		&simstore.Outcome{ResponseDelay: delay / 8},
+	)
 }
 
 func injectRestart(stop func(*member)) func(*world, *member, func()) {
@@ -121,6 +126,15 @@ func injectPause(_ *world, target *member, wait func()) {
 	target.process.Pause()
 	wait()
 	target.process.Resume()
+}
+
+// injectPauseDuringStart aims at the time between a member's choice of a state
+// and its first pins. Later, the pins that it already holds protect it.
+func injectPauseDuringStart(w *world, target *member, wait func()) {
+	stopCleanly(target)
+	target.start()
+	_ = w.Sleep(context.Background(), w.DrawDuration(0, 4*w.scenario.MedianLatency)) // The context never ends.
+	injectPause(w, target, wait)
 }
 
 // injectReplacement starts a second process with the same name on an empty

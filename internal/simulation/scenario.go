@@ -3,6 +3,7 @@ package simulation
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/checkpoint"
@@ -31,9 +32,10 @@ type scenario struct {
 	KeyCount     int
 	MaxThinkTime time.Duration
 
-	Duration    time.Duration
-	StoreFaults simstore.Faults
-	// TruncationFaultRate is the share of pins, retirements and deletions that land late.
+	IsTruncationFocused bool
+	Duration            time.Duration
+	StoreFaults         simstore.Faults
+	// TruncationFaultRate is the share of pins, retirements and deletions that fail or land late.
 	TruncationFaultRate float64
 	NetworkFaults       simnetwork.Faults
 	// HasPermanentPeerFaults keeps the peers partitioned and lossy while progress is checked.
@@ -95,7 +97,23 @@ func drawScenario(random *rand.Rand) scenario {
 			s.Faults = append(s.Faults, candidate)
 		}
 	}
+	if random.IntN(5) == 0 {
+		s.focusOnTruncation(random)
+	}
 	return s
+}
+
+// focusOnTruncation keeps only the faults that make a member fall behind the
+// log. Above all it drops wipes: they leave pins, the pins cause tombstones, and
+// tombstones protect even a member whose own pin is invalid.
+func (s *scenario) focusOnTruncation(random *rand.Rand) {
+	s.IsTruncationFocused = true
+	s.Faults = slices.DeleteFunc(listFaults(), func(candidate fault) bool { return !candidate.canOutlastLog })
+	s.MemberCount, s.HasPeers, s.SegmentSize = chooseOne(random, 2, 3), random.IntN(2) == 0, 4
+	s.Checkpoints.Interval, s.LogRetention = 400*time.Millisecond, 200*time.Millisecond
+	s.Duration, s.MaxThinkTime = 20*time.Second, 600*time.Millisecond
+	s.MaxFaultInterval, s.MaxFaultDuration = 12*time.Second, time.Second
+	s.StoreFaults, s.TruncationFaultRate = simstore.Faults{MaxDelay: s.Duration}, chooseOne(random, 0, 0.1, 0.3)
 }
 
 func (s *scenario) drawLatency(random *rand.Rand) time.Duration {

@@ -13,8 +13,9 @@ type bug struct {
 	substitutions      []substitution
 }
 
-// A member that follows a false log shows it first in its entries or in its reads.
-const falseLog = "promise [123]"
+// A member that trusts a deleted position applies a false entry, passes a false
+// barrier, or waits forever for an object that its peers have announced.
+const falseLog = "promise [123]|progress"
 
 var bugs = []bug{
 	// Claims.
@@ -60,7 +61,7 @@ var bugs = []bug{
 		{"retention/pins.go", "if isRetired {", "if isRetired = false; isRetired {"},
 	}},
 	{"use-unconfirmed-pin", falseLog, []substitution{{"retention/pins.go",
-		"return p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\treturn nil"}}},
+		"err := p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\tvar err error"}}},
 	{"delete-pinned-segment", falseLog, []substitution{{"retention/collector.go",
 		"if len(pins) == 0 {", "if len(pins) >= 0 {"}}},
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"sharedlog/fetch.go",

@@ -1,0 +1,76 @@
+# Simulation and model
+
+## Problem
+
+The dangerous cases need three or four rare events in one order: a member pauses, the log is truncated, a PUT lands late. Tests on
+real processes reach a few of them in an hour and cannot repeat any.
+
+## Running production code deterministically
+
+| Option | Result |
+|---|---|
+| `testing/synctest` | Gives simulated time, but not the order of goroutines or of `select`, so a failure does not replay. Not built. |
+| A pure state machine for everything | The log's protocol is one. Checkpoints, restores and collection are long sequential procedures, and would become unreadable. Not built. |
+| **Coroutines behind a `Scheduler` interface** | Chosen. `iter.Pull` runs one task at a time, and the seed picks the next. Contexts have their own implementation, because the standard one cancels through channels. |
+
+**Crashes.** The scheduler can kill a process's tasks, but the cluster simulation does not use that. A killed task keeps its Pebble
+database open, with its goroutines and memtables, and 100,000 seeds would leak them. A crashed process is instead cut off from the
+store, the network, its clients and its disk, and then shuts down with no effect. That also tests that shutdown ends from any state.
+
+A crash at a blocking point never interrupts a flush or the commit of a restore, so a second kind counts file operations and copies
+the disk between two of them. `MemFS` drops a part of the unsynced data in map order, so a power loss drops all of it or none.
+
+**Determinism** is checked by running seeds twice and comparing a digest of all bucket mutations and answers. The first version with
+disk damage differed in 8 of 1,000 seeds. The first guess, that file sizes depend on wall-clock times in them, was wrong. So was the
+second, that waiting for Pebble's cleaner after `Open` would do (7 of 1,000). Pebble removes its unused write-ahead logs concurrently,
+which changed the list from which the damaged file was drawn. With those left out, 3,000 of 3,000 seeds replayed.
+
+**Cost** is about 0.25 s of CPU for a seed of 21 simulated seconds. The profile is flat: apply 18%, the log's protocol 14%, Pebble's
+flushes 10% and opens 6%. Replacing Pebble with a map would gain less than half, and would have hidden two of the four bugs below.
+
+## Checking
+
+| Option | Result |
+|---|---|
+| Porcupine on the clients' history | Sees only what clients happen to read, and reports at the end. The tests on real processes need it; here the bucket is in view. |
+| Replay of the log through `state.Machine` | Agrees with every bug in apply. |
+| **The first object at each position, applied by a second implementation** | Chosen. Each answer is checked when it is given, so the trace ends at the cause. |
+
+The price is that `reference.go` restates the rules of apply for expiries and request IDs, and must change with them.
+
+The check of promise 5 was wrong at first. It required a request outside any outage after the client's call, and failed in 2 of 200
+seeds. During an outage that drops only responses a PUT still lands, and a slow GET from before the outage can return its object. The
+check now requires a request that could reach the store and also a response, each after the call began.
+
+## Making faults reach the rare branches
+
+Each seed enables a random half of the faults, and counts what they reach. At first, a running member met a truncation in only 3 of 200
+seeds, because the pauses were shorter than two checkpoints. A pause or an outage may now last until the member's next position is
+removed, checkpoints are more frequent, and pins, retirements and deletions have their own rate of late landing. That gave 44 of 983.
+
+## What it found
+
+| Bug | Rate | Fix |
+|---|---|---|
+| A lease grant that was retried after the lease had expired returned the stored response, with the full TTL. | 9 of 983 seeds | It returns "lease not found". |
+| A member exited when another deleted the manifest of a dropped checkpoint between its PUT and its read-back. | 2 of 983 | The failure is transient. |
+| Pebble 2.1.7 panics on a blob file that is missing at `Open`, so a member crashed on every start instead of restoring. | 8 of 1,000 | `Open` checks that the files exist. |
+| Pebble takes a damaged manifest record for a torn write. If it held the last sequence number, the store opened as empty and its old rows reappeared during writes. | 1 of 3,000 | `Open` refuses a table that is ahead of the sequence number. |
+
+It found no violation in claims, barriers, pins or the peer protocol.
+
+## Deliberate bugs
+
+Build tags or switches would put the bugs into the source. Text substitutions through `-overlay` do not, at the cost of updating one when
+its line changes. Most are caught within the first ten seeds. Those in truncation need tens to hundreds, more than the 150 fixed seeds for
+some, so a change to pins or collection deserves a run of thousands.
+
+## The model
+
+One model of everything was never tried. Segments share no objects, and a pin makes a position immutable, so there are two: one proves
+that, and the other assumes it.
+
+The first `log.pml` had three batches and kept each losing PUT until its 412 arrived. It did not finish in five minutes. With one batch for
+each member, the loser's PUT cleared when the position is taken, and a crashed member's knowledge erased, it has 5.0 million states. The first
+`truncation.pml` passed 7.6 million states for one position without finishing. With two pin attempts for only one of the members it has
+0.77 million, and 7.3 million for two positions. It also lost a process that checked announcements, whose assertion could not fail.
