@@ -149,7 +149,8 @@ func readRecord(records *bufio.Reader) ([]byte, error) {
 	if length < 1 || length > maxRecordBytes {
 		return nil, fmt.Errorf("length %d is outside 1 to %d", length, maxRecordBytes)
 	}
-	record := make([]byte, length)
-	_, err = io.ReadFull(records, record)
-	return record, err
+	// The buffer grows with the bytes that arrive, and not with the stated length.
+	record := bytes.NewBuffer(make([]byte, 0, min(length, writeBytes)+bytes.MinRead))
+	_, err = io.CopyN(record, records, int64(length))
+	return record.Bytes(), err
 }

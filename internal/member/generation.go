@@ -75,7 +75,10 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 	g.hub = watch.NewHub(g.State().Store(), watch.Options{})
 	defer g.hub.Close()
 	m.current.Store(g)
-	defer m.current.Store(nil)
+	defer func() {
+		m.finalStatistics.Store(new(m.getStatistics()))
+		m.current.Store(nil)
+	}()
 	m.peers.setLog(g.Log())
 	defer m.peers.setLog(nil)
 

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -21,6 +22,7 @@ import (
 	"github.com/nilvane/tailrace/internal/etcdapi"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/peer"
+	"github.com/nilvane/tailrace/internal/recovery"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/scheduler"
 )
@@ -43,6 +45,8 @@ type member struct {
 
 	restoreCount atomic.Uint64
 	requestRates requestRates
+	// finalStatistics are those at the end of the previous generation, if any.
+	finalStatistics atomic.Pointer[map[string]float64]
 }
 
 // Run serves clients until ctx ends, and then stops gracefully and returns nil.
@@ -84,6 +88,11 @@ func (m *member) run(ctx context.Context) error {
 	m.id = registry.DeriveMemberID(m.config.Name)
 	if err := m.waitForStore(ctx); err != nil {
 		return err
+	}
+
+	// A second process on the same directory must fail before it replaces the first one's record.
+	if err := recovery.CheckDirectory(vfs.Default, m.config.DataDirectory); err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
 	}
 
 	m.registry = registry.New(registry.Config{

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -72,6 +73,9 @@ func (m *member) visitStatistics(visit func(name, help string, value float64)) {
 // getStatistics returns the figures for the member's registry record.
 func (m *member) getStatistics() map[string]float64 {
 	values := map[string]float64{}
+	if final := m.finalStatistics.Load(); final != nil {
+		maps.Copy(values, *final)
+	}
 	m.visitStatistics(func(name, _ string, value float64) { values[name] = value })
 	values[registry.PutRateStatistic], values[registry.GetRateStatistic] = m.requestRates.addSample(time.Now(), m.store.CountRequests())
 	return values

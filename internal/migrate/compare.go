@@ -22,10 +22,10 @@ type summaryOverride struct {
 
 func (o summaryOverride) GetSummary() state.Summary { return o.summary }
 
-// compareContents compares everything but the revision and the settings, which a load changes.
+// compareContents compares everything but the revision, request floor and settings, which a load changes.
 func compareContents(source, loaded state.Contents) error {
-	summary := loaded.GetSummary()
-	summary.Revision, summary.Settings = source.GetSummary().Revision, source.GetSummary().Settings
+	summary, original := loaded.GetSummary(), source.GetSummary()
+	summary.Revision, summary.RequestFloor, summary.Settings = original.Revision, original.RequestFloor, original.Settings
 	expected, actual := sha256.New(), sha256.New()
 	group, ctx := errgroup.WithContext(context.Background())
 	group.Go(func() error { return backup.WriteRecords(cancelableWriter{ctx, expected}, source) })
@@ -37,7 +37,7 @@ func compareContents(source, loaded state.Contents) error {
 	}
 	if !bytes.Equal(actual.Sum(nil), expected.Sum(nil)) {
 		return fmt.Errorf("%w: it has %d keys and SHA-256 %x, expected %d and %x",
-			errMismatch, summary.KeyCount, actual.Sum(nil), source.GetSummary().KeyCount, expected.Sum(nil))
+			errMismatch, summary.KeyCount, actual.Sum(nil), original.KeyCount, expected.Sum(nil))
 	}
 	return nil
 }

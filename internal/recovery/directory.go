@@ -55,6 +55,15 @@ func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
 	return directory, nil
 }
 
+// CheckDirectory returns the error that Open would get from locking path.
+func CheckDirectory(fs vfs.FS, path string) error {
+	directory, err := lockDataDirectory(fs, path)
+	if err != nil {
+		return err
+	}
+	return directory.lock.Close()
+}
+
 func (d *dataDirectory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
 func (d *dataDirectory) isRestoreRequired() bool {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -27,7 +28,9 @@ type Contents interface {
 // Summary is the part of Contents that a member holds in memory.
 type Summary struct {
 	Revision, KeyCount int64
-	Settings           command.Settings
+	// RequestFloor is above the timestamp of every UUIDv7 request ID that has taken effect.
+	RequestFloor int64
+	Settings     command.Settings
 	// Auth has its token key redacted.
 	Auth *auth.State
 	// LeaseTTLs maps lease IDs to granted TTLs in seconds.
@@ -54,11 +57,28 @@ func (m *Machine) Export(identity auth.Identity) (*Export, error) {
 	_, settingsErr := readRecord(view, []byte{prefixSettings}, func(r *codec.Reader) { summary.Settings = command.DecodeSettings(r) })
 	_, authErr := readRecord(view, []byte{prefixAuth}, func(r *codec.Reader) { summary.Auth = auth.DecodeState(r).RedactTokenKey() })
 	leasesErr := scanLeases(view, func(lease Lease) { summary.LeaseTTLs[lease.ID] = lease.TTL })
-	if err := cmp.Or(settingsErr, authErr, leasesErr); err != nil {
+	var floorErr error
+	summary.RequestFloor, floorErr = findRequestCeiling(view, m.options.ClusterID)
+	if err := cmp.Or(settingsErr, authErr, leasesErr, floorErr); err != nil {
 		view.Close()
 		return nil, err
 	}
 	return &Export{view: view, summary: summary}, nil
+}
+
+// findRequestCeiling returns the end of the bucket of the log time or, if a
+// client's clock is ahead, of the newest bucket that holds a response.
+func findRequestCeiling(reader mvcc.Reader, clusterID uint64) (int64, error) {
+	stored, err := readProgress(reader, clusterID)
+	if err != nil {
+		return 0, err
+	}
+	newestBucket := stored.logTime / bucketMillis
+	err = scanRecords(reader, formatChunkKey(newestBucket, 0), []byte{prefixResponses + 1}, func(key, _ []byte) error {
+		newestBucket = int64(binary.BigEndian.Uint64(key[1:]))
+		return nil
+	})
+	return max(stored.requestFloor, (newestBucket+1)*bucketMillis), err
 }
 
 // Close releases the export.
@@ -86,6 +106,7 @@ func (e *Export) ScanRequestIDs(visit func(id, record []byte) error) error {
 func (s *Summary) Encode(w *codec.Writer) {
 	w.WriteInt(s.Revision)
 	w.WriteInt(s.KeyCount)
+	w.WriteInt(s.RequestFloor)
 	s.Settings.Encode(w)
 	s.Auth.Encode(w)
 	w.WriteCount(len(s.LeaseTTLs))
@@ -97,7 +118,10 @@ func (s *Summary) Encode(w *codec.Writer) {
 
 // DecodeSummary reads what Summary.Encode wrote.
 func DecodeSummary(r *codec.Reader) Summary {
-	s := Summary{Revision: r.ReadInt(), KeyCount: r.ReadInt(), Settings: command.DecodeSettings(r), Auth: auth.DecodeState(r), LeaseTTLs: map[int64]int64{}}
+	s := Summary{
+		Revision: r.ReadInt(), KeyCount: r.ReadInt(), RequestFloor: r.ReadInt(),
+		Settings: command.DecodeSettings(r), Auth: auth.DecodeState(r), LeaseTTLs: map[int64]int64{},
+	}
 	for range r.ReadCount() {
 		id := r.ReadInt()
 		s.LeaseTTLs[id] = r.ReadInt()

@@ -29,7 +29,7 @@ func Create(options Options, seed Seed, contents Contents) error {
 		// Responses are not transferred, so the floor must refuse every UUIDv7 issued so far.
 		start := progress{
 			clusterID: options.ClusterID, hash: options.ClusterID, position: seed.Position, logTime: seed.LogTime,
-			leaseCount: int64(len(summary.LeaseTTLs)), requestFloor: seed.LogTime / bucketMillis * bucketMillis,
+			leaseCount: int64(len(summary.LeaseTTLs)), requestFloor: max(summary.RequestFloor, seed.LogTime) / bucketMillis * bucketMillis,
 		}
 		if err := contents.ScanRequestIDs(func(id, record []byte) error {
 			start.requestIDCount++

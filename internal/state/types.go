@@ -15,7 +15,7 @@ import (
 
 var (
 	// ErrWrongCluster reports a directory that holds the state of another cluster.
-	ErrWrongCluster = errors.New("data directory belongs to another cluster")
+	ErrWrongCluster = errors.New("data directory belongs to another cluster (correct --store, or choose an empty --data-dir)")
 	// ErrSettingsChanged reports a command whose ExpectedSettings are not the current ones.
 	ErrSettingsChanged = status.Error(codes.Aborted, "tailrace: settings were changed concurrently")
 	// ErrResponseTooLarge reports a read that collected more than its maxBytes.
