@@ -86,7 +86,7 @@ func verifyState(ctx context.Context, options Options, source state.Contents, ma
 		return fmt.Errorf("read the loaded state as the root user: %w", err)
 	}
 	defer loaded.Close()
-	if err := compareContents(trackProgress(ctx, source, options.Logger, "comparing keys with the file"), loaded); err != nil || options.Verify == nil {
+	if err := compareContents(source, trackProgress(ctx, loaded, options.Logger, "comparing keys with the file")); err != nil || options.Verify == nil {
 		return err
 	}
 	return options.Verify(ctx, loaded)

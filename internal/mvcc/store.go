@@ -174,7 +174,10 @@ func (s *Store) DiskBytes() int64 {
 		return 0
 	}
 	defer current.release()
-	return int64(s.database.Metrics().DiskSpaceUsage())
+	metrics := s.database.Metrics()
+	// Pebble v2.1.7 omits from this field the blob files that existed at Open.
+	metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
+	return int64(metrics.DiskSpaceUsage())
 }
 
 // Flush makes every committed batch durable. It may run concurrently with the writer.

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -23,9 +24,11 @@ import (
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/backup"
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/devcluster"
 	"github.com/nilvane/tailrace/internal/migrate"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
 )
@@ -132,6 +135,37 @@ func TestRestoredClusterReplacesItsFirstCheckpoint(t *testing.T) {
 	assert.Empty(t, cmp.Diff(expected.Kvs, getAllKeys(t, root).Kvs, protocmp.Transform()))
 }
 
+// shortLease is a backup whose leases have the least TTL.
+type shortLease struct{ *backup.File }
+
+func (s shortLease) GetSummary() state.Summary {
+	summary := s.File.GetSummary()
+	for id := range summary.LeaseTTLs {
+		summary.LeaseTTLs[id] = command.MinLeaseTTL
+	}
+	return summary
+}
+
+func openGoldenBackup(t *testing.T) *backup.File {
+	content := bytes.NewReader(requireOK(os.ReadFile(goldenBackup))(t))
+	return requireOK(backup.Open(io.NewSectionReader(content, 0, content.Size())))(t)
+}
+
+func TestRestoredLeaseExpires(t *testing.T) {
+	t.Parallel()
+	var content bytes.Buffer
+	require.NoError(t, backup.Write(&content, shortLease{openGoldenBackup(t)}))
+	path := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
+	c := restoreCluster(t, path, testcluster.Options{MemberCount: 1})
+	root := newClient(t, clientv3.Config{Endpoints: c.Endpoints(), Username: "root", Password: rootPassword})
+	require.Eventually(t, func() bool {
+		response, err := root.Get(t.Context(), "app/key")
+		return err == nil && response.Count == 0
+	}, testTimeout, pollInterval)
+	assert.Empty(t, requireOK(root.Leases(t.Context()))(t).Leases)
+}
+
 func TestRestoredClusterNeverStartsEmpty(t *testing.T) {
 	t.Parallel()
 	c := restoreCluster(t, goldenBackup, testcluster.Options{MemberCount: 1})
@@ -179,8 +213,7 @@ func (s *interruptedStore) Put(ctx context.Context, key string, body []byte) err
 
 func TestInterruptedLoadLeavesPrefixThatServeRefuses(t *testing.T) {
 	t.Parallel()
-	server, content := teststore.Start(t, teststore.Devstore), string(requireOK(os.ReadFile(goldenBackup))(t))
-	source := requireOK(backup.Open(io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))))(t)
+	server, source := teststore.Start(t, teststore.Devstore), openGoldenBackup(t)
 	for putCount := int64(0); ; putCount++ {
 		storeURL := fmt.Sprintf("s3://%s/attempt-%d", devcluster.Bucket, putCount)
 		ctx, cancel := context.WithCancel(t.Context())
