@@ -23,7 +23,7 @@ func TestGatewayUnaryCalls(t *testing.T) {
 		{"/v3/kv/put", `{"key":"YQ==","lease":"5"}`, 404, `{"error":"etcdserver: requested lease not found","code":5,"message":"etcdserver: requested lease not found"}`},
 		{"/v3/cluster/member/list", "", 200, `"name":"self"`},
 		{"/v3/kv/lease/timetolive", `{"ID":5}`, 200, `"TTL":"-1"`},
-		{"/v3/lock/lock", `{"name":"YQ=="}`, 200, `"key":"YS8`},
+		{"/v3/lock/lock", `{"name":"YWI="}`, 200, `"key":"YWIv`},
 		{"/v3/kv/put", `{"key":`, 400, "invalid JSON request"},
 		{"/v3/kv/put", `{"value":"` + strings.Repeat("A", maxJSONMessageBytes) + `"}`, 400, "request is too large"},
 		{"/v3/kv/txn", deepTxn, 400, "too many operations"},
