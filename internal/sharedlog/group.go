@@ -11,7 +11,11 @@ import (
 
 const (
 	heartbeatInterval = 100 * time.Millisecond
-	silenceTimeout    = 350 * time.Millisecond
+	// A peer that is silent for racerTimeout is passed over as a racer. It leaves
+	// the group only after silenceTimeout, because mistaking a busy peer for a
+	// foreign one adds load.
+	racerTimeout   = 250 * time.Millisecond
+	silenceTimeout = time.Second
 )
 
 type peerState struct {

@@ -17,6 +17,9 @@ func (p *protocol) broadcast(m message) {
 // updateGroup refreshes the view of the group and sends heartbeats.
 func (p *protocol) updateGroup() {
 	p.members = p.group.listMembers(p.members[:0], p.now)
+	for _, peer := range p.members[1:] {
+		peer.canClaim = peer.canClaim && p.now-peer.heardAt < racerTimeout
+	}
 	canClaim := !p.health.isFailing(p.now) && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
 	if canClaim != p.group.self.canClaim || p.isDue(p.nextHeartbeatAt) {
 		p.group.self.canClaim = canClaim
