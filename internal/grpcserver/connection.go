@@ -1,0 +1,286 @@
+package grpcserver
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+)
+
+const (
+	frameHeaderBytes = 9
+	// maxFrameBytes and defaultWindowBytes are the initial values in HTTP/2.
+	maxFrameBytes      = 16 << 10
+	defaultWindowBytes = 65535
+	maxWindowBytes     = math.MaxInt32
+
+	streamWindowBytes     = 256 << 10
+	connectionWindowBytes = 4 << 20
+	// maxInputBytes limits the request bytes of one connection that no handler has taken.
+	maxInputBytes = 256 << 20
+
+	// drainPingTimeout limits the wait between the two GOAWAY frames of a drain.
+	drainPingTimeout = 2 * time.Second
+	// lingerTimeout limits the wait for the client to close. Closing first, with
+	// input unread, would reset the connection and discard the last responses.
+	lingerTimeout = time.Second
+	// maxPingStrikes is the number of early pings that gRPC's keepalive protocol tolerates.
+	maxPingStrikes = 2
+	// maxDeferredSampleBytes is the traffic above which a bandwidth ping is answered at once.
+	maxDeferredSampleBytes = 16 << 10
+)
+
+var (
+	drainPing     = [8]byte{'d', 'r', 'a', 'i', 'n'}
+	keepalivePing = [8]byte{}
+	// bandwidthPing is the payload with which grpc-go clients size their windows.
+	bandwidthPing = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
+)
+
+// phase only advances.
+type phase uint8
+
+const (
+	phaseOpen phase = iota
+	// phaseAnnounced follows the first GOAWAY, and still accepts the calls that were under way.
+	phaseAnnounced
+	// phaseDraining follows the second GOAWAY, which names the last call that is served.
+	phaseDraining
+	// phaseClosing discards input, and sends what output is left.
+	phaseClosing
+	phaseClosed
+)
+
+// connection is one HTTP/2 connection. Unless a method locks mutex itself, its
+// caller holds it. Nothing blocks or runs a handler under mutex.
+type connection struct {
+	server *Server
+	id     uint64
+	socket *socket
+	// ctx carries the peer.
+	ctx    context.Context
+	reader frameReader
+
+	mutex sync.Mutex
+	// changed wakes the reader when it waits for output to be sent or calls to finish.
+	changed sync.Cond
+	phase   phase
+	// phaseDeadline, unless zero, ends the handshake or the phase.
+	phaseDeadline time.Time
+	hasSettings   bool
+
+	// streams holds the calls whose stream is open. callCount also includes
+	// those that have only a running handler left.
+	streams      map[uint32]*Call
+	callCount    int
+	lastStreamID uint32
+
+	inputBytes int
+	// consumedWindow is the part of the connection's receive window that is yet to be returned.
+	consumedWindow int
+
+	writer
+	pings pingState
+}
+
+type pingState struct {
+	// hasInput is set by each read and cleared by each sweep, so a read needs no clock.
+	hasInput      bool
+	lastInputAt   time.Time
+	keepaliveAt   time.Time // zero unless a ping is unanswered
+	lastPingAt    time.Time
+	strikeCount   int
+	responseBytes int // since the client's last ping
+	// deferredSweeps is 0 unless a bandwidth ping is unanswered, and then counts sweeps from 1.
+	deferredSweeps int
+}
+
+func newConnection(server *Server, conn net.Conn, id uint64) (*connection, error) {
+	socket, err := newSocket(conn, server.config.KeepaliveTimeout)
+	if err != nil {
+		return nil, err
+	}
+	client := &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()}
+	if secured, ok := conn.(*tls.Conn); ok {
+		client.AuthInfo = credentials.TLSInfo{State: secured.ConnectionState()}
+	}
+	now := time.Now()
+	c := &connection{
+		server: server, id: id, socket: socket, ctx: peer.NewContext(context.Background(), client),
+		phaseDeadline: now.Add(server.config.HandshakeTimeout), streams: map[uint32]*Call{},
+		writer: writer{sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes},
+		pings:  pingState{lastInputAt: now},
+	}
+	c.changed.L = &c.mutex
+	c.reader.initialize()
+	var settings []byte
+	for _, setting := range []http2.Setting{
+		{ID: http2.SettingMaxConcurrentStreams, Val: uint32(server.config.MaxStreams)},
+		{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
+		{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListBytes},
+	} {
+		settings = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(settings, uint16(setting.ID)), setting.Val)
+	}
+	c.writeFrame(http2.FrameSettings, 0, 0, settings)
+	c.writeWindowUpdate(0, connectionWindowBytes-defaultWindowBytes)
+	return c, nil
+}
+
+// serve returns once the connection has closed and its calls have finished.
+func (c *connection) serve() {
+	c.mutex.Lock()
+	c.unlockAndFlush()
+	c.socket.readAll(c.consumeInput)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.close()
+	for c.callCount > 0 {
+		c.changed.Wait()
+	}
+}
+
+// startDrain sends the first GOAWAY. The answer to its ping proves that the
+// client starts no more calls, so the second GOAWAY refuses none.
+func (c *connection) startDrain() {
+	if c.phase == phaseOpen {
+		c.writeGoAway(math.MaxInt32, http2.ErrCodeNo, "")
+		c.writeFrame(http2.FramePing, 0, 0, drainPing[:])
+		c.phase, c.phaseDeadline = phaseAnnounced, time.Now().Add(drainPingTimeout)
+	}
+}
+
+func (c *connection) refuseNewCalls() {
+	c.writeGoAway(c.lastStreamID, http2.ErrCodeNo, "")
+	c.phase, c.phaseDeadline = phaseDraining, time.Time{}
+	c.closeIfDrained()
+}
+
+func (c *connection) closeIfDrained() {
+	if c.phase == phaseDraining && len(c.streams) == 0 {
+		c.phase = phaseClosing
+	}
+}
+
+// fail reports a connection error to the client and cancels all calls.
+func (c *connection) fail(code http2.ErrCode, reason string) {
+	if c.phase < phaseClosing {
+		c.writeGoAway(c.lastStreamID, code, reason)
+		c.phase, c.phaseDeadline = phaseClosing, time.Now().Add(lingerTimeout)
+		c.closeStreams()
+	}
+}
+
+func (c *connection) close() {
+	if c.phase != phaseClosed {
+		c.phase = phaseClosed
+		c.closeStreams()
+		c.changed.Broadcast()
+		go c.socket.close() // It waits for the reader, which may need mutex.
+	}
+}
+
+func (c *connection) closeStreams() {
+	for _, call := range c.streams {
+		c.closeStream(call)
+	}
+}
+
+// closeStream drops what call has buffered, and cancels its context.
+func (c *connection) closeStream(call *Call) {
+	call.isClosed.Store(true)
+	delete(c.streams, call.id)
+	c.inputBytes -= len(call.input)
+	call.input = nil
+	if call.backlog != nil {
+		call.backlog.discard()
+	}
+	if lazy := call.lazyContext.Load(); lazy != nil {
+		lazy.cancel()
+	}
+	if !call.isRunning {
+		c.releaseCall()
+	}
+	c.closeIfDrained()
+}
+
+func (c *connection) releaseCall() {
+	if c.callCount--; c.callCount == 0 && c.phase == phaseClosed {
+		c.changed.Broadcast()
+	}
+}
+
+// resetStream reports a stream error. The stream need not be open.
+func (c *connection) resetStream(id uint32, code http2.ErrCode) {
+	c.writeUint32Frame(http2.FrameRSTStream, id, uint32(code))
+	if call := c.streams[id]; call != nil {
+		c.closeStream(call)
+	}
+}
+
+func (c *connection) handlePing(frame *http2.PingFrame) {
+	if frame.IsAck() {
+		if frame.Data == drainPing && c.phase == phaseAnnounced {
+			c.refuseNewCalls()
+		}
+		return
+	}
+	pings, now := &c.pings, time.Now()
+	// grpc-go pings after every response on a quiet connection. The answer goes
+	// with the next response, which saves a packet and suppresses the next ping.
+	isDeferred := frame.Data == bandwidthPing && pings.deferredSweeps == 0 && pings.responseBytes < maxDeferredSampleBytes
+	if isDeferred {
+		pings.deferredSweeps = 1
+	} else {
+		c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
+	}
+	if pings.responseBytes > 0 {
+		pings.strikeCount = 0
+	} else if now.Sub(pings.lastPingAt) < c.server.config.MinPingInterval {
+		pings.strikeCount++
+	}
+	pings.responseBytes, pings.lastPingAt = 0, now
+	if pings.strikeCount > maxPingStrikes {
+		c.fail(http2.ErrCodeEnhanceYourCalm, "too_many_pings") // Clients match this text.
+	}
+}
+
+func (c *connection) writeDeferredPingAck() {
+	if c.pings.deferredSweeps > 0 && c.phase < phaseClosing {
+		c.pings.deferredSweeps = 0
+		c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, bandwidthPing[:])
+	}
+}
+
+func (c *connection) checkTimeouts(now time.Time) {
+	if !c.phaseDeadline.IsZero() && now.After(c.phaseDeadline) {
+		if c.phase == phaseAnnounced {
+			c.refuseNewCalls()
+		} else {
+			c.close()
+		}
+	}
+	pings, config := &c.pings, &c.server.config
+	if pings.deferredSweeps > 1 {
+		c.writeDeferredPingAck()
+	} else if pings.deferredSweeps > 0 {
+		pings.deferredSweeps++
+	}
+	switch {
+	case pings.hasInput:
+		pings.hasInput, pings.lastInputAt, pings.keepaliveAt = false, now, time.Time{}
+	case !pings.keepaliveAt.IsZero():
+		if now.Sub(pings.keepaliveAt) > config.KeepaliveTimeout {
+			c.close()
+		}
+	case now.Sub(pings.lastInputAt) > config.KeepaliveInterval && c.phase < phaseClosing:
+		pings.keepaliveAt = now
+		c.writeFrame(http2.FramePing, 0, 0, keepalivePing[:])
+	}
+}

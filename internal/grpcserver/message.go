@@ -1,0 +1,130 @@
+package grpcserver
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/binary"
+	"io"
+	"math"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+)
+
+// prefixBytes precede each message: a compression flag and the length.
+const prefixBytes = 5
+
+var scratchPool = sync.Pool{New: func() any { return new([maxFrameBytes]byte) }}
+
+// getMessageLength returns the length of the first message in input with its
+// prefix, or prefixBytes if the prefix is incomplete.
+func getMessageLength(input []byte, maxBytes int) (int, error) {
+	if len(input) < prefixBytes {
+		return prefixBytes, nil
+	}
+	length := int64(binary.BigEndian.Uint32(input[1:]))
+	if length > int64(maxBytes) {
+		// Clients match this text.
+		return 0, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", length, maxBytes)
+	}
+	return prefixBytes + int(length), nil
+}
+
+// decodeMessage decodes one whole message with its prefix.
+func (c *Call) decodeMessage(encoded []byte, message any) (err error) {
+	config := &c.conn.server.config
+	flag, payload := encoded[0], encoded[prefixBytes:]
+	if flag == 1 && c.usesGzip {
+		if payload, err = decompress(payload, config.MaxMessageBytes); err != nil {
+			return err
+		}
+	} else if flag != 0 {
+		return status.Errorf(codes.Internal, "grpc: compression flag %d does not match grpc-encoding", flag)
+	}
+	if err := config.Codec.Decode(payload, message); err != nil {
+		return status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
+	}
+	return nil
+}
+
+func decompress(compressed []byte, maxBytes int) (payload []byte, err error) {
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err == nil {
+		payload, err = io.ReadAll(io.LimitReader(reader, int64(maxBytes)+1))
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "grpc: decompress the request: %v", err)
+	}
+	if len(payload) > maxBytes {
+		return nil, status.Errorf(codes.ResourceExhausted, "grpc: the decompressed request exceeds %d bytes", maxBytes)
+	}
+	return payload, nil
+}
+
+// outgoingMessage is an encoded response.
+type outgoingMessage struct {
+	scratch *[maxFrameBytes]byte
+	// head is in scratch. It holds the prefix and, unless there are buffers, the payload.
+	head    []byte
+	buffers mem.BufferSlice
+}
+
+// encodeMessage returns a message that connection.writeMessage must release.
+func encodeMessage(codec Codec, message any) (outgoingMessage, error) {
+	encoded := outgoingMessage{scratch: scratchPool.Get().(*[maxFrameBytes]byte)}
+	var fits bool
+	if encoded.head, fits = codec.AppendSmall(encoded.scratch[:prefixBytes], message); !fits {
+		buffers, err := codec.Marshal(message)
+		if err != nil {
+			return outgoingMessage{}, status.Errorf(codes.Internal, "grpc: encode the response: %v", err)
+		}
+		if length := buffers.Len(); length > math.MaxInt32 {
+			buffers.Free()
+			return outgoingMessage{}, status.Errorf(codes.ResourceExhausted, "grpc: the response of %d bytes exceeds 2 GiB", length)
+		}
+		encoded.head, encoded.buffers = encoded.scratch[:prefixBytes], buffers
+	}
+	encoded.head[0] = 0
+	binary.BigEndian.PutUint32(encoded.head[1:], uint32(len(encoded.head)-prefixBytes+encoded.buffers.Len()))
+	return encoded, nil
+}
+
+// backlog is the part of a response that waits for flow control or the socket.
+type backlog struct {
+	buffers mem.BufferSlice
+	// offset is the number of bytes of buffers[0] that were sent.
+	offset    int
+	byteCount int
+	// trailers, once set, end the stream after the last byte.
+	trailers []byte
+	isQueued bool
+}
+
+func (b *backlog) add(buffers ...mem.Buffer) {
+	b.buffers = append(b.buffers, buffers...)
+	b.byteCount += mem.BufferSlice(buffers).Len()
+}
+
+// moveTo appends the next length bytes to output, and frees the buffers that they complete.
+func (b *backlog) moveTo(output []byte, length int) []byte {
+	b.byteCount -= length
+	for length > 0 {
+		data := b.buffers[0].ReadOnlyData()[b.offset:]
+		count := min(length, len(data))
+		output = append(output, data[:count]...)
+		length, b.offset = length-count, b.offset+count
+		if count == len(data) {
+			b.buffers[0].Free()
+			b.buffers[0] = nil
+			b.buffers, b.offset = b.buffers[1:], 0
+		}
+	}
+	return output
+}
+
+func (b *backlog) discard() {
+	b.buffers.Free()
+	b.buffers, b.byteCount = nil, 0
+}

@@ -1,0 +1,177 @@
+// Package grpcserver is a gRPC server transport for many connections with small
+// calls. It serves generated service descriptions, as grpc.Server does, but a
+// connection has one goroutine, and a call needs no goroutine, timer, channel or
+// map unless its handler does. See journal/grpc-cost.md for what that gains.
+package grpcserver
+
+import (
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+)
+
+// sweepInterval is the precision of the timeouts of connections.
+const sweepInterval = 250 * time.Millisecond
+
+// Codec converts messages. It is used concurrently.
+type Codec interface {
+	// Decode must not retain data.
+	Decode(data []byte, message any) error
+	// AppendSmall appends the encoding of message if it fits in the capacity of
+	// buffer. Otherwise the server calls Marshal.
+	AppendSmall(buffer []byte, message any) (extended []byte, fits bool)
+	// Marshal returns buffers that the server frees once they are sent or dropped.
+	Marshal(message any) (mem.BufferSlice, error)
+}
+
+// Config holds the settings of a Server. All are required.
+type Config struct {
+	Codec Codec
+	// MaxMessageBytes limits a request, both before and after decompression.
+	MaxMessageBytes int
+	// MaxStreams limits the calls of one connection. A call that the client has
+	// canceled counts until its handler has finished.
+	MaxStreams int
+	// HandshakeTimeout limits the wait for the client's preface and settings.
+	HandshakeTimeout time.Duration
+	// MinPingInterval is the shortest time between a client's pings while the
+	// server sends no responses.
+	MinPingInterval time.Duration
+	// KeepaliveInterval is the idle time after which the server pings a client.
+	KeepaliveInterval time.Duration
+	// KeepaliveTimeout limits the wait for the answer, and for any TCP acknowledgement.
+	KeepaliveTimeout time.Duration
+}
+
+// AsyncHandler starts a unary call. It runs on the goroutine that reads the
+// connection, so it must not wait. It arranges for one call of Finish.
+type AsyncHandler func(*Call)
+
+// method has exactly one handler.
+type method struct {
+	service any
+	async   AsyncHandler
+	unary   grpc.MethodHandler
+	stream  grpc.StreamHandler
+}
+
+// Server serves gRPC on TCP and TLS connections.
+type Server struct {
+	config  Config
+	methods map[string]*method
+	flushes flushQueue
+	tasks   sync.WaitGroup
+
+	mutex            sync.Mutex
+	listener         net.Listener
+	connections      map[*connection]struct{}
+	lastConnectionID uint64
+	isStopping       bool
+}
+
+// New returns a Server without services.
+func New(config Config) *Server {
+	return &Server{config: config, methods: map[string]*method{}, connections: map[*connection]struct{}{}}
+}
+
+// RegisterService implements grpc.ServiceRegistrar. It must precede Start. Each
+// call of these methods runs on its own goroutine.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
+	prefix := "/" + description.ServiceName + "/"
+	for _, unary := range description.Methods {
+		s.methods[prefix+unary.MethodName] = &method{service: service, unary: unary.Handler}
+	}
+	for _, stream := range description.Streams {
+		s.methods[prefix+stream.StreamName] = &method{service: service, stream: stream.Handler}
+	}
+}
+
+// RegisterAsync sets or replaces the handler of a unary method, such as
+// "/package.Service/Method". It must precede Start.
+func (s *Server) RegisterAsync(path string, handler AsyncHandler) {
+	s.methods[path] = &method{async: handler}
+}
+
+// Start serves the connections of listener until Accept fails. A *tls.Conn must
+// have completed its handshake. Start is called once, before Drain or Abort.
+func (s *Server) Start(listener net.Listener) {
+	s.listener = listener
+	s.tasks.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			s.addConnection(conn)
+		}
+	})
+	go s.runSweeps()
+}
+
+// Drain closes the listener and tells clients to move. Each connection closes
+// once its calls have ended.
+func (s *Server) Drain() { s.stop((*connection).startDrain) }
+
+// Abort closes the listener and the connections, which cancels all calls.
+func (s *Server) Abort() { s.stop((*connection).close) }
+
+// Wait returns after Drain or Abort, once all connections have closed and all
+// calls have finished.
+func (s *Server) Wait() { s.tasks.Wait() }
+
+func (s *Server) stop(action func(*connection)) {
+	s.mutex.Lock()
+	s.isStopping = true
+	s.mutex.Unlock()
+	s.listener.Close()
+	s.visitConnections(action)
+}
+
+func (s *Server) addConnection(conn net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastConnectionID++
+	c, err := newConnection(s, conn, s.lastConnectionID)
+	if err != nil || s.isStopping {
+		conn.Close()
+		return
+	}
+	s.connections[c] = struct{}{}
+	s.tasks.Go(func() {
+		c.serve()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c)
+	})
+}
+
+// visitConnections calls action on each connection, under its lock. It reports
+// whether the server has stopped and has none left.
+func (s *Server) visitConnections(action func(*connection)) (isStopped bool) {
+	s.mutex.Lock()
+	connections := slices.AppendSeq(make([]*connection, 0, len(s.connections)), maps.Keys(s.connections))
+	isStopped = s.isStopping && len(connections) == 0
+	s.mutex.Unlock()
+	for _, c := range connections {
+		c.mutex.Lock()
+		action(c)
+		c.unlockAndScheduleFlush()
+	}
+	return isStopped
+}
+
+// runSweeps replaces a timer for each connection, which every read would reset.
+func (s *Server) runSweeps() {
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	for now := range ticker.C {
+		if s.visitConnections(func(c *connection) { c.checkTimeouts(now) }) {
+			return
+		}
+	}
+}
