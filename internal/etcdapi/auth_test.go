@@ -91,7 +91,9 @@ func TestEveryMethodRefusesAnonymousCalls(t *testing.T) {
 	f.enableAuth(t)
 	position, conn := f.backend.machine.Position(), f.dial()
 	exempt := map[string]bool{"Authenticate": true, "AuthStatus": true, "Watch": true, "Check": true, "List": true}
-	for service, info := range f.server.grpc.GetServiceInfo() {
+	catalog := grpc.NewServer()
+	f.server.registerServices(catalog)
+	for service, info := range catalog.GetServiceInfo() {
 		for _, method := range info.Methods {
 			if exempt[method.Name] {
 				continue

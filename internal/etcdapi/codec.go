@@ -21,7 +21,23 @@ type codec struct {
 	responses *responseBudget
 }
 
-func (codec) Name() string { return "proto" }
+func (codec) AppendSmall(buffer []byte, value any) ([]byte, bool) {
+	available := cap(buffer) - len(buffer)
+	if encoded, ok := value.(encodedMessage); ok {
+		parts := mem.BufferSlice(encoded)
+		if parts.Len() > available {
+			return nil, false
+		}
+		defer parts.Free()
+		return buffer[:len(buffer)+parts.CopyTo(buffer[len(buffer):cap(buffer)])], true
+	}
+	message := value.(proto.Message)
+	if proto.Size(message) > available {
+		return nil, false
+	}
+	buffer, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer, message)
+	return buffer, err == nil // Marshal reports the error.
+}
 
 func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 	if encoded, ok := value.(encodedMessage); ok {
@@ -43,10 +59,8 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, nil
 }
 
-func (codec) Unmarshal(data mem.BufferSlice, value any) error {
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer buffer.Free()
+func (codec) Decode(data []byte, value any) error {
 	// Unknown fields would otherwise reach the log without a size check.
 	options := proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxMessageDepth}
-	return options.Unmarshal(buffer.ReadOnlyData(), value.(proto.Message))
+	return options.Unmarshal(data, value.(proto.Message))
 }

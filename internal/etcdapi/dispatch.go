@@ -57,8 +57,7 @@ func measureUnary(handler grpc.MethodHandler, metrics *methodMetrics) grpc.Metho
 		start := time.Now()
 		response, err := handler(service, ctx, decode, nil)
 		err = convertError(err)
-		metrics.countResult(err)
-		metrics.duration.Observe(time.Since(start).Seconds())
+		metrics.observeUnary(start, err)
 		return response, err
 	}
 }
@@ -97,14 +96,19 @@ func wrapStream(handler grpc.StreamHandler, run func(context.Context, func(conte
 // runShortCall runs a call that ends by itself, and bounds the number of those.
 // Long calls are outside the bound, so renewals and watches go on in overload.
 func (s *Server) runShortCall(ctx context.Context, run func(context.Context) error) error {
-	defer s.inflightCount.Add(-1)
-	if s.inflightCount.Add(1) > s.config.MaxInflightRequests {
-		return rpctypes.ErrGRPCRequestTooManyRequests
-	}
-	if err := s.checkLeader(ctx); err != nil {
+	defer s.admission.leave()
+	if err := s.admitCall(ctx); err != nil {
 		return err
 	}
 	return run(ctx)
+}
+
+// admitCall is followed by admission.leave, whatever its result.
+func (s *Server) admitCall(ctx context.Context) error {
+	if !s.admission.enter() {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return s.checkLeader(ctx)
 }
 
 // runLongCall runs a call without a natural end. It cancels the call when the
@@ -138,11 +142,15 @@ func (s streamWithContext) Context() context.Context { return s.ctx }
 func translateDepthError(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		response, err := handler(service, ctx, decode, nil)
-		if err != nil && strings.HasSuffix(err.Error(), "recursion depth") {
-			return nil, rpctypes.ErrGRPCTooManyOps
-		}
-		return response, err
+		return response, convertDepthError(err)
 	}
+}
+
+func convertDepthError(err error) error {
+	if err != nil && strings.HasSuffix(err.Error(), "recursion depth") {
+		return rpctypes.ErrGRPCTooManyOps
+	}
+	return err
 }
 
 // convertError returns a gRPC status error. An error that has no status is a

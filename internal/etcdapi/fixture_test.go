@@ -27,6 +27,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/lease"
+	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/scheduler"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/watch"
@@ -105,6 +106,24 @@ func (b *localBackend) Barrier(context.Context) error {
 	}
 	_, err := b.applyCommands()
 	return err
+}
+
+// localPending runs its function when it is waited for.
+type localPending struct {
+	run func(context.Context) (state.Result, error)
+}
+
+func (p *localPending) Wait(ctx context.Context) ([]state.Result, error) {
+	result, err := p.run(ctx)
+	return []state.Result{result}, err
+}
+
+func (b *localBackend) StartProposal(proposal command.Command) (replica.Pending, int, error) {
+	return &localPending{func(ctx context.Context) (state.Result, error) { return b.Propose(ctx, proposal) }}, 0, nil
+}
+
+func (b *localBackend) StartBarrier() (replica.Pending, error) {
+	return &localPending{func(ctx context.Context) (state.Result, error) { return state.Result{}, b.Barrier(ctx) }}, nil
 }
 
 func (b *localBackend) waitForStore() error {

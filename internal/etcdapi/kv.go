@@ -10,6 +10,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state"
 )
 
+// kvService blocks while a call waits. kvasync.go serves most gRPC calls instead.
 type kvService struct {
 	pb.UnsafeKVServer
 	*Server
@@ -66,14 +67,24 @@ func (s *kvService) Compact(ctx context.Context, request *pb.CompactionRequest) 
 	return proposeRequest[*pb.CompactionResponse](ctx, s.Server, command.Command{Compact: request})
 }
 
-// readState answers a valid read within the response budget.
+// readFunction is a method expression of state.Machine.
+type readFunction[Request any, Response response] func(machine *state.Machine, identity auth.Identity, request Request, maxBytes int64) (Response, error)
+
+// readState answers a valid read.
 func readState[Request any, Response response](ctx context.Context, s *Server, request Request, allowsStale bool,
-	read func(machine *state.Machine, identity auth.Identity, request Request, maxBytes int64) (Response, error),
+	read readFunction[Request, Response],
 ) (none Response, err error) {
 	identity, err := s.prepareRead(ctx, allowsStale)
 	if err != nil {
 		return none, err
 	}
+	return executeRead(ctx, s, identity, request, read)
+}
+
+// executeRead reads the present state within the response budget.
+func executeRead[Request any, Response response](ctx context.Context, s *Server, identity auth.Identity, request Request,
+	read readFunction[Request, Response],
+) (none Response, err error) {
 	var result Response
 	err = s.responses.runRead(ctx, func(maxBytes int64) (err error) {
 		result, err = read(s.state, identity, request, maxBytes)

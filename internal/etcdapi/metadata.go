@@ -6,10 +6,10 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/grpcserver"
 )
 
 const (
@@ -17,9 +17,9 @@ const (
 	minRevisionKey = "tailrace-min-revision"
 )
 
-// getMetadata returns the first value of key, without a copy of the whole map.
+// getMetadata returns the first value of key.
 func getMetadata(ctx context.Context, key string) string {
-	if values := metadata.ValueFromIncomingContext(ctx, key); len(values) > 0 {
+	if values := grpcserver.GetMetadata(ctx, key); len(values) > 0 {
 		return values[0]
 	}
 	return ""
@@ -30,7 +30,7 @@ func requiresLeader(ctx context.Context) bool {
 }
 
 func parseRequestID(ctx context.Context) (string, error) {
-	values := metadata.ValueFromIncomingContext(ctx, requestIDKey)
+	values := grpcserver.GetMetadata(ctx, requestIDKey)
 	switch len(values) {
 	case 0:
 		return "", nil
@@ -43,7 +43,7 @@ func parseRequestID(ctx context.Context) (string, error) {
 // parseMinRevision returns the highest of the values, or 0.
 func parseMinRevision(ctx context.Context) (int64, error) {
 	var minRevision int64
-	for _, text := range metadata.ValueFromIncomingContext(ctx, minRevisionKey) {
+	for _, text := range grpcserver.GetMetadata(ctx, minRevisionKey) {
 		revision, err := strconv.ParseInt(text, 10, 64)
 		if err != nil || revision < 0 {
 			return 0, status.Errorf(codes.InvalidArgument, "tailrace: %s must be a non-negative integer, not %.40q", minRevisionKey, text)

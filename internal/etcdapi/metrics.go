@@ -1,6 +1,8 @@
 package etcdapi
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -50,6 +52,11 @@ func (m *metrics) forStream(service string, stream grpc.StreamDesc) *methodMetri
 func (m *metrics) forMethod(callType, service, method string) *methodMetrics {
 	handled := m.handled.MustCurryWith(prometheus.Labels{"grpc_type": callType, "grpc_service": service, "grpc_method": method})
 	return &methodMetrics{handled: handled, succeeded: handled.WithLabelValues(codes.OK.String())}
+}
+
+func (m *methodMetrics) observeUnary(start time.Time, err error) {
+	m.countResult(err)
+	m.duration.Observe(time.Since(start).Seconds())
 }
 
 func (m *methodMetrics) countResult(err error) {

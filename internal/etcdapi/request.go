@@ -9,6 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/auth"
 	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/state"
 )
 
 // response is any etcd response message.
@@ -40,11 +41,16 @@ func proposeCommand[Response response](ctx context.Context, s *Server, proposal 
 			s.completeHeader(response.GetHeader())
 			return response, nil
 		}
-		// A command is anonymous if this member had yet to apply AuthEnable.
-		if isRetry || proposal.Identity.User != "" || !errors.Is(result.Err, rpctypes.ErrGRPCUserEmpty) {
+		if isRetry || !lacksIdentity(proposal, result) {
 			return none, result.Err
 		}
 	}
+}
+
+// lacksIdentity reports whether a command was anonymous, perhaps only because
+// this member had yet to apply AuthEnable.
+func lacksIdentity(proposal command.Command, result state.Result) bool {
+	return proposal.Identity.User == "" && errors.Is(result.Err, rpctypes.ErrGRPCUserEmpty)
 }
 
 // prepareRead waits until the state is as recent as the call demands, and

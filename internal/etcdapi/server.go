@@ -12,14 +12,14 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/etcdapi/adminpb"
-	"github.com/nilvane/tailrace/internal/etcdapi/clientport"
 	"github.com/nilvane/tailrace/internal/etcdapi/concurrencypb"
 	"github.com/nilvane/tailrace/internal/etcdapi/gateway"
+	"github.com/nilvane/tailrace/internal/grpcserver"
 	"github.com/nilvane/tailrace/internal/lease"
+	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/watch"
 )
@@ -30,15 +30,9 @@ const (
 	maxMessageBytes = command.MaxRequestBytes + 512<<10
 	// maxJSONMessageBytes allows for base64.
 	maxJSONMessageBytes = 2 * maxMessageBytes
-	// Static windows turn off gRPC's bandwidth estimation, which costs a ping
-	// for nearly every request on a quiet connection.
-	streamWindowBytes     = 256 << 10
-	connectionWindowBytes = 4 << 20
-	// streamWorkerCount goroutines keep their grown stacks between calls. A call
-	// occupies its worker while it waits for the store, so many are needed.
-	// See journal/client-listener.md for what this and the windows gain.
-	streamWorkerCount = 4096
-	monitorInterval   = 100 * time.Millisecond
+	// maxStreamsPerConnection is far above what a client needs. It waits for a free one.
+	maxStreamsPerConnection = 20_000
+	monitorInterval         = 100 * time.Millisecond
 )
 
 // Backend is the replica that a Server serves. Its blocking methods time out by
@@ -48,6 +42,9 @@ type Backend interface {
 	Propose(ctx context.Context, proposal command.Command) (state.Result, error)
 	// Barrier returns once State includes every write acknowledged before the call.
 	Barrier(ctx context.Context) error
+	// StartProposal and StartBarrier are Propose and Barrier without the wait.
+	StartProposal(proposal command.Command) (pending replica.Pending, index int, err error)
+	StartBarrier() (replica.Pending, error)
 	// WaitRevision returns once State has reached revision.
 	WaitRevision(ctx context.Context, revision int64) error
 	State() *state.Machine
@@ -75,15 +72,16 @@ type Server struct {
 	clusterID uint64
 	memberID  uint64
 
-	grpc      *grpc.Server
+	grpc      *grpcserver.Server
 	gateway   *gateway.Gateway
 	health    *health.Server
 	responses *responseBudget
 	tokens    *tokenCache
+	waiting   waitingCalls
 
-	inflightCount atomic.Int64
-	httpCalls     sync.WaitGroup
-	tasks         sync.WaitGroup
+	admission *admission
+	httpCalls sync.WaitGroup
+	tasks     sync.WaitGroup
 
 	// drainCtx ends when Stop begins, and abortCtx when Stop stops waiting.
 	drainCtx, abortCtx context.Context
@@ -97,37 +95,33 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID,
-		health: health.NewServer(), responses: newResponseBudget(),
+		health: health.NewServer(), responses: newResponseBudget(), admission: newAdmission(l.config.MaxInflightRequests),
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second},
 	}
 	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {
 		return nil, errors.New("--listen-client-urls has an address beyond loopback, but clients are not authenticated: " +
 			"set --trusted-ca-file, enable authentication through a loopback listener first, or set --allow-insecure")
 	}
+	probe, err := newDelayProbe()
+	if err != nil {
+		return nil, err
+	}
 	s.drainCtx, s.drain = context.WithCancel(context.Background())
 	s.abortCtx, s.abort = context.WithCancel(context.Background())
 	codec := codec{s.responses}
 	s.gateway = gateway.New(codec, maxJSONMessageBytes)
-	s.grpc = grpc.NewServer(
-		grpc.Creds(clientport.NewCredentials()),
-		grpc.ForceServerCodecV2(codec),
-		grpc.MaxRecvMsgSize(maxMessageBytes),
-		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.ConnectionTimeout(httpHeaderTimeout),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.NumStreamWorkers(streamWorkerCount),
-		grpc.WaitForHandlers(true),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: l.config.KeepaliveMinTime, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: l.config.KeepaliveInterval, Timeout: l.config.KeepaliveTimeout}),
-	)
+	s.grpc = grpcserver.New(grpcserver.Config{
+		Codec: codec, MaxMessageBytes: maxMessageBytes, MaxStreams: maxStreamsPerConnection, HandshakeTimeout: httpHeaderTimeout,
+		MinPingInterval: l.config.KeepaliveMinTime, KeepaliveInterval: l.config.KeepaliveInterval, KeepaliveTimeout: l.config.KeepaliveTimeout,
+	})
 	s.registerServices(registrar{s})
+	s.registerAsyncMethods()
 
 	endLeadership := s.renewLeaderContext()
 	s.tasks.Go(func() { s.monitorStore(endLeadership) })
 	s.tasks.Go(func() { s.tokens.runEviction(s.drainCtx) })
-	connections := l.clients.NewGRPCListener()
-	s.tasks.Go(func() { _ = s.grpc.Serve(connections) }) // It returns only after Stop.
+	s.tasks.Go(func() { probe.run(s.drainCtx, s.admission.observeDelay) })
+	s.grpc.Start(l.clients.NewGRPCListener())
 	l.setServer(s)
 	return s, nil
 }
@@ -153,10 +147,11 @@ func (s *Server) Stop(ctx context.Context) {
 	defer s.abort()
 	defer context.AfterFunc(ctx, func() {
 		s.abort()
-		s.grpc.Stop()
+		s.grpc.Abort()
 	})()
+	s.grpc.Drain() // First, so that a client opens its next stream elsewhere.
 	s.drain()
-	s.grpc.GracefulStop()
+	s.grpc.Wait()
 	s.httpCalls.Wait()
 	s.tasks.Wait()
 }

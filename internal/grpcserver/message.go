@@ -97,19 +97,26 @@ type backlog struct {
 	// offset is the number of bytes of buffers[0] that were sent.
 	offset    int
 	byteCount int
+	// messageLengths holds the unsent bytes of each message. A DATA frame never
+	// spans two, because clients for Node.js then deliver both in one task.
+	messageLengths []int
 	// trailers, once set, end the stream after the last byte.
 	trailers []byte
 	isQueued bool
 }
 
-func (b *backlog) add(buffers ...mem.Buffer) {
-	b.buffers = append(b.buffers, buffers...)
-	b.byteCount += mem.BufferSlice(buffers).Len()
+func (b *backlog) add(message outgoingMessage) {
+	b.buffers = append(append(b.buffers, mem.SliceBuffer(bytes.Clone(message.head))), message.buffers...)
+	length := len(message.head) + message.buffers.Len()
+	b.messageLengths, b.byteCount = append(b.messageLengths, length), b.byteCount+length
 }
 
-// moveTo appends the next length bytes to output, and frees the buffers that they complete.
+// moveTo appends the next length bytes of the first message to output, and frees the buffers that they complete.
 func (b *backlog) moveTo(output []byte, length int) []byte {
 	b.byteCount -= length
+	if b.messageLengths[0] -= length; b.messageLengths[0] == 0 {
+		b.messageLengths = b.messageLengths[1:]
+	}
 	for length > 0 {
 		data := b.buffers[0].ReadOnlyData()[b.offset:]
 		count := min(length, len(data))
@@ -126,5 +133,5 @@ func (b *backlog) moveTo(output []byte, length int) []byte {
 
 func (b *backlog) discard() {
 	b.buffers.Free()
-	b.buffers, b.byteCount = nil, 0
+	b.buffers, b.messageLengths, b.byteCount = nil, nil, 0
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc/mem"
 )
 
 const (
@@ -108,8 +107,7 @@ func (c *connection) writeMessage(call *Call, message outgoingMessage) {
 	if call.backlog == nil {
 		call.backlog = new(backlog)
 	}
-	call.backlog.add(mem.SliceBuffer(slices.Clone(message.head)))
-	call.backlog.add(message.buffers...)
+	call.backlog.add(message)
 	c.queueBacklog(call)
 }
 
@@ -160,10 +158,10 @@ func (c *connection) writeBacklogs() {
 		call := c.sendQueue[0]
 		c.sendQueue[0], c.sendQueue = nil, c.sendQueue[1:]
 		call.backlog.isQueued = false
-		length := int(min(maxFrameBytes, int64(call.backlog.byteCount), call.sendWindow, c.sendWindow))
-		if length <= 0 {
+		if call.backlog.byteCount == 0 || call.sendWindow <= 0 {
 			continue
 		}
+		length := int(min(maxFrameBytes, int64(call.backlog.messageLengths[0]), call.sendWindow, c.sendWindow))
 		c.writeDataHeader(call, length)
 		*c.output = call.backlog.moveTo(*c.output, length)
 		if call.stream != nil && call.backlog.byteCount < maxBacklogBytes {

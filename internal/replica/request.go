@@ -25,25 +25,32 @@ const (
 // applied. After an error other than ErrGRPCRequestTooManyRequests, the
 // command may still take effect.
 func (r *Replica) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
+	pending, index, err := r.StartProposal(proposal)
+	if err != nil {
+		return state.Result{}, err
+	}
+	results, err := pending.Wait(ctx)
+	if err != nil {
+		return state.Result{}, err
+	}
+	return results[index], nil
+}
+
+// StartProposal is Propose without the wait. index selects the command's result.
+func (r *Replica) StartProposal(proposal command.Command) (pending Pending, index int, err error) {
 	if isSheddable(proposal) && r.log.Status().Committed > r.machine.Position()+maxApplyBacklog {
-		return state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests
+		return nil, 0, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	record := command.Encode(proposal)
 	var ticket sharedlog.Ticket
-	group, err := r.writes.join(func() (sequence uint64, err error) {
+	pending, err = r.writes.join(func() (sequence uint64, err error) {
 		ticket, err = r.log.Append(record)
 		return ticket.Sequence, err
 	})
 	if errors.Is(err, sharedlog.ErrOverloaded) {
-		return state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests
+		err = rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	if err == nil {
-		err = group.wait(ctx)
-	}
-	if err != nil {
-		return state.Result{}, err
-	}
-	return group.results[ticket.Index], nil
+	return pending, ticket.Index, err
 }
 
 // isSheddable spares lease renewals and the members' own commands, so that
@@ -54,11 +61,16 @@ func isSheddable(proposal command.Command) bool {
 
 // Barrier returns once State includes every write acknowledged before the call.
 func (r *Replica) Barrier(ctx context.Context) error {
-	group, err := r.reads.join(func() (uint64, error) { return r.log.RequestBarrier(), nil })
-	if err != nil {
-		return err
+	pending, err := r.StartBarrier()
+	if err == nil {
+		_, err = pending.Wait(ctx)
 	}
-	return group.wait(ctx)
+	return err
+}
+
+// StartBarrier is Barrier without the wait.
+func (r *Replica) StartBarrier() (Pending, error) {
+	return r.reads.join(func() (uint64, error) { return r.log.RequestBarrier(), nil })
 }
 
 // WaitReady returns once the replica has passed its first barrier, however long that takes.
@@ -78,13 +90,14 @@ func (r *Replica) WaitRevision(ctx context.Context, revision int64) error {
 	if r.machine.Revision() >= revision {
 		return nil
 	}
-	group, err := r.revisions.join(func() (uint64, error) { return uint64(revision), nil })
+	pending, err := r.revisions.join(func() (uint64, error) { return uint64(revision), nil })
 	if err != nil || r.machine.Revision() >= revision {
 		return err
 	}
 	// Without peers, only a probe finds the revision before the next idle poll.
 	r.log.RequestBarrier()
-	return group.wait(ctx)
+	_, err = pending.Wait(ctx)
+	return err
 }
 
 func (r *Replica) listWaitQueues() []*waitQueue {

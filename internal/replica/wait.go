@@ -12,6 +12,14 @@ import (
 	"github.com/nilvane/tailrace/internal/state"
 )
 
+// Pending is the outcome of a batch or a barrier. Calls that share an outcome
+// get equal values, so one goroutine can wait for all of them.
+type Pending interface {
+	// Wait returns the results of a batch's commands, and none for a barrier. It
+	// times out after RequestTimeout.
+	Wait(ctx context.Context) ([]state.Result, error)
+}
+
 // waitGroup is the calls that wait for the same key. They share one latch and
 // one deadline, so a call needs no timer or channel of its own.
 type waitGroup struct {
@@ -23,11 +31,11 @@ type waitGroup struct {
 	err     error
 }
 
-func (g *waitGroup) wait(ctx context.Context) error {
+func (g *waitGroup) Wait(ctx context.Context) ([]state.Result, error) {
 	if err := g.done.Wait(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	return g.err
+	return g.results, g.err
 }
 
 // waitQueue holds waiting calls, in groups that are ordered by creation.
@@ -45,7 +53,7 @@ func newWaitQueue(scheduler scheduler.Scheduler) *waitQueue {
 
 // join calls start and returns the group of the key that it yields. It holds
 // the lock meanwhile, so the key cannot be released before the group exists.
-func (q *waitQueue) join(start func() (key uint64, err error)) (*waitGroup, error) {
+func (q *waitQueue) join(start func() (key uint64, err error)) (Pending, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isStopped {

@@ -128,8 +128,8 @@ func classifyConnection(raw *net.TCPConn, certificates *Certificates) (conn net.
 	return conn, isGRPC, raw.SetDeadline(time.Time{})
 }
 
-// peekPreface leaves the bytes in the socket, so that gRPC gets a bare
-// *net.TCPConn: it sets TCP_USER_TIMEOUT and pools read buffers only on those.
+// peekPreface leaves the bytes in the socket, because the gRPC server uses the
+// descriptor of a *net.TCPConn directly.
 func peekPreface(conn *net.TCPConn) (bool, error) {
 	socket, err := conn.SyscallConn()
 	if err != nil {

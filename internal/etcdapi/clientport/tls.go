@@ -6,13 +6,9 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"slices"
 	"sync"
-
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 )
 
 // TLSOptions names the PEM files of a TLS port.
@@ -94,21 +90,4 @@ func (c *Certificates) reloadFiles() error {
 	}
 	c.contents, c.config = contents, config
 	return nil
-}
-
-// NewCredentials returns gRPC server credentials that report the TLS handshake
-// which a Router has already completed.
-func NewCredentials() credentials.TransportCredentials {
-	return completedHandshake{insecure.NewCredentials()}
-}
-
-type completedHandshake struct {
-	credentials.TransportCredentials
-}
-
-func (c completedHandshake) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	if secured, ok := conn.(*tls.Conn); ok {
-		return conn, credentials.TLSInfo{State: secured.ConnectionState()}, nil
-	}
-	return c.TransportCredentials.ServerHandshake(conn)
 }

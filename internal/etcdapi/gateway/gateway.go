@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -33,7 +33,7 @@ const (
 
 // Gateway is a grpc.ServiceRegistrar and an http.Handler.
 type Gateway struct {
-	codec           encoding.CodecV2
+	codec           Codec
 	maxMessageBytes int64
 	routes          map[string]route
 }
@@ -46,10 +46,15 @@ type route struct {
 	responseType protoreflect.MessageType
 }
 
+// Codec encodes what a handler sends as protobuf.
+type Codec interface {
+	Marshal(message any) (mem.BufferSlice, error)
+}
+
 // New returns a Gateway without services. Responses pass through codec, so a
 // handler may send whatever the gRPC server's codec accepts. maxMessageBytes
 // limits the JSON text of one request message.
-func New(codec encoding.CodecV2, maxMessageBytes int64) *Gateway {
+func New(codec Codec, maxMessageBytes int64) *Gateway {
 	return &Gateway{codec: codec, maxMessageBytes: maxMessageBytes, routes: map[string]route{}}
 }
 

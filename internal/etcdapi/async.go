@@ -1,0 +1,159 @@
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/grpcserver"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const (
+	// callsPerWorker is the number of released calls for which one worker starts at once.
+	callsPerWorker = 128
+	// workerInterval is the time after which a batch that is not finished gets
+	// another worker, because its reads may be waiting for the disk.
+	workerInterval = 500 * time.Microsecond
+	maxWorkerCount = 64
+	// maxCallsPerWrite limits the calls of one connection that a worker takes at a time.
+	maxCallsPerWrite = 32
+)
+
+// asyncCall is a short call that waits for the store without a goroutine.
+type asyncCall struct {
+	*grpcserver.Call
+	server    *Server
+	metrics   *methodMetrics
+	startedAt time.Time
+}
+
+// newAsyncHandler admits and measures calls as wrapShortCall and measureUnary
+// do. Unless start returns an error, it arranges for one call of finish.
+func (s *Server) newAsyncHandler(metrics *methodMetrics, start func(asyncCall) error) grpcserver.AsyncHandler {
+	return func(transportCall *grpcserver.Call) {
+		call := asyncCall{Call: transportCall, server: s, metrics: metrics, startedAt: time.Now()}
+		err := s.admitCall(transportCall)
+		if err == nil {
+			err = start(call)
+		}
+		if err != nil {
+			call.finish(nil, err)
+		}
+	}
+}
+
+// finish completes the header of result, which is ignored if err is set.
+func (c asyncCall) finish(result response, err error) {
+	if err == nil {
+		c.server.completeHeader(result.GetHeader())
+	}
+	err = convertError(err)
+	c.metrics.observeUnary(c.startedAt, err)
+	c.server.admission.leave()
+	c.Finish(result, err)
+}
+
+// finishBlocking moves the rest of the call to its own goroutine.
+func (c asyncCall) finishBlocking(run func(context.Context) (response, error)) {
+	go func() { c.finish(run(c.Call)) }()
+}
+
+// continuation is the part of an asyncCall that follows its wait.
+type continuation interface {
+	// resume gets the outcome of the wait. It must not wait again.
+	resume(results []state.Result, err error)
+}
+
+type waitingCall struct {
+	call         *grpcserver.Call
+	connectionID uint64
+	next         continuation
+}
+
+// waitingCalls holds one batch of calls, and one goroutine, for each Pending.
+type waitingCalls struct {
+	mutex   sync.Mutex
+	batches map[replica.Pending]*callBatch
+	// previousLength sizes the next batch.
+	previousLength int
+}
+
+// resumeAfter resumes next once pending has ended, or the server aborts.
+func (c asyncCall) resumeAfter(pending replica.Pending, next continuation) {
+	w := &c.server.waiting
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	batch := w.batches[pending]
+	if batch == nil {
+		// If pending has already ended, this batch runs at once.
+		batch = &callBatch{calls: make([]waitingCall, 0, w.previousLength)}
+		w.batches[pending] = batch
+		go w.runBatch(c.server.abortCtx, pending, batch)
+	}
+	batch.calls = append(batch.calls, waitingCall{c.Call, c.ConnectionID(), next})
+}
+
+func (w *waitingCalls) runBatch(ctx context.Context, pending replica.Pending, batch *callBatch) {
+	batch.results, batch.err = pending.Wait(ctx)
+	w.mutex.Lock()
+	delete(w.batches, pending)
+	w.previousLength = min(len(batch.calls), callsPerWorker)
+	w.mutex.Unlock()
+
+	slices.SortFunc(batch.calls, func(a, b waitingCall) int { return cmp.Compare(a.connectionID, b.connectionID) })
+	batch.releasedAt, batch.initialWorkerCount = time.Now(), int64(1+len(batch.calls)/callsPerWorker)
+	batch.workerCount.Store(1)
+	batch.runWorker()
+}
+
+// callBatch is the calls that one outcome releases. They are sorted by
+// connection, so that the responses for one connection share a write.
+type callBatch struct {
+	calls   []waitingCall
+	results []state.Result
+	err     error
+
+	releasedAt         time.Time
+	initialWorkerCount int64
+	workerCount        atomic.Int64
+	nextIndex          atomic.Int64
+}
+
+func (b *callBatch) runWorker() {
+	for calls := b.takeCalls(); len(calls) > 0; calls = b.takeCalls() {
+		b.addWorkerIfNeeded()
+		calls[0].call.Cork()
+		for _, waiting := range calls {
+			waiting.next.resume(b.results, b.err)
+		}
+		calls[0].call.Uncork()
+	}
+}
+
+// takeCalls returns the next calls, which all belong to one connection.
+func (b *callBatch) takeCalls() []waitingCall {
+	for {
+		first := b.nextIndex.Load()
+		calls := b.calls[first:]
+		count := 0
+		for count < min(len(calls), maxCallsPerWrite) && calls[count].connectionID == calls[0].connectionID {
+			count++
+		}
+		if b.nextIndex.CompareAndSwap(first, first+int64(count)) {
+			return calls[:count]
+		}
+	}
+}
+
+func (b *callBatch) addWorkerIfNeeded() {
+	count := b.workerCount.Load()
+	needed := min(b.initialWorkerCount+int64(time.Since(b.releasedAt)/workerInterval), maxWorkerCount)
+	if count < needed && b.nextIndex.Load() < int64(len(b.calls)) && b.workerCount.CompareAndSwap(count, count+1) {
+		go b.runWorker()
+	}
+}
