@@ -152,7 +152,7 @@ func startWrite(call asyncCall, proposal command.Command) (err error) {
 	write := &asyncWrite{asyncCall: call, proposal: proposal}
 	if write.proposal.Identity, err = call.server.authorizeLocally(call.Call, (*auth.State).CheckAuthenticated); err != nil {
 		write.finishBlocking(write.propose)
-		return nil
+		return nil //nolint:nilerr // Only a refusal after a barrier is final.
 	}
 	var pending replica.Pending
 	if pending, write.resultIndex, err = call.server.backend.StartProposal(write.proposal); err == nil {
