@@ -6,11 +6,13 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/command"
 )
@@ -32,7 +34,7 @@ func enableAuth(t *testing.T, client *clientv3.Client) {
 }
 
 // librarySuite is the tests of a client library, in that library's language. They get the cluster
-// from the environment variables that run sets.
+// from the environment variables that run and runFile set.
 type librarySuite struct {
 	directory string
 	// commandLine is followed by the files to run.
@@ -44,7 +46,7 @@ func (s librarySuite) run(t *testing.T) {
 	t.Run("Plaintext", func(t *testing.T) {
 		t.Parallel()
 		cluster := startCluster(t, command.DefaultSettings())
-		s.runFile(t, s.apiFile, "ENDPOINTS="+strings.Join(cluster.Endpoints(), ","))
+		require.NoError(t, s.runFile(t, s.apiFile, cluster.Endpoints()))
 	})
 	t.Run("TLSAndAuth", func(t *testing.T) {
 		t.Parallel()
@@ -52,24 +54,52 @@ func (s librarySuite) run(t *testing.T) {
 		access := enableTLS(t, cluster)
 		enableAuth(t, cluster.NewClient())
 		for _, file := range []string{s.apiFile, s.securityFile} {
-			s.runFile(t, file, "ENDPOINTS="+strings.Join(access.endpoints, ","), "PASSWORD="+password,
+			err := s.runFile(t, file, access.endpoints, "PASSWORD="+password,
 				"CA_FILE="+access.authority.CertificateFile, "CERT_FILE="+access.identity.CertificateFile, "KEY_FILE="+access.identity.KeyFile)
+			require.NoError(t, err, file)
 		}
 	})
 }
 
-func (s librarySuite) runFile(t *testing.T, file string, environment ...string) {
+func (s librarySuite) runFile(t *testing.T, file string, endpoints []string, environment ...string) error {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	program := exec.CommandContext(ctx, s.commandLine[0], append(s.commandLine[1:], file)...)
 	program.Dir, program.Env = s.directory, append(os.Environ(), environment...)
+	program.Env = append(program.Env, "ENDPOINTS="+strings.Join(endpoints, ","))
 	program.Stdout, program.Stderr = t.Output(), t.Output()
-	require.NoError(t, program.Run(), file)
+	return program.Run()
 }
+
+var nodeSuite = librarySuite{"node", []string{"node", "--test", "--test-force-exit", "--test-reporter=spec"}, "api.test.js", "security.test.js"}
 
 func TestNodeEtcd3(t *testing.T) {
 	t.Parallel()
-	librarySuite{"node", []string{"node", "--test", "--test-force-exit", "--test-reporter=spec"}, "api.test.js", "security.test.js"}.run(t)
+	nodeSuite.run(t)
+}
+
+func TestNodeEtcd3ResumesWatchDuringRollingRestart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, command.DefaultSettings())
+	client := cluster.NewClient()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	var watcher errgroup.Group
+	watcher.Go(func() error { return nodeSuite.runFile(t, "failover.test.js", cluster.Endpoints()) })
+	defer func() { require.NoError(t, watcher.Wait()) }()
+	require.Len(t, (<-client.Watch(ctx, "started", clientv3.WithRev(1))).Events, 1)
+
+	putCounter := func(value string) {
+		_, err := client.Put(ctx, "counter", value)
+		require.NoError(t, err)
+	}
+	for index, member := range cluster.Members {
+		putCounter(strconv.Itoa(2 * index))
+		member.Stop()
+		putCounter(strconv.Itoa(2*index + 1))
+		member.Restart()
+	}
+	putCounter("last")
 }
 
 func TestPythonEtcd3(t *testing.T) {
