@@ -25,7 +25,7 @@ disk damage differed in 8 of 1,000 seeds. The first guess, that file sizes depen
 second, that waiting for Pebble's cleaner after `Open` would do (7 of 1,000). Pebble removes its unused write-ahead logs concurrently,
 which changed the list from which the damaged file was drawn. With those left out, 3,000 of 3,000 seeds replayed.
 
-**Cost** is about 0.25 s of CPU for a seed of 21 simulated seconds. The profile is flat: apply 18%, the log's protocol 14%, Pebble's
+**Cost** is about 0.2 s of CPU for a seed of 22 simulated seconds. The profile is flat: apply 18%, the log's protocol 14%, Pebble's
 flushes 10% and opens 6%. Replacing Pebble with a map would gain less than half, and would have hidden two of the four bugs below.
 
 ## Checking
@@ -48,6 +48,11 @@ Each seed enables a random half of the faults, and counts what they reach. At fi
 seeds, because the pauses were shorter than two checkpoints. A pause or an outage may now last until the member's next position is
 removed, checkpoints are more frequent, and pins, retirements and deletions have their own rate of late landing. That gave 44 of 983.
 
+It was still too weak. Two deliberate bugs, skipping the retirement check and using an unconfirmed pin, survived 700 to 1,100 seeds. A wiped
+member leaves its pins, the collector then writes tombstones, and tombstones protect even a member whose own pin is invalid. Pins are also
+taken 64 positions ahead, so a late pin had always landed before it mattered. A fifth of the seeds now have only pauses and outages, one pause
+falls between a member's start and its first pins, and a pin's PUT may never land. The two bugs were then caught at seeds 11 and 644.
+
 ## What it found
 
 | Bug | Rate | Fix |
@@ -62,8 +67,8 @@ It found no violation in claims, barriers, pins or the peer protocol.
 ## Deliberate bugs
 
 Build tags or switches would put the bugs into the source. Text substitutions through `-overlay` do not, at the cost of updating one when
-its line changes. Most are caught within the first ten seeds. Those in truncation need tens to hundreds, more than the 150 fixed seeds for
-some, so a change to pins or collection deserves a run of thousands.
+its line changes. Most are caught within the first ten seeds. The unconfirmed pin needs hundreds, more than the 150 fixed seeds,
+so a change to pins or collection deserves a run of thousands.
 
 ## The model
 
