@@ -250,6 +250,10 @@ func (m *fakeMember) Watch(stream pb.Watch_WatchServer) error {
 		case <-stream.Context().Done():
 			return nil
 		case request = <-requests:
+			if m.defect == defectResumeAtHead {
+				// The defect loses only the writes during a reconnection, which may otherwise be none.
+				time.Sleep(100 * time.Millisecond)
+			}
 		case <-time.After(20 * time.Millisecond):
 		}
 		m.mutex.Lock()
