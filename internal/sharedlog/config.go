@@ -19,7 +19,7 @@ type Pins interface {
 	// Acquire pins a segment, retrying until it knows whether the pin is valid
 	// (true) or the segment is retired (false). Calls for different segments overlap.
 	Acquire(ctx context.Context, segment uint64) (valid bool, err error)
-	// Release gives up a pin without blocking.
+	// Release follows each Acquire, whatever its result. It does not block.
 	Release(segment uint64)
 }
 

@@ -30,10 +30,13 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 		group.Go(func() error { l.sendFetch(ctx, request); return nil })
 	}
 	for _, segment := range effects.acquiredSegments {
-		group.Go(func() error { return l.acquirePin(ctx, segment) })
+		pinCtx, release := l.config.Scheduler.WithCancel(ctx)
+		l.pinReleases[segment] = release
+		group.Go(func() error { return l.holdPin(pinCtx, segment) })
 	}
 	for _, segment := range effects.releasedSegments {
-		l.config.Pins.Release(segment)
+		l.pinReleases[segment]()
+		delete(l.pinReleases, segment)
 	}
 }
 
@@ -60,10 +63,17 @@ func (l *Log) sendFetch(ctx context.Context, request fetchRequest) {
 	l.post(func(p *protocol) { p.handleFetchResult(result) })
 }
 
-func (l *Log) acquirePin(ctx context.Context, segment uint64) error {
+// holdPin pins segment until ctx ends, which also ends an attempt that is still
+// retrying. The protocol has dropped the segment or is stopping by then.
+func (l *Log) holdPin(ctx context.Context, segment uint64) error {
+	defer l.config.Pins.Release(segment)
 	isValid, err := l.config.Pins.Acquire(ctx, segment)
 	if err == nil {
 		l.post(func(p *protocol) { p.handlePinResult(segment, isValid) })
+		err = l.config.Scheduler.NewLatch().Wait(ctx)
+	}
+	if ctx.Err() != nil {
+		return nil
 	}
 	return err
 }

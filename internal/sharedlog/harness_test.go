@@ -124,11 +124,12 @@ func (c *testCluster) runLoad(ctx context.Context, duration time.Duration, write
 }
 
 func (m *testMember) Acquire(ctx context.Context, segment uint64) (bool, error) {
-	if err := m.process.Sleep(ctx, 100*time.Millisecond); err != nil || segment < m.cluster.retiredSegmentCount {
-		return false, err
-	}
 	m.pinnedSegments[segment] = true
-	return true, nil
+	err := m.process.Sleep(ctx, 100*time.Millisecond)
+	for err == nil && m.store.Outage != simstore.OutageNone {
+		err = m.process.Sleep(ctx, 100*time.Millisecond)
+	}
+	return err == nil && segment >= m.cluster.retiredSegmentCount, err
 }
 
 func (m *testMember) Release(segment uint64) {

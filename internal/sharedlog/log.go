@@ -2,7 +2,6 @@ package sharedlog
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +20,8 @@ type Log struct {
 	deliveries  deliveryQueue
 	hasInput    scheduler.Signal
 	hasDelivery scheduler.Signal
+	// pinReleases belongs to the protocol's task.
+	pinReleases map[uint64]context.CancelFunc
 
 	mutex     sync.Mutex
 	inputs    []func(*protocol)
@@ -35,6 +36,7 @@ func New(config Config) *Log {
 		incarnation: config.Scheduler.Uint64(),
 		hasInput:    config.Scheduler.NewSignal(),
 		hasDelivery: config.Scheduler.NewSignal(),
+		pinReleases: map[uint64]context.CancelFunc{},
 		status:      Status{Committed: config.Position, Frontier: config.Position, GroupSize: 1, ConfirmedAt: distantPast},
 	}
 }
@@ -106,19 +108,9 @@ func (l *Log) Run(ctx context.Context) error {
 	group.Go(func() error { return l.runProtocol(ctx, group, p) })
 	group.Go(func() error { return l.runDeliveries(ctx) })
 	err := group.Wait()
-
-	// The remaining inputs may include granted pins.
 	l.mutex.Lock()
-	l.isStopped = true
-	inputs := l.inputs
-	l.inputs = nil
+	l.isStopped, l.inputs = true, nil
 	l.mutex.Unlock()
-	for _, input := range inputs {
-		input(p)
-	}
-	for _, segment := range append(p.effects.releasedSegments, slices.Sorted(maps.Keys(p.pins.isValid))...) {
-		l.config.Pins.Release(segment)
-	}
 	return err
 }
 
@@ -129,6 +121,10 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 		l.mutex.Lock()
 		inputs, l.inputs = l.inputs, inputs[:0]
 		l.mutex.Unlock()
+		// Stopping releases the pins, so only responses from before it may be used.
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 
 		p.environment = environment{
 			now:            l.config.Scheduler.Now(),

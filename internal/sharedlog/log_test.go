@@ -82,6 +82,21 @@ func TestSurvivorsFillPositionsOfDeadRacers(t *testing.T) {
 	requireAllCompleted(t, c.members[:1])
 }
 
+func TestMemberWithoutStoreServesThroughPeersAndAbandonsOldPins(t *testing.T) {
+	c := newTestCluster(t, 8)
+	c.tuning.PutBudget = 1000
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 3)
+		c.members[0].store.Outage = simstore.OutageRefuse
+		c.runLoad(ctx, 12*time.Second, 300, 10)
+		c.sleep(ctx, time.Second)
+	})
+	member := c.members[0]
+	require.Empty(t, member.writeStartedAt)
+	require.Greater(t, member.position, uint64(2048))
+	require.Len(t, member.pinnedSegments, 2)
+}
+
 func TestIdleClusterOnlyPollsTheTail(t *testing.T) {
 	const idleSeconds = 60
 	c := newTestCluster(t, 3)

@@ -29,8 +29,8 @@ func (s *pinSet) isPinned(position uint64) bool {
 func (s *pinSet) advance(committed uint64) (acquired, released []uint64) {
 	// Peers can take the prefix past a segment whose pin is still pending.
 	for ; s.first < (committed+1)/s.segmentSize; s.first++ {
-		if s.isValid[s.first] {
-			delete(s.isValid, s.first)
+		delete(s.isValid, s.first)
+		if s.first < s.next {
 			released = append(released, s.first)
 		}
 	}

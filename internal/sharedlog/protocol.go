@@ -129,9 +129,7 @@ func (p *protocol) step() effects {
 	p.commitPrefix()
 	p.growth.update(p.now)
 	p.releaseBarriers()
-	acquired, released := p.pins.advance(p.committed)
-	p.effects.acquiredSegments = acquired
-	p.effects.releasedSegments = append(p.effects.releasedSegments, released...)
+	p.effects.acquiredSegments, p.effects.releasedSegments = p.pins.advance(p.committed)
 	p.updateGroup()
 
 	hasRecords, requestedEpoch := p.intake.getDemand(p.now)
@@ -245,9 +243,6 @@ func (p *protocol) commitPrefix() {
 func (p *protocol) handlePinResult(segment uint64, isValid bool) {
 	switch {
 	case !p.pins.isNeeded(segment):
-		if isValid {
-			p.effects.releasedSegments = append(p.effects.releasedSegments, segment)
-		}
 	case isValid:
 		p.pins.isValid[segment] = true
 	default:
