@@ -124,8 +124,8 @@ The runs were in the order baseline 1, peers 1, baseline 2, and so on. Times are
 | Client disconnections | 22,557 | 3,100 | 1,142 | 1,142 | 1,142 | 3,359 |
 | Reconnection, p50 / p99 | 836 / 3,342 | 108 / 786 | 352 / 1,442 | 111 / 631 | 168 / 1,032 | 279 / 3,572 |
 
-The restore is about a tenth of the startup time; log replay follows it. No other process exited, and no
-process logged a warning or an error.
+The restore is about a tenth of the startup time; log replay follows it. No other process exited, and neither
+a member nor the store logged a warning or an error.
 
 The kill explains 1,142 disconnections: 571 clients leave the member and later return. The others are probably
 clients that left a live member after its probe exceeded `--hang-timeout`. Each of those resumes about 60 watches,
