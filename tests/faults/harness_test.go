@@ -29,7 +29,7 @@ const (
 
 // errorLine matches what a member logs about wrong hashes and damaged files. It
 // repairs those by itself, so they would not show in the history.
-var errorLine = regexp.MustCompile(`(?m)^.*(\bERROR\b|\bERR\b|hash).*$`)
+var errorLine = regexp.MustCompile(`(?m)^.*(level=ERROR|hash|DATA RACE).*$`)
 
 // fixture is a cluster under a recorded workload that truncates its log all the time.
 type fixture struct {
