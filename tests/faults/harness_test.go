@@ -38,6 +38,8 @@ type fixture struct {
 	recorder *Recorder
 	store    devstore.ControlClient
 	bucket   objectstore.Store
+
+	segmentSize uint64
 }
 
 // startFixture needs a segmentSize that takes longer to fill than the four store
@@ -56,7 +58,7 @@ func startFixture(t *testing.T, memberCount, requestRate int, segmentSize uint64
 	require.NoError(t, err)
 	t.Cleanup(recorder.Close)
 	return &fixture{
-		Cluster: cluster, t: t, recorder: recorder,
+		Cluster: cluster, t: t, recorder: recorder, segmentSize: segmentSize,
 		store: devstore.ControlClient{Endpoint: cluster.Store.Endpoint}, bucket: cluster.Store.Open(t, devcluster.StoreURL),
 	}
 }
@@ -128,26 +130,35 @@ func (f *fixture) waitForWrites(members ...*testcluster.Member) {
 	}
 }
 
-// getLastSegment returns the highest segment in the keys below prefix, or -1.
-func (f *fixture) getLastSegment(prefix string) int {
+// getLastNumber returns the highest segment or position in the keys below prefix, or -1.
+func (f *fixture) getLastNumber(prefix string) int {
 	var objects []objectstore.ObjectInfo
 	require.NoError(f.t, retryUntilSuccess(f.t.Context(), func(ctx context.Context) (err error) {
 		objects, err = f.bucket.List(ctx, prefix, 0)
 		return err
 	}))
-	segment := -1
+	number := -1
 	if len(objects) > 0 {
-		_, err := fmt.Sscanf(objects[len(objects)-1].Key, prefix+"%d", &segment)
+		_, err := fmt.Sscanf(objects[len(objects)-1].Key, prefix+"%d", &number)
 		require.NoError(f.t, err)
 	}
-	return segment
+	return number
 }
 
-// waitForTruncation waits until positions above all present pins are deleted, and so writable again.
+// waitForTruncation waits until positions above all present pins are deleted, and
+// so writable again. The log may grow slowly, as members back off after status 503.
 func (f *fixture) waitForTruncation() {
 	f.t.Helper()
-	lastPinned := f.getLastSegment("pins/")
-	f.waitUntil("the log is truncated", func() bool { return f.getLastSegment("retired/") > lastPinned+2 })
+	segment := f.getLastNumber("pins/") + 3
+	for tail := 0; tail < (segment+1)*int(f.segmentSize); {
+		previousTail := tail
+		f.waitUntil("the log grows", func() bool {
+			tail = f.getLastNumber("log/")
+			return tail > previousTail
+		})
+		time.Sleep(retryInterval)
+	}
+	f.waitUntil("the log is truncated", func() bool { return f.getLastNumber("retired/") >= segment })
 }
 
 // startMembers starts members that are not running.
