@@ -1,9 +1,8 @@
 package etcdapi
 
 import (
-	"cmp"
 	"context"
-	"slices"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,11 +17,12 @@ const (
 	callsPerWorker = 128
 	// workerInterval is the time after which a batch that is not finished gets
 	// another worker, because its reads may be waiting for the disk.
-	workerInterval = 500 * time.Microsecond
-	maxWorkerCount = 64
-	// maxCallsPerWrite limits the calls of one connection that a worker takes at a time.
-	maxCallsPerWrite = 32
+	workerInterval = 2 * time.Millisecond
+	maxWorkerCount = 32
 )
+
+// maxInitialWorkerCount leaves processors to the log and to apply.
+var maxInitialWorkerCount = max(1, runtime.GOMAXPROCS(0)/2)
 
 // asyncCall is a short call that waits for the store without a goroutine.
 type asyncCall struct {
@@ -69,12 +69,6 @@ type continuation interface {
 	resume(results []state.Result, err error)
 }
 
-type waitingCall struct {
-	call         *grpcserver.Call
-	connectionID uint64
-	next         continuation
-}
-
 // waitingCalls holds one batch of calls, and one goroutine, for each Pending.
 type waitingCalls struct {
 	mutex   sync.Mutex
@@ -91,11 +85,11 @@ func (c asyncCall) resumeAfter(pending replica.Pending, next continuation) {
 	batch := w.batches[pending]
 	if batch == nil {
 		// If pending has already ended, this batch runs at once.
-		batch = &callBatch{calls: make([]waitingCall, 0, w.previousLength)}
+		batch = &callBatch{calls: make([]continuation, 0, w.previousLength)}
 		w.batches[pending] = batch
 		go w.runBatch(c.server.abortCtx, pending, batch)
 	}
-	batch.calls = append(batch.calls, waitingCall{c.Call, c.ConnectionID(), next})
+	batch.calls = append(batch.calls, next)
 }
 
 func (w *waitingCalls) runBatch(ctx context.Context, pending replica.Pending, batch *callBatch) {
@@ -105,16 +99,14 @@ func (w *waitingCalls) runBatch(ctx context.Context, pending replica.Pending, ba
 	w.previousLength = min(len(batch.calls), callsPerWorker)
 	w.mutex.Unlock()
 
-	slices.SortFunc(batch.calls, func(a, b waitingCall) int { return cmp.Compare(a.connectionID, b.connectionID) })
-	batch.releasedAt, batch.initialWorkerCount = time.Now(), int64(1+len(batch.calls)/callsPerWorker)
+	batch.releasedAt, batch.initialWorkerCount = time.Now(), int64(min(1+len(batch.calls)/callsPerWorker, maxInitialWorkerCount))
 	batch.workerCount.Store(1)
 	batch.runWorker()
 }
 
-// callBatch is the calls that one outcome releases. They are sorted by
-// connection, so that the responses for one connection share a write.
+// callBatch is the calls that one outcome releases.
 type callBatch struct {
-	calls   []waitingCall
+	calls   []continuation
 	results []state.Result
 	err     error
 
@@ -125,28 +117,9 @@ type callBatch struct {
 }
 
 func (b *callBatch) runWorker() {
-	for calls := b.takeCalls(); len(calls) > 0; calls = b.takeCalls() {
+	for index := b.nextIndex.Add(1) - 1; index < int64(len(b.calls)); index = b.nextIndex.Add(1) - 1 {
 		b.addWorkerIfNeeded()
-		calls[0].call.Cork()
-		for _, waiting := range calls {
-			waiting.next.resume(b.results, b.err)
-		}
-		calls[0].call.Uncork()
-	}
-}
-
-// takeCalls returns the next calls, which all belong to one connection.
-func (b *callBatch) takeCalls() []waitingCall {
-	for {
-		first := b.nextIndex.Load()
-		calls := b.calls[first:]
-		count := 0
-		for count < min(len(calls), maxCallsPerWrite) && calls[count].connectionID == calls[0].connectionID {
-			count++
-		}
-		if b.nextIndex.CompareAndSwap(first, first+int64(count)) {
-			return calls[:count]
-		}
+		b.calls[index].resume(b.results, b.err)
 	}
 }
 

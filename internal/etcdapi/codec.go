@@ -11,28 +11,18 @@ import (
 // levels, and a valid request nests at most MaxTxnOperations of them.
 const maxMessageDepth = 2*command.MaxTxnOperations + 8
 
-// encodedMessage is a protobuf message that is already encoded. Sending it
-// transfers one reference to each of its buffers.
-type encodedMessage mem.BufferSlice
-
-// codec is the protobuf codec with support for encodedMessage, a limit on
+// codec is the protobuf codec with support for watchMessage, a limit on
 // nesting, and memory accounting of large responses.
 type codec struct {
 	responses *responseBudget
 }
 
 func (codec) AppendSmall(buffer []byte, value any) ([]byte, bool) {
-	available := cap(buffer) - len(buffer)
-	if encoded, ok := value.(encodedMessage); ok {
-		parts := mem.BufferSlice(encoded)
-		if parts.Len() > available {
-			return nil, false
-		}
-		defer parts.Free()
-		return buffer[:len(buffer)+parts.CopyTo(buffer[len(buffer):cap(buffer)])], true
+	if message, ok := value.(*watchMessage); ok {
+		return message.response.AppendSmall(buffer, &message.header)
 	}
 	message := value.(proto.Message)
-	if proto.Size(message) > available {
+	if proto.Size(message) > cap(buffer)-len(buffer) {
 		return nil, false
 	}
 	buffer, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer, message)
@@ -40,8 +30,8 @@ func (codec) AppendSmall(buffer []byte, value any) ([]byte, bool) {
 }
 
 func (c codec) Marshal(value any) (mem.BufferSlice, error) {
-	if encoded, ok := value.(encodedMessage); ok {
-		return mem.BufferSlice(encoded), nil
+	if message, ok := value.(*watchMessage); ok {
+		return message.response.Encode(&message.header), nil
 	}
 	message := value.(proto.Message)
 	size := proto.Size(message)

@@ -84,6 +84,7 @@ func (r *asyncRead) start(allowsStale bool) error {
 		pending, err := s.backend.StartBarrier()
 		if err == nil {
 			r.resumeAfter(pending, r)
+			r.prefetchValue()
 		}
 		return err
 	}
@@ -104,6 +105,22 @@ func (r *asyncRead) start(allowsStale bool) error {
 	return nil
 }
 
+func (r *asyncRead) isSingleKey() bool {
+	return r.txnRequest == nil && len(r.rangeRequest.RangeEnd) == 0
+}
+
+// prefetchValue moves the disk read into the wait for the barrier, and out of
+// the burst that follows it. It does so only if that delays no other request.
+func (r *asyncRead) prefetchValue() {
+	request := &r.rangeRequest
+	if !r.isSingleKey() || r.HasMoreInput() || request.KeysOnly || request.CountOnly || request.Revision > 0 {
+		return
+	}
+	if _, err := r.server.authorizeLocally(r.Call, (*auth.State).CheckAuthenticated); err == nil {
+		r.server.state.Store().PrefetchValue(request.Key)
+	}
+}
+
 func (r *asyncRead) resume(_ []state.Result, err error) {
 	var identity auth.Identity
 	if err == nil {
@@ -122,7 +139,7 @@ func (r *asyncRead) resume(_ []state.Result, err error) {
 // answer reads one small value on the calling goroutine. Any other read may
 // take long or wait for memory.
 func (r *asyncRead) answer(identity auth.Identity) {
-	if r.txnRequest == nil && len(r.rangeRequest.RangeEnd) == 0 {
+	if r.isSingleKey() {
 		result, err := r.server.state.Range(identity, &r.rangeRequest, smallResponseBytes)
 		if !errors.Is(err, state.ErrResponseTooLarge) {
 			r.finish(result, err)

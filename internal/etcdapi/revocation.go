@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/auth"
@@ -70,9 +69,6 @@ func (g *guardedStream) Context() context.Context { return g.ctx }
 
 func (g *guardedStream) SendMsg(message any) error {
 	if g.recheckAccess(g.server.state.Auth()); g.err != nil {
-		if encoded, ok := message.(encodedMessage); ok {
-			mem.BufferSlice(encoded).Free()
-		}
 		return g.err
 	}
 	return g.ServerStream.SendMsg(message)

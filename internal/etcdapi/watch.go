@@ -14,6 +14,12 @@ type watchService struct {
 	server *Server
 }
 
+// watchMessage is a WatchResponse whose events are already encoded.
+type watchMessage struct {
+	header   pb.ResponseHeader
+	response *watch.Response
+}
+
 func newWatchService(server *Server) pb.WatchServer {
 	return &watchService{server: server}
 }
@@ -21,10 +27,13 @@ func newWatchService(server *Server) pb.WatchServer {
 func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
+	message := new(watchMessage) // SendMsg does not retain it.
 	return s.server.hub.Serve(ctx, watch.Connection{
 		Requests: receiveRequests(ctx, cancel, stream.Recv),
 		Send: func(response *watch.Response) error {
-			return stream.SendMsg(encodedMessage(response.Encode(s.server.newHeader(response.Revision))))
+			message.response, message.header.Revision = response, response.Revision
+			s.server.completeHeader(&message.header)
+			return stream.SendMsg(message)
 		},
 		Authorize:        func(key, rangeEnd []byte) error { return s.server.authorizeRead(ctx, key, rangeEnd) },
 		ProgressInterval: s.server.config.WatchProgressNotifyInterval,

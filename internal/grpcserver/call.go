@@ -115,24 +115,6 @@ func (c *Call) Decode(message any) error {
 // HasMoreInput reports whether other frames wait for the AsyncHandler to return.
 func (c *Call) HasMoreInput() bool { return c.hasMoreInput }
 
-// ConnectionID identifies the connection of the call within its Server.
-func (c *Call) ConnectionID() uint64 { return c.conn.id }
-
-// Cork holds back the output of the call's connection until Uncork, so that
-// several responses share one write. The caller must not wait in between.
-func (c *Call) Cork() {
-	c.conn.mutex.Lock()
-	defer c.conn.mutex.Unlock()
-	c.conn.corkCount++
-}
-
-// Uncork writes the output of the call's connection, without waiting for the client.
-func (c *Call) Uncork() {
-	c.conn.mutex.Lock()
-	c.conn.corkCount--
-	c.conn.unlockAndFlush()
-}
-
 // Finish ends the call with err or, if that is nil, with response. It is called
 // once, from any goroutine, and never waits for the client.
 func (c *Call) Finish(response any, err error) {

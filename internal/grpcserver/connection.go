@@ -62,7 +62,6 @@ const (
 // caller holds it. Nothing blocks or runs a handler under mutex.
 type connection struct {
 	server *Server
-	id     uint64
 	socket *socket
 	// ctx carries the peer.
 	ctx    context.Context
@@ -102,7 +101,7 @@ type pingState struct {
 	deferredSweeps int
 }
 
-func newConnection(server *Server, conn net.Conn, id uint64) (*connection, error) {
+func newConnection(server *Server, conn net.Conn) (*connection, error) {
 	socket, err := newSocket(conn, server.config.KeepaliveTimeout)
 	if err != nil {
 		return nil, err
@@ -113,7 +112,7 @@ func newConnection(server *Server, conn net.Conn, id uint64) (*connection, error
 	}
 	now := time.Now()
 	c := &connection{
-		server: server, id: id, socket: socket, ctx: peer.NewContext(context.Background(), client),
+		server: server, socket: socket, ctx: peer.NewContext(context.Background(), client),
 		phaseDeadline: now.Add(server.config.HandshakeTimeout), streams: map[uint32]*Call{},
 		writer: writer{sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes},
 		pings:  pingState{lastInputAt: now},

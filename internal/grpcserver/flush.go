@@ -2,59 +2,101 @@ package grpcserver
 
 import (
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// connectionsPerFlusher is the length of the flushQueue for each of its goroutines.
-const connectionsPerFlusher = 64
+const (
+	// connectionsPerFlusher is the length of the flushQueue for each of its goroutines.
+	connectionsPerFlusher = 128
+	// busyMessagesPerSecond is the rate from which writes are delayed. Below it
+	// they are cheap, and few would be saved.
+	busyMessagesPerSecond = 5000
+	// A burst lasts while each gatherInterval adds minBurstMessages. Its first
+	// write waits for maxGatherIntervals at most.
+	gatherInterval     = time.Millisecond
+	minBurstMessages   = 256
+	maxGatherIntervals = 4
+)
+
+// maxFlusherCount leaves processors idle, because only an idle one polls the network promptly.
+var maxFlusherCount = max(1, runtime.GOMAXPROCS(0)/2)
 
 // flushQueue writes the output of connections on a few goroutines, which exist
 // only while it is not empty. What a connection gains while it waits here goes
-// into the same write, so the cost per message falls as the load rises.
+// into the same packet, so the cost per message falls as the load rises.
 type flushQueue struct {
+	// messageCount counts the messages of all connections.
+	messageCount atomic.Int64
+	isBusy       atomic.Bool
+	// sweptCount is messageCount at the last sweep.
+	sweptCount int64
+
 	mutex        sync.Mutex
 	connections  []*connection
 	head         int
 	flusherCount int
 }
 
+// measureRate is called once in each sweepInterval.
+func (q *flushQueue) measureRate() {
+	count := q.messageCount.Load()
+	q.isBusy.Store(float64(count-q.sweptCount) > busyMessagesPerSecond*sweepInterval.Seconds())
+	q.sweptCount = count
+}
+
 func (q *flushQueue) push(c *connection) {
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	q.connections = append(q.connections, c)
-	needsFlusher := q.flusherCount*connectionsPerFlusher < len(q.connections)-q.head && q.flusherCount < maxFlusherCount
-	if needsFlusher {
+	if q.flusherCount == 0 {
 		q.flusherCount++
-	}
-	q.mutex.Unlock()
-	if needsFlusher {
-		go q.runFlusher()
+		go func() {
+			q.waitForBurst()
+			q.runFlusher()
+		}()
 	}
 }
 
-var maxFlusherCount = runtime.GOMAXPROCS(0)
+// waitForBurst lets the responses and watch events of one commit, which come
+// from different goroutines, reach their connections before the first write.
+func (q *flushQueue) waitForBurst() {
+	if !q.isBusy.Load() {
+		runtime.Gosched()
+		return
+	}
+	for range maxGatherIntervals {
+		before := q.messageCount.Load()
+		time.Sleep(gatherInterval)
+		if q.messageCount.Load()-before < minBurstMessages {
+			return
+		}
+	}
+}
 
 // pop returns nil if the calling goroutine must end.
 func (q *flushQueue) pop() *connection {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.head == len(q.connections) {
+	length := len(q.connections) - q.head
+	if length == 0 {
 		q.flusherCount--
 		return nil
 	}
+	if length > q.flusherCount*connectionsPerFlusher && q.flusherCount < maxFlusherCount {
+		q.flusherCount++
+		go q.runFlusher()
+	}
 	c := q.connections[q.head]
-	q.connections[q.head] = nil
-	if q.head++; 2*q.head >= len(q.connections) {
-		length := copy(q.connections, q.connections[q.head:])
-		clear(q.connections[length:])
-		q.connections, q.head = q.connections[:length], 0
+	if q.head++; q.head >= length {
+		q.connections, q.head = slices.Delete(q.connections, 0, q.head), 0
 	}
 	return c
 }
 
 func (q *flushQueue) runFlusher() {
-	// The goroutines that one event has woken add their output first.
-	runtime.Gosched()
 	for c := q.pop(); c != nil; c = q.pop() {
 		c.mutex.Lock()
 		c.flushOnce()
@@ -77,7 +119,7 @@ func (c *connection) unlockAndFlush() {
 
 // unlockAndScheduleFlush leaves the write to another goroutine.
 func (c *connection) unlockAndScheduleFlush() {
-	needsEntry := !c.isFlushing && c.corkCount == 0 && c.needsFlush()
+	needsEntry := !c.isFlushing && !c.isReading && c.needsFlush()
 	c.isFlushing = c.isFlushing || needsEntry
 	c.mutex.Unlock()
 	if needsEntry {
@@ -100,16 +142,24 @@ func (c *connection) flushOnce() {
 	c.changed.Broadcast()
 	isLast := c.phase == phaseClosing
 	c.mutex.Unlock()
-	if output == nil {
-		c.finishFlush(nil, isLast, nil)
-	} else if count := c.socket.tryWrite(*output); count == len(*output) {
+	var unsent []byte
+	if output != nil {
+		unsent = (*output)[c.socket.tryWrite(*output):]
+	}
+	if len(unsent) == 0 {
 		c.finishFlush(output, isLast, nil)
+		c.unlockAndScheduleFlush()
 	} else {
-		go func() { c.finishFlush(output, isLast, c.socket.write((*output)[count:])) }()
+		go c.flushBlocking(output, unsent, isLast)
 	}
 }
 
-// finishFlush releases isFlushing.
+func (c *connection) flushBlocking(output *[]byte, unsent []byte, isLast bool) {
+	c.finishFlush(output, isLast, c.socket.write(unsent))
+	c.unlockAndFlush()
+}
+
+// finishFlush locks mutex and releases isFlushing.
 func (c *connection) finishFlush(output *[]byte, isLast bool, err error) {
 	if output != nil && cap(*output) <= maxOutputBytes {
 		*output = (*output)[:0]
@@ -125,5 +175,4 @@ func (c *connection) finishFlush(output *[]byte, isLast bool, err error) {
 		c.isHalfClosed, c.phaseDeadline = true, time.Now().Add(lingerTimeout)
 	}
 	c.isFlushing = false
-	c.unlockAndScheduleFlush()
 }

@@ -109,6 +109,9 @@ func TestInvalidInputIsRefused(t *testing.T) {
 			}
 			return c.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, append(encodeRequestHeaders(asyncPath), block.Bytes()...))
 		}, "status 8"},
+		"stream window overflow": {func(c *rawClient) error {
+			return errors.Join(c.openStream(1, asyncPath), c.WriteWindowUpdate(1, math.MaxInt32))
+		}, "RST_STREAM FLOW_CONTROL_ERROR"},
 		"uppercase name":      {callWith("Key", "v"), "RST_STREAM PROTOCOL_ERROR"},
 		"late pseudo-header":  {callWith(":authority", "host"), "RST_STREAM PROTOCOL_ERROR"},
 		"content type":        {callWith("content-type", "text/plain"), "status 3"},
@@ -127,6 +130,28 @@ func TestInvalidInputIsRefused(t *testing.T) {
 			c.expect(test.expected)
 		})
 	}
+}
+
+func TestDataAfterEndOfRequestResetsStream(t *testing.T) {
+	f := startFixture(t)
+	c := f.dialRaw()
+	c.check(c.startCall(1, heldPath, ""), c.WriteData(1, true, addPrefix(nil)))
+	c.expect("RST_STREAM STREAM_CLOSED")
+	(<-f.held).Finish(new([]byte), nil)
+	c.expectIdle()
+	require.Empty(t, f.held)
+}
+
+func TestQueuedMessagesKeepTheirOwnFrames(t *testing.T) {
+	f := startFixture(t)
+	c := f.dialRaw(newWindowSetting(0))
+	c.check(c.openStream(1, streamPath), c.WriteData(1, true, slices.Concat(addPrefix([]byte("a")), addPrefix([]byte("bc")))))
+	c.expect("HEADERS")
+	for isRunning := true; isRunning; time.Sleep(time.Millisecond) {
+		f.server.visitConnections(func(conn *connection) { isRunning = conn.streams[1].isRunning })
+	}
+	c.check(c.WriteWindowUpdate(1, 100))
+	c.expect("DATA 6", "DATA 7", "status 0")
 }
 
 func TestStreamThatIsNotReadCannotExceedItsWindow(t *testing.T) {

@@ -45,7 +45,7 @@ func (r *frameReader) initialize() {
 func (c *connection) consumeInput(data []byte) (isOpen bool) {
 	r := &c.reader
 	c.mutex.Lock()
-	c.corkCount++
+	c.isReading = true
 	c.pings.hasInput = true
 	if expected := http2.ClientPreface[r.prefaceLength:]; expected != "" {
 		length := min(len(expected), len(data))
@@ -78,7 +78,7 @@ func (c *connection) consumeInput(data []byte) (isOpen bool) {
 		r.partial = slices.Clone(data)
 	}
 	r.frame.Reset(nil)
-	c.corkCount--
+	c.isReading = false
 	isOpen, isCongested := c.phase != phaseClosed, c.getOutputLength() > maxOutputBytes
 	c.unlockAndFlush()
 	if isCongested {

@@ -67,11 +67,10 @@ type Server struct {
 	flushes flushQueue
 	tasks   sync.WaitGroup
 
-	mutex            sync.Mutex
-	listener         net.Listener
-	connections      map[*connection]struct{}
-	lastConnectionID uint64
-	isStopping       bool
+	mutex       sync.Mutex
+	listener    net.Listener
+	connections map[*connection]struct{}
+	isStopping  bool
 }
 
 // New returns a Server without services.
@@ -135,8 +134,7 @@ func (s *Server) stop(action func(*connection)) {
 func (s *Server) addConnection(conn net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.lastConnectionID++
-	c, err := newConnection(s, conn, s.lastConnectionID)
+	c, err := newConnection(s, conn)
 	if err != nil || s.isStopping {
 		conn.Close()
 		return
@@ -170,6 +168,7 @@ func (s *Server) runSweeps() {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
 	for now := range ticker.C {
+		s.flushes.measureRate()
 		if s.visitConnections(func(c *connection) { c.checkTimeouts(now) }) {
 			return
 		}

@@ -30,8 +30,8 @@ type writer struct {
 	// the connection's entry in the flushQueue. It is released only when nothing
 	// is left to send, so whoever adds output while it is held need not flush.
 	isFlushing bool
-	// corkCount is the number of goroutines that will flush shortly.
-	corkCount    int
+	// isReading is set while the reader handles input, after which it flushes.
+	isReading    bool
 	isHalfClosed bool
 }
 
@@ -97,6 +97,7 @@ func (c *connection) writeMessage(call *Call, message outgoingMessage) {
 		message.buffers.Free()
 		return
 	}
+	c.server.flushes.messageCount.Add(1)
 	c.writeResponseHeaders(call)
 	length := len(message.head)
 	if message.buffers == nil && call.getBacklogBytes() == 0 && int64(length) <= min(c.sendWindow, call.sendWindow) && c.getOutputLength() < outputBatchBytes {

@@ -7,15 +7,21 @@ import (
 
 // Prefetch loads what a write to key will read. Any goroutine may call it.
 func (s *Store) Prefetch(key []byte) {
-	if _, _, found := s.heads.lookup(s.heads.computeFingerprint(key), false); found {
-		return
+	if _, _, found := s.heads.lookup(s.heads.computeFingerprint(key), false); !found {
+		s.prefetchHead(key, true)
 	}
+}
+
+// PrefetchValue loads what a read of key's latest value will read. Any goroutine may call it.
+func (s *Store) PrefetchValue(key []byte) { s.prefetchHead(key, false) }
+
+func (s *Store) prefetchHead(key []byte, keysOnly bool) {
 	current, err := s.acquireSnapshot()
 	if err != nil {
 		return
 	}
 	defer current.release()
-	_, err = s.loadHead(key, true)
+	_, err = s.loadHead(key, keysOnly)
 	_ = s.fail(err) // The failure is reported through Err.
 }
 

@@ -31,21 +31,32 @@ type Response struct {
 // Encode returns the protobuf encoding of the response. Protobuf messages concatenate, so the
 // result is a new envelope followed by references to each event's shared encoding.
 func (r *Response) Encode(header *pb.ResponseHeader) mem.BufferSlice {
-	// The envelope is encoded for every watcher, and proto.Marshal takes longer.
-	envelope := make([]byte, 0, envelopeBytes+len(r.cancelReason))
-	envelope = append(protowire.AppendTag(envelope, 1, protowire.BytesType), 0)
+	buffers := make(mem.BufferSlice, 1, 1+len(r.events))
+	buffers[0] = mem.SliceBuffer(r.appendEnvelope(make([]byte, 0, envelopeBytes+len(r.cancelReason)), header))
+	return append(buffers, r.events...)
+}
+
+// AppendSmall appends what Encode returns, if that is sure to fit in the capacity of buffer.
+func (r *Response) AppendSmall(buffer []byte, header *pb.ResponseHeader) (extended []byte, fits bool) {
+	if envelopeBytes+len(r.cancelReason)+r.events.Len() > cap(buffer)-len(buffer) {
+		return nil, false
+	}
+	buffer = r.appendEnvelope(buffer, header)
+	return buffer[:len(buffer)+r.events.CopyTo(buffer[len(buffer):cap(buffer)])], true
+}
+
+// appendEnvelope runs for every watcher, and proto.Marshal takes longer.
+func (r *Response) appendEnvelope(buffer []byte, header *pb.ResponseHeader) []byte {
+	envelope := append(protowire.AppendTag(buffer, 1, protowire.BytesType), 0)
+	headerOffset := len(envelope)
 	envelope = appendVarintFields(envelope, 1, header.ClusterId, header.MemberId, uint64(header.Revision), header.RaftTerm)
-	envelope[1] = byte(len(envelope) - 2) // The header has at most 44 bytes, so its length is a one-byte varint.
+	envelope[headerOffset-1] = byte(len(envelope) - headerOffset) // The header has at most 44 bytes, so its length is a one-byte varint.
 	envelope = appendVarintFields(envelope, 2,
 		uint64(r.watchID), protowire.EncodeBool(r.created), protowire.EncodeBool(r.canceled), uint64(r.compactRevision))
 	if r.cancelReason != "" {
 		envelope = protowire.AppendString(protowire.AppendTag(envelope, 6, protowire.BytesType), r.cancelReason)
 	}
-	envelope = appendVarintFields(envelope, 7, protowire.EncodeBool(r.fragment))
-
-	buffers := make(mem.BufferSlice, 1, 1+len(r.events))
-	buffers[0] = mem.SliceBuffer(envelope)
-	return append(buffers, r.events...)
+	return appendVarintFields(envelope, 7, protowire.EncodeBool(r.fragment))
 }
 
 // countFragmentEvents returns how many leading events fit in a response of maxBytes; at least one.

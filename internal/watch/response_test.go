@@ -32,5 +32,11 @@ func TestEnvelopeEqualsProtobufEncoding(t *testing.T) {
 		expected, err := proto.Marshal(message)
 		require.NoError(t, err)
 		require.Equal(t, expected, response.Encode(message.Header).Materialize())
+
+		buffer := append(make([]byte, 0, rapid.IntRange(1, 4*envelopeBytes).Draw(t, "capacity")), 1)
+		if appended, fits := response.AppendSmall(buffer, message.Header); fits {
+			require.Equal(t, append([]byte{1}, expected...), appended)
+			require.Equal(t, cap(buffer), cap(appended))
+		}
 	})
 }
