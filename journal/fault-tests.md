@@ -1,0 +1,89 @@
+# Checking histories of real processes
+
+## Problem
+
+The simulation runs the replica, but not the sockets, the S3 client, the gRPC server, the watch hub, `clientv3` or a real
+SIGSTOP. Those need a record of what real clients saw, and a checker that shares no code with the server.
+[Guarantees](../docs/guarantees.md) lists the promises and the check of each.
+
+## Decisions
+
+The rejected options below were reasoned about, not built.
+
+**Timed-out writes.** Such a write may commit at any later time. Left open for Porcupine, each one doubles the search, and
+a run has thousands. So each put has a unique value, and the union of all watches says whether and at which revision it
+committed. A deletion names no request; it goes to the earliest unacknowledged delete of its key, which fits whenever any
+does. Reading the history once at the end was the alternative, but it would forbid compaction during the run. The union is
+not trusted: every watch must equal it, every acknowledged write must be in it, every event needs a cause, and every
+response must match it.
+
+**Porcupine's search.** After a pause, dozens of reads on one key are concurrent, and a write that the search tries too
+early makes it visit every subset of them. Revisions already fix the order of writes and reads, so the model accepts an
+operation only at that index. This is also stricter: a linearization that contradicts the revisions is refused. A search
+that times out counts as a violation.
+
+**Open-loop arrivals.** With a fixed set of workers, all are stuck in old calls soon after a pause or an outage begins. The
+requests that matter begin *during* the fault.
+
+**Waiting for progress.** A fault ends when the members that should serve have acknowledged writes, or when the log has been
+retired past the paused member's pins. That tests liveness, and it holds on a slow machine: the short run passed on two
+cores of a machine with a load average near 80, in 90 s.
+
+**Lease times** count from the call of a renewal. Counting from the response, as `clientv3` does, cannot hold if the member
+pauses before it sends the response.
+
+**Member logs.** A member repairs a wrong hash or a damaged file by itself, and the history would look clean. So an error
+in a log fails the test.
+
+## The checks can fail
+
+`internal/history` has 41 defective histories, at least one for each check. Five bugs were also put into the product, one
+at a time, and the short run caught each on its first try:
+
+| Bug | Violations |
+|---|---|
+| `Barrier` returns at once | linearizability 8, revision order 184, store outages 128 |
+| A member serves before its first barrier | monotonic sessions 29, catch-up after restart 47 |
+| Request IDs are never found | linearizability 8, no spurious events 137, at most once 288 |
+| Leases expire 0.7 s early | leases 18 |
+| The collector ignores pins | nine checks, among them durability 146 |
+
+## Runs
+
+No run had a violation. Separate machines: seven 4-core members in three zones, a store at 20-80 ms, `faultcheck` at 1,000
+arrivals a second, and `tailrace bench` on 200 MB as background load. Faults: kills, pauses, wipes, power loss of members and of the store,
+partitions (also one-way), the loss of a zone, wipes of all members, store outages, and skewed clocks.
+
+| Run | Length | Acknowledged writes | Unacknowledged writes that applied | Default reads | Calls in store outages |
+|---|---|---|---|---|---|
+| Separate machines, 0.25x, checkpoints every 8 s, retention 10 s | 330 s | 90,974 | 4,621 | 113,741 | 13,436 |
+| Separate machines, 0.3x, default settings, 33 random faults | 500 s | 106,570 | 6,924 | 135,685 | 22,310 |
+| Separate machines, 0.3x, checkpoints every 8 s, retention 10 s, after `internal/grpcserver` replaced the server of grpc-go | 330 s | 74,117 | 4,670 | 92,644 | 10,073 |
+| `TestRandomFaults`, segments of 16 | 344 s | 60,340 | 2,347 | 79,452 | 0 |
+| `TestRandomFaults` | 400 s | 62,088 | 2,981 | 83,485 | 6,442 |
+| `TestRandomFaults` | 401 s | 52,939 | 1,917 | 72,544 | 991 |
+| `TestRandomFaults`, `-race` | 310 s | 32,656 | 2,523 | 46,841 | 0 |
+
+Not covered: the full reference load, a truncation with the default retention, authentication, the Lock and Election
+services, and a real S3 bucket.
+
+## Findings
+
+Two further runs, both with clean histories, timed out waiting for a truncation.
+
+**The collector's rate.** The collector takes four round trips for each
+segment, one segment after another: 0.37 s at 20-80 ms with 11% of requests throttled. Segments of 16 positions filled in 0.08 s, so it
+fell ever further behind. That is a defect of the test's setting, as a default segment has 1,024 positions. The random test now uses
+256, with the same waits and checks. The short run keeps 16 on a faster store.
+
+**Back-off after status 503.** With 10% of requests throttled and 10% of claims refused with 409, the log fell to 3-30 positions a
+second, and did not reach the end of the awaited segment within the two minutes. Members slow down by 1.25 for each 503 and recover by 0.97 for each
+answer, and the injected 503s do not stop when they slow down. Writes kept succeeding. The wait had mixed a precondition
+with the promise. It now requires that the log keeps growing, and then that the truncation follows within two minutes.
+
+**A member that had lost the store but followed its peers** never gave up pinning a segment that the log had passed. Its
+retry loops grew by one for each segment (52 after 15 s, with segments of 16), and each attempt left a file in `pins/` until the
+store returned. The log now cancels those attempts.
+
+**Such a member can start a checkpoint** through its peers. It cannot upload, so checkpoints and truncation wait for the
+takeover. That costs only time.
