@@ -84,7 +84,7 @@ func (s *maintenanceService) HashKV(ctx context.Context, request *pb.HashKVReque
 	if revision <= 0 {
 		revision = stats.Revision
 	}
-	hash, err := view.HashKV(revision)
+	hash, err := view.HashKV(ctx, revision)
 	if err != nil {
 		return nil, err
 	}

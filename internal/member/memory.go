@@ -8,7 +8,7 @@ import (
 const (
 	gcPercent = 400
 	// workingMemoryBytes is for connections, watches and requests in flight.
-	workingMemoryBytes = 1536 << 20
+	workingMemoryBytes = 2 << 30
 )
 
 // configureGarbageCollector makes collections rare, because each one slows
@@ -19,6 +19,7 @@ func configureGarbageCollector(cacheBytes int64) {
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(2*cacheBytes + workingMemoryBytes)
+		// With cgo, Pebble's part of the caches is outside the heap.
+		debug.SetMemoryLimit(cacheBytes*3/4 + workingMemoryBytes)
 	}
 }

@@ -194,7 +194,7 @@ func (b *Batch) spill() error {
 	b.rows.Reset()
 	for index := range b.pending {
 		change := &b.pending[index]
-		b.store.updateHead(change.key, &change.version)
+		b.store.heads.update(b.store.heads.computeFingerprint(change.key), &change.version)
 		delete(b.pendingIndexes, string(change.key))
 	}
 	clear(b.pending)

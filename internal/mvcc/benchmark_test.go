@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -21,6 +22,7 @@ var (
 	benchmarkHistory   = flag.Int64("mvcc.history", 1_000_000, "number of revisions that BenchmarkOverwrite retains")
 	benchmarkDigest    = flag.Bool("mvcc.digest", false, "end BenchmarkOverwrite with a full scan that checks every row and count")
 	benchmarkSkew      = flag.Float64("mvcc.skew", 0.99, "Zipf exponent below 1; 0 is uniform")
+	benchmarkDirectory = flag.String("mvcc.directory", "", "directory that keeps the loaded store between runs; the default is temporary")
 	benchmarkWriteRate = flag.Int("mvcc.rate", 0, "writes per second in BenchmarkOverwrite; 0 is unlimited")
 )
 
@@ -100,10 +102,12 @@ func writeKeys(b *testing.B, store *Store, count, rate int, getKey func(int) []b
 }
 
 func openLoadedStore(b *testing.B) *Store {
-	store, err := Open(Options{Directory: b.TempDir()})
+	store, err := Open(Options{Directory: cmp.Or(*benchmarkDirectory, b.TempDir())})
 	require.NoError(b, err)
 	b.Cleanup(func() { _ = store.Close() })
-	writeKeys(b, store, *benchmarkKeyCount, 0, formatBenchmarkKey)
+	if store.Stats().KeyCount == 0 {
+		writeKeys(b, store, *benchmarkKeyCount, 0, formatBenchmarkKey)
+	}
 	return store
 }
 
@@ -154,6 +158,45 @@ func BenchmarkOverwrite(b *testing.B) {
 		b.ReportMetric(time.Since(start).Seconds(), "digest-s")
 	}
 	require.NoError(b, store.Close())
+}
+
+// BenchmarkMix measures one member's share of the reference load: as many reads
+// as writes, 3% of the reads being ranges of ten keys. Each iteration is 100,000
+// of each, and prints its own cost, which falls as the caches fill.
+func BenchmarkMix(b *testing.B) {
+	const operationCount, readerCount, roundSize = 100_000, 4, benchmarkBatchSize
+	store := openLoadedStore(b)
+	readKeys := func() {
+		for range roundSize / readerCount {
+			view, err := store.NewView()
+			if err != nil {
+				b.Error(err)
+				return
+			}
+			query := Query{Key: drawSkewedKey()}
+			if rand.IntN(100) < 3 {
+				query.Key = query.Key[:len(query.Key)-1]
+				query.End = append(slices.Clone(query.Key), 0xFF)
+			}
+			if result, err := view.Range(query, 0); err != nil || result.Count == 0 {
+				b.Errorf("range at key %q returned %d keys and error %v", query.Key, result.Count, err)
+			}
+			view.Close()
+		}
+	}
+	for b.Loop() {
+		startCPU, _, _ := getUsage(b)
+		for range operationCount / roundSize {
+			var readers sync.WaitGroup
+			for range readerCount {
+				readers.Go(readKeys)
+			}
+			writeKeys(b, store, roundSize, 0, func(int) []byte { return drawSkewedKey() })
+			readers.Wait()
+		}
+		endCPU, _, peakKilobytes := getUsage(b)
+		fmt.Printf("%v: %v of CPU per read and write, peak %d MB\n", b.Elapsed().Round(time.Second), (endCPU-startCPU)/operationCount, peakKilobytes>>10)
+	}
 }
 
 // BenchmarkRead measures reads of a loaded and then overwritten store.
@@ -213,6 +256,16 @@ func BenchmarkRead(b *testing.B) {
 			_, err := store.ReadEvents(query)
 			return err
 		})
+	}
+}
+
+func BenchmarkHashKV(b *testing.B) {
+	view, err := openLoadedStore(b).NewView()
+	require.NoError(b, err)
+	defer view.Close()
+	for b.Loop() {
+		_, err := view.HashKV(b.Context(), 0)
+		require.NoError(b, err)
 	}
 }
 

@@ -2,9 +2,14 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"fmt"
+	"runtime"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 )
 
 // fieldHasher hashes length-prefixed fields.
@@ -24,40 +29,73 @@ func (h *fieldHasher) writeFields(fields ...[]byte) {
 // HashKV hashes the versions retained up to revision, or up to the view's
 // revision if it is zero or less. Members with the same compacted revision
 // agree, whatever they have physically removed.
-func (v *View) HashKV(revision int64) (uint32, error) {
+func (v *View) HashKV(ctx context.Context, revision int64) (uint32, error) {
 	revision, err := v.resolveRevision(revision)
 	if err != nil {
 		return 0, err
 	}
-	hasher := fieldHasher{digest: xxhash.New()}
-	if err := v.hashVersions(&hasher, revision); err != nil {
-		return 0, v.store.fail(err)
-	}
-	return uint32(hasher.digest.Sum64()), nil
+	sum, err := v.hashVersions(ctx, revision)
+	return uint32(sum), err
 }
 
-// hashVersions hashes the rows from the compacted revision up to revision, and
+// hashVersions runs hashRange over all keys, on half of the processors. Row
+// hashes are added, because the buckets that cut the tasks differ between members.
+func (v *View) hashVersions(ctx context.Context, revision int64) (uint64, error) {
+	var total atomic.Uint64
+	var tasks errgroup.Group
+	tasks.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	buckets, step := v.counts.appendBuckets(nil), v.store.limits.hashTaskBuckets
+	for index := 0; index < len(buckets) && ctx.Err() == nil && v.store.Err() == nil; index += step {
+		keys := keyRange{start: buckets[index].start}
+		if index+step < len(buckets) {
+			keys.end = buckets[index+step].start
+		}
+		tasks.Go(func() error {
+			sum, err := v.hashRange(ctx, keys, revision)
+			total.Add(sum)
+			return v.store.fail(err)
+		})
+	}
+	err := cmp.Or(tasks.Wait(), v.store.Err(), ctx.Err())
+	return total.Load(), err
+}
+
+// hashRange hashes the rows from the compacted revision up to revision, and
 // each key's newest row below them if it is live. The collector removes none
-// of these.
-func (v *View) hashVersions(hasher *fieldHasher, revision int64) error {
-	return scanRows(v.source, keyRange{}, func(cursor *indexCursor) (bool, error) {
+// of these. It stops early, without an error, if ctx ends.
+func (v *View) hashRange(ctx context.Context, keys keyRange, revision int64) (sum uint64, err error) {
+	hasher := fieldHasher{digest: xxhash.New()}
+	var buffer []byte
+	err = scanRows(v.source, keys, func(cursor *indexCursor) (bool, error) {
+		select {
+		case <-ctx.Done():
+			return false, nil
+		default:
+		}
 		rowRevision := cursor.header.revision()
 		if rowRevision > revision {
 			return cursor.seekRevision(revision), nil
 		}
 		isRetained := rowRevision >= v.stats.CompactedRevision
 		if isRetained || cursor.header.isLive() {
-			value, err := cursor.iterator.ValueAndErr()
+			row, err := cursor.readVersion()
+			if row.value = buffer[:0]; err == nil {
+				err = cursor.loadValue(v.store.blobs, &row)
+			}
 			if err != nil {
 				return false, err
 			}
-			hasher.writeFields(cursor.iterator.Key(), value)
+			buffer = row.value
+			hasher.digest.Reset()
+			hasher.writeFields(cursor.iterator.Key(), row.value)
+			sum += hasher.digest.Sum64()
 		}
 		if isRetained {
 			return cursor.iterator.Next(), nil
 		}
 		return cursor.iterator.NextPrefix(), nil
 	})
+	return sum, err
 }
 
 // ComputeDigest reads and hashes everything logical: stats, versions, events
@@ -65,8 +103,8 @@ func (v *View) hashVersions(hasher *fieldHasher, revision int64) error {
 // applied the same writes have the same digest.
 func (v *View) ComputeDigest() (uint64, error) {
 	hasher := fieldHasher{digest: xxhash.New()}
-	hasher.writeFields(encodeState(v.stats))
-	err := v.hashVersions(&hasher, v.stats.Revision)
+	sum, err := v.hashVersions(context.Background(), v.stats.Revision)
+	hasher.writeFields(encodeState(v.stats), appendInteger(nil, int64(sum)))
 	if err == nil {
 		err = scanLog(v.source, v.stats.CompactedRevision, v.stats.Revision, func(entry *logEntry) (bool, error) {
 			hasher.writeFields(entry.key, entry.current, entry.previous)

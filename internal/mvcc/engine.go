@@ -13,10 +13,13 @@ import (
 
 const (
 	// DefaultCacheSize is the default of Options.CacheSize.
-	DefaultCacheSize = 2 << 30
-	// heapCacheDivisor gives a fifth of CacheSize each to the head cache and the
-	// value cache. They are on the Go heap, where their footprint doubles.
-	heapCacheDivisor = 5
+	DefaultCacheSize = 4 << 30
+	// headCachePercent of the default CacheSize holds 25 million heads. What it
+	// and valueCachePercent leave goes to Pebble's blocks and memtables.
+	headCachePercent  = 40
+	valueCachePercent = 30
+
+	tableFilter = bloom.FilterPolicy(10)
 
 	memtableSize = 64 << 20
 	// maxMemtableCount and maxL0Sublevels are the backlogs at which writes wait.
@@ -50,6 +53,10 @@ type limits struct {
 	minIndexSteps, maxIndexSteps int64
 	// maxLogEntries bounds ReadEvents' scan of the event log.
 	maxLogEntries int
+	// preloadStepKeys is the number of heads that preloadHeads reads with one iterator.
+	preloadStepKeys int
+	// hashTaskBuckets is the number of buckets in one task of HashKV.
+	hashTaskBuckets int
 	// minRewriteAge is the age from which a blob file may be rewritten to reclaim space.
 	minRewriteAge time.Duration
 }
@@ -58,12 +65,14 @@ var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
 	bucketWeight: 256, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 512,
 	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
+	preloadStepKeys: 16 << 10, hashTaskBuckets: 32,
 }
 
 var deterministicLimits = limits{
 	defaultCacheSize: 1 << 20, spillBytes: 16 << 10, chunkBytes: 256, pacingBytes: 128 << 10,
 	bucketWeight: 4, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4,
 	minIndexSteps: 4, maxIndexSteps: 64, maxLogEntries: 64, fileBufferBytes: 256,
+	preloadStepKeys: 16, hashTaskBuckets: 2,
 }
 
 func (s *Store) buildPebbleOptions() *pebble.Options {
@@ -76,7 +85,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		// Pebble charges memtables to the block cache.
-		CacheSize:    s.options.CacheSize - 2*s.options.CacheSize/heapCacheDivisor,
+		CacheSize:    s.options.CacheSize * (100 - headCachePercent - valueCachePercent) / 100,
 		MemTableSize: memtableSize,
 		// Pebble's own stall never ends on a full disk, so applyRows paces writes instead.
 		MemTableStopWritesThreshold: math.MaxInt32,
@@ -94,6 +103,10 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 					_ = s.fail(err) // The failure is reported through Err.
 				}
 			},
+			BlobFileDeleted: func(info pebble.BlobFileDeleteInfo) {
+				s.blobs.closeFiles(func(path string) bool { return path == s.formatBlobPath(info.FileNum) })
+			},
+			FlushEnd:             s.noteFlush,
 			BlobFileRewriteBegin: fileSystem.noteRewrite,
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
 		},
@@ -103,7 +116,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      4 << 10,
 			IndexBlockSize: 64 << 10,
-			FilterPolicy:   bloom.FilterPolicy(10),
+			FilterPolicy:   tableFilter,
 			Compression:    func() *block.CompressionProfile { return block.MinLZCompression },
 		}
 	}
@@ -164,7 +177,10 @@ func (s *Store) flushMemtables() error {
 	case <-s.failed:
 	}
 	if s.options.Deterministic && s.Err() == nil {
-		if s.database.Metrics().Levels[0].Sublevels >= maxDeterministicSublevels {
+		for err == nil && len(s.flushedTables) > 0 {
+			err = s.cacheLocations(<-s.flushedTables)
+		}
+		if err == nil && s.database.Metrics().Levels[0].Sublevels >= maxDeterministicSublevels {
 			err = s.database.Compact(context.Background(), []byte{0x00}, []byte{0xFF}, false)
 		}
 		s.database.TestOnlyWaitForCleaning()
@@ -173,4 +189,20 @@ func (s *Store) flushMemtables() error {
 		return s.fail(err)
 	}
 	return s.Err()
+}
+
+// pinVersion returns Pebble's current set of files, and an iterator that keeps
+// the set and the files alive until it is closed. getVersion is
+// database.DebugCurrentVersion, whose result type Pebble does not export.
+func pinVersion[Version comparable](database *pebble.DB, getVersion func() Version) (Version, *pebble.Iterator, error) {
+	for {
+		current := getVersion()
+		pin, err := database.NewIter(nil)
+		if err != nil || current == getVersion() {
+			return current, pin, err
+		}
+		if err := pin.Close(); err != nil {
+			return current, nil, err
+		}
+	}
 }

@@ -88,17 +88,11 @@ func (s *Store) formatBlobPath(fileNumber fmt.Stringer) string {
 // checkBlobFilesExist covers the files that are missing at Open. Pebble checks
 // only tables then, and panics on a read without calling engineFS.Open.
 func (s *Store) checkBlobFilesExist() (err error) {
-	current := s.database.DebugCurrentVersion()
-	// The iterator pins the version and its files, unless a compaction has
-	// replaced it in between.
-	iterator, err := s.database.NewIter(nil)
+	current, pin, err := pinVersion(s.database, s.database.DebugCurrentVersion)
 	if err != nil {
 		return err
 	}
-	defer closeIterator(iterator, &err)
-	if current != s.database.DebugCurrentVersion() {
-		return s.checkBlobFilesExist()
-	}
+	defer closeIterator(pin, &err)
 	for file := range current.BlobFiles.All() {
 		if _, err := s.options.FS.Stat(s.formatBlobPath(file.Physical.FileNum)); err != nil {
 			return err

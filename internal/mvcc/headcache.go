@@ -1,39 +1,43 @@
 package mvcc
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
 const (
 	// minShardSize keeps small caches from being cut into useless shards.
-	minShardSize  = 1 << 20
-	maxShardCount = 256
-	slotsPerSet   = 8
+	minShardSize = 1 << 20
+	// maxShardCount is high because a shard grows under its mutex.
+	maxShardCount = 1024
+	slotsPerSet   = 16
 )
-
-func getShardCount(capacity int64) int64 { return min(max(capacity/minShardSize, 1), maxShardCount) }
 
 // head is the newest version of a key.
 type head struct {
 	version
 	// validFrom is a revision since which the key has not changed.
 	validFrom int64
-	// isRead is set once a reader has asked for the value. Only the values of
-	// such keys are cached, so a key that is only written costs no copy.
-	isRead bool
 }
 
-// fingerprint stands for a key: 128 bits of its SHA-256 under a secret salt,
-// so that collisions can neither be crafted nor expected.
-type fingerprint [2]uint64
+// fingerprint stands for a key: its SHA-256 under a secret salt, of which a
+// lookup compares 111 bits, so that collisions can neither be crafted nor expected.
+type fingerprint struct {
+	check              uint64
+	shardHash, setHash uint32
+	// tag is never zero.
+	tag uint16
+}
 
-// headCache is a set-associative CLOCK cache of heads without their values. It
-// holds no pointers, so the garbage collector does not scan it, and a lookup
-// touches one memory page.
+// headCache is a set-associative CLOCK cache of heads, with the location of
+// each value and a copy of the recently read ones. It holds no pointers, so
+// the garbage collector does not scan it.
 //
 // The writer applies rows to Pebble, then calls update, then publishes the
 // revision. So a cached head is never older than a published revision, and it
@@ -41,145 +45,207 @@ type fingerprint [2]uint64
 // misses takes a ticket before it reads Pebble, and fill refuses a ticket that
 // predates an update of the set, so a slow reader cannot insert a stale head.
 type headCache struct {
-	salt   [16]byte
-	shards []headShard
+	salt        [16]byte
+	shards      []headShard
+	maxSetCount int
+	_           [64]byte // Keeps updateCount off the cache line of the fields above.
+	updateCount atomic.Uint64
 }
 
 type headShard struct {
 	mutex sync.Mutex
 	// sets doubles, up to maxSetCount, when half of the slots are occupied.
 	sets          []headSet
-	maxSetCount   int
 	occupiedCount int
-	updateCount   uint64
-	_             [8]byte // Pads the shard to a cache line.
+	values        valueRing
+	_             [48]byte // Pads the shard to two cache lines.
 }
 
 type headSet struct {
-	// tags holds 16 bits of each fingerprint, and zero for a free slot.
+	// tags is zero for a free slot.
 	tags [slotsPerSet]uint16
-	// lastUpdate is the shard's updateCount after the last update of the set.
+	// lastUpdate is updateCount after the last update of the set.
 	lastUpdate uint64
-	// referencedMask and readMask have a bit for each slot.
-	referencedMask, readMask uint8
-	clockHand                uint8
-	slots                    [slotsPerSet]headSlot
+	// referencedMask has a bit for each slot.
+	referencedMask uint16
+	clockHand      uint8
+	_              [16]byte // Aligns each slot with a cache line.
+	slots          [slotsPerSet]headSlot
 }
 
 type headSlot struct {
-	fingerprint fingerprint
+	check uint64
 	// createRevision holds validFrom if the key is not live.
-	revision, createRevision, number, lease int64
-	subrevision, valueSize                  uint32
+	revision, createRevision, lease int64
+	location                        valueLocation
+	// value holds the value of this version for as long as it is intact.
+	value                                   ringAllocation
+	setHash, subrevision, number, valueSize uint32
 }
 
-func newHeadCache(capacity int64) *headCache {
-	shardCount := getShardCount(capacity)
-	cache := &headCache{shards: make([]headShard, shardCount)}
-	rand.Read(cache.salt[:])
-	maxSetCount := max(int(capacity/shardCount)/int(unsafe.Sizeof(headSet{})), 1)
+// newHeadCache starts with room for keyCount heads, within headBytes.
+func newHeadCache(headBytes, valueBytes, keyCount int64) *headCache {
+	shardCount := min(max(valueBytes/minShardSize, 1), maxShardCount)
+	cache := &headCache{
+		shards:      make([]headShard, shardCount),
+		maxSetCount: max(int(headBytes/shardCount)/int(unsafe.Sizeof(headSet{})), 1),
+	}
+	setCount := min(int(3*keyCount/shardCount/slotsPerSet)+1, cache.maxSetCount)
 	for index := range cache.shards {
-		cache.shards[index] = headShard{sets: make([]headSet, 1), maxSetCount: maxSetCount}
+		cache.shards[index] = headShard{
+			sets:   make([]headSet, setCount),
+			values: valueRing{unitCount: uint64(valueBytes / shardCount / ringUnit)},
+		}
 	}
 	return cache
 }
 
+// randomizeSalt requires an empty cache.
+func (c *headCache) randomizeSalt() { rand.Read(c.salt[:]) }
+
+func (c *headCache) getMaxHeadCount() int { return len(c.shards) * c.maxSetCount * slotsPerSet }
+
 func (c *headCache) computeFingerprint(key []byte) fingerprint {
 	var buffer [256]byte
 	sum := sha256.Sum256(append(append(buffer[:0], c.salt[:]...), key...))
-	return fingerprint{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+	order := binary.LittleEndian
+	return fingerprint{order.Uint64(sum[:]), order.Uint32(sum[8:]), order.Uint32(sum[12:]), order.Uint16(sum[16:]) | 1}
 }
-
-func (f fingerprint) getTag() uint16 { return uint16(f[1]) | 1 }
 
 // scaleHash maps a hash evenly to [0, count).
 func scaleHash(hash uint32, count int) int { return int(uint64(hash) * uint64(count) >> 32) }
 
 func (c *headCache) lockShard(key fingerprint) *headShard {
-	shard := &c.shards[scaleHash(uint32(key[0]), len(c.shards))]
+	shard := &c.shards[scaleHash(key.shardHash, len(c.shards))]
 	shard.mutex.Lock()
 	return shard
 }
 
+func (s *headShard) getSet(setHash uint32) *headSet { return &s.sets[scaleHash(setHash, len(s.sets))] }
+
 // findSlot returns the set of key, and its index there or -1.
 func (s *headShard) findSlot(key fingerprint) (*headSet, int) {
-	set := &s.sets[scaleHash(uint32(key[0]>>32), len(s.sets))]
-	for index, tag := range set.tags {
-		if tag == key.getTag() && set.slots[index].fingerprint == key {
+	set := s.getSet(key.setHash)
+	for index, tag := range &set.tags {
+		if tag == key.tag && set.slots[index].check == key.check && set.slots[index].setHash == key.setHash {
 			return set, index
 		}
 	}
 	return set, -1
 }
 
-// lookup returns the head of key or, on a miss, a ticket for fill.
-func (c *headCache) lookup(key fingerprint, isRead bool) (cached head, ticket uint64, found bool) {
+// lookup returns the head of key. With withValue it copies the value, if cached.
+func (c *headCache) lookup(key fingerprint, withValue bool) (cached head, found bool) {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
 	set, index := shard.findSlot(key)
 	if index < 0 {
-		return head{}, shard.updateCount, false
+		return head{}, false
 	}
-	if set.referencedMask |= 1 << index; isRead {
-		set.readMask |= 1 << index
+	set.referencedMask |= 1 << index
+	slot := &set.slots[index]
+	cached = slot.getHead()
+	if withValue && slot.valueSize > 0 && shard.values.isIntact(slot.value) {
+		cached.value = bytes.Clone(shard.values.getBytes(slot.value, int(slot.valueSize)))
+		if shard.values.isNearEviction(slot.value) {
+			slot.value = shard.values.storeValue(0, cached.value)
+		}
 	}
-	return set.getHead(index), 0, true
+	return cached, true
 }
 
-// fill stores a head that was read from Pebble after lookup returned ticket.
-func (c *headCache) fill(key fingerprint, loaded *head, ticket uint64) {
-	shard := c.lockShard(key)
-	defer shard.mutex.Unlock()
-	if set, index := shard.findSlot(key); index < 0 && set.lastUpdate <= ticket {
-		shard.insertHead(key, loaded)
-	}
-}
-
-// update records a version that has been applied to Pebble, and returns the
-// head that it replaces. Tombstones take no new slot, so that a large deletion
-// does not empty the cache.
-func (c *headCache) update(key fingerprint, written *version) (replaced head) {
+// contains reports whether lookup would find key and, with withValue, its value.
+func (c *headCache) contains(key fingerprint, withValue bool) bool {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
 	set, index := shard.findSlot(key)
-	shard.updateCount++
-	set.lastUpdate = shard.updateCount
-	newest := head{version: *written, validFrom: written.revision}
-	if index >= 0 {
-		replaced = set.getHead(index)
-		newest.isRead = replaced.isRead
-		set.setHead(index, key, &newest)
-	} else if written.isLive() {
-		shard.insertHead(key, &newest)
-	}
-	return replaced
+	return index >= 0 && (!withValue || set.slots[index].valueSize == 0 || shard.values.isIntact(set.slots[index].value))
 }
 
-// insertHead requires key to be absent.
-func (s *headShard) insertHead(key fingerprint, newest *head) {
-	if s.occupiedCount*2 >= len(s.sets)*slotsPerSet && len(s.sets) < s.maxSetCount {
-		s.growSets()
+// takeTicket must precede the Pebble read whose result is passed to fill.
+func (c *headCache) takeTicket() uint64 { return c.updateCount.Load() }
+
+// fill stores a head that was read from Pebble, with its value if loaded.
+func (c *headCache) fill(key fingerprint, loaded *head, ticket uint64) {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	set, index := shard.findSlot(key)
+	if index >= 0 {
+		shard.completeSlot(&set.slots[index], &loaded.version)
+	} else if set.lastUpdate <= ticket && loaded.number <= math.MaxUint32 {
+		shard.completeSlot(c.insertSlot(shard, key.tag, newHeadSlot(key, loaded)), &loaded.version)
 	}
-	set, _ := s.findSlot(key)
+}
+
+// complete stores the location and the value of loaded, if it is the cached head.
+func (c *headCache) complete(key fingerprint, loaded *version) {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	if set, index := shard.findSlot(key); index >= 0 {
+		shard.completeSlot(&set.slots[index], loaded)
+	}
+}
+
+func (s *headShard) completeSlot(slot *headSlot, loaded *version) {
+	if slot.revision != loaded.revision || slot.subrevision != loaded.subrevision {
+		return
+	}
+	if loaded.location != 0 {
+		slot.location = loaded.location
+	}
+	if len(loaded.value) > 0 {
+		slot.value = s.values.storeValue(slot.value, loaded.value)
+	}
+}
+
+// update records a version that has been applied to Pebble. Its value is cached
+// only if the previous one is, so a key that is only written costs no copy.
+// Tombstones take no new slot, so that a large deletion does not empty the cache.
+func (c *headCache) update(key fingerprint, written *version) {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	set, index := shard.findSlot(key)
+	set.lastUpdate = c.updateCount.Add(1)
+	slot := newHeadSlot(key, &head{version: *written, validFrom: written.revision})
+	switch fitsSlot := written.number <= math.MaxUint32; {
+	case index >= 0 && fitsSlot:
+		if previous := set.slots[index].value; shard.values.isIntact(previous) {
+			slot.value = shard.values.storeValue(previous, written.value)
+		}
+		set.slots[index] = slot
+	case index >= 0:
+		set.tags[index] = 0
+		shard.occupiedCount--
+	case fitsSlot && written.isLive():
+		c.insertSlot(shard, key.tag, slot)
+	}
+}
+
+// insertSlot requires the key of slot to be absent.
+func (c *headCache) insertSlot(shard *headShard, tag uint16, slot headSlot) *headSlot {
+	if shard.occupiedCount*2 >= len(shard.sets)*slotsPerSet && len(shard.sets) < c.maxSetCount {
+		c.growSets(shard)
+	}
+	set := shard.getSet(slot.setHash)
 	index := set.chooseVictim()
 	if set.tags[index] == 0 {
-		s.occupiedCount++
+		shard.occupiedCount++
 	}
-	set.setHead(index, key, newest)
+	set.tags[index], set.slots[index] = tag, slot
+	return &set.slots[index]
 }
 
-func (s *headShard) growSets() {
-	oldSets := s.sets
-	s.sets, s.occupiedCount = make([]headSet, min(2*len(oldSets), s.maxSetCount)), 0
-	for index := range s.sets {
-		s.sets[index].lastUpdate = s.updateCount
+func (c *headCache) growSets(shard *headShard) {
+	oldSets, updateCount := shard.sets, c.updateCount.Load()
+	shard.sets, shard.occupiedCount = make([]headSet, min(2*len(oldSets), c.maxSetCount)), 0
+	for index := range shard.sets {
+		shard.sets[index].lastUpdate = updateCount
 	}
 	for setIndex := range oldSets {
 		set := &oldSets[setIndex]
-		for index, tag := range set.tags {
+		for index, tag := range &set.tags {
 			if tag != 0 {
-				moved := set.getHead(index)
-				s.insertHead(set.slots[index].fingerprint, &moved)
+				c.insertSlot(shard, tag, set.slots[index])
 			}
 		}
 	}
@@ -188,7 +254,7 @@ func (s *headShard) growSets() {
 // chooseVictim returns a free slot, or else one that has not been looked up
 // since the clock hand last passed it.
 func (s *headSet) chooseVictim() int {
-	for index, tag := range s.tags {
+	for index, tag := range &s.tags {
 		if tag == 0 {
 			return index
 		}
@@ -202,23 +268,22 @@ func (s *headSet) chooseVictim() int {
 	}
 }
 
-func (s *headSet) getHead(index int) head {
-	slot := &s.slots[index]
-	cached := head{version: version{revision: slot.revision, subrevision: slot.subrevision}, isRead: s.readMask&(1<<index) != 0}
-	if cached.validFrom = slot.createRevision; slot.number != 0 {
-		cached.validFrom, cached.createRevision = slot.revision, slot.createRevision
-		cached.number, cached.lease, cached.valueSize = slot.number, slot.lease, slot.valueSize
+func newHeadSlot(key fingerprint, h *head) headSlot {
+	slot := headSlot{
+		check: key.check, setHash: key.setHash, revision: h.revision, subrevision: h.subrevision,
+		createRevision: h.createRevision, number: uint32(h.number), lease: h.lease, valueSize: h.valueSize,
 	}
-	return cached
+	if !h.isLive() {
+		slot.createRevision = h.validFrom
+	}
+	return slot
 }
 
-func (s *headSet) setHead(index int, key fingerprint, h *head) {
-	s.tags[index] = key.getTag()
-	s.slots[index] = headSlot{key, h.revision, h.createRevision, h.number, h.lease, h.subrevision, h.valueSize}
-	if !h.isLive() {
-		s.slots[index].createRevision = h.validFrom
+func (s *headSlot) getHead() head {
+	cached := head{version: version{revision: s.revision, subrevision: s.subrevision}, validFrom: s.createRevision}
+	if s.number != 0 {
+		cached.validFrom, cached.createRevision, cached.location = s.revision, s.createRevision, s.location
+		cached.number, cached.lease, cached.valueSize = int64(s.number), s.lease, s.valueSize
 	}
-	if s.readMask &^= 1 << index; h.isRead {
-		s.readMask |= 1 << index
-	}
+	return cached
 }

@@ -1,21 +1,17 @@
 package mvcc
 
-import (
-	"bytes"
-	"math"
-)
+import "math"
 
 // Prefetch loads what a write to key will read. Any goroutine may call it.
-func (s *Store) Prefetch(key []byte) {
-	if _, _, found := s.heads.lookup(s.heads.computeFingerprint(key), false); !found {
-		s.prefetchHead(key, true)
-	}
-}
+func (s *Store) Prefetch(key []byte) { s.prefetchHead(key, true) }
 
 // PrefetchValue loads what a read of key's latest value will read. Any goroutine may call it.
 func (s *Store) PrefetchValue(key []byte) { s.prefetchHead(key, false) }
 
 func (s *Store) prefetchHead(key []byte, keysOnly bool) {
+	if s.heads.contains(s.heads.computeFingerprint(key), !keysOnly) {
+		return
+	}
 	current, err := s.acquireSnapshot()
 	if err != nil {
 		return
@@ -25,44 +21,45 @@ func (s *Store) prefetchHead(key []byte, keysOnly bool) {
 	_ = s.fail(err) // The failure is reported through Err.
 }
 
-// loadHead returns the newest version of key that has been applied to Pebble.
-// Its value is set if keysOnly is false, or if it is cached.
+// loadHead returns the newest version of key that has been applied to Pebble,
+// with its value unless keysOnly is set.
 func (s *Store) loadHead(key []byte, keysOnly bool) (head, error) {
 	keyFingerprint := s.heads.computeFingerprint(key)
-	newest, ticket, found := s.heads.lookup(keyFingerprint, !keysOnly)
-	if newest.isRead && !newest.hasValue() {
-		newest.value = s.values.getValue(newest.getEventID())
-	}
+	newest, found := s.heads.lookup(keyFingerprint, !keysOnly)
 	if found && (keysOnly || newest.hasValue()) {
 		return newest, nil
 	}
-	loaded, err := findVersion(s.database, key, math.MaxInt64, keysOnly)
+	if found && s.blobs.loadValue(&newest.version) {
+		s.heads.complete(keyFingerprint, &newest.version)
+		return newest, nil
+	}
+	ticket := s.heads.takeTicket()
+	loaded, err := s.findVersion(s.database, key, math.MaxInt64, keysOnly)
 	if err != nil {
 		return head{}, err
 	}
-	newest = head{version: loaded, validFrom: loaded.revision, isRead: !keysOnly}
+	newest = head{version: loaded, validFrom: loaded.revision}
 	if loaded.revision == 0 {
 		// The collector may have removed a tombstone below the compacted revision.
 		newest.validFrom = max(s.CompactedRevision()-1, 0)
 	}
-	if !found {
-		s.heads.fill(keyFingerprint, &newest, ticket)
-	}
-	if len(loaded.value) > 0 {
-		s.values.addValue(loaded.getEventID(), loaded.value)
-	}
+	s.heads.fill(keyFingerprint, &newest, ticket)
 	return newest, nil
 }
 
-// updateHead records a version that has been applied to Pebble.
-func (s *Store) updateHead(key []byte, written *version) {
-	replaced := s.heads.update(s.heads.computeFingerprint(key), written)
-	if !replaced.isRead {
-		return
+// loadValueThroughCache sets the value of v, the version of key at cursor.
+func (s *Store) loadValueThroughCache(cursor *indexCursor, key []byte, v *version) error {
+	if v.hasValue() {
+		return nil
 	}
-	s.values.removeValue(replaced.getEventID())
-	if len(written.value) > 0 {
-		// The writer's slice may be part of a much larger buffer.
-		s.values.addValue(written.getEventID(), bytes.Clone(written.value))
+	keyFingerprint := s.heads.computeFingerprint(key)
+	if cached, _ := s.heads.lookup(keyFingerprint, true); cached.value != nil && cached.getEventID() == v.getEventID() {
+		v.value = cached.value
+		return nil
 	}
+	if err := cursor.loadValue(s.blobs, v); err != nil {
+		return err
+	}
+	s.heads.complete(keyFingerprint, v)
+	return nil
 }

@@ -26,7 +26,7 @@ func (s *Store) ReadEvents(query EventQuery) (EventResult, error) {
 	if query.ToRevision <= 0 || query.ToRevision > current.stats.Revision {
 		query.ToRevision = current.stats.Revision
 	}
-	events := eventReader{reader: &current.reader, query: query, rows: pointReader{source: current.source}}
+	events := eventReader{reader: &current.reader, query: query, rows: pointReader{source: current.source, blobs: s.blobs}}
 	events.result.NextRevision = max(query.FromRevision, query.ToRevision+1)
 	if err := events.readEvents(); err != nil {
 		return EventResult{}, s.fail(err)
@@ -105,7 +105,7 @@ func (e *eventReader) findChangesInIndex(keys keyRange) (changes []keyVersion, i
 		case revision < from:
 			return cursor.iterator.NextPrefix(), nil
 		}
-		change, err := cursor.readVersion(true)
+		change, err := cursor.readVersion()
 		changes = append(changes, keyVersion{decodeKey(cursor.prefix), change})
 		return cursor.iterator.Next(), err
 	})
@@ -163,8 +163,11 @@ func (s *Store) ReadPrevious(event Event) (*mvccpb.KeyValue, error) {
 		return nil, err
 	}
 	defer current.release()
+	if event.previous.revision < revision && s.blobs.loadValue(&event.previous) {
+		return event.previous.toKeyValue(key, false), nil
+	}
 	// Rows are removed oldest first, so any row found is the right one.
-	previous, err := findVersion(current.source, key, revision-1, false)
+	previous, err := s.findVersion(current.source, key, revision-1, false)
 	if err != nil {
 		return nil, s.fail(err)
 	}

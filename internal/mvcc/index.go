@@ -26,20 +26,26 @@ func (c *indexCursor) parseRow() (err error) {
 	return err
 }
 
-// readVersion decodes the current row and copies its value unless keysOnly is set.
-func (c *indexCursor) readVersion(keysOnly bool) (version, error) {
+// readVersion decodes the current row without its value.
+func (c *indexCursor) readVersion() (version, error) {
 	v, err := c.header.decode()
-	if err != nil || keysOnly || v.valueSize == 0 {
-		return v, err
+	v.location = getValueLocation(c.iterator.LazyValue())
+	return v, err
+}
+
+// loadValue copies the value of the current row into v.value, reusing its capacity.
+func (c *indexCursor) loadValue(blobs *blobReader, v *version) error {
+	if v.hasValue() || blobs.loadValue(v) {
+		return nil
 	}
 	value, err := c.iterator.ValueAndErr()
 	if err != nil {
-		return v, err
+		return err
 	}
-	if v.value = bytes.Clone(value); !v.hasValue() {
-		return v, fmt.Errorf("value at revision %d has %d bytes, expected %d", v.revision, len(value), v.valueSize)
+	if v.value = append(v.value[:0], value...); !v.hasValue() {
+		return fmt.Errorf("value at revision %d has %d bytes, expected %d", v.revision, len(value), v.valueSize)
 	}
-	return v, nil
+	return nil
 }
 
 // seekRevision moves to the newest row of the current key at or below
@@ -89,6 +95,7 @@ func scanHeads(source pebble.Reader, keys keyRange, revision int64, visit func(*
 // pointReader looks up single rows through one lazily opened iterator.
 type pointReader struct {
 	source pebble.Reader
+	blobs  *blobReader
 	cursor indexCursor
 }
 
@@ -101,7 +108,7 @@ func (p *pointReader) findVersion(key []byte, revision int64, keysOnly bool) (ve
 
 // loadValue sets the value of v, whose row must exist.
 func (p *pointReader) loadValue(key []byte, v *version) error {
-	if v.hasValue() {
+	if v.hasValue() || p.blobs.loadValue(v) {
 		return nil
 	}
 	p.cursor.seekKey = appendHeader(p.resetSeekKey(key), v)
@@ -132,7 +139,10 @@ func (p *pointReader) readAtSeekKey(keysOnly bool) (v version, err error) {
 	if err := p.cursor.parseRow(); err != nil {
 		return v, err
 	}
-	return p.cursor.readVersion(keysOnly)
+	if v, err = p.cursor.readVersion(); err == nil && !keysOnly {
+		err = p.cursor.loadValue(p.blobs, &v)
+	}
+	return v, err
 }
 
 func (p *pointReader) close(err *error) {
@@ -142,8 +152,8 @@ func (p *pointReader) close(err *error) {
 }
 
 // findVersion is pointReader.findVersion for a single lookup.
-func findVersion(source pebble.Reader, key []byte, revision int64, keysOnly bool) (v version, err error) {
-	rows := pointReader{source: source}
+func (s *Store) findVersion(source pebble.Reader, key []byte, revision int64, keysOnly bool) (v version, err error) {
+	rows := pointReader{source: source, blobs: s.blobs}
 	defer rows.close(&err)
 	return rows.findVersion(key, revision, keysOnly)
 }

@@ -64,7 +64,7 @@ func (l *Loader) AddKey(keyValue *mvccpb.KeyValue) error {
 	l.rowKey = appendHeader(appendRowPrefix(l.rowKey[:0], key), &version{
 		revision: keyValue.ModRevision, createRevision: keyValue.CreateRevision, number: keyValue.Version,
 		lease: keyValue.Lease, valueSize: uint32(len(keyValue.Value)),
-		// The value cache needs distinct event IDs for the keys of one revision.
+		// The keys of one revision get distinct event IDs, as if written.
 		subrevision: uint32(l.stats.KeyCount),
 	})
 	l.lastKey = append(l.lastKey[:0], key...)

@@ -11,6 +11,10 @@ import (
 // asks the count tree whether it can skip ahead.
 const maxDeletedRun = 64
 
+// maxCachedScanKeys is the number of keys after which a scan bypasses the
+// cache, so that it does not evict the values of point reads.
+const maxCachedScanKeys = 128
+
 // reader implements Reader. Rows above stats.Revision may exist in source,
 // and every read ignores them.
 type reader struct {
@@ -69,7 +73,7 @@ func (r *reader) getVersion(key []byte, revision int64, keysOnly bool) (version,
 	if err != nil || (newest.validFrom <= revision && (keysOnly || newest.hasValue())) {
 		return newest.version, err
 	}
-	return findVersion(r.source, key, revision, keysOnly)
+	return r.store.findVersion(r.source, key, revision, keysOnly)
 }
 
 // Get implements Reader.
@@ -122,12 +126,21 @@ func (r *reader) scanVersions(key, end []byte, revision int64, keysOnly bool, vi
 	if err := r.prepareScan(); err != nil {
 		return err
 	}
+	visitedCount := 0
 	return r.scanLive(newKeyRange(key, end), revision, func(cursor *indexCursor) (bool, error) {
-		found, err := cursor.readVersion(keysOnly)
+		key := decodeKey(cursor.prefix)
+		found, err := cursor.readVersion()
+		switch visitedCount++; {
+		case err != nil || keysOnly:
+		case visitedCount <= maxCachedScanKeys:
+			err = r.store.loadValueThroughCache(cursor, key, &found)
+		default:
+			err = cursor.loadValue(r.store.blobs, &found)
+		}
 		if err != nil {
 			return false, err
 		}
-		return visit(decodeKey(cursor.prefix), found)
+		return visit(key, found)
 	})
 }
 

@@ -80,7 +80,18 @@ func appendRowPrefix(row, key []byte) []byte {
 
 // decodeKey returns a copy of the key in a row prefix.
 func decodeKey(prefix []byte) []byte {
-	return bytes.ReplaceAll(prefix[1:len(prefix)-len(keyTerminator)], []byte{0x00, 0xFF}, []byte{0x00})
+	return appendKey(make([]byte, 0, len(prefix)-1-len(keyTerminator)), prefix)
+}
+
+// appendKey appends the key in a row prefix.
+func appendKey(key, prefix []byte) []byte {
+	for escaped := prefix[1 : len(prefix)-len(keyTerminator)]; ; {
+		index := bytes.IndexByte(escaped, 0x00)
+		if index < 0 || index == len(escaped)-1 {
+			return append(key, escaped...)
+		}
+		key, escaped = append(key, escaped[:index+1]...), escaped[index+2:]
+	}
 }
 
 // appendSeekRevision extends a row prefix to the position of the newest row at
@@ -97,11 +108,20 @@ type version struct {
 	number int64
 	lease  int64
 	// value is set only if it has been loaded.
-	value []byte
+	value    []byte
+	location valueLocation
 	// subrevision orders the changes of one revision.
 	subrevision uint32
 	valueSize   uint32
 }
+
+// eventID identifies a version.
+type eventID struct {
+	revision    int64
+	subrevision uint32
+}
+
+func (v *version) getEventID() eventID { return eventID{v.revision, v.subrevision} }
 
 func (v *version) isLive() bool { return v.number != 0 }
 

@@ -19,7 +19,9 @@ type Store struct {
 	limits   *limits
 	database *pebble.DB
 	heads    *headCache
-	values   *valueCache
+	blobs    *blobReader
+	// flushedTables holds the outputs of flushes for cacheLocations.
+	flushedTables chan []pebble.TableInfo
 
 	current       atomic.Pointer[snapshot]
 	openSnapshots sync.WaitGroup
@@ -36,7 +38,8 @@ type Store struct {
 	// collectorCursor is a key below which the event log is empty.
 	collectorCursor []byte
 	collectorWakeup chan struct{}
-	collector       sync.WaitGroup
+
+	backgroundTasks sync.WaitGroup
 
 	isClosed atomic.Bool
 	closing  chan struct{}
@@ -65,13 +68,13 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 	s := &Store{
 		options:         options,
 		limits:          limits,
-		heads:           newHeadCache(options.CacheSize / heapCacheDivisor),
-		values:          newValueCache(options.CacheSize / heapCacheDivisor),
+		flushedTables:   make(chan []pebble.TableInfo, maxQueuedFlushes),
 		collectorCursor: formatChunkKey(0, 0),
 		collectorWakeup: make(chan struct{}, 1),
 		closing:         make(chan struct{}),
 		failed:          make(chan struct{}),
 	}
+	s.blobs = &blobReader{store: s}
 	var err error
 	if s.database, err = pebble.Open(options.Directory, s.buildPebbleOptions()); err != nil {
 		return nil, fmt.Errorf("%w: open %s: %w", ErrStorage, options.Directory, err)
@@ -83,7 +86,9 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), s.database.Close())
 	}
 	if !options.ReadOnly && !options.Deterministic {
-		s.collector.Go(s.runCollector)
+		s.backgroundTasks.Go(s.runCollector)
+		s.backgroundTasks.Go(s.runLocator)
+		s.backgroundTasks.Go(func() { _ = s.fail(s.preloadHeads()) }) // The failure is reported through Err.
 	}
 	return s, nil
 }
@@ -103,6 +108,7 @@ func (s *Store) recoverState() error {
 	if err := s.Err(); err != nil {
 		return err
 	}
+	s.createHeadCache(stats.KeyCount)
 	if !s.options.ReadOnly {
 		if err := s.removeUncommittedRows(stats.Revision); err != nil {
 			return err
@@ -114,10 +120,25 @@ func (s *Store) recoverState() error {
 	if count := s.counter.root.subtree.count; count != stats.KeyCount {
 		return fmt.Errorf("count tree has %d keys, expected %d", count, stats.KeyCount)
 	}
+	if s.options.Deterministic && !s.options.ReadOnly {
+		if err := s.preloadHeads(); err != nil {
+			return err
+		}
+	}
 	rows := s.database.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * s.limits.spillBytes))
 	s.writeBuffers = writeBuffers{rows: rows, pendingIndexes: map[string]int{}}
 	s.publish(stats)
 	return nil
+}
+
+func (s *Store) createHeadCache(keyCount int64) {
+	if s.options.ReadOnly {
+		keyCount = 0 // Nothing is preloaded.
+	}
+	s.heads = newHeadCache(s.options.CacheSize*headCachePercent/100, s.options.CacheSize*valueCachePercent/100, keyCount)
+	if !s.options.Deterministic {
+		s.heads.randomizeSalt()
+	}
 }
 
 func encodeState(stats Stats) []byte {
@@ -149,11 +170,12 @@ func (s *Store) Close() error {
 		return ErrClosed
 	}
 	close(s.closing)
-	s.collector.Wait()
+	s.backgroundTasks.Wait()
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
 	s.current.Load().release()
 	s.openSnapshots.Wait()
+	s.blobs.closeFiles(func(string) bool { return true })
 	return errors.Join(s.flushMemtables(), s.database.Close())
 }
 

@@ -78,7 +78,7 @@ func TestCollectorResumesAfterReopenAndKeepsHash(t *testing.T) {
 	hashKV := func() uint32 {
 		view := openTestView(t, store)
 		defer view.Close()
-		hash, err := view.HashKV(0)
+		hash, err := view.HashKV(t.Context(), 0)
 		require.NoError(t, err)
 		return hash
 	}
@@ -99,15 +99,15 @@ func TestHashKVAtOldRevisionIgnoresLaterWrites(t *testing.T) {
 	putKeys(t, store, 0, 50)
 	compactStore(t, store, 20)
 	revision := store.Revision()
-	expected, err := openTestView(t, store).HashKV(0)
+	expected, err := openTestView(t, store).HashKV(t.Context(), 0)
 	require.NoError(t, err)
 	putKeys(t, store, 25, 75)
 	deleteKeys(t, store, 0, 30)
 	view := openTestView(t, store)
-	actual, err := view.HashKV(revision)
+	actual, err := view.HashKV(t.Context(), revision)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
-	_, err = view.HashKV(19)
+	_, err = view.HashKV(t.Context(), 19)
 	require.ErrorIs(t, err, ErrCompacted)
 }
 
@@ -233,17 +233,17 @@ func TestReadersAreConsistentDuringWritesAndCompaction(t *testing.T) {
 }
 
 func TestHeadCacheRefusesFillAfterUpdate(t *testing.T) {
-	cache := newHeadCache(1 << 20)
+	cache := newHeadCache(1<<20, 1<<20, 0)
 	key := cache.computeFingerprint([]byte("key"))
-	_, ticket, _ := cache.lookup(key, false)
+	ticket := cache.takeTicket()
 	cache.update(key, &version{revision: 3})
 	cache.fill(key, &head{version: version{revision: 2, number: 1}}, ticket)
-	_, ticket, found := cache.lookup(key, false)
+	_, found := cache.lookup(key, false)
 	require.False(t, found)
 
 	tombstone := head{version: version{revision: 3}, validFrom: 3}
-	cache.fill(key, &tombstone, ticket)
-	cached, _, _ := cache.lookup(key, false)
+	cache.fill(key, &tombstone, cache.takeTicket())
+	cached, _ := cache.lookup(key, false)
 	require.Equal(t, tombstone, cached)
 }
 

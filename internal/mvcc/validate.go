@@ -4,62 +4,57 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/blob"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ValidateFile checks every block checksum of one *.sst or *.blob file.
 func ValidateFile(fs vfs.FS, path string) error {
-	file, err := fs.Open(path)
+	if strings.HasSuffix(path, blobSuffix) {
+		return validateBlobFile(fs, path)
+	}
+	table, err := openTable(fs, path)
 	if err != nil {
 		return err
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
+
+func validateBlobFile(fs vfs.FS, path string) error {
+	blobs, err := openBlobFile(fs, path)
+	if err != nil {
+		return err
+	}
+	var decoded blobBlock
+	for index := 0; index < blobs.index.getBlockCount() && err == nil; index++ {
+		err = decoded.readBlock(blobs, index)
+	}
+	return errors.Join(err, blobs.file.Close())
+}
+
+// openTable opens one *.sst file outside a database.
+func openTable(fs vfs.FS, path string) (*sstable.Reader, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
-	if strings.HasSuffix(path, ".blob") {
-		return errors.Join(validateBlobFile(readable), readable.Close())
-	}
-	options := (&Store{limits: &productionLimits}).buildPebbleOptions()
-	options.EnsureDefaults()
-	reader, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	table, err := sstable.NewReader(context.Background(), readable, getTableOptions())
 	if err != nil {
-		return errors.Join(err, readable.Close())
+		return nil, errors.Join(err, readable.Close())
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return table, nil
 }
 
-// validateBlobFile decodes the index itself, because Pebble exports no way to
-// enumerate the blocks. The index is a columnar block with a 4-byte custom
-// header, whose second column holds the block boundaries.
-func validateBlobFile(readable objstorage.Readable) error {
-	const customHeaderSize, boundaryColumn = 4, 1
-	ctx := context.Background()
-	reader, err := blob.NewFileReader(ctx, readable, blob.FileReaderOptions{})
-	if err != nil {
-		return err
-	}
-	index, err := reader.ReadIndexBlock(ctx, block.NoReadEnv, nil)
-	if err != nil {
-		return err
-	}
-	defer index.Release()
-	var decoder colblk.BlockDecoder
-	decoder.Init(index.BlockData(), customHeaderSize)
-	boundaries := colblk.DecodeColumn(&decoder, boundaryColumn, decoder.Rows()+1, colblk.DataTypeUint, colblk.DecodeUnsafeUints)
-	for row := range decoder.Rows() {
-		start, end := boundaries.At(row), boundaries.At(row+1)
-		values, err := reader.ReadValueBlock(ctx, block.NoReadEnv, nil, block.Handle{Offset: start, Length: end - start - block.TrailerLen})
-		if err != nil {
-			return err
-		}
-		values.Release()
-	}
-	return nil
-}
+var getTableOptions = sync.OnceValue(func() sstable.ReaderOptions {
+	options := &pebble.Options{Comparer: rowComparer}
+	options.Levels[0].FilterPolicy = tableFilter
+	options.EnsureDefaults()
+	return options.MakeReaderOptions()
+})

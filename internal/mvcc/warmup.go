@@ -1,0 +1,117 @@
+package mvcc
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// maxQueuedFlushes bounds the flushes whose locations have yet to be cached.
+const maxQueuedFlushes = 16
+
+// preloadHeads fills the head cache from the index, which costs a small
+// fraction of one lookup for each key. It stops when the cache is full or the
+// store closes.
+func (s *Store) preloadHeads() error {
+	var remaining keyRange
+	for count, hasMore := 0, true; hasMore && count < s.heads.getMaxHeadCount() && !s.isClosed.Load(); {
+		// Each step has a new iterator and ticket, so that fill refuses few heads.
+		ticket, stepEnd := s.heads.takeTicket(), count+s.limits.preloadStepKeys
+		hasMore = false
+		var key []byte
+		err := scanHeads(s.database, remaining, math.MaxInt64, func(cursor *indexCursor) (bool, error) {
+			key = appendKey(key[:0], cursor.prefix)
+			if hasMore = count == stepEnd; hasMore {
+				return false, nil
+			}
+			count++
+			newest, err := cursor.readVersion()
+			if err == nil {
+				s.heads.fill(s.heads.computeFingerprint(key), &head{version: newest, validFrom: newest.revision}, ticket)
+			}
+			return true, err
+		})
+		if err != nil {
+			return err
+		}
+		remaining.start = key
+	}
+	return nil
+}
+
+// noteFlush runs under Pebble's mutex, so it drops the flush if the queue is full.
+func (s *Store) noteFlush(info pebble.FlushInfo) {
+	if info.Err == nil {
+		select {
+		case s.flushedTables <- info.Output:
+		default:
+		}
+	}
+}
+
+// runLocator calls cacheLocations after each flush, until the store closes.
+func (s *Store) runLocator() {
+	for {
+		select {
+		case tables := <-s.flushedTables:
+			_ = s.fail(s.cacheLocations(tables)) // The failure is reported through Err.
+		case <-s.closing:
+			return
+		}
+	}
+}
+
+// cacheLocations tells the head cache where a flush has put the values. It
+// skips tables that a compaction has already replaced.
+func (s *Store) cacheLocations(tables []pebble.TableInfo) (err error) {
+	current, pin, err := pinVersion(s.database, s.database.DebugCurrentVersion)
+	if err != nil {
+		return err
+	}
+	defer closeIterator(pin, &err)
+	for level := range current.Levels {
+		for table := range current.Levels[level].All() {
+			isFlushed := slices.ContainsFunc(tables, func(flushed pebble.TableInfo) bool { return flushed.FileNum == table.TableNum })
+			if isFlushed && len(table.BlobReferences) > 0 && err == nil {
+				path := s.options.FS.PathJoin(s.options.Directory, table.TableBacking.DiskFileNum.String()+tableSuffix)
+				err = s.cacheTableLocations(path, &table.BlobReferences)
+			}
+		}
+	}
+	return err
+}
+
+func (s *Store) cacheTableLocations(path string, references sstable.BlobReferences) (err error) {
+	table, err := openTable(s.options.FS, path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, table.Close()) }()
+	rows, err := table.NewPointIter(context.Background(), sstable.IterOptions{
+		Lower: []byte{tableIndex}, Upper: []byte{tableIndex + 1},
+		ReaderProvider: sstable.MakeTrivialReaderProvider(table),
+		BlobContext:    sstable.TableBlobContext{References: references},
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	var key []byte
+	for row := rows.SeekGE([]byte{tableIndex}, 0); row != nil; row = rows.Next() {
+		location := getValueLocation(row.LazyValue())
+		if location == 0 {
+			continue
+		}
+		prefix, rowHeader, err := splitRow(row.K.UserKey)
+		if err != nil {
+			return err
+		}
+		key = appendKey(key[:0], prefix)
+		s.heads.complete(s.heads.computeFingerprint(key), &version{revision: rowHeader.revision(), subrevision: rowHeader.subrevision(), location: location})
+	}
+	return rows.Error()
+}
