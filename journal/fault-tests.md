@@ -79,7 +79,7 @@ fell ever further behind. That is a defect of the test's setting, as a default s
 **Back-off after status 503.** With 10% of requests throttled and 10% of claims refused with 409, the log fell to 3-30 positions a
 second, and did not reach the end of the awaited segment within the two minutes. Members slow down by 1.25 for each 503 and recover by 0.97 for each
 answer, and the injected 503s do not stop when they slow down. Writes kept succeeding. The wait had mixed a precondition
-with the promise. It now requires that the log keeps growing, and then that the truncation follows within two minutes.
+with the promise. It now requires that the log keeps growing, and then that the truncation follows within two minutes. With the same store settings the fault then took nearly five minutes, and passed.
 
 **A member that had lost the store but followed its peers** never gave up pinning a segment that the log had passed. Its
 retry loops grew by one for each segment (52 after 15 s, with segments of 16), and each attempt left a file in `pins/` until the
