@@ -11,9 +11,10 @@ import (
 const (
 	probeInterval = 20 * time.Millisecond
 	// maxQueueingDelay is exceeded briefly by bursts and garbage collections, so
-	// only a delay that stays above it for overloadPeriod is overload.
-	maxQueueingDelay = 20 * time.Millisecond
-	overloadPeriod   = 200 * time.Millisecond
+	// only a delay that stays above it for overloadPeriod is overload. A lower
+	// value refuses calls that a saturated member would serve in larger batches.
+	maxQueueingDelay = 50 * time.Millisecond
+	overloadPeriod   = 400 * time.Millisecond
 	// minInflightLimit is too few calls to saturate a core. With fewer, the delay
 	// has another cause, and refusing them would not reduce it.
 	minInflightLimit = 1000
