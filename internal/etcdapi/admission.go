@@ -27,6 +27,8 @@ type admission struct {
 	maxLimit int64
 	limit    atomic.Int64
 	count    atomic.Int64
+	// peakCount approximates the highest count since the last sample. Each commit empties count.
+	peakCount atomic.Int64
 	// delayedFor is how long the delay has exceeded maxQueueingDelay.
 	delayedFor time.Duration
 }
@@ -38,21 +40,27 @@ func newAdmission(maxLimit int64) *admission {
 }
 
 // enter reports whether a call is admitted. leave follows in either case.
-func (a *admission) enter() bool { return a.count.Add(1) <= a.limit.Load() }
+func (a *admission) enter() bool {
+	count := a.count.Add(1)
+	if count > a.peakCount.Load() {
+		a.peakCount.Store(count)
+	}
+	return count <= a.limit.Load()
+}
 
 func (a *admission) leave() { a.count.Add(-1) }
 
 // observeDelay adjusts the limit to one sample, which follows the previous one by probeInterval.
 func (a *admission) observeDelay(delay time.Duration) {
-	limit := a.limit.Load()
+	limit, peakCount := a.limit.Load(), a.peakCount.Swap(a.count.Load())
 	if delay <= maxQueueingDelay {
 		a.delayedFor = 0
-		limit += limit/32 + 1
+		limit += limit / 16
 	} else {
 		// One long pause is not overload, so a sample counts for half the period at most.
 		a.delayedFor += min(probeInterval+delay, overloadPeriod/2)
 		if a.delayedFor > overloadPeriod {
-			limit = min(limit, a.count.Load()) * 7 / 8
+			limit = min(limit, peakCount) * 7 / 8
 		}
 	}
 	a.limit.Store(min(max(limit, minInflightLimit), a.maxLimit))

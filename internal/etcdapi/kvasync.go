@@ -116,6 +116,11 @@ func (r *asyncRead) prefetchValue() {
 	if !r.isSingleKey() || r.HasMoreInput() || request.KeysOnly || request.CountOnly || request.Revision > 0 {
 		return
 	}
+	// Without a bound, cold reads would occupy every processor and delay writes.
+	defer r.server.prefetchCount.Add(-1)
+	if r.server.prefetchCount.Add(1) > int64(maxInitialWorkerCount) {
+		return
+	}
 	if _, err := r.server.authorizeLocally(r.Call, (*auth.State).CheckAuthenticated); err == nil {
 		r.server.state.Store().PrefetchValue(request.Key)
 	}

@@ -79,9 +79,10 @@ type Server struct {
 	tokens    *tokenCache
 	waiting   waitingCalls
 
-	admission *admission
-	httpCalls sync.WaitGroup
-	tasks     sync.WaitGroup
+	admission     *admission
+	prefetchCount atomic.Int64
+	httpCalls     sync.WaitGroup
+	tasks         sync.WaitGroup
 
 	// drainCtx ends when Stop begins, and abortCtx when Stop stops waiting.
 	drainCtx, abortCtx context.Context
