@@ -1,5 +1,7 @@
 # Client listener and request path
 
+The gRPC server measured here was grpc-go's. [grpc-cost.md](grpc-cost.md) describes its replacement.
+
 ## Problem
 
 One port must serve gRPC and HTTP/1.1, survive a restore, and spend little CPU per request. The
