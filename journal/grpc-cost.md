@@ -35,7 +35,7 @@ the generated service descriptions. The grpc-go version is the parent of commit 
 | Events, per event | 27.0, 27.4, 25.5 | 19.8, 21.7, 19.5 | 46.0, 51.3, 48.1 | 0.43, 0.42, 0.41 |
 | Three times the mix, per request | 104, 118, 117 | 49, 78, 61 | 265, 202, 418 | |
 
-At three times the mix, grpcserver kept up in all three runs, grpc-go in one, and etcd in none.
+At three times the mix, grpcserver kept up with the rate in all three runs, grpc-go in one, and etcd in none.
 Peak memory on the mix fell from 590-680 MB to 430-450 MB.
 
 With GOMAXPROCS=1 and a generator of raw frames (cached 1 KB values, one run), default reads held
@@ -100,7 +100,7 @@ One core, offered 10,000 reads/s, a ramp to 160,000, and then 10,000 again (one 
 - **Successful reads fall under overload**, to 7,000-17,000/s at twice a capacity of 60,000. A
   refusal still needs the socket calls and header decoding, which are most of a cached read.
 - Adapting to the peak count instead of the present one, with faster growth, raised the mean from
-  18,000 to 19,500 successful reads/s over ten seconds of overload, which is within the noise.
+  18,300 to 19,100 successful reads/s over ten seconds of overload, which is within the noise.
 
 100 unlimited ranges of 20 MB at once finished in 3 s with a peak of 1.4 GB, while 500 small
 reads/s beside them had a p99 of 92 ms.
@@ -108,7 +108,7 @@ reads/s beside them had a p99 of 92 ms.
 ## Conformance
 
 The package's tests use grpc-go clients, raw frames and two fuzzers. grpc-js, gRPC's C core and
-kube-apiserver run in `tests/clients` and `tests/kubernetes`. No Java client was run.
+kube-apiserver run in `tests/clients`. No Java client was run.
 
 h2spec 2.2.1 passes 130 of 145 cases and skips 4. It sends plain HTTP requests, which the server
 refuses at once, so nine cases find their stream closed earlier than they expect; the package tests
