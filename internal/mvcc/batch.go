@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"errors"
+	"slices"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -63,6 +64,9 @@ func (s *Store) NewBatch() (*Batch, error) {
 	b.reader = reader{store: s, source: s.database, metadataSource: b.metadata, stats: current.stats, counts: current.counts, batch: b}
 	return b, nil
 }
+
+// ReserveEvents allocates room for count more events at once.
+func (b *Batch) ReserveEvents(count int) { b.events = slices.Grow(b.events, count) }
 
 // Put writes a version of key and returns the previous one, or nil. The result
 // has its value only if withPreviousValue is set. The event aliases key and

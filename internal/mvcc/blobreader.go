@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	maxOpenBlobFiles = 4096
+	// maxOpenBlobFiles is high because rewrites shrink blob files but never merge them.
+	maxOpenBlobFiles = 32 << 10
 	blockIDBits      = 20
 	valueIDBits      = 12
 	// removedBlock marks a block of which a rewrite has kept no value.
@@ -170,9 +172,9 @@ type blobReader struct {
 	store *Store
 	// files maps a file ID to its *blobFile.
 	files sync.Map
-	// mutex guards the writes to files, and fileCount.
+	// mutex guards the writes to files and fileCount.
 	mutex     sync.Mutex
-	fileCount int
+	fileCount atomic.Int64
 }
 
 var blobBlocks = sync.Pool{New: func() any { return new(blobBlock) }}
@@ -210,7 +212,7 @@ func (r *blobReader) loadValue(v *version) bool {
 // getFile returns nil if the file cannot be opened.
 func (r *blobReader) getFile(fileID uint64) *blobFile {
 	cached, found := r.files.Load(fileID)
-	if !found {
+	if !found && r.fileCount.Load() < maxOpenBlobFiles {
 		if err := r.openFile(fileID); err != nil {
 			r.store.options.Logger.Warn("cannot open blob file", "file_id", fileID, "error", err)
 		}
@@ -220,8 +222,8 @@ func (r *blobReader) getFile(fileID uint64) *blobFile {
 	return file
 }
 
-// openFile adds a file to r.files if it is live and the limit allows. The pin
-// makes that precede the closeFiles that follows its deletion.
+// openFile adds a file to r.files if it is live. The pin makes that
+// precede the closeFiles that follows its deletion.
 func (r *blobReader) openFile(fileID uint64) (err error) {
 	current, pin, err := pinVersion(r.store.database, r.store.database.DebugCurrentVersion)
 	if err != nil {
@@ -230,7 +232,7 @@ func (r *blobReader) openFile(fileID uint64) (err error) {
 	defer closeIterator(pin, &err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if _, found := r.files.Load(fileID); found || r.fileCount >= maxOpenBlobFiles {
+	if _, found := r.files.Load(fileID); found {
 		return nil
 	}
 	for metadata := range current.BlobFiles.All() {
@@ -238,7 +240,7 @@ func (r *blobReader) openFile(fileID uint64) (err error) {
 			file, err := openBlobFile(r.store.options.FS, r.store.formatBlobPath(metadata.Physical.FileNum), vfs.RandomReadsOption)
 			if err == nil {
 				r.files.Store(fileID, file)
-				r.fileCount++
+				r.fileCount.Add(1)
 			}
 			return err
 		}
@@ -269,7 +271,7 @@ func (r *blobReader) closeFiles(matches func(path string) bool) {
 	for fileID, cached := range r.files.Range {
 		if file := cached.(*blobFile); matches(file.path) {
 			r.files.Delete(fileID)
-			r.fileCount--
+			r.fileCount.Add(-1)
 			file.mutex.Lock()
 			_ = file.file.Close() // Nothing was written to it.
 			file.file = nil

@@ -141,7 +141,7 @@ func TestDeletedBlobFilesAreClosed(t *testing.T) {
 		compactStore(t, store, store.Revision())
 		require.NoError(t, store.Flush())
 	}
-	require.Zero(t, store.blobs.fileCount)
+	require.Zero(t, store.blobs.fileCount.Load())
 }
 
 func TestCancelledHashKVLeavesStoreIntact(t *testing.T) {

@@ -104,7 +104,8 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 				}
 			},
 			BlobFileDeleted: func(info pebble.BlobFileDeleteInfo) {
-				s.blobs.closeFiles(func(path string) bool { return path == s.formatBlobPath(info.FileNum) })
+				deletedPath := s.formatBlobPath(info.FileNum)
+				s.blobs.closeFiles(func(path string) bool { return path == deletedPath })
 			},
 			FlushEnd:             s.noteFlush,
 			BlobFileRewriteBegin: fileSystem.noteRewrite,

@@ -79,6 +79,7 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	defer batch.Close()
 	a := &m.applier
 	a.batch, a.query.reader = batch, batch
+	batch.ReserveEvents(countCommands(entries))
 	for i, responseBytes := 0, int64(0); i < len(entries) && responseBytes < maxCommitResponseBytes; i++ {
 		if err := a.applyEntry(&entries[i], applied); err != nil {
 			return err
@@ -99,6 +100,15 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	}
 	applied.Events = events
 	return nil
+}
+
+func countCommands(entries []Entry) (count int) {
+	for _, entry := range entries {
+		for _, batch := range entry.Batches {
+			count += len(batch.Commands)
+		}
+	}
+	return count
 }
 
 func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
