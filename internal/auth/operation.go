@@ -74,7 +74,7 @@ func (o *Operation) String() string {
 func NewOperation(request proto.Message) (*Operation, error) {
 	switch r := request.(type) {
 	case *pb.AuthEnableRequest:
-		return &Operation{Kind: Enable, Secret: []byte(rand.Text())}, nil
+		return &Operation{Kind: Enable, Secret: []byte(rand.Text())}, nil //nolint:forbidigo // Drawn before the proposal, not in apply.
 	case *pb.AuthDisableRequest:
 		return &Operation{Kind: Disable}, nil
 	case *pb.AuthUserAddRequest:

@@ -42,7 +42,9 @@ const redactedTokenKey = "redacted"
 func (s *State) RedactTokenKey() *State { return s.replaceTokenKey(redactedTokenKey) }
 
 // RenewTokenKey returns a copy with a random token key.
-func (s *State) RenewTokenKey() *State { return s.replaceTokenKey(rand.Text()) }
+func (s *State) RenewTokenKey() *State {
+	return s.replaceTokenKey(rand.Text()) //nolint:forbidigo // Drawn before the cluster exists, not in apply.
+}
 
 func (s *State) replaceTokenKey(key string) *State {
 	replaced := *s
