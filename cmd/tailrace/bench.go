@@ -13,8 +13,6 @@ import (
 	"github.com/nilvane/tailrace/internal/workload"
 )
 
-func init() { registerCommand(newBenchCommand) }
-
 func newBenchCommand() *cobra.Command {
 	flags := &benchFlags{config: workload.NewReferenceConfig()}
 	command := newBenchRunCommand("bench", "Generate the reference load through the etcd API and check every answer", flags)

@@ -3,13 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"github.com/nilvane/tailrace/internal/workload"
@@ -105,12 +103,4 @@ func (b *benchFlags) buildConfig(flags *pflag.FlagSet) (workload.Config, error) 
 		config.Seed = uint64(rand.Uint32())
 	}
 	return config, config.Validate()
-}
-
-func parseSize(flagName, text string) (int64, error) {
-	size, err := humanize.ParseBytes(text)
-	if err != nil || size == 0 || size > math.MaxInt64 {
-		return 0, fmt.Errorf("--%s is %q, expected a size such as 20GB", flagName, text)
-	}
-	return int64(size), nil
 }

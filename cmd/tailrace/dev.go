@@ -13,8 +13,6 @@ import (
 
 const devStoreFlagPrefix = "store-"
 
-func init() { registerCommand(newDevCommand) }
-
 func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev [flags] [-- serve flags]",

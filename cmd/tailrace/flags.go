@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,8 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-
-	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 // configureCommand runs before every subcommand. It fills unset flags from
@@ -56,19 +53,4 @@ func installLogger(command *cobra.Command) error {
 		return fmt.Errorf("--log-format must be console or json, not %q", format)
 	}
 	return nil
-}
-
-// storeFlags holds --store and --s3-endpoint.
-type storeFlags struct{ options objectstore.S3Options }
-
-func addStoreFlags(command *cobra.Command) *storeFlags {
-	flags := &storeFlags{}
-	command.Flags().StringVar(&flags.options.URL, "store", "", "the cluster's bucket and prefix, as `s3://BUCKET/PREFIX` (required)")
-	command.Flags().StringVar(&flags.options.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server (default: AWS)")
-	cobra.CheckErr(command.MarkFlagRequired("store"))
-	return flags
-}
-
-func (f *storeFlags) openStore(ctx context.Context) (*objectstore.S3, error) {
-	return objectstore.OpenS3(ctx, f.options)
 }

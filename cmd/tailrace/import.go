@@ -14,8 +14,6 @@ import (
 	"github.com/nilvane/tailrace/internal/state"
 )
 
-func init() { registerCommand(newImportCommand) }
-
 type importer struct {
 	*loader
 	connection         *clientFlags

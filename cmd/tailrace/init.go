@@ -9,8 +9,6 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
-func init() { registerCommand(newInitCommand) }
-
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",

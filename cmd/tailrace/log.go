@@ -8,8 +8,6 @@ import (
 	"github.com/nilvane/tailrace/internal/inspect"
 )
 
-func init() { registerCommand(newLogCommand) }
-
 func newLogCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "log",

@@ -11,13 +11,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// commandConstructors is filled by the init function of each subcommand's file.
-var commandConstructors []func() *cobra.Command
-
-func registerCommand(constructor func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, constructor)
-}
-
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "tailrace",
@@ -32,9 +25,10 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w (see `%s --help`)", err, command.CommandPath())
 	})
 	addLogFlags(root.PersistentFlags())
-	for _, constructor := range commandConstructors {
-		root.AddCommand(constructor())
-	}
+	root.AddCommand(
+		newDevCommand(), newInitCommand(), newServeCommand(), newStatusCommand(), newSettingsCommand(), newLogCommand(),
+		newRestoreCommand(), newImportCommand(), newBenchCommand(), newStoreCommand(), newVersionCommand(),
+	)
 	return root
 }
 

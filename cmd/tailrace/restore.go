@@ -12,8 +12,6 @@ import (
 	"github.com/nilvane/tailrace/internal/backup"
 )
 
-func init() { registerCommand(newRestoreCommand) }
-
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",

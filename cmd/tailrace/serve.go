@@ -8,8 +8,6 @@ import (
 	"github.com/nilvane/tailrace/internal/member"
 )
 
-func init() { registerCommand(newServeCommand) }
-
 func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve",

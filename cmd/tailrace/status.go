@@ -1,16 +1,12 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nilvane/tailrace/internal/inspect"
 )
-
-func init() { registerCommand(newStatusCommand) }
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -37,16 +33,4 @@ func newStatusCommand() *cobra.Command {
 		return output.write(command.OutOrStdout(), status, status.WriteTable)
 	}
 	return command
-}
-
-func (f *storeFlags) openBucket(ctx context.Context) (*inspect.Bucket, error) {
-	store, err := f.openStore(ctx)
-	if err != nil {
-		return nil, err
-	}
-	bucket, err := inspect.Open(ctx, store, slog.Default())
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", store.Location(), err)
-	}
-	return bucket, nil
 }

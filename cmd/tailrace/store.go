@@ -13,8 +13,6 @@ import (
 	"github.com/nilvane/tailrace/internal/latency"
 )
 
-func init() { registerCommand(newStoreCommand) }
-
 func newStoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "store",

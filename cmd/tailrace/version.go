@@ -12,8 +12,6 @@ import (
 // releaseVersion is set by release builds, with -ldflags "-X main.releaseVersion=...".
 var releaseVersion string
 
-func init() { registerCommand(newVersionCommand) }
-
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/etcdapi/adminpb"
+)
+
+// settingsFlags holds the flags for command.Settings.
+type settingsFlags struct {
+	flags  *pflag.FlagSet
+	values command.Settings
+}
+
+// addSettingsFlags shows the defaults only if showsDefaults is set, because
+// elsewhere an omitted flag keeps the existing value.
+func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
+	f := &settingsFlags{flags: flags}
+	if showsDefaults {
+		f.values = command.DefaultSettings()
+	}
+	v := &f.values
+	flags.BoolVar(&v.AutoCompaction, "auto-compaction", v.AutoCompaction, "compact history automatically; use --auto-compaction=false for kube-apiserver")
+	flags.DurationVar(&v.HistoryRetention, "history-retention", v.HistoryRetention, "least `time` for which automatic compaction keeps history")
+	flags.Var((*sizeValue)(&v.HistoryBytes), "history-size", "`size` up to which automatic compaction keeps older history too")
+	flags.Var((*sizeValue)(&v.QuotaBytes), "quota", "`size` of keys, values and history at which growth is refused")
+	flags.Uint64Var(&v.FeatureVersion, "feature-version", v.FeatureVersion, "`version` of the apply rules; raise it only once all members are upgraded")
+	return f
+}
+
+// buildUpdate returns the settings whose flags were given.
+func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
+	values, update := adminpb.NewSettings(f.values), &adminpb.Settings{}
+	for name, field := range map[string]*adminpb.Settings{
+		"auto-compaction":   {AutoCompaction: values.AutoCompaction},
+		"history-retention": {HistoryRetentionNanoseconds: values.HistoryRetentionNanoseconds},
+		"history-size":      {HistoryBytes: values.HistoryBytes},
+		"quota":             {QuotaBytes: values.QuotaBytes},
+		"feature-version":   {FeatureVersion: values.FeatureVersion},
+	} {
+		if f.flags.Changed(name) {
+			proto.Merge(update, field)
+		}
+	}
+	switch settings := update.ApplyTo(command.DefaultSettings()); {
+	case settings.HistoryRetention < 0:
+		return nil, fmt.Errorf("--history-retention must not be negative, but is %v", settings.HistoryRetention)
+	case settings.QuotaBytes == 0:
+		return nil, fmt.Errorf("--quota must be positive, not %d", settings.QuotaBytes)
+	case settings.FeatureVersion < 1 || settings.FeatureVersion > command.FeatureVersion:
+		return nil, fmt.Errorf("--feature-version must be from 1 to %d in this release, not %d", command.FeatureVersion, settings.FeatureVersion)
+	}
+	return update, nil
+}
+
+func (f *settingsFlags) buildInitialSettings() (command.Settings, error) {
+	update, err := f.buildUpdate()
+	if err != nil {
+		return command.Settings{}, err
+	}
+	return update.ApplyTo(command.DefaultSettings()), nil
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nilvane/tailrace/internal/inspect"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+// storeFlags holds --store and --s3-endpoint.
+type storeFlags struct{ options objectstore.S3Options }
+
+func addStoreFlags(command *cobra.Command) *storeFlags {
+	flags := &storeFlags{}
+	command.Flags().StringVar(&flags.options.URL, "store", "", "the cluster's bucket and prefix, as `s3://BUCKET/PREFIX` (required)")
+	command.Flags().StringVar(&flags.options.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server (default: AWS)")
+	cobra.CheckErr(command.MarkFlagRequired("store"))
+	return flags
+}
+
+func (f *storeFlags) openStore(ctx context.Context) (*objectstore.S3, error) {
+	return objectstore.OpenS3(ctx, f.options)
+}
+
+func (f *storeFlags) openBucket(ctx context.Context) (*inspect.Bucket, error) {
+	store, err := f.openStore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucket, err := inspect.Open(ctx, store, slog.Default())
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", store.Location(), err)
+	}
+	return bucket, nil
+}
