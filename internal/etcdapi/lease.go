@@ -2,8 +2,6 @@ package etcdapi
 
 import (
 	"context"
-	"errors"
-	"io"
 	"sync"
 	"time"
 
@@ -170,30 +168,4 @@ func (s *leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) erro
 		}
 	}
 	return nil
-}
-
-// receiveRequests forwards a stream's requests, so that its handler can wait
-// for other things too. It closes the channel when the client half-closes, and
-// calls fail after any other error.
-func receiveRequests[Request any](ctx context.Context, fail context.CancelCauseFunc, receive func() (Request, error)) <-chan Request {
-	requests := make(chan Request)
-	go func() {
-		for {
-			request, err := receive()
-			if errors.Is(err, io.EOF) {
-				close(requests)
-				return
-			}
-			if err != nil {
-				fail(err)
-				return
-			}
-			select {
-			case requests <- request:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return requests
 }

@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -218,4 +220,15 @@ func (t *Transport) removeInbound(memberID uint64) {
 	if t.inboundCounts[memberID]--; t.inboundCounts[memberID] == 0 {
 		delete(t.inboundCounts, memberID)
 	}
+}
+
+// ListPeers returns the members that Send reaches, in order of ID.
+func (t *Transport) ListPeers() []Member {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	var members []Member
+	for _, id := range slices.Sorted(maps.Keys(t.links)) {
+		members = append(members, t.links[id].member)
+	}
+	return members
 }
