@@ -46,10 +46,7 @@ func (s *State) Encode(w *codec.Writer) {
 	w.WriteCount(len(s.roles))
 	for _, name := range slices.Sorted(maps.Keys(s.roles)) {
 		w.WriteString(name)
-		w.WriteCount(len(s.roles[name]))
-		for _, permission := range s.roles[name] {
-			writePermission(w, permission)
-		}
+		codec.WriteList(w, s.roles[name], writePermission)
 	}
 	w.WriteCount(len(s.users))
 	for _, name := range slices.Sorted(maps.Keys(s.users)) {
@@ -58,10 +55,7 @@ func (s *State) Encode(w *codec.Writer) {
 		w.WriteBytes(account.passwordHash)
 		w.WriteBool(account.noPassword)
 		w.WriteUint(account.credentialRevision)
-		w.WriteCount(len(account.roles))
-		for _, role := range account.roles {
-			w.WriteString(role)
-		}
+		codec.WriteList(w, account.roles, (*codec.Writer).WriteString)
 	}
 }
 

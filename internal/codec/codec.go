@@ -1,4 +1,4 @@
-// Package codec holds the varint primitives of the command and state formats.
+// Package codec holds the varint primitives of the log, command, state and backup formats.
 package codec
 
 import (
@@ -40,6 +40,14 @@ func (w *Writer) WriteBytes(value []byte) {
 func (w *Writer) WriteString(value string) {
 	w.WriteCount(len(value))
 	*w = append(*w, value...)
+}
+
+// WriteList appends the length of elements and each of them.
+func WriteList[T any](w *Writer, elements []T, writeElement func(*Writer, T)) {
+	w.WriteCount(len(elements))
+	for _, element := range elements {
+		writeElement(w, element)
+	}
 }
 
 // Reader decodes what a Writer wrote. After the first failure every read

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/scheduler"
 )
 
 const (
@@ -76,12 +78,7 @@ func (s *supervisor) restartUntilStopped(process *Process) {
 
 // restartProcess returns nil once the supervisor is stopped.
 func (s *supervisor) restartProcess(spec ProcessSpec) *Process {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return nil
-		case <-time.After(restartDelay):
-		}
+	for (scheduler.System{}).Sleep(s.ctx, restartDelay) == nil {
 		process, err := s.startProcess(spec)
 		if err == nil {
 			slog.Info("process restarted", "name", spec.Name, "pid", process.PID())
@@ -89,4 +86,5 @@ func (s *supervisor) restartProcess(spec ProcessSpec) *Process {
 		}
 		slog.Error("cannot restart a process", "name", spec.Name, "error", err)
 	}
+	return nil
 }

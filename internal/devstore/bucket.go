@@ -12,6 +12,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/localfs"
+
 	"github.com/google/btree"
 )
 
@@ -102,12 +106,7 @@ func (b *bucket) syncDirectory(path string) error {
 	if !b.isDurable {
 		return nil
 	}
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+	return localfs.SyncDirectory(vfs.Default, path)
 }
 
 func (b *bucket) insert(entry object) {

@@ -3,10 +3,11 @@ package devstore
 import (
 	"cmp"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/scheduler"
 )
 
 const (
@@ -15,11 +16,6 @@ const (
 	outagePollInterval = 20 * time.Millisecond
 )
 
-// systemSource is math/rand's global generator, which is safe for concurrent use.
-type systemSource struct{}
-
-func (systemSource) Uint64() uint64 { return rand.Uint64() }
-
 // serveS3 runs one request to its plan. Delays count from the arrival, so the
 // injected latency absorbs the upload and the disk time.
 func (s *Server) serveS3(httpWriter http.ResponseWriter, httpRequest *http.Request) {
@@ -27,7 +23,7 @@ func (s *Server) serveS3(httpWriter http.ResponseWriter, httpRequest *http.Reque
 	request := parseRequest(httpRequest)
 	writer := &countingWriter{ResponseWriter: httpWriter, status: http.StatusOK}
 	faults := s.faults.Load()
-	plan := faults.samplePlan(request.operation, systemSource{})
+	plan := faults.samplePlan(request.operation, scheduler.System{})
 	outage := faults.getOutage(request.accessKey)
 
 	prepared := newAction(nil)
@@ -80,10 +76,7 @@ func (s *Server) commitAt(commitTime time.Time, prepared action) error {
 
 func (s *Server) sleepUntil(wakeTime time.Time) {
 	if duration := time.Until(wakeTime); duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-s.ctx.Done():
-		}
+		_ = scheduler.System{}.Sleep(s.ctx, duration) // Close ends the delay early.
 	}
 }
 

@@ -97,8 +97,7 @@ func describeList[T any](elements []T, describe func(T) string) string {
 }
 
 func (d describer) describeCompare(compare *pb.Compare) string {
-	// At most one of the numbers is set.
-	operand := fmt.Sprint(compare.GetVersion() + compare.GetCreateRevision() + compare.GetModRevision() + compare.GetLease())
+	operand := fmt.Sprint(command.GetCompareOperand(compare))
 	if compare.Target == pb.Compare_VALUE {
 		operand = d.describeValue(compare.GetValue())
 	}

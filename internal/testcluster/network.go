@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/peer"
+	"github.com/nilvane/tailrace/internal/scheduler"
 )
 
 const cutPollInterval = 10 * time.Millisecond
@@ -123,10 +124,8 @@ func copyGated(ctx context.Context, destination io.Writer, source io.Reader, adm
 	for {
 		count, readErr := source.Read(buffer)
 		for !admit(count) {
-			select {
-			case <-ctx.Done():
+			if (scheduler.System{}).Sleep(ctx, cutPollInterval) != nil {
 				return
-			case <-time.After(cutPollInterval):
 			}
 		}
 		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/scheduler"
 )
 
 const (
@@ -189,10 +191,5 @@ func (c *client) invokeWrite(ctx context.Context, method string, request, respon
 
 // sleepFor reports false if ctx is done first.
 func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	}
+	return scheduler.System{}.Sleep(ctx, duration) == nil
 }

@@ -1,10 +1,11 @@
 package workload
 
 import (
-	"bytes"
 	"math"
 	"math/rand/v2"
 	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 const (
@@ -78,11 +79,8 @@ func (k keyspace) parseKey(key []byte) (rank uint32, ok bool) {
 	return rank, true
 }
 
-// getPrefixEnd returns the range end for a prefix whose last byte is ASCII.
 func getPrefixEnd(prefix []byte) []byte {
-	end := bytes.Clone(prefix)
-	end[len(end)-1]++
-	return end
+	return []byte(clientv3.GetPrefixRangeEnd(string(prefix)))
 }
 
 // zipf is a power law over the ranks [0, count). Unlike rand.Zipf it accepts

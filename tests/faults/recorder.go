@@ -19,6 +19,7 @@ import (
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/scheduler"
 )
 
 const (
@@ -100,12 +101,7 @@ func (g *taskGroup) stop() {
 
 // sleep reports whether duration passed before ctx ended.
 func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return scheduler.System{}.Sleep(ctx, duration) == nil
 }
 
 // retryUntilSuccess gives each attempt requestTimeout.

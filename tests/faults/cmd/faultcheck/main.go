@@ -17,6 +17,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/devstore"
 	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/scheduler"
 	"github.com/nilvane/tailrace/tests/faults"
 )
 
@@ -94,13 +95,7 @@ func recordHistory(ctx context.Context, options recordOptions) error {
 
 // injectStoreFaults takes turns between total outages, request failures and outages of single members.
 func injectStoreFaults(ctx context.Context, recorder *faults.Recorder, options recordOptions) {
-	waitFor := func(duration time.Duration) error {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-		return ctx.Err()
-	}
+	waitFor := func(duration time.Duration) error { return scheduler.System{}.Sleep(ctx, duration) }
 	cutMembers := func(settings *devstore.Faults) {
 		settings.Outages = map[string]devstore.Failure{}
 		for _, accessKey := range options.accessKeys {
