@@ -25,8 +25,8 @@ const (
 	maxWindowBytes = 64 << 20
 )
 
-// ErrNotBackup reports a file in another format.
-var ErrNotBackup = errors.New("file is not a Tailrace backup (`tailrace import` reads etcd's snapshots)")
+// errNotBackup reports a file in another format.
+var errNotBackup = errors.New("file is not a Tailrace backup (`tailrace import` reads etcd's snapshots)")
 
 // File is a backup. It implements state.Contents.
 type File struct {
@@ -62,7 +62,7 @@ func VerifyChecksum(input *io.SectionReader) error {
 // Open verifies the checksum of the whole input and reads the summary.
 func Open(input *io.SectionReader) (*File, error) {
 	if !HasMagic(input) {
-		return nil, ErrNotBackup
+		return nil, errNotBackup
 	}
 	if err := VerifyChecksum(input); err != nil {
 		return nil, err

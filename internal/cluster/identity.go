@@ -33,11 +33,11 @@ var (
 	ErrAlreadyInitialized = errors.New("store prefix is already initialised (run `tailrace serve` to join, or choose another prefix)")
 	// ErrPrefixNotEmpty reports a prefix that has objects but no identity object.
 	ErrPrefixNotEmpty = errors.New("store prefix is not empty (choose an empty prefix)")
-	// ErrIncomplete reports a prefix whose import or restore has not finished.
-	ErrIncomplete = errors.New("store prefix holds an import or restore that has not finished " +
+	// errIncomplete reports a prefix whose import or restore has not finished.
+	errIncomplete = errors.New("store prefix holds an import or restore that has not finished " +
 		"(wait for it or, if it was interrupted, delete the prefix's objects or choose another prefix, and run it again)")
-	// ErrUnknownVersion reports an identity object in another format.
-	ErrUnknownVersion = errors.New("unknown format version (upgrade tailrace)")
+	// errUnknownVersion reports an identity object in another format.
+	errUnknownVersion = errors.New("unknown format version (upgrade tailrace)")
 )
 
 // Identity is what all members of a cluster must agree on. It never changes.
@@ -152,7 +152,7 @@ func CheckVacant(ctx context.Context, store objectstore.Store) error {
 		}
 		switch body, err := objectstore.GetWithRetry(ctx, store, IdentityKey); {
 		case err == nil:
-			if _, err := decodeIdentity(body); errors.Is(err, ErrIncomplete) {
+			if _, err := decodeIdentity(body); errors.Is(err, errIncomplete) {
 				return err
 			}
 			return ErrAlreadyInitialized
@@ -191,13 +191,13 @@ func decodeIdentity(body []byte) (Identity, error) {
 	err := json.Unmarshal(body, &object)
 	// Unmarshal skips a field of another type, so the version is known even then.
 	if object.FormatVersion != formatVersion && (err == nil || object.FormatVersion != 0) {
-		return Identity{}, fmt.Errorf("%w: found %d, expected %d", ErrUnknownVersion, object.FormatVersion, formatVersion)
+		return Identity{}, fmt.Errorf("%w: found %d, expected %d", errUnknownVersion, object.FormatVersion, formatVersion)
 	}
 	if err != nil {
 		return Identity{}, err
 	}
 	if object.IsIncomplete {
-		return Identity{}, ErrIncomplete
+		return Identity{}, errIncomplete
 	}
 	return object.Identity, object.validate()
 }

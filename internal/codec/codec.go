@@ -6,8 +6,8 @@ import (
 	"errors"
 )
 
-// ErrMalformed reports input that is truncated, out of range or has trailing bytes.
-var ErrMalformed = errors.New("malformed encoding")
+// errMalformed reports input that is truncated, out of range or has trailing bytes.
+var errMalformed = errors.New("malformed encoding")
 
 // Writer is a buffer that fields are appended to.
 type Writer []byte
@@ -68,10 +68,10 @@ func (r *Reader) Fail(err error) {
 	r.remaining = nil
 }
 
-// Finish returns the first error, or ErrMalformed if unread bytes remain.
+// Finish returns the first error, or errMalformed if unread bytes remain.
 func (r *Reader) Finish() error {
 	if len(r.remaining) != 0 {
-		r.Fail(ErrMalformed)
+		r.Fail(errMalformed)
 	}
 	return r.err
 }
@@ -83,7 +83,7 @@ func (r *Reader) HasMore() bool { return len(r.remaining) != 0 }
 func (r *Reader) ReadUint() uint64 {
 	value, size := binary.Uvarint(r.remaining)
 	if size <= 0 {
-		r.Fail(ErrMalformed)
+		r.Fail(errMalformed)
 		return 0
 	}
 	r.remaining = r.remaining[size:]
@@ -101,7 +101,7 @@ func (r *Reader) ReadInt() int64 {
 func (r *Reader) ReadCount() int {
 	count := r.ReadUint()
 	if count > uint64(len(r.remaining)) {
-		r.Fail(ErrMalformed)
+		r.Fail(errMalformed)
 		return 0
 	}
 	return int(count)
@@ -111,7 +111,7 @@ func (r *Reader) ReadCount() int {
 func (r *Reader) ReadBool() bool {
 	value := r.ReadUint()
 	if value > 1 {
-		r.Fail(ErrMalformed)
+		r.Fail(errMalformed)
 	}
 	return value == 1
 }

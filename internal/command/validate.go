@@ -13,13 +13,13 @@ import (
 	"github.com/nilvane/tailrace/internal/keyrange"
 )
 
-// Limits on requests. All but MaxRequestIDBytes are etcd's defaults.
+// Limits on requests. All but maxRequestIDBytes are etcd's defaults.
 const (
 	MaxRequestBytes = 1536 << 10
 	// MaxTxnOperations is shared by a transaction and those that enclose it,
 	// so it also bounds the nesting depth.
 	MaxTxnOperations  = 128
-	MaxRequestIDBytes = 256
+	maxRequestIDBytes = 256
 	// MinLeaseTTL and MaxLeaseTTL are in seconds. A lower TTL is raised.
 	MinLeaseTTL = 2
 	MaxLeaseTTL = 9_000_000_000
@@ -27,8 +27,8 @@ const (
 
 // ValidateRequestID checks the length of a request ID.
 func ValidateRequestID(id string) error {
-	if len(id) > MaxRequestIDBytes {
-		return status.Errorf(codes.InvalidArgument, "tailrace: request ID has %d bytes, the limit is %d", len(id), MaxRequestIDBytes)
+	if len(id) > maxRequestIDBytes {
+		return status.Errorf(codes.InvalidArgument, "tailrace: request ID has %d bytes, the limit is %d", len(id), maxRequestIDBytes)
 	}
 	return nil
 }

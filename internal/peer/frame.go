@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// MaxMessageSize is the largest message that a link carries.
-	MaxMessageSize = 32 << 20
+	// maxMessageSize is the largest message that a link carries.
+	maxMessageSize = 32 << 20
 
 	// A frame is a big-endian uint32 length and that many bytes. heartbeatLength
 	// marks a frame without a message.

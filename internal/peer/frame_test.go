@@ -39,11 +39,11 @@ func FuzzFrameRoundTrip(f *testing.F) {
 		require.NoError(t, writer.Flush())
 		reader := bufio.NewReaderSize(&wire, 16)
 		for _, expected := range [][]byte{first, second} {
-			message, err := readMessage(reader, MaxMessageSize)
+			message, err := readMessage(reader, maxMessageSize)
 			require.NoError(t, err)
 			require.Equal(t, string(expected), string(message))
 		}
-		_, err := readMessage(reader, MaxMessageSize)
+		_, err := readMessage(reader, maxMessageSize)
 		require.ErrorIs(t, err, io.EOF)
 	})
 }

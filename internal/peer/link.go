@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxQueueBytes = 2 * MaxMessageSize
+	maxQueueBytes = 2 * maxMessageSize
 	// queueEntryOverhead makes the byte limit bound the message count too.
 	queueEntryOverhead    = 64
 	initialReconnectDelay = 10 * time.Millisecond

@@ -110,7 +110,7 @@ func (t *Transport) Send(memberID uint64, message []byte) {
 	t.mutex.RLock()
 	link := t.links[memberID]
 	t.mutex.RUnlock()
-	if link == nil || len(message) > MaxMessageSize || !link.enqueue(message) {
+	if link == nil || len(message) > maxMessageSize || !link.enqueue(message) {
 		t.droppedMessageCount.Add(1)
 	}
 }
@@ -195,7 +195,7 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	t.config.Logger.Info("peer connected", "peer", dialer)
 	t.config.OnPeer(dialer)
 	for {
-		message, err := readMessage(stream.reader, MaxMessageSize)
+		message, err := readMessage(stream.reader, maxMessageSize)
 		if err != nil {
 			if t.ctx.Err() == nil {
 				t.config.Logger.Info("peer disconnected", "peer", dialer, "error", err)

@@ -88,10 +88,10 @@ func TestMessagesArriveInOrderInBothDirections(t *testing.T) {
 func TestSendDropsOversizedMessageAndUnknownPeer(t *testing.T) {
 	_, sender, receiver := startPair(t)
 	sender.Send(3, nil)
-	sender.Send(2, make([]byte, MaxMessageSize+1))
-	sender.Send(2, make([]byte, MaxMessageSize))
+	sender.Send(2, make([]byte, maxMessageSize+1))
+	sender.Send(2, make([]byte, maxMessageSize))
 	sender.Send(2, nil)
-	assert.Equal(t, MaxMessageSize, len(receive(t, receiver.deliveries).message))
+	assert.Equal(t, maxMessageSize, len(receive(t, receiver.deliveries).message))
 	assert.Empty(t, receive(t, receiver.deliveries).message)
 	assert.EqualValues(t, 2, sender.Stats().DroppedMessageCount)
 }

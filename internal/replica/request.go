@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// RequestTimeout is etcd's default.
-	RequestTimeout       = 7 * time.Second
+	// requestTimeout is etcd's default.
+	requestTimeout       = 7 * time.Second
 	timeoutCheckInterval = 250 * time.Millisecond
 	// maxApplyBacklog is the number of committed, unapplied positions above
 	// which new writes are refused: about a second of a busy log.
@@ -111,7 +111,7 @@ func (r *Replica) runTimeouts(ctx context.Context) error {
 		}
 		now := r.config.Scheduler.Now()
 		for _, queue := range r.listWaitQueues() {
-			queue.release(func(group *waitGroup) bool { return now-group.createdAt > RequestTimeout }, nil, rpctypes.ErrGRPCTimeout)
+			queue.release(func(group *waitGroup) bool { return now-group.createdAt > requestTimeout }, nil, rpctypes.ErrGRPCTimeout)
 		}
 		r.decoder.evictBefore(now - sharedlog.RetryPeriod)
 	}

@@ -16,7 +16,7 @@ import (
 // get equal values, so one goroutine can wait for all of them.
 type Pending interface {
 	// Wait returns the results of a batch's commands, and none for a barrier. It
-	// times out after RequestTimeout.
+	// times out after requestTimeout.
 	Wait(ctx context.Context) ([]state.Result, error)
 }
 

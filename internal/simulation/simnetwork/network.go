@@ -25,8 +25,6 @@ type Network struct {
 	// own, so messages that are sent close together get reordered.
 	MinLatency, MaxLatency time.Duration
 	Faults                 Faults
-	// MessageCount and ByteCount cover all messages sent.
-	MessageCount, ByteCount int
 
 	simulation *simscheduler.Simulation
 	endpoints  map[uint64]*Endpoint
@@ -71,8 +69,6 @@ func (n *Network) Attach(process scheduler.Scheduler, memberID uint64) *Endpoint
 // Send transmits message to receiverID. It never blocks.
 func (e *Endpoint) Send(receiverID uint64, message []byte) {
 	network, simulation := e.network, e.network.simulation
-	network.MessageCount++
-	network.ByteCount += len(message)
 	if network.cutLinks[link{e.memberID, receiverID}] || simulation.DrawChance(network.Faults.Loss) {
 		return
 	}

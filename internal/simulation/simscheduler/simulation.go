@@ -38,7 +38,6 @@ type Simulation struct {
 	current       *task
 	tasks         []*task // Every coroutine ever created.
 	idleTasks     []*task // Coroutines whose function returned, kept for their grown stacks.
-	stepCount     uint64
 	failure       error
 	isClosing     bool
 }
@@ -77,7 +76,6 @@ func (s *Simulation) Run(main func(ctx context.Context)) error {
 		default:
 			s.expireNextTimers()
 		}
-		s.stepCount++
 		if stepsAtInstant++; s.now > previousTime {
 			stepsAtInstant = 0
 		}
@@ -107,9 +105,6 @@ func (s *Simulation) DrawChance(probability float64) bool {
 func (s *Simulation) DrawDuration(minimum, maximum time.Duration) time.Duration {
 	return minimum + time.Duration(s.Random.Int64N(int64(maximum-minimum)+1))
 }
-
-// StepCount returns the number of task switches and time advances so far.
-func (s *Simulation) StepCount() uint64 { return s.stepCount }
 
 // Close unwinds every suspended task, those of killed processes included. Their
 // deferred calls run only now, when they can no longer affect the result.

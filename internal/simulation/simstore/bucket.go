@@ -36,8 +36,6 @@ type RequestCounts [operationCount]int
 
 // Mutation is a change that took effect in the bucket.
 type Mutation struct {
-	// Client is nil for a change made through Bucket.Set or Bucket.Remove.
-	Client    *Client
 	Operation Operation
 	Key       string
 	Body      []byte

@@ -102,7 +102,7 @@ func (c *Client) Delete(ctx context.Context, keys ...string) error {
 		isPartial := outcome.Err != nil && len(keys) > 1 && c.bucket.simulation.DrawChance(0.5)
 		for _, key := range keys {
 			if !isPartial || c.bucket.simulation.DrawChance(0.5) {
-				c.bucket.applyMutation(Mutation{Client: c, Operation: OperationDelete, Key: key})
+				c.bucket.applyMutation(Mutation{Operation: OperationDelete, Key: key})
 			}
 		}
 		return nil
@@ -128,7 +128,7 @@ func (c *Client) getSharedBody(ctx context.Context, key string) ([]byte, error) 
 }
 
 func (c *Client) writeObject(ctx context.Context, operation Operation, key string, body []byte) error {
-	mutation := Mutation{Client: c, Operation: operation, Key: key, Body: bytes.Clone(body)}
+	mutation := Mutation{Operation: operation, Key: key, Body: bytes.Clone(body)}
 	return c.sendRequest(ctx, operation, key, func(Outcome) error {
 		if !c.bucket.applyMutation(mutation) {
 			return objectstore.ErrExists
