@@ -170,16 +170,16 @@ func TestConflictAndThrottleHaveNoEffect(t *testing.T) {
 
 func TestOutageAffectsOnlyItsClient(t *testing.T) {
 	for _, failure := range []devstore.Failure{devstore.FailureTimeout, devstore.FailureReset, devstore.FailureError} {
-		server, unaffected := startWithFaults(t, devstore.Faults{Outages: map[string]devstore.Failure{"victim": failure}})
-		victim, err := devcluster.OpenStore(t.Context(), server.Endpoint(), devcluster.StoreURL, "victim")
+		server, unaffected := startWithFaults(t, devstore.Faults{Outages: map[string]devstore.Failure{"affected": failure}})
+		affected, err := devcluster.OpenStore(t.Context(), server.Endpoint(), devcluster.StoreURL, "affected")
 		require.NoError(t, err)
-		require.Error(t, runUntilCounted(t, server, func(ctx context.Context) error { return victim.Create(ctx, "key", nil) }))
+		require.Error(t, runUntilCounted(t, server, func(ctx context.Context) error { return affected.Create(ctx, "key", nil) }))
 		require.NoError(t, unaffected.Create(t.Context(), "key", nil))
 
 		require.NoError(t, server.SetFaults(devstore.Faults{Outages: map[string]devstore.Failure{devstore.AllClients: failure}}))
 		require.Error(t, runUntilCounted(t, server, func(ctx context.Context) error { return unaffected.Delete(ctx, "key") }))
 		require.NoError(t, server.SetFaults(devstore.Faults{}))
-		require.ErrorIs(t, victim.Create(t.Context(), "key", nil), objectstore.ErrExists)
+		require.ErrorIs(t, affected.Create(t.Context(), "key", nil), objectstore.ErrExists)
 	}
 }
 

@@ -36,7 +36,7 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		default:
 			handler = r.wrapShortCall(handler)
 		}
-		wrapped.Methods[index].Handler = measureUnary(handler, r.listener.metrics.forUnary(description.ServiceName, method.MethodName))
+		wrapped.Methods[index].Handler = measureUnary(handler, r.listener.metrics.resolveUnary(description.ServiceName, method.MethodName))
 	}
 	for index, stream := range wrapped.Streams {
 		handler, run := stream.Handler, r.runLongCall
@@ -46,7 +46,7 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		case pb.Watch_Watch_FullMethodName:
 			handler = r.guardWatch(handler)
 		}
-		wrapped.Streams[index].Handler = wrapStream(handler, run, r.listener.metrics.forStream(description.ServiceName, stream))
+		wrapped.Streams[index].Handler = wrapStream(handler, run, r.listener.metrics.resolveStream(description.ServiceName, stream))
 	}
 	r.grpc.RegisterService(&wrapped, service)
 	r.gateway.RegisterService(&wrapped, service)

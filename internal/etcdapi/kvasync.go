@@ -20,7 +20,7 @@ func (s *Server) registerAsyncMethods() {
 	for name, start := range map[string]func(asyncCall) error{
 		"Range": startRangeCall, "Put": startPutCall, "DeleteRange": startDeleteRangeCall, "Txn": startTxnCall,
 	} {
-		s.grpc.RegisterAsync("/"+service+"/"+name, s.newAsyncHandler(s.listener.metrics.forUnary(service, name), start))
+		s.grpc.RegisterAsync("/"+service+"/"+name, s.newAsyncHandler(s.listener.metrics.resolveUnary(service, name), start))
 	}
 }
 

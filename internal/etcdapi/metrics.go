@@ -36,20 +36,20 @@ type methodMetrics struct {
 	duration  prometheus.Observer // nil for a stream
 }
 
-func (m *metrics) forUnary(service, method string) *methodMetrics {
-	metrics := m.forMethod("unary", service, method)
+func (m *metrics) resolveUnary(service, method string) *methodMetrics {
+	metrics := m.resolveMethod("unary", service, method)
 	metrics.duration = m.duration.WithLabelValues("unary", service, method)
 	return metrics
 }
 
-func (m *metrics) forStream(service string, stream grpc.StreamDesc) *methodMetrics {
+func (m *metrics) resolveStream(service string, stream grpc.StreamDesc) *methodMetrics {
 	if stream.ClientStreams {
-		return m.forMethod("bidi_stream", service, stream.StreamName)
+		return m.resolveMethod("bidi_stream", service, stream.StreamName)
 	}
-	return m.forMethod("server_stream", service, stream.StreamName)
+	return m.resolveMethod("server_stream", service, stream.StreamName)
 }
 
-func (m *metrics) forMethod(callType, service, method string) *methodMetrics {
+func (m *metrics) resolveMethod(callType, service, method string) *methodMetrics {
 	handled := m.handled.MustCurryWith(prometheus.Labels{"grpc_type": callType, "grpc_service": service, "grpc_method": method})
 	return &methodMetrics{handled: handled, succeeded: handled.WithLabelValues(codes.OK.String())}
 }

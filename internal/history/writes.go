@@ -66,7 +66,7 @@ func checkAtomicity(r *resolution, report reportFunc) {
 }
 
 // checkConflicts requires that a swap wins exactly if its key had the expected
-// revision. Its own write replaces that revision, so every rival loses.
+// revision. Its own write replaces that revision, so every conflicting one fails.
 func checkConflicts(r *resolution, report reportFunc) {
 	for _, swap := range r.requests {
 		if swap.Kind != CompareAndSwap || swap.Outcome != Succeeded {

@@ -18,17 +18,17 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// minStallLimit is the longest gap between polls that counts as serving time.
 	minStallLimit = time.Second
-	// probeLead is how long before a deadline each poll passes a barrier.
+	// probeWindow is how long before a deadline each poll passes a barrier.
 	// IsStoreReachable notices an outage too late for a short TTL.
-	probeLead      = 3 * time.Second
+	probeWindow    = 3 * time.Second
 	requestTimeout = 5 * time.Second
 	// rankDelay lets a member see the proposal of the member before it commit.
 	rankDelay = 400 * time.Millisecond
 	maxRank   = 4
 	// maxExpiriesPerCommand bounds how long one command delays other writes.
 	maxExpiriesPerCommand = 2000
-	// responseAllowance is the part of expiryMargin that a proposal may use up.
-	responseAllowance = 400 * time.Millisecond
+	// responseMargin is the part of expiryMargin that a proposal may use up.
+	responseMargin = 400 * time.Millisecond
 )
 
 // Config connects an Expirer to its member.
@@ -95,7 +95,7 @@ func (e *Expirer) GetRemainingTTL(id int64) (seconds int64, found bool) {
 // have started it up to elapsed earlier. A result below 1 means that nothing can
 // be promised, and the caller should renew again; a ttl of 0 stays 0.
 func AdjustTTL(ttl int64, elapsed time.Duration) int64 {
-	lostSeconds := math.Ceil(max(elapsed-responseAllowance, 0).Seconds())
+	lostSeconds := math.Ceil(max(elapsed-responseMargin, 0).Seconds())
 	return max(ttl-int64(lostSeconds), 0)
 }
 
@@ -141,7 +141,7 @@ const (
 
 func (e *Expirer) probeStore(ctx context.Context) storeStatus {
 	e.mutex.Lock()
-	isNearDeadline := e.timers.earliestDeadline-e.timers.now <= probeLead
+	isNearDeadline := e.timers.earliestDeadline-e.timers.now <= probeWindow
 	e.mutex.Unlock()
 	switch {
 	case !e.config.IsStoreReachable():

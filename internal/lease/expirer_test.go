@@ -235,7 +235,7 @@ func TestLeasesExpireOnASlowStore(t *testing.T) {
 
 func TestAdjustTTL(t *testing.T) {
 	for elapsed, expected := range map[time.Duration]int64{
-		0: 10, responseAllowance: 10, responseAllowance + 1: 9, 3 * time.Second: 7, time.Minute: 0,
+		0: 10, responseMargin: 10, responseMargin + 1: 9, 3 * time.Second: 7, time.Minute: 0,
 	} {
 		assert.Equal(t, expected, AdjustTTL(10, elapsed), elapsed)
 	}

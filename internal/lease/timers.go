@@ -78,11 +78,11 @@ func (s *timerSet) update(changes state.LeaseChanges) {
 			t.renewedAt = s.now
 		}
 		t.Lease = change.Lease
-		s.lowerBounds(t)
+		s.updateLowerBounds(t)
 	}
 }
 
-func (s *timerSet) lowerBounds(t *timer) {
+func (s *timerSet) updateLowerBounds(t *timer) {
 	s.earliestDeadline = min(s.earliestDeadline, s.getDeadline(t))
 	// A shorter lease gains nothing from ticks: a new member gives it a full TTL.
 	if t.getTTL() > maxGracePeriod {
@@ -112,7 +112,7 @@ func (s *timerSet) findExpired(delay time.Duration) []int64 {
 	s.earliestDeadline, s.tickInterval = never, never
 	var expired []int64
 	for id, t := range s.timers {
-		s.lowerBounds(t)
+		s.updateLowerBounds(t)
 		if s.getDeadline(t) <= s.now-delay {
 			expired = append(expired, id)
 		}

@@ -178,7 +178,7 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 
-	// The idle timeout alone would let an unauthenticated client trickle bytes forever.
+	// The idle timeout alone would let an unauthenticated client send single bytes forever.
 	handshakeTimer := time.AfterFunc(2*t.config.IdleTimeout, cancel)
 	stream, dialer, err := t.handshaker.acceptStream(idleTimeoutConn{socket, t.config.IdleTimeout})
 	handshakeTimer.Stop()

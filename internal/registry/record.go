@@ -1,5 +1,5 @@
 // Package registry keeps one record for each member in the bucket. Records
-// serve discovery, status and the collector's holdback; no promise depends on them.
+// serve discovery, status and the collector's floor; no promise depends on them.
 package registry
 
 import (

@@ -26,9 +26,9 @@ const (
 	retiredPrefix = "retired/"
 	// pinTimeout is short, because the log waits once it reaches the segment.
 	pinTimeout = time.Second
-	// latePutHorizon is how long the key of a failed PUT is deleted again with
+	// maxLatePutDelay is how long the key of a failed PUT is deleted again with
 	// each release. A PUT that is later still costs one segment of tombstones.
-	latePutHorizon = 10 * time.Minute
+	maxLatePutDelay = 10 * time.Minute
 )
 
 func formatRetiredKey(segment uint64) string { return fmt.Sprintf("%s%020d", retiredPrefix, segment) }
@@ -175,7 +175,7 @@ func (p *Pins) deleteReleased(ctx context.Context) error {
 	p.mutex.Lock()
 	p.releasedKeys, p.repeatedKeys = p.releasedKeys[releasedCount:], nil
 	for _, key := range keys {
-		if failureTime, hasFailed := p.failureTimes[key]; hasFailed && p.config.Scheduler.Now()-failureTime < latePutHorizon {
+		if failureTime, hasFailed := p.failureTimes[key]; hasFailed && p.config.Scheduler.Now()-failureTime < maxLatePutDelay {
 			p.repeatedKeys = append(p.repeatedKeys, key)
 		} else {
 			delete(p.failureTimes, key)

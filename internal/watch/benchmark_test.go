@@ -34,17 +34,17 @@ func newMixedRequest(index int) *pb.WatchCreateRequest {
 	return &pb.WatchCreateRequest{Key: []byte(prefix + "/"), RangeEnd: []byte(prefix + "0")}
 }
 
-// fleet is a set of streams that encode their responses and discard them.
-type fleet struct {
+// streamGroup is a set of streams that encode their responses and discard them.
+type streamGroup struct {
 	requests []chan *pb.WatchRequest
 	progress sync.WaitGroup
 	close    func()
 }
 
-func startFleet(hub *Hub, streamCount, watcherCount int, newRequest func(index int) *pb.WatchCreateRequest) *fleet {
+func startStreamGroup(hub *Hub, streamCount, watcherCount int, newRequest func(index int) *pb.WatchCreateRequest) *streamGroup {
 	ctx, cancel := context.WithCancel(context.Background())
 	var servers, creators sync.WaitGroup
-	f := &fleet{close: func() { cancel(); servers.Wait() }}
+	f := &streamGroup{close: func() { cancel(); servers.Wait() }}
 	send := func(response *Response) error {
 		response.Encode(&pb.ResponseHeader{Revision: response.Revision})
 		if response.watchID == invalidWatchID {
@@ -67,7 +67,7 @@ func startFleet(hub *Hub, streamCount, watcherCount int, newRequest func(index i
 	return f
 }
 
-func (f *fleet) waitForDelivery() {
+func (f *streamGroup) waitForDelivery() {
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
 	f.progress.Add(len(f.requests))
 	for _, requests := range f.requests {
@@ -101,7 +101,7 @@ func BenchmarkFanOut(b *testing.B) {
 	} {
 		b.Run(load.name, func(b *testing.B) {
 			f := newFixture(b, Options{})
-			clients := startFleet(f.hub, load.streamCount, load.watcherCount, load.newRequest)
+			clients := startStreamGroup(f.hub, load.streamCount, load.watcherCount, load.newRequest)
 			defer clients.close()
 			for b.Loop() {
 				b.StopTimer()
@@ -125,7 +125,7 @@ func BenchmarkResume(b *testing.B) {
 	for _, revisionCount := range []int64{30_000, 250_000} {
 		b.Run(fmt.Sprintf("%d_revisions_behind", revisionCount), func(b *testing.B) {
 			for b.Loop() {
-				startFleet(f.hub, 290, 18_000, func(index int) *pb.WatchCreateRequest {
+				startStreamGroup(f.hub, 290, 18_000, func(index int) *pb.WatchCreateRequest {
 					request := newMixedRequest(index)
 					request.StartRevision = f.store.Revision() - revisionCount
 					return request
@@ -146,7 +146,7 @@ func BenchmarkWatcherMemory(b *testing.B) {
 	for b.Loop() {
 		f := newFixture(b, Options{})
 		before := measureHeap()
-		clients := startFleet(f.hub, 4000, watcherCount, newMixedRequest)
+		clients := startStreamGroup(f.hub, 4000, watcherCount, newMixedRequest)
 		b.ReportMetric((measureHeap()-before)/watcherCount, "B/watch")
 		clients.close()
 	}

@@ -2,7 +2,7 @@ package watch
 
 import "time"
 
-// progressState tracks the progress responses that a stream owes. Progress at revision R promises
+// progressState tracks the progress responses that are due on a stream. Progress at revision R promises
 // that every event through R was sent, and clients resume at R+1, so no later event may precede it
 // either. Both hold at the end of a round of delivery, which is the only time that it is sent.
 type progressState struct {

@@ -59,7 +59,7 @@ func (s *segment) findRevision(revision int64) int {
 func (s *segment) collect(keys keyRange, c *collector) bool {
 	begin, end := s.findRevision(c.span.first), s.findRevision(c.span.last+1)
 	if end-begin > maxScanEvents {
-		// Sorting the matches back into revision order pays only if they are sparse.
+		// Sorting the matches back into revision order is faster only if they are sparse.
 		if matches := s.findKeys(keys); len(matches) < (end-begin)/4 {
 			c.indexes = append(c.indexes[:0], matches...)
 			slices.Sort(c.indexes)

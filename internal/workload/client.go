@@ -23,13 +23,13 @@ const (
 	requestIDHeader = "tailrace-request-id"
 )
 
-// client is one connection with its leases and watches. It uses its home
+// client is one connection with its leases and watches. It uses its primary
 // endpoint whenever that is up.
 type client struct {
-	run    *run
-	index  int
-	home   *endpoint
-	cohort *cohort
+	run     *run
+	index   int
+	primary *endpoint
+	cohort  *cohort
 
 	session   atomic.Pointer[session] // nil while disconnected
 	reconnect chan struct{}           // nil unless the client takes part in the mass reconnect
@@ -45,7 +45,7 @@ type client struct {
 type session struct {
 	connection *grpc.ClientConn
 	endpoint   *endpoint
-	evacuation <-chan struct{}
+	failover   <-chan struct{}
 	// staleRevision is the highest revision of a stale read on this connection.
 	staleRevision watermark
 }
@@ -57,7 +57,7 @@ func (c *client) connect(ctx context.Context) *session {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		endpoints := c.run.endpoints
 		sequence := c.index/len(endpoints) + attempt
-		preferred := c.home
+		preferred := c.primary
 		if attempt > 0 {
 			preferred = endpoints[sequence%len(endpoints)]
 		}
@@ -71,12 +71,12 @@ func (c *client) connect(ctx context.Context) *session {
 
 // openSession returns nil if e does not accept a connection.
 func (c *client) openSession(ctx context.Context, e *endpoint) *session {
-	evacuation := *e.evacuation.Load()
+	failover := *e.failover.Load()
 	connection, err := dialEndpoint(ctx, e.address, c.run.config.HangTimeout)
 	if err != nil {
 		return nil
 	}
-	return &session{connection: connection, endpoint: e, evacuation: evacuation}
+	return &session{connection: connection, endpoint: e, failover: failover}
 }
 
 // maintainSession keeps the client connected until ctx is done, starting with current.
@@ -98,7 +98,7 @@ func (c *client) maintainSession(ctx context.Context, current *session) {
 }
 
 // serveSession runs the streams of current until it ends, and closes it. It
-// returns the next session if the client moved back to its home endpoint.
+// returns the next session if the client moved back to its primary endpoint.
 func (c *client) serveSession(ctx context.Context, current *session, onResumed func()) (next *session) {
 	streamContext, cancel := context.WithCancel(ctx)
 	var streams sync.WaitGroup
@@ -143,19 +143,19 @@ func (c *client) serveSession(ctx context.Context, current *session, onResumed f
 func (c *client) waitForSessionEnd(ctx context.Context, current *session) (next *session) {
 	for next == nil {
 		var rebalance <-chan time.Time
-		if current.endpoint != c.home {
+		if current.endpoint != c.primary {
 			rebalance = time.After(rebalanceWindow/2 + rand.N(rebalanceWindow))
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-current.evacuation:
+		case <-current.failover:
 			return nil
 		case <-c.reconnect:
 			return nil
 		case <-rebalance:
-			if !c.home.isDown.Load() {
-				next = c.openSession(ctx, c.home)
+			if !c.primary.isDown.Load() {
+				next = c.openSession(ctx, c.primary)
 			}
 		}
 	}

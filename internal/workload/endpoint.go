@@ -26,8 +26,8 @@ type endpoint struct {
 	address string
 	control *grpc.ClientConn
 	isDown  atomic.Bool
-	// evacuation is closed, and replaced, to move every client off this endpoint.
-	evacuation atomic.Pointer[chan struct{}]
+	// failover is closed, and replaced, to move every client off this endpoint.
+	failover atomic.Pointer[chan struct{}]
 }
 
 func newConnection(address string) (*grpc.ClientConn, error) {
@@ -67,7 +67,7 @@ func newEndpoint(address string) (*endpoint, error) {
 		return nil, fmt.Errorf("endpoint %q: %w", address, err)
 	}
 	e := &endpoint{address: address, control: control}
-	e.evacuation.Store(new(make(chan struct{})))
+	e.failover.Store(new(make(chan struct{})))
 	return e, nil
 }
 
@@ -79,8 +79,8 @@ func (e *endpoint) probe(ctx context.Context, timeout time.Duration) error {
 	return err
 }
 
-// monitorEndpoint evacuates an endpoint that fails a probe before and after
-// another endpoint answers one, so a stall of the whole cluster moves nobody.
+// monitorEndpoint moves the clients of an endpoint that fails a probe before and
+// after another endpoint answers one, so a stall of the whole cluster moves none.
 func (r *run) monitorEndpoint(ctx context.Context, e *endpoint) {
 	isAnswering := func(e *endpoint) bool {
 		err := e.probe(ctx, r.config.HangTimeout/2)
@@ -91,7 +91,7 @@ func (r *run) monitorEndpoint(ctx context.Context, e *endpoint) {
 			continue
 		}
 		if other := r.chooseEndpoint(e, sequence); other != e && isAnswering(other) && !isAnswering(e) {
-			close(*e.evacuation.Swap(new(make(chan struct{}))))
+			close(*e.failover.Swap(new(make(chan struct{}))))
 		}
 	}
 }

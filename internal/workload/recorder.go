@@ -39,7 +39,7 @@ type clock struct {
 
 func (c *clock) getTime() time.Duration { return time.Since(c.origin) }
 
-// cohort records the operations of clients that share a home endpoint and
+// cohort records the operations of clients that share a primary endpoint and
 // therefore its failures.
 type cohort struct {
 	name            string

@@ -34,7 +34,7 @@ type Shard struct {
 	HashCheck        string        `json:"hash_check,omitempty"`
 }
 
-// Cohort holds the series, by class, of the clients with one home endpoint.
+// Cohort holds the series, by class, of the clients with one primary endpoint.
 type Cohort struct {
 	Name            string            `json:"name"`
 	DisconnectCount uint64            `json:"disconnect_count"`

@@ -145,9 +145,9 @@ func (r *run) createClients() {
 	cohorts := map[string]*cohort{}
 	clientCount, leaseCount := config.getShardPortion(config.ClientCount), config.getShardPortion(config.LeaseCount)
 	for index := range clientCount {
-		c := &client{run: r, index: index, home: r.endpoints[(index+config.ShardIndex)%len(r.endpoints)]}
+		c := &client{run: r, index: index, primary: r.endpoints[(index+config.ShardIndex)%len(r.endpoints)]}
 		c.leases = make([]lease, (leaseCount+clientCount-1-index)/clientCount)
-		name := c.home.address
+		name := c.primary.address
 		if config.ReconnectAt > 0 && float64(index) < config.ReconnectShare*float64(clientCount) {
 			c.reconnect = make(chan struct{}, 1)
 			name += " reconnecting"

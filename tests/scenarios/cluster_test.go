@@ -27,7 +27,7 @@ func TestStatusReportsEtcdVersion(t *testing.T) {
 	require.Regexp(t, `^3\.7\.\d+$`, response.Version)
 }
 
-// Reaching the quota blocks writes. Deletes must continue, since they are the remedy.
+// Reaching the quota blocks writes. Deletes must continue, since they free space.
 func TestNoSpaceAlarmBlocksOnlyGrowth(t *testing.T) {
 	ctx := startTest(t)
 	client := testcluster.Start(t, testcluster.Options{MemberCount: 2}).NewClient()

@@ -97,12 +97,12 @@ class APITest(unittest.TestCase):
 
     def test_lock_excludes_clients_of_other_members(self):
         # With a timeout above 0, the client's retry fails on the API of Debian's tenacity.
-        rival = self.second.lock("test")
+        contender = self.second.lock("test")
         with self.first.lock("test") as lock:
             self.assertTrue(lock.is_acquired())
-            self.assertFalse(rival.acquire(timeout=0))
-        self.assertTrue(rival.acquire(timeout=0))
-        self.assertTrue(rival.release())
+            self.assertFalse(contender.acquire(timeout=0))
+        self.assertTrue(contender.acquire(timeout=0))
+        self.assertTrue(contender.release())
 
     def test_status_names_listed_member_as_leader(self):
         members = list(self.first.members)
