@@ -5,7 +5,6 @@ package testcluster
 
 import (
 	"cmp"
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/command"
@@ -154,15 +152,7 @@ func (c *Cluster) Endpoints() []string {
 // NewClient returns a client of all members that is closed when the test ends.
 func (c *Cluster) NewClient() *clientv3.Client {
 	c.t.Helper()
-	return c.newClient(c.Endpoints())
-}
-
-func (c *Cluster) newClient(endpoints []string) *clientv3.Client {
-	c.t.Helper()
-	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop(), Context: context.Background()})
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = client.Close() }) // The test may have closed it.
-	return client
+	return NewClient(c.t, clientv3.Config{Endpoints: c.Endpoints()})
 }
 
 // CutFromStore makes every store request of members fail; with no member

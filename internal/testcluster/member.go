@@ -35,7 +35,7 @@ func (m *Member) Endpoint() string { return "http://" + m.Address }
 // NewClient returns a client of this member alone that is closed when the test ends.
 func (m *Member) NewClient() *clientv3.Client {
 	m.cluster.t.Helper()
-	return m.cluster.newClient([]string{m.Endpoint()})
+	return NewClient(m.cluster.t, clientv3.Config{Endpoints: []string{m.Endpoint()}})
 }
 
 // Start starts the process and does not wait for it.

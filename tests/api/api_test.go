@@ -13,7 +13,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/metadata"
 
@@ -34,14 +33,6 @@ func startCluster(t *testing.T, options testcluster.Options) (context.Context, *
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx, cluster
-}
-
-func newClient(t *testing.T, config clientv3.Config) *clientv3.Client {
-	config.Logger = zap.NewNop()
-	etcd, err := clientv3.New(config)
-	require.NoError(t, err)
-	t.Cleanup(func() { etcd.Close() })
-	return etcd
 }
 
 // putDuringFaults puts one key from several goroutines while each fault runs. It
@@ -108,7 +99,7 @@ func TestRollingRestartLosesNoRequestOfUnmodifiedClient(t *testing.T) {
 
 func TestExtensionsApplyEachWriteOnceDuringFailures(t *testing.T) {
 	ctx, cluster := startCluster(t, testcluster.Options{MemberCount: 3, Faults: testcluster.NewReferenceFaults(t)})
-	etcd := newClient(t, clientv3.Config{Endpoints: cluster.Endpoints(), DialOptions: client.DialOptions(client.Options{})})
+	etcd := testcluster.NewClient(t, clientv3.Config{Endpoints: cluster.Endpoints(), DialOptions: client.DialOptions(client.Options{})})
 	putDuringFaults(ctx, t, etcd, cluster.Members[0].Pause, cluster.Members[1].Kill, cluster.Members[0].Resume)
 }
 

@@ -1,8 +1,6 @@
 package cluster_test
 
 import (
-	"context"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,15 +9,11 @@ import (
 	"github.com/nilvane/tailrace/internal/devcluster"
 	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
-	"github.com/nilvane/tailrace/internal/testtool"
 )
 
 func runCommand(t *testing.T, environment []string, arguments ...string) (string, error) {
-	executable := testtool.BuildTailrace(t)
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, executable, arguments...)
-	command.Dir, command.Env = t.TempDir(), append(devcluster.BuildEnvironment(devcluster.AccessKey), environment...)
+	command := testcluster.NewCommand(t, testTimeout, arguments...)
+	command.Env = append(command.Env, environment...)
 	output, err := command.CombinedOutput()
 	return string(output), err
 }

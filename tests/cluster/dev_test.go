@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
 	"github.com/nilvane/tailrace/internal/testtool"
 )
@@ -65,8 +65,7 @@ func (d devCommand) runOperation(t *testing.T, process *devcluster.Process, oper
 	require.Eventually(t, func() bool {
 		return strings.Contains(devcluster.ReadLogTail(d.spec.LogPath), "Endpoints: "+d.clientAddress)
 	}, testTimeout, pollInterval)
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{d.clientAddress}, Logger: zap.NewNop()})
-	require.NoError(t, err)
+	client := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{d.clientAddress}})
 	defer client.Close()
 	response, err := client.Do(ctx, operation)
 	require.NoError(t, err)

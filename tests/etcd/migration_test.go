@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,40 +13,28 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"google.golang.org/protobuf/testing/protocmp"
 
 	"github.com/nilvane/tailrace/internal/devcluster"
 	"github.com/nilvane/tailrace/internal/etcdsnapshot"
 	"github.com/nilvane/tailrace/internal/migrate"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
-	"github.com/nilvane/tailrace/internal/testtool"
 )
-
-func requireValue[T any](value T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
-		t.Helper()
-		require.NoError(t, err)
-		return value
-	}
-}
 
 // connectAs returns a client whose password is the user's name.
 func connectAs(t *testing.T, user, endpoint string) *clientv3.Client {
-	client := requireValue(clientv3.New(clientv3.Config{Endpoints: []string{endpoint}, Username: user, Password: user, Logger: zap.NewNop()}))(t)
-	t.Cleanup(func() { client.Close() })
-	return client
+	return testcluster.NewClient(t, clientv3.Config{Endpoints: []string{endpoint}, Username: user, Password: user})
 }
 
 // loadCluster runs `import` or `restore` into a new store and returns the endpoint of a member on it.
 func loadCluster(t *testing.T, arguments ...string) string {
 	store := teststore.Start(t, teststore.Devstore)
-	command := exec.CommandContext(t.Context(), testtool.BuildTailrace(t), append(arguments, "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint)...)
-	command.Dir, command.Env = t.TempDir(), devcluster.BuildEnvironment(devcluster.AccessKey)
+	command := testcluster.NewCommand(t, 2*requestTimeout, append(arguments, "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint)...)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.Empty(t, requireValue(os.ReadDir(command.Dir))(t), "temporary files remain")
+	require.Empty(t, testassert.RequireOK(os.ReadDir(command.Dir))(t), "temporary files remain")
 	return testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store}).Endpoints()[0]
 }
 
@@ -56,9 +43,9 @@ func loadCluster(t *testing.T, arguments ...string) string {
 func fillEtcd(t *testing.T, client *clientv3.Client) {
 	ctx := t.Context()
 	for index := range 3 {
-		lease := requireValue(client.Grant(ctx, int64(1000+index)))(t).ID
+		lease := testassert.RequireOK(client.Grant(ctx, int64(1000+index)))(t).ID
 		for key := range index {
-			requireValue(client.Put(ctx, fmt.Sprintf("leased/%d/%d", index, key), "", clientv3.WithLease(lease)))(t)
+			testassert.RequireOK(client.Put(ctx, fmt.Sprintf("leased/%d/%d", index, key), "", clientv3.WithLease(lease)))(t)
 		}
 	}
 	for round := range 20 {
@@ -66,37 +53,37 @@ func fillEtcd(t *testing.T, client *clientv3.Client) {
 		for index := range 100 {
 			puts = append(puts, clientv3.OpPut(fmt.Sprintf("app/\x00%03d", (round*60+index)%1000), strings.Repeat(fmt.Sprint(round, index), 30*index)))
 		}
-		requireValue(client.Txn(ctx).Then(puts...).Commit())(t)
-		requireValue(client.Delete(ctx, fmt.Sprintf("app/\x00%02d", round), clientv3.WithPrefix()))(t)
+		testassert.RequireOK(client.Txn(ctx).Then(puts...).Commit())(t)
+		testassert.RequireOK(client.Delete(ctx, fmt.Sprintf("app/\x00%02d", round), clientv3.WithPrefix()))(t)
 	}
-	deletion := requireValue(client.Delete(ctx, "app/\x00999"))(t)
-	requireValue(client.Compact(ctx, deletion.Header.Revision, clientv3.WithCompactPhysical()))(t)
+	deletion := testassert.RequireOK(client.Delete(ctx, "app/\x00999"))(t)
+	testassert.RequireOK(client.Compact(ctx, deletion.Header.Revision, clientv3.WithCompactPhysical()))(t)
 	for _, name := range []string{"root", "app"} {
-		requireValue(client.UserAdd(ctx, name, name))(t)
-		requireValue(client.RoleAdd(ctx, name))(t)
-		requireValue(client.UserGrantRole(ctx, name, name))(t)
+		testassert.RequireOK(client.UserAdd(ctx, name, name))(t)
+		testassert.RequireOK(client.RoleAdd(ctx, name))(t)
+		testassert.RequireOK(client.UserGrantRole(ctx, name, name))(t)
 	}
-	requireValue(client.UserAddWithOptions(ctx, "certificate", "", &clientv3.UserAddOptions{NoPassword: true}))(t)
-	requireValue(client.RoleGrantPermission(ctx, "app", "app/", "app0", clientv3.PermissionType(clientv3.PermRead)))(t)
-	requireValue(client.RoleGrantPermission(ctx, "app", "a", "", clientv3.PermissionType(clientv3.PermWrite)))(t)
-	requireValue(client.AuthEnable(ctx))(t)
+	testassert.RequireOK(client.UserAddWithOptions(ctx, "certificate", "", &clientv3.UserAddOptions{NoPassword: true}))(t)
+	testassert.RequireOK(client.RoleGrantPermission(ctx, "app", "app/", "app0", clientv3.PermissionType(clientv3.PermRead)))(t)
+	testassert.RequireOK(client.RoleGrantPermission(ctx, "app", "a", "", clientv3.PermissionType(clientv3.PermWrite)))(t)
+	testassert.RequireOK(client.AuthEnable(ctx))(t)
 }
 
 // describeContents returns what a migration keeps, as the API shows it, and the revision.
 func describeContents(t *testing.T, endpoint string) (contents map[string]any, revision int64) {
 	ctx, root := t.Context(), connectAs(t, "root", endpoint)
-	keys := requireValue(root.Get(ctx, "\x00", clientv3.WithFromKey()))(t)
-	contents = map[string]any{"keys": keys.Kvs, "auth revision": requireValue(root.AuthStatus(ctx))(t).AuthRevision}
-	for _, lease := range requireValue(root.Leases(ctx))(t).Leases {
-		details := requireValue(root.TimeToLive(ctx, lease.ID, clientv3.WithAttachedKeys()))(t)
+	keys := testassert.RequireOK(root.Get(ctx, "\x00", clientv3.WithFromKey()))(t)
+	contents = map[string]any{"keys": keys.Kvs, "auth revision": testassert.RequireOK(root.AuthStatus(ctx))(t).AuthRevision}
+	for _, lease := range testassert.RequireOK(root.Leases(ctx))(t).Leases {
+		details := testassert.RequireOK(root.TimeToLive(ctx, lease.ID, clientv3.WithAttachedKeys()))(t)
 		contents[fmt.Sprint("lease ", lease.ID)] = []any{details.GrantedTTL, len(details.Keys)}
 	}
-	for _, user := range requireValue(root.UserList(ctx))(t).Users {
-		contents["user "+user] = requireValue(root.UserGet(ctx, user))(t).Roles
+	for _, user := range testassert.RequireOK(root.UserList(ctx))(t).Users {
+		contents["user "+user] = testassert.RequireOK(root.UserGet(ctx, user))(t).Roles
 	}
-	contents["role app"] = requireValue(root.RoleGet(ctx, "app"))(t).Perm
+	contents["role app"] = testassert.RequireOK(root.RoleGet(ctx, "app"))(t).Perm
 	app := connectAs(t, "app", endpoint)
-	contents["readable count"] = requireValue(app.Get(ctx, "app/", clientv3.WithPrefix(), clientv3.WithLimit(1)))(t).Count
+	contents["readable count"] = testassert.RequireOK(app.Get(ctx, "app/", clientv3.WithPrefix(), clientv3.WithLimit(1)))(t).Count
 	_, err := app.Put(ctx, "app/key", "")
 	require.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
 	return contents, keys.Header.Revision
@@ -127,7 +114,7 @@ func TestImportAndBackupKeepWhatEtcdHeld(t *testing.T) {
 
 	// A watcher that had seen all of etcd's changes resumes without a gap.
 	root := connectAs(t, "root", imported)
-	revision := requireValue(root.Put(t.Context(), "new", ""))(t).Header.Revision
+	revision := testassert.RequireOK(root.Put(t.Context(), "new", ""))(t).Header.Revision
 	response := <-root.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(sourceRevision+1))
 	require.Len(t, response.Events, 1)
 	assert.Equal(t, revision, response.Events[0].Kv.ModRevision)
@@ -136,15 +123,15 @@ func TestImportAndBackupKeepWhatEtcdHeld(t *testing.T) {
 func TestImportNoticesChangesInEtcd(t *testing.T) {
 	ctx := t.Context()
 	etcd := migrate.Etcd{Client: connectAs(t, "", startEtcd(t)), Logger: slog.New(slog.DiscardHandler)}
-	revision := requireValue(etcd.Client.Put(ctx, "key", "first"))(t).Header.Revision
+	revision := testassert.RequireOK(etcd.Client.Put(ctx, "key", "first"))(t).Header.Revision
 	path := filepath.Join(t.TempDir(), "snapshot")
 	require.NoError(t, etcd.SaveSnapshot(ctx, path))
-	snapshot := requireValue(etcdsnapshot.Open(path))(t)
+	snapshot := testassert.RequireOK(etcdsnapshot.Open(path))(t)
 	defer snapshot.Close()
 	require.NoError(t, etcd.CheckRevision(ctx, revision))
 
 	for _, key := range []string{"key", "later key"} {
-		laterRevision := requireValue(etcd.Client.Put(ctx, key, "second"))(t).Header.Revision
+		laterRevision := testassert.RequireOK(etcd.Client.Put(ctx, key, "second"))(t).Header.Revision
 		assert.ErrorContains(t, etcd.CompareKeys(ctx, snapshot, laterRevision), "differs from its source")
 	}
 	assert.ErrorIs(t, etcd.CheckRevision(ctx, revision), migrate.ErrSourceChanged)

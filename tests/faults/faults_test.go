@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 )
 
@@ -76,7 +77,7 @@ var truncationFaults = []fault{
 		// Only the store can tell the member what it has missed.
 		f.runWhilePaused(others, func() {
 			target.Resume()
-			f.waitUntil(target.Name+" restores", func() bool { return f.countRestores(target) > restoreCount })
+			testassert.WaitUntil(f.t, target.Name+" restores", func() bool { return f.countRestores(target) > restoreCount })
 			f.waitForWrites(target)
 		})
 	}},
@@ -163,7 +164,7 @@ func TestEachFault(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, 4, 250, 16)
 			defer f.checkHistory()
-			f.waitUntil("the workload has run", func() bool { return f.recorder.highestRevision.Load() > 200 })
+			testassert.WaitUntil(f.t, "the workload has run", func() bool { return f.recorder.highestRevision.Load() > 200 })
 			for _, fault := range faults {
 				f.runFault(fault)
 			}

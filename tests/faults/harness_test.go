@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/history"
 	"github.com/nilvane/tailrace/internal/latency"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 )
 
@@ -109,13 +110,6 @@ func (f *fixture) countRestores(members ...*testcluster.Member) (count int) {
 	return count
 }
 
-func (f *fixture) waitUntil(description string, condition func() bool) {
-	f.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(retryInterval) {
-		require.True(f.t, time.Now().Before(deadline), "timed out waiting until %s", description)
-	}
-}
-
 // waitForWrites waits until each of members has acknowledged new writes.
 func (f *fixture) waitForWrites(members ...*testcluster.Member) {
 	f.t.Helper()
@@ -124,7 +118,7 @@ func (f *fixture) waitForWrites(members ...*testcluster.Member) {
 		initialCounts[index] = f.recorder.CountWrites(member.Endpoint())
 	}
 	for index, member := range members {
-		f.waitUntil(member.Name+" acknowledges writes", func() bool {
+		testassert.WaitUntil(f.t, member.Name+" acknowledges writes", func() bool {
 			return f.recorder.CountWrites(member.Endpoint()) >= initialCounts[index]+progressWriteCount
 		})
 	}
@@ -152,13 +146,13 @@ func (f *fixture) waitForTruncation() {
 	segment := f.getLastNumber("pins/") + 3
 	for tail := 0; tail < (segment+1)*int(f.segmentSize); {
 		previousTail := tail
-		f.waitUntil("the log grows", func() bool {
+		testassert.WaitUntil(f.t, "the log grows", func() bool {
 			tail = f.getLastNumber("log/")
 			return tail > previousTail
 		})
 		time.Sleep(retryInterval)
 	}
-	f.waitUntil("the log is truncated", func() bool { return f.getLastNumber("retired/") >= segment })
+	testassert.WaitUntil(f.t, "the log is truncated", func() bool { return f.getLastNumber("retired/") >= segment })
 }
 
 // startMembers starts members that are not running.

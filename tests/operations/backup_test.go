@@ -29,6 +29,7 @@ import (
 	"github.com/nilvane/tailrace/internal/migrate"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
 )
@@ -38,13 +39,13 @@ import (
 const goldenBackup = "testdata/version1.backup"
 
 func getAllKeys(t *testing.T, etcd *clientv3.Client) *clientv3.GetResponse {
-	return requireOK(etcd.Get(t.Context(), "\x00", clientv3.WithFromKey()))(t)
+	return testassert.RequireOK(etcd.Get(t.Context(), "\x00", clientv3.WithFromKey()))(t)
 }
 
 // restoreCluster restores path into a new store and starts members on it.
 func restoreCluster(t *testing.T, path string, options testcluster.Options, flags ...string) *testcluster.Cluster {
 	options.InitializedStore = teststore.Start(t, teststore.Devstore)
-	requireSuccess(t, options.InitializedStore, append([]string{"restore", requireOK(filepath.Abs(path))(t)}, flags...)...)
+	requireSuccess(t, options.InitializedStore, append([]string{"restore", testassert.RequireOK(filepath.Abs(path))(t)}, flags...)...)
 	return testcluster.Start(t, options)
 }
 
@@ -54,27 +55,27 @@ func TestRestoreKeepsContentsAndRaisesRevision(t *testing.T) {
 	source := testcluster.Start(t, testcluster.Options{MemberCount: 2})
 	readSettings(t, source, "--auto-compaction=false")
 	old := enableAuth(t, source.NewClient())
-	lease := requireOK(old.Grant(ctx, 600))(t).ID
+	lease := testassert.RequireOK(old.Grant(ctx, 600))(t).ID
 	for batch := range 10 {
 		var puts []clientv3.Op
 		for index := range 100 {
 			puts = append(puts, clientv3.OpPut(fmt.Sprintf("app/\x00\xff%d", batch*70+index), strings.Repeat(uuid.NewString(), index)))
 		}
-		requireOK(old.Txn(ctx).Then(puts...).Commit())(t)
+		testassert.RequireOK(old.Txn(ctx).Then(puts...).Commit())(t)
 	}
-	requireOK(old.Delete(ctx, "app/\x00\xff5", clientv3.WithPrefix()))(t)
-	requireOK(old.Put(ctx, "leased", "", clientv3.WithLease(lease)))(t)
+	testassert.RequireOK(old.Delete(ctx, "app/\x00\xff5", clientv3.WithPrefix()))(t)
+	testassert.RequireOK(old.Put(ctx, "leased", "", clientv3.WithLease(lease)))(t)
 	requestIDs := []string{"permanent", uuid.Must(uuid.NewV7()).String()}
 	for _, id := range requestIDs {
-		requireOK(old.Put(client.WithRequestID(ctx, id), "once", ""))(t)
+		testassert.RequireOK(old.Put(client.WithRequestID(ctx, id), "once", ""))(t)
 	}
-	token := requireOK(old.Authenticate(ctx, "root", rootPassword))(t).Token
+	token := testassert.RequireOK(old.Authenticate(ctx, "root", rootPassword))(t).Token
 	expected := getAllKeys(t, old)
 	path := saveBackup(t, old)
-	issuedRevision := requireOK(old.Put(ctx, "after the backup", ""))(t).Header.Revision
+	issuedRevision := testassert.RequireOK(old.Put(ctx, "after the backup", ""))(t).Header.Revision
 
 	restored := restoreCluster(t, path, testcluster.Options{MemberCount: 2}, "--quota", "1GB")
-	root := newClient(t, clientv3.Config{Endpoints: restored.Endpoints(), Username: "root", Password: rootPassword})
+	root := testcluster.NewClient(t, clientv3.Config{Endpoints: restored.Endpoints(), Username: "root", Password: rootPassword})
 	for _, id := range requestIDs {
 		_, err := root.Put(client.WithRequestID(ctx, id), "once", "")
 		assert.Regexp(t, "request was processed|an earlier attempt may have taken effect", err)
@@ -83,9 +84,9 @@ func TestRestoreKeepsContentsAndRaisesRevision(t *testing.T) {
 	require.Empty(t, cmp.Diff(expected.Kvs, actual.Kvs, protocmp.Transform()))
 	assert.Greater(t, actual.Header.Revision, issuedRevision)
 	for _, keyValue := range expected.Kvs[:200] { // Single reads pass through the caches.
-		assert.Equal(t, keyValue.Value, requireOK(root.Get(ctx, string(keyValue.Key)))(t).Kvs[0].Value)
+		assert.Equal(t, keyValue.Value, testassert.RequireOK(root.Get(ctx, string(keyValue.Key)))(t).Kvs[0].Value)
 	}
-	assert.Equal(t, expected.Count, requireOK(root.Get(ctx, "\x00", clientv3.WithFromKey(), clientv3.WithLimit(1)))(t).Count)
+	assert.Equal(t, expected.Count, testassert.RequireOK(root.Get(ctx, "\x00", clientv3.WithFromKey(), clientv3.WithLimit(1)))(t).Count)
 	_, err := root.Get(ctx, "leased", clientv3.WithRev(issuedRevision))
 	assert.ErrorIs(t, err, rpctypes.ErrCompacted)
 	assert.Equal(t, actual.Header.Revision, (<-root.Watch(ctx, "leased", clientv3.WithRev(issuedRevision+1))).CompactRevision)
@@ -93,30 +94,30 @@ func TestRestoreKeepsContentsAndRaisesRevision(t *testing.T) {
 	assert.False(t, settings.AutoCompaction)
 	assert.EqualValues(t, 1e9, settings.QuotaBytes)
 
-	app := newClient(t, clientv3.Config{Endpoints: restored.Endpoints(), Username: "app", Password: "app-password"})
+	app := testcluster.NewClient(t, clientv3.Config{Endpoints: restored.Endpoints(), Username: "app", Password: "app-password"})
 	_, err = app.Get(ctx, "leased")
 	assert.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
-	_, err = io.ReadAll(requireOK(app.Snapshot(ctx))(t))
+	_, err = io.ReadAll(testassert.RequireOK(app.Snapshot(ctx))(t))
 	assert.ErrorContains(t, err, "permission denied")
-	_, err = newClient(t, clientv3.Config{Endpoints: restored.Endpoints(), Token: token}).Get(ctx, "leased")
+	_, err = testcluster.NewClient(t, clientv3.Config{Endpoints: restored.Endpoints(), Token: token}).Get(ctx, "leased")
 	assert.ErrorContains(t, err, "invalid auth token")
 
 	events := root.Watch(ctx, "leased", clientv3.WithRev(actual.Header.Revision), clientv3.WithPrevKV())
-	requireOK(root.Revoke(ctx, lease))(t)
+	testassert.RequireOK(root.Revoke(ctx, lease))(t)
 	deletion := (<-events).Events[0]
 	assert.Equal(t, actual.Header.Revision+1, deletion.Kv.ModRevision)
 	assert.EqualValues(t, lease, deletion.PrevKv.Lease)
-	requireOK(root.Put(client.WithRequestID(ctx, uuid.Must(uuid.NewV7()).String()), "new", ""))(t)
+	testassert.RequireOK(root.Put(client.WithRequestID(ctx, uuid.Must(uuid.NewV7()).String()), "new", ""))(t)
 
 	second := restoreCluster(t, path, testcluster.Options{MemberCount: 1})
-	secondRoot := newClient(t, clientv3.Config{Endpoints: second.Endpoints(), Username: "root", Password: rootPassword})
+	secondRoot := testcluster.NewClient(t, clientv3.Config{Endpoints: second.Endpoints(), Username: "root", Password: rootPassword})
 	assert.Greater(t, getAllKeys(t, secondRoot).Header.Revision, deletion.Kv.ModRevision)
 }
 
 func TestRestoredClusterReplacesItsFirstCheckpoint(t *testing.T) {
 	t.Parallel()
 	c := restoreCluster(t, goldenBackup, testcluster.Options{MemberCount: 2, ServeFlags: []string{"--checkpoint-interval", "500ms", "--log-retention", "1s"}}, "--segment-size", "8")
-	root := newClient(t, clientv3.Config{Endpoints: c.Endpoints(), Username: "root", Password: rootPassword})
+	root := testcluster.NewClient(t, clientv3.Config{Endpoints: c.Endpoints(), Username: "root", Password: rootPassword})
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		_, err := root.Put(t.Context(), "counter", "")
 		require.NoError(collect, err)
@@ -147,8 +148,8 @@ func (s shortLease) GetSummary() state.Summary {
 }
 
 func openGoldenBackup(t *testing.T) *backup.File {
-	content := bytes.NewReader(requireOK(os.ReadFile(goldenBackup))(t))
-	return requireOK(backup.Open(io.NewSectionReader(content, 0, content.Size())))(t)
+	content := bytes.NewReader(testassert.RequireOK(os.ReadFile(goldenBackup))(t))
+	return testassert.RequireOK(backup.Open(io.NewSectionReader(content, 0, content.Size())))(t)
 }
 
 func TestRestoredLeaseExpires(t *testing.T) {
@@ -158,12 +159,12 @@ func TestRestoredLeaseExpires(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
 	c := restoreCluster(t, path, testcluster.Options{MemberCount: 1})
-	root := newClient(t, clientv3.Config{Endpoints: c.Endpoints(), Username: "root", Password: rootPassword})
+	root := testcluster.NewClient(t, clientv3.Config{Endpoints: c.Endpoints(), Username: "root", Password: rootPassword})
 	require.Eventually(t, func() bool {
 		response, err := root.Get(t.Context(), "app/key")
 		return err == nil && response.Count == 0
 	}, testTimeout, pollInterval)
-	assert.Empty(t, requireOK(root.Leases(t.Context()))(t).Leases)
+	assert.Empty(t, testassert.RequireOK(root.Leases(t.Context()))(t).Leases)
 }
 
 func TestRestoredClusterNeverStartsEmpty(t *testing.T) {
@@ -171,7 +172,7 @@ func TestRestoredClusterNeverStartsEmpty(t *testing.T) {
 	c := restoreCluster(t, goldenBackup, testcluster.Options{MemberCount: 1})
 	member, store := c.Members[0], c.Store.Open(t, devcluster.StoreURL)
 	member.Wipe()
-	for _, object := range requireOK(store.List(t.Context(), "checkpoints/", 0))(t) {
+	for _, object := range testassert.RequireOK(store.List(t.Context(), "checkpoints/", 0))(t) {
 		require.NoError(t, store.Delete(t.Context(), object.Key))
 	}
 	member.Start()
@@ -181,7 +182,7 @@ func TestRestoredClusterNeverStartsEmpty(t *testing.T) {
 
 func TestRestoreRefusesBadInputWithoutWriting(t *testing.T) {
 	t.Parallel()
-	store, content := teststore.Start(t, teststore.Devstore), requireOK(os.ReadFile(goldenBackup))(t)
+	store, content := teststore.Start(t, teststore.Devstore), testassert.RequireOK(os.ReadFile(goldenBackup))(t)
 	flipped := slices.Clone(content)
 	flipped[100] ^= 1
 	path := filepath.Join(t.TempDir(), "backup")
@@ -221,12 +222,12 @@ func TestInterruptedLoadLeavesPrefixThatServeRefuses(t *testing.T) {
 		store.remainingPuts.Store(putCount)
 		require.NoError(t, cluster.CheckVacant(ctx, store))
 		_, err := migrate.Load(ctx, migrate.Options{
-			Store: store, Identity: requireOK(cluster.NewIdentity(8))(t), Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+			Store: store, Identity: testassert.RequireOK(cluster.NewIdentity(8))(t), Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
 		}, source)
 		cancel()
 		if err == nil {
 			require.Greater(t, putCount, int64(4))
-			requireOK(cluster.Load(t.Context(), store))(t)
+			testassert.RequireOK(cluster.Load(t.Context(), store))(t)
 			return
 		}
 		require.ErrorIs(t, err, context.Canceled)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -23,9 +22,9 @@ import (
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/devcluster"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
-	"github.com/nilvane/tailrace/internal/testtool"
 )
 
 var benchmarkKeyCount = flag.Int64("keys", 100_000, "number of 1,000-byte values in BenchmarkRestoreAndBackup")
@@ -51,13 +50,13 @@ func (c generatedContents) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
 }
 
 func BenchmarkRestoreAndBackup(b *testing.B) {
-	file := requireOK(os.Create(filepath.Join(b.TempDir(), "backup")))(b)
+	file := testassert.RequireOK(os.Create(filepath.Join(b.TempDir(), "backup")))(b)
 	require.NoError(b, backup.Write(file, generatedContents{*benchmarkKeyCount}))
 	require.NoError(b, file.Close())
 	for b.Loop() {
 		store := teststore.Start(b, teststore.Devstore)
-		restore := exec.Command(testtool.BuildTailrace(b), "restore", file.Name(), "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint, "--work-dir", b.TempDir())
-		restore.Env, restore.Stderr = devcluster.BuildEnvironment(devcluster.AccessKey), os.Stderr
+		restore := testcluster.NewCommand(b, time.Hour, "restore", file.Name(), "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint, "--work-dir", b.TempDir())
+		restore.Stderr = os.Stderr
 		start := time.Now()
 		require.NoError(b, restore.Run())
 		b.ReportMetric(time.Since(start).Seconds(), "restore-s")
@@ -65,12 +64,12 @@ func BenchmarkRestoreAndBackup(b *testing.B) {
 
 		member := testcluster.Start(b, testcluster.Options{MemberCount: 1, InitializedStore: store, ServeFlags: []string{"--cache-mib", "256"}}).Members[0]
 		etcd := member.NewClient()
-		require.Equal(b, *benchmarkKeyCount, requireOK(etcd.Get(b.Context(), "key/", clientv3.WithPrefix(), clientv3.WithCountOnly()))(b).Count)
+		require.Equal(b, *benchmarkKeyCount, testassert.RequireOK(etcd.Get(b.Context(), "key/", clientv3.WithPrefix(), clientv3.WithCountOnly()))(b).Count)
 		start = time.Now()
-		size := requireOK(io.Copy(io.Discard, requireOK(etcd.Snapshot(b.Context()))(b)))(b)
+		size := testassert.RequireOK(io.Copy(io.Discard, testassert.RequireOK(etcd.Snapshot(b.Context()))(b)))(b)
 		b.ReportMetric(time.Since(start).Seconds(), "backup-s")
 		b.ReportMetric(float64(size)/1e6, "backup-MB")
-		peak := regexp.MustCompile(`VmHWM:\s+(\d+)`).FindSubmatch(requireOK(os.ReadFile(fmt.Sprintf("/proc/%d/status", member.PID())))(b))
-		b.ReportMetric(requireOK(strconv.ParseFloat(string(peak[1]), 64))(b)/1024, "member-peak-MiB")
+		peak := regexp.MustCompile(`VmHWM:\s+(\d+)`).FindSubmatch(testassert.RequireOK(os.ReadFile(fmt.Sprintf("/proc/%d/status", member.PID())))(b))
+		b.ReportMetric(testassert.RequireOK(strconv.ParseFloat(string(peak[1]), 64))(b)/1024, "member-peak-MiB")
 	}
 }

@@ -2,11 +2,9 @@
 package operations_test
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,11 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/testassert"
+	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
-	"github.com/nilvane/tailrace/internal/testtool"
 )
 
 const (
@@ -31,13 +29,10 @@ const (
 // runCommand runs tailrace with the flags of the store's cluster in its
 // environment, and returns its standard output and error.
 func runCommand(t testing.TB, store *teststore.Server, arguments ...string) (stdout, stderr string, err error) {
-	executable := testtool.BuildTailrace(t)
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, executable, arguments...)
+	command := testcluster.NewCommand(t, testTimeout, arguments...)
 	var errorOutput strings.Builder
-	command.Dir, command.Stderr = t.TempDir(), &errorOutput
-	command.Env = append(devcluster.BuildEnvironment(devcluster.AccessKey), "TAILRACE_STORE="+devcluster.StoreURL, "TAILRACE_S3_ENDPOINT="+store.Endpoint)
+	command.Stderr = &errorOutput
+	command.Env = append(command.Env, "TAILRACE_STORE="+devcluster.StoreURL, "TAILRACE_S3_ENDPOINT="+store.Endpoint)
 	output, err := command.Output()
 	return string(output), errorOutput.String(), err
 }
@@ -56,39 +51,24 @@ func requireFailure(t testing.TB, store *teststore.Server, arguments ...string) 
 	return stderr
 }
 
-func requireOK[T any](value T, err error) func(testing.TB) T {
-	return func(t testing.TB) T {
-		t.Helper()
-		require.NoError(t, err)
-		return value
-	}
-}
-
-func newClient(t testing.TB, config clientv3.Config) *clientv3.Client {
-	config.Logger = zap.NewNop()
-	client := requireOK(clientv3.New(config))(t)
-	t.Cleanup(func() { client.Close() })
-	return client
-}
-
 // enableAuth adds root, and "app" with access to "app/" alone. It returns root's client.
 func enableAuth(t *testing.T, client *clientv3.Client) *clientv3.Client {
 	ctx := t.Context()
-	requireOK(client.UserAdd(ctx, "root", rootPassword))(t)
-	requireOK(client.UserGrantRole(ctx, "root", "root"))(t)
-	requireOK(client.RoleAdd(ctx, "app"))(t)
-	requireOK(client.RoleGrantPermission(ctx, "app", "app/", "app0", clientv3.PermissionType(clientv3.PermReadWrite)))(t)
-	requireOK(client.UserAdd(ctx, "app", "app-password"))(t)
-	requireOK(client.UserGrantRole(ctx, "app", "app"))(t)
-	requireOK(client.AuthEnable(ctx))(t)
-	return newClient(t, clientv3.Config{Endpoints: client.Endpoints(), Username: "root", Password: rootPassword})
+	testassert.RequireOK(client.UserAdd(ctx, "root", rootPassword))(t)
+	testassert.RequireOK(client.UserGrantRole(ctx, "root", "root"))(t)
+	testassert.RequireOK(client.RoleAdd(ctx, "app"))(t)
+	testassert.RequireOK(client.RoleGrantPermission(ctx, "app", "app/", "app0", clientv3.PermissionType(clientv3.PermReadWrite)))(t)
+	testassert.RequireOK(client.UserAdd(ctx, "app", "app-password"))(t)
+	testassert.RequireOK(client.UserGrantRole(ctx, "app", "app"))(t)
+	testassert.RequireOK(client.AuthEnable(ctx))(t)
+	return testcluster.NewClient(t, clientv3.Config{Endpoints: client.Endpoints(), Username: "root", Password: rootPassword})
 }
 
 func saveBackup(t testing.TB, client *clientv3.Client) string {
-	stream := requireOK(client.Snapshot(t.Context()))(t)
+	stream := testassert.RequireOK(client.Snapshot(t.Context()))(t)
 	defer stream.Close()
-	file := requireOK(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
-	requireOK(io.Copy(file, stream))(t)
+	file := testassert.RequireOK(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+	testassert.RequireOK(io.Copy(file, stream))(t)
 	require.NoError(t, file.Close())
 	return file.Name()
 }
@@ -98,5 +78,5 @@ func fetchMetrics(t *testing.T, endpoint string) string {
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusOK, response.StatusCode)
-	return string(requireOK(io.ReadAll(response.Body))(t))
+	return string(testassert.RequireOK(io.ReadAll(response.Body))(t))
 }

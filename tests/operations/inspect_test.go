@@ -15,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/devcluster"
 	"github.com/nilvane/tailrace/internal/inspect"
 	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
 )
@@ -43,7 +44,7 @@ func TestStatusFollowsMembersUntilAllAreDown(t *testing.T) {
 	c.Members[2].Stop()
 	var response *clientv3.PutResponse
 	for range 10 {
-		response = requireOK(etcd.Put(t.Context(), "key", ""))(t)
+		response = testassert.RequireOK(etcd.Put(t.Context(), "key", ""))(t)
 	}
 	c.Members[1].Stop()
 	c.Members[0].Stop()
@@ -51,7 +52,7 @@ func TestStatusFollowsMembersUntilAllAreDown(t *testing.T) {
 	assert.Equal(t, fmt.Sprintf("%x", response.Header.ClusterId), status.ClusterID)
 	assert.Empty(t, status.ServingByZone)
 	assert.Zero(t, status.Requests)
-	objects := requireOK(c.Store.Open(t, devcluster.StoreURL).List(t.Context(), sharedlog.KeyPrefix, 0))(t)
+	objects := testassert.RequireOK(c.Store.Open(t, devcluster.StoreURL).List(t.Context(), sharedlog.KeyPrefix, 0))(t)
 	assert.Equal(t, objects[len(objects)-1].Key, sharedlog.FormatKey(status.Log.Tail))
 	require.Len(t, status.Members, 3)
 	assert.GreaterOrEqual(t, status.Members[2].Lag, uint64(10))
@@ -65,8 +66,8 @@ func TestLogQuotesKeysAndReportsDamage(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 	etcd, key := c.NewClient(), "line\n\x1b[31m\xff"
-	requireOK(etcd.Put(t.Context(), key, "value"))(t)
-	requireOK(etcd.Txn(t.Context()).If(clientv3.Compare(clientv3.Version("a"), ">", 3)).
+	testassert.RequireOK(etcd.Put(t.Context(), key, "value"))(t)
+	testassert.RequireOK(etcd.Txn(t.Context()).If(clientv3.Compare(clientv3.Version("a"), ">", 3)).
 		Then(clientv3.OpDelete("a", clientv3.WithPrefix())).Else(clientv3.OpGet("b")).Commit())(t)
 	c.Members[0].Stop()
 
@@ -88,14 +89,14 @@ func TestNoSecretReachesLogsMetricsOrCommands(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 1, ServeFlags: []string{"--log-level", "debug"}})
 	member, ctx := c.Members[0], t.Context()
 	root := enableAuth(t, c.NewClient())
-	requireOK(root.Txn(ctx).If(clientv3.Compare(clientv3.Value("key"), "=", value)).Else(clientv3.OpPut("key", value)).Commit())(t)
-	token := requireOK(root.Authenticate(ctx, "root", rootPassword))(t).Token
-	requireOK(newClient(t, clientv3.Config{Endpoints: c.Endpoints(), Token: token}).Get(ctx, "key"))(t)
+	testassert.RequireOK(root.Txn(ctx).If(clientv3.Compare(clientv3.Value("key"), "=", value)).Else(clientv3.OpPut("key", value)).Commit())(t)
+	token := testassert.RequireOK(root.Authenticate(ctx, "root", rootPassword))(t).Token
+	testassert.RequireOK(testcluster.NewClient(t, clientv3.Config{Endpoints: c.Endpoints(), Token: token}).Get(ctx, "key"))(t)
 	_, err := pb.NewAuthClient(root.ActiveConnection()).Authenticate(ctx, &pb.AuthenticateRequest{Name: "root", Password: wrongPassword})
 	require.Error(t, err)
 
 	store := c.Store.Open(t, devcluster.StoreURL)
-	identity := requireOK(cluster.Load(ctx, store))(t)
+	identity := testassert.RequireOK(cluster.Load(ctx, store))(t)
 	secrets := []string{value, rootPassword, wrongPassword, token, "$2a$", devcluster.SecretKey, strings.Split(identity.PeerCA.PrivateKey, "\n")[1]}
 	decodedLog := requireSuccess(t, c.Store, "log", "--count", "1000")
 	assert.Regexp(t, `(?m)^ +Auth Enable$`, decodedLog, "the token key must not follow")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 )
 
@@ -21,11 +22,11 @@ var (
 func TestAlertsAndManualUseExportedMetrics(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
-	requireOK(c.NewClient().Put(t.Context(), "key", ""))(t)
+	testassert.RequireOK(c.NewClient().Put(t.Context(), "key", ""))(t)
 	metrics := fetchMetrics(t, c.Members[0].Endpoint())
 	exported := metricName.FindAllString(metrics, -1)
-	alerts := string(requireOK(os.ReadFile("../../deploy/prometheus-alerts.yaml"))(t))
-	for _, text := range []string{alerts, string(requireOK(os.ReadFile("../../docs/operations.md"))(t))} {
+	alerts := string(testassert.RequireOK(os.ReadFile("../../deploy/prometheus-alerts.yaml"))(t))
+	for _, text := range []string{alerts, string(testassert.RequireOK(os.ReadFile("../../docs/operations.md"))(t))} {
 		names := metricName.FindAllString(text, -1)
 		require.NotEmpty(t, names)
 		assert.Subset(t, exported, names)

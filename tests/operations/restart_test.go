@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 )
 
@@ -42,8 +43,8 @@ func TestRollingRestartLosesNoRequest(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	defer cancel()
 	observer := c.NewClient()
-	lease := requireOK(observer.Grant(ctx, 15))(t).ID
-	renewals := requireOK(observer.KeepAlive(ctx, lease))(t)
+	lease := testassert.RequireOK(observer.Grant(ctx, 15))(t).ID
+	renewals := testassert.RequireOK(observer.KeepAlive(ctx, lease))(t)
 	events := observer.Watch(ctx, "key/", clientv3.WithPrefix(), clientv3.WithRev(1))
 
 	var isDone atomic.Bool
@@ -83,5 +84,5 @@ func TestRollingRestartLosesNoRequest(t *testing.T) {
 		}
 	}
 	assert.NotNil(t, <-renewals)
-	assert.Positive(t, requireOK(observer.TimeToLive(ctx, lease))(t).TTL)
+	assert.Positive(t, testassert.RequireOK(observer.TimeToLive(ctx, lease))(t).TTL)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/etcdapi/adminpb"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
 )
@@ -33,12 +34,12 @@ func TestSettingsFromInitChangeAndSurviveWipe(t *testing.T) {
 	assert.Equal(t, expected, readSettings(t, c))
 
 	client := c.Members[1].NewClient()
-	requireOK(client.Put(t.Context(), "first", strings.Repeat("x", 2000)))(t)
+	testassert.RequireOK(client.Put(t.Context(), "first", strings.Repeat("x", 2000)))(t)
 	_, err := client.Put(t.Context(), "second", "")
 	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 	expected.QuotaBytes = 5_000_000
 	assert.Equal(t, expected, readSettings(t, c, "--quota", "5MB"))
-	requireOK(client.Put(t.Context(), "second", ""))(t)
+	testassert.RequireOK(client.Put(t.Context(), "second", ""))(t)
 
 	c.Members[0].Wipe()
 	c.Members[0].Restart()

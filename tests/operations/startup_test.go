@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 )
 
@@ -18,14 +19,14 @@ func TestStartupErrorsNameCauseAndFix(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 2})
 	running, stopped := c.Members[0], c.Members[1]
-	requireOK(stopped.NewClient().Put(t.Context(), "key", ""))(t)
+	testassert.RequireOK(stopped.NewClient().Put(t.Context(), "key", ""))(t)
 	stopped.Stop()
 	requireSuccess(t, c.Store, "init", "--store", "s3://tailrace/other")
 	denyingStore := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 	}))
 	defer denyingStore.Close()
-	occupied := requireOK(net.Listen("tcp", "127.0.0.1:0"))(t)
+	occupied := testassert.RequireOK(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer occupied.Close()
 	regularFile := filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(regularFile, nil, 0o600))

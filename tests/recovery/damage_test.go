@@ -14,6 +14,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/checkpoint"
 	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/testassert"
 )
 
 // findOldestChunk returns the key of the first-uploaded table of a listed checkpoint.
@@ -39,7 +40,7 @@ func TestDamagedCheckpointFallsBackAndIsReplaced(t *testing.T) {
 	member.Restart()
 	f.requireWrites(member)
 	assert.Contains(t, member.ReadLog(), key+" does not match its checksum")
-	f.waitUntil("the damaged object is deleted", func() bool {
+	testassert.WaitUntil(f.t, "the damaged object is deleted", func() bool {
 		f.putNewKey(t.Context(), member.NewClient())
 		return len(f.listObjects(key)) == 0
 	})
@@ -57,7 +58,7 @@ func TestMemberWaitsWhileEveryCheckpointIsDamaged(t *testing.T) {
 		}
 	}
 	wiped.Start()
-	f.waitUntil("the member reports the damage", func() bool { return strings.Contains(wiped.ReadLog(), "no usable checkpoint") })
+	testassert.WaitUntil(f.t, "the member reports the damage", func() bool { return strings.Contains(wiped.ReadLog(), "no usable checkpoint") })
 	assert.False(t, wiped.IsReady())
 
 	survivor.Resume()

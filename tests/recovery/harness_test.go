@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/devstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 )
 
@@ -54,13 +55,6 @@ func startFixture(t *testing.T, memberCount int, faults *devstore.Faults, serveF
 		ServeFlags: append([]string{"--checkpoint-interval", "500ms", "--log-retention", "1s"}, serveFlags...),
 	})
 	return &fixture{Cluster: cluster, t: t, bucket: cluster.Store.Open(t, devcluster.StoreURL), expectedValues: map[string]write{}}
-}
-
-func (f *fixture) waitUntil(description string, condition func() bool) {
-	f.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
-		require.True(f.t, time.Now().Before(deadline), "timed out waiting until %s", description)
-	}
 }
 
 // startWriters writes new keys through each of members until stop is called.
@@ -107,7 +101,7 @@ func (f *fixture) countWrites() int {
 func (f *fixture) waitForWrites(count int) {
 	f.t.Helper()
 	expectedCount := f.countWrites() + count
-	f.waitUntil("more writes are acknowledged", func() bool { return f.countWrites() >= expectedCount })
+	testassert.WaitUntil(f.t, "more writes are acknowledged", func() bool { return f.countWrites() >= expectedCount })
 }
 
 // requireWrites checks that the first answer of each member holds every write
@@ -120,7 +114,7 @@ func (f *fixture) requireWrites(members ...*testcluster.Member) {
 		f.mutex.Unlock()
 		require.NotEmpty(f.t, expectedValues)
 		client, actualValues := member.NewClient(), map[string]write{}
-		f.waitUntil(member.Name+" answers", func() bool {
+		testassert.WaitUntil(f.t, member.Name+" answers", func() bool {
 			ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
 			defer cancel()
 			response, err := client.Get(ctx, keyPrefix, clientv3.WithPrefix())
@@ -159,7 +153,7 @@ func (f *fixture) getTail() (position uint64) {
 func (f *fixture) waitForTruncation(extraCount uint64) {
 	f.t.Helper()
 	segment := (f.getTail() + extraCount) / segmentSize
-	f.waitUntil("the log is truncated", func() bool { return uint64(len(f.listObjects("retired/"))) > segment })
+	testassert.WaitUntil(f.t, "the log is truncated", func() bool { return uint64(len(f.listObjects("retired/"))) > segment })
 }
 
 // writeUntilTruncated writes through members until the present log is gone.

@@ -14,6 +14,7 @@ import (
 	"github.com/nilvane/tailrace/internal/devstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 )
 
@@ -33,7 +34,7 @@ func TestMemberPausedAcrossTruncationRestores(t *testing.T) {
 	pins := f.listObjects("pins/")
 	_, err := fmt.Sscanf(pins[len(pins)-1].Key, "pins/%d/", &lastPinnedSegment)
 	require.NoError(t, err)
-	f.waitUntil("the log above the pins is deleted", func() bool { return uint64(len(f.listObjects("retired/"))) > lastPinnedSegment+2 })
+	testassert.WaitUntil(f.t, "the log above the pins is deleted", func() bool { return uint64(len(f.listObjects("retired/"))) > lastPinnedSegment+2 })
 	require.True(t, slices.ContainsFunc(f.listObjects(sharedlog.KeyPrefix), isTombstone))
 
 	// Without peers, only the store can tell the member what it has missed.
@@ -48,7 +49,7 @@ func TestMemberPausedAcrossTruncationRestores(t *testing.T) {
 	}
 	f.requireWrites(f.Members...)
 	assert.Contains(t, paused.ReadLog(), restoredMessage)
-	f.waitUntil("the start of the log is swept", func() bool {
+	testassert.WaitUntil(f.t, "the start of the log is swept", func() bool {
 		position, _ := sharedlog.ParseKey(f.listObjects(sharedlog.KeyPrefix)[0].Key)
 		return position/segmentSize > lastPinnedSegment
 	})
@@ -72,8 +73,8 @@ func TestBucketSizeLevelsOffUnderOverwrites(t *testing.T) {
 	}
 	f.startWriters(f.Members...)
 	// The log alone held all the written bytes, and each checkpoint may have too.
-	f.waitUntil("the bucket is far smaller than the bytes written", func() bool {
+	testassert.WaitUntil(f.t, "the bucket is far smaller than the bytes written", func() bool {
 		return f.Store.Devstore.GetStats().StoredBytes < keyCount*valueSize*roundCount/2
 	})
-	f.waitUntil("only two checkpoints remain", func() bool { return len(f.listObjects("checkpoints/verified/")) == 2 })
+	testassert.WaitUntil(f.t, "only two checkpoints remain", func() bool { return len(f.listObjects("checkpoints/verified/")) == 2 })
 }
