@@ -42,7 +42,7 @@ func DefaultConfig(version string) Config {
 		Version:       version,
 		ListenPeerURL: "https://127.0.0.1:0",
 		CacheMiB:      mvcc.DefaultCacheSize >> 20,
-		Tuning:        sharedlog.Tuning{PutBudget: sharedlog.DefaultPutBudget, RacerCount: sharedlog.DefaultRacerCount},
+		Tuning:        sharedlog.Tuning{PutBudget: sharedlog.DefaultPutBudget},
 		Checkpoints:   checkpoint.Policy{Interval: checkpoint.DefaultInterval, UploadRate: checkpoint.DefaultUploadRate},
 		LogRetention:  retention.DefaultLogRetention,
 		API:           etcdapi.DefaultConfig(),

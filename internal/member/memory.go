@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	gcPercent = 400
+	gcPercent = 800
 	// workingMemoryBytes is for connections, watches and requests in flight.
 	workingMemoryBytes = 2 << 30
 )

@@ -88,7 +88,7 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 		probeAt = p.now
 	case requestedEpoch > b.sealedEpoch:
 		// While positions keep opening, the next one carries a token for free.
-		probeAt = min(probeAt, p.opener.lastOpenAt+min(p.computeInterval(), initialLatency/8)+maxGatherDelay)
+		probeAt = min(probeAt, p.opener.lastOpenAt+min(p.computeInterval(), initialLatency/4)+maxGatherDelay)
 	}
 	spacing := time.Duration(float64(max(len(p.group.peers)+1, minProbeShareDivisor)) * p.health.slowdown / (probeBudgetFactor * float64(p.tuning.PutBudget)) * float64(time.Second))
 	s := p.getTailSlot(1)

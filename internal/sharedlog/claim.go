@@ -11,7 +11,7 @@ const (
 	// targetEntryBytes is the size beyond which an entry takes no further batch.
 	targetEntryBytes = 8 << 20
 	// maxGatherDelay is the longest that a racer waits for its peers' proposals.
-	maxGatherDelay = 5 * time.Millisecond
+	maxGatherDelay = 10 * time.Millisecond
 	// takeoverDelay separates the members that step in for racers who sent no claim notice.
 	takeoverDelay = 20 * time.Millisecond
 )

@@ -8,11 +8,8 @@ import (
 	"github.com/nilvane/tailrace/internal/scheduler"
 )
 
-// Defaults of Tuning.
-const (
-	DefaultPutBudget  = 250
-	DefaultRacerCount = 3
-)
+// DefaultPutBudget is the default of Tuning.PutBudget.
+const DefaultPutBudget = 250
 
 // Pins protects segments of the log from deletion.
 type Pins interface {
@@ -41,8 +38,9 @@ type Tuning struct {
 	// PutBudget is the rate of PUT requests per second that the whole cluster
 	// aims to stay under. Probes get four times as many GET requests.
 	PutBudget int
-	// RacerCount is the number of members that claim each position at once. A
-	// log that grows quickly has at most two.
+	// RacerCount fixes the number of members that claim each position at once,
+	// which otherwise follows the store's latency. It serves only for the
+	// comparison in journal/append-strategy.md.
 	RacerCount int
 	// IsSerial opens a position only after the previous one has committed. It
 	// sends a fifth of the requests but adds up to one PUT of latency, and a lower

@@ -17,7 +17,7 @@ var (
 		{ID: BatchID{Incarnation: 8, Sequence: 1}, ExpiresAt: 31000},
 	}}
 	sampleMessages = []message{
-		heartbeat{committed: 4, canClaim: true, slowdownPercent: 125, heardIDs: []uint64{1, 2}},
+		heartbeat{committed: 4, canClaim: true, slowdownPercent: 125, idealRacerCount: 5, heardIDs: []uint64{1, 2}},
 		proposal{target: 5, batches: sampleEntry.Batches},
 		claimNotice{position: 5, batchIDs: listBatchIDs(sampleEntry.Batches)},
 		announcement{position: 5, timestamp: 1000, claimantID: 3, checksum: 77, batchIDs: listBatchIDs(sampleEntry.Batches)},

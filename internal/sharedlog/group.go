@@ -21,10 +21,11 @@ const (
 type peerState struct {
 	Peer
 	heardAt time.Duration
-	// hearsUs, canClaim and slowdown come from the peer's last heartbeat.
-	hearsUs  bool
-	canClaim bool
-	slowdown float64
+	// The next four fields come from the peer's last heartbeat.
+	hearsUs         bool
+	canClaim        bool
+	slowdown        float64
+	idealRacerCount int
 	// proposedThrough is the highest target of the peer's proposals.
 	proposedThrough uint64
 }

@@ -19,11 +19,11 @@ const (
 	maxSlowdown      = 32
 )
 
-// latencyEstimator tracks the 95th percentile of recent request latencies.
+// latencyEstimator tracks the 5th and 95th percentiles of recent request latencies.
 type latencyEstimator struct {
 	samples     [latencySampleCount]time.Duration
 	sampleCount int
-	p95         time.Duration
+	p5, p95     time.Duration
 }
 
 func (e *latencyEstimator) observe(latency time.Duration) {
@@ -33,7 +33,7 @@ func (e *latencyEstimator) observe(latency time.Duration) {
 		samples := e.samples
 		sorted := samples[:min(e.sampleCount, latencySampleCount)]
 		slices.Sort(sorted)
-		e.p95 = sorted[len(sorted)*95/100]
+		e.p5, e.p95 = sorted[len(sorted)*5/100], sorted[len(sorted)*95/100]
 	}
 }
 
@@ -43,6 +43,14 @@ func (e *latencyEstimator) getHedgeDelay() time.Duration {
 		return initialLatency
 	}
 	return min(e.p95+e.p95/16+schedulingMargin, 2*time.Second)
+}
+
+// getSpread returns how much latencies differ, which is what a hedge can gain.
+func (e *latencyEstimator) getSpread() time.Duration {
+	if e.sampleCount < 32 {
+		return initialLatency
+	}
+	return e.p95 - e.p5
 }
 
 // computeBackoff doubles delay for each attempt after the second.

@@ -33,6 +33,7 @@ func BenchmarkSimulatedLatency(b *testing.B) {
 		{name: "serial-7-racers", tuning: Tuning{IsSerial: true, RacerCount: 7}},
 		{name: "1-racer", tuning: Tuning{RacerCount: 1}},
 		{name: "2-racers", tuning: Tuning{RacerCount: 2}},
+		{name: "3-racers", tuning: Tuning{RacerCount: 3}},
 		{name: "4-racers", tuning: Tuning{RacerCount: 4}},
 		{name: "7-racers", tuning: Tuning{RacerCount: 7}},
 		{name: "budget-50", tuning: Tuning{PutBudget: 50}},

@@ -97,6 +97,23 @@ func TestMemberWithoutStoreServesThroughPeersAndAbandonsOldPins(t *testing.T) {
 	require.Len(t, member.pinnedSegments, 2)
 }
 
+func TestRacerCountFollowsLatencySpreadWithinBudget(t *testing.T) {
+	for expected, maxLatency := range map[float64]time.Duration{minRacerCount: 20 * time.Millisecond, maxRacerCount: 120 * time.Millisecond} {
+		c := newTestCluster(t, 9)
+		c.bucket.DrawLatency = func() time.Duration { return c.simulation.DrawDuration(20*time.Millisecond, maxLatency) }
+		var firstPosition uint64
+		c.run(func(ctx context.Context) {
+			c.startMembers(ctx, 7)
+			c.runLoad(ctx, 4*time.Second, 200, 0)
+			c.bucket.RequestCounts, firstPosition = simstore.RequestCounts{}, c.members[0].position
+			c.runLoad(ctx, 2*time.Second, 200, 0)
+		})
+		putCount := c.bucket.RequestCounts[simstore.OperationCreate]
+		require.InDelta(t, expected, float64(putCount)/float64(c.members[0].position-firstPosition), 0.3)
+		require.LessOrEqual(t, putCount, 2*DefaultPutBudget)
+	}
+}
+
 func TestIdleClusterOnlyPollsTheTail(t *testing.T) {
 	const idleSeconds = 60
 	c := newTestCluster(t, 3)

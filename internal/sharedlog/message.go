@@ -25,6 +25,7 @@ type heartbeat struct {
 	committed       uint64
 	canClaim        bool
 	slowdownPercent uint64
+	idealRacerCount uint64
 	heardIDs        []uint64
 }
 
@@ -56,6 +57,7 @@ func (m heartbeat) writeTo(w *codec.Writer) {
 	w.WriteUint(m.committed)
 	w.WriteBool(m.canClaim)
 	w.WriteUint(m.slowdownPercent)
+	w.WriteUint(m.idealRacerCount)
 	writeList(w, m.heardIDs, (*codec.Writer).WriteUint)
 }
 
@@ -95,7 +97,7 @@ func decodeMessage(data []byte) (message, error) {
 	var decoded message
 	switch kind := r.ReadUint(); kind {
 	case kindHeartbeat:
-		decoded = heartbeat{r.ReadUint(), r.ReadBool(), r.ReadUint(), codec.ReadList(r, r.ReadUint)}
+		decoded = heartbeat{r.ReadUint(), r.ReadBool(), r.ReadUint(), r.ReadUint(), codec.ReadList(r, r.ReadUint)}
 	case kindProposal:
 		decoded = proposal{r.ReadUint(), readBatches(r)}
 	case kindClaimNotice:

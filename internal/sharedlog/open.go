@@ -4,14 +4,8 @@ import (
 	"time"
 )
 
-const (
-	// batchLifetime is the distance in log time from a batch's creation to its expiry.
-	batchLifetime = 30 * time.Second
-	// openingBudgetShare leaves the rest of the PUT budget to retries, pins and checkpoints.
-	openingBudgetShare = 0.9
-	// contendedBudgetShare leaves room for the lost races and holes that foreign claimants cause.
-	contendedBudgetShare = 0.3
-)
+// batchLifetime is the distance in log time from a batch's creation to its expiry.
+const batchLifetime = 30 * time.Second
 
 // opener paces the opening of positions. Whichever member of a group first has
 // something to write opens the next position, and its proposal makes the others
@@ -21,29 +15,6 @@ type opener struct {
 	pacedUntil time.Duration
 	// highestOpen is the highest position that the group has opened.
 	highestOpen uint64
-}
-
-func (p *protocol) countRacers() int {
-	racerCount := min(p.tuning.RacerCount, len(p.members))
-	if p.growth.isFast() {
-		return min(racerCount, 2)
-	}
-	return racerCount
-}
-
-// computeInterval returns the time between positions that spends the group's
-// share of the PUT budget.
-func (p *protocol) computeInterval() time.Duration {
-	slowdown := p.health.slowdown
-	for _, member := range p.members {
-		slowdown = max(slowdown, member.slowdown)
-	}
-	share := 1.0
-	if foreignCount := p.contention.countForeignClaimants(p.now); foreignCount > 0 {
-		share = contendedBudgetShare * float64(len(p.members)) / float64(len(p.members)+foreignCount)
-	}
-	putRate := float64(p.tuning.PutBudget) * openingBudgetShare * share / slowdown
-	return time.Duration(float64(p.countRacers()) / putRate * float64(time.Second))
 }
 
 // markOpen records that the group races for s.

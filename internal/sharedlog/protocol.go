@@ -95,7 +95,6 @@ type protocol struct {
 func newProtocol(config Config, source rand.Source, intake *intake, incarnation uint64) *protocol {
 	tuning := config.Tuning
 	tuning.PutBudget = cmp.Or(tuning.PutBudget, DefaultPutBudget)
-	tuning.RacerCount = cmp.Or(tuning.RacerCount, DefaultRacerCount)
 	p := &protocol{
 		clusterID:       config.ClusterID,
 		tuning:          tuning,
@@ -120,6 +119,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		nextHeartbeatAt: distantPast,
 	}
 	p.members = p.group.listMembers(nil, 0)
+	p.group.self.idealRacerCount = p.computeIdealRacerCount()
 	return p
 }
 

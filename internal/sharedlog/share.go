@@ -22,11 +22,12 @@ func (p *protocol) updateGroup() {
 	}
 	canClaim := !p.health.isFailing(p.now) && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
 	if canClaim != p.group.self.canClaim || p.isDue(p.nextHeartbeatAt) {
-		p.group.self.canClaim = canClaim
+		p.group.self.canClaim, p.group.self.idealRacerCount = canClaim, p.computeIdealRacerCount()
 		p.broadcast(heartbeat{
 			committed:       p.committed,
 			canClaim:        canClaim,
 			slowdownPercent: uint64(p.health.slowdown * 100),
+			idealRacerCount: uint64(p.group.self.idealRacerCount),
 			heardIDs:        p.group.listHeardIDs(p.now),
 		})
 		p.nextHeartbeatAt = p.now + heartbeatInterval
@@ -64,6 +65,7 @@ func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
 	sender.hearsUs = slices.Contains(m.heardIDs, p.group.self.ID)
 	sender.canClaim = m.canClaim
 	sender.slowdown = min(float64(m.slowdownPercent)/100, maxSlowdown)
+	sender.idealRacerCount = int(min(max(m.idealRacerCount, 1), claimWindow))
 	p.occupiedThrough = max(p.occupiedThrough, m.committed)
 }
 
