@@ -14,7 +14,7 @@ const (
 	minRacerCount = 2
 	maxRacerCount = 5
 	// maxUploadRate bounds the bytes per second that all racers send together.
-	maxUploadRate = 30 << 20
+	maxUploadRate = 64 << 20
 	// fastGrowthRate is the log's growth, in bytes per second, from which
 	// probes that find entries cost too much bandwidth.
 	fastGrowthRate = 10 << 20
