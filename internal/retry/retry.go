@@ -17,6 +17,9 @@ const (
 	// maximumTimeoutFactor bounds the growth of the timeout, which lets a large
 	// object or listing complete on a slow link.
 	maximumTimeoutFactor = 16
+	// probeKey names no object. A GET of it costs the link and the store least.
+	probeKey     = "probe"
+	probeTimeout = 4 * time.Second
 	// warningPeriod is the number of failed attempts for each warning.
 	warningPeriod = 10
 )
@@ -27,7 +30,9 @@ type Store struct {
 	Scheduler scheduler.Scheduler
 	Store     objectstore.Store
 	Logger    *slog.Logger
-	// Timeout limits the first attempt, and doubles whenever it expires.
+	// Timeout limits the first attempt, and doubles whenever it expires while the
+	// store answers other requests. If it grew during an outage too, an attempt
+	// lost just before the outage ends would delay recovery by the grown timeout.
 	Timeout time.Duration
 }
 
@@ -38,12 +43,13 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 	for attemptCount := 1; ; attemptCount++ {
 		attemptContext, cancel := s.Scheduler.WithTimeout(ctx, timeout)
 		err := attempt(attemptContext)
-		if attemptContext.Err() != nil {
-			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
-		}
+		hasTimedOut := attemptContext.Err() != nil
 		cancel()
 		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
 			return err
+		}
+		if hasTimedOut && ctx.Err() == nil && s.probeStore(ctx) {
+			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
 		}
 		if attemptCount%warningPeriod == 3 {
 			s.Logger.Warn("retrying a store request", "key", key, "attempt_count", attemptCount, "error", err)
@@ -53,6 +59,14 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 		}
 		backoff = min(2*backoff, maximumBackoff)
 	}
+}
+
+// probeStore reports whether the store answers a minimal request.
+func (s Store) probeStore(ctx context.Context) bool {
+	ctx, cancel := s.Scheduler.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := s.Store.Get(ctx, probeKey)
+	return err == nil || errors.Is(err, objectstore.ErrNotFound)
 }
 
 // Get returns the whole object.
