@@ -95,3 +95,39 @@ for one wrong member. So an outnumbered member restores at once, which is itself
 or a mismatch that survives that restore uses the second directory. Members in a majority replay only
 after a replay has confirmed their opponent. Hashes travel in registry records, so a mismatch is noticed
 within about 10 s under load and 90 s when idle, and the wrong member serves until then.
+
+### A wrong majority
+
+`TestReplayOverrulesWrongMajority` ran one seed, and failed once an unrelated change shifted the schedule. It
+then failed in 4 of 30 seeds. One wrong member verified the other's checkpoint before the correct member's
+`Abort` committed. Replays and restores started from the newest checkpoint, so a wrong member's replay
+confirmed it, and an outnumbered member could restore the wrong state.
+
+| Option | Verdict |
+|---|---|
+| Delay `Verify`, so that an `Abort` comes first | A correct member that lags for longer still loses. Not built. |
+| Require every live member to verify | Hashes travel in records, so each checkpoint becomes usable 5-30 s later, and every restore replays that much more. Not built. |
+| Require agreement for deletion | Chosen. It is off the restore's path, and changes no stored format. |
+
+The collector drops checkpoints and truncates the log only below a checkpoint whose hash it computed itself and
+that every running member has passed with the same hash. The oldest checkpoint, the *anchor*, is then correct if
+any running member is. Replays start there, and so does the restore of a member that distrusts its state. A
+verified checkpoint with another hash also causes a replay, and the winner marks it and removes its listing.
+
+The costs are one more checkpoint interval of replay for a wrong member, no deletion while a mismatch lasts, and
+up to two checkpoints without deletion after the collector restarts, since hashes are remembered only in memory.
+A wiped member can still restore a wrong checkpoint before its withdrawal, and serves until it compares hashes.
+
+More seeds found three further defects:
+
+- A withdrawal marks a whole lineage. A descendant that was verified during it stayed listed (3 of 120 runs).
+- A slow restore lost its hold on the log in 9 of 30 seeds. With a retention of 4 s and a chunk every 3 s, the
+  sampling and the heartbeat used up the difference. A restoring member now gets 5 s more.
+- A read-back that failed because the member was stopping was logged as damage.
+
+## Recovery after an outage
+
+In 12 of 3,000 simulation seeds a member needed 10-18 s to serve after the faults had ended. In the traces it was
+waiting for one lost request whose timeout had doubled with each lost attempt before it: up to 32 s for a pin and
+80 s for a chunk. The growth exists for large objects on slow links, so it now happens only if a GET of a vacant
+key succeeds after the timeout. None of the first 3,000 seeds then needed 10 s.

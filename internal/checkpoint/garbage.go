@@ -62,3 +62,13 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 	}
 	return r.store.Delete(ctx, garbageKeys...)
 }
+
+// Withdraw hides checkpoint id from restores, and has it replaced. It is for a
+// checkpoint with intact objects but a wrong state, which a download would accept.
+func (r *Repository) Withdraw(ctx context.Context, log Log, id uint64) error {
+	// The mark comes first, because Reconcile lists every checkpoint without one.
+	if err := log.ProposeOperation(ctx, catalog.Operation{Kind: catalog.MarkDamaged, ID: id}); err != nil {
+		return err
+	}
+	return r.store.Delete(ctx, formatVerifiedKey(id))
+}

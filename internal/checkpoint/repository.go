@@ -107,10 +107,10 @@ func (r *Repository) writeManifest(ctx context.Context, key string, manifest Man
 	if err := r.store.Put(ctx, key, object); err != nil {
 		return err
 	}
-	if _, err := r.readManifestCopy(ctx, key, manifest.ID); err != nil {
+	if _, err = r.readManifestCopy(ctx, key, manifest.ID); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w: read back %s: %w", ErrDamaged, key, err)
 	}
-	return nil
+	return err
 }
 
 // readChunk checks a chunk's checksum and passes its bytes to consume, if set,

@@ -20,6 +20,10 @@ const (
 	maximumSweepInterval = time.Hour
 )
 
+// restoreReportDelay allows for the time until a downloaded chunk shows in a
+// record: it is sampled, and then waits for a heartbeat and its PUT.
+const restoreReportDelay = 5 * time.Second
+
 // collection deletes old checkpoints and log. It is safe on any number of
 // members at once, with any old catalog.
 type collection struct {
@@ -117,19 +121,22 @@ func (c *collection) findDamageReports() (operations []catalog.Operation) {
 	return operations
 }
 
-func (c *collection) getProgressingRecords() []registry.Record {
-	now := c.config.Store.EstimateTime()
-	return slices.DeleteFunc(slices.Clone(c.config.Registry.GetRecords()), func(record registry.Record) bool {
-		return !record.IsProgressing(now, c.config.LogRetention)
-	})
+// isProgressing reports whether the member of record still holds anything back.
+func (m *Manager) isProgressing(record registry.Record) bool {
+	timeout := m.config.LogRetention
+	if record.RestoringCheckpointID != 0 {
+		timeout += restoreReportDelay
+	}
+	return record.IsProgressing(m.config.Store.EstimateTime(), timeout)
 }
 
+// findDrops lists the newest first, so that no checkpoint between the old anchor
+// and the new one is ever the oldest.
 func (c *collection) findDrops() (operations []catalog.Operation) {
 	current := c.log.GetCatalog()
-	for _, verified := range current.Verified {
-		if current.IsDroppable(verified.ID) && !slices.ContainsFunc(c.getProgressingRecords(), func(record registry.Record) bool {
-			return record.RestoringCheckpointID == verified.ID
-		}) {
+	agreedID := c.findAgreedCheckpoint(current).ID
+	for _, verified := range slices.Backward(current.Verified) {
+		if verified.ID < agreedID && current.IsDroppable(verified.ID) {
 			operations = append(operations, catalog.Operation{Kind: catalog.Drop, ID: verified.ID})
 		}
 	}
@@ -137,11 +144,13 @@ func (c *collection) findDrops() (operations []catalog.Operation) {
 }
 
 // computeFloor returns the position below which neither of two listed
-// checkpoints nor any progressing member needs the log.
+// checkpoints, nor the anchor, nor any progressing member needs the log.
 func (c *collection) computeFloor() uint64 {
-	floor := c.reconciled.GetFallback().Position
-	for _, record := range c.getProgressingRecords() {
-		floor = min(floor, record.DurablePosition)
+	floor := c.findAgreedCheckpoint(c.reconciled).Position
+	for _, record := range c.config.Registry.GetRecords() {
+		if c.isProgressing(record) {
+			floor = min(floor, record.DurablePosition)
+		}
 	}
 	return floor
 }

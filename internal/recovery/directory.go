@@ -71,13 +71,45 @@ func (d *dataDirectory) isRestoreRequired() bool {
 	return !errors.Is(err, os.ErrNotExist)
 }
 
+// createMarker keeps a marker that names a checkpoint.
+func (d *dataDirectory) createMarker() error {
+	if _, isSet := d.readAnchorID(); isSet {
+		return localfs.SyncDirectory(d.fs, d.path)
+	}
+	return localfs.CreateMarker(d.fs, d.getPath(markerName))
+}
+
 // requireRestore marks the state as unusable. On a disk too full even for the
 // marker, it frees space by deleting the state first.
 func (d *dataDirectory) requireRestore() error {
-	if localfs.CreateMarker(d.fs, d.getPath(markerName)) == nil {
+	if d.createMarker() == nil {
 		return nil
 	}
 	return errors.Join(d.fs.RemoveAll(d.getPath(stateName)), localfs.SyncDirectory(d.fs, d.path))
+}
+
+// requireRestoreFrom is requireRestore with a marker that names checkpoint
+// anchorID, unless the disk is too full for that.
+func (d *dataDirectory) requireRestoreFrom(anchorID uint64) error {
+	file, err := d.fs.Create(d.getPath(markerName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = fmt.Fprintln(file, anchorID)
+		err = errors.Join(err, file.Sync(), file.Close(), localfs.SyncDirectory(d.fs, d.path))
+	}
+	if err != nil {
+		return d.requireRestore()
+	}
+	return nil
+}
+
+// readAnchorID returns the argument of requireRestoreFrom, if the marker has one.
+func (d *dataDirectory) readAnchorID() (anchorID uint64, isSet bool) {
+	file, err := d.fs.Open(d.getPath(markerName))
+	if err != nil {
+		return 0, false
+	}
+	_, err = fmt.Fscanln(file, &anchorID)
+	return anchorID, errors.Join(err, file.Close()) == nil
 }
 
 // clearState deletes the state, and leaves the marker until commitState.
@@ -85,7 +117,10 @@ func (d *dataDirectory) clearState() error {
 	if err := d.requireRestore(); err != nil {
 		return err
 	}
-	return errors.Join(d.fs.RemoveAll(d.getPath(stateName)), localfs.CreateMarker(d.fs, d.getPath(markerName)))
+	if err := d.fs.RemoveAll(d.getPath(stateName)); err != nil {
+		return err
+	}
+	return d.createMarker()
 }
 
 // commitState removes the marker. The state's files must be synced.

@@ -3,7 +3,9 @@ package recovery_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"sync"
@@ -29,6 +31,12 @@ import (
 const (
 	dataDirectory = "data"
 	logRetention  = 4 * time.Second
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of each test")
+	seedCount = flag.Uint64("seeds", 3, "the number of consecutive seeds for each test")
+	isTracing = flag.Bool("trace-members", false, "print the members' log messages")
 )
 
 var identity = cluster.Identity{ClusterID: 1, SegmentSize: 8}
@@ -73,9 +81,17 @@ func (l *messageLog) countMessages(message string) int {
 	return strings.Count(l.text.String(), message)
 }
 
+// runFixture runs test once for each seed.
 func runFixture(t *testing.T, memberCount int, test func(f *fixture)) {
 	t.Parallel()
-	simulation := simscheduler.New(1)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { runSeed(t, seed, memberCount, test) })
+	}
+}
+
+func runSeed(t *testing.T, seed uint64, memberCount int, test func(f *fixture)) {
+	t.Parallel()
+	simulation := simscheduler.New(seed)
 	defer simulation.Close()
 	require.NoError(t, simulation.Run(func(ctx context.Context) {
 		f := &fixture{Simulation: simulation, t: t, ctx: ctx, bucket: simstore.NewBucket(simulation)}
@@ -91,11 +107,25 @@ func runFixture(t *testing.T, memberCount int, test func(f *fixture)) {
 	}))
 }
 
+func (f *fixture) newLogger(member *testMember) *slog.Logger {
+	if !*isTracing {
+		return slog.New(slog.NewTextHandler(&member.log, nil))
+	}
+	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, f.Now().Round(time.Millisecond))
+		}
+		return attribute
+	}
+	output := io.MultiWriter(&member.log, f.t.Output())
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("member", member.name)
+}
+
 func (f *fixture) startMember(member *testMember) {
 	member.process = f.NewProcess(member.name)
 	member.client = f.bucket.NewClient(member.process)
 	config := replica.Config{
-		Scheduler: member.process, Store: member.client, Directory: dataDirectory, Logger: slog.New(slog.NewTextHandler(&member.log, nil)),
+		Scheduler: member.process, Store: member.client, Directory: dataDirectory, Logger: f.newLogger(member),
 		Identity: identity, MemberID: registry.DeriveMemberID(member.name), Deterministic: true,
 		Checkpoints: checkpoint.Policy{Interval: 2 * time.Second, ChunkSize: 256}, LogRetention: logRetention,
 		FS: errorfs.Wrap(member.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {

@@ -182,7 +182,7 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 		m.updateProgress(func(progress *registry.Progress) { progress.IsReady = true })
 		log := catalogLog{m, replica}
 		group.Go(func() error { return newCollection(m, log).run(ctx) })
-		group.Go(func() error { return m.runHashComparison(ctx) })
+		group.Go(func() error { return m.runHashComparison(ctx, log) })
 		return m.newCheckpointer(log).Run(ctx)
 	})
 	return group.Wait()
@@ -242,7 +242,11 @@ func (m *Manager) getServingPeers() (peers []registry.Record) {
 // and then ensures that the next Open restores.
 func (m *Manager) ClassifyFailure(cause error) error {
 	switch {
-	case m.machine.Store().Err() != nil, errors.Is(cause, checkpoint.ErrLocalDamage), errors.Is(cause, errWrongState):
+	case errors.Is(cause, errWrongState):
+		if err := m.directory.requireRestoreFrom(getAnchorID(m.machine.Catalog())); err != nil {
+			return errors.Join(cause, err)
+		}
+	case m.machine.Store().Err() != nil, errors.Is(cause, checkpoint.ErrLocalDamage):
 		if err := m.directory.requireRestore(); err != nil {
 			return errors.Join(cause, err)
 		}

@@ -9,68 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/sharedlog"
 	"github.com/nilvane/tailrace/internal/simulation/simstore"
-	"github.com/nilvane/tailrace/internal/state"
 )
 
-const (
-	restoredMessage  = "restored a checkpoint"
-	confirmedMessage = "a replay confirmed"
-)
-
-// corruptStates makes each of members apply the same forged entry in place of
-// the next real one, which writer appends.
-func (f *fixture) corruptStates(writer *testMember, members ...*testMember) {
-	f.writeUntilTruncated(writer)
-	f.sleepFor(10 * time.Second) // The last checkpoint completes, and all reach the tail.
-	position := writer.replica.State().Position() + 1
-	for _, member := range members {
-		member.stop()
-	}
-	_, err := writer.replica.Propose(f.ctx, newPut("key-0"))
-	require.NoError(f.t, err)
-	for _, member := range members {
-		machine, err := state.Open(state.Options{ClusterID: identity.ClusterID, Directory: dataDirectory + "/state", FS: member.fs, Deterministic: true})
-		require.NoError(f.t, err)
-		_, err = machine.Apply([]state.Entry{{Position: position, Batches: []state.Batch{
-			{ExpiresAt: machine.LogTime(), Commands: []command.Command{newPut("forged")}},
-		}}})
-		require.NoError(f.t, err)
-		require.NoError(f.t, machine.Close())
-		f.startMember(member)
-	}
-}
-
-func TestOnlyDivergentMemberRestores(t *testing.T) {
-	for name, memberCount := range map[string]int{"tie": 2, "outnumbered": 3} {
-		t.Run(name, func(t *testing.T) {
-			runFixture(t, memberCount, func(f *fixture) {
-				correct, wrong := f.members[0], f.members[1]
-				f.corruptStates(correct, wrong)
-				f.writeUntil(correct, "the wrong member restores", func() bool { return wrong.log.countMessages(restoredMessage) > 0 })
-				f.requireWrites(wrong)
-				assert.Zero(t, correct.log.countMessages(restoredMessage))
-				assert.Zero(t, wrong.log.countMessages(confirmedMessage))
-			})
-		})
-	}
-}
-
-func TestReplayOverrulesWrongMajority(t *testing.T) {
-	runFixture(t, 3, func(f *fixture) {
-		correct, wrong := f.members[0], f.members[1:]
-		f.corruptStates(correct, wrong...)
-		f.writeUntil(correct, "the majority restores", func() bool {
-			return wrong[0].log.countMessages(restoredMessage) > 0 && wrong[1].log.countMessages(restoredMessage) > 0
-		})
-		for _, member := range f.members {
-			f.requireWrites(member)
-		}
-	})
-}
+const restoredMessage = "restored a checkpoint"
 
 // delayReads slows member's GETs of the keys under prefix.
 func delayReads(member *testMember, prefix string, delay time.Duration) {
@@ -93,9 +37,9 @@ func TestSlowRestoreHoldsBackItsCheckpointAndLog(t *testing.T) {
 		firstID := writer.replica.State().Catalog().LastID
 		f.writeUntil(writer, "the member serves", func() bool { return wiped.replica != nil })
 
-		require.Greater(t, writer.replica.State().Catalog().LastID, firstID+4, "the restore must outlast several checkpoints")
-		assert.Equal(t, 1, wiped.log.countMessages(restoredMessage))
-		assert.Zero(t, wiped.log.countMessages("damaged"))
+		require.Greater(f.t, writer.replica.State().Catalog().LastID, firstID+4, "the restore must outlast several checkpoints")
+		assert.Equal(f.t, 1, wiped.log.countMessages(restoredMessage))
+		assert.Zero(f.t, wiped.log.countMessages("damaged"))
 		f.requireWrites(wiped)
 		f.writeUntil(writer, "the held checkpoint is dropped", func() bool { return len(f.bucket.ListKeys("checkpoints/verified/")) == 2 })
 	})
@@ -139,9 +83,9 @@ func TestFullDiskCostsOnlyTime(t *testing.T) {
 		f.writeUntilTruncated(writer)
 		full.isDiskFull.Store(true)
 		f.writeUntil(writer, "restores fail", func() bool { return full.log.countMessages("restore failed") > 2 })
-		assert.Nil(t, full.replica)
+		assert.Nil(f.t, full.replica)
 		f.writeUntilTruncated(writer)
-		assert.Zero(t, full.log.countMessages("damaged"), "a full disk is not the checkpoint's fault")
+		assert.Zero(f.t, full.log.countMessages("damaged"), "a full disk is not the checkpoint's fault")
 		full.isDiskFull.Store(false)
 		f.requireWrites(full)
 	})
@@ -152,12 +96,12 @@ func TestOpenRefusesLockedAndForeignDirectories(t *testing.T) {
 		member := f.members[0]
 		f.requireWrites(member)
 		_, err := replica.Open(f.ctx, replica.Config{FS: member.fs, Directory: dataDirectory})
-		require.ErrorContains(t, err, "lock data directory data")
+		require.ErrorContains(f.t, err, "lock data directory data")
 
-		require.NoError(t, member.fs.MkdirAll("home/snapshot", 0o700))
+		require.NoError(f.t, member.fs.MkdirAll("home/snapshot", 0o700))
 		_, err = replica.Open(f.ctx, replica.Config{FS: member.fs, Directory: "home"})
-		require.ErrorContains(t, err, "choose an empty --data-dir")
+		require.ErrorContains(f.t, err, "choose an empty --data-dir")
 		_, err = member.fs.Stat("home/snapshot")
-		require.NoError(t, err)
+		require.NoError(f.t, err)
 	})
 }

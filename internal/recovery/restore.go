@@ -55,6 +55,14 @@ func (m *Manager) openState(ctx context.Context) (err error) {
 			m.machine = nil
 		}
 	}
+	// One attempt only: a member that kept failing would hold the anchor back forever.
+	if anchorID, isSet := m.directory.readAnchorID(); isSet {
+		err = m.loadFromAnchor(ctx, anchorID, func(manifest checkpoint.Manifest) error { return m.restoreManifest(ctx, manifest) })
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		m.config.Logger.Error("cannot restore the oldest checkpoint", "checkpoint_id", anchorID, "error", err)
+	}
 	for delay := initialRestoreDelay; ; delay = min(2*delay, maximumRestoreDelay) {
 		if err = m.restoreNewest(ctx); err == nil || ctx.Err() != nil {
 			return err
@@ -116,10 +124,8 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	m.updateProgress(func(progress *registry.Progress) {
 		progress.RestoringCheckpointID, progress.DurablePosition = manifest.ID, max(manifest.Position, progress.DurablePosition)
 	})
-	if isTruncated, err := m.isTruncatedAbove(ctx, manifest.Position); err != nil {
+	if err := m.checkLogContinues(ctx, manifest.Position); err != nil {
 		return err
-	} else if isTruncated {
-		return errSuperseded
 	}
 	if err := m.directory.clearState(); err != nil {
 		return err
@@ -139,6 +145,15 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	}
 	m.machine, m.restoredFiles = machine, manifest.Files
 	return nil
+}
+
+// checkLogContinues returns errSuperseded if the log above position is truncated.
+func (m *Manager) checkLogContinues(ctx context.Context, position uint64) error {
+	isTruncated, err := m.isTruncatedAbove(ctx, position)
+	if isTruncated {
+		return errSuperseded
+	}
+	return err
 }
 
 // loadCheckpoint downloads manifest to the vacant directory called name, and opens it.

@@ -179,15 +179,14 @@ func (r *Registry) runRefreshes(ctx context.Context) error {
 func (r *Registry) waitUntilDue(ctx context.Context, requested scheduler.Signal, idleInterval time.Duration, isRequested func() bool) error {
 	startTime, startPosition := r.config.Scheduler.Now(), r.getProgress().AppliedPosition
 	// A member must report several times within the retention to hold the log back.
-	pollInterval := min(busyInterval, max(r.config.LogRetention/4, minimumInterval))
-	minimumPositionCount := uint64(max(1, busyPositionCount*pollInterval/busyInterval))
+	reportInterval := max(r.config.LogRetention/4, minimumInterval)
 	for !isRequested() {
-		if err := requested.Wait(ctx, min(pollInterval, idleInterval)); err != nil {
+		if err := requested.Wait(ctx, min(busyInterval, reportInterval, idleInterval)); err != nil {
 			return err
 		}
-		progress := r.getProgress()
-		if r.config.Scheduler.Now()-startTime >= idleInterval || progress.RestoringCheckpointID != 0 ||
-			progress.AppliedPosition >= startPosition+minimumPositionCount {
+		progress, elapsed := r.getProgress(), r.config.Scheduler.Now()-startTime
+		isBusy := progress.RestoringCheckpointID != 0 || progress.AppliedPosition >= startPosition+busyPositionCount
+		if elapsed >= idleInterval || isBusy || (elapsed >= reportInterval && progress.AppliedPosition != startPosition) {
 			break
 		}
 	}

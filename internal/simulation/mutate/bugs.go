@@ -67,7 +67,7 @@ var bugs = []bug{
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"sharedlog/fetch.go",
 		"case result.byteCount == 0:", "case result.byteCount == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
 	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"recovery/collection.go",
-		"floor := c.reconciled.GetFallback().Position", "floor := c.machine.Position()"}}},
+		"floor := c.findAgreedCheckpoint(c.reconciled).Position", "floor := c.machine.Position()"}}},
 	{"checkpoint-without-flush", "promise 1|progress", []substitution{
 		{"mvcc/store.go", "if err := s.flushMemtables(); err != nil {\n\t\treturn err\n\t}\n\tif err := s.database.Checkpoint(", "if err := s.database.Checkpoint("},
 		{"state/machine.go", "return stored.position, stored.hash, err", "return max(stored.position, m.Position()), m.Hash(), err"},
