@@ -104,7 +104,66 @@ two rows with 500,000 keys, after a shorter run with 1 million gave 7.9 and 66 �
 | Deleting all keys in one revision | 6.4 s |
 | Deterministic open and close | 0.6 ms |
 
-`ComputeDigest` took 107 s for 6 million versions, and `HashKV` makes the same scan: this is the lost locality.
+`ComputeDigest` took 107 s for 6 million versions, and `HashKV` made the same scan: this is the lost locality.
+
+## Cache misses at 20 million keys
+
+On 8-core VMs at the reference load, `loadHead` took 1.05 cores, about 250 µs a miss: 56% seeking
+through the memtables and every level, 27% fetching the value, and across both 19% in `calloc` for the
+block cache, where value blocks displaced the index.
+
+**The floor.** With Zipf 0.99 the hottest 400,000 keys get 75% of the reads and the hottest 2 million
+get 85%, so no cache within 8 GB cuts the misses to a third. The miss itself had to become cheaper. It
+needs one `pread` of about 2 KB, a checksum and a decompression, about 10 µs here. A dependent
+random memory access costs 400-590 ns on this machine, so every structure that a lookup walks counts.
+
+| Change | Effect |
+|---|---|
+| A head holds its value's blob handle, and `blobReader` reads that block itself | A miss is one system call, without an iterator or the block cache |
+| Heads are preloaded at `Open`, and get their handles from a scan of each flushed table | Index lookups remain for new keys, set overflow and unflushed values. The preload takes about 45 s of one core, in the background; the scans 1 µs per write |
+| 64-byte slots in 16-way sets; the caches grew from 2 to 4 GiB | 25 million heads instead of 7. The heap limit fell from 5.5 to 5 GiB, because the limit already prevents doubling |
+| Values in a ring per shard instead of Go maps | No pointers to scan, no allocation per write; a hit now copies the value |
+| The first 128 keys of a range use the same caches | See the ranges row below |
+| Events are allocated once per commit | 739 to 528 B allocated per write in `BenchmarkApply` |
+
+The first five depend on each other and **were measured only together**.
+`go test ./internal/mvcc -run '^$' -bench Mix -benchtime 50x -mvcc.keys 20000000 -mvcc.history 2000000`
+with `GOMAXPROCS=8 GOGC=400 GOMEMLIMIT=5GiB`, on copies of one directory, profiled after the first 2 million
+pairs. CPU µs per pair of one read and one write; the old code ran once (40 iterations), beside the second new run:
+
+| | Before | After, two runs |
+|---|---|---|
+| `loadHead` | 50.2 | 7.8, 8.1 |
+| of which index lookups | 45.0 | 1.8, 1.8 |
+| Ranges | 12.0 | 8.2, 8.6 |
+| Compactions | 14.1 | 12.0, 11.9 |
+| Whole process | 103.8 | 52.5, 54.4 |
+
+The rest is spread over memtable insertion (6 µs), flushes, and the seek of a range into every level (140 µs each).
+
+Costs: a value above 600 KB no longer fits a shard's ring and is read from its file each time. An event no
+longer carries a cached previous value, so `prev_kv` costs a read. Each blob file that is read keeps a
+descriptor, and since rewrites never merge files, their number grows with the age of the oldest live values.
+
+Tried without a gain (one run each):
+
+| Option | Result |
+|---|---|
+| `L0CompactionThreshold` 4 | 54.0 µs against 52.5 |
+| `LBaseMaxBytes` 4 GiB | 51.7 against 52.5 |
+| No tombstone density compactions | 52.0 against 54.4; kept, because they clean up after large deletions |
+| Huge pages for the caches, in a microbenchmark | Random access 255-308 ns against 400-590, but the first touch costs 15 µs per 4 KiB against 2.6, with stalls of 10 ms |
+| Request IDs | Profiled only: they add about 2.5 µs to a write, in five parts of which none dominates (97,000-103,000 writes/s) |
+
+Reusing iterators and tuning `malloc` were not tried: point reads no longer open iterators or fill the block cache.
+
+`HashKV` adds up row hashes, so ranges of buckets run in parallel, on half of the processors, and it stops
+with its context. It took 44 s for 20 million keys on four goroutines, beside the preload: 2.2 µs a version instead of 17.
+
+**Overwrites and disk use.** `BenchmarkOverwrite`, 20 million keys, 2 million revisions of history, 32 million
+writes, one run: 127,000 writes/s, 43 µs of CPU and 1,402 B written each, batch p99 13 ms and maximum 139 ms,
+peak 6.6 GB resident, reopen 0.64 s. Disk use rose from 13 GB and stayed at 20.5-21.0 GB from 14 million
+writes on, with a garbage target of 25%.
 
 ## Disk faults
 
@@ -116,3 +175,9 @@ return was tried first and left its version state half updated, which its invari
 
 Pebble retries a failed flush forever, so its write stall would never end on a full disk. Its stall
 thresholds are disabled, and `applyRows` waits for the backlog instead, until the store fails.
+
+A target of 10% was tried on the same directory. At 120,000 writes/s disk use kept rising slowly, to 21.5 GB: the single
+rewrite is the limit at that rate. At 27,000 writes/s it fell to 17.5 GB in 111 s and was still falling, but rewrites ran
+without pause, writing 140 MB/s, and the process used over two cores. The steady cost was not measured. CPU is scarcer
+than disk, so the target stays at 25%. Plan for as much disk as the uncompressed keys, values and history, plus the files
+that a checkpoint in progress retains.
