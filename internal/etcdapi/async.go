@@ -2,10 +2,13 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/grpcserver"
 	"github.com/nilvane/tailrace/internal/replica"
@@ -94,6 +97,10 @@ func (c asyncCall) resumeAfter(pending replica.Pending, next continuation) {
 
 func (w *waitingCalls) runBatch(ctx context.Context, pending replica.Pending, batch *callBatch) {
 	batch.results, batch.err = pending.Wait(ctx)
+	if errors.Is(batch.err, context.Canceled) {
+		// clientv3 repeats even a write after a cancellation that it did not cause.
+		batch.err = rpctypes.ErrGRPCStopped
+	}
 	w.mutex.Lock()
 	delete(w.batches, pending)
 	w.previousLength = min(len(batch.calls), callsPerWorker)

@@ -2,13 +2,18 @@ package etcdapi
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/testcert"
 )
 
@@ -37,4 +42,32 @@ func TestConcurrentCallsOverTLSKeepTheirOwnValues(t *testing.T) {
 	}
 	require.NoError(t, calls.Wait())
 	require.Zero(t, f.server.admission.count.Load())
+}
+
+// stalledBackend commits no proposal and, like a replica, ends a wait with the context's error.
+type stalledBackend struct{ *localBackend }
+
+func (b stalledBackend) StartProposal(command.Command) (replica.Pending, int, error) {
+	b.waitingCount.Add(1)
+	return &localPending{func(ctx context.Context) (state.Result, error) {
+		<-ctx.Done()
+		return state.Result{}, ctx.Err()
+	}}, 0, nil
+}
+
+// Stop ends the waits before it has closed every connection, so a client can receive their result.
+func TestClientDoesNotRepeatAbortedWrite(t *testing.T) {
+	f := startFixture(t)
+	f.server.Stop(t.Context())
+	server, err := f.listener.Serve(Generation{Backend: stalledBackend{f.backend}, Hub: f.backend.hub})
+	require.NoError(t, err)
+	defer server.Stop(t.Context())
+	client := f.newClient("", "")
+	result := runAsync(func() error { return getError(client.Put(t.Context(), "key", "value")) })
+	f.backend.waitUntilBlocked(t, 1)
+
+	server.abort()
+	err = <-result
+	require.EqualValues(t, 1, f.backend.waitingCount.Load(), "number of proposals")
+	require.ErrorIs(t, err, rpctypes.ErrStopped)
 }
