@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// directoryBucketSuffix ends the name of every S3 Express One Zone bucket.
+const directoryBucketSuffix = "--x-s3"
+
 var (
 	bucketPattern        = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
 	prefixSegmentPattern = regexp.MustCompile(`^[A-Za-z0-9_.=@+-]+$`)
@@ -27,6 +30,9 @@ func ParseLocation(storeURL string) (Location, error) {
 	bucket, prefix, _ := strings.Cut(path, "/")
 	if !bucketPattern.MatchString(bucket) {
 		return Location{}, fmt.Errorf("store URL %q: bucket name must be 3 to 63 lowercase letters, digits, dots or hyphens", storeURL)
+	}
+	if strings.HasSuffix(bucket, directoryBucketSuffix) {
+		return Location{}, fmt.Errorf("store URL %q: a directory bucket does not list keys in order; use a general purpose bucket", storeURL)
 	}
 	if prefix == "" {
 		return Location{Bucket: bucket}, nil

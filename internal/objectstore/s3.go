@@ -17,6 +17,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -179,7 +181,9 @@ func (s *S3) List(ctx context.Context, prefix string, limit int) ([]ObjectInfo, 
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, keys ...string) error {
 	for chunk := range slices.Chunk(keys, maxKeysPerRequest) {
-		if err := s.observe("delete", chunk[0], func() error { return s.deleteObjects(ctx, chunk) }); err != nil {
+		// Unlike S3, some stores answer the DELETE of a vacant key with NoSuchKey.
+		err := s.observe("delete", chunk[0], func() error { return s.deleteObjects(ctx, chunk) })
+		if err != nil && (len(chunk) > 1 || !errors.Is(err, ErrNotFound)) {
 			return err
 		}
 	}
@@ -197,7 +201,7 @@ func (s *S3) deleteObjects(ctx context.Context, keys []string) error {
 	}
 	output, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
 		Bucket: &s.location.Bucket, Delete: &types.Delete{Objects: objects, Quiet: aws.Bool(true)},
-	})
+	}, s3.WithAPIOptions(useContentMD5))
 	if err != nil {
 		return err
 	}
@@ -207,6 +211,14 @@ func (s *S3) deleteObjects(ctx context.Context, keys []string) error {
 			aws.ToString(first.Key), aws.ToString(first.Code), aws.ToString(first.Message))
 	}
 	return nil
+}
+
+// useContentMD5 replaces the SDK's CRC-32 with the checksum that the API
+// reference requires for DeleteObjects, and the only one that older stores accept.
+func useContentMD5(stack *middleware.Stack) error {
+	_, setupErr := stack.Initialize.Remove("AWSChecksum:SetupInputContext")
+	_, computeErr := stack.Finalize.Remove("AWSChecksum:ComputeInputPayloadChecksum")
+	return errors.Join(setupErr, computeErr, smithyhttp.AddContentChecksumMiddleware(stack))
 }
 
 // CreateBucket creates the bucket on a local store. It succeeds if the caller

@@ -21,6 +21,9 @@ const (
 	// idleConnectionCount covers pipelined claims, probes and a parallel
 	// restore together. The SDK's 10 would put a handshake before most requests.
 	idleConnectionCount = 512
+	// responseHeaderTimeout is for the refresh of credentials, which the SDK runs
+	// without the caller's deadline, and for which all requests eventually wait.
+	responseHeaderTimeout = time.Minute
 	// defaultEndpointRegion is what S3-compatible servers accept by default.
 	defaultEndpointRegion = "us-east-1"
 )
@@ -49,6 +52,12 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 			transport.MaxIdleConns = idleConnectionCount
 			transport.MaxIdleConnsPerHost = idleConnectionCount
 			transport.WriteBufferSize = 64 << 10
+			transport.ResponseHeaderTimeout = responseHeaderTimeout
+			// HTTP/2 would put a request and its hedges on one connection, and keep
+			// that connection after they time out.
+			transport.Protocols = new(http.Protocols)
+			transport.Protocols.SetHTTP1(true)
+			transport.TLSClientConfig.NextProtos = []string{"http/1.1"} // The SDK's copy already offers h2.
 		})),
 	}
 	if options.Endpoint != "" {
@@ -93,7 +102,8 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 	return &S3{client: client, location: location, transport: transport, requests: requests}, nil
 }
 
-// datedClient feeds the Date header of each response into a Clock.
+// datedClient feeds the Date header of the store's answers into a Clock. Other
+// errors may come from a proxy with another clock, and log time never moves back.
 type datedClient struct {
 	client aws.HTTPClient
 	start  time.Time
@@ -105,7 +115,9 @@ func (c *datedClient) Do(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+	status := response.StatusCode
+	isAnswer := status < http.StatusMultipleChoices || status == http.StatusNotFound || status == http.StatusPreconditionFailed
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && isAnswer {
 		c.clock.Observe(date, time.Since(c.start))
 	}
 	return response, nil

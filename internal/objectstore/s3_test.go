@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -26,16 +25,15 @@ type response struct {
 
 func openScriptedStore(t *testing.T, scripted response) (*objectstore.S3, *atomic.Int32) {
 	var requestCount atomic.Int32
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	store := openStoreWithHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
 		requestCount.Add(1)
 		if scripted.contentLength != "" {
 			writer.Header().Set("Content-Length", scripted.contentLength)
 		}
 		writer.WriteHeader(scripted.status)
 		_, _ = io.WriteString(writer, scripted.body)
-	}))
-	t.Cleanup(server.Close)
-	return (&teststore.Server{Endpoint: server.URL}).Open(t, devcluster.StoreURL), &requestCount
+	})
+	return store, &requestCount
 }
 
 func TestCreateMakesOneAttemptAndClassifiesStatus(t *testing.T) {

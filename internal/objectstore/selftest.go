@@ -20,12 +20,17 @@ const (
 // ErrCreateOnlyViolated reports a store on which the log would lose writes.
 var ErrCreateOnlyViolated = errors.New("object store does not enforce create-only PUTs (If-None-Match: *); use a store that does")
 
+// ErrStaleRead reports a store on which reads would miss writes and the collector would miss pins.
+var ErrStaleRead = errors.New("object store does not show a new object at once; use a strongly consistent store, with no cache in front of it")
+
 // RunSelfTest checks that the store lets exactly one of several concurrent
-// Create calls win and refuses a later one. It takes four round trips,
-// retries transient errors and deletes its objects.
+// Create calls win and refuses a later one, and that Get and List see a new
+// object. It takes four round trips, retries transient errors and deletes its objects.
 func RunSelfTest(ctx context.Context, store Store) error {
-	var keys []string
+	readKey := selfTestKeyPrefix + rand.Text()
+	keys := []string{readKey}
 	var group errgroup.Group
+	group.Go(func() error { return checkReadAfterWrite(ctx, store, readKey) })
 	for range selfTestKeyCount {
 		key := selfTestKeyPrefix + rand.Text()
 		keys = append(keys, key)
@@ -40,6 +45,40 @@ func RunSelfTest(ctx context.Context, store Store) error {
 		return fmt.Errorf("create-only self-test: %w", err)
 	}
 	return nil
+}
+
+// checkReadAfterWrite reads key while it is vacant first, as a probe of the
+// log's tail does, so that a cache has a 404 to repeat.
+func checkReadAfterWrite(ctx context.Context, store Store, key string) error {
+	switch _, err := GetWithRetry(ctx, store, key); {
+	case err == nil:
+		return fmt.Errorf("a GET of %s, which was never written, returned an object", key)
+	case !errors.Is(err, ErrNotFound):
+		return err
+	}
+	if err := Retry(ctx, func(ctx context.Context) error { return store.Put(ctx, key, nil) }); err != nil {
+		return err
+	}
+	var readers errgroup.Group
+	readers.Go(func() error {
+		_, err := GetWithRetry(ctx, store, key)
+		if errors.Is(err, ErrNotFound) {
+			return fmt.Errorf("%w: a GET missed %s", ErrStaleRead, key)
+		}
+		return err
+	})
+	readers.Go(func() error {
+		var objects []ObjectInfo
+		err := Retry(ctx, func(ctx context.Context) (err error) {
+			objects, err = store.List(ctx, key, 1)
+			return err
+		})
+		if err == nil && (len(objects) == 0 || objects[0].Key != key) {
+			return fmt.Errorf("%w: a LIST missed %s", ErrStaleRead, key)
+		}
+		return err
+	})
+	return readers.Wait()
 }
 
 func checkCreateOnly(ctx context.Context, store Store, key string) error {

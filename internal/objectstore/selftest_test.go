@@ -79,3 +79,45 @@ func TestRetryReportsUnavailableStore(t *testing.T) {
 		assert.ErrorIs(t, err, objectstore.ErrUnavailable)
 	})
 }
+
+// cachingStore repeats the first 404 of each key, as a caching proxy does.
+type cachingStore struct {
+	objectstore.Store
+	vacantKeys sync.Map
+}
+
+func (s *cachingStore) Get(ctx context.Context, key string) ([]byte, error) {
+	if _, isCached := s.vacantKeys.Load(key); isCached {
+		return nil, objectstore.ErrNotFound
+	}
+	body, err := s.Store.Get(ctx, key)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		s.vacantKeys.Store(key, nil)
+	}
+	return body, err
+}
+
+// unlistedStore has listings that lag behind its writes.
+type unlistedStore struct{ objectstore.Store }
+
+func (unlistedStore) List(context.Context, string, int) ([]objectstore.ObjectInfo, error) {
+	return nil, nil
+}
+
+// restrictedStore answers a GET as S3 does without s3:ListBucket.
+type restrictedStore struct{ objectstore.Store }
+
+func (s restrictedStore) Get(ctx context.Context, key string) ([]byte, error) {
+	body, err := s.Store.Get(ctx, key)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil, objectstore.ErrAccessDenied
+	}
+	return body, err
+}
+
+func TestSelfTestDetectsUnusableReads(t *testing.T) {
+	store := teststore.Start(t, teststore.Devstore).Open(t, devcluster.StoreURL)
+	assert.ErrorIs(t, objectstore.RunSelfTest(t.Context(), &cachingStore{Store: store}), objectstore.ErrStaleRead)
+	assert.ErrorIs(t, objectstore.RunSelfTest(t.Context(), unlistedStore{store}), objectstore.ErrStaleRead)
+	assert.ErrorIs(t, objectstore.RunSelfTest(t.Context(), restrictedStore{store}), objectstore.ErrAccessDenied)
+}
