@@ -36,8 +36,9 @@ Write p50 / p99 / p99.9 in ms at the same budget of 250 PUT/s, with probes runni
 | Serial, 7 racers | 212-224 | 46 / 77 / 86 | 34 / 60 / 70 |
 | Pipelined, 1 racer, 4 ms | 223 | 68 / 89 / 145 | 66 / 107 / 143 |
 | Pipelined, 2 racers, 9 ms | 225 | 52 / 80 / 86 | 49 / 83 / 88 |
-| **Pipelined, 3 racers, 13 ms** | 225 | 44 / 76 / 84 | 39 / 78 / 88 |
+| Pipelined, 3 racers, 13 ms | 225 | 44 / 76 / 84 | 39 / 78 / 88 |
 | Pipelined, 4 racers, 18 ms | 225 | 42 / 73 / 83 | 36 / 69 / 84 |
+| **Pipelined, 5 racers, 22 ms** | 225 | 42 / 71 / 81 | 34 / 65 / 77 |
 | Pipelined, 7 racers, 31 ms | 225 | 44 / 72 / 80 | 34 / 61 / 71 |
 
 Without probes, split gives 60 / 86 / 102 (2 racers), 57 / 89 / 94 (3) and 56 / 92 / 97 (4). So the gain
@@ -45,30 +46,48 @@ of many racers under split delay comes from the probes: a GET can find an entry 
 response. That was not planned. It showed up as an impossibly good row, and we first suspected the harness.
 
 More racers look best in this table, but each uploads every byte, and on a store with no spread the longer
-interval is pure loss (fixed 30 ms: p99 40 with 2 racers, 45 with 3, about 61 by arithmetic with 7). Three
-racers, one per zone, is the default. Above 10 MiB/s of log growth it drops to two.
+interval is pure loss (fixed 30 ms: p99 40 with 2 racers, 45 with 3, about 61 by arithmetic with 7).
 
-## The interval (3 racers)
+Three racers was the first default. Seven 8-core machines at the reference load (1 GB, split delay, one run
+of 15-20 s each) then showed a larger difference than the simulation:
 
-| `--put-budget` | Interval | Before | Split | GET/s |
+| Racers | Longest wait for proposals | Write p50 / p99 / p99.9 | Read p99 | Own batches late for a racer |
 |---|---|---|---|---|
-| 50 | 67 ms | 70 / 120 / 131 | 69 / 125 / 139 | 160 |
-| 125 | 27 ms | 49 / 86 / 97 | 45 / 88 / 100 | 410 |
-| **250** | 13 ms | 44 / 76 / 84 | 39 / 78 / 88 | 815 |
-| 500 | 7 ms | 45 / 73 / 80 | 41 / 74 / 83 | 1,590 |
+| 3 | 2 ms | 70 / 111 / 123 | 100 | all |
+| 3 | 5 ms | 68-72 / 113-121 / 125-141 (five runs) | 101-111 | 35-80% |
+| 3 | 9 ms | 66 / 108 / 125 | 101 | 5-15% |
+| **5** | 9 ms | 58 / 99 / 119 | 88 | 15-35% |
+| 7 | 9 ms | 61 / 106 / 120 | 86 | 35-45% |
 
-## Other distributions and sizes (defaults)
+With a 5 ms wait, a quarter of all batches were stored twice, so the wait is now half the interval, at most 10 ms.
 
-| Case | Before | Split |
-|---|---|---|
-| Fixed 5 ms | 13 / 20 / 20 | 12 / 20 / 20 |
-| Fixed 30 ms | 38 / 45 / 45 | 30 / 43 / 45 |
-| Lognormal 30 / 80 | 30 / 51 / 60 | 27 / 57 / 71 |
-| Lognormal 70 / 140 | 66 / 99 / 116 | 59 / 104 / 135 |
-| 1 member | 65 / 83 / 126 | 61 / 83 / 152 |
-| 3 members | 44 / 76 / 85 | 35 / 72 / 85 |
-| 21 members | 44 / 77 / 85 | 48 / 87 / 104 |
-| A zone of three killed halfway | 44 / 76 / 84, worst 89 | 40 / 77 / 88, worst 93 |
+**The count now adapts.** It is the largest number from 2 to 5 whose interval is at most half the spread of
+PUT latency (95th minus 5th percentile), and a group uses the lowest count of its members. That gives five on
+uniform 20-80 ms and two on a store with fixed latency. Fewer members race once their uploads would pass
+64 MiB/s together, but the interval stays: at three times the reference load, shortening it to 9 ms
+saturated the members' links with small packets.
+
+## The interval
+
+| `--put-budget` | Before, 3 racers | Before, adaptive | Split, 3 racers | Split, adaptive | GET/s |
+|---|---|---|---|---|---|
+| 50 | 70 / 120 / 131 | 63 / 110 / 118 | 69 / 125 / 139 | 61 / 114 / 121 | 160 |
+| 125 | 49 / 86 / 97 | 52 / 88 / 94 | 45 / 88 / 100 | 49 / 89 / 96 | 410 |
+| **250** | 44 / 76 / 84 | 42 / 71 / 81 | 39 / 78 / 88 | 34 / 65 / 77 | 810 |
+| 500 | 45 / 73 / 80 | 37 / 64 / 73 | 41 / 74 / 83 | 30 / 56 / 68 | 1,580 |
+
+## Other distributions and sizes
+
+| Case | Before, 3 racers | Before, adaptive | Split, 3 racers | Split, adaptive |
+|---|---|---|---|---|
+| Fixed 5 ms | 13 / 20 / 20 | 11 / 15 / 16 | 12 / 20 / 20 | 10 / 15 / 16 |
+| Fixed 30 ms | 38 / 45 / 45 | 36 / 40 / 58 | 30 / 43 / 45 | 32 / 40 / 41 |
+| Lognormal 30 / 80 | 30 / 51 / 60 | 30 / 49 / 58 | 27 / 57 / 71 | 26 / 50 / 61 |
+| Lognormal 70 / 140 | 66 / 99 / 116 | 63 / 90 / 99 | 59 / 104 / 135 | 50 / 81 / 94 |
+| 1 member (1 racer) | 65 / 83 / 126 | | 61 / 83 / 152 | |
+| 3 members | 44 / 76 / 85 | 43 / 76 / 84 | 35 / 72 / 85 | 38 / 74 / 85 |
+| 21 members | 44 / 77 / 85 | 42 / 71 / 80 | 48 / 87 / 104 | 41 / 78 / 91 |
+| A zone of three killed halfway | 44 / 76 / 84 | 42 / 73 / 83 | 40 / 77 / 88 | 35 / 67 / 82 |
 
 ## Members that cannot hear each other
 
