@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -9,6 +10,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // The cancel reasons are etcd's.
@@ -23,7 +26,8 @@ type Connection struct {
 	Requests <-chan *pb.WatchRequest
 	// Send writes one response. It may block for as long as the client does not read.
 	Send func(*Response) error
-	// Authorize, unless nil, is called for each create request. The text of its error is the cancel reason.
+	// Authorize, unless nil, is called for each create request. The text of its error is the cancel
+	// reason, but Unavailable or a cancellation ends the stream.
 	Authorize func(key, rangeEnd []byte) error
 	// ProgressInterval is the period of progress notifications. Zero disables them.
 	ProgressInterval time.Duration
@@ -130,7 +134,10 @@ func (s *stream) createWatcher(request *pb.WatchCreateRequest) error {
 		return s.refuse(rpctypes.ErrCompacted.Error())
 	}
 	if s.connection.Authorize != nil {
-		if err := s.connection.Authorize([]byte(keys.start), request.RangeEnd); err != nil {
+		switch err := s.connection.Authorize([]byte(keys.start), request.RangeEnd); {
+		case status.Code(err) == codes.Unavailable, errors.Is(err, context.Canceled):
+			return err // Clients resume the watches of a failed stream, but never a refused one.
+		case err != nil:
 			return s.refuse(err.Error())
 		}
 	}

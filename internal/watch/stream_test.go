@@ -284,3 +284,16 @@ func TestWaitForEvents(t *testing.T) {
 	_, err = f.hub.WaitForEvents(ctx, &pb.WatchCreateRequest{Key: keyA})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
+
+func TestUndecidedAuthorizationEndsStream(t *testing.T) {
+	for _, expected := range []error{rpctypes.ErrGRPCTimeout, context.Canceled} {
+		requests := make(chan *pb.WatchRequest, 1)
+		requests <- newCreateRequest(&pb.WatchCreateRequest{Key: keyA})
+		err := newFixture(t, Options{}).hub.Serve(t.Context(), Connection{
+			Requests:  requests,
+			Authorize: func(_, _ []byte) error { return expected },
+			Send:      func(*Response) error { return errors.New("the watch was answered") },
+		})
+		require.ErrorIs(t, err, expected)
+	}
+}
