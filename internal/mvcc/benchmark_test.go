@@ -178,8 +178,8 @@ func BenchmarkMix(b *testing.B) {
 				query.Key = query.Key[:len(query.Key)-1]
 				query.End = append(slices.Clone(query.Key), 0xFF)
 			}
-			if result, err := view.Range(query, 0); err != nil || result.Count == 0 {
-				b.Errorf("range at key %q returned %d keys and error %v", query.Key, result.Count, err)
+			if result, err := readPage(view, query, 0); err != nil || result.count == 0 {
+				b.Errorf("range at key %q returned %d keys and error %v", query.Key, result.count, err)
 			}
 			view.Close()
 		}
@@ -237,12 +237,12 @@ func BenchmarkRead(b *testing.B) {
 		query := everything
 		query.Revision, query.KeysOnly = oldRevision, true
 		for remaining := int64(*benchmarkKeyCount); remaining > 0; {
-			page, err := view.Range(query, 500)
-			if err != nil || page.Count != remaining {
-				return errors.Join(err, fmt.Errorf("count is %d, expected %d", page.Count, remaining))
+			page, err := readPage(view, query, 500)
+			if err != nil || page.count != remaining {
+				return errors.Join(err, fmt.Errorf("count is %d, expected %d", page.count, remaining))
 			}
-			remaining -= int64(len(page.KeyValues))
-			query.Key = getSuccessor(page.KeyValues[len(page.KeyValues)-1].Key)
+			remaining -= int64(len(page.keyValues))
+			query.Key = getSuccessor(page.keyValues[len(page.keyValues)-1].Key)
 		}
 		return nil
 	})

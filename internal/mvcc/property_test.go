@@ -238,7 +238,7 @@ func checkReader(t *rapid.T, actual Reader, expected *model) {
 		query.Revision = revision
 	}
 	limit := rapid.IntRange(0, 3).Draw(t, "limit")
-	result, rangeErr := actual.Range(query, int64(limit))
+	result, rangeErr := readPage(actual, query, int64(limit))
 	count, countErr := actual.Count(query)
 	var expectedErr error
 	if revision < expected.compactedRevision {
@@ -252,11 +252,11 @@ func checkReader(t *rapid.T, actual Reader, expected *model) {
 	}
 	keyValues := expected.listKeys(query.Key, query.End, revision)
 	require.EqualValues(t, len(keyValues), count)
-	require.Equal(t, count, result.Count)
+	require.Equal(t, count, result.count)
 	if limit > 0 {
 		keyValues = keyValues[:min(limit, len(keyValues))]
 	}
-	require.Equal(t, formatKeyValues(keyValues, query.KeysOnly), formatKeyValues(result.KeyValues, false))
+	require.Equal(t, formatKeyValues(keyValues, query.KeysOnly), formatKeyValues(result.keyValues, false))
 }
 
 func checkMetadata(t *rapid.T, actual Reader, expected *model, key []byte) {

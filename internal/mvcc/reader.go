@@ -155,25 +155,6 @@ func (r *reader) Scan(query Query, visit func(*mvccpb.KeyValue) bool) error {
 	}))
 }
 
-// Range implements Reader.
-func (r *reader) Range(query Query, limit int64) (RangeResult, error) {
-	var result RangeResult
-	err := r.Scan(query, func(keyValue *mvccpb.KeyValue) bool {
-		result.KeyValues = append(result.KeyValues, keyValue)
-		result.Count++
-		return result.Count != limit
-	})
-	if err == nil && limit > 0 && result.Count == limit && len(query.End) > 0 {
-		query.Key = getSuccessor(result.KeyValues[limit-1].Key)
-		result.Count, err = r.Count(query)
-		result.Count += limit
-	}
-	if err != nil {
-		return RangeResult{}, err
-	}
-	return result, nil
-}
-
 // Count implements Reader.
 func (r *reader) Count(query Query) (count int64, err error) {
 	revision, err := r.resolveRevision(query.Revision)

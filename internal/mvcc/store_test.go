@@ -117,10 +117,10 @@ func TestCountTreeShrinksAfterDeletion(t *testing.T) {
 	require.Greater(t, len(store.counter.root.appendBuckets(nil)), 400)
 	require.Len(t, deleteKeys(t, store, 1, 1999), 1998)
 
-	result, err := openTestView(t, store).Range(Query{Key: []byte("key/"), End: []byte{0}, KeysOnly: true}, 0)
+	result, err := readPage(openTestView(t, store), Query{Key: []byte("key/"), End: []byte{0}, KeysOnly: true}, 0)
 	require.NoError(t, err)
-	require.Len(t, result.KeyValues, 2)
-	require.Equal(t, formatTestKey(1999), result.KeyValues[1].Key)
+	require.Len(t, result.keyValues, 2)
+	require.Equal(t, formatTestKey(1999), result.keyValues[1].Key)
 
 	putKeys(t, store, 0, 2)
 	compactStore(t, store, store.Revision())
@@ -138,14 +138,14 @@ func TestPagingAtFixedRevisionDuringWrites(t *testing.T) {
 		start := random.IntN(2 * keyCount)
 		putKeys(t, store, start, start+50)
 		deleteKeys(t, store, start/2, start/2+150)
-		result, err := openTestView(t, store).Range(query, pageSize)
+		result, err := readPage(openTestView(t, store), query, pageSize)
 		require.NoError(t, err)
-		require.EqualValues(t, keyCount-offset, result.Count)
-		require.Len(t, result.KeyValues, min(pageSize, keyCount-offset))
-		for index, keyValue := range result.KeyValues {
+		require.EqualValues(t, keyCount-offset, result.count)
+		require.Len(t, result.keyValues, min(pageSize, keyCount-offset))
+		for index, keyValue := range result.keyValues {
 			require.Equal(t, formatTestKey(offset+index), keyValue.Key)
 		}
-		query.Key = getSuccessor(result.KeyValues[len(result.KeyValues)-1].Key)
+		query.Key = getSuccessor(result.keyValues[len(result.keyValues)-1].Key)
 	}
 }
 
@@ -183,15 +183,15 @@ func checkRotation(store *Store, random *rand.Rand) error {
 			return err
 		}
 	}
-	result, err := view.Range(Query{Key: formatTestKey(0), End: []byte{0}, Revision: revision}, 3)
+	result, err := readPage(view, Query{Key: formatTestKey(0), End: []byte{0}, Revision: revision}, 3)
 	if err != nil {
 		return err
 	}
-	for _, keyValue := range result.KeyValues {
+	for _, keyValue := range result.keyValues {
 		fromRange = append(fromRange, keyValue.ModRevision)
 	}
-	if !slices.Equal(expected, fromPoints) || int(result.Count) != len(expected) || !slices.Equal(expected[:min(3, len(expected))], fromRange) {
-		return fmt.Errorf("revision %d: expected %v, got %v by key and %v with count %d by range", revision, expected, fromPoints, fromRange, result.Count)
+	if !slices.Equal(expected, fromPoints) || int(result.count) != len(expected) || !slices.Equal(expected[:min(3, len(expected))], fromRange) {
+		return fmt.Errorf("revision %d: expected %v, got %v by key and %v with count %d by range", revision, expected, fromPoints, fromRange, result.count)
 	}
 	return nil
 }

@@ -73,13 +73,6 @@ type Query struct {
 	KeysOnly bool
 }
 
-// RangeResult is a page of keys in ascending order.
-type RangeResult struct {
-	KeyValues []*mvccpb.KeyValue
-	// Count is the number of keys that the query selects, whatever the limit.
-	Count int64
-}
-
 // Reader is the read interface that View and Batch share. Each returned
 // KeyValue is a new struct that the caller may keep and change, but the bytes
 // of its Key and Value may be shared and must not be modified.
@@ -91,8 +84,6 @@ type Reader interface {
 	CheckRevision(revision int64) error
 	// Get returns the current version of key, or nil if key does not exist.
 	Get(key []byte, keysOnly bool) (*mvccpb.KeyValue, error)
-	// Range returns the first limit keys, or all of them if limit is zero or less.
-	Range(query Query, limit int64) (RangeResult, error)
 	// Scan visits keys in ascending order, in bounded memory, until visit
 	// returns false. visit must not write to the batch.
 	Scan(query Query, visit func(*mvccpb.KeyValue) bool) error

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -25,16 +27,15 @@ func (h *harness) dumpState() []string {
 	require.NoError(h.t, err)
 	defer view.Close()
 	dump := []string{fmt.Sprint(view.Stats())}
-	keys, err := view.Range(mvcc.Query{Key: []byte{0}, End: []byte{0}}, 0)
-	require.NoError(h.t, err)
 	var expectedAttachments, attachments []string
-	for _, keyValue := range keys.KeyValues {
+	require.NoError(h.t, view.Scan(mvcc.Query{Key: []byte{0}, End: []byte{0}}, func(keyValue *mvccpb.KeyValue) bool {
 		dump = append(dump, keyValue.String())
 		if keyValue.Lease != 0 {
 			require.Contains(h.t, h.applier.leases, keyValue.Lease)
 			expectedAttachments = append(expectedAttachments, string(formatLeaseKey(prefixAttachment, keyValue.Lease, keyValue.Key)))
 		}
-	}
+		return true
+	}))
 	require.NoError(h.t, view.ScanMetadata(nil, nil, func(key, value []byte) bool {
 		dump = append(dump, fmt.Sprintf("%q=%q", key, value))
 		if key[0] == prefixAttachment {
