@@ -119,6 +119,16 @@ func (s *State) checkRange(identity Identity, keys keyrange.Range, access authpb
 	return rpctypes.ErrGRPCPermissionDenied
 }
 
+// RetainsReadAccess reports whether identity may read, in s, every key that it
+// may read in older.
+func (s *State) RetainsReadAccess(older *State, identity Identity) bool {
+	if s.CheckAdmin(identity) == nil {
+		return true
+	}
+	return s.CheckAuthenticated(identity) == nil && older.CheckAdmin(identity) != nil &&
+		s.users[identity.User].readable.CoversSet(older.users[identity.User].readable)
+}
+
 // GetUser answers UserGet, for administrators and the named user.
 func (s *State) GetUser(identity Identity, name string) (*pb.AuthUserGetResponse, error) {
 	if err := s.checkAdminUnless(identity, identity.User == name); err != nil {

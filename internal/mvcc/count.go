@@ -104,7 +104,7 @@ func (r *reader) deriveTree(base *historicTree, revision int64) (*historicTree, 
 	tree := newCountTree(base.root)
 	err := scanLog(r.source, from, to, func(entry *logEntry) (bool, error) {
 		if change := entry.getCountChange(); change != 0 {
-			tree.addToBucket(entry.key, tally{count: direction * change})
+			tree.addToBucket(entry.key, bucketStats{count: direction * change})
 		}
 		return true, nil
 	})

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// counter is the writer's count tree and its upkeep. The tree is saved whole
+// counter is the writer's count tree and its maintenance. The tree is saved whole
 // now and then, and Open replays the event log from the saved revision, so a
 // creation or deletion writes no row for it.
 type counter struct {
@@ -54,7 +54,7 @@ func (c *counter) recordEvent(entry *logEntry) {
 	if change == 0 {
 		return
 	}
-	changed := c.addToBucket(entry.key, tally{count: change, weight: max(change, 0), lastChange: entry.current.revision()})
+	changed := c.addToBucket(entry.key, bucketStats{count: change, weight: max(change, 0), lastChange: entry.current.revision()})
 	if change > 0 && changed.weight == 2*c.limits.bucketWeight {
 		c.oversized = append(c.oversized, changed.start)
 	}
@@ -65,12 +65,12 @@ func (c *counter) recordEvent(entry *logEntry) {
 func (c *counter) splitOversized(source pebble.Reader, revision int64) error {
 	for _, start := range c.oversized {
 		old, end := c.root.findBucket(start)
-		pieces := []bucket{{start, tally{lastChange: old.lastChange}}}
+		pieces := []bucket{{start, bucketStats{lastChange: old.lastChange}}}
 		var lastPrefix []byte
 		err := scanHeads(source, keyRange{start, end}, revision, func(cursor *indexCursor) (bool, error) {
 			if pieces[len(pieces)-1].weight == c.limits.bucketWeight {
 				separator := getSeparator(decodeKey(lastPrefix), decodeKey(cursor.prefix))
-				pieces = append(pieces, bucket{separator, tally{lastChange: old.lastChange}})
+				pieces = append(pieces, bucket{separator, bucketStats{lastChange: old.lastChange}})
 			}
 			piece := &pieces[len(pieces)-1]
 			piece.weight++
@@ -110,7 +110,7 @@ func mergeBuckets(root *countNode, compactedRevision int64, limits *limits) (mer
 			b.weight = b.count
 		}
 		if last := len(merged) - 1; last >= 0 && merged[last].weight+b.weight <= limits.bucketWeight/2 {
-			merged[last].add(b.tally)
+			merged[last].add(b.bucketStats)
 		} else {
 			merged = append(merged, b)
 		}

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 )
 
-// tally describes a set of buckets.
-type tally struct {
+// bucketStats describes a set of buckets.
+type bucketStats struct {
 	// count is the number of live keys.
 	count int64
 	// weight is an upper bound of the number of keys that have rows, deleted
@@ -18,41 +18,41 @@ type tally struct {
 	lastChange int64
 }
 
-func (t *tally) add(other tally) {
+func (t *bucketStats) add(other bucketStats) {
 	t.count += other.count
 	t.weight += other.weight
 	t.lastChange = max(t.lastChange, other.lastChange)
 }
 
 // mayHaveKeys reports whether any key can be live at revision.
-func (t *tally) mayHaveKeys(revision int64) bool { return t.count > 0 || t.lastChange > revision }
+func (t *bucketStats) mayHaveKeys(revision int64) bool { return t.count > 0 || t.lastChange > revision }
 
 // bucket covers the keys from start up to the start of the next bucket.
 type bucket struct {
 	start []byte
-	tally
+	bucketStats
 }
 
 // countNode is a node of a copy-on-write treap of buckets. The first bucket
 // starts at the empty key. Boundaries are local to a member; counts are exact.
 type countNode struct {
 	bucket
-	subtree     tally
+	subtree     bucketStats
 	left, right *countNode
 	priority    uint64
 	// generation identifies the only countTree that may modify the node.
 	generation uint64
 }
 
-func (n *countNode) getSubtree() tally {
+func (n *countNode) getSubtree() bucketStats {
 	if n == nil {
-		return tally{}
+		return bucketStats{}
 	}
 	return n.subtree
 }
 
 func (n *countNode) updateSubtree() *countNode {
-	n.subtree = n.tally
+	n.subtree = n.bucketStats
 	n.subtree.add(n.left.getSubtree())
 	n.subtree.add(n.right.getSubtree())
 	return n
@@ -72,7 +72,7 @@ func (n *countNode) findBucket(key []byte) (found bucket, end []byte) {
 }
 
 // sumBuckets sums the buckets that start in keys. A nil start is unbounded.
-func (n *countNode) sumBuckets(keys keyRange) tally {
+func (n *countNode) sumBuckets(keys keyRange) bucketStats {
 	switch {
 	case n == nil || (keys.start == nil && keys.end == nil):
 		return n.getSubtree()
@@ -81,7 +81,7 @@ func (n *countNode) sumBuckets(keys keyRange) tally {
 	case !keys.endsAfter(n.start):
 		return n.left.sumBuckets(keys)
 	}
-	sum := n.tally
+	sum := n.bucketStats
 	sum.add(n.left.sumBuckets(keyRange{start: keys.start}))
 	sum.add(n.right.sumBuckets(keyRange{end: keys.end}))
 	return sum
@@ -147,7 +147,7 @@ func (t *countTree) makeMutable(n *countNode) *countNode {
 }
 
 // addToBucket adds change to the bucket that contains key, and returns it.
-func (t *countTree) addToBucket(key []byte, change tally) bucket {
+func (t *countTree) addToBucket(key []byte, change bucketStats) bucket {
 	target, _ := t.root.findBucket(key)
 	for link := &t.root; ; {
 		n := t.makeMutable(*link)
@@ -174,7 +174,7 @@ func (t *countTree) replaceBuckets(keys keyRange, buckets []bucket) {
 	}
 	for _, b := range buckets {
 		// The priority shapes the tree but affects no result, so it need not be seeded.
-		n := &countNode{bucket: b, subtree: b.tally, priority: rand.Uint64(), generation: t.generation}
+		n := &countNode{bucket: b, subtree: b.bucketStats, priority: rand.Uint64(), generation: t.generation}
 		left = t.join(left, n)
 	}
 	t.root = t.join(left, right)
@@ -225,7 +225,7 @@ func decodeBuckets(data []byte) (revision int64, buckets []bucket, err error) {
 	fields := decoder{data: data}
 	revision = fields.readInteger()
 	for len(fields.data) > 0 {
-		buckets = append(buckets, bucket{fields.readBytes(), tally{fields.readInteger(), fields.readInteger(), fields.readInteger()}})
+		buckets = append(buckets, bucket{fields.readBytes(), bucketStats{fields.readInteger(), fields.readInteger(), fields.readInteger()}})
 	}
 	isSorted := slices.IsSortedFunc(buckets, func(a, b bucket) int { return bytes.Compare(a.start, b.start) })
 	if fields.err != nil || len(buckets) == 0 || len(buckets[0].start) > 0 || !isSorted {

@@ -60,7 +60,7 @@ func (l *Loader) AddKey(keyValue *mvccpb.KeyValue) error {
 	if l.buckets[len(l.buckets)-1].weight == l.store.limits.bucketWeight {
 		l.buckets = append(l.buckets, bucket{start: getSeparator(l.lastKey, key)})
 	}
-	l.buckets[len(l.buckets)-1].add(tally{count: 1, weight: 1, lastChange: keyValue.CreateRevision})
+	l.buckets[len(l.buckets)-1].add(bucketStats{count: 1, weight: 1, lastChange: keyValue.CreateRevision})
 	l.rowKey = appendHeader(appendRowPrefix(l.rowKey[:0], key), &version{
 		revision: keyValue.ModRevision, createRevision: keyValue.CreateRevision, number: keyValue.Version,
 		lease: keyValue.Lease, valueSize: uint32(len(keyValue.Value)),

@@ -34,7 +34,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(row)
 	f.Add(appendLogEntry([]byte{0}, logEntry{key: []byte("key"), current: row[findHeaderOffset(row):]}))
 	f.Add(encodeState(Stats{Revision: 1, CompactedRevision: -1}))
-	f.Add(encodeBuckets(2, []bucket{{start: []byte{}}, {[]byte("key"), tally{1, 2, 3}}}))
+	f.Add(encodeBuckets(2, []bucket{{start: []byte{}}, {[]byte("key"), bucketStats{1, 2, 3}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if prefix, rowHeader, err := splitRow(data); err == nil {
 			require.LessOrEqual(t, len(decodeKey(prefix)), len(prefix))
