@@ -118,6 +118,9 @@ func (k Kind) String() string {
 	return fmt.Sprintf("Kind(%d)", uint8(k))
 }
 
+// IsFromClient reports whether clients send commands of this kind. Only members propose the others.
+func (k Kind) IsFromClient() bool { return k <= KindAuth }
+
 // Kind returns the kind of the command.
 func (c *Command) Kind() Kind {
 	switch {

@@ -56,7 +56,7 @@ func (r *Replica) StartProposal(proposal command.Command) (pending Pending, inde
 // isSheddable spares lease renewals and the members' own commands, so that
 // overload neither releases locks nor stops checkpoints.
 func isSheddable(proposal command.Command) bool {
-	return proposal.LeaseRenew == nil && proposal.Kind() <= command.KindAuth
+	return proposal.LeaseRenew == nil && proposal.Kind().IsFromClient()
 }
 
 // Barrier returns once State includes every write acknowledged before the call.

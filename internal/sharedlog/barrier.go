@@ -100,5 +100,5 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 	for ; b.pacedUntil <= p.now; b.pacedUntil += max(spacing, 1) {
 		p.fetch(s)
 	}
-	p.isDue(p.now + p.health.getLatency.getHedgeDelay())
+	p.scheduleStep(p.now + p.health.getLatency.getHedgeDelay())
 }

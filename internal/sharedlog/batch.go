@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// MaxRecordBytes is the size limit of one record.
-	MaxRecordBytes = 8 << 20
+	// maxRecordBytes is the size limit of one record.
+	maxRecordBytes = 8 << 20
 	// targetBatchBytes is the uncompressed size beyond which a batch takes no further record.
 	targetBatchBytes = 2 << 20
 )
@@ -19,7 +19,7 @@ const (
 // The constructors fail only on invalid options. The entry has its own checksum.
 var (
 	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*MaxRecordBytes))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*maxRecordBytes))
 )
 
 // BatchID identifies a batch in the whole life of a cluster.
@@ -66,15 +66,8 @@ func encodePayload(records [][]byte) []byte {
 		byteCount += binary.MaxVarintLen32 + len(record)
 	}
 	list := make(codec.Writer, 0, byteCount)
-	writeList(&list, records, (*codec.Writer).WriteBytes)
+	codec.WriteList(&list, records, (*codec.Writer).WriteBytes)
 	return compressor.EncodeAll(list, make([]byte, 0, byteCount*2/3))
-}
-
-func writeList[T any](w *codec.Writer, elements []T, writeElement func(*codec.Writer, T)) {
-	w.WriteCount(len(elements))
-	for _, element := range elements {
-		writeElement(w, element)
-	}
 }
 
 func writeBatchID(w *codec.Writer, id BatchID) {

@@ -36,7 +36,7 @@ type Peer struct {
 // A zero field selects the default.
 type Tuning struct {
 	// PutBudget is the rate of PUT requests per second that the whole cluster
-	// aims to stay under. Probes get four times as many GET requests.
+	// aims to stay under. Probes get probeBudgetFactor times as many GET requests.
 	PutBudget int
 	// RacerCount fixes the number of members that claim each position at once,
 	// which otherwise follows the store's latency. It serves only for the

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	foreignMemory = 3 * time.Second
-	maxLead       = claimWindow * 3 / 4
+	foreignClaimantTimeout = 3 * time.Second
+	maxLead                = claimWindow * 3 / 4
 )
 
 // contention adapts a group to foreign claimants, which it sees only through the store.
@@ -28,7 +28,7 @@ func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
 }
 
 func (c *contention) countForeignClaimants(now time.Duration) int {
-	maps.DeleteFunc(c.seenAt, func(_ uint64, seenAt time.Duration) bool { return now-seenAt > foreignMemory })
+	maps.DeleteFunc(c.seenAt, func(_ uint64, seenAt time.Duration) bool { return now-seenAt > foreignClaimantTimeout })
 	return len(c.seenAt)
 }
 

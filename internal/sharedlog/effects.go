@@ -43,7 +43,7 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 func (l *Log) sendClaim(ctx context.Context, entry Entry) {
 	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	object := EncodeEntry(entry, l.config.ClusterID)
+	object := encodeEntry(entry, l.config.ClusterID)
 	sentAt := l.config.Scheduler.Now()
 	err := l.config.Store.Create(ctx, FormatKey(entry.Position), object)
 	result := claimResult{entry: entry, checksum: readChecksum(object), latency: l.config.Scheduler.Now() - sentAt, err: err}

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the entry format.
-	FormatVersion = 1
+	// formatVersion is the version of the entry format.
+	formatVersion = 1
 
 	entryMagic          = "TRLG"
 	entryPrefixBytes    = len(entryMagic) + 1
@@ -32,19 +32,19 @@ type Entry struct {
 	Batches    []Batch
 }
 
-// EncodeEntry returns the object for an entry. Equal entries give equal bytes.
-func EncodeEntry(entry Entry, clusterID uint64) []byte {
+// encodeEntry returns the object for an entry. Equal entries give equal bytes.
+func encodeEntry(entry Entry, clusterID uint64) []byte {
 	return appendEntry(make([]byte, 0, maxEntryHeaderBytes+estimateEncodedBytes(entry.Batches)+crc32.Size), entry, clusterID)
 }
 
 // appendEntry encodes entry into the empty slice object.
 func appendEntry(object codec.Writer, entry Entry, clusterID uint64) []byte {
-	object = append(append(object, entryMagic...), FormatVersion)
+	object = append(append(object, entryMagic...), formatVersion)
 	object.WriteUint(clusterID)
 	object.WriteUint(entry.Position)
 	object.WriteInt(entry.Timestamp)
 	object.WriteUint(entry.ClaimantID)
-	writeList(&object, entry.Batches, writeBatch)
+	codec.WriteList(&object, entry.Batches, writeBatch)
 	return binary.BigEndian.AppendUint32(object, crc32.Checksum(object, castagnoliTable))
 }
 
@@ -54,8 +54,8 @@ func DecodeEntry(object []byte, clusterID, position uint64) (Entry, error) {
 	if len(object) < entryPrefixBytes+crc32.Size || !bytes.HasPrefix(object, []byte(entryMagic)) {
 		return Entry{}, errors.New("object is not a log entry")
 	}
-	if version := object[len(entryMagic)]; version != FormatVersion {
-		return Entry{}, fmt.Errorf("entry has format version %d, and this release reads only version %d", version, FormatVersion)
+	if version := object[len(entryMagic)]; version != formatVersion {
+		return Entry{}, fmt.Errorf("entry has format version %d, and this release reads only version %d", version, formatVersion)
 	}
 	content := object[:len(object)-crc32.Size]
 	if actual, expected := crc32.Checksum(content, castagnoliTable), readChecksum(object); actual != expected {

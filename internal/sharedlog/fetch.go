@@ -97,7 +97,7 @@ func (p *protocol) followTail() {
 	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) {
 		p.fetch(s)
 		p.follower.lastPollAt = p.now
-		p.isDue(p.now + min(interval, idlePollInterval/4))
+		p.scheduleStep(p.now + min(interval, idlePollInterval/4))
 	}
 	for offset := uint64(1); offset <= p.follower.readAhead && !isFailing; offset++ {
 		s := p.getTailSlot(offset)

@@ -30,14 +30,14 @@ func TestVersion1EntryDecodes(t *testing.T) {
 	entry, err := DecodeEntry(object, testClusterID, 5)
 	require.NoError(t, err)
 	require.Equal(t, listBatchIDs(sampleEntry.Batches), listBatchIDs(entry.Batches))
-	require.Equal(t, object, EncodeEntry(entry, testClusterID))
+	require.Equal(t, object, encodeEntry(entry, testClusterID))
 	records, err := entry.Batches[0].DecodeRecords()
 	require.NoError(t, err)
 	require.Equal(t, sampleRecords, records)
 }
 
 func TestDecodeEntryRefusesWrongObjects(t *testing.T) {
-	object := EncodeEntry(sampleEntry, testClusterID)
+	object := encodeEntry(sampleEntry, testClusterID)
 	_, err := DecodeEntry(object, testClusterID+1, 5)
 	require.ErrorContains(t, err, "cluster ID")
 	_, err = DecodeEntry(object, testClusterID, 6)
@@ -73,7 +73,7 @@ func TestKeysRoundTripAndSort(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	object := EncodeEntry(sampleEntry, testClusterID)
+	object := encodeEntry(sampleEntry, testClusterID)
 	f.Add(object[:len(object)-crc32.Size])
 	f.Fuzz(func(t *testing.T, content []byte) {
 		// A valid checksum lets the input reach the field decoders.
@@ -82,7 +82,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again, err := DecodeEntry(EncodeEntry(entry, testClusterID), testClusterID, 5)
+		again, err := DecodeEntry(encodeEntry(entry, testClusterID), testClusterID, 5)
 		require.NoError(t, err)
 		require.Equal(t, entry, again)
 		for _, batch := range entry.Batches {

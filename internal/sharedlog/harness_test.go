@@ -153,7 +153,7 @@ func (m *testMember) apply(_ context.Context, delivery Delivery) error {
 		if m.position++; entry.Position != m.position {
 			return fmt.Errorf("position %d is delivered, expected %d", entry.Position, m.position)
 		}
-		if object, _ := m.cluster.bucket.Lookup(FormatKey(entry.Position)); !slices.Equal(object, EncodeEntry(entry, testClusterID)) {
+		if object, _ := m.cluster.bucket.Lookup(FormatKey(entry.Position)); !slices.Equal(object, encodeEntry(entry, testClusterID)) {
 			return fmt.Errorf("the entry delivered for position %d differs from the stored object", entry.Position)
 		}
 		for _, batch := range entry.Batches {

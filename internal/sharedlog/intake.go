@@ -44,8 +44,8 @@ type intake struct {
 
 // addRecord also reports whether the record is the only one waiting.
 func (in *intake) addRecord(record []byte, now time.Duration) (ticket Ticket, isFirst bool, err error) {
-	if len(record) > MaxRecordBytes {
-		return Ticket{}, false, fmt.Errorf("record has %d bytes, above the limit of %d", len(record), MaxRecordBytes)
+	if len(record) > maxRecordBytes {
+		return Ticket{}, false, fmt.Errorf("record has %d bytes, above the limit of %d", len(record), maxRecordBytes)
 	}
 	in.mutex.Lock()
 	defer in.mutex.Unlock()

@@ -156,7 +156,7 @@ func TestLateMemberReplaysInParallel(t *testing.T) {
 	const positionCount = 5000
 	c := newTestCluster(t, 5)
 	for position := uint64(1); position <= positionCount; position++ {
-		c.bucket.Set(FormatKey(position), EncodeEntry(Entry{Position: position, ClaimantID: 99}, testClusterID))
+		c.bucket.Set(FormatKey(position), encodeEntry(Entry{Position: position, ClaimantID: 99}, testClusterID))
 	}
 	c.acknowledgedPosition = positionCount
 	c.run(func(ctx context.Context) {
@@ -170,7 +170,7 @@ func TestLateMemberReplaysInParallel(t *testing.T) {
 }
 
 func TestRunStopsAtUnusableObject(t *testing.T) {
-	valid := EncodeEntry(Entry{Position: 1}, testClusterID)
+	valid := encodeEntry(Entry{Position: 1}, testClusterID)
 	for name, testCase := range map[string]struct {
 		object      []byte
 		isRetired   bool
@@ -205,7 +205,7 @@ func TestRunStopsAtUnusableObject(t *testing.T) {
 func TestAppendRefusesUnboundedInput(t *testing.T) {
 	c := newTestCluster(t, 7)
 	log := New(Config{Scheduler: c.simulation})
-	_, err := log.Append(make([]byte, MaxRecordBytes+1))
+	_, err := log.Append(make([]byte, maxRecordBytes+1))
 	require.ErrorContains(t, err, "above the limit")
 	record := make([]byte, 1<<20)
 	for range maxIntakeBytes / len(record) {

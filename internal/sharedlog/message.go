@@ -58,19 +58,19 @@ func (m heartbeat) writeTo(w *codec.Writer) {
 	w.WriteBool(m.canClaim)
 	w.WriteUint(m.slowdownPercent)
 	w.WriteUint(m.idealRacerCount)
-	writeList(w, m.heardIDs, (*codec.Writer).WriteUint)
+	codec.WriteList(w, m.heardIDs, (*codec.Writer).WriteUint)
 }
 
 func (m proposal) writeTo(w *codec.Writer) {
 	w.WriteUint(kindProposal)
 	w.WriteUint(m.target)
-	writeList(w, m.batches, writeBatch)
+	codec.WriteList(w, m.batches, writeBatch)
 }
 
 func (m claimNotice) writeTo(w *codec.Writer) {
 	w.WriteUint(kindClaimNotice)
 	w.WriteUint(m.position)
-	writeList(w, m.batchIDs, writeBatchID)
+	codec.WriteList(w, m.batchIDs, writeBatchID)
 }
 
 func (m announcement) writeTo(w *codec.Writer) {
@@ -79,7 +79,7 @@ func (m announcement) writeTo(w *codec.Writer) {
 	w.WriteInt(m.timestamp)
 	w.WriteUint(m.claimantID)
 	w.WriteUint(uint64(m.checksum))
-	writeList(w, m.batchIDs, writeBatchID)
+	codec.WriteList(w, m.batchIDs, writeBatchID)
 }
 
 func encodeMessage(m message) []byte {

@@ -148,8 +148,15 @@ func (p *protocol) isDue(deadline time.Duration) bool {
 	if deadline <= p.now {
 		return true
 	}
-	p.effects.wakeAt = min(p.effects.wakeAt, deadline)
+	p.scheduleStep(deadline)
 	return false
+}
+
+// scheduleStep arranges a step at deadline, if that lies in the future.
+func (p *protocol) scheduleStep(deadline time.Duration) {
+	if deadline > p.now {
+		p.effects.wakeAt = min(p.effects.wakeAt, deadline)
+	}
 }
 
 // getSlot returns the slot of a position, or nil if the position is committed

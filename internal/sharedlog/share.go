@@ -31,7 +31,7 @@ func (p *protocol) updateGroup() {
 			heardIDs:        p.group.listHeardIDs(p.now),
 		})
 		p.nextHeartbeatAt = p.now + heartbeatInterval
-		p.isDue(p.nextHeartbeatAt)
+		p.scheduleStep(p.nextHeartbeatAt)
 	}
 }
 

@@ -142,7 +142,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 }
 
 func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
-	outcome := Outcome{Incarnation: batch.Incarnation, Sequence: batch.Sequence, Status: BatchApplied}
+	outcome := Outcome{Sequence: batch.Sequence, Status: BatchApplied}
 	switch {
 	case batch.ExpiresAt < a.logTime:
 		outcome.Status = BatchExpired
@@ -198,7 +198,7 @@ func (a *applier) applyCommand(c *command.Command) (proto.Message, error) {
 		a.hashError(err)
 		return nil, err
 	}
-	if kind := c.Kind(); c.RequestID != "" && kind <= command.KindAuth && kind != command.KindLeaseRenew {
+	if kind := c.Kind(); c.RequestID != "" && kind.IsFromClient() && kind != command.KindLeaseRenew {
 		return a.executeOnce(c)
 	}
 	return a.execute(c)

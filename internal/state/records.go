@@ -38,7 +38,7 @@ type progress struct {
 
 	// requestFloor is the time below which responses are evicted and UUIDv7 IDs refused.
 	requestFloor int64
-	// chunkCount counts the chunks of responses, requestIDCount the IDs that are remembered for good.
+	// chunkCount counts the chunks of responses, requestIDCount the IDs that are remembered permanently.
 	chunkCount     int64
 	requestIDCount int64
 }

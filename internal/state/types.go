@@ -55,8 +55,8 @@ const (
 
 // Outcome describes one occurrence of a batch.
 type Outcome struct {
-	Incarnation, Sequence uint64
-	Status                BatchStatus
+	Sequence uint64
+	Status   BatchStatus
 	// Results has one element per command if Status is BatchApplied.
 	Results []Result
 }
