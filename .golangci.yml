@@ -186,7 +186,7 @@ linters:
       - linters: [forbidigo]
         path-except: ^internal/(auth|checkpoint|codec|command|keyrange|lease|localfs|mvcc|recovery|registry|replica|retention|retry|sharedlog|simulation|state)/
       - linters: [forbidigo]
-        path: _test\.go$|^internal/simulation/(mutate|simulate)/|^internal/mvcc/
+        path: _test\.go$|^internal/simulation/(mutate|simulate)/
 
 formatters:
   enable:

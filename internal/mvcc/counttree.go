@@ -173,7 +173,7 @@ func (t *countTree) replaceBuckets(keys keyRange, buckets []bucket) {
 		_, right = t.split(rest, keys.end)
 	}
 	for _, b := range buckets {
-		// The priority shapes the tree but affects no result, so it need not be seeded.
+		//nolint:forbidigo // The priority shapes the tree but affects no result, so it need not be seeded.
 		n := &countNode{bucket: b, subtree: b.bucketStats, priority: rand.Uint64(), generation: t.generation}
 		left = t.join(left, n)
 	}

@@ -160,7 +160,7 @@ func (s *Store) applyRows(rows *pebble.Batch) error {
 		if metrics.MemTable.Size < maxMemtableCount*memtableSize && metrics.Levels[0].Sublevels < maxL0Sublevels {
 			break
 		}
-		time.Sleep(backlogPollDelay)
+		time.Sleep(backlogPollDelay) //nolint:forbidigo // A deterministic store has returned above.
 	}
 	return s.Err()
 }

@@ -51,7 +51,7 @@ func (f *engineFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 	isTable := strings.HasSuffix(name, tableSuffix)
 	if err = f.store.fail(err); err != nil {
 		if isTable || strings.HasSuffix(name, blobSuffix) {
-			time.Sleep(failedCreateDelay)
+			time.Sleep(failedCreateDelay) //nolint:forbidigo // This is Pebble's goroutine, and the store has failed.
 			return nil, err
 		}
 		file = vfs.NewMemFile(nil)

@@ -101,7 +101,7 @@ func newHeadCache(headBytes, valueBytes, keyCount int64) *headCache {
 }
 
 // randomizeSalt requires an empty cache.
-func (c *headCache) randomizeSalt() { rand.Read(c.salt[:]) }
+func (c *headCache) randomizeSalt() { rand.Read(c.salt[:]) } //nolint:forbidigo // A deterministic store keeps the zero salt.
 
 func (c *headCache) getMaxHeadCount() int { return len(c.shards) * c.maxSetCount * slotsPerSet }
 

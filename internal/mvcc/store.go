@@ -57,7 +57,7 @@ func Open(options Options) (*Store, error) {
 
 func openWithLimits(options Options, limits *limits) (*Store, error) {
 	if options.FS == nil {
-		options.FS = vfs.Default
+		options.FS = vfs.Default //nolint:forbidigo // The simulation sets FS.
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
