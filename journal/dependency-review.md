@@ -39,8 +39,9 @@ non-atomic store waited forever for a second racer; it is a `Put` now.
 - `grpcserver`: flow control, two GOAWAY frames, `REFUSED_STREAM` only before a handler starts, ping strikes, HPACK, timeouts.
 - zstd: the decoder's limit of 16 MiB is above the largest batch of 10 MiB.
 - bbolt: the checksum precedes the open, so the lock of a running etcd cannot block it; no value outlives its transaction.
+- `peer`, the JSON gateway, and apply, batch deduplication and request IDs in `state`.
 
-`state`, `auth`, `peer`, the JSON gateway and the caches and count tree of `mvcc` were not read.
+The rest of `state`, `auth`, and the caches and count tree of `mvcc` were not read.
 
 ## Left as it is
 
