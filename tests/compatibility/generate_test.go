@@ -1,0 +1,203 @@
+package compatibility_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"flag"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/etcdapi/adminpb"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/testassert"
+	"github.com/nilvane/tailrace/internal/testcluster"
+)
+
+var generatedName = flag.String("generate", "", "write the fixture testdata/`NAME`, which must not exist")
+
+const (
+	// longTTL never ends in a test, because leases age only while a member runs.
+	longTTL = 1_000_000
+	// shortTTL is the least that causes ticks of the lease clock.
+	shortTTL = 11
+)
+
+// generator writes one fixture.
+type generator struct {
+	fixture
+	t       *testing.T
+	cluster *testcluster.Cluster
+	root    *clientv3.Client
+}
+
+// TestGenerateFixture sends every kind of command twice: once into the
+// checkpoints and the data directory, and once into the log above them.
+func TestGenerateFixture(t *testing.T) {
+	if *generatedName == "" {
+		t.Skip("needs -generate NAME")
+	}
+	g := &generator{t: t, fixture: fixture{directory: filepath.Join("testdata", *generatedName), Passwords: map[string]string{}}}
+	require.NoError(t, os.Mkdir(g.directory, 0o750))
+	settings := command.DefaultSettings()
+	settings.HistoryRetention = time.Hour
+	g.cluster = testcluster.Start(t, testcluster.Options{
+		MemberCount: 1, SegmentSize: 16, Settings: settings, ServeFlags: []string{"--checkpoint-interval", "500ms", "--log-retention", "1s"},
+	})
+	member, reader := g.cluster.Members[0], newBucketReader(t, g.cluster.Store)
+	anonymous := g.cluster.NewClient()
+	testassert.RequireOK(anonymous.UserAdd(t.Context(), "root", rootPassword))(t)
+	testassert.RequireOK(anonymous.UserGrantRole(t.Context(), "root", "root"))(t)
+	g.enableAuth()
+
+	g.truncateLog(reader, g.sendCommands("checkpointed"))
+	member.Stop()
+	g.writeArchive(dataDirectoryName, os.DirFS(member.DataDirectory))
+	member.ServeFlags = nil
+	member.Restart()
+	g.root = newUserClient(t, g.cluster, "root", rootPassword)
+	g.sendCommands("logged")
+	g.Contents, g.History = readContents(t, g.root), readHistory(t, g.root)
+	g.writeFile(backupName, testassert.RequireOK(io.ReadAll(testassert.RequireOK(g.root.Snapshot(t.Context()))(t)))(t))
+	member.Kill() // Its pins stay in the bucket.
+
+	g.recordFinalState(reader)
+	objects := fstest.MapFS{}
+	for _, object := range testassert.RequireOK(reader.store.List(t.Context(), "", 0))(t) {
+		objects[object.Key] = &fstest.MapFile{Data: testassert.RequireOK(reader.store.Get(t.Context(), object.Key))(t), Mode: 0o644}
+	}
+	g.writeArchive(bucketName, objects)
+	g.writeFile(expectedName, append(testassert.RequireOK(json.MarshalIndent(g.fixture, "", " "))(t), '\n'))
+}
+
+func (g *generator) enableAuth() {
+	testassert.RequireOK(g.cluster.NewClient().AuthEnable(g.t.Context()))(g.t)
+	g.root = newUserClient(g.t, g.cluster, "root", rootPassword)
+}
+
+// sendCommands derives its names from prefix, and returns a lease that remains.
+func (g *generator) sendCommands(prefix string) clientv3.LeaseID {
+	g.sendKeyCommands(prefix)
+	g.sendAuthCommands(prefix)
+	for _, action := range []pb.AlarmRequest_AlarmAction{pb.AlarmRequest_ACTIVATE, pb.AlarmRequest_DEACTIVATE} {
+		alarm := &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
+		testassert.RequireOK(pb.NewMaintenanceClient(g.root.ActiveConnection()).Alarm(g.t.Context(), alarm))(g.t)
+	}
+	updateSettings(g.t, g.root, &adminpb.Settings{QuotaBytes: new(int64(len(prefix)) << 30)})
+	return g.sendLeaseCommands(prefix)
+}
+
+func (g *generator) sendKeyCommands(prefix string) {
+	t, ctx, key := g.t, g.t.Context(), prefix+"/key"
+	for _, operation := range []clientv3.Op{
+		clientv3.OpPut(key, "first"),
+		clientv3.OpPut(key, "second"),
+		clientv3.OpPut(key, strings.Repeat("large ", 400), clientv3.WithPrevKV()),
+		clientv3.OpPut(prefix+"/\x00\xff", "\xff\x00"),
+		clientv3.OpPut(prefix+"/deleted/1", "value"),
+		clientv3.OpPut(prefix+"/deleted/2", "value"),
+		clientv3.OpDelete(prefix+"/deleted/", clientv3.WithPrefix()),
+		clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(key), "=", 3)}, []clientv3.Op{
+			clientv3.OpGet(key),
+			clientv3.OpPut(prefix+"/deleted/1", "recreated"),
+			clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", "other")}, nil, []clientv3.Op{clientv3.OpPut(prefix+"/nested", "value")}),
+		}, []clientv3.Op{clientv3.OpDelete(key)}),
+	} {
+		testassert.RequireOK(g.root.Do(ctx, operation))(t)
+	}
+	// Each call compacts a little further, and leaves most of the first call's history.
+	testassert.RequireOK(g.root.Compact(ctx, int64(3+len(g.Passwords))))(t)
+	for _, sent := range []request{
+		{ID: prefix + "-request", Key: prefix + "/permanent-id"},
+		{ID: uuid.Must(uuid.NewV7()).String(), Key: prefix + "/uuid", IsUUIDv7: true},
+	} {
+		sent.Revision = testassert.RequireOK(g.root.Put(client.WithRequestID(ctx, sent.ID), sent.Key, ""))(t).Header.Revision
+		g.Requests = append(g.Requests, sent)
+	}
+}
+
+func (g *generator) sendAuthCommands(name string) {
+	t, ctx := g.t, g.t.Context()
+	testassert.RequireOK(g.root.AuthDisable(ctx))(t)
+	anonymous := g.cluster.NewClient()
+	for _, added := range []string{name, "deleted"} {
+		testassert.RequireOK(anonymous.UserAdd(ctx, added, "initial"))(t)
+		testassert.RequireOK(anonymous.RoleAdd(ctx, added))(t)
+		testassert.RequireOK(anonymous.UserGrantRole(ctx, name, added))(t)
+		testassert.RequireOK(anonymous.RoleGrantPermission(ctx, name, added+"/", added+"0", clientv3.PermissionType(clientv3.PermReadWrite)))(t)
+	}
+	g.Passwords[name] = name + "-password"
+	testassert.RequireOK(anonymous.UserChangePassword(ctx, name, g.Passwords[name]))(t)
+	testassert.RequireOK(anonymous.RoleRevokePermission(ctx, name, "deleted/", "deleted0"))(t)
+	testassert.RequireOK(anonymous.UserRevokeRole(ctx, name, "deleted"))(t)
+	testassert.RequireOK(anonymous.UserDelete(ctx, "deleted"))(t)
+	testassert.RequireOK(anonymous.RoleDelete(ctx, "deleted"))(t)
+	g.enableAuth()
+}
+
+func (g *generator) sendLeaseCommands(prefix string) clientv3.LeaseID {
+	t, ctx := g.t, g.t.Context()
+	grantLease := func(name string, ttl int64) clientv3.LeaseID {
+		id := testassert.RequireOK(g.root.Grant(ctx, ttl))(t).ID
+		testassert.RequireOK(g.root.Put(ctx, prefix+name, "value", clientv3.WithLease(id)))(t)
+		return id
+	}
+	remainingID := grantLease("/leased", longTTL)
+	testassert.RequireOK(g.root.KeepAliveOnce(ctx, remainingID))(t)
+	testassert.RequireOK(g.root.Revoke(ctx, grantLease("/revoked", longTTL)))(t)
+	grantLease("/expired", shortTTL)
+	testassert.WaitUntil(t, "the lease expires", func() bool { return testassert.RequireOK(g.root.Get(ctx, prefix+"/expired"))(t).Count == 0 })
+	return remainingID
+}
+
+// truncateLog renews a lease, which adds no history, until the present log is deleted.
+func (g *generator) truncateLog(reader bucketReader, id clientv3.LeaseID) {
+	t, ctx := g.t, g.t.Context()
+	listLog := func() []objectstore.ObjectInfo {
+		return testassert.RequireOK(reader.store.List(ctx, sharedlog.KeyPrefix, 0))(t)
+	}
+	objects := listLog()
+	testassert.WaitUntil(t, "the log is truncated", func() bool {
+		testassert.RequireOK(g.root.KeepAliveOnce(ctx, id))(t)
+		return listLog()[0].Key > objects[len(objects)-1].Key
+	})
+	testassert.WaitUntil(t, "two checkpoints remain", func() bool { return len(testassert.RequireOK(reader.ListVerified(ctx))(t)) == 2 })
+}
+
+func (g *generator) recordFinalState(reader bucketReader) {
+	machine := reader.openCheckpoint(testassert.RequireOK(reader.ListVerified(g.t.Context()))(g.t)[0])
+	kinds := map[command.Kind]bool{}
+	for _, replayed := range reader.replayLog(machine) {
+		kinds[replayed.Kind()] = true
+	}
+	for kind := command.KindPut; kind <= command.KindCheckpoint; kind++ {
+		require.True(g.t, kinds[kind], "the log above the newest checkpoint has no %v command", kind)
+	}
+	g.Position, g.Hash, g.LogTime = machine.Position(), machine.Hash(), time.UnixMilli(machine.LogTime()).UTC()
+}
+
+func (g *generator) writeFile(name string, content []byte) {
+	require.NoError(g.t, os.WriteFile(g.getPath(name), content, 0o600))
+}
+
+func (g *generator) writeArchive(name string, files fs.FS) {
+	var content bytes.Buffer
+	archive := zip.NewWriter(&content)
+	require.NoError(g.t, archive.AddFS(files))
+	require.NoError(g.t, archive.Close())
+	g.writeFile(name, content.Bytes())
+}

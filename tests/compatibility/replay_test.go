@@ -1,0 +1,95 @@
+package compatibility_test
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/checkpoint"
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testassert"
+	"github.com/nilvane/tailrace/internal/teststore"
+)
+
+// bucketReader reads a bucket without a member, which would append to its log.
+type bucketReader struct {
+	*checkpoint.Repository
+	t        *testing.T
+	store    objectstore.Store
+	identity cluster.Identity
+}
+
+func newBucketReader(t *testing.T, server *teststore.Server) bucketReader {
+	store := server.Open(t, devcluster.StoreURL)
+	identity := testassert.RequireOK(cluster.Load(t.Context(), store))(t)
+	repository := checkpoint.NewRepository(scheduler.System{}, store, identity.ClusterID, slog.New(slog.DiscardHandler))
+	return bucketReader{Repository: repository, t: t, store: store, identity: identity}
+}
+
+func (r bucketReader) openState(directory string) *state.Machine {
+	machine := testassert.RequireOK(state.Open(state.Options{
+		ClusterID: r.identity.ClusterID, InitialSettings: r.identity.InitialSettings, Directory: directory, FS: vfs.Default, Logger: slog.New(slog.DiscardHandler),
+	}))(r.t)
+	r.t.Cleanup(func() { require.NoError(r.t, machine.Close()) })
+	return machine
+}
+
+func (r bucketReader) openCheckpoint(id uint64) *state.Machine {
+	manifest, directory := testassert.RequireOK(r.ReadManifest(r.t.Context(), id))(r.t), r.t.TempDir()
+	require.NoError(r.t, r.Download(r.t.Context(), manifest, vfs.Default, directory, new(atomic.Int64)))
+	machine := r.openState(directory)
+	require.Equal(r.t, manifest.Position, machine.Position())
+	require.Equal(r.t, manifest.Hash, machine.Hash())
+	return machine
+}
+
+// replayLog applies the rest of the log, and returns its commands.
+func (r bucketReader) replayLog(machine *state.Machine) (commands []command.Command) {
+	for {
+		position := machine.Position() + 1
+		object, err := r.store.Get(r.t.Context(), sharedlog.FormatKey(position))
+		if errors.Is(err, objectstore.ErrNotFound) {
+			return commands
+		}
+		require.NoError(r.t, err)
+		stored := testassert.RequireOK(sharedlog.DecodeEntry(object, r.identity.ClusterID, position))(r.t)
+		entry := testassert.RequireOK(replica.DecodeEntry(stored))(r.t)
+		testassert.RequireOK(machine.Apply([]state.Entry{entry}))(r.t)
+		for _, batch := range entry.Batches {
+			commands = append(commands, batch.Commands...)
+		}
+	}
+}
+
+// A change of the hash would make members of two releases take each other for wrong.
+func TestReplayReproducesStateHash(t *testing.T) {
+	forEachFixture(t, func(t *testing.T, f fixture) {
+		reader, directory := newBucketReader(t, f.loadBucket(t, 0)), t.TempDir()
+		require.NoError(t, os.CopyFS(directory, f.openArchive(t, dataDirectoryName)))
+		machines := []*state.Machine{reader.openState(filepath.Join(directory, "state"))}
+		ids := testassert.RequireOK(reader.ListVerified(t.Context()))(t)
+		require.Len(t, ids, 2)
+		for _, id := range ids {
+			machines = append(machines, reader.openCheckpoint(id))
+		}
+		for _, machine := range machines {
+			reader.replayLog(machine)
+			assert.Equal(t, f.Position, machine.Position())
+			assert.Equal(t, f.Hash, machine.Hash())
+		}
+	})
+}

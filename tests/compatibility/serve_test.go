@@ -1,0 +1,92 @@
+package compatibility_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/testassert"
+	"github.com/nilvane/tailrace/internal/testcluster"
+)
+
+// At youngAge the responses to request IDs are still stored.
+const (
+	youngAge = time.Second
+	oldAge   = 20 * 365 * 24 * time.Hour
+)
+
+// checkContents returns root's client.
+func (f fixture) checkContents(t *testing.T, c *testcluster.Cluster) *clientv3.Client {
+	root := newUserClient(t, c, "root", rootPassword)
+	assert.Equal(t, f.Contents, readContents(t, root))
+	for name, password := range f.Passwords {
+		_, err := newUserClient(t, c, name, password).Put(t.Context(), "forbidden", "")
+		assert.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
+	}
+	return root
+}
+
+// checkRequestIDs repeats each request, which must have no effect.
+func (f fixture) checkRequestIDs(t *testing.T, root *clientv3.Client, hasResponses bool) {
+	for _, repeated := range f.Requests {
+		response, err := root.Put(client.WithRequestID(t.Context(), repeated.ID), repeated.Key, "")
+		switch {
+		case hasResponses:
+			require.NoError(t, err)
+			assert.Equal(t, repeated.Revision, response.Header.Revision)
+		case repeated.IsUUIDv7:
+			assert.ErrorContains(t, err, "an earlier attempt may have taken effect")
+		default:
+			assert.ErrorContains(t, err, "request was processed")
+		}
+		assert.EqualValues(t, 1, testassert.RequireOK(root.Get(t.Context(), repeated.Key))(t).Kvs[0].Version)
+	}
+}
+
+func (f fixture) checkCluster(t *testing.T, c *testcluster.Cluster, age time.Duration) {
+	root := f.checkContents(t, c)
+	assert.Equal(t, f.History, readHistory(t, root))
+	f.checkRequestIDs(t, root, age == youngAge)
+	assert.Equal(t, f.History.Revision+1, testassert.RequireOK(root.Put(t.Context(), "new", ""))(t).Header.Revision)
+}
+
+func TestEmptyMemberServesBucket(t *testing.T) {
+	forEachFixture(t, func(t *testing.T, f fixture) {
+		for _, age := range []time.Duration{youngAge, oldAge} {
+			f.checkCluster(t, testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: f.loadBucket(t, age)}), age)
+		}
+	})
+}
+
+func TestMemberResumesFromDataDirectory(t *testing.T) {
+	forEachFixture(t, func(t *testing.T, f fixture) {
+		c := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: f.loadBucket(t, oldAge)})
+		member := c.Members[0]
+		member.Wipe()
+		logOffset := len(member.ReadLog())
+		require.NoError(t, os.CopyFS(member.DataDirectory, f.openArchive(t, dataDirectoryName)))
+		member.Restart()
+		f.checkCluster(t, c, oldAge)
+		assert.Contains(t, member.ReadLog()[:logOffset], "restored a checkpoint")
+		assert.NotContains(t, member.ReadLog()[logOffset:], "restored a checkpoint")
+	})
+}
+
+func TestBackupRestores(t *testing.T) {
+	forEachFixture(t, func(t *testing.T, f fixture) {
+		server := f.startStore(t, oldAge)
+		output, err := testcluster.NewCommand(t, hangTimeout,
+			"restore", f.getPath(backupName), "--store", devcluster.StoreURL, "--s3-endpoint", server.Endpoint).CombinedOutput()
+		require.NoError(t, err, string(output))
+		root := f.checkContents(t, testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: server}))
+		f.checkRequestIDs(t, root, false)
+		assert.Greater(t, testassert.RequireOK(root.Put(t.Context(), "new", ""))(t).Header.Revision, f.History.Revision)
+	})
+}
