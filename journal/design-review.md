@@ -2,8 +2,8 @@
 
 The code was read against the layout of etcd's raft, Pebble, TigerBeetle and Litestream: a pure core, imports in
 one direction, each piece of logic once, and each correctness argument beside its type. No behaviour or stored
-format changed. The member's packages and the command line were read in full. The load generator, the simulation,
-the history checker and most tests were checked only with tools and searches.
+format changed. The load generator, the simulation, the history checker and most tests were checked only with
+tools and searches. The other packages were read in full.
 
 ## Imports
 
@@ -29,14 +29,18 @@ It cannot see `go` statements, channels or map order. The simulation's repeated 
 
 | Finding | Change |
 |---|---|
-| `mvcc.Reader.Range` was a second implementation of paging that only tests called | Moved into the tests, with `ComputeDigest` |
+| `mvcc.Reader.Range` was a second implementation of paging that only tests called | Moved into the tests, as was the digest of a whole store |
 | Six cancelable sleeps, a random source, a directory sync, a prefix end, a compare operand, a size parser and list encoders existed twice or more | Each calls the existing one |
-| Test packages had their own client constructor (5), command launcher (4), result unwrapper (3) and polling loop (2) | `testcluster.NewClient` and `NewCommand`, `testassert` |
+| Test packages had their own client constructor (6), command launcher (4), result unwrapper (3) and polling loop (2) | `testcluster.NewClient` and `NewCommand`, `testassert` |
 | Eleven `init` functions registered subcommands in a global | One list in `main.go` |
+| The log called `isDue` for its side effect alone; two packages compared command kinds by order | `scheduleStep`, `Kind.IsFromClient` |
 | Files with one stray method, or with two unrelated types | Merged or split |
-| Four counters and fields that nothing read; exports that no other package used | Removed or unexported |
+| Five counters and fields that nothing read; exports that no other package used | Removed or unexported |
 | Everyday words as names (`tally`, `home`, `evacuation`, `horizon`, `fleet`) | Renamed |
 | A refactoring could break the quoted lines of the simulation's deliberate bugs, and only the 12-minute run noticed | A unit test checks them |
+
+Across the changes to `sharedlog`, `state` and `mvcc`, 200 simulation seeds gave the same counts of every event but
+Pebble's own log lines.
 
 `deadcode -test ./...` reports nothing. No file has more than 400 lines except generated code, and no function more than 70.
 The correctness arguments were already beside their types (`pinSet`, `proof`, `Pins`, `Collector`, `applier`,
@@ -52,7 +56,9 @@ The correctness arguments were already beside their types (`pinSet`, `proof`, `P
 | Treaps in `mvcc` and `watch` | One is copy-on-write with sums, the other mutable with interval ends. |
 | `etcdapi/kvasync.go` repeats the steps of `kv.go` | It is the path without a goroutine for each call ([grpc-cost.md](grpc-cost.md)). A change to one needs the same change to the other. |
 | The simulation's reference machine and the tests' models restate `state` and `mvcc` | A check must not share code with its subject. |
+| `command` and `state` write lists without `codec.WriteList` | In `command` the callback could move the buffer to the heap for each request. In `state` the loops are as short as a callback. |
 | The write loops of the process tests | Each checks another property. |
 | A non-blocking channel send (4 times) and an index into sorted samples (4 times) | Each is shorter than a package for it. |
+| Some exports that no other package names | They complete an enumeration, or are errors and defaults that an exported function documents. |
 | `inspect` reads three of `member`'s statistics by their names | `tests/operations` fails if they differ. |
 | About 1,000 lines exceed 120 columns | Wrapping them would touch most files and change nothing else. |

@@ -104,7 +104,7 @@ two rows with 500,000 keys, after a shorter run with 1 million gave 7.9 and 66 Â
 | Deleting all keys in one revision | 6.4 s |
 | Deterministic open and close | 0.6 ms |
 
-`ComputeDigest` took 107 s for 6 million versions, and `HashKV` made the same scan: this is the lost locality.
+The digest of a whole store took 107 s for 6 million versions, and `HashKV` made the same scan: this is the lost locality.
 
 ## Cache misses at 20 million keys
 

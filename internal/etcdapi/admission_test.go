@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testassert"
 )
 
 func TestAdmissionFollowsSustainedDelay(t *testing.T) {
@@ -35,7 +37,7 @@ func TestDelayProbeSamplesUntilCanceled(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	sampleCount := 0
-	requireOK(newDelayProbe())(t).run(ctx, func(delay time.Duration) {
+	testassert.RequireOK(newDelayProbe())(t).run(ctx, func(delay time.Duration) {
 		require.GreaterOrEqual(t, delay, time.Duration(0))
 		if sampleCount++; sampleCount == 3 {
 			cancel()

@@ -24,6 +24,7 @@ import (
 	"github.com/nilvane/tailrace/internal/auth"
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/keyrange"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcert"
 )
 
@@ -31,7 +32,7 @@ const testPassword = "password"
 
 // newAuthCommands enables authentication with root, and alice who owns "alice/".
 func newAuthCommands(t *testing.T) (commands []command.Command) {
-	hash := requireOK(bcrypt.GenerateFromPassword([]byte(testPassword), bcrypt.MinCost))(t)
+	hash := testassert.RequireOK(bcrypt.GenerateFromPassword([]byte(testPassword), bcrypt.MinCost))(t)
 	permission := auth.Permission{Type: authpb.Permission_READWRITE, Range: keyrange.Range{Key: []byte("alice/"), End: []byte("alice0")}}
 	for _, name := range []string{"root", "alice"} {
 		for _, operation := range []*auth.Operation{
@@ -46,11 +47,11 @@ func newAuthCommands(t *testing.T) (commands []command.Command) {
 }
 
 func (f *fixture) enableAuth(t *testing.T) {
-	require.NoError(t, requireOK(f.backend.applyCommands(newAuthCommands(t)...))(t).Err)
+	require.NoError(t, testassert.RequireOK(f.backend.applyCommands(newAuthCommands(t)...))(t).Err)
 }
 
 func (f *fixture) issueToken(t *testing.T, user string) string {
-	return requireOK(f.backend.machine.Auth().Authenticate(user, testPassword, time.Now().Add(time.Hour)))(t)
+	return testassert.RequireOK(f.backend.machine.Auth().Authenticate(user, testPassword, time.Now().Add(time.Hour)))(t)
 }
 
 func TestAuthServiceThroughClient(t *testing.T) {
@@ -59,7 +60,7 @@ func TestAuthServiceThroughClient(t *testing.T) {
 	require.NoError(t, getError(anonymous.UserAdd(ctx, "root", testPassword)))
 	require.NoError(t, getError(anonymous.UserGrantRole(ctx, "root", "root")))
 	require.NoError(t, getError(anonymous.AuthEnable(ctx)))
-	require.True(t, requireOK(anonymous.AuthStatus(ctx))(t).Enabled)
+	require.True(t, testassert.RequireOK(anonymous.AuthStatus(ctx))(t).Enabled)
 	require.ErrorIs(t, getError(anonymous.Authenticate(ctx, "root", "incorrect")), rpctypes.ErrAuthFailed)
 
 	root := f.newClient("root", testPassword)
@@ -67,12 +68,12 @@ func TestAuthServiceThroughClient(t *testing.T) {
 	require.NoError(t, getError(root.RoleAdd(ctx, "readers")))
 	require.NoError(t, getError(root.RoleGrantPermission(ctx, "readers", "a", "b", clientv3.PermissionType(clientv3.PermRead))))
 	require.NoError(t, getError(root.UserGrantRole(ctx, "reader", "readers")))
-	require.Equal(t, []string{"reader", "root"}, requireOK(root.UserList(ctx))(t).Users)
-	require.Contains(t, requireOK(root.RoleList(ctx))(t).Roles, "readers")
+	require.Equal(t, []string{"reader", "root"}, testassert.RequireOK(root.UserList(ctx))(t).Users)
+	require.Contains(t, testassert.RequireOK(root.RoleList(ctx))(t).Roles, "readers")
 
 	reader := f.newClient("reader", testPassword)
-	require.Equal(t, []string{"readers"}, requireOK(reader.UserGet(ctx, "reader"))(t).Roles)
-	require.Len(t, requireOK(reader.RoleGet(ctx, "readers"))(t).Perm, 1)
+	require.Equal(t, []string{"readers"}, testassert.RequireOK(reader.UserGet(ctx, "reader"))(t).Roles)
+	require.Len(t, testassert.RequireOK(reader.RoleGet(ctx, "readers"))(t).Perm, 1)
 	require.NoError(t, getError(reader.Get(ctx, "a")))
 	require.ErrorIs(t, getError(reader.Get(ctx, "b")), rpctypes.ErrPermissionDenied)
 	require.ErrorIs(t, getError(reader.Put(ctx, "a", "")), rpctypes.ErrPermissionDenied)
@@ -98,8 +99,8 @@ func TestEveryMethodRefusesAnonymousCalls(t *testing.T) {
 			if exempt[method.Name] {
 				continue
 			}
-			descriptor := requireOK(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(service + "." + method.Name)))(t).(protoreflect.MethodDescriptor)
-			stream := requireOK(conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, "/"+service+"/"+method.Name))(t)
+			descriptor := testassert.RequireOK(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(service + "." + method.Name)))(t).(protoreflect.MethodDescriptor)
+			stream := testassert.RequireOK(conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, "/"+service+"/"+method.Name))(t)
 			require.NoError(t, stream.SendMsg(newRequestWithKeys(descriptor.Input())))
 			if err := stream.RecvMsg(dynamicpb.NewMessage(descriptor.Output())); status.Code(err) != codes.Unimplemented {
 				require.ErrorIs(t, err, rpctypes.ErrGRPCUserEmpty, method.Name)
@@ -123,13 +124,13 @@ func newRequestWithKeys(descriptor protoreflect.MessageDescriptor) *dynamicpb.Me
 
 func TestLaggingMemberAcceptsNewToken(t *testing.T) {
 	issuer, commands := startFixture(t), newAuthCommands(t)
-	requireOK(issuer.backend.applyCommands(commands...))(t)
+	testassert.RequireOK(issuer.backend.applyCommands(commands...))(t)
 	ctx := withMetadata(t, "token", issuer.issueToken(t, "alice"))
 
 	lagging := startFixture(t)
 	lagging.backend.commitElsewhere(commands...)
 	kv := pb.NewKVClient(lagging.dial())
-	require.EqualValues(t, 2, requireOK(kv.Put(ctx, &pb.PutRequest{Key: []byte("alice/key")}))(t).Header.Revision)
+	require.EqualValues(t, 2, testassert.RequireOK(kv.Put(ctx, &pb.PutRequest{Key: []byte("alice/key")}))(t).Header.Revision)
 	require.ErrorIs(t, getError(kv.Put(withMetadata(t, "token", "unsigned"), &pb.PutRequest{Key: testKey})), rpctypes.ErrGRPCInvalidAuthToken)
 }
 
@@ -165,16 +166,16 @@ func TestWatchEndsWhenReadAccessIsReduced(t *testing.T) {
 }
 
 func (f *fixture) openWatch(ctx context.Context) pb.Watch_WatchClient {
-	stream := requireOK(pb.NewWatchClient(f.dial()).Watch(ctx))(f.t)
+	stream := testassert.RequireOK(pb.NewWatchClient(f.dial()).Watch(ctx))(f.t)
 	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("alice/key")}}
 	require.NoError(f.t, stream.Send(&pb.WatchRequest{RequestUnion: create}))
-	require.False(f.t, requireOK(stream.Recv())(f.t).Canceled)
+	require.False(f.t, testassert.RequireOK(stream.Recv())(f.t).Canceled)
 	return stream
 }
 
 func (f *fixture) applyAsRoot(proposal command.Command) {
 	proposal.Identity.User = "root"
-	require.NoError(f.t, requireOK(f.backend.applyCommands(proposal))(f.t).Err)
+	require.NoError(f.t, testassert.RequireOK(f.backend.applyCommands(proposal))(f.t).Err)
 }
 
 func TestTokenExpiresOnlyWithoutUse(t *testing.T) {

@@ -19,7 +19,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -30,6 +29,7 @@ import (
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/scheduler"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/watch"
 )
 
@@ -226,10 +226,7 @@ func (f *fixture) dial() *grpc.ClientConn {
 }
 
 func (f *fixture) newClient(user, password string) *clientv3.Client {
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{f.url}, TLS: f.tlsConfig, Username: user, Password: password, Logger: zap.NewNop()})
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { client.Close() })
-	return client
+	return testcluster.NewClient(f.t, clientv3.Config{Endpoints: []string{f.url}, TLS: f.tlsConfig, Username: user, Password: password})
 }
 
 // openHTTP sends a request with headers, which are pairs of a name and a value.
@@ -260,15 +257,6 @@ func withMetadata(t testing.TB, pairs ...string) context.Context {
 
 func newPutCommand(key, value string) command.Command {
 	return command.Command{Put: &pb.PutRequest{Key: []byte(key), Value: []byte(value)}}
-}
-
-// requireOK returns a function that unwraps the result of a call that must succeed.
-func requireOK[Result any](result Result, err error) func(testing.TB) Result {
-	return func(t testing.TB) Result {
-		t.Helper()
-		require.NoError(t, err)
-		return result
-	}
 }
 
 func getError[Result any](_ Result, err error) error { return err }

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testassert"
 )
 
 func TestGatewayUnaryCalls(t *testing.T) {
@@ -45,7 +47,7 @@ func TestGatewayUnaryCalls(t *testing.T) {
 func TestMetricsPortServesNoAPI(t *testing.T) {
 	f := startFixture(t)
 	// --listen-metrics-urls does not report its port, so open one in the same way.
-	address := requireOK(f.listener.monitoring.Listen("127.0.0.1:0", nil))(t)
+	address := testassert.RequireOK(f.listener.monitoring.Listen("127.0.0.1:0", nil))(t)
 	f.url = "http://" + address.String()
 	for path, expected := range map[string]int{"/metrics": 200, "/readyz": 200, "/health": 200, "/v3/kv/range": 404} {
 		require.Equal(t, expected, f.getStatusCode(path), path)
@@ -73,10 +75,10 @@ func TestGatewayWatchIsFullDuplexAndEndsAtStop(t *testing.T) {
 	_, body := f.openHTTP(http.MethodPost, "/v3/watch", requestBody)
 	require.NoError(t, <-sent)
 	lines := bufio.NewReader(body)
-	readLine := func() string { return requireOK(lines.ReadString('\n'))(t) }
+	readLine := func() string { return testassert.RequireOK(lines.ReadString('\n'))(t) }
 	require.Regexp(t, `^{"result":{"header":.*"created":true}}`, readLine())
 
-	requireOK(f.backend.applyCommands(newPutCommand("a", "b")))(t)
+	testassert.RequireOK(f.backend.applyCommands(newPutCommand("a", "b")))(t)
 	require.Contains(t, readLine(), `"events":[{"kv":{"key":"YQ==","create_revision":"2"`)
 	require.NoError(t, sendRequest())
 	require.Contains(t, readLine(), `"watch_id":"1"`)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testassert"
 )
 
 var testKey = []byte("key")
@@ -25,14 +26,14 @@ var testKey = []byte("key")
 func TestKeyValueRoundTrip(t *testing.T) {
 	f, ctx := startFixture(t), t.Context()
 	client := f.newClient("", "")
-	header := requireOK(client.Put(ctx, "key", "one"))(t).Header
+	header := testassert.RequireOK(client.Put(ctx, "key", "one"))(t).Header
 	require.Equal(t, []uint64{testClusterID, testMemberID, 2}, []uint64{header.ClusterId, header.MemberId, uint64(header.Revision)})
 	require.EqualValues(t, f.backend.machine.LogTime()/1000, header.RaftTerm)
 
 	swap := client.Txn(ctx).If(clientv3.Compare(clientv3.Value("key"), "=", "one")).Then(clientv3.OpPut("key", "two"))
-	require.True(t, requireOK(swap.Commit())(t).Succeeded)
-	require.Equal(t, "one", string(requireOK(client.Get(ctx, "key", clientv3.WithRev(2)))(t).Kvs[0].Value))
-	require.EqualValues(t, 1, requireOK(client.Delete(ctx, "key"))(t).Deleted)
+	require.True(t, testassert.RequireOK(swap.Commit())(t).Succeeded)
+	require.Equal(t, "one", string(testassert.RequireOK(client.Get(ctx, "key", clientv3.WithRev(2)))(t).Kvs[0].Value))
+	require.EqualValues(t, 1, testassert.RequireOK(client.Delete(ctx, "key"))(t).Deleted)
 	require.NoError(t, getError(client.Compact(ctx, 4)))
 	require.ErrorIs(t, getError(client.Get(ctx, "key", clientv3.WithRev(2))), rpctypes.ErrCompacted)
 }
@@ -46,16 +47,16 @@ func TestReadFreshness(t *testing.T) {
 	}
 
 	f.backend.commitElsewhere(newPutCommand("key", "value"))
-	require.EqualValues(t, 1, requireOK(kv.Range(ctx, stale))(t).Header.Revision)
-	require.EqualValues(t, 1, requireOK(kv.Txn(ctx, newReadTxn(stale)))(t).Header.Revision)
-	require.EqualValues(t, 2, requireOK(kv.Range(withMetadata(t, minRevisionKey, "1", minRevisionKey, "2"), stale))(t).Header.Revision)
+	require.EqualValues(t, 1, testassert.RequireOK(kv.Range(ctx, stale))(t).Header.Revision)
+	require.EqualValues(t, 1, testassert.RequireOK(kv.Txn(ctx, newReadTxn(stale)))(t).Header.Revision)
+	require.EqualValues(t, 2, testassert.RequireOK(kv.Range(withMetadata(t, minRevisionKey, "1", minRevisionKey, "2"), stale))(t).Header.Revision)
 	require.Zero(t, f.backend.barrierCount.Load())
 	require.Equal(t, codes.InvalidArgument, status.Code(getError(kv.Range(withMetadata(t, minRevisionKey, "x"), stale))))
 
 	f.backend.commitElsewhere(newPutCommand("key", "value"))
-	require.EqualValues(t, 3, requireOK(kv.Range(ctx, fresh))(t).Header.Revision)
+	require.EqualValues(t, 3, testassert.RequireOK(kv.Range(ctx, fresh))(t).Header.Revision)
 	f.backend.commitElsewhere(newPutCommand("key", "value"))
-	require.EqualValues(t, 4, requireOK(kv.Txn(ctx, newReadTxn(fresh)))(t).Header.Revision)
+	require.EqualValues(t, 4, testassert.RequireOK(kv.Txn(ctx, newReadTxn(fresh)))(t).Header.Revision)
 
 	f.backend.isUnreachable.Store(true)
 	require.ErrorIs(t, getError(kv.Range(ctx, fresh)), rpctypes.ErrGRPCTimeout)
@@ -66,7 +67,7 @@ func TestRequestIDAppliesOnce(t *testing.T) {
 	kv := pb.NewKVClient(startFixture(t).dial())
 	ctx := withMetadata(t, requestIDKey, "first")
 	for range 2 {
-		require.EqualValues(t, 2, requireOK(kv.Put(ctx, &pb.PutRequest{Key: testKey}))(t).Header.Revision)
+		require.EqualValues(t, 2, testassert.RequireOK(kv.Put(ctx, &pb.PutRequest{Key: testKey}))(t).Header.Revision)
 	}
 	require.ErrorIs(t, getError(kv.Put(ctx, &pb.PutRequest{Key: []byte("other")})), state.ErrRequestIDReused)
 	ambiguous := withMetadata(t, requestIDKey, "a", requestIDKey, "b")
@@ -107,7 +108,7 @@ const largeKeyCount = 8
 // putLargeRange stores 4 MiB, and returns a request for all of it.
 func putLargeRange(t *testing.T, f *fixture) *pb.RangeRequest {
 	for index := range largeKeyCount {
-		requireOK(f.backend.applyCommands(newPutCommand(fmt.Sprint("large/", index), string(bytes.Repeat([]byte{'v'}, 512<<10)))))(t)
+		testassert.RequireOK(f.backend.applyCommands(newPutCommand(fmt.Sprint("large/", index), string(bytes.Repeat([]byte{'v'}, 512<<10)))))(t)
 	}
 	return &pb.RangeRequest{Key: []byte("large/"), RangeEnd: []byte("large0")}
 }
@@ -135,7 +136,7 @@ func TestReadsWaitOnlyForTheirOwnSizeClass(t *testing.T) {
 			})
 		}
 		waitUntil(t, func() bool { return len(test.exhausted.readSlots) == maxQueuedReads })
-		require.Len(t, requireOK(kv.Range(t.Context(), test.admitted))(t).Kvs, 1)
+		require.Len(t, testassert.RequireOK(kv.Range(t.Context(), test.admitted))(t).Kvs, 1)
 		require.Len(t, test.exhausted.readSlots, maxQueuedReads)
 
 		unsent.Put(nil)
@@ -147,7 +148,7 @@ func TestReadsWaitOnlyForTheirOwnSizeClass(t *testing.T) {
 func TestResponseIsAccountedUntilItsBufferIsFreed(t *testing.T) {
 	budget := newResponseBudget()
 	for size, class := range map[int]*sizeClass{smallResponseBytes: budget.medium, mediumResponseBytes: budget.large} {
-		encoded := requireOK(codec{budget}.Marshal(&pb.SnapshotResponse{Blob: make([]byte, size)}))(t)
+		encoded := testassert.RequireOK(codec{budget}.Marshal(&pb.SnapshotResponse{Blob: make([]byte, size)}))(t)
 		require.EqualValues(t, encoded.Len(), class.unsentBytes.Load())
 		encoded.Free()
 		require.Zero(t, class.unsentBytes.Load())
@@ -156,7 +157,7 @@ func TestResponseIsAccountedUntilItsBufferIsFreed(t *testing.T) {
 
 func TestRangeStreamSendsHeaderLast(t *testing.T) {
 	f := startFixture(t)
-	stream := requireOK(pb.NewKVClient(f.dial()).RangeStream(t.Context(), putLargeRange(t, f)))(t)
+	stream := testassert.RequireOK(pb.NewKVClient(f.dial()).RangeStream(t.Context(), putLargeRange(t, f)))(t)
 	var chunks []*pb.RangeResponse
 	keyCount := 0
 	for {

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/testassert"
 )
 
 func newGrantCommand(id, ttl int64) command.Command {
@@ -20,17 +21,17 @@ func TestLeaseLifecycle(t *testing.T) {
 	f, ctx := startFixture(t), t.Context()
 	client := f.newClient("", "")
 	f.backend.commitElsewhere(newGrantCommand(7, 1000))
-	require.EqualValues(t, 1000, requireOK(client.TimeToLive(ctx, 7))(t).GrantedTTL)
+	require.EqualValues(t, 1000, testassert.RequireOK(client.TimeToLive(ctx, 7))(t).GrantedTTL)
 
-	id := requireOK(client.Grant(ctx, 1000))(t).ID
+	id := testassert.RequireOK(client.Grant(ctx, 1000))(t).ID
 	require.NoError(t, getError(client.Put(ctx, "key", "value", clientv3.WithLease(id))))
-	require.Equal(t, [][]byte{testKey}, requireOK(client.TimeToLive(ctx, id, clientv3.WithAttachedKeys()))(t).Keys)
-	require.Len(t, requireOK(client.Leases(ctx))(t).Leases, 2)
-	require.Positive(t, requireOK(client.KeepAliveOnce(ctx, id))(t).TTL)
+	require.Equal(t, [][]byte{testKey}, testassert.RequireOK(client.TimeToLive(ctx, id, clientv3.WithAttachedKeys()))(t).Keys)
+	require.Len(t, testassert.RequireOK(client.Leases(ctx))(t).Leases, 2)
+	require.Positive(t, testassert.RequireOK(client.KeepAliveOnce(ctx, id))(t).TTL)
 
 	require.NoError(t, getError(client.Revoke(ctx, id)))
-	require.EqualValues(t, -1, requireOK(client.TimeToLive(ctx, id))(t).TTL)
-	require.Zero(t, requireOK(client.Get(ctx, "key"))(t).Count)
+	require.EqualValues(t, -1, testassert.RequireOK(client.TimeToLive(ctx, id))(t).TTL)
+	require.Zero(t, testassert.RequireOK(client.Get(ctx, "key"))(t).Count)
 }
 
 func TestKeepAlivesArePipelinedAndOrdered(t *testing.T) {
@@ -39,7 +40,7 @@ func TestKeepAlivesArePipelinedAndOrdered(t *testing.T) {
 	for id := int64(1); id <= leaseCount; id += 2 {
 		f.backend.commitElsewhere(newGrantCommand(id, ttl))
 	}
-	stream := requireOK(pb.NewLeaseClient(f.dial()).LeaseKeepAlive(t.Context()))(t)
+	stream := testassert.RequireOK(pb.NewLeaseClient(f.dial()).LeaseKeepAlive(t.Context()))(t)
 	openGate := f.backend.closeGate(t)
 	for id := range int64(leaseCount) {
 		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
@@ -48,7 +49,7 @@ func TestKeepAlivesArePipelinedAndOrdered(t *testing.T) {
 	f.backend.waitUntilBlocked(t, leaseCount)
 	openGate()
 	for id := range int64(leaseCount) {
-		response := requireOK(stream.Recv())(t)
+		response := testassert.RequireOK(stream.Recv())(t)
 		require.Equal(t, id, response.ID)
 		require.Equal(t, id%2 == 1, response.TTL > 0, "only odd IDs exist")
 	}
@@ -59,7 +60,7 @@ func TestSlowRenewalShortensTTLButNeverToZero(t *testing.T) {
 	f := startFixture(t)
 	leases := pb.NewLeaseClient(f.dial())
 	f.backend.commitElsewhere(newGrantCommand(1, 1000), newGrantCommand(2, 2))
-	stream := requireOK(leases.LeaseKeepAlive(t.Context()))(t)
+	stream := testassert.RequireOK(leases.LeaseKeepAlive(t.Context()))(t)
 	openGate := f.backend.closeGate(t)
 	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
 	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 2}))
@@ -71,8 +72,8 @@ func TestSlowRenewalShortensTTLButNeverToZero(t *testing.T) {
 	f.backend.waitUntilBlocked(t, 3)
 	time.Sleep(1500 * time.Millisecond)
 	openGate()
-	require.LessOrEqual(t, requireOK(stream.Recv())(t).TTL, int64(998))
-	require.Positive(t, requireOK(stream.Recv())(t).TTL)
+	require.LessOrEqual(t, testassert.RequireOK(stream.Recv())(t).TTL, int64(998))
+	require.Positive(t, testassert.RequireOK(stream.Recv())(t).TTL)
 	require.NoError(t, <-grantErr)
 	require.Positive(t, granted.TTL)
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"github.com/nilvane/tailrace/internal/etcdapi/concurrencypb"
+	"github.com/nilvane/tailrace/internal/testassert"
 )
 
 type lockFixture struct {
@@ -33,7 +34,7 @@ func (f lockFixture) startLock(ctx context.Context, leaseID int64) <-chan error 
 }
 
 func (f lockFixture) unlockKey(key string) {
-	requireOK(f.locks.Unlock(f.t.Context(), &concurrencypb.UnlockRequest{Key: []byte(key)}))(f.t)
+	testassert.RequireOK(f.locks.Unlock(f.t.Context(), &concurrencypb.UnlockRequest{Key: []byte(key)}))(f.t)
 }
 
 func (f *fixture) waitForRevision(revision int64) {
@@ -50,7 +51,7 @@ func TestLockIsGrantedInOrder(t *testing.T) {
 
 	f.unlockKey("lock/1")
 	require.NoError(t, <-second)
-	session := requireOK(concurrency.NewSession(f.client))(t)
+	session := testassert.RequireOK(concurrency.NewSession(f.client))(t)
 	require.ErrorIs(t, concurrency.NewMutex(session, "lock").TryLock(t.Context()), concurrency.ErrLocked)
 	require.Empty(t, third)
 
@@ -73,7 +74,7 @@ func TestCancelledLockRemovesOnlyItsOwnCandidate(t *testing.T) {
 	position := f.backend.machine.Position()
 	cancel()
 	waitUntil(t, func() bool { return f.backend.machine.Position() == position+2 })
-	require.Zero(t, requireOK(f.client.Get(t.Context(), "lock/2"))(t).Count)
+	require.Zero(t, testassert.RequireOK(f.client.Get(t.Context(), "lock/2"))(t).Count)
 	f.unlockKey("lock/1")
 	require.NoError(t, <-retry)
 }
@@ -85,7 +86,7 @@ func TestCancelledLockKeepsOnlyEarlierOwnership(t *testing.T) {
 	for name, expectedCount := range map[string]int64{"lock": 1, "free": 0} {
 		_, _, err := f.server.acquireOwnership(cancelled, []byte(name), 1, nil)
 		require.Equal(t, expectedCount == 1, err == nil, name)
-		require.Equal(t, expectedCount, requireOK(f.client.Get(t.Context(), name+"/1"))(t).Count, name)
+		require.Equal(t, expectedCount, testassert.RequireOK(f.client.Get(t.Context(), name+"/1"))(t).Count, name)
 	}
 }
 
@@ -96,9 +97,9 @@ func TestElection(t *testing.T) {
 	require.ErrorIs(t, getError(elections.Leader(ctx, query)), errNoElectionLeader)
 	require.ErrorIs(t, getError(elections.Resign(ctx, &concurrencypb.ResignRequest{})), errLeaderKeyMissing)
 
-	leader := requireOK(elections.Campaign(ctx, &concurrencypb.CampaignRequest{Name: name, Value: []byte("a")}))(t).Leader
-	observer := requireOK(elections.Observe(ctx, query))(t)
-	require.Equal(t, "a", string(requireOK(observer.Recv())(t).Kv.Value))
+	leader := testassert.RequireOK(elections.Campaign(ctx, &concurrencypb.CampaignRequest{Name: name, Value: []byte("a")}))(t).Leader
+	observer := testassert.RequireOK(elections.Observe(ctx, query))(t)
+	require.Equal(t, "a", string(testassert.RequireOK(observer.Recv())(t).Kv.Value))
 	successor := runAsync(func() error {
 		return getError(elections.Campaign(ctx, &concurrencypb.CampaignRequest{Name: name, Value: []byte("d")}))
 	})
@@ -106,13 +107,13 @@ func TestElection(t *testing.T) {
 	for _, value := range []string{"b", "c"} {
 		require.NoError(t, getError(elections.Proclaim(ctx, &concurrencypb.ProclaimRequest{Leader: leader, Value: []byte(value)})))
 	}
-	require.Equal(t, "c", string(requireOK(elections.Leader(ctx, query))(t).Kv.Value))
+	require.Equal(t, "c", string(testassert.RequireOK(elections.Leader(ctx, query))(t).Kv.Value))
 	require.Empty(t, successor)
 
 	require.NoError(t, getError(elections.Resign(ctx, &concurrencypb.ResignRequest{Leader: leader})))
 	require.NoError(t, <-successor)
 	require.ErrorIs(t, getError(elections.Proclaim(ctx, &concurrencypb.ProclaimRequest{Leader: leader})), errNotElectionLeader)
 	for _, expected := range []string{"b", "c", "d"} {
-		require.Equal(t, expected, string(requireOK(observer.Recv())(t).Kv.Value))
+		require.Equal(t, expected, string(testassert.RequireOK(observer.Recv())(t).Kv.Value))
 	}
 }

@@ -14,11 +14,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/testassert"
 )
 
 // openKeepAlive returns a stream that the server has answered once.
 func openKeepAlive(ctx context.Context, t *testing.T, conn *grpc.ClientConn) pb.Lease_LeaseKeepAliveClient {
-	stream := requireOK(pb.NewLeaseClient(conn).LeaseKeepAlive(ctx))(t)
+	stream := testassert.RequireOK(pb.NewLeaseClient(conn).LeaseKeepAlive(ctx))(t)
 	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
 	require.NoError(t, getError(stream.Recv()))
 	return stream
@@ -86,16 +88,16 @@ func TestUnreachableStoreIsReportedAsNoLeader(t *testing.T) {
 	f, ctx := startFixture(t), t.Context()
 	conn, leaderCtx := f.dial(), clientv3.WithRequireLeader(ctx)
 	maintenance := pb.NewMaintenanceClient(conn)
-	health := requireOK(grpc_health_v1.NewHealthClient(conn).Watch(ctx, &grpc_health_v1.HealthCheckRequest{}))(t)
-	require.Equal(t, grpc_health_v1.HealthCheckResponse_SERVING, requireOK(health.Recv())(t).Status)
-	require.EqualValues(t, testMemberID-1, requireOK(maintenance.Status(ctx, &pb.StatusRequest{}))(t).Leader)
+	health := testassert.RequireOK(grpc_health_v1.NewHealthClient(conn).Watch(ctx, &grpc_health_v1.HealthCheckRequest{}))(t)
+	require.Equal(t, grpc_health_v1.HealthCheckResponse_SERVING, testassert.RequireOK(health.Recv())(t).Status)
+	require.EqualValues(t, testMemberID-1, testassert.RequireOK(maintenance.Status(ctx, &pb.StatusRequest{}))(t).Leader)
 	ordinary, demanding := openKeepAlive(ctx, t, conn), openKeepAlive(leaderCtx, t, conn)
 
 	f.backend.isUnreachable.Store(true)
 	require.ErrorIs(t, getError(demanding.Recv()), rpctypes.ErrGRPCNoLeader)
 	require.ErrorIs(t, getError(pb.NewKVClient(conn).Range(leaderCtx, &pb.RangeRequest{Key: testKey, Serializable: true})), rpctypes.ErrGRPCNoLeader)
-	require.Equal(t, grpc_health_v1.HealthCheckResponse_NOT_SERVING, requireOK(health.Recv())(t).Status)
-	isolated := requireOK(maintenance.Status(ctx, &pb.StatusRequest{}))(t)
+	require.Equal(t, grpc_health_v1.HealthCheckResponse_NOT_SERVING, testassert.RequireOK(health.Recv())(t).Status)
+	isolated := testassert.RequireOK(maintenance.Status(ctx, &pb.StatusRequest{}))(t)
 	require.Zero(t, isolated.Leader)
 	require.Equal(t, []string{"etcdserver: no leader"}, isolated.Errors)
 	for path, expected := range map[string]int{"/readyz": 503, "/readyz?exclude=linearizable_read": 200, "/health": 503, "/health?serializable=true": 200} {
@@ -103,7 +105,7 @@ func TestUnreachableStoreIsReportedAsNoLeader(t *testing.T) {
 	}
 
 	f.backend.isUnreachable.Store(false)
-	require.Equal(t, grpc_health_v1.HealthCheckResponse_SERVING, requireOK(health.Recv())(t).Status)
+	require.Equal(t, grpc_health_v1.HealthCheckResponse_SERVING, testassert.RequireOK(health.Recv())(t).Status)
 	require.NoError(t, ordinary.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
 	require.NoError(t, getError(ordinary.Recv()))
 	openKeepAlive(leaderCtx, t, conn)
@@ -117,7 +119,7 @@ func TestOverloadRefusesCallsButNotRenewals(t *testing.T) {
 	f.backend.waitUntilBlocked(t, 1)
 	require.ErrorIs(t, <-startPut(t, conn), rpctypes.ErrGRPCRequestTooManyRequests)
 
-	stream := requireOK(pb.NewLeaseClient(conn).LeaseKeepAlive(t.Context()))(t)
+	stream := testassert.RequireOK(pb.NewLeaseClient(conn).LeaseKeepAlive(t.Context()))(t)
 	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
 	f.backend.waitUntilBlocked(t, 2)
 	openGate()
@@ -129,16 +131,16 @@ func TestOverloadRefusesCallsButNotRenewals(t *testing.T) {
 func TestMaintenanceAndCluster(t *testing.T) {
 	f, ctx := startFixture(t), t.Context()
 	client := f.newClient("", "")
-	require.Len(t, requireOK(client.MemberList(ctx))(t).Members, 2)
+	require.Len(t, testassert.RequireOK(client.MemberList(ctx))(t).Members, 2)
 	require.ErrorContains(t, getError(client.MemberRemove(ctx, 1)), "no membership to change")
-	require.Equal(t, "3.7.4", requireOK(client.Status(ctx, f.url))(t).Version)
+	require.Equal(t, "3.7.4", testassert.RequireOK(client.Status(ctx, f.url))(t).Version)
 	require.NoError(t, getError(client.Defragment(ctx, f.url)))
 	require.NoError(t, getError(client.MoveLeader(ctx, testMemberID)))
 
 	f.backend.commitElsewhere(newPutCommand("key", "one"), newPutCommand("key", "two"))
-	latest := requireOK(client.HashKV(ctx, f.url, 0))(t)
+	latest := testassert.RequireOK(client.HashKV(ctx, f.url, 0))(t)
 	require.EqualValues(t, 3, latest.HashRevision)
-	require.NotEqual(t, latest.Hash, requireOK(client.HashKV(ctx, f.url, 2))(t).Hash)
+	require.NotEqual(t, latest.Hash, testassert.RequireOK(client.HashKV(ctx, f.url, 2))(t).Hash)
 	require.ErrorIs(t, getError(client.HashKV(ctx, f.url, 4)), rpctypes.ErrFutureRev)
 
 	activate := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE, MemberID: testMemberID}
@@ -146,7 +148,7 @@ func TestMaintenanceAndCluster(t *testing.T) {
 	require.ErrorIs(t, getError(client.Put(ctx, "key", "three")), rpctypes.ErrNoSpace)
 	_, health := f.callHTTP(http.MethodGet, "/health", "")
 	require.JSONEq(t, `{"health":"false","reason":"ALARM NOSPACE"}`, health)
-	require.Len(t, requireOK(client.AlarmDisarm(ctx, &clientv3.AlarmMember{}))(t).Alarms, 1)
+	require.Len(t, testassert.RequireOK(client.AlarmDisarm(ctx, &clientv3.AlarmMember{}))(t).Alarms, 1)
 	require.Equal(t, http.StatusOK, f.getStatusCode("/health"))
 }
 
@@ -178,7 +180,7 @@ func TestExposureRules(t *testing.T) {
 		{Config{ListenURLs: []string{"https://0.0.0.0:1", "http://127.0.0.1:2"}, CertFile: "c"}, true},
 		{Config{ListenURLs: []string{"https://[::1]:1"}, CertFile: "c"}, false},
 	} {
-		endpoints := requireOK(test.config.resolveEndpoints("", test.config.ListenURLs))(t)
-		require.Equal(t, test.needsAuthEnabled, requireOK(test.config.checkExposure(endpoints))(t), test.config.ListenURLs)
+		endpoints := testassert.RequireOK(test.config.resolveEndpoints("", test.config.ListenURLs))(t)
+		require.Equal(t, test.needsAuthEnabled, testassert.RequireOK(test.config.checkExposure(endpoints))(t), test.config.ListenURLs)
 	}
 }

@@ -148,7 +148,7 @@ func readDigest(directory string) (uint64, error) {
 		return 0, err
 	}
 	defer view.Close()
-	return view.ComputeDigest()
+	return view.computeDigest()
 }
 
 func TestAbandonedBatchFailsTheStoreAndIsDiscarded(t *testing.T) {

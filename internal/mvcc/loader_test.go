@@ -46,7 +46,7 @@ func TestLoadedStoreCountsChangesAndCompacts(t *testing.T) {
 	view, err := store.NewView()
 	require.NoError(t, err)
 	defer view.Close()
-	_, err = view.ComputeDigest()
+	_, err = view.computeDigest()
 	require.NoError(t, err)
 	require.Zero(t, view.Stats().HistoryBytes)
 	overwritten, err := view.Get(formatKey(7), false)

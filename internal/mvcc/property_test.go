@@ -352,7 +352,7 @@ func computeDigest(t require.TestingT, store *Store) uint64 {
 	view, err := store.NewView()
 	require.NoError(t, err)
 	defer view.Close()
-	digest, err := view.ComputeDigest()
+	digest, err := view.computeDigest()
 	require.NoError(t, err)
 	return digest
 }
