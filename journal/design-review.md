@@ -37,7 +37,7 @@ It cannot see `go` statements, channels or map order. The simulation's repeated 
 | Files with one stray method, or with two unrelated types | Merged or split |
 | Five counters and fields that nothing read; exports that no other package used | Removed or unexported |
 | Everyday words as names (`tally`, `home`, `evacuation`, `horizon`, `fleet`) | Renamed |
-| A refactoring could break the quoted lines of the simulation's deliberate bugs, and only the 12-minute run noticed | A unit test checks them |
+| A refactoring could break the quoted lines of the simulation's deliberate bugs, and only the 12-minute run noticed | A unit test checks them. It does not compile the replacements: a rename in this review broke one, which only the full run showed |
 
 Across the changes to `sharedlog`, `state` and `mvcc`, 200 simulation seeds gave the same counts of every event but
 Pebble's own log lines.
