@@ -125,9 +125,13 @@ More seeds found three further defects:
   sampling and the heartbeat used up the difference. A restoring member now gets 5 s more.
 - A read-back that failed because the member was stopping was logged as damage.
 
+With these fixed, the package passes 300 seeds of each test.
+
 ## Recovery after an outage
 
 In 12 of 3,000 simulation seeds a member needed 10-18 s to serve after the faults had ended. In the traces it was
 waiting for one lost request whose timeout had doubled with each lost attempt before it: up to 32 s for a pin and
 80 s for a chunk. The growth exists for large objects on slow links, so it now happens only if a GET of a vacant
-key succeeds after the timeout. None of the first 3,000 seeds then needed 10 s.
+key succeeds after the timeout. Then 3 of 6,000 seeds needed over 10 s (10.0, 10.0 and 25.9 s), against 28 before.
+The timeout still grows when one request is lost repeatedly while the store answers others, which a member cannot
+tell from a slow link.
