@@ -17,10 +17,12 @@ func newRootCommand() *cobra.Command {
 		Short: "A key-value store with the etcd v3 API whose state lives in object storage",
 		Long: "Tailrace is a key-value store with the etcd v3 API whose state lives in object storage.\n\n" +
 			"Every flag has an environment variable: --data-dir is TAILRACE_DATA_DIR.",
+		Version:           formatVersion(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return configureCommand(command) },
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see `%s --help`)", err, command.CommandPath())
 	})

@@ -18,10 +18,14 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(command.OutOrStdout(), "tailrace %s %s %s/%s\n", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintln(command.OutOrStdout(), formatVersion())
 			return err
 		},
 	}
+}
+
+func formatVersion() string {
+	return fmt.Sprintf("tailrace %s %s %s/%s", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func getVersion() string {

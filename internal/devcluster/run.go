@@ -158,7 +158,9 @@ func printProcesses(options Options, layout Layout, store *Process, members []*P
 		fmt.Fprintf(table, "%s\t%s\thttp://%s\t%d\t%s\n", name, FormatZone(index), address, member.PID(), layout.GetDataDirectory(name))
 		addresses = append(addresses, address)
 	}
-	fmt.Fprintf(table, "\nStore:     --store %s --s3-endpoint %s\n", StoreURL, layout.StoreEndpoint)
+	// The store checks no credentials, but the AWS SDK sends no request without them.
+	fmt.Fprintf(table, "\nStatus:    AWS_ACCESS_KEY_ID=any AWS_SECRET_ACCESS_KEY=any tailrace status --store %s --s3-endpoint %s\n",
+		StoreURL, layout.StoreEndpoint)
 	fmt.Fprintf(table, "Endpoints: %s\nThe cluster is ready. Press Ctrl-C to stop it.\n", strings.Join(addresses, ","))
 	return table.Flush()
 }

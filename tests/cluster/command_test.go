@@ -31,6 +31,14 @@ func TestInitTakesFlagsFromEnvironment(t *testing.T) {
 	}
 }
 
+func TestVersionFlagMatchesVersionCommand(t *testing.T) {
+	expected, err := runCommand(t, nil, "version")
+	require.NoError(t, err, expected)
+	output, err := runCommand(t, nil, "--version")
+	require.NoError(t, err, output)
+	assert.Equal(t, expected, output)
+}
+
 func TestErrorsNameTheCause(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 	environment := []string{

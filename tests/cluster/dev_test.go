@@ -4,7 +4,9 @@ import (
 	"context"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -107,6 +109,19 @@ func TestDevKeepsDataAndManagesItsProcesses(t *testing.T) {
 		process.Kill()
 		require.Eventually(t, func() bool { return !dev.isListening() }, testTimeout, pollInterval)
 	}
+}
+
+func TestDevPrintsAStatusCommandThatRuns(t *testing.T) {
+	dev := newDevCommand(t)
+	dev.runOperation(t, dev.start(t), clientv3.OpGet("key"))
+	match := regexp.MustCompile(`Status: +(.+) tailrace (.+)`).FindStringSubmatch(devcluster.ReadLogTail(dev.spec.LogPath))
+	require.NotNil(t, match)
+
+	command := exec.CommandContext(t.Context(), dev.spec.Executable, strings.Fields(match[2])...)
+	command.Env = append(strings.Fields(match[1]), "AWS_EC2_METADATA_DISABLED=true", "HOME="+t.TempDir())
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, string(output))
+	assert.Contains(t, string(output), "member-0")
 }
 
 func TestDevReportsWhyAMemberCannotStart(t *testing.T) {
