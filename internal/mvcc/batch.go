@@ -28,6 +28,8 @@ type Batch struct {
 	// subrevision is the number of changes in the open transaction.
 	subrevision uint32
 	isClosed    bool
+	// pipeline is set during a range deletion.
+	pipeline *spillPipeline
 }
 
 var _ Reader = (*Batch)(nil)
@@ -84,8 +86,12 @@ func (b *Batch) Put(key, value []byte, lease int64, withPreviousValue bool) (*mv
 
 // DeleteRange deletes the keys that key and end select, as in Query, and
 // returns their number. visit, if not nil, receives each deleted version in
-// key order, and may write metadata. The caller must not modify key afterwards.
+// key order; it may write metadata, but must not read keys. The caller must not
+// modify key afterwards.
 func (b *Batch) DeleteRange(key, end []byte, withValues bool, visit func(*mvccpb.KeyValue)) (int64, error) {
+	if len(end) > 0 {
+		b.pipeline = &spillPipeline{store: b.store}
+	}
 	var count int64
 	err := b.scanVersions(key, end, b.stats.Revision, !withValues, func(key []byte, previous version) (bool, error) {
 		count++
@@ -94,6 +100,13 @@ func (b *Batch) DeleteRange(key, end []byte, withValues bool, visit func(*mvccpb
 		}
 		return true, b.writeVersion(key, version{}, previous)
 	})
+	if b.pipeline != nil {
+		// The last spill leaves no change pending, because pendingIndexes lacks them.
+		if err = errors.Join(err, b.pipeline.wait()); err == nil {
+			err = b.spill()
+		}
+		b.pipeline = nil
+	}
 	return count, b.store.fail(err)
 }
 
@@ -134,12 +147,21 @@ func (b *Batch) writeVersion(key []byte, current, previous version) error {
 
 	b.store.counter.recordEvent(&entry)
 	b.updateStats(key, &current, &previous)
-	b.setPending(key, current)
+	if b.pipeline == nil {
+		b.setPending(key, current)
+	} else {
+		b.pending = append(b.pending, keyVersion{key, current})
+	}
 	event := current.toEvent(key)
 	event.previous = previous
+	if len(b.events) == cap(b.events) {
+		b.ReserveEvents(len(b.events)) // append grows a large slice by only a quarter.
+	}
 	b.events = append(b.events, event)
 
-	if b.rows.Len() >= b.store.limits.spillBytes {
+	if isFull := b.rows.Len() >= b.store.limits.spillBytes; isFull && b.pipeline != nil {
+		return b.spillInBackground()
+	} else if isFull {
 		return b.spill()
 	} else if len(b.chunk) >= b.store.limits.chunkBytes {
 		return b.finishChunk()
@@ -196,15 +218,25 @@ func (b *Batch) spill() error {
 		return err
 	}
 	b.rows.Reset()
+	b.store.updateHeads(b.pending)
 	for index := range b.pending {
-		change := &b.pending[index]
-		b.store.heads.update(b.store.heads.computeFingerprint(change.key), &change.version)
-		delete(b.pendingIndexes, string(change.key))
+		delete(b.pendingIndexes, string(b.pending[index].key))
 	}
 	clear(b.pending)
 	b.pending = b.pending[:0]
 	b.counts = b.store.counter.shareRoot()
 	return nil
+}
+
+// spillInBackground hands the buffers to the pipeline, and continues with new ones.
+func (b *Batch) spillInBackground() error {
+	if err := b.finishChunk(); err != nil {
+		return err
+	}
+	rows, changes := b.rows, b.pending
+	b.rows, b.pending = b.store.newRowBatch(), make([]keyVersion, 0, len(changes))
+	b.counts = b.store.counter.shareRoot()
+	return b.pipeline.submit(rows, changes)
 }
 
 // Compact makes revisions below revision unreadable. It returns ErrCompacted

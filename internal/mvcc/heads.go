@@ -47,6 +47,13 @@ func (s *Store) loadHead(key []byte, keysOnly bool) (head, error) {
 	return newest, nil
 }
 
+// updateHeads records changes whose rows have been applied to Pebble.
+func (s *Store) updateHeads(changes []keyVersion) {
+	for index := range changes {
+		s.heads.update(s.heads.computeFingerprint(changes[index].key), &changes[index].version)
+	}
+}
+
 // loadValueThroughCache sets the value of v, the version of key at cursor.
 func (s *Store) loadValueThroughCache(cursor *indexCursor, key []byte, v *version) error {
 	if v.hasValue() {

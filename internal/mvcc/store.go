@@ -125,10 +125,13 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
-	rows := s.database.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * s.limits.spillBytes))
-	s.writeBuffers = writeBuffers{rows: rows, pendingIndexes: map[string]int{}}
+	s.writeBuffers = writeBuffers{rows: s.newRowBatch(), pendingIndexes: map[string]int{}}
 	s.publish(stats)
 	return nil
+}
+
+func (s *Store) newRowBatch() *pebble.Batch {
+	return s.database.NewBatch(pebble.WithMaxRetainedSizeBytes(4 * s.limits.spillBytes))
 }
 
 func (s *Store) createHeadCache(keyCount int64) {

@@ -283,3 +283,22 @@ func TestClosedStoreReturnsErrClosed(t *testing.T) {
 		require.ErrorIs(t, err, ErrClosed)
 	}
 }
+
+// The deletion spans many spills, and the reads that follow it use cached heads.
+func TestLargeDeletionIsVisibleInItsOwnBatch(t *testing.T) {
+	const keyCount = 5000
+	store := openTestStore(t, Options{})
+	putKeys(t, store, 0, keyCount)
+	events := commitBatch(t, store, func(batch *Batch) {
+		deletedCount, err := batch.DeleteRange(formatTestKey(1), formatTestKey(keyCount), false, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, keyCount-1, deletedCount)
+		for index := keyCount - 1; index >= 0; index-- {
+			found, err := batch.Get(formatTestKey(index), true)
+			require.NoError(t, err)
+			require.Equal(t, index == 0, found != nil, "key %d", index)
+		}
+	})
+	require.Len(t, events, keyCount-1)
+	require.Equal(t, 2*keyCount-1, countRows(store))
+}
