@@ -73,6 +73,9 @@ var truncationFaults = []fault{
 	{"pause a member across a truncation", func(f *fixture, target *member, others []*member) {
 		restoreCount := f.countRestores(target)
 		target.Pause()
+		// Otherwise peer messages queue in the member's sockets, and carry it past its pins and the truncation.
+		f.CutFromPeers(target)
+		defer f.HealPeerLinks()
 		f.waitForTruncation()
 		// Only the store can tell the member what it has missed.
 		f.runWhilePaused(others, func() {
