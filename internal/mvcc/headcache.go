@@ -91,12 +91,17 @@ func newHeadCache(headBytes, valueBytes, keyCount int64) *headCache {
 		maxSetCount: max(int(headBytes/shardCount)/int(unsafe.Sizeof(headSet{})), 1),
 	}
 	setCount := min(int(3*keyCount/shardCount/slotsPerSet)+1, cache.maxSetCount)
+	var allocations sync.WaitGroup
 	for index := range cache.shards {
-		cache.shards[index] = headShard{
-			sets:   make([]headSet, setCount),
-			values: valueRing{unitCount: uint64(valueBytes / shardCount / ringUnit)},
-		}
+		allocations.Go(func() {
+			shard := &cache.shards[index]
+			shard.sets, shard.values = make([]headSet, setCount), valueRing{unitCount: uint64(valueBytes / shardCount / ringUnit)}
+			// A fresh page that is read before it is written faults twice, and the
+			// second fault interrupts every core.
+			clear(shard.sets)
+		})
 	}
+	allocations.Wait()
 	return cache
 }
 
