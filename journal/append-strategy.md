@@ -113,3 +113,46 @@ This took the most tries. Write p50 / p99 over all members, split delay, then PU
 Batches are compressed by their origin with zstd's fastest level, so a byte crosses each link once and
 compressed. S2 was used first and replaced before any measurement, because it has no entropy coder and
 leaves text such as hex or base64 uncompressed.
+
+## On separate machines
+
+Commit b81f4e6: seven 8-core members, one store and six generators, at the reference load with 1 GB, 30 s per run.
+The network is a userspace tunnel with a round trip of 2-4 ms (p99 10-15 ms) under load. No run had a wrong answer or lost a lease.
+
+| Case | Write p50 / p99 / p99.9 | Simulated | Read p99 | PUT/s | GET/s |
+|---|---|---|---|---|---|
+| Split, three runs | 59-61 / 101-105 / 126-143 | 34 / 65 / 77 | 91-95 | 225-235 | 827-837 |
+| Before, two runs | 66-67 / 104 / 122-124 | 42 / 71 / 81 | 91-92 | 225 | 817 |
+| Before, 45 s after a restart | 71 / 113 / 131 | | 98 | 225 | 818 |
+| Before, disturbed for 10 s | 69 / 274 / 410 | | 287 | 229 | 819 |
+| Tag `baseline`, alternating with the split runs | 356-373 / 942-1,311 / 1,147-1,884 | | 487-795 | 230-247 | 6,874-7,054 |
+| Fixed 5 ms | 30 / 48 / 61 | 10 / 15 / 16 | 40 | 228 | 886 |
+| Fixed 30 ms | 51 / 74 / 93 | 32 / 40 / 41 | 69 | 231 | 856 |
+| Lognormal 30 / 80, disturbed for 5 s | 50 / 124 / 244 | 26 / 50 / 61 | 131 | 233 | 845 |
+| Lognormal 70 / 140 | 73 / 120 / 152 | 50 / 81 / 94 | 113 | 226 | 821 |
+| 5% of requests get 503 | 64 / 110 / 137 | | 93 | 173 | 759 |
+| Budget 125, 40 s after a restart | 83 / 135 / 164 | 49 / 89 / 96 | 128 | 116 | 435 |
+| Budget 500, 40 s after a restart | 61 / 111 / 145 | 30 / 56 / 68 | 102 | 452 | 1,645 |
+| One member hears no peer | 131 / 307 / 389 | | 190 | 155 | 1,076 |
+| One member cut off both ways | 135 / 430 / 549 | 98 / 401 / 964 | 238 | 250 | 1,211 |
+| All cut off, two runs | 274-287 / 565-606 / 647-705 | 224 / 525 / 994 | 260-287 | 217-229 | 2,002-2,061 |
+
+| Fault | Longest gap | Worst one-second write p99 for clients of the other members |
+|---|---|---|
+| One member killed | 46 | 130 |
+| One member paused for 15 s | 33 | 126 |
+| A zone of three killed, three runs | 25-46 | 283-336 |
+
+- The simulation predicts the request rates closely. It leaves out about 20-25 ms at p50 and 35-40 ms at p99, on fast
+  and slow stores alike. That is network, CPU and generator time, which we did not separate. It is why write p99 misses 100 ms.
+- Stale reads have a p99 of 15-24 ms against a target of 10. They wait for nothing but the network and the CPU.
+- The loss of a zone misses its target of 200 ms. The log does not stall, but the four survivors take 1.75 times their load,
+  which by arithmetic is near the tunnel's packet limit. One of the three runs had such seconds before the fault too.
+- Doubling the budget gained 9 ms at p99 in simulation and nothing that one run could show here, for 3 more cores.
+- One member that is cut off doubles the others' p50 and triples their p99. Any cut exceeds 1,000 GET/s. Neither was fixed.
+- In the two disturbed runs, stale reads were as slow as writes on every member, so the log was not the cause.
+  Both fell at about the time of other work on the same network.
+- One sequential client has a write p50 of 47-54 ms and a read p50 of 46-47, which misses 40. On one machine they are 38-40 and 36-38.
+- An idle cluster sent 32 PUTs, 30 LISTs and 937 GETs in 120 s, which is $15 a month.
+- A mistake in the method: in four runs the script stopped the members just as the measurement ended, which showed as lost
+  connections and a p99.9 of seconds. The rows above leave out what completed after the end.
