@@ -64,8 +64,36 @@ partitions (also one-way), the loss of a zone, wipes of all members, store outag
 | `TestRandomFaults` | 401 s | 52,939 | 1,917 | 72,544 | 991 |
 | `TestRandomFaults`, `-race` | 310 s | 32,656 | 2,523 | 46,841 | 0 |
 
-Not covered: the full reference load, a truncation with the default retention, authentication, the Lock and Election
-services, and a real S3 bucket.
+## The final check
+
+A checker that had written none of the code repeated the runs with default settings under the full reference load (1 GB, four
+generator shards), on 8-core machines. [Guarantees](../docs/guarantees.md#results) has the commands. The second run continued on
+the first run's bucket and disks.
+
+| | `e1c3212`, 720 s | `9f95491`, 400 s |
+|---|---|---|
+| Violations; wrong answers in `tailrace bench`; errors in logs | 0; 0; 0 | 0; 0; 0 |
+| Acknowledged writes | 172,573 | 62,014 |
+| Unacknowledged writes that applied | 8,028 | 4,544 |
+| Default reads | 215,476 | 75,380 |
+| Calls in store outages | 32,664 | 20,487 |
+| Restarts of members | 14 | 18 |
+| Successful writes and reads a second in `tailrace bench`, of 9,000 and 60,000 | 8,206 and 55,308 | 5,568 and 37,826 |
+| Last retired segment shortly afterwards | 14 | 33 |
+| Start with an intact disk | 1-3 s | 2-13 s |
+| Start with an empty disk | 32-41 s | 62-125 s |
+| Faults only in this run | Wipe of one member, SIGTERM, partition by zones, a zone cut from the store, the store's clock 2 minutes back | Restart on a disk from before a truncation, wipe of all members |
+
+`faultcheck` knows neither of restarts nor of the store's power loss, so by itself its check "catch-up after restart" has
+nothing to check. A throwaway program added both to the histories from the times in the process logs, and ran the checks again.
+It also listed each member's gaps of over 4 s between acknowledged writes. Peer partitions alone caused none, but raised the write
+p99 to about 0.6 s, and to 1.6 s just after a cut.
+
+Limits of these runs: the store's power loss dropped unsynced writes in only 10 of its 32 directories, because the rest were on a
+second disk. At the end of the second run two members were still restoring when `tailrace bench` compared hashes, so it compared
+five; `faultcheck` waited and compared all seven. No member was paused for longer than the default retention.
+
+Not covered: authentication, the Lock and Election services, and a real S3 bucket.
 
 ## Findings
 
@@ -87,3 +115,21 @@ store returned. The log now cancels those attempts.
 
 **Such a member can start a checkpoint** through its peers. It cannot upload, so checkpoints and truncation wait for the
 takeover. That costs only time.
+
+**The replaced wait, reviewed** (`0a09405`). The final condition and its two-minute limit are unchanged, and every member must still
+acknowledge writes afterwards. It drops only an incidental lower bound on the log's rate, which is no guarantee.
+
+**A paused member caught up without a restore.** The short run timed out once, with a clean history, waiting for a member to restore
+after a pause across a truncation. Peers send for 3 s before they drop a silent connection, and the truncation had passed fewer
+entries than that, so the member could catch up from its socket buffers. The same queue also carried it past its pins, which
+had made the test blind to the collector. The test now cuts the member's peer links when it pauses it.
+
+| Peer links of the paused member | Runs that caught "the collector ignores pins" |
+|---|---|
+| Left open | 0 of 3 (one of them did not finish) |
+| Cut after 0.5-2.5 s | 0 of 1 |
+| Cut at once | 3 of 3 |
+
+**Frequent restarts delay checkpoints.** In the second final run no checkpoint was uploaded for over 8 minutes, in which all members
+were restarted three times. An upload of 1.9-2.5 GB takes 90 s, and a restart of its author abandons it. Wiped members then
+replayed up to 18,600 entries, which took up to 67 s under load. That costs only time.
