@@ -135,3 +135,18 @@ waiting for one lost request whose timeout had doubled with each lost attempt be
 key succeeds after the timeout. Then 3 of 6,000 seeds needed over 10 s (10.0, 10.0 and 25.9 s), against 28 before.
 The timeout still grows when one request is lost repeatedly while the store answers others, which a member cannot
 tell from a slow link.
+
+## At 20 GB on separate machines
+
+Seven 8-core members under the reference load for 30 minutes; `docs/performance.md` has the results.
+
+- The first wipe took 117.6 s against 70.1 s for a raw download. Replay was slow at first: 253 positions in its
+  first 5 s, and 1,700 in 5 s near the end. The guess was cold disk reads, but the disk was idle. A quarter of the
+  CPU went to page faults in the head cache, whose fresh pages were read before they were written, so each faulted
+  twice and interrupted every core (300,000 interrupts a second).
+- Writing those pages at open cut a restart after 35 s from 12.7 to 9.7 s, and the replay after a wipe from 33 s
+  (8,200 positions) to 22 s (7,200). The rest of the slow start is index lookups until the cache is preloaded.
+- The database grew from 12 to 19.5 GB before reclamation began, and the bucket from 24 to 42 GB. Dead values in
+  blob files therefore lengthen a restore by half.
+- A restart of its author abandons an upload, and the next one starts over. Three restarts of all members once
+  left 8 minutes without a new checkpoint. Resuming an upload was not built.
