@@ -20,7 +20,24 @@ func ValidateFile(fs vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+	return errors.Join(table.ValidateBlockChecksums(), validateValueBlocks(table), table.Close())
+}
+
+// validateValueBlocks checks the blocks that ValidateBlockChecksums omits.
+// Layout checks their index as it reads it.
+func validateValueBlocks(table *sstable.Reader) error {
+	layout, err := table.Layout()
+	if err != nil {
+		return err
+	}
+	for _, handle := range layout.ValueBlock {
+		buffer, err := table.ReadValueBlockExternal(context.Background(), handle)
+		if err != nil {
+			return err
+		}
+		buffer.Release()
+	}
+	return nil
 }
 
 func validateBlobFile(fs vfs.FS, path string) error {

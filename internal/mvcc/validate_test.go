@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -41,4 +42,41 @@ func TestValidateFileFindsFlippedBit(t *testing.T) {
 			content[offset] ^= 1
 		}
 	}
+}
+
+// Pebble moves the small values of a key's older versions to value blocks.
+func TestValidateFileFindsDamageInAnyBlock(t *testing.T) {
+	directory := t.TempDir()
+	store, err := Open(Options{Directory: directory, Deterministic: true})
+	require.NoError(t, err)
+	batch, err := store.NewBatch()
+	require.NoError(t, err)
+	for range 10 {
+		_, err := batch.Put([]byte("key"), []byte(rand.Text()), 0, false)
+		require.NoError(t, err)
+		batch.EndTransaction()
+	}
+	_, err = batch.Commit()
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+
+	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+	require.NoError(t, err)
+	valueBlockCount := 0
+	for _, path := range paths {
+		table, err := openTable(vfs.Default, path)
+		require.NoError(t, err)
+		layout, err := table.Layout()
+		require.NoError(t, errors.Join(err, table.Close()))
+		valueBlockCount += len(layout.ValueBlock)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for offset := range layout.Footer.Offset {
+			content[offset] ^= 1
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			require.Error(t, ValidateFile(vfs.Default, path), "%s at offset %d", path, offset)
+			content[offset] ^= 1
+		}
+	}
+	require.NotZero(t, valueBlockCount)
 }
