@@ -156,3 +156,6 @@ The network is a userspace tunnel with a round trip of 2-4 ms (p99 10-15 ms) und
 - An idle cluster sent 32 PUTs, 30 LISTs and 937 GETs in 120 s, which is $15 a month.
 - A mistake in the method: in four runs the script stopped the members just as the measurement ended, which showed as lost
   connections and a p99.9 of seconds. The rows above leave out what completed after the end.
+
+On the final commit and another set of machines, three alternating runs gave a write p99 of 104, 110 and 99 ms against
+639, 704 and 680 for `baseline`: a gain of 6-7 times, where the runs above gave 9-12.

@@ -61,6 +61,7 @@ falls between a member's start and its first pins, and a pin's PUT may never lan
 | A member exited when another deleted the manifest of a dropped checkpoint between its PUT and its read-back. | 2 of 983 | The failure is transient. |
 | Pebble 2.1.7 panics on a blob file that is missing at `Open`, so a member crashed on every start instead of restoring. | 8 of 1,000 | `Open` checks that the files exist. |
 | Pebble takes a damaged manifest record for a torn write. If it held the last sequence number, the store opened as empty and its old rows reappeared during writes. | 1 of 3,000 | `Open` refuses a table that is ahead of the sequence number. |
+| Pebble's `ValidateBlockChecksums` omits value blocks, so a damaged byte on an author's disk entered a verified checkpoint, and members that restored it failed in turn. | 1 of 100,700 (seed 195324) | `ValidateFile` reads those blocks too, and a test flips every byte of a table. All 100,700 seeds then passed. |
 
 It found no violation in claims, barriers, pins or the peer protocol.
 
