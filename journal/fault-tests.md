@@ -67,7 +67,7 @@ partitions (also one-way), the loss of a zone, wipes of all members, store outag
 ## The final check
 
 A checker that had written none of the code repeated the runs with default settings under the full reference load (1 GB, four
-generator shards), on 8-core machines. [Guarantees](../docs/guarantees.md#results) has the commands. The second run continued on
+generator shards), on 8-core machines. [Guarantees](../docs/guarantees.md#results) has the commands, apart from the durations. The second run continued on
 the first run's bucket and disks.
 
 | | `e1c3212`, 720 s | `9f95491`, 400 s |
@@ -94,6 +94,42 @@ second disk. At the end of the second run two members were still restoring when 
 five; `faultcheck` waited and compared all seven. No member was paused for longer than the default retention.
 
 Not covered: authentication, the Lock and Election services, and a real S3 bucket.
+
+## The check after the last fix
+
+`4a7d3b3` added value blocks to the validation of a table before its upload. Another checker that had written none of the code
+repeated the full-load run once on that commit, for 360 s, on a new bucket. [Guarantees](../docs/guarantees.md#results) has the
+commands and the counts. There was no violation, no wrong answer and no error in a log, and both tools compared the hashes of all seven members.
+
+| Second | Fault | Gap in acknowledged writes |
+|---|---|---|
+| 28-155 | One clock an hour ahead (until 130), one an hour behind | |
+| 35 | Power loss of all members | 5 s on all |
+| 45-60 | Total store outage | 16 s on all |
+| 62-92 | Pause of one member | 33 s on that member |
+| 70 | Wipe of another member | 16 s on that member |
+| 105-120 | Peer links cut in one direction, with failing store requests | None over 4 s |
+| 145-170 | All peer links cut, with a store outage of 7 s for some members | 7 s and 9 s on two members |
+| 195-215 | A zone cut off, and wiped at 200 | 39 s and 44 s on its two members |
+| 210-216 | Total store outage | 7 s on all |
+| 230 | SIGKILL of one member | 5 s on that member |
+| 255 | Power loss of the store, then failing store requests | 7 s on all |
+| 290-302 | Pause of six members | 13-14 s on those six |
+| 314-329 | Store outage for some members | None over 4 s |
+
+The checks also passed with the 11 restarts and the store's power loss added to the history, which then had 17,337 calls in store outages.
+`tailrace bench` completed 7,909 writes and 53,377 reads a second. The logs show seven uploads, of 0.3-2.1 GB in total size and 12-48 s each,
+and no failed one, so the new validation refused no intact table. Two wiped members restored an incremental checkpoint written under
+load, and one a checkpoint of the preload.
+
+Limits of this run: no truncation, no damaged file, and the store's power loss again affected only 10 of its 32 directories. Recovery was
+faster than in the run of `9f95491`, but with smaller checkpoints and fewer faults, so the times do not compare the commits.
+
+**The fix, reviewed.** In Pebble 2.1.7, `ValidateBlockChecksums` reads every kind of block in `Layout` except the value blocks and their
+index. `Layout` itself reads the index, and the fix reads the blocks. Its test fails without the fix. That test stops at the footer; a
+throwaway variant flipped each of the footer's 488 bits, and `ValidateFile` refused every one. Two limits remain. A file that is identical to
+the parent checkpoint's is reused without validation, so the fix does not find damage that an earlier build had uploaded. And validation and upload
+are two reads of the file, so damage between them is not detected.
 
 ## Findings
 
