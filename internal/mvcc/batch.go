@@ -214,10 +214,12 @@ func (b *Batch) spill() error {
 	if err := b.finishChunk(); err != nil || b.rows.Empty() {
 		return err
 	}
-	if err := b.store.applyRows(b.rows); err != nil {
+	err := b.store.applyRows(b.rows)
+	// Pebble panics on a second use of the rows, and a caller may continue until Commit fails.
+	b.rows.Reset()
+	if err != nil {
 		return err
 	}
-	b.rows.Reset()
 	b.store.updateHeads(b.pending)
 	for index := range b.pending {
 		delete(b.pendingIndexes, string(b.pending[index].key))

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -247,4 +248,19 @@ func TestDamagedBlobFailsTheStoreInsteadOfItsRewrite(t *testing.T) {
 	_, err = overwriteUntil(store, func() bool { return false })
 	require.ErrorIs(t, err, ErrStorage)
 	require.ErrorIs(t, store.Close(), ErrStorage)
+}
+
+func TestBatchContinuesAfterFailedSpillUntilCommit(t *testing.T) {
+	store, err := Open(Options{Directory: t.TempDir(), Deterministic: true})
+	require.NoError(t, err)
+	defer store.Close()
+	batch, err := store.NewBatch()
+	require.NoError(t, err)
+	require.ErrorIs(t, store.fail(io.ErrShortWrite), ErrStorage)
+	for index := range 3 {
+		_, err := batch.Put(formatTestKey(index), make([]byte, store.limits.spillBytes), 0, false)
+		require.ErrorIs(t, err, ErrStorage)
+	}
+	_, err = batch.Commit()
+	require.ErrorIs(t, err, ErrStorage)
 }
