@@ -2,6 +2,9 @@ package objectstore_test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"path"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/devcluster"
 	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/teststore"
 )
 
@@ -51,6 +55,43 @@ func BenchmarkTransferLarge(b *testing.B) {
 			b.SetBytes(int64(len(body)))
 			for b.Loop() {
 				require.NoError(b, transfer())
+			}
+		})
+	}
+}
+
+// BenchmarkLogRequest starts a goroutine for each request, as the log does. The
+// figures include a minimal HTTP server.
+func BenchmarkLogRequest(b *testing.B) {
+	body := generateBody(100 << 10)
+	store := openStoreWithHandler(b, func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodPut:
+			_, _ = io.Copy(io.Discard, request.Body)
+		case path.Base(request.URL.Path) == "vacant":
+			writer.WriteHeader(http.StatusNotFound)
+			_, _ = io.WriteString(writer, formatErrorBody("NoSuchKey"))
+		default:
+			writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+			_, _ = writer.Write(body)
+		}
+	})
+	getObject := func(key string) error { _, err := store.Get(b.Context(), key); return err }
+	for _, testCase := range []struct {
+		name        string
+		sendRequest func() error
+		expected    error
+	}{
+		{"PUT", func() error { return store.Create(b.Context(), "key", body) }, nil},
+		{"GET", func() error { return getObject("key") }, nil},
+		{"GET-404", func() error { return getObject("vacant") }, objectstore.ErrNotFound},
+	} {
+		b.Run(testCase.name, func(b *testing.B) {
+			b.ReportAllocs()
+			result := make(chan error)
+			for b.Loop() {
+				go func() { result <- testCase.sendRequest() }()
+				require.ErrorIs(b, <-result, testCase.expected)
 			}
 		})
 	}

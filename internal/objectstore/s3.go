@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -28,6 +29,7 @@ const maxKeysPerRequest = 1000
 // S3 is a Store on an S3-compatible service.
 type S3 struct {
 	client    *s3.Client
+	objects   *objectClient
 	location  Location
 	transport *datedClient
 	requests  *prometheus.HistogramVec
@@ -76,14 +78,14 @@ func (s *S3) qualifyKey(key string) *string { return aws.String(s.location.Prefi
 // Get implements Store.
 func (s *S3) Get(ctx context.Context, key string) (body []byte, err error) {
 	err = s.observe("get", key, func() error {
-		output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.qualifyKey(key)})
+		response, err := s.objects.sendRequest(ctx, http.MethodGet, *s.qualifyKey(key), http.Header{}, nil)
 		if err != nil {
 			return err
 		}
-		defer output.Body.Close()
+		defer response.Body.Close()
 		// net/http fails a body that ends before its Content-Length.
-		buffer := bytes.NewBuffer(make([]byte, 0, max(aws.ToInt64(output.ContentLength), 0)+bytes.MinRead))
-		if _, err := buffer.ReadFrom(output.Body); err != nil {
+		buffer := bytes.NewBuffer(make([]byte, 0, max(response.ContentLength, 0)+bytes.MinRead))
+		if _, err := buffer.ReadFrom(response.Body); err != nil {
 			return err
 		}
 		body = buffer.Bytes()
@@ -99,43 +101,40 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 	}
 	byteRange := fmt.Sprintf("%d-%d", offset, offset+int64(len(buffer))-1)
 	return s.observe("get", key, func() error {
-		output, err := s.client.GetObject(ctx, &s3.GetObjectInput{
-			Bucket: &s.location.Bucket, Key: s.qualifyKey(key), Range: aws.String("bytes=" + byteRange),
-		})
+		response, err := s.objects.sendRequest(ctx, http.MethodGet, *s.qualifyKey(key), http.Header{"Range": {"bytes=" + byteRange}}, nil)
 		if err != nil {
 			return err
 		}
-		defer output.Body.Close()
-		if actual := aws.ToString(output.ContentRange); !strings.HasPrefix(actual, "bytes "+byteRange+"/") {
+		defer response.Body.Close()
+		if actual := response.Header.Get("Content-Range"); !strings.HasPrefix(actual, "bytes "+byteRange+"/") {
 			return fmt.Errorf("requested bytes %s, received Content-Range %q", byteRange, actual)
 		}
-		_, err = io.ReadFull(output.Body, buffer)
+		_, err = io.ReadFull(response.Body, buffer)
 		return err
 	})
 }
 
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, key string, body []byte) error {
-	return s.observe("put", key, func() error { return s.putObject(ctx, key, body, nil) })
+	return s.observe("put", key, func() error { return s.putObject(ctx, key, body, http.Header{}) })
 }
 
 // Create implements Store.
 func (s *S3) Create(ctx context.Context, key string, body []byte) error {
-	return s.observe("create", key, func() error { return s.putObject(ctx, key, body, aws.String("*")) })
+	return s.observe("create", key, func() error { return s.putObject(ctx, key, body, http.Header{"If-None-Match": {"*"}}) })
 }
 
 // putObject sends the checksum as a plain header. Without one, some stores
 // commit an aborted upload as a truncated object (journal/object-store-client.md).
-func (s *S3) putObject(ctx context.Context, key string, body []byte, ifNoneMatch *string) error {
+func (s *S3) putObject(ctx context.Context, key string, body []byte, header http.Header) error {
 	checksum := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))
-	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket:        &s.location.Bucket,
-		Key:           s.qualifyKey(key),
-		Body:          bytes.NewReader(body),
-		ChecksumCRC32: aws.String(base64.StdEncoding.EncodeToString(checksum)),
-		IfNoneMatch:   ifNoneMatch,
-	})
-	return err
+	header.Set("X-Amz-Checksum-Crc32", base64.StdEncoding.EncodeToString(checksum))
+	header.Set("Content-Type", "application/octet-stream")
+	response, err := s.objects.sendRequest(ctx, http.MethodPut, *s.qualifyKey(key), header, body)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
 }
 
 // List implements Store.

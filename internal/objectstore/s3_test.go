@@ -67,6 +67,24 @@ func TestGetDoesNotTakeBareStatus404ForVacancy(t *testing.T) {
 	assert.NotErrorIs(t, err, objectstore.ErrNotFound)
 }
 
+func TestGetDoesNotTakeIncompleteErrorDocumentForVacancy(t *testing.T) {
+	store, _ := openScriptedStore(t, response{status: http.StatusNotFound, body: "<Error><Code>NoSuchKey</Code>"})
+	_, err := store.Get(t.Context(), "key")
+	require.Error(t, err)
+	assert.NotErrorIs(t, err, objectstore.ErrNotFound)
+}
+
+func TestCreateFailsOnStatus200WithErrorOrIncompleteBody(t *testing.T) {
+	for _, scripted := range []response{
+		{status: http.StatusOK, body: formatErrorBody("InternalError")},
+		{status: http.StatusOK, body: "<Err"},
+		{status: http.StatusOK, contentLength: "100", body: " "},
+	} {
+		store, _ := openScriptedStore(t, scripted)
+		assert.Error(t, store.Create(t.Context(), "key", []byte("body")), "body %q", scripted.body)
+	}
+}
+
 func TestGetRefusesTruncatedBody(t *testing.T) {
 	store, _ := openScriptedStore(t, response{status: http.StatusOK, contentLength: "100", body: "short"})
 	_, err := store.Get(t.Context(), "key")
