@@ -132,6 +132,7 @@ linters:
             - pkg: github.com/nilvane/tailrace/internal/keyrange$
             - pkg: github.com/nilvane/tailrace/internal/latency$
             - pkg: github.com/nilvane/tailrace/internal/localfs$
+            - pkg: github.com/nilvane/tailrace/internal/netpoll$
         log-is-opaque:
           files: ["**/internal/sharedlog/**"]
           deny:

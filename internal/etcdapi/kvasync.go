@@ -184,7 +184,7 @@ func (w *asyncWrite) resume(results []state.Result, err error) {
 	case lacksIdentity(w.proposal, results[w.resultIndex]):
 		w.finishBlocking(w.propose)
 	default:
-		w.finish(getResponse[response](w.server, results[w.resultIndex]))
+		w.finish(getResponse[response](results[w.resultIndex]))
 	}
 }
 

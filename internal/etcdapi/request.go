@@ -37,19 +37,21 @@ func proposeCommand[Response response](ctx context.Context, s *Server, proposal 
 			return none, err
 		}
 		if isRetry || !lacksIdentity(proposal, result) {
-			return getResponse[Response](s, result)
+			response, err := getResponse[Response](result)
+			if err == nil {
+				s.completeHeader(response.GetHeader())
+			}
+			return response, err
 		}
 	}
 }
 
 // getResponse returns the response or the error of an applied command.
-func getResponse[Response response](s *Server, result state.Result) (none Response, err error) {
+func getResponse[Response response](result state.Result) (none Response, err error) {
 	if result.Err != nil {
 		return none, result.Err
 	}
-	response := result.Response.(Response)
-	s.completeHeader(response.GetHeader())
-	return response, nil
+	return result.Response.(Response), nil
 }
 
 // lacksIdentity reports whether a command was anonymous, perhaps only because

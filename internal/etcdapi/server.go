@@ -124,7 +124,11 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.tasks.Go(func() { s.monitorStore(endLeadership) })
 	s.tasks.Go(func() { s.tokens.runEviction(s.drainCtx) })
 	s.tasks.Go(func() { probe.run(s.drainCtx, s.observeDelays) })
-	s.grpc.Start(l.clients.NewGRPCListener())
+	if err := s.grpc.Start(l.clients.NewGRPCListener()); err != nil {
+		s.drain()
+		s.tasks.Wait()
+		return nil, err
+	}
 	l.setServer(s)
 	return s, nil
 }

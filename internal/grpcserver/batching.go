@@ -1,7 +1,6 @@
 package grpcserver
 
 import (
-	"encoding/binary"
 	"strings"
 	"time"
 
@@ -75,7 +74,6 @@ func (c *connection) openBatch() {
 
 func (c *connection) writeStreamLimit(limit int) {
 	if c.phase < phaseClosing {
-		setting := binary.BigEndian.AppendUint16(nil, uint16(http2.SettingMaxConcurrentStreams))
-		c.writeFrame(http2.FrameSettings, 0, 0, binary.BigEndian.AppendUint32(setting, uint32(limit)))
+		c.writeSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(limit)})
 	}
 }

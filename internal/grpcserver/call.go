@@ -120,6 +120,9 @@ func (c *Call) HasMoreInput() bool { return c.hasMoreInput }
 // once, from any goroutine, and never waits for the client.
 func (c *Call) Finish(response any, err error) {
 	conn := c.conn
+	if c.method.async != nil {
+		conn.server.asyncCallCount.Add(-1)
+	}
 	var message outgoingMessage
 	if err == nil && c.stream == nil && !c.isClosed.Load() {
 		message, err = encodeMessage(conn.server.config.Codec, response)
@@ -140,6 +143,7 @@ func (c *Call) Finish(response any, err error) {
 func (c *Call) startHandler() {
 	switch method := c.method; {
 	case method.async != nil:
+		c.conn.server.asyncCallCount.Add(1)
 		method.async(c)
 	case method.unary != nil:
 		go func() { c.Finish(method.unary(method.service, c, c.Decode, nil)) }()

@@ -3,7 +3,6 @@ package grpcserver
 import (
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"math"
 	"net"
 	"sync"
@@ -12,6 +11,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
+
+	"github.com/nilvane/tailrace/internal/netpoll"
 )
 
 const (
@@ -51,7 +52,7 @@ const (
 // caller holds it. Nothing blocks or runs a handler under mutex.
 type connection struct {
 	server *Server
-	socket *socket
+	socket *netpoll.Socket
 	// ctx carries the peer.
 	ctx    context.Context
 	reader frameReader
@@ -79,10 +80,11 @@ type connection struct {
 }
 
 func newConnection(server *Server, conn net.Conn) (*connection, error) {
-	socket, err := newSocket(conn, server.config.KeepaliveTimeout)
+	socket, err := server.poller.Add(conn)
 	if err != nil {
 		return nil, err
 	}
+	socket.Control(func(descriptor int) { setAcknowledgementTimeout(descriptor, server.config.KeepaliveTimeout) })
 	client := &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()}
 	if secured, ok := conn.(*tls.Conn); ok {
 		client.AuthInfo = credentials.TLSInfo{State: secured.ConnectionState()}
@@ -96,15 +98,11 @@ func newConnection(server *Server, conn net.Conn) (*connection, error) {
 	}
 	c.changed.L = &c.mutex
 	c.reader.initialize()
-	var settings []byte
-	for _, setting := range []http2.Setting{
-		{ID: http2.SettingMaxConcurrentStreams, Val: uint32(server.config.MaxStreams)},
-		{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
-		{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListBytes},
-	} {
-		settings = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(settings, uint16(setting.ID)), setting.Val)
-	}
-	c.writeFrame(http2.FrameSettings, 0, 0, settings)
+	c.writeSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(server.config.MaxStreams)},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListBytes},
+	)
 	c.writeWindowUpdate(0, connectionWindowBytes-defaultWindowBytes)
 	return c, nil
 }
@@ -113,7 +111,7 @@ func newConnection(server *Server, conn net.Conn) (*connection, error) {
 func (c *connection) serve() {
 	c.mutex.Lock()
 	c.unlockAndFlush()
-	c.socket.readAll(c.consumeInput)
+	c.socket.ReadAll(c.consumeInput)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.close()
@@ -158,7 +156,7 @@ func (c *connection) close() {
 		c.phase = phaseClosed
 		c.closeStreams()
 		c.changed.Broadcast()
-		go c.socket.close() // It waits for the reader, which may need mutex.
+		go c.socket.Close() // It may wait for the reader, which may need mutex.
 	}
 }
 

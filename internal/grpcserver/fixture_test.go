@@ -86,7 +86,7 @@ func startFixture(t testing.TB, configure ...func(*Config)) *fixture {
 	if _, isFuzzer := t.(*testing.F); !isFuzzer { // A fuzzer would not finish these calls.
 		f.server.RegisterAsync(heldPath, func(call *Call) { f.held <- call })
 	}
-	f.server.Start(listener)
+	require.NoError(t, f.server.Start(listener))
 	t.Cleanup(func() {
 		f.server.Abort()
 		f.server.Wait()

@@ -186,31 +186,36 @@ func (c *connection) flushOnce() {
 	c.changed.Broadcast()
 	isLast := c.phase == phaseClosing
 	c.mutex.Unlock()
-	var unsent []byte
-	if output != nil {
-		unsent = (*output)[c.socket.tryWrite(*output):]
-	}
-	if len(unsent) == 0 {
-		c.finishFlush(output, isLast, nil)
-		c.unlockAndScheduleFlush()
+	if needsWait, err := c.sendOutput(output); needsWait {
+		go c.flushBlocking(isLast)
 	} else {
-		go c.flushBlocking(output, unsent, isLast)
+		c.finishFlush(isLast, err)
+		c.unlockAndScheduleFlush()
 	}
 }
 
-func (c *connection) flushBlocking(output *[]byte, unsent []byte, isLast bool) {
-	c.finishFlush(output, isLast, c.socket.write(unsent))
+// sendOutput runs without mutex, and releases output.
+func (c *connection) sendOutput(output *[]byte) (needsWait bool, err error) {
+	if output == nil {
+		return false, nil
+	}
+	needsWait, err = c.socket.Write(*output)
+	if cap(*output) <= maxOutputBytes {
+		*output = (*output)[:0]
+		outputPool.Put(output)
+	}
+	return needsWait, err
+}
+
+func (c *connection) flushBlocking(isLast bool) {
+	c.finishFlush(isLast, c.socket.Flush())
 	c.unlockAndFlush()
 }
 
 // finishFlush locks mutex and releases isFlushing.
-func (c *connection) finishFlush(output *[]byte, isLast bool, err error) {
-	if output != nil && cap(*output) <= maxOutputBytes {
-		*output = (*output)[:0]
-		outputPool.Put(output)
-	}
+func (c *connection) finishFlush(isLast bool, err error) {
 	if isLast && err == nil {
-		err = c.socket.closeWrite()
+		err = c.socket.CloseWrite()
 	}
 	c.mutex.Lock()
 	if err != nil {

@@ -17,7 +17,7 @@ const (
 	maxSampleAge = 5 * time.Second
 )
 
-// sendStateSource is a socket.
+// sendStateSource is a connection.
 type sendStateSource interface{ getSendState() sendState }
 
 // linkMonitor measures the time from a write until TCP acknowledges it, less the

@@ -74,7 +74,7 @@ func (c *connection) takeBulkCredit(call *Call, length int) bool {
 func (c *connection) runPacer(p *pacer) {
 	for {
 		// A client that does not read, or is slower than the link, waits without a slot.
-		waitForDelivery(c.socket.getSendState, time.Time{})
+		waitForDelivery(c.getSendState, time.Time{})
 		quantum := c.server.bulk.acquire()
 		deadline := time.Now().Add(bulkSlotTimeout)
 		c.mutex.Lock()
@@ -91,7 +91,7 @@ func (c *connection) runPacer(p *pacer) {
 			case <-time.After(bulkSlotTimeout):
 			}
 		}
-		waitForDelivery(c.socket.getSendState, deadline)
+		waitForDelivery(c.getSendState, deadline)
 		c.server.bulk.release()
 
 		c.mutex.Lock()

@@ -21,7 +21,7 @@ var (
 	errCompression = http2.ConnectionError(http2.ErrCodeCompression)
 )
 
-// frameReader is the state that only the connection's own goroutine uses.
+// frameReader is the state that only consumeInput uses.
 type frameReader struct {
 	// partial holds the start of a frame, and is nil between frames.
 	partial       []byte

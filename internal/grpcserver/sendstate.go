@@ -17,10 +17,8 @@ type sendState struct {
 	isReceiverLimited bool
 }
 
-// getSendState may be called from any goroutine.
-func (s *socket) getSendState() (state sendState) {
-	if raw, err := s.tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { state = readSendState(int(descriptor)) }) // It fails once the socket is closed.
-	}
+// getSendState may be called from any goroutine, without mutex.
+func (c *connection) getSendState() (state sendState) {
+	c.socket.Control(func(descriptor int) { state = readSendState(descriptor) })
 	return state
 }

@@ -14,10 +14,17 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
+
+	"github.com/nilvane/tailrace/internal/netpoll"
 )
 
-// sweepInterval is the precision of the timeouts of connections.
-const sweepInterval = 250 * time.Millisecond
+const (
+	// sweepInterval is the precision of the timeouts of connections.
+	sweepInterval = 250 * time.Millisecond
+	// busyCallCount is the number of unfinished asynchronous calls from which input
+	// is read in batches. Only calls that wait for much longer than a batch reach it.
+	busyCallCount = 128
+)
 
 // Codec converts messages. It is used concurrently.
 type Codec interface {
@@ -65,12 +72,14 @@ type method struct {
 type Server struct {
 	config  Config
 	methods map[string]*method
+	poller  *netpoll.Poller
 	flushes flushQueue
 	bulk    bulkSlots
 	link    linkMonitor
 	// batchInterval is a time.Duration.
-	batchInterval atomic.Int64
-	tasks         sync.WaitGroup
+	batchInterval  atomic.Int64
+	asyncCallCount atomic.Int64
+	tasks          sync.WaitGroup
 
 	mutex       sync.Mutex
 	listener    net.Listener
@@ -104,9 +113,13 @@ func (s *Server) RegisterAsync(path string, handler AsyncHandler) {
 	s.methods[path] = &method{async: handler}
 }
 
-// Start serves the connections of listener until Accept fails. A *tls.Conn must
-// have completed its handshake. Start is called once, before Drain or Abort.
-func (s *Server) Start(listener net.Listener) {
+// Start serves the connections of listener until Accept fails. They must suit
+// netpoll.Poller.Add. Start is called once, and must succeed before Drain or Abort.
+func (s *Server) Start(listener net.Listener) (err error) {
+	if s.poller, err = netpoll.NewPoller(func() bool { return s.asyncCallCount.Load() >= busyCallCount }); err != nil {
+		listener.Close()
+		return err
+	}
 	s.listener = listener
 	s.tasks.Go(func() {
 		for {
@@ -118,6 +131,7 @@ func (s *Server) Start(listener net.Listener) {
 		}
 	})
 	go s.runSweeps()
+	return nil
 }
 
 // Drain closes the listener and tells clients to move. Each connection closes
@@ -146,14 +160,18 @@ func (s *Server) stop(action func(*connection)) {
 func (s *Server) addConnection(conn net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.isStopping {
+		conn.Close()
+		return
+	}
 	c, err := newConnection(s, conn)
-	if err != nil || s.isStopping {
+	if err != nil {
 		conn.Close()
 		return
 	}
 	s.connections[c] = struct{}{}
 	s.tasks.Go(func() {
-		defer s.link.addSocket(conn.RemoteAddr(), c.socket)()
+		defer s.link.addSocket(conn.RemoteAddr(), c)()
 		c.serve()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -180,6 +198,7 @@ func (s *Server) visitConnections(action func(*connection)) (isStopped bool) {
 func (s *Server) runSweeps() {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
+	defer s.poller.Close()
 	for now := range ticker.C {
 		s.flushes.measureRate()
 		if s.visitConnections(func(c *connection) { c.checkTimeouts(now) }) {

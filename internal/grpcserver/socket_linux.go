@@ -1,34 +1,31 @@
 package grpcserver
 
 import (
-	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// configureDescriptor makes the kernel end a connection whose client is gone or
+func readSendState(descriptor int) sendState {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Bytes_acked == 0 { // Some sandboxes leave the counters at 0.
+		return sendState{}
+	}
+	// In this order, an acknowledgement between the calls cannot overstate the bytes written.
+	outstandingBytes, err := unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
+	if err != nil {
+		return sendState{}
+	}
+	return sendState{
+		acknowledgedBytes: int64(info.Bytes_acked), outstandingBytes: int64(outstandingBytes),
+		deliveryRate: float64(info.Delivery_rate), minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		idleTime:          time.Duration(info.Last_data_sent) * time.Millisecond,
+		isReceiverLimited: info.Notsent_bytes > 0 && info.Unacked == 0 && info.Snd_wnd < info.Snd_mss,
+	}
+}
+
+// setAcknowledgementTimeout makes the kernel end a connection whose client is gone or
 // has stopped reading. Without the option, that only takes longer.
-func configureDescriptor(descriptor uintptr, acknowledgementTimeout time.Duration) {
-	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
-}
-
-// The descriptors never block, so these calls do not tell the scheduler, which
-// would wake its monitor thread and hand the processor to another thread.
-
-func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
-	count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
-}
-
-func writeDescriptor(descriptor uintptr, data []byte) int {
-	count, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
-	if errno != 0 {
-		return 0
-	}
-	return int(count)
+func setAcknowledgementTimeout(descriptor int, timeout time.Duration) {
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }

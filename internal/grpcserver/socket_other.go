@@ -2,19 +2,10 @@
 
 package grpcserver
 
-import (
-	"syscall"
-	"time"
-)
+import "time"
 
-// configureDescriptor does nothing, because only Linux has TCP_USER_TIMEOUT.
-func configureDescriptor(uintptr, time.Duration) {}
+// readSendState returns unknown, so a saturated link is neither detected nor paced.
+func readSendState(int) sendState { return sendState{} }
 
-func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
-	return syscall.Read(int(descriptor), buffer)
-}
-
-func writeDescriptor(descriptor uintptr, data []byte) int {
-	count, _ := syscall.Write(int(descriptor), data)
-	return max(count, 0)
-}
+// setAcknowledgementTimeout does nothing, because only Linux has TCP_USER_TIMEOUT.
+func setAcknowledgementTimeout(int, time.Duration) {}

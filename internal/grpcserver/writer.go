@@ -73,6 +73,14 @@ func (w *writer) writeWindowUpdate(streamID uint32, increment int) {
 	w.writeUint32Frame(http2.FrameWindowUpdate, streamID, uint32(increment))
 }
 
+func (w *writer) writeSettings(settings ...http2.Setting) {
+	var payload []byte
+	for _, setting := range settings {
+		payload = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(payload, uint16(setting.ID)), setting.Val)
+	}
+	w.writeFrame(http2.FrameSettings, 0, 0, payload)
+}
+
 func (w *writer) writeGoAway(lastStreamID uint32, code http2.ErrCode, reason string) {
 	if !w.hasSentGoAway || lastStreamID < w.goAwayStreamID {
 		w.hasSentGoAway, w.goAwayStreamID = true, lastStreamID

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/netpoll"
 )
 
 const (
@@ -118,7 +120,7 @@ func classifyConnection(raw *net.TCPConn, certificates *Certificates) (conn net.
 		conn = raw
 		isGRPC, err = peekPreface(raw)
 	} else {
-		secured := tls.Server(raw, certificates.listenerConfig)
+		secured := tls.Server(netpoll.NewTLSTransport(raw), certificates.listenerConfig)
 		err = secured.Handshake()
 		conn, isGRPC = secured, secured.ConnectionState().NegotiatedProtocol == protocolHTTP2
 	}

@@ -1,0 +1,78 @@
+package netpoll
+
+import (
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// registration is the state that a Socket shares with its Poller.
+type registration struct {
+	poller *Poller
+	// inputCount counts the events that no read has followed. Whoever raises it
+	// from 0 holds the claim to read. It stays positive once the input has ended.
+	inputCount atomic.Int64
+	hasHangup  atomic.Bool
+	// readable passes the claim to ReadAll, and is closed when the input has ended.
+	readable chan struct{}
+	writable chan struct{}
+}
+
+// recordEvent reports whether the caller has claimed the input.
+func (s *Socket) recordEvent(flags uint32) (isClaimed bool) {
+	if flags&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		s.hasHangup.Store(true)
+	}
+	if flags != unix.EPOLLIN {
+		s.wakeWriter()
+	}
+	return flags != unix.EPOLLOUT && s.claimInput()
+}
+
+func (s *Socket) claimInput() bool { return s.inputCount.Add(1) == 1 }
+
+func (s *Socket) passClaim() { s.readable <- struct{}{} }
+
+func (s *Socket) wakeReader() {
+	if s.claimInput() {
+		s.passClaim()
+	}
+}
+
+func (s *Socket) wakeWriter() {
+	select {
+	case s.writable <- struct{}{}:
+	default:
+	}
+}
+
+// handleInput reads and then releases the caller's claim.
+func (s *Socket) handleInput() {
+	for count := s.inputCount.Load(); count > 0; count = s.inputCount.Add(-count) {
+		if !s.readAvailable(s.hasHangup.Load()) {
+			close(s.readable)
+			return
+		}
+	}
+}
+
+func (s *Socket) readUntilEnd() {
+	for range s.readable {
+		s.handleInput()
+	}
+}
+
+func (s *Socket) retryWhenWritable(attempt func() (isDone bool)) error {
+	for !attempt() {
+		<-s.writable
+	}
+	return nil
+}
+
+// unregister wakes the reader and the writer, whose next system calls fail.
+func (s *Socket) unregister(descriptor int) {
+	s.poller.remove(descriptor)
+	_ = unix.Close(descriptor)
+	s.wakeReader()
+	s.wakeWriter()
+}

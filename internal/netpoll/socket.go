@@ -1,0 +1,116 @@
+// Package netpoll reads and writes many TCP connections, with or without TLS,
+// without blocking. On Linux it can read them in batches, so that a packet wakes
+// no thread. See journal/socket-polling.md for what that gains.
+package netpoll
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+)
+
+const readBufferBytes = 32 << 10
+
+var readBufferPool = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
+
+// TLSTransport is the connection below a *tls.Conn that a Poller accepts. It
+// blocks until then, as a handshake requires.
+type TLSTransport struct {
+	net.Conn
+	stream io.ReadWriter
+}
+
+// NewTLSTransport returns the argument for tls.Server.
+func NewTLSTransport(tcp *net.TCPConn) *TLSTransport { return &TLSTransport{Conn: tcp, stream: tcp} }
+
+func (t *TLSTransport) Read(buffer []byte) (int, error) { return t.stream.Read(buffer) }
+
+func (t *TLSTransport) Write(data []byte) (int, error) { return t.stream.Write(data) }
+
+// Socket is a connection of a Poller. It allows one writer at a time.
+type Socket struct {
+	raw rawSocket
+	// stream is raw, or TLS over it.
+	stream  io.ReadWriter
+	consume func(data []byte) (isOpen bool)
+	registration
+}
+
+// Add takes over conn, which is a *net.TCPConn, or a *tls.Conn on a TLSTransport
+// that has completed its handshake. After an error, the caller closes conn.
+func (p *Poller) Add(conn net.Conn) (*Socket, error) {
+	s := new(Socket)
+	s.stream = &s.raw
+	if secured, usesTLS := conn.(*tls.Conn); usesTLS {
+		if transport, ok := secured.NetConn().(*TLSTransport); ok {
+			conn, transport.stream, s.stream = transport.Conn, &s.raw, secured
+		}
+	}
+	tcp, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn or TLS on a TLSTransport", conn)
+	}
+	s.raw.descriptor = closedDescriptor
+	if err := p.register(s, tcp); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// ReadAll passes input to consume until the connection ends or consume reports
+// that. The calls of consume do not overlap, but may run on other goroutines.
+func (s *Socket) ReadAll(consume func(data []byte) (isOpen bool)) {
+	s.consume = consume
+	s.readUntilEnd()
+}
+
+// readAvailable holds a buffer only while there is input. Any error ends the
+// connection. Unless mayHaveEnded is set, a short read proves that nothing is left.
+func (s *Socket) readAvailable(mayHaveEnded bool) (isOpen bool) {
+	buffer := readBufferPool.Get().(*[readBufferBytes]byte)
+	defer readBufferPool.Put(buffer)
+	s.raw.isDrained, s.raw.mayHaveEnded = false, mayHaveEnded
+	for {
+		count, err := s.stream.Read(buffer[:])
+		if count > 0 && !s.consume(buffer[:count]) {
+			return false
+		}
+		if err != nil {
+			return errors.Is(err, errWouldBlock)
+		}
+	}
+}
+
+// Write never waits, and does not retain data. If the kernel did not take all
+// of it, Flush must precede the next Write.
+func (s *Socket) Write(data []byte) (needsFlush bool, err error) {
+	if _, err := s.stream.Write(data); err != nil {
+		return false, err
+	}
+	return s.raw.hasUnsent(), nil
+}
+
+// Flush waits until the kernel has taken all output, or the connection ends.
+func (s *Socket) Flush() (err error) {
+	waitErr := s.retryWhenWritable(func() (isDone bool) {
+		err = s.raw.sendUnsent()
+		return !errors.Is(err, errWouldBlock)
+	})
+	return errors.Join(waitErr, err)
+}
+
+// Control calls use with the descriptor, which is invalid once the socket is closed.
+func (s *Socket) Control(use func(descriptor int)) {
+	s.raw.mutex.Lock()
+	defer s.raw.mutex.Unlock()
+	use(s.raw.descriptor)
+}
+
+// CloseWrite ends the output. Like Close, it sends no TLS alert.
+func (s *Socket) CloseWrite() error { return s.raw.closeWrite() }
+
+// Close ends ReadAll and Flush. It is called once, and may wait for consume to return.
+func (s *Socket) Close() { s.unregister(s.raw.takeDescriptor()) }
