@@ -182,7 +182,7 @@ func TestClientThatDoesNotReadIsNotRead(t *testing.T) {
 		c.check(c.conn.SetWriteDeadline(time.Now().Add(time.Second)))
 		_, err = c.conn.Write(settings)
 		f.server.visitConnections(func(conn *connection) {
-			require.LessOrEqual(t, conn.getOutputLength(), maxOutputBytes+2*2*maxFrameBytes)
+			require.LessOrEqual(t, conn.getOutputLength(), maxOutputBytes+4*maxFrameBytes)
 		})
 	}
 	require.NoError(t, <-invokeAsync(t.Context(), f.dial(), asyncPath))

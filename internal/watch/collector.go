@@ -25,13 +25,15 @@ type collector struct {
 	err               error
 	// expansions keeps the events of range deletions shared until the response is sent.
 	expansions []*expansion
+	// scratch is set from collect until reset.
+	scratch *eventScratch
 	// indexes is scratch space for segment.collect.
 	indexes []int32
 }
 
 // collect reads w's events in a prefix of span, from the window if possible.
 func (c *collector) collect(ctx context.Context, w *watcher, span revisionSpan) error {
-	c.options, c.span = w.options, span
+	c.options, c.span, c.scratch = w.options, span, scratchPool.Get().(*eventScratch)
 	recent := c.hub.window.Load()
 	if span.first >= recent.firstRevision {
 		recent.collect(w.group.keys, c)
@@ -53,7 +55,7 @@ func (c *collector) add(e entry, keys keyRange) bool {
 	if e.isRange {
 		return c.addDeletion(e, keys)
 	}
-	encoded, err := e.event.encode(c.hub.store, c.options.includesPrevKV(e.revision))
+	encoded, err := c.encodeRecent(e)
 	if err != nil {
 		c.err = err
 		return false
@@ -62,6 +64,14 @@ func (c *collector) add(e entry, keys keyRange) bool {
 	c.size += encoded.Len()
 	c.lastEventRevision = e.revision
 	return true
+}
+
+func (c *collector) encodeRecent(e entry) (mem.Buffer, error) {
+	withPrevKV := c.options.includesPrevKV(e.revision)
+	if change := &e.event.change; !withPrevKV && c.scratch.canHold(change.Kv) {
+		return c.scratch.encode(change.Type, change.Kv)
+	}
+	return e.event.encode(c.hub.store, withPrevKV)
 }
 
 func (c *collector) addDeletion(e entry, keys keyRange) bool {
@@ -115,6 +125,7 @@ func (c *collector) collectHistory(ctx context.Context, keys keyRange) error {
 }
 
 func (c *collector) reset() {
+	c.scratch.release()
 	*c = collector{hub: c.hub, events: clearForReuse(c.events), indexes: clearForReuse(c.indexes)}
 }
 

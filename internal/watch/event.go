@@ -8,10 +8,8 @@ import (
 	"sync/atomic"
 	"weak"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
@@ -48,7 +46,7 @@ type entry struct {
 	revision int64
 	key      string
 	event    *event
-	// isRange repeats event.deletion != nil.
+	// isRange is event.deletion != nil, without the cache miss.
 	isRange bool
 }
 
@@ -106,10 +104,4 @@ func (e *event) encode(store *mvcc.Store, withPrevKV bool) (*mem.SliceBuffer, er
 	}
 	cache.pointer.Store(new(weak.Make(encoded)))
 	return encoded, nil
-}
-
-// encodeEvent returns message as one element of the protobuf field WatchResponse.events.
-func encodeEvent(message *mvccpb.Event) (*mem.SliceBuffer, error) {
-	encoded, err := proto.Marshal(&pb.WatchResponse{Events: []*mvccpb.Event{message}})
-	return new(mem.SliceBuffer(encoded)), err
 }

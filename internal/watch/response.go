@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"slices"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -12,7 +14,7 @@ const invalidWatchID = -1
 // envelopeBytes exceeds the encoded size of a response without its events and cancel reason.
 const envelopeBytes = 96
 
-// Response is a WatchResponse whose events are shared with other watchers.
+// Response is a WatchResponse whose events may be shared with other watchers.
 // It is valid only until Connection.Send returns.
 type Response struct {
 	// Revision belongs in the header. In a response with events, the watcher has received every
@@ -29,11 +31,17 @@ type Response struct {
 }
 
 // Encode returns the protobuf encoding of the response. Protobuf messages concatenate, so the
-// result is a new envelope followed by references to each event's shared encoding.
+// result is a new envelope followed by the events. It stays valid after Connection.Send returns.
 func (r *Response) Encode(header *pb.ResponseHeader) mem.BufferSlice {
 	buffers := make(mem.BufferSlice, 1, 1+len(r.events))
 	buffers[0] = mem.SliceBuffer(r.appendEnvelope(make([]byte, 0, envelopeBytes+len(r.cancelReason)), header))
-	return append(buffers, r.events...)
+	for _, event := range r.events {
+		if temporary, ok := event.(*scratchEvent); ok {
+			event = slices.Clone(temporary.SliceBuffer)
+		}
+		buffers = append(buffers, event)
+	}
+	return buffers
 }
 
 // AppendSmall appends what Encode returns, if that is sure to fit in the capacity of buffer.
