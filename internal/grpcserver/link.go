@@ -53,6 +53,10 @@ type sampledWrite struct {
 	endOffset int64
 }
 
+func (w sampledWrite) isWaitingForLink(state sendState) bool {
+	return state.outstandingBytes > 0 && state.acknowledgedBytes < w.endOffset && !state.isReceiverLimited && state.silentTime <= maxIdleTime
+}
+
 // addSocket returns the function that removes socket. Loopback uses no link.
 func (m *linkMonitor) addSocket(client net.Addr, socket sendStateSource) (remove func()) {
 	host := client.(*net.TCPAddr).AddrPort().Addr().Unmap()
@@ -114,6 +118,9 @@ func (m *linkMonitor) takeSample(now time.Time) linkSample {
 		var host hostSample
 		for _, socket := range sockets {
 			state := socket.getSendState()
+			if state.silentTime > maxIdleTime {
+				continue // Its host may be gone. One behind a queue goes on sending.
+			}
 			if state.outstandingBytes > 0 || state.idleTime < maxIdleTime {
 				host.activeCount++
 			}
@@ -140,7 +147,7 @@ func (s *linkSample) measureDelay(now time.Time) time.Duration {
 	for _, host := range s.hosts {
 		pendingCount, roundTrip := 0, time.Duration(0)
 		for _, write := range host.writes {
-			if state := write.socket.getSendState(); state.outstandingBytes > 0 && state.acknowledgedBytes < write.endOffset && !state.isReceiverLimited {
+			if state := write.socket.getSendState(); write.isWaitingForLink(state) {
 				pendingCount, roundTrip = pendingCount+1, state.minRoundTrip
 			}
 		}

@@ -21,6 +21,7 @@ func TestLinkDelayNeedsMostHosts(t *testing.T) {
 	prompt, idle, delayed := sendState{}, sendState{idleTime: time.Hour}, sendState{outstandingBytes: 1}
 	distant := sendState{outstandingBytes: 1, minRoundTrip: 900 * time.Millisecond}
 	notReading := sendState{outstandingBytes: 1, isReceiverLimited: true}
+	gone := sendState{outstandingBytes: 1, silentTime: 2 * maxIdleTime}
 	for name, test := range map[string]struct {
 		hosts    []sendState
 		expected time.Duration
@@ -32,6 +33,7 @@ func TestLinkDelayNeedsMostHosts(t *testing.T) {
 		"one slow and one idle": {[]sendState{delayed, idle}, 0},
 		"half of the hosts":     {[]sendState{delayed, delayed, prompt, prompt}, 0},
 		"distant hosts":         {[]sendState{distant, distant}, 100 * time.Millisecond},
+		"hosts that are gone":   {[]sendState{gone, gone, prompt}, 0},
 		"full receive buffers":  {[]sendState{notReading, notReading}, 0},
 	} {
 		var monitor linkMonitor
@@ -62,6 +64,16 @@ func TestLinkDelayEndsWithAcknowledgement(t *testing.T) {
 	require.Equal(t, 2*time.Second, monitor.measureDelay(start.Add(3*time.Second)))
 	socket.acknowledgedBytes = 19
 	require.Equal(t, time.Second, monitor.measureDelay(start.Add(4*time.Second)))
+}
+
+func TestLinkDelayEndsWhenHostFallsSilent(t *testing.T) {
+	var monitor linkMonitor
+	socket, start := &fixedSocket{sendState{outstandingBytes: 10}}, time.Now()
+	monitor.addSocket(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, socket)
+	monitor.measureDelay(start)
+	require.Equal(t, maxIdleTime, monitor.measureDelay(start.Add(maxIdleTime)))
+	socket.silentTime = 2 * maxIdleTime
+	require.Zero(t, monitor.measureDelay(start.Add(2*maxIdleTime)))
 }
 
 func TestClientsThatDoNotReadHoldNoBulkSlot(t *testing.T) {

@@ -11,8 +11,8 @@ type sendState struct {
 	// deliveryRate is in bytes per second.
 	deliveryRate float64
 	minRoundTrip time.Duration
-	// idleTime is the time since data was last sent.
-	idleTime time.Duration
+	// idleTime is the time since data was last sent, and silentTime since a segment was last received.
+	idleTime, silentTime time.Duration
 	// isReceiverLimited is set while the client's receive buffer is full.
 	isReceiverLimited bool
 }

@@ -20,6 +20,7 @@ func readSendState(descriptor int) sendState {
 		acknowledgedBytes: int64(info.Bytes_acked), outstandingBytes: int64(outstandingBytes),
 		deliveryRate: float64(info.Delivery_rate), minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 		idleTime:          time.Duration(info.Last_data_sent) * time.Millisecond,
+		silentTime:        time.Duration(info.Last_ack_recv) * time.Millisecond,
 		isReceiverLimited: info.Notsent_bytes > 0 && info.Unacked == 0 && info.Snd_wnd < info.Snd_mss,
 	}
 }
