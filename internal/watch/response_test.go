@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 )
@@ -39,4 +41,18 @@ func TestEnvelopeEqualsProtobufEncoding(t *testing.T) {
 			require.Equal(t, cap(buffer), cap(appended))
 		}
 	})
+}
+
+func TestEncodedResponseOutlivesScratch(t *testing.T) {
+	expected := &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte("key"), ModRevision: 7}}
+	scratch := new(eventScratch)
+	event, err := scratch.encode(expected.Type, expected.Kv)
+	require.NoError(t, err)
+	encoded := (&Response{events: mem.BufferSlice{event}}).Encode(new(pb.ResponseHeader))
+	*scratch = eventScratch{}
+
+	var actual pb.WatchResponse
+	require.NoError(t, proto.Unmarshal(encoded.Materialize(), &actual))
+	require.Len(t, actual.Events, 1)
+	require.True(t, proto.Equal(expected, actual.Events[0]), "decoded %v", actual.Events[0])
 }
