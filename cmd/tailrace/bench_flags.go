@@ -1,9 +1,12 @@
 package main
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -19,12 +22,14 @@ type benchFlags struct {
 	dataSize    string
 	shard       string
 	memoryLimit string
+	caFile      string
 }
 
 func (b *benchFlags) addDataFlags(flags *pflag.FlagSet) {
 	c := &b.config
 	flags.SortFlags = false
 	flags.StringSliceVar(&c.Endpoints, "endpoints", c.Endpoints, "comma-separated host:port of each member")
+	flags.StringVar(&b.caFile, "cacert", "", "use TLS, and trust the CAs in this PEM `file`")
 	flags.StringVar(&c.Prefix, "prefix", c.Prefix, "key prefix; keys below it are overwritten and deleted")
 	flags.IntVar(&c.KeyCount, "keys", c.KeyCount, "number of keys")
 	flags.StringVar(&b.dataSize, "data-size", "", "total size of the values, such as 20GB; replaces --keys")
@@ -95,6 +100,16 @@ func (b *benchFlags) buildConfig(flags *pflag.FlagSet) (workload.Config, error) 
 			return config, err
 		}
 		config.KeyCount = int(size) / max(config.ValueSize, 1)
+	}
+	if b.caFile != "" {
+		encoded, err := os.ReadFile(b.caFile)
+		if err != nil {
+			return config, fmt.Errorf("--cacert: %w", err)
+		}
+		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !config.TLS.RootCAs.AppendCertsFromPEM(encoded) {
+			return config, fmt.Errorf("--cacert: %s contains no PEM certificate", b.caFile)
+		}
 	}
 	if flags.Lookup("leases") != nil && !flags.Changed("leases") {
 		config.LeaseCount = config.ClientCount

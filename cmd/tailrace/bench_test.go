@@ -38,6 +38,7 @@ func TestBenchRefusesBadFlags(t *testing.T) {
 		"needs --start-time": {"--shard", "0/2"},
 		"expected a size":    {"--data-size", "large"},
 		"exclude each other": {"preload", "--data-size", "1GB", "--keys", "100"},
+		"no PEM certificate": {"--cacert", "bench_test.go"},
 		"scale is -1":        {"--scale", "-1"},
 	} {
 		// With no endpoint port to reach, a flag that is wrongly accepted still starts no load.

@@ -72,7 +72,7 @@ func (c *client) connect(ctx context.Context) *session {
 // openSession returns nil if e does not accept a connection.
 func (c *client) openSession(ctx context.Context, e *endpoint) *session {
 	failover := *e.failover.Load()
-	connection, err := dialEndpoint(ctx, e.address, c.run.config.HangTimeout)
+	connection, err := dialEndpoint(ctx, e.address, c.run.config.TLS, c.run.config.HangTimeout)
 	if err != nil {
 		return nil
 	}

@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
@@ -16,9 +17,11 @@ import (
 // Offsets (the fields that end in At) count from the end of the warm-up, and
 // zero disables them.
 type Config struct {
-	Endpoints []string // host:port or http://host:port
-	Scenario  Scenario
-	Seed      uint64
+	Endpoints []string // host:port, with or without the scheme
+	// TLS is nil for plain connections.
+	TLS      *tls.Config `json:"-"`
+	Scenario Scenario
+	Seed     uint64
 
 	ShardIndex int
 	ShardCount int
@@ -94,9 +97,9 @@ func (c *Config) Validate() error {
 	}
 	require(len(c.Endpoints) > 0, "endpoints is empty")
 	for _, address := range c.Endpoints {
-		_, _, err := net.SplitHostPort(trimScheme(address))
-		require(err == nil && !strings.Contains(trimScheme(address), "/"),
-			"endpoint %q is neither host:port nor http://host:port", address)
+		_, _, err := net.SplitHostPort(c.trimScheme(address))
+		require(err == nil && !strings.Contains(c.trimScheme(address), "/"),
+			"endpoint %q is neither host:port nor %shost:port; cacert selects https", address, c.getScheme())
 	}
 	_, isKnown := scenarioFunctions[c.Scenario]
 	require(isKnown, "scenario %q is unknown", c.Scenario)
@@ -148,4 +151,11 @@ func (c *Config) getShardPortion(total int) int {
 	return (total + c.ShardCount - 1 - c.ShardIndex) / c.ShardCount
 }
 
-func trimScheme(address string) string { return strings.TrimPrefix(address, "http://") }
+func (c *Config) getScheme() string {
+	if c.TLS != nil {
+		return "https://"
+	}
+	return "http://"
+}
+
+func (c *Config) trimScheme(address string) string { return strings.TrimPrefix(address, c.getScheme()) }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 )
@@ -30,9 +32,13 @@ type endpoint struct {
 	failover atomic.Pointer[chan struct{}]
 }
 
-func newConnection(address string) (*grpc.ClientConn, error) {
+func newConnection(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+	transport := insecure.NewCredentials()
+	if tlsConfig != nil {
+		transport = credentials.NewTLS(tlsConfig)
+	}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(transport),
 		grpc.WithNoProxy(), grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
 		// Fixed windows disable bandwidth probes, which cost a ping for each response.
 		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
@@ -44,8 +50,8 @@ func newConnection(address string) (*grpc.ClientConn, error) {
 }
 
 // dialEndpoint returns an established connection.
-func dialEndpoint(ctx context.Context, address string, timeout time.Duration) (*grpc.ClientConn, error) {
-	connection, err := newConnection(address)
+func dialEndpoint(ctx context.Context, address string, tlsConfig *tls.Config, timeout time.Duration) (*grpc.ClientConn, error) {
+	connection, err := newConnection(address, tlsConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -61,8 +67,8 @@ func dialEndpoint(ctx context.Context, address string, timeout time.Duration) (*
 	return connection, nil
 }
 
-func newEndpoint(address string) (*endpoint, error) {
-	control, err := newConnection(address)
+func newEndpoint(address string, tlsConfig *tls.Config) (*endpoint, error) {
+	control, err := newConnection(address, tlsConfig)
 	if err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", address, err)
 	}

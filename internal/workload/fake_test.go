@@ -64,13 +64,13 @@ type fakeMember struct {
 	refusedGrantCount int
 }
 
-func startFakeCluster(t *testing.T, memberCount int, defect defect) (members []*fakeMember, addresses []string) {
+func startFakeCluster(t *testing.T, memberCount int, defect defect, options ...grpc.ServerOption) (members []*fakeMember, addresses []string) {
 	store := &fakeStore{defect: defect, revision: 1, pairs: map[string]*mvccpb.KeyValue{}}
 	for range memberCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		member := &fakeMember{fakeStore: store}
-		member.server = grpc.NewServer(grpc.UnaryInterceptor(member.interceptRequest))
+		member.server = grpc.NewServer(append(options, grpc.UnaryInterceptor(member.interceptRequest))...)
 		pb.RegisterKVServer(member.server, member)
 		pb.RegisterWatchServer(member.server, member)
 		pb.RegisterLeaseServer(member.server, member)

@@ -30,11 +30,11 @@ type ServerUsage struct {
 // monitorUsage sums increases of the CPU counter, so that it survives a restart.
 func (r *run) monitorUsage(ctx context.Context, address string) ServerUsage {
 	usage := ServerUsage{Endpoint: address}
-	httpClient := &http.Client{Timeout: scrapeInterval, Transport: &http.Transport{DisableKeepAlives: true}}
+	httpClient := &http.Client{Timeout: scrapeInterval, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: r.config.TLS}}
 	var firstTime time.Time
 	var previous, total float64
 	for isRunning := r.sleepUntil(ctx, 0); isRunning; isRunning = sleepFor(ctx, scrapeInterval) {
-		response, err := httpClient.Get("http://" + address + "/metrics")
+		response, err := httpClient.Get(r.config.getScheme() + address + "/metrics")
 		if err != nil {
 			continue
 		}

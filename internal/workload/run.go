@@ -94,7 +94,7 @@ func openRun(ctx context.Context, config Config, progress io.Writer) (*run, erro
 	}
 	r.backgroundContext, r.stopBackground = context.WithCancel(context.WithoutCancel(ctx))
 	for _, address := range config.Endpoints {
-		e, err := newEndpoint(trimScheme(address))
+		e, err := newEndpoint(config.trimScheme(address), config.TLS)
 		if err != nil {
 			r.close()
 			return nil, err

@@ -9,6 +9,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/nilvane/tailrace/internal/testcert"
 )
 
 func newTestConfig(addresses []string) Config {
@@ -49,6 +53,17 @@ func TestCorrectServerPassesEveryCheck(t *testing.T) {
 	}
 	assert.InEpsilon(t, 300, summary.Classes[nameRead].Count, 0.25)
 	assert.Contains(t, summary.FormatTable(), "HashKV: equal on 2 of 2 endpoints")
+}
+
+func TestRunUsesTLS(t *testing.T) {
+	t.Parallel()
+	authority := testcert.NewAuthority(t)
+	_, addresses := startFakeCluster(t, 2, "", grpc.Creds(credentials.NewServerTLSFromCert(&authority.Issue(t, "member").Certificate)))
+	config := newTestConfig([]string{addresses[0], "https://" + addresses[1]})
+	config.TLS = authority.NewClientConfig(nil)
+	summary := runWorkload(t, config)
+	assert.Positive(t, summary.Classes["write"].Count)
+	assert.Empty(t, summary.Violations.Examples)
 }
 
 func TestEachDefectIsDetected(t *testing.T) {
