@@ -118,6 +118,9 @@ func (u *upload) checkResumedSize(id uint64, objects []objectstore.ObjectInfo, n
 			storedBytes += object.Size
 		}
 	}
+	if storedBytes == 0 {
+		return nil
+	}
 	for _, name := range names {
 		info, err := u.config.FS.Stat(u.config.FS.PathJoin(u.config.Directory, name))
 		if err != nil {
