@@ -44,6 +44,8 @@ var _ Reader = (*Batch)(nil)
 // writeBuffers holds what has not been spilled. Batches reuse it.
 type writeBuffers struct {
 	rows *pebble.Batch
+	// committedRows belongs to the last insertion. Each Commit swaps it with rows.
+	committedRows *pebble.Batch
 	// pending holds the newest unspilled version of each changed key.
 	pending        []keyVersion
 	pendingIndexes map[string]int
@@ -69,8 +71,9 @@ func (s *Store) NewBatch() (*Batch, error) {
 		return nil, err
 	}
 	defer current.release()
-	b := &Batch{writeBuffers: &s.writeBuffers, metadata: s.database.NewIndexedBatch(), queue: current.deletions}
-	b.reader = reader{store: s, source: s.database, metadataSource: b.metadata, committedState: current.committedState, counts: current.counts, batch: b}
+	b := &Batch{writeBuffers: &s.writeBuffers, queue: current.deletions}
+	b.reader = reader{store: s, source: s.newWaitingSource(s.database), committedState: current.committedState, counts: current.counts, batch: b}
+	b.resetMetadata()
 	return b, nil
 }
 
@@ -233,6 +236,13 @@ func (b *Batch) spill() error {
 	if err != nil {
 		return err
 	}
+	b.releasePending()
+	return nil
+}
+
+// releasePending moves the pending changes to the head cache. Their rows must
+// be in Pebble or in the last insertion.
+func (b *Batch) releasePending() {
 	b.store.updateHeads(b.pending)
 	for index := range b.pending {
 		delete(b.pendingIndexes, string(b.pending[index].key))
@@ -240,7 +250,6 @@ func (b *Batch) spill() error {
 	clear(b.pending)
 	b.pending = b.pending[:0]
 	b.counts = b.store.counter.shareRoot()
-	return nil
 }
 
 // spillInBackground hands the buffers to the pipeline, and continues with new ones.
@@ -315,12 +324,18 @@ func (b *Batch) commit() error {
 	if err := errors.Join(b.rows.Apply(&b.lateRows, nil), b.rows.Apply(b.metadata, nil), b.rows.Set([]byte{tableState}, encodeState(b.committedState), nil)); err != nil {
 		return err
 	}
-	if err := b.spill(); err != nil {
+	if err := errors.Join(b.finishChunk(), store.waitForInsertion()); err != nil {
 		return err
 	}
-	b.hasSpilledMetadata = false
+	size := b.rows.Len()
+	b.rows, b.committedRows, b.hasSpilledMetadata = b.committedRows, b.rows, false
+	store.startInsertion(b.committedRows)
+	b.releasePending()
 	store.updateHeads(b.lateTombstones)
 	store.publish(b.committedState)
+	if err := store.paceWrites(size); err != nil {
+		return err
+	}
 	return store.scheduleMaintenance(len(b.events) + len(b.lateTombstones))
 }
 

@@ -16,7 +16,7 @@ func (s *Store) removeChunks(start, end []byte, entryLimit int, selectRows func(
 	defer deletions.Close()
 	var entry logEntry
 	var rowKey []byte
-	err = scanChunks(s.database, start, end, func(chunkKey []byte, events *chunk) (bool, error) {
+	err = scanChunks(s.newWaitingSource(s.database), start, end, func(chunkKey []byte, events *chunk) (bool, error) {
 		if entryLimit <= 0 {
 			resumeKey = bytes.Clone(chunkKey)
 			return false, nil

@@ -3,8 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // counter is the writer's count tree and its maintenance. The tree is saved whole
@@ -27,7 +25,7 @@ type counter struct {
 }
 
 // loadCounter returns the counter as of state.
-func loadCounter(source pebble.Reader, state committedState, limits *limits) (*counter, error) {
+func loadCounter(source rowSource, state committedState, limits *limits) (*counter, error) {
 	c := &counter{countTree: newCountTree(nil), limits: limits}
 	buckets := []bucket{{start: []byte{}}}
 	data, found, err := readRow(source, []byte{tableBuckets})

@@ -46,7 +46,7 @@ func TestCollectorWaitsForDeferredDeletion(t *testing.T) {
 func TestFormatVersionRisesAtFirstDeferredDeletion(t *testing.T) {
 	store := openStoreForDeletion(t)
 	readVersion := func() byte {
-		data, _, err := readRow(store.database, []byte{tableState})
+		data, _, err := readRow(store.newWaitingSource(store.database), []byte{tableState})
 		require.NoError(t, err)
 		return data[0]
 	}

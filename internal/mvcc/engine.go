@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -88,7 +89,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		// Pebble charges memtables to the block cache.
 		CacheSize:    s.options.CacheSize * (100 - headCachePercent - valueCachePercent) / 100,
 		MemTableSize: memtableSize,
-		// Pebble's own stall never ends on a full disk, so applyRows paces writes instead.
+		// Pebble's own stall never ends on a full disk, so paceWrites replaces it.
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       8,
@@ -139,14 +140,22 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	return options
 }
 
-// applyRows commits rows to the memtable, and waits while Pebble is too far
-// behind, unless the store fails.
+// applyRows commits rows to the memtable, after those of the last insertion.
 func (s *Store) applyRows(rows *pebble.Batch) error {
-	size := int64(rows.Len())
+	size := rows.Len()
+	if err := s.waitForInsertion(); err != nil {
+		return err
+	}
 	if err := s.database.Apply(rows, pebble.NoSync); err != nil {
 		return err
 	}
-	if s.uncheckedBytes.Add(size) < s.limits.pacingBytes {
+	return s.paceWrites(size)
+}
+
+// paceWrites follows a write of size bytes. It waits while Pebble is too far
+// behind, unless the store fails.
+func (s *Store) paceWrites(size int) error {
+	if s.uncheckedBytes.Add(int64(size)) < s.limits.pacingBytes {
 		return s.Err()
 	}
 	s.uncheckedBytes.Store(0)
@@ -165,7 +174,7 @@ func (s *Store) applyRows(rows *pebble.Batch) error {
 }
 
 func (s *Store) flushMemtables() error {
-	if err := s.Err(); err != nil || s.options.ReadOnly {
+	if err := cmp.Or(s.waitForInsertion(), s.Err()); err != nil || s.options.ReadOnly {
 		return err
 	}
 	flushed, err := s.database.AsyncFlush()

@@ -80,7 +80,7 @@ func formatChunkKey(revision int64, subrevision uint32) []byte {
 
 // scanChunks visits, until visit returns false, the chunks whose keys are in
 // [start, end). A nil end is unbounded.
-func scanChunks(source pebble.Reader, start, end []byte, visit func(key []byte, events *chunk) (bool, error)) (err error) {
+func scanChunks(source rowSource, start, end []byte, visit func(key []byte, events *chunk) (bool, error)) (err error) {
 	if end == nil {
 		end = []byte{tableEvents + 1}
 	}
@@ -104,7 +104,7 @@ func scanChunks(source pebble.Reader, start, end []byte, visit func(key []byte, 
 }
 
 // scanLog visits the events of revisions [from, to] until visit returns false.
-func scanLog(source pebble.Reader, from, to int64, visit func(*logEntry) (bool, error)) error {
+func scanLog(source rowSource, from, to int64, visit func(*logEntry) (bool, error)) error {
 	if from > to {
 		return nil
 	}
@@ -126,7 +126,7 @@ func scanLog(source pebble.Reader, from, to int64, visit func(*logEntry) (bool, 
 
 // readTotalHistoryBytes returns Batch.getBaseHistoryBytes as it was at revision.
 // It returns latest if no event is newer than revision.
-func readTotalHistoryBytes(source pebble.Reader, revision, latest int64) (int64, error) {
+func readTotalHistoryBytes(source rowSource, revision, latest int64) (int64, error) {
 	total := latest
 	err := scanChunks(source, formatChunkKey(revision+1, 0), nil, func(_ []byte, events *chunk) (bool, error) {
 		total = events.totalHistoryBytes

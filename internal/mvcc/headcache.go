@@ -39,11 +39,12 @@ type fingerprint struct {
 // each value and a copy of the recently read ones. It holds no pointers, so
 // the garbage collector does not scan it.
 //
-// The writer applies rows to Pebble, then calls update, then publishes the
-// revision. So a cached head is never older than a published revision, and it
-// is the answer at every published revision from validFrom on. A reader that
-// misses takes a ticket before it reads Pebble, and fill refuses a ticket that
-// predates an update of the set, so a slow reader cannot insert a stale head.
+// The writer applies rows to Pebble or starts their insertion, then calls update,
+// then publishes the revision. So a cached head is never older than a published
+// revision, and it is the answer at every published revision from validFrom on.
+// A reader that misses takes a ticket, waits for an insertion that has updated the
+// set, and reads Pebble. fill refuses a ticket that predates an update of the set,
+// so a slow reader cannot insert a stale head.
 type headCache struct {
 	salt        [16]byte
 	shards      []headShard
@@ -170,6 +171,13 @@ func (c *headCache) contains(key fingerprint, withValue bool) bool {
 // takeTicket must precede the Pebble read whose result is passed to fill.
 func (c *headCache) takeTicket() uint64 { return c.updateCount.Load() }
 
+// isUpdatedSince is true for at least the keys that were updated after ticket was taken.
+func (c *headCache) isUpdatedSince(key fingerprint, ticket uint64) bool {
+	shard := c.lockShard(key)
+	defer shard.mutex.Unlock()
+	return shard.getSet(key.setHash).lastUpdate > ticket
+}
+
 // fill stores a head that was read from Pebble, with its value if loaded.
 func (c *headCache) fill(key fingerprint, loaded *head, ticket uint64) {
 	shard := c.lockShard(key)
@@ -203,7 +211,7 @@ func (s *headShard) completeSlot(slot *headSlot, loaded *version) {
 	}
 }
 
-// update records a version that has been applied to Pebble. Its value is cached
+// update records a version that the writer has written. Its value is cached
 // only if the previous one is, so a key that is only written costs no copy.
 // Tombstones take no new slot, so that a large deletion does not empty the cache.
 // The tombstone of a deferred deletion may be older than the head, which then stays.

@@ -21,8 +21,8 @@ func (s *Store) prefetchHead(key []byte, keysOnly bool) {
 	_ = s.fail(err) // The failure is reported through Err.
 }
 
-// loadHead returns the newest version of key that has been applied to Pebble,
-// with its value unless keysOnly is set.
+// loadHead returns the newest published version of key or a later one, with its
+// value unless keysOnly is set.
 func (s *Store) loadHead(key []byte, keysOnly bool) (head, error) {
 	keyFingerprint := s.heads.computeFingerprint(key)
 	newest, found := s.heads.lookup(keyFingerprint, !keysOnly)
@@ -34,6 +34,11 @@ func (s *Store) loadHead(key []byte, keysOnly bool) (head, error) {
 		return newest, nil
 	}
 	ticket := s.heads.takeTicket()
+	if last := s.lastInsertion.Load(); s.heads.isUpdatedSince(keyFingerprint, last.ticket) {
+		if _, err := last.wait(); err != nil {
+			return head{}, err
+		}
+	}
 	loaded, err := s.findVersion(s.database, key, math.MaxInt64, keysOnly)
 	if err != nil {
 		return head{}, err
@@ -47,7 +52,7 @@ func (s *Store) loadHead(key []byte, keysOnly bool) (head, error) {
 	return newest, nil
 }
 
-// updateHeads records changes whose rows have been applied to Pebble.
+// updateHeads records changes whose rows are in Pebble or in the last insertion.
 func (s *Store) updateHeads(changes []keyVersion) {
 	for index := range changes {
 		s.heads.update(s.heads.computeFingerprint(changes[index].key), &changes[index].version)

@@ -59,7 +59,7 @@ func (c *indexCursor) seekRevision(revision int64) bool {
 
 // scanRows opens a cursor on keys. step is called on the first row, and again
 // for as long as it moves the iterator to a valid row and returns true.
-func scanRows(source pebble.Reader, keys keyRange, step func(*indexCursor) (bool, error)) (err error) {
+func scanRows(source rowSource, keys keyRange, step func(*indexCursor) (bool, error)) (err error) {
 	if keys.isEmpty() {
 		return nil
 	}
@@ -78,7 +78,7 @@ func scanRows(source pebble.Reader, keys keyRange, step func(*indexCursor) (bool
 
 // scanHeads visits each key's newest row at or below revision, tombstones
 // included, until visit returns false.
-func scanHeads(source pebble.Reader, keys keyRange, revision int64, visit func(*indexCursor) (bool, error)) error {
+func scanHeads(source rowSource, keys keyRange, revision int64, visit func(*indexCursor) (bool, error)) error {
 	steps := 0
 	return scanRows(source, keys, func(cursor *indexCursor) (bool, error) {
 		if cursor.header.revision() > revision {
@@ -96,7 +96,7 @@ func scanHeads(source pebble.Reader, keys keyRange, revision int64, visit func(*
 
 // pointReader looks up single rows through one lazily opened iterator.
 type pointReader struct {
-	source pebble.Reader
+	source rowSource
 	blobs  *blobReader
 	cursor indexCursor
 }
@@ -154,14 +154,14 @@ func (p *pointReader) close(err *error) {
 }
 
 // findVersion is pointReader.findVersion for a single lookup.
-func (s *Store) findVersion(source pebble.Reader, key []byte, revision int64, keysOnly bool) (v version, err error) {
+func (s *Store) findVersion(source rowSource, key []byte, revision int64, keysOnly bool) (v version, err error) {
 	rows := pointReader{source: source, blobs: s.blobs}
 	defer rows.close(&err)
 	return rows.findVersion(key, revision, keysOnly)
 }
 
 // readRow returns a copy of the value of a row outside the index.
-func readRow(source pebble.Reader, key []byte) (value []byte, found bool, err error) {
+func readRow(source rowSource, key []byte) (value []byte, found bool, err error) {
 	value, closer, err := source.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil

@@ -2,6 +2,11 @@ package mvcc
 
 import "errors"
 
+func (b *Batch) resetMetadata() {
+	b.metadata = b.store.database.NewIndexedBatch()
+	b.metadataSource = b.store.newWaitingSource(b.metadata)
+}
+
 // finishMetadataWrite follows each write to b.metadata, whose result is err.
 func (b *Batch) finishMetadataWrite(err error) {
 	if err == nil && b.metadata.Len() >= b.store.limits.maxMetadataBytes {
@@ -23,7 +28,7 @@ func (b *Batch) spillMetadata() error {
 		return err
 	}
 	// The old batch is left to the garbage collector, because a scan may still read it.
-	b.metadata = b.store.database.NewIndexedBatch()
-	b.metadataSource, b.hasSpilledMetadata = b.metadata, true
+	b.resetMetadata()
+	b.hasSpilledMetadata = true
 	return b.store.applyRows(rows)
 }

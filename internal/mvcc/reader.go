@@ -19,8 +19,8 @@ const maxCachedScanKeys = 128
 // and every read ignores them.
 type reader struct {
 	store          *Store
-	source         pebble.Reader
-	metadataSource pebble.Reader
+	source         rowSource
+	metadataSource rowSource
 	committedState
 	counts *countNode
 	// batch is set if the reader belongs to the writer.

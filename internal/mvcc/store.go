@@ -22,6 +22,7 @@ type Store struct {
 	flushedTables chan []pebble.TableInfo
 
 	current       atomic.Pointer[snapshot]
+	lastInsertion atomic.Pointer[insertion]
 	openSnapshots sync.WaitGroup
 	historicTrees historicTrees
 
@@ -30,7 +31,7 @@ type Store struct {
 	counter      *counter
 	writeBuffers writeBuffers
 
-	// uncheckedBytes counts the bytes applied since applyRows last paced writes.
+	// uncheckedBytes counts the bytes applied since paceWrites last checked the backlog.
 	uncheckedBytes atomic.Int64
 
 	// collectorCursor is a key below which the event log is empty.
@@ -73,6 +74,7 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 		failed:          make(chan struct{}),
 	}
 	s.blobs = &blobReader{store: s}
+	s.lastInsertion.Store(noInsertion)
 	var err error
 	if s.database, err = pebble.Open(options.Directory, s.buildPebbleOptions()); err != nil {
 		return nil, fmt.Errorf("%w: open %s: %w", ErrStorage, options.Directory, err)
@@ -124,7 +126,8 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
-	s.writeBuffers = writeBuffers{rows: s.newRowBatch(), pendingIndexes: map[string]int{}}
+	s.writeBuffers = writeBuffers{rows: s.newRowBatch(), committedRows: s.newRowBatch(), pendingIndexes: map[string]int{}}
+	s.startInsertion(s.writeBuffers.committedRows)
 	s.publish(state)
 	return nil
 }

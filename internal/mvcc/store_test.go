@@ -59,7 +59,7 @@ func compactStore(t *testing.T, store *Store, revision int64) {
 }
 
 func countRows(store *Store) (count int) {
-	_ = scanRows(store.database, keyRange{}, func(cursor *indexCursor) (bool, error) {
+	_ = scanRows(store.newWaitingSource(store.database), keyRange{}, func(cursor *indexCursor) (bool, error) {
 		count++
 		return cursor.iterator.Next(), nil
 	})

@@ -1,28 +1,23 @@
 package mvcc
 
-import (
-	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "sync/atomic"
 
 // snapshot is the state after one Commit. All views of that commit share it.
 // Its Pebble snapshot hides later removals, so a reader that has passed its
 // revision check is unaffected by compaction.
 type snapshot struct {
 	reader
-	rows *pebble.Snapshot
+	rows *waitingSource
 	// eventCount is counter.eventCount as of this commit.
 	eventCount int
 	// references counts the users, and the store while the snapshot is current.
 	references atomic.Int64
 }
 
-// publish makes everything applied to Pebble visible to new views.
+// publish makes everything up to the last insertion visible to new views.
 func (s *Store) publish(state committedState) {
-	rows := s.database.NewSnapshot()
-	next := &snapshot{rows: rows, eventCount: s.counter.eventCount}
-	next.reader = reader{store: s, source: rows, metadataSource: rows, committedState: state, counts: s.counter.shareRoot()}
+	next := &snapshot{rows: s.newWaitingSource(nil), eventCount: s.counter.eventCount}
+	next.reader = reader{store: s, source: next.rows, metadataSource: next.rows, committedState: state, counts: s.counter.shareRoot()}
 	next.references.Store(1)
 	s.openSnapshots.Add(1)
 	if previous := s.current.Swap(next); previous != nil {
@@ -48,7 +43,9 @@ func (s *Store) acquireSnapshot() (*snapshot, error) {
 
 func (s *snapshot) release() {
 	if s.references.Add(-1) == 0 {
-		_ = s.store.fail(s.rows.Close()) // The failure is reported through Err.
+		if rows, err := s.rows.insertion.wait(); err == nil {
+			_ = s.store.fail(rows.Close()) // The failure is reported through Err.
+		}
 		s.store.openSnapshots.Done()
 	}
 }

@@ -23,7 +23,7 @@ func (s *Store) preloadHeads() error {
 		ticket, stepEnd := s.heads.takeTicket(), count+s.limits.preloadStepKeys
 		hasMore = false
 		var key []byte
-		err := scanHeads(s.database, remaining, math.MaxInt64, func(cursor *indexCursor) (bool, error) {
+		err := scanHeads(s.newWaitingSource(s.database), remaining, math.MaxInt64, func(cursor *indexCursor) (bool, error) {
 			key = appendKey(key[:0], cursor.prefix)
 			if hasMore = count == stepEnd; hasMore {
 				return false, nil
