@@ -52,6 +52,7 @@ type writeBuffers struct {
 	chunk          []byte
 	lastEvent      eventID
 	rowKey         []byte
+	previousBuffer ReadBuffer
 }
 
 type keyVersion struct {
@@ -80,18 +81,21 @@ func (s *Store) NewBatch() (*Batch, error) {
 // ReserveEvents allocates room for count more events at once.
 func (b *Batch) ReserveEvents(count int) { b.events = slices.Grow(b.events, count) }
 
-// Put writes a version of key and returns the previous one, or nil. The result
-// has its value only if withPreviousValue is set. The event aliases key and
-// value, so the caller must not modify them.
+// Put writes a version of key and returns the previous one, or nil. Without
+// withPreviousValue, the result has no value and is valid only until the next Put.
+// The event aliases key and value, so the caller must not modify them.
 func (b *Batch) Put(key, value []byte, lease int64, withPreviousValue bool) (*mvccpb.KeyValue, error) {
-	previous, err := b.getVersion(key, b.stats.Revision, !withPreviousValue)
+	previous, err := b.getVersion(key, b.stats.Revision, !withPreviousValue, nil)
 	if err == nil {
 		err = b.writeVersion(key, version{number: previous.number + 1, lease: lease, value: value, valueSize: uint32(len(value))}, previous)
 	}
 	if err != nil {
 		return nil, b.store.fail(err)
 	}
-	return previous.toKeyValue(key, !withPreviousValue), nil
+	if withPreviousValue {
+		return previous.toKeyValue(key, false), nil
+	}
+	return b.previousBuffer.convertVersion(key, &previous, true), nil
 }
 
 // DeleteRange deletes the keys that key and end select, as in Query, and

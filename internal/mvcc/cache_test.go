@@ -51,12 +51,12 @@ func TestHeadCacheIgnoresValueOfSupersededVersion(t *testing.T) {
 	key, newest := cache.computeFingerprint([]byte("key")), version{revision: 3, subrevision: 1, number: 2, valueSize: 3}
 	cache.update(key, &newest)
 	cache.complete(key, &version{revision: 3, number: 1, valueSize: 3, value: []byte("old"), location: 1})
-	cached, _ := cache.lookup(key, true)
+	cached, _ := cache.lookup(key, true, nil)
 	require.Equal(t, newest, cached.version)
 }
 
 func getCachedVersion(store *Store, key []byte) version {
-	cached, _ := store.heads.lookup(store.heads.computeFingerprint(key), false)
+	cached, _ := store.heads.lookup(store.heads.computeFingerprint(key), false, nil)
 	return cached.version
 }
 

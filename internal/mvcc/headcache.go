@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -140,8 +139,9 @@ func (s *headShard) findSlot(key fingerprint) (*headSet, int) {
 	return set, -1
 }
 
-// lookup returns the head of key. With withValue it copies the value, if cached.
-func (c *headCache) lookup(key fingerprint, withValue bool) (cached head, found bool) {
+// lookup returns the head of key. With withValue it appends the value, if cached,
+// to valueBuffer, which is empty.
+func (c *headCache) lookup(key fingerprint, withValue bool, valueBuffer []byte) (cached head, found bool) {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
 	set, index := shard.findSlot(key)
@@ -152,7 +152,7 @@ func (c *headCache) lookup(key fingerprint, withValue bool) (cached head, found 
 	slot := &set.slots[index]
 	cached = slot.getHead()
 	if withValue && slot.valueSize > 0 && shard.values.isIntact(slot.value) {
-		cached.value = bytes.Clone(shard.values.getBytes(slot.value, int(slot.valueSize)))
+		cached.value = append(valueBuffer, shard.values.getBytes(slot.value, int(slot.valueSize))...)
 		if shard.values.isNearEviction(slot.value) {
 			slot.value = shard.values.storeValue(0, cached.value)
 		}

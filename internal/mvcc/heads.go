@@ -1,6 +1,11 @@
 package mvcc
 
-import "math"
+import (
+	"math"
+	"sync"
+)
+
+var prefetchBuffers = sync.Pool{New: func() any { return new(ReadBuffer) }}
 
 // Prefetch loads what a write to key will read. Any goroutine may call it.
 func (s *Store) Prefetch(key []byte) { s.prefetchHead(key, true) }
@@ -17,19 +22,21 @@ func (s *Store) prefetchHead(key []byte, keysOnly bool) {
 		return
 	}
 	defer current.release()
-	_, err = s.loadHead(key, keysOnly)
+	buffer := prefetchBuffers.Get().(*ReadBuffer)
+	defer prefetchBuffers.Put(buffer)
+	_, err = s.loadHead(key, keysOnly, buffer.getValueBuffer())
 	_ = s.fail(err) // The failure is reported through Err.
 }
 
 // loadHead returns the newest published version of key or a later one, with its
-// value unless keysOnly is set.
-func (s *Store) loadHead(key []byte, keysOnly bool) (head, error) {
+// value unless keysOnly is set. The value may use the capacity of valueBuffer.
+func (s *Store) loadHead(key []byte, keysOnly bool, valueBuffer []byte) (head, error) {
 	keyFingerprint := s.heads.computeFingerprint(key)
-	newest, found := s.heads.lookup(keyFingerprint, !keysOnly)
+	newest, found := s.heads.lookup(keyFingerprint, !keysOnly, valueBuffer)
 	if found && (keysOnly || newest.hasValue()) {
 		return newest, nil
 	}
-	if found && s.blobs.loadValue(&newest.version) {
+	if newest.value = valueBuffer; found && s.blobs.loadValue(&newest.version) {
 		s.heads.complete(keyFingerprint, &newest.version)
 		return newest, nil
 	}
@@ -65,7 +72,7 @@ func (s *Store) loadValueThroughCache(cursor *indexCursor, key []byte, v *versio
 		return nil
 	}
 	keyFingerprint := s.heads.computeFingerprint(key)
-	if cached, _ := s.heads.lookup(keyFingerprint, true); cached.value != nil && cached.getEventID() == v.getEventID() {
+	if cached, _ := s.heads.lookup(keyFingerprint, true, nil); cached.value != nil && cached.getEventID() == v.getEventID() {
 		v.value = cached.value
 		return nil
 	}

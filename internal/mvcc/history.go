@@ -54,7 +54,7 @@ func (e *eventReader) readEvents() (err error) {
 	e.unread = e.deletions.selectOverlapping(keys, from, to)
 	if len(e.query.End) == 0 && len(e.unread) == 0 {
 		// Most resumed watches are on keys that have not changed.
-		if newest, err := e.store.loadHead(e.query.Key, true); err != nil || newest.validFrom < from {
+		if newest, err := e.store.loadHead(e.query.Key, true, nil); err != nil || newest.validFrom < from {
 			return err
 		}
 	}

@@ -58,7 +58,8 @@ func (r *reader) prepareScan() error {
 }
 
 // getVersion returns the version of key at revision, which may not be live.
-func (r *reader) getVersion(key []byte, revision int64, keysOnly bool) (version, error) {
+// valueBuffer is as in Store.loadHead.
+func (r *reader) getVersion(key []byte, revision int64, keysOnly bool, valueBuffer []byte) (version, error) {
 	if r.batch != nil {
 		if pending, found := r.batch.findPending(key); found && pending.revision <= revision {
 			return pending, nil
@@ -69,7 +70,7 @@ func (r *reader) getVersion(key []byte, revision int64, keysOnly bool) (version,
 		}
 	}
 	// Only a read of the latest revision is likely to need the head's value.
-	newest, err := r.store.loadHead(key, keysOnly || revision < r.stats.Revision)
+	newest, err := r.store.loadHead(key, keysOnly || revision < r.stats.Revision, valueBuffer)
 	stored := newest.version
 	if err == nil && (newest.validFrom > revision || (!keysOnly && !newest.hasValue())) {
 		stored, err = r.store.findVersion(r.source, key, revision, keysOnly)
@@ -79,11 +80,16 @@ func (r *reader) getVersion(key []byte, revision int64, keysOnly bool) (version,
 
 // Get implements Reader.
 func (r *reader) Get(key []byte, keysOnly bool) (*mvccpb.KeyValue, error) {
-	found, err := r.getVersion(key, r.stats.Revision, keysOnly)
+	return r.GetInto(nil, key, keysOnly)
+}
+
+// GetInto implements Reader.
+func (r *reader) GetInto(buffer *ReadBuffer, key []byte, keysOnly bool) (*mvccpb.KeyValue, error) {
+	found, err := r.getVersion(key, r.stats.Revision, keysOnly, buffer.getValueBuffer())
 	if err != nil {
 		return nil, r.store.fail(err)
 	}
-	return found.toKeyValue(key, keysOnly), nil
+	return buffer.convertVersion(key, &found, keysOnly), nil
 }
 
 // scanLive visits the rows that are live at revision until visit returns false.
@@ -118,7 +124,7 @@ func (r *reader) scanLive(keys keyRange, revision int64, visit func(*indexCursor
 // scanVersions is scanLive with decoded keys and versions.
 func (r *reader) scanVersions(key, end []byte, revision int64, keysOnly bool, visit func(key []byte, v version) (bool, error)) error {
 	if len(end) == 0 {
-		found, err := r.getVersion(key, revision, keysOnly)
+		found, err := r.getVersion(key, revision, keysOnly, nil)
 		if err == nil && found.isLive() {
 			_, err = visit(key, found)
 		}
@@ -168,7 +174,7 @@ func (r *reader) Count(query Query) (count int64, err error) {
 	}
 	if len(query.End) == 0 {
 		var found version
-		if found, err = r.getVersion(query.Key, revision, true); found.isLive() {
+		if found, err = r.getVersion(query.Key, revision, true, nil); found.isLive() {
 			count = 1
 		}
 	} else if err = r.prepareScan(); err == nil {

@@ -135,14 +135,7 @@ func (v *version) isLive() bool { return v.number != 0 }
 func (v *version) hasValue() bool { return len(v.value) == int(v.valueSize) }
 
 func (v *version) toKeyValue(key []byte, keysOnly bool) *mvccpb.KeyValue {
-	if !v.isLive() {
-		return nil
-	}
-	keyValue := &mvccpb.KeyValue{Key: key, CreateRevision: v.createRevision, ModRevision: v.revision, Version: v.number, Lease: v.lease}
-	if !keysOnly && v.valueSize > 0 {
-		keyValue.Value = v.value
-	}
-	return keyValue
+	return (*ReadBuffer)(nil).convertVersion(key, v, keysOnly)
 }
 
 func (v *version) toEvent(key []byte) Event {

@@ -238,12 +238,12 @@ func TestHeadCacheRefusesFillAfterUpdate(t *testing.T) {
 	ticket := cache.takeTicket()
 	cache.update(key, &version{revision: 3})
 	cache.fill(key, &head{version: version{revision: 2, number: 1}}, ticket)
-	_, found := cache.lookup(key, false)
+	_, found := cache.lookup(key, false, nil)
 	require.False(t, found)
 
 	tombstone := head{version: version{revision: 3}, validFrom: 3}
 	cache.fill(key, &tombstone, cache.takeTicket())
-	cached, _ := cache.lookup(key, false)
+	cached, _ := cache.lookup(key, false, nil)
 	require.Equal(t, tombstone, cached)
 }
 

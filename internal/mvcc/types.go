@@ -85,6 +85,8 @@ type Reader interface {
 	CheckRevision(revision int64) error
 	// Get returns the current version of key, or nil if key does not exist.
 	Get(key []byte, keysOnly bool) (*mvccpb.KeyValue, error)
+	// GetInto is Get, except that the result is valid only until the next use of buffer.
+	GetInto(buffer *ReadBuffer, key []byte, keysOnly bool) (*mvccpb.KeyValue, error)
 	// Scan visits keys in ascending order, in bounded memory, until visit
 	// returns false. visit must not write to the batch.
 	Scan(query Query, visit func(*mvccpb.KeyValue) bool) error

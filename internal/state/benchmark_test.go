@@ -116,11 +116,15 @@ func BenchmarkRangeOfOneKey(b *testing.B) {
 	for i := range requests {
 		requests[i] = newRange(formatBenchmarkKey(m.keys.Uint64()), "")
 	}
-	b.ReportAllocs()
-	for i := 0; b.Loop(); i++ {
-		if response, err := m.Range(anonymous, requests[i%len(requests)], 0); err != nil || response.Count != 1 {
-			b.Fatal(response, err)
-		}
+	for _, buffer := range []*RangeBuffer{nil, {}} {
+		b.Run(fmt.Sprint("buffer=", buffer != nil), func(b *testing.B) {
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				if response, err := m.RangeInto(buffer, anonymous, requests[i%len(requests)], 0); err != nil || response.Count != 1 {
+					b.Fatal(response, err)
+				}
+			}
+		})
 	}
 }
 

@@ -194,3 +194,22 @@ func TestRangeStreamEqualsRangeDespiteWrites(t *testing.T) {
 		assert.Greater(t, chunkCount, 1)
 	}
 }
+
+func TestRangeIntoReusedBufferEqualsRange(t *testing.T) {
+	h := newHarness(t)
+	h.requireApplied(newPutCommand("empty", "", 0), newPutCommand("large", strings.Repeat("l", 20_000), 0),
+		newPutCommand("medium", strings.Repeat("m", 100), 0), newPutCommand("small", "s", 0))
+	require.NoError(t, h.Flush())
+	var buffer RangeBuffer
+	// The first pass reads the values from files, and the second from the cache.
+	for _, request := range slices.Repeat([]*pb.RangeRequest{
+		newRange("medium", ""), newRange("empty", ""), newRange("large", ""), newRange("missing", ""),
+		{Key: []byte("a"), RangeEnd: []byte("z"), Limit: 3}, newRange("small", ""), {Key: []byte("medium"), KeysOnly: true},
+	}, 2) {
+		actual, err := h.RangeInto(&buffer, anonymous, request, 0)
+		require.NoError(t, err)
+		expected, err := h.Range(anonymous, request, 0)
+		require.NoError(t, err)
+		require.True(t, proto.Equal(expected, actual), "request %v", request)
+	}
+}

@@ -111,7 +111,7 @@ func (m *Machine) load() error {
 	defer view.Close()
 	a := &m.applier
 	a.settings, a.auth, a.leases = m.getInitialSettings(), auth.NewState(), map[int64]*leaseState{}
-	a.responses = newResponseStore()
+	a.responses, a.query.compareBuffer = newResponseStore(), new(mvcc.ReadBuffer)
 	if a.progress, err = readProgress(view, m.options.ClusterID); err != nil {
 		return err
 	}

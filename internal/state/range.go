@@ -50,6 +50,30 @@ type query struct {
 	budget responseBudget
 	// path is reused by executeTxn.
 	path []bool
+	// compareBuffer and rangeBuffer may be nil. With rangeBuffer, the query has one range.
+	compareBuffer *mvcc.ReadBuffer
+	rangeBuffer   *RangeBuffer
+}
+
+// RangeBuffer is reusable memory for the response to a range of one key.
+type RangeBuffer struct {
+	rangeResponse
+	read mvcc.ReadBuffer
+}
+
+// rangeResponse holds the parts of a response in one allocation.
+type rangeResponse struct {
+	response  pb.RangeResponse
+	header    pb.ResponseHeader
+	keyValues [1]*mvccpb.KeyValue
+}
+
+func (q *query) allocateRangeResponse() (*rangeResponse, *mvcc.ReadBuffer) {
+	if q.rangeBuffer == nil {
+		return new(rangeResponse), nil
+	}
+	q.rangeBuffer.rangeResponse = rangeResponse{}
+	return &q.rangeBuffer.rangeResponse, &q.rangeBuffer.read
 }
 
 func (q *query) newHeader() *pb.ResponseHeader {
@@ -61,7 +85,9 @@ func (q *query) executeRange(request *pb.RangeRequest) (*pb.RangeResponse, error
 	if q.budget.isExceeded() {
 		return nil, nil
 	}
-	response := &pb.RangeResponse{Header: q.newHeader()}
+	parts, readBuffer := q.allocateRangeResponse()
+	response := &parts.response
+	response.Header, parts.header.Revision = &parts.header, q.reader.Stats().Revision
 	keys := newStoreQuery(request)
 	var err error
 	switch {
@@ -71,8 +97,8 @@ func (q *query) executeRange(request *pb.RangeRequest) (*pb.RangeResponse, error
 		err = q.collectSorted(request, response)
 	case len(keys.End) == 0 && keys.Revision <= 0:
 		var keyValue *mvccpb.KeyValue
-		if keyValue, err = q.reader.Get(keys.Key, keys.KeysOnly); keyValue != nil && q.budget.charge(keyValue) {
-			response.Kvs, response.Count = []*mvccpb.KeyValue{keyValue}, 1
+		if keyValue, err = q.reader.GetInto(readBuffer, keys.Key, keys.KeysOnly); keyValue != nil && q.budget.charge(keyValue) {
+			response.Kvs, response.Count = append(parts.keyValues[:0], keyValue), 1
 		}
 	default:
 		err = q.collectInKeyOrder(keys, request.Limit, response)

@@ -54,12 +54,19 @@ func newReadQuery(view *mvcc.View, maxBytes int64) query {
 // Range answers a validated request from the applied state. It returns
 // ErrResponseTooLarge once it holds more than maxBytes, unless that is 0.
 func (m *Machine) Range(identity auth.Identity, request *pb.RangeRequest, maxBytes int64) (*pb.RangeResponse, error) {
+	return m.RangeInto(nil, identity, request, maxBytes)
+}
+
+// RangeInto is Range, except that the response is valid only until the next use
+// of buffer, unless that is nil. It then allocates no response for one small value.
+func (m *Machine) RangeInto(buffer *RangeBuffer, identity auth.Identity, request *pb.RangeRequest, maxBytes int64) (*pb.RangeResponse, error) {
 	view, err := m.openRangeView(identity, request)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
 	q := newReadQuery(view, maxBytes)
+	q.rangeBuffer = buffer
 	response, err := q.executeRange(request)
 	if err == nil && q.budget.isExceeded() {
 		return nil, ErrResponseTooLarge

@@ -127,7 +127,7 @@ func (q *query) executeOperation(operation *pb.RequestOp, path *[]bool, writer *
 func (q *query) evaluateCompare(compare *pb.Compare) (bool, error) {
 	keysOnly := compare.Target != pb.Compare_VALUE
 	if len(compare.RangeEnd) == 0 {
-		keyValue, err := q.reader.Get(compare.Key, keysOnly)
+		keyValue, err := q.reader.GetInto(q.compareBuffer, compare.Key, keysOnly)
 		return matchCompare(compare, keyValue), err
 	}
 	holds := matchCompare(compare, nil)
