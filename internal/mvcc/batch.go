@@ -165,7 +165,8 @@ func (b *Batch) writeVersion(key []byte, current, previous version) error {
 	b.chunk = appendLogEntry(b.chunk, entry)
 	b.lastEvent = current.getEventID()
 
-	b.store.counter.recordEvent(&entry)
+	// A key with an uncompacted tombstone is in its bucket's weight, so a lock that is reacquired causes no split.
+	b.store.counter.recordEvent(&entry, previous.revision > max(b.stats.CompactedRevision, 0))
 	b.updateStats(key, &current, &previous)
 	if b.pipeline == nil {
 		b.setPending(key, current)

@@ -38,20 +38,24 @@ func loadCounter(source rowSource, state committedState, limits *limits) (*count
 	c.replaceBuckets(keyRange{}, buckets)
 	// The tree is not exact yet, so the scans get one bucket that they never skip.
 	replay := reader{source: source, committedState: state, counts: (&countNode{bucket: bucket{bucketStats: bucketStats{count: 1}}}).updateSubtree()}
-	if err := replay.scanCountChanges(c.savedRevision+1, state.stats.Revision, c.recordEvent); err != nil {
+	if err := replay.scanCountChanges(c.savedRevision+1, state.stats.Revision, func(entry *logEntry) { c.recordEvent(entry, false) }); err != nil {
 		return nil, err
 	}
 	return c, c.splitOversized(&replay)
 }
 
-func (c *counter) recordEvent(entry *logEntry) {
+// recordEvent applies one event. isInWeight is set if the weight of its bucket is known to include the key.
+func (c *counter) recordEvent(entry *logEntry, isInWeight bool) {
 	c.eventCount++
 	change := entry.getCountChange()
 	if change == 0 {
 		return
 	}
-	changed := c.addToBucket(entry.key, bucketStats{count: change, weight: max(change, 0), lastChange: entry.current.revision()})
-	if change > 0 && changed.weight == 2*c.limits.bucketWeight {
+	added := bucketStats{count: change, lastChange: entry.current.revision()}
+	if change > 0 && !isInWeight {
+		added.weight = 1
+	}
+	if changed := c.addToBucket(entry.key, added); added.weight > 0 && changed.weight == 2*c.limits.bucketWeight {
 		c.oversized = append(c.oversized, changed.start)
 	}
 }
