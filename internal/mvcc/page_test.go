@@ -11,17 +11,16 @@ type page struct {
 }
 
 // readPage pages as the layer above does. A limit of zero or less selects all keys.
-func readPage(r Reader, query Query, limit int64) (page, error) {
-	var result page
-	err := r.Scan(query, func(keyValue *mvccpb.KeyValue) bool {
+func readPage(r Reader, query Query, limit int64) (result page, err error) {
+	collect := func(keyValue *mvccpb.KeyValue) bool {
 		result.keyValues = append(result.keyValues, keyValue)
 		result.count++
 		return result.count != limit
-	})
-	if err == nil && limit > 0 && result.count == limit && len(query.End) > 0 {
-		query.Key = getSuccessor(result.keyValues[limit-1].Key)
-		result.count, err = r.Count(query)
-		result.count += limit
+	}
+	if limit > 0 && len(query.End) > 0 {
+		result.count, err = r.ScanAndCount(query, collect)
+	} else {
+		err = r.Scan(query, collect)
 	}
 	if err != nil {
 		return page{}, err

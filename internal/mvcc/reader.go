@@ -137,8 +137,13 @@ func (r *reader) scanVersions(key, end []byte, revision int64, keysOnly bool, vi
 }
 
 func (r *reader) scanRange(keys keyRange, revision int64, keysOnly bool, visit func(key []byte, v version) (bool, error)) error {
+	return r.scanLive(keys, revision, r.newVersionVisitor(keysOnly, visit))
+}
+
+// newVersionVisitor returns a visitor for one scanLive that decodes each row for visit.
+func (r *reader) newVersionVisitor(keysOnly bool, visit func(key []byte, v version) (bool, error)) func(*indexCursor) (bool, error) {
 	visitedCount := 0
-	return r.scanLive(keys, revision, func(cursor *indexCursor) (bool, error) {
+	return func(cursor *indexCursor) (bool, error) {
 		key := decodeKey(cursor.prefix)
 		found, err := cursor.readVersion()
 		switch visitedCount++; {
@@ -152,7 +157,7 @@ func (r *reader) scanRange(keys keyRange, revision int64, keysOnly bool, visit f
 			return false, err
 		}
 		return visit(key, found)
-	})
+	}
 }
 
 // Scan implements Reader.
@@ -164,6 +169,32 @@ func (r *reader) Scan(query Query, visit func(*mvccpb.KeyValue) bool) error {
 	return r.store.fail(r.scanVersions(query.Key, query.End, revision, query.KeysOnly, func(key []byte, v version) (bool, error) {
 		return visit(v.toKeyValue(key, query.KeysOnly)), nil
 	}))
+}
+
+// ScanAndCount implements Reader.
+func (r *reader) ScanAndCount(query Query, visit func(*mvccpb.KeyValue) bool) (count int64, err error) {
+	revision, err := r.resolveRevision(query.Revision)
+	if err != nil {
+		return 0, err
+	}
+	visitRow := r.newVersionVisitor(query.KeysOnly, func(key []byte, v version) (bool, error) {
+		return visit(v.toKeyValue(key, query.KeysOnly)), nil
+	})
+	isVisiting, skippedCount := true, 0
+	if err = r.prepareScan(); err == nil {
+		err = r.scanLive(newKeyRange(query.Key, query.End), revision, func(cursor *indexCursor) (_ bool, err error) {
+			if count++; isVisiting {
+				isVisiting, err = visitRow(cursor)
+			} else {
+				skippedCount++
+			}
+			return skippedCount < r.store.limits.maxSkippedKeys, err
+		})
+	}
+	if err == nil && skippedCount == r.store.limits.maxSkippedKeys {
+		return r.Count(query)
+	}
+	return count, r.store.fail(err)
 }
 
 // Count implements Reader.

@@ -92,6 +92,9 @@ type Reader interface {
 	Scan(query Query, visit func(*mvccpb.KeyValue) bool) error
 	// Count counts keys in sublinear time.
 	Count(query Query) (int64, error)
+	// ScanAndCount is Scan followed by Count. If few keys follow the last visited
+	// one, it seeks only once.
+	ScanAndCount(query Query, visit func(*mvccpb.KeyValue) bool) (int64, error)
 	// IsDeletionPending is true for at least the keys that a deferred deletion
 	// has deleted and AdvanceDeletions has not visited.
 	IsDeletionPending(key []byte) bool

@@ -128,16 +128,18 @@ func trimKeyValues(request *pb.RangeRequest, keyValues []*mvccpb.KeyValue) {
 	}
 }
 
-func (q *query) collectInKeyOrder(keys mvcc.Query, limit int64, response *pb.RangeResponse) error {
-	err := q.reader.Scan(keys, func(keyValue *mvccpb.KeyValue) bool {
+func (q *query) collectInKeyOrder(keys mvcc.Query, limit int64, response *pb.RangeResponse) (err error) {
+	collect := func(keyValue *mvccpb.KeyValue) bool {
 		response.Kvs = append(response.Kvs, keyValue)
 		return q.budget.charge(keyValue) && int64(len(response.Kvs)) != limit
-	})
-	response.Count = int64(len(response.Kvs))
-	if err == nil && limit > 0 && response.Count == limit {
-		response.Count, err = q.reader.Count(keys)
-		response.More = response.Count > limit
 	}
+	if limit > 0 && len(keys.End) > 0 {
+		response.Count, err = q.reader.ScanAndCount(keys, collect)
+		response.More = response.Count > limit
+		return err
+	}
+	err = q.reader.Scan(keys, collect)
+	response.Count = int64(len(response.Kvs))
 	return err
 }
 
