@@ -139,8 +139,8 @@ func (s *headShard) findSlot(key fingerprint) (*headSet, int) {
 	return set, -1
 }
 
-// lookup returns the head of key. With withValue it appends the value, if cached,
-// to valueBuffer, which is empty.
+// lookup returns the head of key. Its value is the empty valueBuffer, to which
+// withValue appends the value if it is cached.
 func (c *headCache) lookup(key fingerprint, withValue bool, valueBuffer []byte) (cached head, found bool) {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
@@ -151,8 +151,8 @@ func (c *headCache) lookup(key fingerprint, withValue bool, valueBuffer []byte) 
 	set.referencedMask |= 1 << index
 	slot := &set.slots[index]
 	cached = slot.getHead()
-	if withValue && slot.valueSize > 0 && shard.values.isIntact(slot.value) {
-		cached.value = append(valueBuffer, shard.values.getBytes(slot.value, int(slot.valueSize))...)
+	if cached.value = valueBuffer; withValue && slot.valueSize > 0 && shard.values.isIntact(slot.value) {
+		cached.value = append(cached.value, shard.values.getBytes(slot.value, int(slot.valueSize))...)
 		if shard.values.isNearEviction(slot.value) {
 			slot.value = shard.values.storeValue(0, cached.value)
 		}

@@ -36,7 +36,7 @@ func (s *Store) loadHead(key []byte, keysOnly bool, valueBuffer []byte) (head, e
 	if found && (keysOnly || newest.hasValue()) {
 		return newest, nil
 	}
-	if newest.value = valueBuffer; found && s.blobs.loadValue(&newest.version) {
+	if found && s.blobs.loadValue(&newest.version) {
 		s.heads.complete(keyFingerprint, &newest.version)
 		return newest, nil
 	}
