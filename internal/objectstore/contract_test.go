@@ -35,6 +35,7 @@ func TestContract(t *testing.T) {
 	checks := map[string]func(contract, *testing.T){
 		"PutAndGet":      contract.checkPutAndGet,
 		"GetRange":       contract.checkGetRange,
+		"GetPrefix":      contract.checkGetPrefix,
 		"Create":         contract.checkCreate,
 		"CreateRace":     contract.checkCreateRace,
 		"ListAndDelete":  contract.checkListAndDelete,
@@ -115,6 +116,18 @@ func (c contract) checkGetRange(t *testing.T) {
 	assert.Error(t, c.store.GetRange(t.Context(), "key", 991, make([]byte, 10)))
 	assert.Error(t, c.store.GetRange(t.Context(), "key", 1000, make([]byte, 10)))
 	assert.ErrorIs(t, c.store.GetRange(t.Context(), "missing", 0, make([]byte, 10)), objectstore.ErrNotFound)
+}
+
+func (c contract) checkGetPrefix(t *testing.T) {
+	for _, size := range []int{0, 1, 75, 1000} {
+		body := generateBody(size)
+		require.NoError(t, c.store.Put(t.Context(), "key", body))
+		prefix, err := c.store.GetPrefix(t.Context(), "key", 75)
+		require.NoError(t, err)
+		assert.Equal(t, string(body[:min(size, 75)]), string(prefix))
+	}
+	_, err := c.store.GetPrefix(t.Context(), "missing", 75)
+	assert.ErrorIs(t, err, objectstore.ErrNotFound)
 }
 
 func (c contract) checkCreate(t *testing.T) {

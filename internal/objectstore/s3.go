@@ -114,6 +114,23 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 	})
 }
 
+// GetPrefix implements Store.
+func (s *S3) GetPrefix(ctx context.Context, key string, maxBytes int) (prefix []byte, err error) {
+	err = s.observe("get", key, func() error {
+		response, err := s.objects.sendRequest(ctx, http.MethodGet, *s.qualifyKey(key), http.Header{"Range": {fmt.Sprintf("bytes=0-%d", maxBytes-1)}}, nil)
+		if getStatusCode(err) == http.StatusRequestedRangeNotSatisfiable {
+			return nil // The object is empty.
+		}
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		prefix, err = io.ReadAll(io.LimitReader(response.Body, int64(maxBytes)))
+		return err
+	})
+	return prefix, err
+}
+
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, key string, body []byte) error {
 	return s.observe("put", key, func() error { return s.putObject(ctx, key, body, http.Header{}) })

@@ -27,10 +27,7 @@ func classifyError(err error) (outcome string, classified error) {
 	if apiError, ok := errors.AsType[smithy.APIError](err); ok {
 		code = apiError.ErrorCode()
 	}
-	var status int
-	if responseError, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
-		status = responseError.HTTPStatusCode()
-	}
+	status := getStatusCode(err)
 	switch {
 	// A 404 without this code may come from a proxy or a missing bucket, and
 	// must never pass for the tail of the log.
@@ -52,4 +49,12 @@ func classifyError(err error) (outcome string, classified error) {
 	default:
 		return "error", err
 	}
+}
+
+// getStatusCode returns the HTTP status that caused err, or 0.
+func getStatusCode(err error) int {
+	if responseError, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
+		return responseError.HTTPStatusCode()
+	}
+	return 0
 }

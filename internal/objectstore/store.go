@@ -36,6 +36,8 @@ type Store interface {
 	Get(ctx context.Context, key string) ([]byte, error)
 	// GetRange fills buffer with the bytes at offset, or returns an error.
 	GetRange(ctx context.Context, key string, offset int64, buffer []byte) error
+	// GetPrefix returns the first maxBytes bytes, all of a shorter object, or ErrNotFound.
+	GetPrefix(ctx context.Context, key string, maxBytes int) ([]byte, error)
 	// Put creates or overwrites the object.
 	Put(ctx context.Context, key string, body []byte) error
 	// Create stores the object only if key is vacant, else returns ErrExists.

@@ -84,7 +84,7 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 	switch {
 	case p.health.isFailing(p.now):
 		return // followTail keeps probing at a low rate.
-	case requestedEpoch > b.sealedEpoch && (p.tuning.DisableBarrierTokens || !p.growth.isFast()):
+	case requestedEpoch > b.sealedEpoch && (p.tuning.DisableBarrierTokens || !p.growth.isFast() || p.prefersFingerprints()):
 		probeAt = p.now
 	case requestedEpoch > b.sealedEpoch:
 		// While positions keep opening, the next one carries a token for free.
@@ -98,7 +98,7 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 	// The budget accumulates up to one hedged round.
 	b.pacedUntil = max(b.pacedUntil, p.now-(probeHedgeCount-1)*spacing)
 	for ; b.pacedUntil <= p.now; b.pacedUntil += max(spacing, 1) {
-		p.fetch(s)
+		p.fetch(s, p.prefersFingerprints())
 	}
 	p.scheduleStep(p.now + p.health.getLatency.getHedgeDelay())
 }

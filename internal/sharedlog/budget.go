@@ -55,8 +55,9 @@ func (p *protocol) countRacers() int {
 
 // countEarlyFetchers returns how many members fetch a position while its claims
 // are in flight. The store may show an entry well before it answers the winner.
+// A member that probes for reads has spent its share of GET requests on that.
 func (p *protocol) countEarlyFetchers() int {
-	if !p.growth.isFast() {
+	if !p.growth.isFast() || p.now < p.barriers.pacedUntil+p.computeInterval() {
 		return 0
 	}
 	// Positions open at PutBudget divided by the racer count.
@@ -97,4 +98,8 @@ func (g *growthMeter) update(now time.Duration) {
 
 func (g *growthMeter) isFast() bool {
 	return g.bytesPerSecond > float64(g.fastRate)
+}
+
+func (g *growthMeter) hasLargeEntries() bool {
+	return g.bytesPerSecond > float64(g.fastRate)/16
 }

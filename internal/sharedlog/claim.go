@@ -37,7 +37,7 @@ func (p *protocol) resolvePositions() {
 			p.claimIfDue(s)
 		}
 		if position <= fetchLimit && p.isDue(p.computeFetchTime(s)) {
-			p.fetch(s)
+			p.fetch(s, !s.isOccupied && len(s.candidates) > 0 && p.prefersFingerprints())
 		}
 		if isFailing {
 			// One position is enough to notice the end of an outage.
@@ -107,13 +107,20 @@ func (p *protocol) claim(s *slot) {
 			byteCount += len(batch.Payload)
 		}
 	}
+	isCandidate := p.prepareCandidate(s, &entry)
+	request := claimRequest{entry: entry, object: encodeEntry(entry, p.clusterID)}
 	notice := claimNotice{position: s.position, batchIDs: listBatchIDs(entry.Batches)}
 	p.recordClaim(s, notice.batchIDs)
 	p.broadcast(notice)
+	if isCandidate {
+		own := candidate(describeEntry(entry, readChecksum(request.object)))
+		s.candidates = append(s.candidates, own)
+		p.broadcast(own)
+	}
 	s.claims.observeRequest(p.now)
 	p.health.observeRequest(p.now)
 	p.counters.ClaimCount++
-	p.effects.claims = append(p.effects.claims, entry)
+	p.effects.claims = append(p.effects.claims, request)
 }
 
 // recordClaim notes a claim of s by any member of the group.
@@ -129,6 +136,12 @@ func (p *protocol) recordClaim(s *slot, ids []BatchID) {
 	}
 	s.claimedBatchIDs = append(s.claimedBatchIDs, ids)
 	s.lastClaimAt, s.claimedBytes = p.now, max(s.claimedBytes, byteCount)
+}
+
+// claimRequest is a create-only PUT of an entry, which is encoded as object.
+type claimRequest struct {
+	entry  Entry
+	object []byte
 }
 
 // claimResult is the response to a create-only PUT.

@@ -42,9 +42,9 @@ type Tuning struct {
 	// which otherwise follows the store's latency. It serves only for the
 	// comparison in journal/append-strategy.md.
 	RacerCount int
-	// FastGrowthRate is the log's growth, in bytes per second, from which probes
-	// that find entries cost too much bandwidth, so early fetches replace them.
-	// Tests lower it to reach that mode with small entries.
+	// FastGrowthRate is the log's growth, in bytes per second, from which links
+	// count as loaded. From a sixteenth of it, probes read only fingerprints.
+	// Tests lower it to reach those modes with small entries.
 	FastGrowthRate int
 	// IsSerial opens a position only after the previous one has committed. It
 	// sends a fifth of the requests but adds up to one PUT of latency, and a lower

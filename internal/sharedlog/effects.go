@@ -8,8 +8,8 @@ import (
 
 // perform carries out the effects of one step without blocking.
 func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effects, peers []*peerState) {
-	for _, entry := range effects.claims {
-		group.Go(func() error { l.sendClaim(ctx, entry); return nil })
+	for _, request := range effects.claims {
+		group.Go(func() error { l.sendClaim(ctx, request); return nil })
 	}
 	for _, m := range effects.broadcasts {
 		data := encodeMessage(m)
@@ -40,25 +40,27 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 	}
 }
 
-func (l *Log) sendClaim(ctx context.Context, entry Entry) {
+func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
 	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	object := encodeEntry(entry, l.config.ClusterID)
 	sentAt := l.config.Scheduler.Now()
-	err := l.config.Store.Create(ctx, FormatKey(entry.Position), object)
-	result := claimResult{entry: entry, checksum: readChecksum(object), latency: l.config.Scheduler.Now() - sentAt, err: err}
+	err := l.config.Store.Create(ctx, FormatKey(request.entry.Position), request.object)
+	result := claimResult{entry: request.entry, checksum: readChecksum(request.object), latency: l.config.Scheduler.Now() - sentAt, err: err}
 	l.post(func(p *protocol) { p.handleClaimResult(result) })
 }
 
 func (l *Log) sendFetch(ctx context.Context, request fetchRequest) {
 	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	object, err := l.config.Store.Get(ctx, FormatKey(request.position))
-	result := fetchResult{fetchRequest: request, latency: l.config.Scheduler.Now() - request.sentAt, err: err, byteCount: len(object)}
-	if err == nil {
-		if result.entry, result.decodeError = DecodeEntry(object, l.config.ClusterID, request.position); result.decodeError == nil {
-			result.checksum = readChecksum(object)
-		}
+	result := fetchResult{fetchRequest: request}
+	if request.isPrefixOnly {
+		result.body, result.err = l.config.Store.GetPrefix(ctx, FormatKey(request.position), maxFingerprintBytes)
+	} else {
+		result.body, result.err = l.config.Store.Get(ctx, FormatKey(request.position))
+	}
+	result.latency = l.config.Scheduler.Now() - request.sentAt
+	if result.err == nil && !request.isPrefixOnly {
+		result.entry, result.decodeError = DecodeEntry(result.body, l.config.ClusterID, request.position)
 	}
 	l.post(func(p *protocol) { p.handleFetchResult(result) })
 }

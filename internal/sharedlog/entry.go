@@ -39,13 +39,18 @@ func encodeEntry(entry Entry, clusterID uint64) []byte {
 
 // appendEntry encodes entry into the empty slice object.
 func appendEntry(object codec.Writer, entry Entry, clusterID uint64) []byte {
+	object = appendEntryHeader(object, entry, clusterID)
+	codec.WriteList(&object, entry.Batches, writeBatch)
+	return binary.BigEndian.AppendUint32(object, crc32.Checksum(object, castagnoliTable))
+}
+
+func appendEntryHeader(object codec.Writer, entry Entry, clusterID uint64) codec.Writer {
 	object = append(append(object, entryMagic...), formatVersion)
 	object.WriteUint(clusterID)
 	object.WriteUint(entry.Position)
 	object.WriteInt(entry.Timestamp)
 	object.WriteUint(entry.ClaimantID)
-	codec.WriteList(&object, entry.Batches, writeBatch)
-	return binary.BigEndian.AppendUint32(object, crc32.Checksum(object, castagnoliTable))
+	return object
 }
 
 // DecodeEntry parses and verifies the object found at position. The payloads

@@ -25,6 +25,8 @@ type fetchRequest struct {
 	barrierEpoch uint64
 	// isBeyondFrontier means that nothing was known of the position at the time.
 	isBeyondFrontier bool
+	// isPrefixOnly limits the response to the bytes that identify a candidate.
+	isPrefixOnly bool
 }
 
 // fetchResult is the response to a GET.
@@ -32,10 +34,9 @@ type fetchResult struct {
 	fetchRequest
 	latency time.Duration
 	err     error
-	// If err is nil, the object had byteCount bytes and decoded to entry or decodeError.
-	byteCount   int
+	body    []byte
+	// The body of a whole object decoded to entry or decodeError.
 	entry       Entry
-	checksum    uint32
 	decodeError error
 }
 
@@ -97,7 +98,7 @@ func (p *protocol) followTail() {
 		pollAt = max(pollAt, p.confirmedAt+interval)
 	}
 	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) {
-		p.fetch(s)
+		p.fetch(s, false)
 		p.follower.lastPollAt = p.now
 		p.scheduleStep(p.now + min(interval, idlePollInterval/4))
 	}
@@ -107,7 +108,7 @@ func (p *protocol) followTail() {
 			return
 		}
 		if s.entry == nil && (s.fetches.count == 0 || s.fetches.inFlightCount == 0 && p.isDue(s.fetches.lastSentAt+interval)) {
-			p.fetch(s)
+			p.fetch(s, false)
 		}
 	}
 }
@@ -122,8 +123,8 @@ func (p *protocol) getTailSlot(offset uint64) *slot {
 }
 
 // fetch sends a GET. If the position may be vacant, it doubles as a barrier probe.
-func (p *protocol) fetch(s *slot) {
-	request := fetchRequest{position: s.position, sentAt: p.now, isBeyondFrontier: s.position > p.frontier}
+func (p *protocol) fetch(s *slot, isPrefixOnly bool) {
+	request := fetchRequest{position: s.position, sentAt: p.now, isBeyondFrontier: s.position > p.frontier, isPrefixOnly: isPrefixOnly}
 	if request.isBeyondFrontier {
 		request.barrierEpoch = p.sealEpoch()
 	} else {
@@ -160,7 +161,11 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 			s.wasVacant, s.vacantAt = true, result.sentAt
 		}
 	case result.err != nil:
-	case result.byteCount == 0:
+	case result.isPrefixOnly:
+		s.objectPrefix = result.body
+		p.markOccupied(s, announcementDelay)
+		p.matchFingerprint(s)
+	case len(result.body) == 0:
 		p.failure = fmt.Errorf("%w: %s is a tombstone", ErrTruncated, FormatKey(s.position))
 	case result.decodeError != nil:
 		p.markOccupied(s, 0)
@@ -168,11 +173,11 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 			p.failure = fmt.Errorf("log object %s is damaged: %w", FormatKey(s.position), result.decodeError)
 		}
 	default:
-		p.follower.meanEntryBytes += (result.byteCount - p.follower.meanEntryBytes) / 8
+		p.follower.meanEntryBytes += (len(result.body) - p.follower.meanEntryBytes) / 8
 		p.decide(s, result.entry)
 		if s.claims.count > 0 || s.isOpen && p.growth.isFast() {
 			// The winner may be dead or foreign, or may not know yet that it won.
-			p.announce(result.entry, result.checksum)
+			p.announce(result.entry, readChecksum(result.body))
 		}
 	}
 }

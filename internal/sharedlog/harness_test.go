@@ -30,6 +30,9 @@ type testCluster struct {
 	acknowledgedPosition uint64
 	// retiredSegmentCount segments refuse new pins.
 	retiredSegmentCount uint64
+	// paddingBytes incompressible bytes follow the ID in each record.
+	paddingBytes int
+	adjustConfig func(*Config)
 }
 
 type testRead struct {
@@ -77,11 +80,15 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 			pinnedSegments: map[uint64]bool{}, writeStartedAt: map[uint64]time.Duration{},
 		}
 		endpoint := c.network.Attach(process, uint64(index+1))
-		member.Log = New(Config{
+		config := Config{
 			Scheduler: process, Store: member.store, Pins: member, Transport: endpoint, Logger: slog.New(slog.DiscardHandler),
 			ClusterID: testClusterID, SegmentSize: 1024, MemberID: uint64(index + 1), Zone: fmt.Sprint(index % 3),
 			Tuning: c.tuning, Apply: member.apply,
-		})
+		}
+		if c.adjustConfig != nil {
+			c.adjustConfig(&config)
+		}
+		member.Log = New(config)
 		endpoint.Receive = member.Receive
 		process.Go(func() { member.runErr = member.Run(ctx) })
 		c.members = append(c.members, member)
@@ -93,6 +100,13 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 	for _, member := range c.members {
 		member.SetPeers(peers)
 	}
+}
+
+func (c *testCluster) resetMeasurements() {
+	for _, member := range c.members {
+		member.writeLatencies, member.readLatencies = nil, nil
+	}
+	c.bucket.RequestCounts = simstore.RequestCounts{}
 }
 
 // cutPeerLinks separates the first count members from every other member.
@@ -140,7 +154,11 @@ func (m *testMember) Release(segment uint64) {
 func (m *testMember) startWrite() {
 	m.lastWriteID++
 	m.writeStartedAt[m.lastWriteID] = m.process.Now()
-	_, err := m.Append(binary.BigEndian.AppendUint64(nil, m.lastWriteID))
+	record := binary.BigEndian.AppendUint64(nil, m.lastWriteID)
+	for range m.cluster.paddingBytes / 8 {
+		record = binary.BigEndian.AppendUint64(record, m.process.Uint64())
+	}
+	_, err := m.Append(record)
 	require.NoError(m.cluster.t, err)
 }
 

@@ -87,10 +87,7 @@ func measureLatency(b *testing.B, scenario latencyScenario, isSplit bool, seed u
 		c.startMembers(ctx, scenario.memberCount)
 		c.cutPeerLinks(scenario.cutCount)
 		c.runLoad(ctx, 5*time.Second, scenario.writeRate, scenario.readRate)
-		for _, member := range c.members {
-			member.writeLatencies, member.readLatencies = nil, nil
-		}
-		c.bucket.RequestCounts = simstore.RequestCounts{}
+		c.resetMeasurements()
 		c.simulation.AfterFunc(duration/2, func() {
 			for index := range scenario.killedCount {
 				c.members[3*index].process.Kill()

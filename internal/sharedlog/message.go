@@ -13,6 +13,8 @@ const (
 	kindProposal     = 2
 	kindClaimNotice  = 3
 	kindAnnouncement = 4
+	// Releases up to 0.1.1 ignore the kinds below.
+	kindCandidate = 5
 )
 
 // message is what members broadcast. Any message may be lost, delayed or duplicated.
@@ -75,6 +77,19 @@ func (m claimNotice) writeTo(w *codec.Writer) {
 
 func (m announcement) writeTo(w *codec.Writer) {
 	w.WriteUint(kindAnnouncement)
+	m.writeFields(w)
+}
+
+func (m candidate) writeTo(w *codec.Writer) {
+	w.WriteUint(kindCandidate)
+	announcement(m).writeFields(w)
+}
+
+func readAnnouncement(r *codec.Reader) announcement {
+	return announcement{r.ReadUint(), r.ReadInt(), r.ReadUint(), uint32(r.ReadUint()), readBatchIDs(r)}
+}
+
+func (m announcement) writeFields(w *codec.Writer) {
 	w.WriteUint(m.position)
 	w.WriteInt(m.timestamp)
 	w.WriteUint(m.claimantID)
@@ -103,7 +118,9 @@ func decodeMessage(data []byte) (message, error) {
 	case kindClaimNotice:
 		decoded = claimNotice{r.ReadUint(), readBatchIDs(r)}
 	case kindAnnouncement:
-		decoded = announcement{r.ReadUint(), r.ReadInt(), r.ReadUint(), uint32(r.ReadUint()), readBatchIDs(r)}
+		decoded = readAnnouncement(r)
+	case kindCandidate:
+		decoded = candidate(readAnnouncement(r))
 	default:
 		return nil, fmt.Errorf("peer message has unknown kind %d", kind)
 	}

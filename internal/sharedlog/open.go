@@ -88,7 +88,8 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 		}
 	}
 	waiting := p.intake.takeBatches(p.now)
-	if len(waiting) == 0 && !p.tuning.DisableBarrierTokens && p.barriers.needsToken(requestedEpoch) {
+	// A candidate needs a batch of this member's own.
+	if len(waiting) == 0 && (p.prefersFingerprints() || !p.tuning.DisableBarrierTokens && p.barriers.needsToken(requestedEpoch)) {
 		waiting = append(waiting, p.intake.createEmptyBatch(p.now))
 	}
 	for _, open := range waiting {

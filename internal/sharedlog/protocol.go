@@ -26,7 +26,7 @@ var ErrTruncated = errors.New("the log has been truncated past this member's pos
 
 // effects is the work that the protocol hands to its caller.
 type effects struct {
-	claims           []Entry
+	claims           []claimRequest
 	fetches          []fetchRequest
 	broadcasts       []message
 	acquiredSegments []uint64

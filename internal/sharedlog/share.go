@@ -58,6 +58,11 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		}
 	case announcement:
 		p.handleAnnouncement(m)
+	case candidate:
+		if s := p.getSlot(m.position); s != nil && len(m.batchIDs) > 0 {
+			s.candidates = append(s.candidates, m)
+			p.matchFingerprint(s)
+		}
 	}
 }
 
@@ -102,13 +107,17 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 }
 
 func (p *protocol) announce(entry Entry, checksum uint32) {
-	p.broadcast(announcement{
+	p.broadcast(describeEntry(entry, checksum))
+}
+
+func describeEntry(entry Entry, checksum uint32) announcement {
+	return announcement{
 		position:   entry.Position,
 		timestamp:  entry.Timestamp,
 		claimantID: entry.ClaimantID,
 		checksum:   checksum,
 		batchIDs:   listBatchIDs(entry.Batches),
-	})
+	}
 }
 
 func (p *protocol) handleAnnouncement(m announcement) {

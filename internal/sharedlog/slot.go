@@ -43,6 +43,11 @@ type slot struct {
 	claimedBatchIDs [][]BatchID
 	lastClaimAt     time.Duration
 	claimedBytes    int
+	candidates      []candidate
+	// firstClaimTimestamp is the entry timestamp of this member's first claim.
+	firstClaimTimestamp int64
+	// objectPrefix is the start of the stored object, if a GET has read only that.
+	objectPrefix []byte
 
 	// passedAt is when a higher position was first known to be in use, if isPassed.
 	isPassed bool

@@ -36,6 +36,8 @@ var bugs = []bug{
 		{"sharedlog/share.go", "if !isComplete {", "if !isComplete && false {"},
 		{"sharedlog/share.go", "== m.checksum {", "== m.checksum || !isComplete {"},
 	}},
+	{"any-candidate-matches", "promise [12]", []substitution{{"sharedlog/candidate.go",
+		"bytes.HasPrefix(s.objectPrefix, fingerprint)", "bytes.HasPrefix(s.objectPrefix, fingerprint[:0])"}}},
 	{"heartbeat-serves-as-barrier", "promise [35]", []substitution{{"sharedlog/share.go",
 		"sender.canClaim = m.canClaim", "sender.canClaim = m.canClaim\n\tp.barriers.addProof(p.sealEpoch(), m.committed)"}}},
 	{"peer-batch-serves-as-token", "promise [35]", []substitution{{"sharedlog/protocol.go",
@@ -65,7 +67,7 @@ var bugs = []bug{
 	{"delete-pinned-segment", falseLog, []substitution{{"retention/collector.go",
 		"if len(pins) == 0 {", "if len(pins) >= 0 {"}}},
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"sharedlog/fetch.go",
-		"case result.byteCount == 0:", "case result.byteCount == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
+		"case len(result.body) == 0:", "case len(result.body) == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
 	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"recovery/collection.go",
 		"floor := c.findAgreedCheckpoint(c.reconciled).Position", "floor := c.machine.Position()"}}},
 	{"checkpoint-without-flush", "promise 1|progress", []substitution{

@@ -58,6 +58,12 @@ func (c *Client) GetRange(ctx context.Context, key string, offset int64, buffer 
 	return nil
 }
 
+// GetPrefix implements objectstore.Store.
+func (c *Client) GetPrefix(ctx context.Context, key string, maxBytes int) ([]byte, error) {
+	body, err := c.getSharedBody(ctx, key)
+	return bytes.Clone(body[:min(len(body), maxBytes)]), err
+}
+
 // Put implements objectstore.Store.
 func (c *Client) Put(ctx context.Context, key string, body []byte) error {
 	return c.writeObject(ctx, OperationPut, key, body)
