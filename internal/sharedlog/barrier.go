@@ -8,6 +8,8 @@ import (
 const (
 	// probeBudgetFactor is the cluster's rate of probes relative to the PUT budget.
 	probeBudgetFactor = 3.2
+	// probeBudgetShare leaves the rest of that rate to fetches of entries and to polls.
+	probeBudgetShare = 0.9
 	// minProbeShareDivisor keeps a member of a small cluster from spending CPU on probes that no longer help.
 	minProbeShareDivisor = 5
 	// probeHedgeCount probes are sent at once while the budget allows it.
@@ -90,15 +92,20 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 		// While positions keep opening, the next one carries a token for free.
 		probeAt = min(probeAt, p.opener.lastOpenAt+min(p.computeInterval(), initialLatency/4)+maxGatherDelay)
 	}
-	spacing := time.Duration(float64(max(len(p.group.peers)+1, minProbeShareDivisor)) * p.health.slowdown / (probeBudgetFactor * float64(p.tuning.PutBudget)) * float64(time.Second))
 	s := p.getTailSlot(1)
 	if s == nil || !p.isDue(max(probeAt, b.pacedUntil)) {
 		return
 	}
-	// The budget accumulates up to one hedged round.
-	b.pacedUntil = max(b.pacedUntil, p.now-(probeHedgeCount-1)*spacing)
-	for ; b.pacedUntil <= p.now; b.pacedUntil += max(spacing, 1) {
+	for b.pacedUntil <= p.now {
 		p.fetch(s, p.prefersFingerprints())
+		p.chargeProbeBudget()
 	}
 	p.scheduleStep(p.now + p.health.getLatency.getHedgeDelay())
+}
+
+// chargeProbeBudget accounts for one GET. The budget accumulates up to one hedged round.
+func (p *protocol) chargeProbeBudget() {
+	clusterRate := probeBudgetShare * probeBudgetFactor * float64(p.tuning.PutBudget) / p.health.slowdown
+	spacing := max(time.Duration(float64(max(len(p.group.peers)+1, minProbeShareDivisor))/clusterRate*float64(time.Second)), 1)
+	p.barriers.pacedUntil = max(p.barriers.pacedUntil, p.now-(probeHedgeCount-1)*spacing) + spacing
 }

@@ -1,6 +1,7 @@
 package sharedlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -56,18 +57,21 @@ func (b Batch) DecodeRecords() ([][]byte, error) {
 	return records, nil
 }
 
+// payloadEncoder reuses its buffers, so that it allocates only the payload.
+type payloadEncoder struct {
+	list       codec.Writer
+	compressed []byte
+}
+
 // encodePayload is the inverse of DecodeRecords.
-func encodePayload(records [][]byte) []byte {
+func (e *payloadEncoder) encodePayload(records [][]byte) []byte {
 	if len(records) == 0 {
 		return nil
 	}
-	byteCount := binary.MaxVarintLen32
-	for _, record := range records {
-		byteCount += binary.MaxVarintLen32 + len(record)
-	}
-	list := make(codec.Writer, 0, byteCount)
-	codec.WriteList(&list, records, (*codec.Writer).WriteBytes)
-	return compressor.EncodeAll(list, make([]byte, 0, byteCount*2/3))
+	e.list = e.list[:0]
+	codec.WriteList(&e.list, records, (*codec.Writer).WriteBytes)
+	e.compressed = compressor.EncodeAll(e.list, e.compressed[:0])
+	return bytes.Clone(e.compressed)
 }
 
 func writeBatchID(w *codec.Writer, id BatchID) {

@@ -15,8 +15,6 @@ const (
 	maxRacerCount = 5
 	// maxUploadRate bounds the bytes per second that all racers send together.
 	maxUploadRate = 64 << 20
-	// maxDownloadRate does the same for the early fetches of all members.
-	maxDownloadRate = 128 << 20
 	// defaultFastGrowthRate is the default of Tuning.FastGrowthRate.
 	defaultFastGrowthRate = 10 << 20
 	// fastRacerCount applies from that rate. Loaded links make batches late, and
@@ -53,15 +51,11 @@ func (p *protocol) countRacers() int {
 	return min(p.agreeOnRacerCount(), max(int(maxUploadRate/(p.growth.bytesPerSecond+1)), minRacerCount))
 }
 
-// countEarlyFetchers returns how many members fetch a position while its claims
-// are in flight. The store may show an entry well before it answers the winner.
-// A member that probes for reads has spent its share of GET requests on that.
-func (p *protocol) countEarlyFetchers() int {
-	if !p.growth.isFast() || p.now < p.barriers.pacedUntil+p.computeInterval() {
-		return 0
-	}
-	// Positions open at PutBudget divided by the racer count.
-	return int(min(probeBudgetFactor*float64(p.agreeOnRacerCount()), maxDownloadRate/p.growth.bytesPerSecond))
+// canFetchEarly reports whether this member reads a position's fingerprint while
+// its claims are in flight, with budget that probes have left unused. The store
+// may show an entry well before it answers the winner.
+func (p *protocol) canFetchEarly() bool {
+	return p.growth.isFast() && p.now >= p.barriers.pacedUntil+maxGatherDelay && p.prefersFingerprints()
 }
 
 // computeInterval returns the time between positions that spends the group's

@@ -42,9 +42,18 @@ func (p *protocol) prefersFingerprints() bool {
 	return p.growth.hasLargeEntries() && p.contention.countForeignClaimants(p.now) == 0
 }
 
+// handleObjectPrefix has the whole object fetched unless a candidate matches in time.
+func (p *protocol) handleObjectPrefix(s *slot, prefix []byte) {
+	if s.isUnidentified() {
+		s.hasObjectPrefix, s.objectPrefix = true, prefix
+		s.isOccupied, s.fetchAt = true, p.now+announcementDelay
+		p.matchFingerprint(s)
+	}
+}
+
 // matchFingerprint announces the candidate that occupies s, once both it and the fingerprint are known.
 func (p *protocol) matchFingerprint(s *slot) {
-	if s.objectPrefix == nil || s.announcement != nil || s.entry != nil {
+	if !s.hasObjectPrefix || s.announcement != nil || s.entry != nil {
 		return
 	}
 	for _, c := range s.candidates {

@@ -1,11 +1,14 @@
 package sharedlog
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
@@ -48,7 +51,27 @@ func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
 }
 
 func TestProbesDoNotDownloadLargeEntries(t *testing.T) {
-	figures := map[string]float64{}
-	measureCongestion(t, congestionScenario{scale: 1, delayUnit: 500 * time.Microsecond}, true, 1, figures)
-	require.Less(t, figures["store-out-MB/s"], figures["log-MB/s"])
+	c := newTestCluster(t, 1)
+	c.tuning.FastGrowthRate, c.bucket.SplitLatency = 1, true
+	var wholeObjectCount int
+	c.adjustConfig = func(config *Config) { config.Store = downloadCounter{config.Store, &wholeObjectCount} }
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 7)
+		c.runLoad(ctx, foreignClaimantTimeout+time.Second, 100, 100)
+		wholeObjectCount = 0
+		c.runLoad(ctx, 2*time.Second, 100, 100)
+		require.Less(t, wholeObjectCount, 10)
+		c.sleep(ctx, time.Second)
+	})
+	requireAllCompleted(t, c.members)
+}
+
+type downloadCounter struct {
+	objectstore.Store
+	count *int
+}
+
+func (d downloadCounter) Get(ctx context.Context, key string) ([]byte, error) {
+	*d.count++
+	return d.Store.Get(ctx, key)
 }

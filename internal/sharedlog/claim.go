@@ -37,7 +37,11 @@ func (p *protocol) resolvePositions() {
 			p.claimIfDue(s)
 		}
 		if position <= fetchLimit && p.isDue(p.computeFetchTime(s)) {
-			p.fetch(s, !s.isOccupied && len(s.candidates) > 0 && p.prefersFingerprints())
+			isPrefixOnly := s.isUnidentified() && len(s.candidates) > 0 && p.prefersFingerprints()
+			p.fetch(s, isPrefixOnly)
+			if isPrefixOnly {
+				p.chargeProbeBudget()
+			}
 		}
 		if isFailing {
 			// One position is enough to notice the end of an outage.

@@ -67,7 +67,7 @@ func (p *protocol) computeFetchTime(s *slot) time.Duration {
 			hedgeDelay *= 4
 		}
 		return s.fetches.lastSentAt + computeBackoff(hedgeDelay, s.fetches.count)
-	case s.isOpen && s.fetches.count == 0 && len(s.claimedBatchIDs) > 0 && s.rank >= len(p.members)-p.countEarlyFetchers():
+	case s.isOpen && s.fetches.count == 0 && len(s.candidates) > 0 && p.canFetchEarly():
 		return s.openedAt + maxGatherDelay
 	case s.isOpen:
 		// The winner's announcement is overdue.
@@ -162,9 +162,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		}
 	case result.err != nil:
 	case result.isPrefixOnly:
-		s.objectPrefix = result.body
-		p.markOccupied(s, announcementDelay)
-		p.matchFingerprint(s)
+		p.handleObjectPrefix(s, result.body)
 	case len(result.body) == 0:
 		p.failure = fmt.Errorf("%w: %s is a tombstone", ErrTruncated, FormatKey(s.position))
 	case result.decodeError != nil:

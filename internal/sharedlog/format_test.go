@@ -13,12 +13,13 @@ import (
 var (
 	sampleRecords = [][]byte{[]byte("first"), nil, []byte("third")}
 	sampleEntry   = Entry{Position: 5, Timestamp: 1000, ClaimantID: 3, Batches: []Batch{
-		{ID: BatchID{Incarnation: 9, Sequence: 300}, ExpiresAt: 31000, Payload: encodePayload(sampleRecords)},
+		{ID: BatchID{Incarnation: 9, Sequence: 300}, ExpiresAt: 31000, Payload: new(payloadEncoder).encodePayload(sampleRecords)},
 		{ID: BatchID{Incarnation: 8, Sequence: 1}, ExpiresAt: 31000},
 	}}
 	sampleMessages = []message{
 		heartbeat{committed: 4, canClaim: true, slowdownPercent: 125, idealRacerCount: 5, heardIDs: []uint64{1, 2}},
 		proposal{target: 5, batches: sampleEntry.Batches},
+		candidate{position: 5, timestamp: 1000, claimantID: 3, checksum: 77, batchIDs: listBatchIDs(sampleEntry.Batches)},
 		claimNotice{position: 5, batchIDs: listBatchIDs(sampleEntry.Batches)},
 		announcement{position: 5, timestamp: 1000, claimantID: 3, checksum: 77, batchIDs: listBatchIDs(sampleEntry.Batches)},
 	}
@@ -87,7 +88,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		require.Equal(t, entry, again)
 		for _, batch := range entry.Batches {
 			if records, err := batch.DecodeRecords(); err == nil {
-				recordsAgain, err := Batch{Payload: encodePayload(records)}.DecodeRecords()
+				recordsAgain, err := Batch{Payload: new(payloadEncoder).encodePayload(records)}.DecodeRecords()
 				require.NoError(t, err)
 				require.Equal(t, records, recordsAgain)
 			}

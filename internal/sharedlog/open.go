@@ -109,7 +109,7 @@ func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
 	batch.Batch = Batch{
 		ID:        BatchID{Incarnation: p.incarnation, Sequence: open.sequence},
 		ExpiresAt: max(p.logTime, p.storeTime) + (batchLifetime - (p.now - open.createdAt)).Milliseconds(),
-		Payload:   encodePayload(open.records),
+		Payload:   p.payloadEncoder.encodePayload(open.records),
 	}
 	p.addToPool(batch)
 	return batch

@@ -85,6 +85,7 @@ type protocol struct {
 	members         []*peerState
 	nextHeartbeatAt time.Duration
 	assemblyBuffer  []byte
+	payloadEncoder  payloadEncoder
 
 	counters Counters
 	effects  effects

@@ -46,8 +46,9 @@ type slot struct {
 	candidates      []candidate
 	// firstClaimTimestamp is the entry timestamp of this member's first claim.
 	firstClaimTimestamp int64
-	// objectPrefix is the start of the stored object, if a GET has read only that.
-	objectPrefix []byte
+	// objectPrefix is the start of the stored object, if hasObjectPrefix.
+	hasObjectPrefix bool
+	objectPrefix    []byte
 
 	// passedAt is when a higher position was first known to be in use, if isPassed.
 	isPassed bool
@@ -58,6 +59,11 @@ type slot struct {
 	wasVacant          bool
 	vacantAt           time.Duration
 	decodeFailureCount int
+}
+
+// isUnidentified reports whether nothing shows yet which claim won an undecided position.
+func (s *slot) isUnidentified() bool {
+	return s.announcement == nil && !s.hasObjectPrefix
 }
 
 // willCommit reports whether the batch commits here if the group wins the position.
