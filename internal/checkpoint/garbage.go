@@ -32,7 +32,7 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 			return err
 		}
 		if !checkpoint.IsDamaged && !slices.Contains(listedIDs, checkpoint.ID) {
-			if err := r.writeManifest(ctx, r.store.Put, formatVerifiedKey(checkpoint.ID), manifest); err != nil {
+			if err := r.writeManifest(ctx, r.putObject, formatVerifiedKey(checkpoint.ID), manifest); err != nil {
 				return err
 			}
 		}

@@ -99,8 +99,13 @@ func (r *Repository) readManifestCopy(ctx context.Context, key string, id uint64
 	return manifest, err
 }
 
-// objectWriter is retry.Store.Put or Repository.createObject.
-type objectWriter func(ctx context.Context, key string, body []byte) error
+// objectWriter is Repository.putObject or Repository.createObject. Unless it returns
+// isBodyReusable, a request that was cancelled or refused may still read body.
+type objectWriter func(ctx context.Context, key string, body []byte) (isBodyReusable bool, err error)
+
+func (r *Repository) putObject(ctx context.Context, key string, body []byte) (bool, error) {
+	return false, r.store.Put(ctx, key, body)
+}
 
 // writeManifest stores manifest at key and reads it back.
 func (r *Repository) writeManifest(ctx context.Context, writeObject objectWriter, key string, manifest Manifest) error {
@@ -108,7 +113,7 @@ func (r *Repository) writeManifest(ctx context.Context, writeObject objectWriter
 	if err != nil {
 		return err
 	}
-	if err := writeObject(ctx, key, object); err != nil {
+	if _, err := writeObject(ctx, key, object); err != nil {
 		return err
 	}
 	if _, err = r.readManifestCopy(ctx, key, manifest.ID); err != nil && ctx.Err() == nil {

@@ -83,9 +83,10 @@ func (p *progressRecord) saveChanges(ctx context.Context, repository *Repository
 }
 
 // createObject stores body at key, and fails if key has other content.
-func (r *Repository) createObject(ctx context.Context, key string, body []byte) error {
-	var isOccupied bool
-	err := r.store.Do(ctx, key, func(ctx context.Context) error {
+func (r *Repository) createObject(ctx context.Context, key string, body []byte) (isBodyReusable bool, err error) {
+	isOccupied, attemptCount := false, 0
+	err = r.store.Do(ctx, key, func(ctx context.Context) error {
+		attemptCount++
 		err := r.store.Store.Create(ctx, key, body)
 		if isOccupied = errors.Is(err, objectstore.ErrExists); isOccupied {
 			return nil
@@ -93,13 +94,13 @@ func (r *Repository) createObject(ctx context.Context, key string, body []byte) 
 		return err
 	})
 	if err != nil || !isOccupied {
-		return err
+		return err == nil && attemptCount == 1, err
 	}
 	existing, err := r.store.Get(ctx, key)
 	if err == nil && !slices.Equal(existing, body) {
-		return fmt.Errorf("%s has other content from before a restart", key)
+		err = fmt.Errorf("%s has other content from before a restart", key)
 	}
-	return err
+	return false, err
 }
 
 // isChunkStored reports whether an interrupted upload of file got past chunk index.

@@ -17,7 +17,7 @@ func UploadSeed(ctx context.Context, config Config) (Manifest, error) {
 	config.Policy = config.applyDefaults()
 	transfer := &upload{
 		config: &config, limiter: &rateLimiter{scheduler: config.Scheduler, bytesPerSecond: math.MaxInt64}, progress: newProgressRecord(),
-		writeObject: config.Repository.store.Put, // A failed attempt may have left objects.
+		writeObject: config.Repository.putObject, // A failed attempt may have left objects.
 	}
 	manifest, err := transfer.run(ctx, catalog.Checkpoint{ID: SeedID})
 	if err != nil {

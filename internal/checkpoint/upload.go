@@ -170,8 +170,7 @@ func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64
 		if err := u.limiter.waitFor(ctx, int64(len(chunk))); err != nil {
 			return err
 		}
-		// A cancelled request may still read its body, so it gets a copy.
-		if err := u.writeObject(ctx, file.formatChunkKey(index), slices.Clone(chunk)); err != nil {
+		if err := u.writeChunk(ctx, file.formatChunkKey(index), chunk); err != nil {
 			return err
 		}
 		u.uploadedBytes.Add(int64(len(chunk)))
@@ -182,6 +181,18 @@ func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64
 		return nil
 	})
 	return file, err
+}
+
+// writeChunk stores a copy of chunk, because a request may outlive the call.
+func (u *upload) writeChunk(ctx context.Context, key string, chunk []byte) error {
+	buffers := &u.config.Repository.buffers
+	body := buffers.Get().(*[]byte)
+	*body = append((*body)[:0], chunk...)
+	isBodyReusable, err := u.writeObject(ctx, key, *body)
+	if isBodyReusable {
+		buffers.Put(body)
+	}
+	return err
 }
 
 // isReusable reports whether storedFiles has the same content under the same
