@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 )
+
+var rangeBufferPool = sync.Pool{New: func() any { return new(state.RangeBuffer) }}
 
 // registerAsyncMethods replaces the gRPC handlers of the frequent calls with ones that need no goroutine.
 func (s *Server) registerAsyncMethods() {
@@ -100,20 +103,13 @@ func (r *asyncRead) isSingleKey() bool {
 	return r.txnRequest == nil && len(r.rangeRequest.RangeEnd) == 0
 }
 
-// prefetchValue moves the disk read into the wait for the barrier, and out of
-// the burst that follows it. It does so only if that delays no other request.
 func (r *asyncRead) prefetchValue() {
 	request := r.rangeRequest
-	if !r.isSingleKey() || r.delaysOtherCalls() || request.KeysOnly || request.CountOnly || request.Revision > 0 {
-		return
-	}
-	// Without a bound, cold reads would occupy every processor and delay writes.
-	defer r.server.prefetchCount.Add(-1)
-	if r.server.prefetchCount.Add(1) > int64(maxInitialWorkerCount) {
+	if !r.isSingleKey() || request.KeysOnly || request.CountOnly || request.Revision > 0 {
 		return
 	}
 	if _, err := r.server.authorizeLocally(r.Context, (*auth.State).CheckAuthenticated); err == nil {
-		r.server.state.Store().PrefetchValue(request.Key)
+		r.server.prefetches.offerKey(request.Key)
 	}
 }
 
@@ -136,7 +132,12 @@ func (r *asyncRead) resume(_ []state.Result, err error) {
 // take long or wait for memory.
 func (r *asyncRead) answer(identity auth.Identity) {
 	if r.isSingleKey() {
-		result, err := r.server.state.Range(identity, r.rangeRequest, smallResponseBytes)
+		var buffer *state.RangeBuffer
+		if r.transport != nil { // It encodes the response before finish returns.
+			buffer = rangeBufferPool.Get().(*state.RangeBuffer)
+			defer rangeBufferPool.Put(buffer)
+		}
+		result, err := r.server.state.RangeInto(buffer, identity, r.rangeRequest, smallResponseBytes)
 		if !errors.Is(err, state.ErrResponseTooLarge) {
 			r.finish(result, err)
 			return

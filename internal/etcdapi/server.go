@@ -81,10 +81,10 @@ type Server struct {
 	tokens    *tokenCache
 	waiting   waitingCalls
 
-	admission     *admission
-	prefetchCount atomic.Int64
-	httpCalls     sync.WaitGroup
-	tasks         sync.WaitGroup
+	admission  *admission
+	prefetches prefetchQueue
+	httpCalls  sync.WaitGroup
+	tasks      sync.WaitGroup
 
 	// drainCtx ends when Stop begins, and abortCtx when Stop stops waiting.
 	drainCtx, abortCtx context.Context
@@ -99,7 +99,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID,
 		health: health.NewServer(), responses: newResponseBudget(), admission: newAdmission(l.config.MaxInflightRequests),
-		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second},
+		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second}, prefetches: make(prefetchQueue, prefetchQueueLength),
 	}
 	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {
 		return nil, errors.New("--listen-client-urls has an address beyond loopback, but clients are not authenticated: " +
@@ -123,6 +123,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	endLeadership := s.renewLeaderContext()
 	s.tasks.Go(func() { s.monitorStore(endLeadership) })
 	s.tasks.Go(func() { s.tokens.runEviction(s.drainCtx) })
+	s.tasks.Go(func() { s.prefetches.runLoads(s.drainCtx, s.state.Store().PrefetchValue) })
 	s.tasks.Go(func() { probe.run(s.drainCtx, s.observeDelays) })
 	if err := s.grpc.Start(l.clients.NewGRPCListener()); err != nil {
 		s.drain()
