@@ -147,6 +147,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		p.barriers.addProof(result.barrierEpoch, result.position-1)
 		p.confirmedAt = p.now
 	}
+	if isVacant || result.err == nil && result.isPrefixOnly {
+		p.health.roundTrip.observe(min(result.latency, 2*p.health.getLatency.getHedgeDelay()))
+	}
 	if result.isBeyondFrontier {
 		p.adaptReadAhead(result, isVacant)
 	}

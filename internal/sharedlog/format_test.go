@@ -20,6 +20,7 @@ var (
 		heartbeat{committed: 4, canClaim: true, slowdownPercent: 125, idealRacerCount: 5, heardIDs: []uint64{1, 2}},
 		proposal{target: 5, batches: sampleEntry.Batches},
 		candidate{position: 5, timestamp: 1000, claimantID: 3, checksum: 77, batchIDs: listBatchIDs(sampleEntry.Batches)},
+		roundTripReport{mean: 50_000_000},
 		claimNotice{position: 5, batchIDs: listBatchIDs(sampleEntry.Batches)},
 		announcement{position: 5, timestamp: 1000, claimantID: 3, checksum: 77, batchIDs: listBatchIDs(sampleEntry.Batches)},
 	}

@@ -28,6 +28,8 @@ type peerState struct {
 	idealRacerCount int
 	// proposedThrough is the highest target of the peer's proposals.
 	proposedThrough uint64
+	// roundTrip is from the last roundTripReport.
+	roundTrip, roundTripExpiresAt time.Duration
 }
 
 func (s *peerState) isHeard(now time.Duration) bool {

@@ -65,6 +65,7 @@ func estimateTransferTime(byteCount int) time.Duration {
 // storeHealth summarises how the store has been answering this member.
 type storeHealth struct {
 	putLatency, getLatency latencyEstimator
+	roundTrip              roundTripMeter
 	// slowdown stretches all pacing intervals after a 503. It is at least 1.
 	slowdown float64
 	// unansweredCount requests were sent since the last answer, the first at unansweredSince.

@@ -2,6 +2,7 @@ package sharedlog
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/nilvane/tailrace/internal/codec"
 )
@@ -14,7 +15,8 @@ const (
 	kindClaimNotice  = 3
 	kindAnnouncement = 4
 	// Releases up to 0.1.1 ignore the kinds below.
-	kindCandidate = 5
+	kindCandidate       = 5
+	kindRoundTripReport = 6
 )
 
 // message is what members broadcast. Any message may be lost, delayed or duplicated.
@@ -52,6 +54,16 @@ type announcement struct {
 	claimantID uint64
 	checksum   uint32
 	batchIDs   []BatchID
+}
+
+// roundTripReport is the state of the sender's roundTripMeter.
+type roundTripReport struct {
+	mean time.Duration
+}
+
+func (m roundTripReport) writeTo(w *codec.Writer) {
+	w.WriteUint(kindRoundTripReport)
+	w.WriteInt(int64(m.mean))
 }
 
 func (m heartbeat) writeTo(w *codec.Writer) {
@@ -121,6 +133,8 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = readAnnouncement(r)
 	case kindCandidate:
 		decoded = candidate(readAnnouncement(r))
+	case kindRoundTripReport:
+		decoded = roundTripReport{time.Duration(r.ReadInt())}
 	default:
 		return nil, fmt.Errorf("peer message has unknown kind %d", kind)
 	}

@@ -84,6 +84,7 @@ type protocol struct {
 	// members is the group as of this step.
 	members         []*peerState
 	nextHeartbeatAt time.Duration
+	isStraggler     bool
 	assemblyBuffer  []byte
 	payloadEncoder  payloadEncoder
 

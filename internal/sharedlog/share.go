@@ -20,7 +20,10 @@ func (p *protocol) updateGroup() {
 	for _, peer := range p.members[1:] {
 		peer.canClaim = peer.canClaim && p.now-peer.heardAt < racerTimeout
 	}
-	canClaim := !p.health.isFailing(p.now) && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
+	if p.now >= p.nextHeartbeatAt {
+		p.updateStragglerStatus()
+	}
+	canClaim := !p.isStraggler && !p.health.isFailing(p.now) && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
 	if canClaim != p.group.self.canClaim || p.isDue(p.nextHeartbeatAt) {
 		p.group.self.canClaim, p.group.self.idealRacerCount = canClaim, p.computeIdealRacerCount()
 		p.broadcast(heartbeat{
@@ -48,6 +51,8 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 	switch m := received.(type) {
 	case heartbeat:
 		p.handleHeartbeat(sender, m)
+	case roundTripReport:
+		sender.roundTrip, sender.roundTripExpiresAt = m.mean, p.now+silenceTimeout
 	case proposal:
 		p.handleProposal(sender, m)
 	case claimNotice:
