@@ -17,6 +17,9 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 			l.config.Transport.Send(peer.ID, data)
 		}
 	}
+	for _, u := range effects.unicasts {
+		l.config.Transport.Send(u.receiverID, encodeMessage(u.message))
+	}
 	if l.config.Prefetch != nil {
 		for _, batch := range effects.prefetches {
 			l.config.Prefetch(batch)

@@ -21,6 +21,8 @@ var (
 		proposal{target: 5, batches: sampleEntry.Batches},
 		candidate{position: 5, timestamp: 1000, claimantID: 3, checksum: 77, batchIDs: listBatchIDs(sampleEntry.Batches)},
 		roundTripReport{mean: 50_000_000},
+		entryRequest{positions: []uint64{5, 7}},
+		entryResponse{position: 5, object: encodeEntry(sampleEntry, testClusterID)},
 		claimNotice{position: 5, batchIDs: listBatchIDs(sampleEntry.Batches)},
 		announcement{position: 5, timestamp: 1000, claimantID: 3, checksum: 77, batchIDs: listBatchIDs(sampleEntry.Batches)},
 	}

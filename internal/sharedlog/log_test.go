@@ -268,3 +268,29 @@ func TestRacersAreInDifferentZonesAndCanClaim(t *testing.T) {
 		require.False(t, ordered[6].canClaim)
 	}
 }
+
+func TestMemberWithoutStoreFollowsForeignEntriesThroughPeer(t *testing.T) {
+	for _, outage := range []simstore.Outage{simstore.OutageRefuse, simstore.OutageDropRequests, simstore.OutageDropResponses} {
+		c := newTestCluster(t, 10)
+		c.run(func(ctx context.Context) {
+			c.startMembers(ctx, 7)
+			for _, sender := range c.members {
+				for _, receiver := range c.members {
+					if sender.config.Zone != receiver.config.Zone {
+						c.network.CutLink(sender.config.MemberID, receiver.config.MemberID)
+					}
+				}
+			}
+			c.runLoad(ctx, 3*time.Second, 30, 30)
+			c.members[0].store.Outage, c.members[1].store.Outage = outage, outage
+			c.runLoad(ctx, 7*time.Second, 30, 30)
+			c.members[0].store.Outage, c.members[1].store.Outage = simstore.OutageNone, simstore.OutageNone
+			c.sleep(ctx, 3*time.Second)
+		})
+		requireAllCompleted(t, c.members)
+		for _, member := range c.members[:2] {
+			require.Less(t, computePercentile(member.writeLatencies, 100), 2000.0)
+			require.Less(t, computePercentile(member.readLatencies, 100), 2000.0)
+		}
+	}
+}

@@ -17,9 +17,11 @@ const (
 	// Releases up to 0.1.1 ignore the kinds below.
 	kindCandidate       = 5
 	kindRoundTripReport = 6
+	kindEntryRequest    = 7
+	kindEntryResponse   = 8
 )
 
-// message is what members broadcast. Any message may be lost, delayed or duplicated.
+// message is what members send each other. Any message may be lost, delayed or duplicated.
 type message interface {
 	writeTo(w *codec.Writer)
 }
@@ -59,6 +61,28 @@ type announcement struct {
 // roundTripReport is the state of the sender's roundTripMeter.
 type roundTripReport struct {
 	mean time.Duration
+}
+
+// entryRequest asks one peer for entries that it has committed.
+type entryRequest struct {
+	positions []uint64
+}
+
+// entryResponse holds the object of a position that the sender has committed.
+type entryResponse struct {
+	position uint64
+	object   []byte
+}
+
+func (m entryRequest) writeTo(w *codec.Writer) {
+	w.WriteUint(kindEntryRequest)
+	codec.WriteList(w, m.positions, (*codec.Writer).WriteUint)
+}
+
+func (m entryResponse) writeTo(w *codec.Writer) {
+	w.WriteUint(kindEntryResponse)
+	w.WriteUint(m.position)
+	w.WriteBytes(m.object)
 }
 
 func (m roundTripReport) writeTo(w *codec.Writer) {
@@ -135,6 +159,10 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = candidate(readAnnouncement(r))
 	case kindRoundTripReport:
 		decoded = roundTripReport{time.Duration(r.ReadInt())}
+	case kindEntryRequest:
+		decoded = entryRequest{codec.ReadList(r, r.ReadUint)}
+	case kindEntryResponse:
+		decoded = entryResponse{r.ReadUint(), r.ReadBytes()}
 	default:
 		return nil, fmt.Errorf("peer message has unknown kind %d", kind)
 	}

@@ -29,12 +29,18 @@ type effects struct {
 	claims           []claimRequest
 	fetches          []fetchRequest
 	broadcasts       []message
+	unicasts         []unicast
 	acquiredSegments []uint64
 	releasedSegments []uint64
 	prefetches       []Batch
 	delivery         Delivery
 	// wakeAt is when step must run again, if no input comes first.
 	wakeAt time.Duration
+}
+
+type unicast struct {
+	receiverID uint64
+	message    message
 }
 
 // environment is what the protocol may know of the outside when it runs.
@@ -80,6 +86,7 @@ type protocol struct {
 	opener     opener
 	follower   follower
 	barriers   barriers
+	relay      relay
 
 	// members is the group as of this step.
 	members         []*peerState
@@ -118,6 +125,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		follower:        follower{lastPollAt: distantPast},
 		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
 		growth:          growthMeter{measuredAt: distantPast, fastRate: cmp.Or(tuning.FastGrowthRate, defaultFastGrowthRate)},
+		relay:           relay{lastRequestAt: distantPast},
 		nextHeartbeatAt: distantPast,
 	}
 	p.members = p.group.listMembers(nil, 0)
@@ -240,6 +248,7 @@ func (p *protocol) commitPrefix() {
 		p.committed = s.position
 		p.logTime = max(p.logTime, s.entry.Timestamp)
 		p.growth.byteCount += estimateEncodedBytes(s.entry.Batches)
+		p.relay.addEntry(*s.entry)
 		p.effects.delivery.Entries = append(p.effects.delivery.Entries, *s.entry)
 	}
 	p.occupiedThrough = p.skipOccupied(max(p.occupiedThrough, p.committed))

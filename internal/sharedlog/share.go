@@ -63,6 +63,10 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		}
 	case announcement:
 		p.handleAnnouncement(m)
+	case entryRequest:
+		p.handleEntryRequest(senderID, m)
+	case entryResponse:
+		p.handleEntryResponse(m)
 	case candidate:
 		if s := p.getSlot(m.position); s != nil && len(m.batchIDs) > 0 {
 			s.candidates = append(s.candidates, m)
@@ -77,6 +81,9 @@ func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
 	sender.slowdown = min(float64(m.slowdownPercent)/100, maxSlowdown)
 	sender.idealRacerCount = int(min(max(m.idealRacerCount, 1), claimWindow))
 	p.occupiedThrough = max(p.occupiedThrough, m.committed)
+	if sender.hearsUs {
+		p.requestEntries(sender.ID, m.committed)
+	}
 }
 
 // getAnnouncementDelay returns how long to wait for the announcement of a
