@@ -14,12 +14,12 @@ const (
 	minRacerCount = 2
 	maxRacerCount = 5
 	// maxUploadRate bounds the bytes per second that all racers send together.
-	maxUploadRate = 64 << 20
+	maxUploadRate = 96 << 20
 	// defaultFastGrowthRate is the default of Tuning.FastGrowthRate.
 	defaultFastGrowthRate = 10 << 20
 	// fastRacerCount applies from that rate. Loaded links make batches late, and
 	// a late batch costs less if the next position follows sooner.
-	fastRacerCount = 3
+	fastRacerCount = 4
 	growthInterval = 250 * time.Millisecond
 )
 

@@ -14,6 +14,8 @@ const (
 	maxGatherDelay = 10 * time.Millisecond
 	// takeoverDelay separates the members that step in for racers who sent no claim notice.
 	takeoverDelay = 20 * time.Millisecond
+	// loadedNoticeDelay is how much longer a claim notice may take on loaded links.
+	loadedNoticeDelay = 30 * time.Millisecond
 )
 
 // resolvePositions drives every position up to the frontier toward a known
@@ -82,6 +84,8 @@ func (p *protocol) computeClaimTime(s *slot) time.Duration {
 		return p.now
 	case backupRank < 0:
 		return s.openedAt + min(p.computeInterval()/2, maxGatherDelay)
+	case len(s.claimedBatchIDs) == 0 && p.growth.isFast():
+		return s.openedAt + loadedNoticeDelay + (backupRank+1)*takeoverDelay
 	case len(s.claimedBatchIDs) == 0:
 		return s.openedAt + (backupRank+1)*takeoverDelay
 	default:
@@ -135,6 +139,7 @@ func (p *protocol) recordClaim(s *slot, ids []BatchID) {
 			if p.isStranded(batch) {
 				batch.target = s.position
 			}
+			batch.claimCount++
 			byteCount += len(batch.Payload)
 		}
 	}

@@ -96,17 +96,18 @@ func measureLatency(b *testing.B, scenario latencyScenario, isSplit bool, seed u
 		c.runLoad(ctx, duration, scenario.writeRate, scenario.readRate)
 	})
 	var writes, reads []time.Duration
-	var worstMemberP99 float64
+	var memberP99s []float64
 	for _, member := range c.members {
 		require.NoError(b, member.runErr)
 		writes, reads = append(writes, member.writeLatencies...), append(reads, member.readLatencies...)
-		worstMemberP99 = max(worstMemberP99, computePercentile(member.writeLatencies, 99))
+		memberP99s = append(memberP99s, computePercentile(member.writeLatencies, 99))
 	}
 	b.ReportMetric(0, "ns/op")
 	for _, percentile := range []float64{50, 99, 99.9, 100} {
 		b.ReportMetric(computePercentile(writes, percentile), fmt.Sprintf("write-p%v-ms", percentile))
 	}
-	b.ReportMetric(worstMemberP99, "write-worst-member-p99-ms")
+	b.ReportMetric(slices.Min(memberP99s), "write-best-member-p99-ms")
+	b.ReportMetric(slices.Max(memberP99s), "write-worst-member-p99-ms")
 	b.ReportMetric(computePercentile(reads, 50), "read-p50-ms")
 	b.ReportMetric(computePercentile(reads, 99), "read-p99-ms")
 	b.ReportMetric(float64(c.bucket.RequestCounts[simstore.OperationCreate])/duration.Seconds(), "PUT/s")

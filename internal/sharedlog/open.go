@@ -7,6 +7,10 @@ import (
 // batchLifetime is the distance in log time from a batch's creation to its expiry.
 const batchLifetime = 30 * time.Second
 
+// maxSpeculativeClaims claims may hold a batch before it waits for the outcome at
+// its target. Without a limit, delay makes entries larger, which adds to the delay.
+const maxSpeculativeClaims = 8
+
 // opener paces the opening of positions. Whichever member of a group first has
 // something to write opens the next position, and its proposal makes the others
 // cut their batches for the same position, so the group needs no common clock.
@@ -62,7 +66,14 @@ func (p *protocol) openPosition(hasRecords bool, requestedEpoch uint64) {
 
 // isStranded reports whether a batch needs another position.
 func (p *protocol) isStranded(batch *pooledBatch) bool {
-	return batch.isPending(p.now) && !p.slots[batch.target].willCommit(batch.ID)
+	if !batch.isPending(p.now) {
+		return false
+	}
+	s := p.slots[batch.target]
+	if batch.claimCount >= maxSpeculativeClaims && s.isUndecided() && s.announcement == nil {
+		return false
+	}
+	return !s.willCommit(batch.ID)
 }
 
 // hasStrandedBatch ignores barrier tokens, because a probe is cheaper than a position.

@@ -14,6 +14,8 @@ type pooledBatch struct {
 	// isDecided means that some known entry holds the batch. It stays in the
 	// pool for a while, because a later entry may hold it too.
 	isDecided bool
+	// claimCount counts the known claims that hold the batch.
+	claimCount int
 
 	// The remaining fields are set only for this member's own batches.
 	isOwn        bool

@@ -61,6 +61,11 @@ type slot struct {
 	decodeFailureCount int
 }
 
+// isUndecided reports whether the group may still win s, which is nil once committed.
+func (s *slot) isUndecided() bool {
+	return s != nil && s.entry == nil && !s.isLost
+}
+
 // isUnidentified reports whether nothing shows yet which claim won an undecided position.
 func (s *slot) isUnidentified() bool {
 	return s.announcement == nil && !s.hasObjectPrefix
@@ -68,7 +73,7 @@ func (s *slot) isUnidentified() bool {
 
 // willCommit reports whether the batch commits here if the group wins the position.
 func (s *slot) willCommit(id BatchID) bool {
-	if s == nil || s.entry != nil || s.isLost {
+	if !s.isUndecided() {
 		return false
 	}
 	if s.announcement != nil {
