@@ -4,10 +4,10 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
-	"time"
 
 	"github.com/nilvane/tailrace/internal/cluster"
 )
@@ -73,27 +73,34 @@ func (h *handshaker) formatServerName(dialerID, acceptorID uint64) string {
 type stream struct {
 	reader *bufio.Reader
 	writer *bufio.Writer
+	socket *coalescingConn
+}
+
+func (s stream) flush() error {
+	return errors.Join(s.writer.Flush(), s.socket.flush())
 }
 
 func (h *handshaker) openStream(socket net.Conn, acceptorID uint64) (stream, error) {
 	config := h.tlsConfig.Clone()
 	config.ServerName = h.formatServerName(h.self.ID, acceptorID)
-	connection := tls.Client(socket, config)
+	coalescing := newCoalescingConn(socket)
+	connection := tls.Client(coalescing, config)
 	hello, err := json.Marshal(h.self)
 	if err != nil {
 		return stream{}, err
 	}
-	opened := stream{reader: bufio.NewReader(connection), writer: bufio.NewWriterSize(connection, streamBufferSize)}
+	opened := stream{reader: bufio.NewReader(connection), writer: bufio.NewWriterSize(connection, streamBufferSize), socket: coalescing}
 	writeMessage(opened.writer, hello)
-	return opened, opened.writer.Flush()
+	return opened, opened.flush()
 }
 
 func (h *handshaker) acceptStream(socket net.Conn) (stream, Member, error) {
-	connection := tls.Server(socket, h.tlsConfig)
+	coalescing := newCoalescingConn(socket)
+	connection := tls.Server(coalescing, h.tlsConfig)
 	if err := connection.Handshake(); err != nil {
 		return stream{}, Member{}, err
 	}
-	accepted := stream{reader: bufio.NewReaderSize(connection, streamBufferSize), writer: bufio.NewWriter(connection)}
+	accepted := stream{reader: bufio.NewReaderSize(connection, streamBufferSize), writer: bufio.NewWriter(connection), socket: coalescing}
 	hello, err := readMessage(accepted.reader, maxHelloSize)
 	if err != nil {
 		return stream{}, Member{}, err
@@ -107,18 +114,4 @@ func (h *handshaker) acceptStream(socket net.Conn) (stream, Member, error) {
 	}
 	certificate := connection.ConnectionState().PeerCertificates[0]
 	return accepted, dialer, certificate.VerifyHostname(h.formatServerName(h.self.ID, dialer.ID))
-}
-
-// idleTimeoutConn fails a Read that receives no byte within timeout. Both ends
-// send heartbeats and always read, so this detects a dead or paused peer.
-type idleTimeoutConn struct {
-	net.Conn
-	timeout time.Duration
-}
-
-func (c idleTimeoutConn) Read(buffer []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Read(buffer)
 }

@@ -132,7 +132,7 @@ func (t *Transport) writeMessages(ctx context.Context, stream stream, link *link
 			}
 			clear(messages)
 		}
-		if err := stream.writer.Flush(); err != nil {
+		if err := stream.flush(); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -83,6 +84,15 @@ func TestMessagesArriveInOrderInBothDirections(t *testing.T) {
 		require.Equal(t, delivery{1, []byte(strconv.Itoa(index))}, receive(t, receiver.deliveries))
 		require.Equal(t, delivery{2, []byte(strconv.Itoa(index))}, receive(t, sender.deliveries))
 	}
+}
+
+func TestMessageThatEndsWithFullRecordNeedsNoHeartbeat(t *testing.T) {
+	identity := generateIdentity(t)
+	sender, receiver := startPeer(t, identity, 1, time.Hour), startPeer(t, identity, 2, time.Hour)
+	sender.SetPeers([]Member{receiver.self})
+	message := make([]byte, 2*maxRecordPayloadSize-frameHeaderSize)
+	sender.Send(2, message)
+	require.Equal(t, message, receive(t, receiver.deliveries).message)
 }
 
 func TestSendDropsOversizedMessageAndUnknownPeer(t *testing.T) {
@@ -198,11 +208,16 @@ func TestHandshakeVerifiesBothEnds(t *testing.T) {
 
 func BenchmarkRoundTrip(b *testing.B) {
 	_, sender, receiver := startPair(b)
-	message := make([]byte, 1<<10)
-	for b.Loop() {
-		sender.Send(2, message)
-		receiver.Send(1, (<-receiver.deliveries).message)
-		<-sender.deliveries
+	// 36 KiB is a proposal at three times the reference load.
+	for _, kibibytes := range []int{1, 36} {
+		b.Run(fmt.Sprint(kibibytes, "KiB"), func(b *testing.B) {
+			message := make([]byte, kibibytes<<10)
+			for b.Loop() {
+				sender.Send(2, message)
+				receiver.Send(1, (<-receiver.deliveries).message)
+				<-sender.deliveries
+			}
+		})
 	}
 }
 
