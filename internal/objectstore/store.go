@@ -30,7 +30,8 @@ type ObjectInfo struct {
 //
 // A method makes one attempt, with no timeout other than that of ctx. After a
 // mutation fails with any error except ErrExists, its outcome is unknown: it
-// may have taken effect, or may take effect at any later time.
+// may have taken effect, or may take effect at any later time. No method reads
+// a body after it has returned.
 type Store interface {
 	// Get returns the whole object, or ErrNotFound.
 	Get(ctx context.Context, key string) ([]byte, error)

@@ -21,13 +21,13 @@ func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
 		p.addToPool(&pooledBatch{Batch: peerBatch, target: 1})
 		p.cutBatch(p.intake.createEmptyBatch(0), 1)
 		p.claim(p.getSlot(1))
-		return p, p.effects.claims[0].object
+		return p, *p.effects.claims[0].object
 	}
 	for name, testCase := range map[string]struct {
 		getStoredObject func(p *protocol) []byte
 		isMatch         bool
 	}{
-		"candidate": {func(p *protocol) []byte { return p.effects.claims[0].object }, true},
+		"candidate": {func(p *protocol) []byte { return *p.effects.claims[0].object }, true},
 		"tombstone": {func(*protocol) []byte { return []byte{} }, false},
 		"another process with the same member ID and time": {func(*protocol) []byte {
 			_, object := claimPosition(incarnation + 1)
@@ -37,7 +37,7 @@ func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
 			p.pool.byID[peerBatch.ID].isDecided = true
 			p.addToPool(&pooledBatch{Batch: Batch{ID: BatchID{Incarnation: 300}}, target: 1})
 			p.claim(p.getSlot(1))
-			return p.effects.claims[1].object
+			return *p.effects.claims[1].object
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,6 +2,7 @@ package sharedlog
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -116,12 +117,13 @@ func (p *protocol) claim(s *slot) {
 		}
 	}
 	isCandidate := p.prepareCandidate(s, &entry)
-	request := claimRequest{entry: entry, object: encodeEntry(entry, p.clusterID)}
+	request := claimRequest{entry: entry, object: objectBuffers.Get().(*[]byte)}
+	*request.object = appendEntry((*request.object)[:0], entry, p.clusterID)
 	notice := claimNotice{position: s.position, batchIDs: listBatchIDs(entry.Batches)}
 	p.recordClaim(s, notice.batchIDs)
 	p.broadcast(notice)
 	if isCandidate {
-		own := candidate(describeEntry(entry, readChecksum(request.object)))
+		own := candidate(describeEntry(entry, readChecksum(*request.object)))
 		s.candidates = append(s.candidates, own)
 		p.broadcast(own)
 	}
@@ -149,9 +151,12 @@ func (p *protocol) recordClaim(s *slot, ids []BatchID) {
 
 // claimRequest is a create-only PUT of an entry, which is encoded as object.
 type claimRequest struct {
-	entry  Entry
-	object []byte
+	entry Entry
+	// object returns to objectBuffers after the PUT.
+	object *[]byte
 }
+
+var objectBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // claimResult is the response to a create-only PUT.
 type claimResult struct {

@@ -3,6 +3,7 @@ package sharedlog
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -98,6 +99,58 @@ type congestionScenario struct {
 	slowCount int
 }
 
+// congestLinks applies to the members that start after it.
+func (c *testCluster) congestLinks(memberCount int, scenario congestionScenario) []*testLink {
+	c.network.MaxLatency = c.network.MinLatency
+	links := []*testLink{newTestLink(c.simulation, storeLinkBytesPerSecond, 0, time.Millisecond)}
+	for index := range memberCount {
+		if index < scenario.slowCount {
+			links = append(links, newTestLink(c.simulation, memberLinkBytesPerSecond, 8*scenario.delayUnit, 16*scenario.delayUnit))
+		} else {
+			links = append(links, newTestLink(c.simulation, memberLinkBytesPerSecond, scenario.delayUnit, 8*scenario.delayUnit))
+		}
+	}
+	c.adjustConfig = func(config *Config) {
+		client := congestedClient{Store: config.Store, config: *config, links: links}
+		config.Store, config.Transport = client, client
+	}
+	return links
+}
+
+func TestStragglerStopsRacingUntilItsLinkRecovers(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.tuning.FastGrowthRate = 1
+	links := c.congestLinks(7, congestionScenario{delayUnit: 2 * time.Millisecond, slowCount: 1})
+	c.run(func(ctx context.Context) {
+		countClaims := func(warmUp time.Duration) int {
+			c.runLoad(ctx, warmUp, 100, 100)
+			c.members[0].store.RequestCounts = simstore.RequestCounts{}
+			c.runLoad(ctx, time.Second, 100, 100)
+			return c.members[0].store.RequestCounts[simstore.OperationCreate]
+		}
+		c.startMembers(ctx, 7)
+		require.Zero(t, countClaims(foreignClaimantTimeout+2*time.Second))
+		*links[1] = *links[2]
+		require.Greater(t, countClaims(time.Second), 10)
+		c.sleep(ctx, time.Second)
+	})
+	requireAllCompleted(t, c.members)
+}
+
+func TestBatchWaitsForOutcomeAfterMaxSpeculativeClaims(t *testing.T) {
+	p := newProtocol(Config{SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
+	batch := p.cutBatch(p.intake.createEmptyBatch(0), 1)
+	var s *slot
+	for position := uint64(1); position <= maxSpeculativeClaims; position++ {
+		s = p.getSlot(position)
+		p.recordClaim(s, []BatchID{batch.ID})
+		p.recordClaim(s, nil)
+		require.Equal(t, position < maxSpeculativeClaims, p.isStranded(batch))
+	}
+	p.decide(s, Entry{Position: s.position})
+	require.True(t, p.isStranded(batch))
+}
+
 // BenchmarkCongestedLinks reports means over seeds in simulated time. Run it with -benchtime 5x.
 func BenchmarkCongestedLinks(b *testing.B) {
 	for _, scenario := range []congestionScenario{
@@ -127,19 +180,7 @@ func measureCongestion(t testing.TB, scenario congestionScenario, isSplit bool, 
 	c.paddingBytes = 1333 * scenario.scale
 	c.bucket.SplitLatency = isSplit
 	c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
-	c.network.MaxLatency = c.network.MinLatency
-	links := []*testLink{newTestLink(c.simulation, storeLinkBytesPerSecond, 0, time.Millisecond)}
-	for index := range memberCount {
-		if index < scenario.slowCount {
-			links = append(links, newTestLink(c.simulation, memberLinkBytesPerSecond, 8*scenario.delayUnit, 16*scenario.delayUnit))
-		} else {
-			links = append(links, newTestLink(c.simulation, memberLinkBytesPerSecond, scenario.delayUnit, 8*scenario.delayUnit))
-		}
-	}
-	c.adjustConfig = func(config *Config) {
-		client := congestedClient{Store: config.Store, config: *config, links: links}
-		config.Store, config.Transport = client, client
-	}
+	links := c.congestLinks(memberCount, scenario)
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, memberCount)
 		c.runLoad(ctx, 4*time.Second, requestRate, requestRate)

@@ -44,11 +44,12 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 }
 
 func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
+	defer objectBuffers.Put(request.object)
 	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	sentAt := l.config.Scheduler.Now()
-	err := l.config.Store.Create(ctx, FormatKey(request.entry.Position), request.object)
-	result := claimResult{entry: request.entry, checksum: readChecksum(request.object), latency: l.config.Scheduler.Now() - sentAt, err: err}
+	err := l.config.Store.Create(ctx, FormatKey(request.entry.Position), *request.object)
+	result := claimResult{entry: request.entry, checksum: readChecksum(*request.object), latency: l.config.Scheduler.Now() - sentAt, err: err}
 	l.post(func(p *protocol) { p.handleClaimResult(result) })
 }
 

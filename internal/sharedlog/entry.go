@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/nilvane/tailrace/internal/codec"
 )
@@ -34,11 +35,12 @@ type Entry struct {
 
 // encodeEntry returns the object for an entry. Equal entries give equal bytes.
 func encodeEntry(entry Entry, clusterID uint64) []byte {
-	return appendEntry(make([]byte, 0, maxEntryHeaderBytes+estimateEncodedBytes(entry.Batches)+crc32.Size), entry, clusterID)
+	return appendEntry(nil, entry, clusterID)
 }
 
 // appendEntry encodes entry into the empty slice object.
 func appendEntry(object codec.Writer, entry Entry, clusterID uint64) []byte {
+	object = slices.Grow(object, maxEntryHeaderBytes+estimateEncodedBytes(entry.Batches)+crc32.Size)
 	object = appendEntryHeader(object, entry, clusterID)
 	codec.WriteList(&object, entry.Batches, writeBatch)
 	return binary.BigEndian.AppendUint32(object, crc32.Checksum(object, castagnoliTable))
