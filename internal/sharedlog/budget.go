@@ -10,6 +10,8 @@ const (
 	openingBudgetShare = 0.9
 	// contendedBudgetShare leaves room for the lost races and holes that foreign claimants cause.
 	contendedBudgetShare = 0.3
+	// majorityBudgetFactor raises that share for a group of most members, which loses fewer races.
+	majorityBudgetFactor = 2
 
 	minRacerCount = 2
 	maxRacerCount = 5
@@ -31,6 +33,10 @@ func (p *protocol) computeIdealRacerCount() int {
 	affordable := int(p.health.putLatency.getSpread().Seconds() / 2 * float64(p.tuning.PutBudget) * openingBudgetShare)
 	if p.growth.isFast() {
 		affordable = min(affordable, fastRacerCount)
+	}
+	if p.contention.countForeignClaimants(p.now) > 0 {
+		// Each racer repeats every lost claim and fills every hole.
+		affordable = minRacerCount
 	}
 	return cmp.Or(p.tuning.RacerCount, min(max(affordable, minRacerCount), maxRacerCount))
 }
@@ -68,6 +74,9 @@ func (p *protocol) computeInterval() time.Duration {
 	share := 1.0
 	if foreignCount := p.contention.countForeignClaimants(p.now); foreignCount > 0 {
 		share = contendedBudgetShare * float64(len(p.members)) / float64(len(p.members)+foreignCount)
+		if 2*len(p.members) > len(p.group.peers)+1 {
+			share *= majorityBudgetFactor
+		}
 	}
 	putRate := float64(p.tuning.PutBudget) * openingBudgetShare * share / slowdown
 	return time.Duration(float64(p.agreeOnRacerCount()) / putRate * float64(time.Second))
