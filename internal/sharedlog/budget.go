@@ -74,7 +74,7 @@ func (p *protocol) computeInterval() time.Duration {
 	share := 1.0
 	if foreignCount := p.contention.countForeignClaimants(p.now); foreignCount > 0 {
 		share = contendedBudgetShare * float64(len(p.members)) / float64(len(p.members)+foreignCount)
-		if 2*len(p.members) > len(p.group.peers)+1 {
+		if len(p.members) > 1 && 2*len(p.members) > len(p.group.peers)+1 {
 			share *= majorityBudgetFactor
 		}
 	}
