@@ -35,6 +35,20 @@ func TestIntactRingAllocationsHoldTheirValues(t *testing.T) {
 	})
 }
 
+func TestHeadCacheEvictsFewKeysBelowItsCapacity(t *testing.T) {
+	cache := newHeadCache(4<<20, 1<<20, 0)
+	keyCount, evictedCount := cache.getMaxHeadCount()*4/5, 0
+	for index := range keyCount {
+		cache.update(cache.computeFingerprint(formatTestKey(index)), &version{revision: 2, number: 1})
+	}
+	for index := range keyCount {
+		if !cache.contains(cache.computeFingerprint(formatTestKey(index)), false) {
+			evictedCount++
+		}
+	}
+	require.Less(t, evictedCount, keyCount/200)
+}
+
 func TestHeadCacheOmitsVersionNumberAbove32Bits(t *testing.T) {
 	cache := newHeadCache(1<<20, 1<<20, 0)
 	key, large := cache.computeFingerprint([]byte("key")), version{revision: 3, number: math.MaxUint32 + 1}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -16,6 +17,9 @@ const (
 	// maxShardCount is high because a shard grows under its mutex.
 	maxShardCount = 1024
 	slotsPerSet   = 16
+	// probedSetCount is the number of adjacent sets that may hold a key. With one,
+	// 3% of 20 million keys would find their set full in the default cache.
+	probedSetCount = 4
 )
 
 // head is the newest version of a key.
@@ -64,13 +68,15 @@ type headShard struct {
 type headSet struct {
 	// tags is zero for a free slot.
 	tags [slotsPerSet]uint16
-	// lastUpdate is updateCount after the last update of the set.
+	// lastUpdate is updateCount after the last update of a key whose primary set this is.
 	lastUpdate uint64
 	// referencedMask has a bit for each slot.
 	referencedMask uint16
 	clockHand      uint8
-	_              [16]byte // Aligns each slot with a cache line.
-	slots          [slotsPerSet]headSlot
+	// maxProbe bounds the probe of each key whose primary set this is.
+	maxProbe uint8
+	_        [16]byte // Aligns each slot with a cache line.
+	slots    [slotsPerSet]headSlot
 }
 
 type headSlot struct {
@@ -126,17 +132,35 @@ func (c *headCache) lockShard(key fingerprint) *headShard {
 	return shard
 }
 
-func (s *headShard) getSet(setHash uint32) *headSet { return &s.sets[scaleHash(setHash, len(s.sets))] }
+// getSet returns a set that may hold a key. Probe 0 is its primary set.
+func (s *headShard) getSet(setHash uint32, probe int) *headSet {
+	return &s.sets[min(scaleHash(setHash, len(s.sets))+probe, len(s.sets)-1)]
+}
 
-// findSlot returns the set of key, and its index there or -1.
+// findSlot returns the set that holds key and its index there, or nil and -1.
 func (s *headShard) findSlot(key fingerprint) (*headSet, int) {
-	set := s.getSet(key.setHash)
-	for index, tag := range &set.tags {
-		if tag == key.tag && set.slots[index].check == key.check && set.slots[index].setHash == key.setHash {
+	for probe := range int(s.getSet(key.setHash, 0).maxProbe) + 1 {
+		set := s.getSet(key.setHash, probe)
+		for index, tag := range &set.tags {
+			if tag == key.tag && set.slots[index].check == key.check && set.slots[index].setHash == key.setHash {
+				return set, index
+			}
+		}
+	}
+	return nil, -1
+}
+
+// chooseSlot returns a free slot for a key, or else one to evict.
+func (s *headShard) chooseSlot(setHash uint32) (*headSet, int) {
+	primary := s.getSet(setHash, 0)
+	for probe := range probedSetCount {
+		set := s.getSet(setHash, probe)
+		if index := slices.Index(set.tags[:], 0); index >= 0 {
+			primary.maxProbe = max(primary.maxProbe, uint8(probe))
 			return set, index
 		}
 	}
-	return set, -1
+	return primary, primary.chooseVictim()
 }
 
 // lookup returns the head of key. Its value is the empty valueBuffer, to which
@@ -175,7 +199,7 @@ func (c *headCache) takeTicket() uint64 { return c.updateCount.Load() }
 func (c *headCache) isUpdatedSince(key fingerprint, ticket uint64) bool {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	return shard.getSet(key.setHash).lastUpdate > ticket
+	return shard.getSet(key.setHash, 0).lastUpdate > ticket
 }
 
 // fill stores a head that was read from Pebble, with its value if loaded.
@@ -185,7 +209,7 @@ func (c *headCache) fill(key fingerprint, loaded *head, ticket uint64) {
 	set, index := shard.findSlot(key)
 	if index >= 0 {
 		shard.completeSlot(&set.slots[index], &loaded.version)
-	} else if set.lastUpdate <= ticket && loaded.number <= math.MaxUint32 {
+	} else if shard.getSet(key.setHash, 0).lastUpdate <= ticket && loaded.number <= math.MaxUint32 {
 		shard.completeSlot(c.insertSlot(shard, key.tag, newHeadSlot(key, loaded)), &loaded.version)
 	}
 }
@@ -219,7 +243,7 @@ func (c *headCache) update(key fingerprint, written *version) {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
 	set, index := shard.findSlot(key)
-	set.lastUpdate = c.updateCount.Add(1)
+	shard.getSet(key.setHash, 0).lastUpdate = c.updateCount.Add(1)
 	slot := newHeadSlot(key, &head{version: *written, validFrom: written.revision})
 	switch fitsSlot := written.number <= math.MaxUint32; {
 	case index >= 0 && written.getEventID().compare(eventID{set.slots[index].revision, set.slots[index].subrevision}) < 0:
@@ -241,8 +265,7 @@ func (c *headCache) insertSlot(shard *headShard, tag uint16, slot headSlot) *hea
 	if shard.occupiedCount*2 >= len(shard.sets)*slotsPerSet && len(shard.sets) < c.maxSetCount {
 		c.growSets(shard)
 	}
-	set := shard.getSet(slot.setHash)
-	index := set.chooseVictim()
+	set, index := shard.chooseSlot(slot.setHash)
 	if set.tags[index] == 0 {
 		shard.occupiedCount++
 	}
@@ -266,14 +289,8 @@ func (c *headCache) growSets(shard *headShard) {
 	}
 }
 
-// chooseVictim returns a free slot, or else one that has not been looked up
-// since the clock hand last passed it.
+// chooseVictim returns a slot that has not been looked up since the clock hand last passed it.
 func (s *headSet) chooseVictim() int {
-	for index, tag := range &s.tags {
-		if tag == 0 {
-			return index
-		}
-	}
 	for {
 		s.clockHand = (s.clockHand + 1) % slotsPerSet
 		if s.referencedMask&(1<<s.clockHand) == 0 {
