@@ -119,6 +119,18 @@ func (n *countNode) appendBuckets(buckets []bucket) []bucket {
 	return n.right.appendBuckets(append(n.left.appendBuckets(buckets), n.bucket))
 }
 
+// groupBuckets cuts all keys into ranges of groupSize buckets.
+func groupBuckets(buckets []bucket, groupSize int) (ranges []keyRange) {
+	for index := 0; index < len(buckets); index += groupSize {
+		keys := keyRange{start: buckets[index].start}
+		if index+groupSize < len(buckets) {
+			keys.end = buckets[index+groupSize].start
+		}
+		ranges = append(ranges, keys)
+	}
+	return ranges
+}
+
 var lastGeneration atomic.Uint64
 
 // countTree modifies a treap without affecting the roots that it has shared.

@@ -42,17 +42,18 @@ func (v *View) HashKV(ctx context.Context, revision int64) (uint32, error) {
 	return uint32(sum), err
 }
 
-// hashVersions runs hashRange over all keys, on half of the processors. Row
+// getScanWorkerCount leaves half of the processors to requests during a scan of all keys.
+func getScanWorkerCount() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+
+// hashVersions runs hashRange over all keys, in parallel. Row
 // hashes are added, because the buckets that cut the tasks differ between members.
 func (v *View) hashVersions(ctx context.Context, revision int64) (uint64, error) {
 	var total atomic.Uint64
 	var tasks errgroup.Group
-	tasks.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
-	buckets, step := v.counts.appendBuckets(nil), v.store.limits.hashTaskBuckets
-	for index := 0; index < len(buckets) && ctx.Err() == nil && v.store.Err() == nil; index += step {
-		keys := keyRange{start: buckets[index].start}
-		if index+step < len(buckets) {
-			keys.end = buckets[index+step].start
+	tasks.SetLimit(getScanWorkerCount())
+	for _, keys := range groupBuckets(v.counts.appendBuckets(nil), v.store.limits.hashTaskBuckets) {
+		if ctx.Err() != nil || v.store.Err() != nil {
+			break
 		}
 		tasks.Go(func() error {
 			sum, err := v.hashRange(ctx, keys, revision)

@@ -88,7 +88,7 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 	if !options.ReadOnly && !options.Deterministic {
 		s.backgroundTasks.Go(s.runCollector)
 		s.backgroundTasks.Go(s.runLocator)
-		s.backgroundTasks.Go(func() { _ = s.fail(s.preloadHeads()) }) // The failure is reported through Err.
+		s.backgroundTasks.Go(func() { _ = s.fail(s.preloadHeads(s.current.Load().counts, getScanWorkerCount())) }) // The failure is reported through Err.
 	}
 	return s, nil
 }
@@ -122,7 +122,7 @@ func (s *Store) recoverState() error {
 		return fmt.Errorf("count tree has %d keys, expected %d", count, stats.KeyCount)
 	}
 	if s.options.Deterministic && !s.options.ReadOnly {
-		if err := s.preloadHeads(); err != nil {
+		if err := s.preloadHeads(s.counter.root, 1); err != nil {
 			return err
 		}
 	}

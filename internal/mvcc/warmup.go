@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
 )
 
 // maxQueuedFlushes bounds the flushes whose locations have yet to be cached.
@@ -15,10 +16,19 @@ const maxQueuedFlushes = 16
 
 // preloadHeads fills the head cache from the index, which costs a small
 // fraction of one lookup for each key. It stops when the cache is full or the
-// store closes.
-func (s *Store) preloadHeads() error {
-	var remaining keyRange
-	for count, hasMore := 0, true; hasMore && count < s.heads.getMaxHeadCount() && !s.isClosed.Load(); {
+// store closes. It cuts the keys into up to workerCount ranges at the buckets of counts.
+func (s *Store) preloadHeads(counts *countNode, workerCount int) error {
+	var workers errgroup.Group
+	buckets := counts.appendBuckets(nil)
+	ranges := groupBuckets(buckets, (len(buckets)+workerCount-1)/workerCount)
+	for _, keys := range ranges {
+		workers.Go(func() error { return s.preloadRange(keys, s.heads.getMaxHeadCount()/len(ranges)) })
+	}
+	return workers.Wait()
+}
+
+func (s *Store) preloadRange(remaining keyRange, maxCount int) error {
+	for count, hasMore := 0, true; hasMore && count < maxCount && !s.isClosed.Load(); {
 		// Each step has a new iterator and ticket, so that fill refuses few heads.
 		ticket, stepEnd := s.heads.takeTicket(), count+s.limits.preloadStepKeys
 		hasMore = false
