@@ -206,5 +206,8 @@ func (c *connection) checkTimeouts(now time.Time) {
 			c.close()
 		}
 	}
+	if !c.pings.hasInput {
+		c.socket.ReleaseInput()
+	}
 	c.checkKeepalive(now)
 }

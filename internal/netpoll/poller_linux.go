@@ -11,13 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// batchInterval is the time between two batches. Timers are no finer.
-const batchInterval = time.Millisecond
+// batchInterval is the time between two batches.
+const batchInterval = 2 * time.Millisecond
 
 // Poller tells its sockets when they can be read or written.
 type Poller struct {
 	events      *eventSet
 	shouldBatch func() bool
+	isBatching  atomic.Bool
 
 	mutex   sync.Mutex
 	sockets map[int32]*Socket
@@ -71,7 +72,7 @@ func (p *Poller) remove(descriptor int) {
 func (p *Poller) run() {
 	for events := p.events.waitForEvents(); len(events) > 0; events = p.events.waitForEvents() {
 		batch := &readBatch{sockets: p.claimReaders(events)}
-		if p.shouldBatch() {
+		if p.isBatching.Store(p.shouldBatch()); p.isBatching.Load() {
 			go batch.drain((*Socket).handleInput)
 			time.Sleep(batchInterval)
 		}

@@ -11,6 +11,8 @@ const (
 	closedDescriptor = -1
 	// maxUnsentBytes bounds the replies that TLS itself writes to a client that does not read.
 	maxUnsentBytes = 16 << 20
+	// maxHeldBytes keeps held input small against the receive window.
+	maxHeldBytes = 4 << 10
 )
 
 var (
@@ -19,14 +21,26 @@ var (
 	errUnsentLimit       = errors.New("unsent output exceeds maxUnsentBytes")
 )
 
+// readMode holds the settings of one pass over the available input.
+type readMode struct {
+	// Unless mayHaveEnded is set, a short read proves that nothing is left.
+	mayHaveEnded bool
+	// holdsInput leaves the last bytes in the kernel after they are read. Linux
+	// acknowledges every second small segment at once if a read empties the socket.
+	// Otherwise the acknowledgement goes with the response.
+	holdsInput bool
+}
+
 // rawSocket is a stream whose Read and Write never wait.
 type rawSocket struct {
-	// isDrained and mayHaveEnded belong to the reader.
-	isDrained, mayHaveEnded bool
+	// mode and isDrained belong to the reader.
+	mode      readMode
+	isDrained bool
 
 	// mutex is held during each system call, so that none uses a reassigned descriptor.
 	mutex      sync.Mutex
 	descriptor int
+	heldBytes  int
 	unsent     []byte
 }
 
@@ -35,16 +49,34 @@ func (r *rawSocket) Read(buffer []byte) (int, error) {
 		return 0, errWouldBlock
 	}
 	r.mutex.Lock()
-	count, err := receive(r.descriptor, buffer)
-	r.mutex.Unlock()
+	defer r.mutex.Unlock()
+	r.discardHeld()
+	flags := 0
+	if r.mode.holdsInput {
+		flags = syscall.MSG_PEEK
+	}
+	count, err := receive(r.descriptor, buffer, flags)
 	switch {
 	case err != nil:
 		return 0, err
 	case count == 0:
 		return 0, io.EOF
 	}
-	r.isDrained = count < len(buffer) && !r.mayHaveEnded
+	r.isDrained = count < len(buffer) && !r.mode.mayHaveEnded
+	if r.mode.holdsInput {
+		if r.heldBytes = count; count > maxHeldBytes {
+			r.discardHeld()
+		}
+	}
 	return count, nil
+}
+
+// discardHeld runs under mutex.
+func (r *rawSocket) discardHeld() {
+	if r.heldBytes > 0 {
+		discardInput(r.descriptor, r.heldBytes)
+		r.heldBytes = 0
+	}
 }
 
 // Write keeps what the kernel does not take. It leaves errors of the socket to sendUnsent.
@@ -94,6 +126,7 @@ func (r *rawSocket) closeWrite() error {
 func (r *rawSocket) takeDescriptor() (descriptor int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.discardHeld() // Closing with unread input would reset the connection.
 	descriptor, r.descriptor = r.descriptor, closedDescriptor
 	return descriptor
 }

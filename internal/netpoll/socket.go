@@ -67,12 +67,11 @@ func (s *Socket) ReadAll(consume func(data []byte) (isOpen bool)) {
 	s.readUntilEnd()
 }
 
-// readAvailable holds a buffer only while there is input. Any error ends the
-// connection. Unless mayHaveEnded is set, a short read proves that nothing is left.
-func (s *Socket) readAvailable(mayHaveEnded bool) (isOpen bool) {
+// readAvailable holds a buffer only while there is input. Any error ends the connection.
+func (s *Socket) readAvailable(mode readMode) (isOpen bool) {
 	buffer := readBufferPool.Get().(*[readBufferBytes]byte)
 	defer readBufferPool.Put(buffer)
-	s.raw.isDrained, s.raw.mayHaveEnded = false, mayHaveEnded
+	s.raw.isDrained, s.raw.mode = false, mode
 	for {
 		count, err := s.stream.Read(buffer[:])
 		if count > 0 && !s.consume(buffer[:count]) {
@@ -82,6 +81,14 @@ func (s *Socket) readAvailable(mayHaveEnded bool) (isOpen bool) {
 			return errors.Is(err, errWouldBlock)
 		}
 	}
+}
+
+// ReleaseInput frees the kernel's copy of input that was read in a batch. Call it
+// once a connection is idle: a kernel that is short of memory accepts no more until then.
+func (s *Socket) ReleaseInput() {
+	s.raw.mutex.Lock()
+	defer s.raw.mutex.Unlock()
+	s.raw.discardHeld()
 }
 
 // Write never waits, and does not retain data. If the kernel did not take all

@@ -9,16 +9,30 @@ import (
 // These calls never block, so they do not tell the scheduler, which would wake
 // its monitor thread and hand the processor to another thread.
 
-func receive(descriptor int, buffer []byte) (int, error) {
-	return transfer(unix.SYS_RECVFROM, descriptor, buffer)
+func receive(descriptor int, buffer []byte, flags int) (int, error) {
+	return transfer(unix.SYS_RECVFROM, descriptor, buffer, flags)
+}
+
+// discardedBytes is only a valid address range. With MSG_TRUNC, TCP copies nothing.
+var discardedBytes [readBufferBytes]byte
+
+// discardInput removes bytes that a peek has returned. It fails only if the connection has.
+func discardInput(descriptor, byteCount int) {
+	for byteCount > 0 {
+		count, _ := receive(descriptor, discardedBytes[:min(byteCount, readBufferBytes)], unix.MSG_TRUNC)
+		if count == 0 {
+			return
+		}
+		byteCount -= count
+	}
 }
 
 func send(descriptor int, data []byte) (int, error) {
-	return transfer(unix.SYS_SENDTO, descriptor, data)
+	return transfer(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL)
 }
 
-func transfer(number uintptr, descriptor int, data []byte) (int, error) {
-	count, _, errno := unix.RawSyscall6(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+func transfer(number uintptr, descriptor int, data []byte, flags int) (int, error) {
+	count, _, errno := unix.RawSyscall6(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), uintptr(flags), 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
