@@ -11,8 +11,9 @@ const (
 	closedDescriptor = -1
 	// maxUnsentBytes bounds the replies that TLS itself writes to a client that does not read.
 	maxUnsentBytes = 16 << 20
-	// maxHeldBytes keeps held input small against the receive window.
-	maxHeldBytes = 4 << 10
+	// maxRetainedBytes bounds the input between two reads that empty the socket. A held
+	// byte keeps all segments that were merged with it, which could close the receive window.
+	maxRetainedBytes = 8 << 10
 )
 
 var (
@@ -33,9 +34,10 @@ type readMode struct {
 
 // rawSocket is a stream whose Read and Write never wait.
 type rawSocket struct {
-	// mode and isDrained belong to the reader.
-	mode      readMode
-	isDrained bool
+	// mode, retainedBytes and isDrained belong to the reader.
+	mode          readMode
+	retainedBytes int
+	isDrained     bool
 
 	// mutex is held during each system call, so that none uses a reassigned descriptor.
 	mutex      sync.Mutex
@@ -52,7 +54,7 @@ func (r *rawSocket) Read(buffer []byte) (int, error) {
 	defer r.mutex.Unlock()
 	r.discardHeld()
 	flags := 0
-	if r.mode.holdsInput {
+	if r.mode.holdsInput && r.retainedBytes <= maxRetainedBytes {
 		flags = syscall.MSG_PEEK
 	}
 	count, err := receive(r.descriptor, buffer, flags)
@@ -63,10 +65,13 @@ func (r *rawSocket) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	r.isDrained = count < len(buffer) && !r.mode.mayHaveEnded
-	if r.mode.holdsInput {
-		if r.heldBytes = count; count > maxHeldBytes {
+	if r.retainedBytes += count; flags == syscall.MSG_PEEK {
+		if r.heldBytes = count; r.retainedBytes > maxRetainedBytes {
 			r.discardHeld()
 		}
+	}
+	if r.isDrained && r.heldBytes == 0 {
+		r.retainedBytes = 0
 	}
 	return count, nil
 }

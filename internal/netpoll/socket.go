@@ -71,7 +71,7 @@ func (s *Socket) ReadAll(consume func(data []byte) (isOpen bool)) {
 func (s *Socket) readAvailable(mode readMode) (isOpen bool) {
 	buffer := readBufferPool.Get().(*[readBufferBytes]byte)
 	defer readBufferPool.Put(buffer)
-	s.raw.isDrained, s.raw.mode = false, mode
+	s.raw.mode, s.raw.isDrained = mode, false
 	for {
 		count, err := s.stream.Read(buffer[:])
 		if count > 0 && !s.consume(buffer[:count]) {

@@ -27,7 +27,8 @@ func TestBatchesHoldOnlyTheLastSmallInput(t *testing.T) {
 	}
 	assert.Equal(t, 10, sendAndRead(10))
 	assert.Equal(t, 3, sendAndRead(3))
-	assert.Zero(t, sendAndRead(maxHeldBytes+1))
+	assert.Zero(t, sendAndRead(maxRetainedBytes-1))
+	assert.Zero(t, sendAndRead(readBufferBytes+1))
 	assert.Equal(t, 5, sendAndRead(5))
 	pair.socket.ReleaseInput()
 	assert.Zero(t, countUnreadBytes())
