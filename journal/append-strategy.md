@@ -159,3 +159,103 @@ The network is a userspace tunnel with a round trip of 2-4 ms (p99 10-15 ms) und
 
 On the final commit and another set of machines, three alternating runs gave a write p99 of 104, 110 and 99 ms against
 639, 704 and 680 for `baseline`: a gain of 6-7 times, where the runs above gave 9-12.
+
+## Congested links
+
+After release 0.1.1. At three times the reference load, a network hop took 7-15 ms at p50, and early GETs saturated the store's link.
+
+    go test ./internal/sharedlog -run '^$' -bench CongestedLinks -benchtime 3x
+
+The benchmark sends real byte counts (14 MB/s of payload at 3x) through ordered queues of 130 MB/s for a member and 230 MB/s for the store. Each direction of a member's link adds 1.25-10 ms,
+redrawn every 10-100 ms, so a round trip between members takes 5-40 ms. A slow member's adds 10-20 ms, and "double" doubles both. Release 0.1.1 then behaves much as
+on the real machines: the store sends 115 MB/s, and 60% more bytes are stored than written. Figures are p50 / p99 in simulated ms, as means of two to four seeds with split
+delay. Equal configurations differ by about 3 ms at p99. Clients, CPU time and apply are not modelled.
+
+| Case | Version | Write | Read | Slow members' write; read | Log, MB/s | A member's MB/s in / out | Store's MB/s out |
+|---|---|---|---|---|---|---|---|
+| 1x, 40% of the delay | 0.1.1 | 51 / 85 | 47 / 75 | | 4.8 | 9.7 / 7.6 | 39 |
+| | Now | 49 / 80 | 45 / 72 | | 4.7 | 4.1 / 7.5 | under 1 |
+| 3x | 0.1.1 | 89 / 130 | 84 / 122 | | 22.3 | 28.4 / 21.2 | 115 |
+| | Now | 81 / 121 | 67 / 100 | | 17.8 | 12.2 / 22.5 | under 1 |
+| 3x, two slow | 0.1.1 | 103 / 154 | 94 / 140 | 120 / 170; 116 / 160 | 30.5 | 29.0 / 23.1 | 118 |
+| | Now | 82 / 126 | 68 / 104 | 102 / 142; 87 / 124 | 17.8 | 12.2 / 22.5 | under 1 |
+| 3x, two slow, double | 0.1.1 | diverges | | | | | |
+| | Now | 116 / 186 | 90 / 136 | 159 / 228; 130 / 179 | 27.0 | 12.2 / 24.9 | under 1 |
+
+With the delay before the commit, the write p99 went from 90, 132 and 160 to 88, 124 and 124. The rows of 0.1.1 at 3x start with its probes off: after a step from idle to
+3x they saturated the links before the growth meter turned them off, and in trials with double delay the backlog then grew until memory ran out. Run variants under a memory limit.
+
+Seven real members, the store and the generator on 8 cores, with only the log, the S3 client and the peer transport changed, in three alternating runs
+(`tailrace bench --keys 20000 --clients 70 --watches 0 --write-rate 6750 --read-rate 5000 --warm-up 4s --duration 12s`):
+
+| | 0.1.1 | Now | Three old and four new members, one run |
+|---|---|---|---|
+| Member cores | 5.00, 5.05, 5.04 | 4.44, 4.51, 4.45 | 4.84 |
+| Write p99 | 96, 101, 111 | 87, 90, 85 | 108 |
+| Read p99 | 86, 92, 99 | 78, 82, 78 | 96 |
+
+### Fingerprints
+
+A member that GETs an open position already has the batches, and needs to learn only which claim won.
+
+| Option | Verdict |
+|---|---|
+| Read the trailer, and compare its CRC-32C with those of the claims | Two claims collide once in 2^32, which at this rate is about once a year. Members would then diverge. |
+| Put a claim ID in the object's metadata | Changes what is stored, and needs one more feature of the store |
+| Start each entry with an empty batch that only this claim holds | A member of 0.1.1 would lack that batch and fetch every entry |
+| **Start each entry with a batch of the claimant's own, and read the header and that batch's ID** | Exact (`candidate.go` has the argument), in the same format |
+
+Racers describe their first claim in a message that 0.1.1 ignores. If no description matches, the whole object is fetched. With probes on, the store's
+output fell from 114 to 9 MB/s, and the write latency from 89 / 129 to 80 / 123. The last 9 MB/s were losers that fetched the entry after a 412; they read the fingerprint too.
+Having every member announce what it finds lowered the write p99 at 1x from 84 to 81.
+
+### Slow members and duplicates
+
+One change at a time, on top of fingerprints, with three racers. All rows but the first wait 30 ms longer before a takeover.
+
+| Change | 3x: write; read p99 | Log, MB/s | Two slow: write; read p99 | Slow members' write p99 | Log, MB/s |
+|---|---|---|---|---|---|
+| None | 128; 107 | 21.6 | 155; 125 | 165 | 28.4 |
+| No fall to two racers at 64 MiB/s of uploads | 127; 104 | 21.0 | 146; 115 | 159 | 28.6 |
+| That, and no wait for proposals | 123; 103 | 23.6 | 141; 111 | 156 | 30.1 |
+| That limit, and a late batch is carried before any claim notice | 121; 104 | 20.6 | 145; 118 | 162 | 28.5 |
+| **That limit, and the slow members do not race** | 124; 104 | 20.6 | 123; 105 | 144 | 19.4 |
+| Racers wait 30 ms for proposals | 123; 115 | 14.0 | 155; 140 | 163 | 19.3 |
+| Racers wait 45 ms | 123; 116 | 14.0 | 158; 151 | 163 | 14.4 |
+| Racers wait 30 ms, and the slow members do not race | 122; 114 | 14.3 | 122; 115 | 145 | 14.6 |
+| A claim also takes batches for later positions | 389; 384 | 17.8 | diverges | | |
+
+- **Stragglers.** The rows above name the slow members. Members now report the mean latency of their small GETs, and one that is 12 ms above the median
+  clears `canClaim`, which 0.1.1 understands too. That gave 126; 106 and 143, about the same.
+- **A longer wait** removes the duplicates and 3 MB/s of a member's output, but costs reads 10 ms. It was not kept. It may pay where bytes cost more than in this model.
+- **Racers.** With two stragglers, three, four and five racers gave a write p99 of 126, 126 and 131, and a log of 20.4, 17.8 and 18.2 MB/s. Four commit a quarter fewer positions than three.
+  The upload limit rose to 96 MiB/s.
+- **Takeovers.** With double delay, claim notices came too late to stop the backups: 326 PUT/s and a write p99 of 224, against 225 and 185 with 30 ms more. That wait applies only above 10 MiB/s.
+- **Divergence.** A batch was carried into each new claim until all racers of one position held it, so delay enlarged the entries, which added delay. A batch now waits for an outcome once
+  8 claims hold it, and runs were stable at 4.8 times the delay. Tighter limits cost latency: at 3x, one or two undecided positions for each batch gave a write p99 of 249 and 149 against 124.
+  Only suppressing the origin's second transmission did not stop the divergence.
+
+## A member without the store, beside foreign claimants
+
+In a partition by zones, members that had lost the store stalled although a peer reached it ([fault-tests.md](fault-tests.md)). An announcement omits the payloads, and
+the other zones' batches never arrive as proposals, so only a GET could supply their entries. One lost proposal would have the same effect.
+
+Such a member now asks a peer for the entries that it lacks, and members keep their last 256, up to 16 MiB. Pushing entries unasked was rejected, because those from
+before the outage is noticed would stay missing. In `TestMemberWithoutStoreFollowsForeignEntriesThroughPeer`, the slowest write during an outage of 7 s fell from 7.6 s to 0.47-0.71 s.
+A member that falls further behind still waits for the store, and so do its reads while nobody writes.
+
+## One member cut off, again
+
+`SimulatedLatency/1-cut-off`. Ranges span three seeds and both placements of the delay; the other rows are one run.
+
+| Change | Write p50 of all | Best member's p99 | Cut-off member's p99 | PUT/s |
+|---|---|---|---|---|
+| None | 97-102 | 237-248 | 473-896 | 289-309 |
+| Two racers | 76-81 | 205-222 | 497-860 | 177-185 |
+| **Two racers, and twice the budget share for a majority** | 62-65 | 182-200 | 486-730 | 214-220 |
+| That, and 70% of the share for the others | 57-61 | 170-183 | 507-756 | 191-197 |
+| Three racers, twice the share, and no lead for a majority | 53 | 169 | 470 | 249 |
+| Two racers, and a GET of each position as it opens | 69 | 191 | 880 | 189, with 1,288 GET/s |
+
+The lower share raised the p99 over all members from 394-426 to 414-458. Without a lead, a majority could starve behind a cut-off member that already writes at the full rate.
+The connected members' p99 is still three times the usual 65 ms: they learn each foreign entry only from a 412 and a GET, and cannot apply past it.

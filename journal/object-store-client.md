@@ -52,3 +52,24 @@ loss was not tested; only a restart was.
 One store machine caps all traffic at its own network rate. Spreading keys over processes would need
 merged listings and split bulk deletes. A restoring member is capped by its own link of the same speed, so
 the gain would show only with several restores at once. It was left out.
+
+## The SDK's middleware stack
+
+The client was 11% of a member's CPU on the reference mix. The SDK builds its middleware for each request, and its calls are
+so deep that each new goroutine copies its stack. In a profile, those copies were about a quarter of the client's time, and no
+single middleware stood out. Removing some of them was therefore not tried.
+
+The GET and PUT of an object now use the SDK's credentials, signer and HTTP client directly. The bucket's URL and the signing scope come from one
+presigned request at start-up, so the SDK's endpoint settings still apply; a test compares the two paths under seven of them. LIST and DELETE keep the full stack.
+
+`go test ./internal/objectstore -run '^$' -bench LogRequest -cpu 1`, three alternating runs, with a minimal server included:
+
+| Request | µs before | µs after | Allocations |
+|---|---|---|---|
+| PUT of 100 KiB | 276, 411, 323 | 222, 209, 205 | 521 to 152 |
+| GET of 100 KiB | 354, 385, 357 | 245, 205, 225 | 474 to 136 |
+| GET with status 404 | 237, 280, 221 | 116, 95, 93 | 505 to 169 |
+
+Three things that the stack did had to be kept: the correction of a skewed clock, detaching the body from net/http before the call returns, and
+failing a PUT whose status 200 carries an error document. The first draft lacked the last one, and no test noticed; reading the SDK's source did.
+The `User-Agent` header is now `tailrace`. The contract suite passes on versitygw, which verifies signatures. No cloud service was tested.

@@ -20,3 +20,9 @@ is dialling without terminating TLS, which is how tests cut one direction of a l
 `go test -run '^$' -bench . -cpu 8 -count 3 ./internal/peer`, both ends in one process on a shared 32-core
 AMD EPYC virtual machine: a 1 KiB round trip takes 89-99 µs, and one link carries 430-580 MB/s of 16 KiB
 messages. Both are small against a store request and above the network's rate, so tuning stopped there.
+
+## One write for each message
+
+TLS writes each 16 KiB record separately, so a proposal at three times the reference load took three system calls for each peer.
+A buffer below TLS now joins them. With `-bench RoundTrip -cpu 1`, in three alternating runs, a round trip of 36 KiB
+fell from 204, 203 and 176 µs to 167, 142 and 159. One of 1 KiB rose from 32, 30 and 31 µs to 34, 35 and 31.

@@ -35,3 +35,12 @@ and a light mix gives 35 / 73 ms.
 
 A barrier never fills a hole. If the tail stops below the position that a proof names, a later probe finds
 a lower vacant position, and that proof releases the reads.
+
+## Probes at any load
+
+Probes now read only the first 75 bytes of a large entry ([append-strategy.md](append-strategy.md#fingerprints)), so they no longer stop at 10 MiB/s,
+except beside foreign claimants. On congested links at 3x, that alone lowered the read p50 / p99 from 84 / 122 to 68 / 101 ms. They share 90% of the budget with early
+fetches, or 720 GET/s; at 1x that moved the read p99 from 58 to 59 ms.
+
+A probe still asks for the position after the frontier. Aiming it at open positions, with a lag adapted so that 50% or 70% of probes find an entry,
+gave a read p99 of 103 and 102 ms against 101, and 73 and 76 against 73 at 1x. With two slow racers it gave 117 and 115 against 122. It was dropped.
