@@ -61,6 +61,8 @@ type limits struct {
 	preloadStepKeys int
 	// hashTaskBuckets is the number of buckets in one task of HashKV.
 	hashTaskBuckets int
+	// minFileWriteRate is writePacer.minRate. Zero turns the pacer off.
+	minFileWriteRate float64
 	// minRewriteAge is the age from which a blob file may be rewritten to reclaim space.
 	minRewriteAge time.Duration
 }
@@ -69,7 +71,7 @@ var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
 	bucketWeight: 256, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 512,
 	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
-	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64,
+	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64, minFileWriteRate: 32 << 20,
 }
 
 var deterministicLimits = limits{

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -49,14 +50,19 @@ func (f *engineFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 		file, err = f.FS.Create(name, category)
 	}
 	isTable := strings.HasSuffix(name, tableSuffix)
+	isData := isTable || strings.HasSuffix(name, blobSuffix)
 	if err = f.store.fail(err); err != nil {
-		if isTable || strings.HasSuffix(name, blobSuffix) {
+		if isData {
 			time.Sleep(failedCreateDelay) //nolint:forbidigo // This is Pebble's goroutine, and the store has failed.
 			return nil, err
 		}
 		file = vfs.NewMemFile(nil)
 	}
-	buffer := bufio.NewWriterSize(file, f.store.limits.fileBufferBytes)
+	var output io.Writer = file
+	if isData && f.store.limits.minFileWriteRate > 0 && !f.store.options.Deterministic {
+		output = pacedWriter{file, f.store}
+	}
+	buffer := bufio.NewWriterSize(output, f.store.limits.fileBufferBytes)
 	return &createdFile{File: file, store: f.store, buffer: buffer, hidesErrors: !isTable}, nil
 }
 

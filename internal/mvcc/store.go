@@ -33,6 +33,7 @@ type Store struct {
 
 	// uncheckedBytes counts the bytes applied since paceWrites last checked the backlog.
 	uncheckedBytes atomic.Int64
+	filePacer      writePacer
 
 	// collectorCursor is a key below which the event log is empty.
 	collectorCursor []byte
@@ -67,6 +68,7 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 	s := &Store{
 		options:         options,
 		limits:          limits,
+		filePacer:       writePacer{minRate: limits.minFileWriteRate},
 		flushedTables:   make(chan []pebble.TableInfo, maxQueuedFlushes),
 		collectorCursor: formatChunkKey(0, 0),
 		collectorWakeup: make(chan struct{}, 1),
