@@ -158,12 +158,17 @@ func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64
 		if isReusable, err := u.isReusable(ctx, input, file); err != nil || isReusable {
 			return u.storedFiles[file.Name], err
 		}
-		// Otherwise the chunk checksums would certify bytes that the disk had damaged.
-		if err := u.config.ValidateFile(path); err != nil {
-			return File{}, fmt.Errorf("%w: %s: %w", ErrLocalDamage, file.Name, err)
-		}
+	}
+	if file.Size == 0 {
+		return file, u.validateFile(path)
 	}
 	err = u.readChunks(input, &file, func(index int, chunk []byte) error {
+		// By now the paced reads have put the file in the page cache, and no progress record has it complete.
+		if index == file.countChunks()-1 {
+			if err := u.validateFile(path); err != nil {
+				return err
+			}
+		}
 		if u.isChunkStored(file, index) {
 			return u.limiter.waitFor(ctx, int64(len(chunk))/localReadFactor)
 		}
@@ -181,6 +186,17 @@ func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64
 		return nil
 	})
 	return file, err
+}
+
+// validateFile keeps the chunk checksums from certifying bytes that the disk has damaged.
+func (u *upload) validateFile(path string) error {
+	if !isImmutable(path) {
+		return nil
+	}
+	if err := u.config.ValidateFile(path); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrLocalDamage, u.config.FS.PathBase(path), err)
+	}
+	return nil
 }
 
 // writeChunk stores a copy of chunk, because a request may outlive the call.
