@@ -80,3 +80,9 @@ The first `log.pml` had three batches and kept each losing PUT until its 412 arr
 each member, the loser's PUT cleared when the position is taken, and a crashed member's knowledge erased, it has 5.0 million states. The first
 `truncation.pml` passed 7.6 million states for one position without finishing. With two pin attempts for only one of the members it has
 0.77 million, and 7.3 million for two positions. It also lost a process that checked announcements, whose assertion could not fail.
+
+## A deliberate bug that another checker reports first
+
+After the changes for [congested links](append-strategy.md#congested-links), `mutate` reports 27 of 28 bugs and fails. It stops at the first failing seed,
+and for `expire-lease-unconditionally` that is now seed 16, which violates progress instead of promise 2. With `-max-failures=10`, promise 2 reports the bug too.
+The command is unchanged: running on until the expected checker reports would be the fix, and needs a review.
