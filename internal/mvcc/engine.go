@@ -26,6 +26,8 @@ const (
 	maxMemtableCount = 8
 	maxL0Sublevels   = 40
 	backlogPollDelay = 2 * time.Millisecond
+	// maxPacedBacklog is the fraction of either backlog above which file writes bypass the writePacer.
+	maxPacedBacklog = 0.3
 	// maxDeterministicSublevels is the backlog at which a deterministic store compacts.
 	maxDeterministicSublevels = 8
 )
@@ -169,7 +171,9 @@ func (s *Store) paceWrites(size int) error {
 	}
 	for s.Err() == nil {
 		metrics := s.database.Metrics()
-		if metrics.MemTable.Size < maxMemtableCount*memtableSize && metrics.Levels[0].Sublevels < maxL0Sublevels {
+		backlog := max(float64(metrics.MemTable.Size)/(maxMemtableCount*memtableSize), float64(metrics.Levels[0].Sublevels)/maxL0Sublevels)
+		s.hasBacklog.Store(backlog > maxPacedBacklog)
+		if backlog < 1 {
 			break
 		}
 		time.Sleep(backlogPollDelay) //nolint:forbidigo // A deterministic store has returned above.

@@ -33,7 +33,9 @@ type Store struct {
 
 	// uncheckedBytes counts the bytes applied since paceWrites last checked the backlog.
 	uncheckedBytes atomic.Int64
-	filePacer      writePacer
+	// hasBacklog is set if that check found more than maxPacedBacklog.
+	hasBacklog atomic.Bool
+	filePacer  writePacer
 
 	// collectorCursor is a key below which the event log is empty.
 	collectorCursor []byte

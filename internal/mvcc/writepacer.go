@@ -17,7 +17,7 @@ const (
 // writePacer spreads the file writes of flushes and compactions, whose bursts
 // delay the reads of values and take several processors at once.
 //
-// It sets no upper limit: while there is a backlog, the average and so the
+// It sets no upper limit: while writes are continuous, the average and so the
 // permitted rate double every three seconds.
 type writePacer struct {
 	// minRate is in bytes a second.
@@ -48,14 +48,15 @@ func (p *writePacer) advanceTime(nextTime time.Time) {
 	p.nextTime = nextTime
 }
 
-// pacedWriter writes a table or a blob file at the rate of the store's writePacer, until the store closes.
+// pacedWriter writes a table or a blob file at the rate of the store's writePacer,
+// unless the store has a backlog or is closing.
 type pacedWriter struct {
 	io.Writer
 	store *Store
 }
 
 func (w pacedWriter) Write(data []byte) (int, error) {
-	if !w.store.isClosed.Load() {
+	if !w.store.hasBacklog.Load() && !w.store.isClosed.Load() {
 		time.Sleep(w.store.filePacer.reserveBytes(time.Now(), len(data))) //nolint:forbidigo // A deterministic store has no pacedWriter.
 	}
 	return w.Writer.Write(data)
