@@ -83,6 +83,16 @@ each member, the loser's PUT cleared when the position is taken, and a crashed m
 
 ## A deliberate bug that another checker reports first
 
-After the changes for [congested links](append-strategy.md#congested-links), `mutate` reports 27 of 28 bugs and fails. It stops at the first failing seed,
+After the changes for [congested links](append-strategy.md#congested-links), `mutate` reported 27 of 28 bugs and failed. It stopped at the first failing seed,
 and for `expire-lease-unconditionally` that is now seed 16, which violates progress instead of promise 2. With `-max-failures=10`, promise 2 reports the bug too.
-The command is unchanged: running on until the expected checker reports would be the fix, and needs a review.
+
+A checker that had not written those changes reviewed the options. Seed 16 passes without the bug. With it, a lease stays in the oracle and no member
+proposes its expiry, so that report is a true one.
+
+| Option | Verdict |
+|---|---|
+| Expect `promise 2` or `progress` | Weaker: the bug would no longer show that promise 2 can fail |
+| Always `-max-failures=10` | Still requires the expected checker, but runs ten times the seeds for each rare bug |
+| 10 only after another checker has reported | The same verdicts at the old cost; chosen |
+
+The command never required the expected checker to be the first: it accepted any seed that was in progress at the first failure, so its verdict depended on `-workers`.

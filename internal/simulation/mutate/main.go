@@ -18,9 +18,16 @@ import (
 	"strings"
 )
 
-const simulatePackage = "./internal/simulation/simulate"
+const (
+	simulatePackage = "./internal/simulation/simulate"
+	// maxFailedSeeds bounds the search for the expected property after another one has failed.
+	maxFailedSeeds = 10
+)
 
-var failurePattern = regexp.MustCompile(`(?m)^FAIL (.*)`)
+var (
+	failurePattern   = regexp.MustCompile(`(?m)^FAIL (.*)`)
+	errOtherProperty = errors.New("violation of another property")
+)
 
 func main() {
 	nameFilter := flag.String("bug", "", "run only the bugs whose name contains this text")
@@ -58,12 +65,22 @@ func detectBug(injected bug, seedCount, workerCount int) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	violation, err := findViolation(overlayPath, injected.expectedProperties, seedCount, workerCount, 1)
+	if errors.Is(err, errOtherProperty) {
+		// A seed ends at its first violation, so another checker can precede the expected one.
+		return findViolation(overlayPath, injected.expectedProperties, seedCount, workerCount, maxFailedSeeds)
+	}
+	return violation, err
+}
+
+// findViolation runs seeds until maxFailures have failed, and requires one of them to violate expectedProperties.
+func findViolation(overlayPath, expectedProperties string, seedCount, workerCount, maxFailures int) (string, error) {
 	output, err := exec.Command("go", "run", "-overlay", overlayPath, simulatePackage,
-		"-max-failures=1", fmt.Sprint("-seeds=", seedCount), fmt.Sprint("-workers=", workerCount)).CombinedOutput()
+		fmt.Sprint("-max-failures=", maxFailures), fmt.Sprint("-seeds=", seedCount), fmt.Sprint("-workers=", workerCount)).CombinedOutput()
 	if err == nil {
 		return "", fmt.Errorf("%d seeds passed", seedCount)
 	}
-	expected := regexp.MustCompile("violation of (" + injected.expectedProperties + ")")
+	expected := regexp.MustCompile("violation of (" + expectedProperties + ")")
 	failures := failurePattern.FindAllSubmatch(output, -1)
 	for _, failure := range failures {
 		if expected.Match(failure[1]) {
@@ -71,7 +88,7 @@ func detectBug(injected bug, seedCount, workerCount int) (string, error) {
 		}
 	}
 	if len(failures) > 0 {
-		return "", fmt.Errorf("expected a violation of %s, got %s", injected.expectedProperties, failures[0][1])
+		return "", fmt.Errorf("%w: expected %s, got %s", errOtherProperty, expectedProperties, failures[0][1])
 	}
 	return "", fmt.Errorf("%w\n%s", err, output)
 }
