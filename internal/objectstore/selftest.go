@@ -24,13 +24,17 @@ var ErrCreateOnlyViolated = errors.New("object store does not enforce create-onl
 var ErrStaleRead = errors.New("object store does not show a new object at once; use a strongly consistent store, with no cache in front of it")
 
 // RunSelfTest checks that the store lets exactly one of several concurrent
-// Create calls win and refuses a later one, and that Get and List see a new
+// Create calls win and refuses a later one, and that Get, GetPrefix and List see a new
 // object. It takes four round trips, retries transient errors and deletes its objects.
 func RunSelfTest(ctx context.Context, store Store) error {
-	readKey := selfTestKeyPrefix + rand.Text()
-	keys := []string{readKey}
+	var keys []string
 	var group errgroup.Group
-	group.Go(func() error { return checkReadAfterWrite(ctx, store, readKey) })
+	getPrefix := func(ctx context.Context, key string) ([]byte, error) { return store.GetPrefix(ctx, key, 1) }
+	for _, method := range []readMethod{{"GET", store.Get}, {"ranged GET", getPrefix}} {
+		key := selfTestKeyPrefix + rand.Text()
+		keys = append(keys, key)
+		group.Go(func() error { return checkReadAfterWrite(ctx, store, method, key) })
+	}
 	for range selfTestKeyCount {
 		key := selfTestKeyPrefix + rand.Text()
 		keys = append(keys, key)
@@ -47,23 +51,36 @@ func RunSelfTest(ctx context.Context, store Store) error {
 	return nil
 }
 
+// readMethod is one of the requests that probe the log's tail.
+type readMethod struct {
+	name string
+	get  func(ctx context.Context, key string) ([]byte, error)
+}
+
+func (m readMethod) probeKey(ctx context.Context, key string) error {
+	return Retry(ctx, func(ctx context.Context) error {
+		_, err := m.get(ctx, key)
+		return err
+	})
+}
+
 // checkReadAfterWrite reads key while it is vacant first, as a probe of the
 // log's tail does, so that a cache has a 404 to repeat.
-func checkReadAfterWrite(ctx context.Context, store Store, key string) error {
-	switch _, err := GetWithRetry(ctx, store, key); {
+func checkReadAfterWrite(ctx context.Context, store Store, method readMethod, key string) error {
+	switch err := method.probeKey(ctx, key); {
 	case err == nil:
-		return fmt.Errorf("a GET of %s, which was never written, returned an object", key)
+		return fmt.Errorf("a %s of %s, which was never written, returned an object", method.name, key)
 	case !errors.Is(err, ErrNotFound):
 		return err
 	}
-	if err := Retry(ctx, func(ctx context.Context) error { return store.Put(ctx, key, nil) }); err != nil {
+	if err := Retry(ctx, func(ctx context.Context) error { return store.Put(ctx, key, []byte(key)) }); err != nil {
 		return err
 	}
 	var readers errgroup.Group
 	readers.Go(func() error {
-		_, err := GetWithRetry(ctx, store, key)
+		err := method.probeKey(ctx, key)
 		if errors.Is(err, ErrNotFound) {
-			return fmt.Errorf("%w: a GET missed %s", ErrStaleRead, key)
+			return fmt.Errorf("%w: a %s missed %s", ErrStaleRead, method.name, key)
 		}
 		return err
 	})

@@ -121,3 +121,19 @@ func TestSelfTestDetectsUnusableReads(t *testing.T) {
 	assert.ErrorIs(t, objectstore.RunSelfTest(t.Context(), unlistedStore{store}), objectstore.ErrStaleRead)
 	assert.ErrorIs(t, objectstore.RunSelfTest(t.Context(), restrictedStore{store}), objectstore.ErrAccessDenied)
 }
+
+// fixedPrefixStore has the same result for every ranged GET, and answers other GETs correctly.
+type fixedPrefixStore struct {
+	objectstore.Store
+	err error
+}
+
+func (s fixedPrefixStore) GetPrefix(context.Context, string, int) ([]byte, error) { return nil, s.err }
+
+func TestSelfTestDetectsUnusablePrefixReads(t *testing.T) {
+	store := teststore.Start(t, teststore.Devstore).Open(t, devcluster.StoreURL)
+	// A cached 404 would pass a read barrier too early.
+	assert.ErrorIs(t, objectstore.RunSelfTest(t.Context(), fixedPrefixStore{store, objectstore.ErrNotFound}), objectstore.ErrStaleRead)
+	// Status 416 for a missing key reads as an empty object, so no member would claim that position.
+	assert.ErrorContains(t, objectstore.RunSelfTest(t.Context(), fixedPrefixStore{store, nil}), "never written")
+}
