@@ -191,3 +191,13 @@ checkpoint, and is unnecessary because Pebble starts a new `MANIFEST` at its fir
 The costs are one PUT every 5 s during an upload, and a later takeover from an author that is gone for good: by at most
 twice the time that its work takes at the upload rate, and never more than 5 minutes. A restarted author hashes
 its files again at eight times the upload rate, so an uptime below an eighth of a full upload still starves.
+
+## The author's allocations and disk reads
+
+The runs are those at three times the reference load in [storage-layout.md](storage-layout.md#three-times-the-reference-load-with-20-million-keys).
+
+- Each chunk was copied to a new buffer, because a cancelled request may still read its body. That was 8.5% of the author's allocated bytes.
+  The buffer is now reused when the first attempt succeeds.
+- Validation read each cold file at full speed before its upload. It now precedes the file's last chunk, when the paced reads have put the file in the
+  page cache. A progress record still has a file complete only after its validation. The p99 of disk reads over 100 ms fell from 380 and 323 to
+  180 and 191 MB/s in two alternating runs, which also added the pacing of writes. Damage is found later, by the upload time of one file.

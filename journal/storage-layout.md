@@ -181,3 +181,63 @@ rewrite is the limit at that rate. At 27,000 writes/s it fell to 17.5 GB in 111 
 without pause, writing 140 MB/s, and the process used over two cores. The steady cost was not measured. CPU is scarcer
 than disk, so the target stays at 25%. Plan for as much disk as the uncompressed keys, values and history, plus the files
 that a checkpoint in progress retains.
+
+## Three times the reference load with 20 million keys
+
+One member on 8 pinned cores of a shared 32-core VM took all 27,000 writes a second and a member's share of the reads, while it uploaded a
+checkpoint. It ran with `--put-budget 80`, which gave 44 commits a second of about 610 commands, and `--history-retention 30s`. Each run
+began with a restart from the same directory. A temporary timer measured `applyEntries` in windows of 10 s.
+
+```sh
+tailrace bench --data-size 20GB --clients 570 --watches 35700 --event-rate 43000 --read-rate 21000 --write-rate 27000 \
+    --memory-limit 8GB --check-hashes=false --warm-up 45s --duration 26s
+```
+
+Storage took about 1.4 cores: apply 0.32, prefetches 0.31, flushes and compactions 0.24, point reads 0.22, ranges 0.21 (330 µs each) and
+the checkpoint 0.12. Most of apply's samples were on memory accesses. Beside it, a garbage collection ran every 4.7 s, because the caches leave 1.7 GB of the heap limit.
+
+| Three alternating runs, on disk | `3067f19` | `8803421` |
+|---|---|---|
+| Apply, µs a command | 10.9, 11.5, 11.1 | 6.3, 7.5, 6.9 |
+| Apply p50, ms, over six windows | 5.4-6.4 | 3.2-3.9 |
+| Apply p99 | 17.5-20.8 | 9.3-13.2 |
+| Index lookups, CPU s in 20 s | 3.8, 2.7, 2.6 | 0.6, 0.7, 0.7 |
+| Disk writes, p99 of 100 ms intervals, MB/s (mean 20-27) | 143, 191, 210 | 71, 60, 74 |
+| Disk reads, the same (mean 45-49) | 445, 280, 291 | 155, 168, 152 |
+| Seconds between garbage collections† | 4.7, 4.8, 4.7 | 7.9, 8.2, 7.8 |
+| Cores† | 5.8, 6.0, 5.9 | 4.1, 4.8, 4.9 |
+| Clients' write p99, ms† | 186, 180, 172 | 162, 209, 174 |
+
+† includes changes outside storage. The old code was still preloading heads. The generator used 72-87% of its cores and stalled for 120-210 ms
+at its own collections, so **these runs show no effect on the clients' p99**.
+
+`BenchmarkOverwrite` (`-benchtime 2x -mvcc.keys 500000`, 8 cores, `GOGC=800 GOMEMLIMIT=5GiB`, memory-backed files, alternating) rose from
+124,000, 118,000 and 121,000 writes/s to 194,000, 188,000 and 200,000, at 20.5-21.5 µs of CPU instead of 25.5-27.2.
+
+### Each change
+
+These figures are from one run each, with memory-backed files, unless marked.
+
+| Change | Effect by itself |
+|---|---|
+| `Commit` publishes before the memtable insertion, which runs on another goroutine (`insertion.go`) | Apply 11.1-11.9 to 8.2-8.5 µs a command; its p99 stayed at 17 ms |
+| Creating a key again adds no bucket weight. Locks had caused splits, and a split inserts and scans inside `Commit` | Measured with the next two: apply 7.2 µs, p99 12 ms |
+| `ReadBuffer` and `RangeInto` | `BenchmarkRangeOfOneKey`, three runs: 1,416 to 88 B allocated, 1.9-2.8 to 1.1-1.6 µs |
+| `ScanAndCount` saves the second iterator of a limited range | The count had been 11% of a range. Ranges fell from 4.6 to 3.7 s in 20 s, but the alternating runs had 4.7-4.9 against 4.4-5.2: **not established** |
+| A head may use the next three sets. By a Poisson estimate, 3% of the keys had found their set full | Index lookups 2.5 to 0.8 s in 20 s. Probing all four sets on each miss slowed the preload, so a set records its longest probe |
+| Heads are preloaded on half of the processors | Apply p99 in the second 10 s after a restart 67 to 20 ms, but a run before the previous row had 13. Replay of 2 million writes, three runs: 17.6-19.1 to 17.0-17.9 s |
+| `writePacer` holds flushes and compactions to twice their average rate | On disk, two runs: write peaks 177 and 164 to 75 and 83 MB/s |
+
+The first pacer relied on its average alone. After a step to 200,000 writes/s it stalled the writer for 626-793 ms and held the rate to 156,000,
+against 193,000-236,000 without it. It is now bypassed from 30% of the backlog at which writes wait.
+
+### Not kept
+
+| Option | Result |
+|---|---|
+| Huge pages for the head cache and the value ring | Apply 8.2-8.5 to 7.5-7.8 µs, and no change in total CPU. It needs one allocation for all shards, which now grow separately |
+| Huge pages for Pebble's memory too (`glibc.malloc.hugetlb=1`) | Memtable insertion 3.7 to 3.1 s in 20 s, and no change in total CPU |
+| Prefetching every batch of a delivery | Replay 17.5-19.8 s against 17.3-18.5, three runs |
+| A value ring of 0.4 instead of 1.2 GB, under the same heap limit | A collection every 11.3 s instead of 7.2, at no more CPU. But the files were in memory, and on the cluster's VMs a miss is often a disk read |
+
+Not built: a cache of the keys in each small range, which would save the seek into every level, and reading a range's values during its barrier.
