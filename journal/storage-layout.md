@@ -213,6 +213,7 @@ at its own collections, so **these runs show no effect on the clients' p99**.
 
 `BenchmarkOverwrite` (`-benchtime 2x -mvcc.keys 500000`, 8 cores, `GOGC=800 GOMEMLIMIT=5GiB`, memory-backed files, alternating) rose from
 124,000, 118,000 and 121,000 writes/s to 194,000, 188,000 and 200,000, at 20.5-21.5 µs of CPU instead of 25.5-27.2.
+With 20 million keys, loading and 4 million overwrites did not finish within a timeout of 230 s, so the highest rate at that size is unmeasured.
 
 ### Each change
 
