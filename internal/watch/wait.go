@@ -23,7 +23,7 @@ func (h *Hub) WaitForEvents(ctx context.Context, request *pb.WatchCreateRequest)
 	requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}
 	var encoded mem.BufferSlice
 	err := h.Serve(ctx, Connection{Requests: requests, Send: func(response *Response) error {
-		encoded = append(encoded, response.events...)
+		encoded = append(encoded, response.Encode(new(pb.ResponseHeader))...)
 		switch {
 		case response.compactRevision != 0:
 			return rpctypes.ErrGRPCCompacted
