@@ -1,8 +1,10 @@
 package watch
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -283,6 +286,24 @@ func TestWaitForEvents(t *testing.T) {
 	defer cancel()
 	_, err = f.hub.WaitForEvents(ctx, &pb.WatchCreateRequest{Key: keyA})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestConcurrentWaitsGetTheirOwnEvents(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.apply(putA, putB)
+	var waiters errgroup.Group
+	for _, key := range [][]byte{keyA, keyB, keyA, keyB} {
+		waiters.Go(func() error {
+			for range 500 {
+				events, err := f.hub.WaitForEvents(t.Context(), &pb.WatchCreateRequest{Key: key, StartRevision: 2})
+				if err != nil || len(events) != 1 || !bytes.Equal(events[0].Kv.Key, key) {
+					return errors.Join(fmt.Errorf("the watch of %q returned %v", key, events), err)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, waiters.Wait())
 }
 
 func TestUndecidedAuthorizationEndsStream(t *testing.T) {
