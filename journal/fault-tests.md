@@ -247,7 +247,9 @@ test on a clean build lost none in 30 rounds. Try such bugs in a separate checko
 ## The check of `8022841`
 
 A checker that had written none of the code ran all four workloads once, for 520 s, under the reference load and on a new bucket.
-[Guarantees](../docs/guarantees.md#results) has the commands, the counts and the limits. There was no violation, no wrong answer and no error in a log.
+The commands were those of [Guarantees](../docs/guarantees.md#results), with twelve generator shards. There was no violation, no wrong answer and no error in a log.
+The history had 101,309 acknowledged writes, 5,711 unacknowledged writes that applied and 130,196 default reads. The reference load completed 6,955 writes and
+47,373 reads a second. Starts took 1-6 s with an intact disk, 20-24 s for one or three wiped members, and 51-57 s for all seven.
 
 | Second | Fault | Gap in acknowledged writes |
 |---|---|---|
@@ -287,3 +289,56 @@ from second 264 to second 570. The last one was continued after the power loss a
 
 **Refusals.** The reference load had 2.6 million errors `too many requests` and 4.7 million timeouts. The recorder's refusals were concentrated in and just after outages. The generators' scheduling
 lag had a p99 of 565 ms, so this run is no latency measurement.
+
+## The check of `db87e53`
+
+This commit has the ranged GETs, the relay of entries, the batched reads of client sockets and the paced file writes. A checker that had written none of
+the code repeated the schedule of `8022841` once, on a new bucket, with nine generator shards. [Guarantees](../docs/guarantees.md#results) has the commands,
+the counts and the limits. There was no violation, no wrong answer and no error in a log. The recorder draws its store faults at random, so they overlapped
+other faults than before, and the recovery times do not compare the commits.
+
+| Second | Fault | Gap in acknowledged writes |
+|---|---|---|
+| 24-225 | One clock an hour ahead, one an hour behind | |
+| 32-38 | SIGKILL of one member | 11 s on that member |
+| 46-52 | Total store outage, and power loss of all members at 48 | 8 s on all, up to 12 s on single members |
+| 70-100 | Pause of one member, with failing store requests from 97 to 106 | 42 s on that member |
+| 78 | Wipe of another member | 49 s on that member |
+| 110-125 | Peer links cut in one direction | None over 1 s, apart from those two members |
+| 125-150 | All peer links cut, and power loss of one member | 10 s on that member |
+| 151-164 | Store outage for at least four members | 1.4 s on all, up to 3 s on single members |
+| 165-190 | A zone cut off, and wiped at 175 | 59-62 s on its three members, which includes the next outage |
+| 210-217 | Total store outage | 8 s on all |
+| 245-260 | All members cut from the store, then failing store requests from 262 to 268 | 15 s on all |
+| 275-287 | Pause of six members | 13 s on those six, 2 s on the seventh |
+| 298, 308 | SIGTERM of one member, then SIGKILL of all | 5 s on all, 18 s on the first |
+| 313-324 | Store outage for at least two members | 0.3 s on those two |
+| 335 | Wipe of all members, with a total store outage from 369 to 373 | 38 s on all, up to 46 s on single members |
+| 418-430 | Failing store requests | None over 2 s |
+| 440-465 | Partition by zones, and SIGKILL of one zone | 9 s on the killed two |
+| 475-482 | Store outage for at least two members, and power loss of all at 478 | 6 s on all, up to 9 s on single members |
+
+**The faults took effect.** The history has the gaps above, and the logs show the skewed timestamps and 11 restores for 11 wipes. With the partition from the
+store added to the history as an outage, the 19 checks passed again, with 20,166 calls in outages instead of 9,752. A lease with a TTL of 10 s, whose renewals were
+attempted throughout, survived every fault. `faultcheck` has no check that members serve without peer links, so that was counted in the history: each
+member acknowledged at least 966 writes while all links were cut.
+
+**Members without the store kept serving through their peers.** The recorder does not log which members it cuts off, so the table has those whose
+logs show failed store requests. It counts the recorder's calls that began and succeeded inside the interval.
+
+| Second | Members without the store | Acknowledged writes on each | On each other member | Default reads on each | Longest gap in writes |
+|---|---|---|---|---|---|
+| 151-164 | 4 | 706-746 | 650-715 | 438-483 | 3.0 s |
+| 313.5-323.9 | 2 | 527-542 | 455-550 | 358-360 | 0.3 s |
+| 474.8-477.4, until the power loss | 2 | 98-101 | 93-112 | 54-72 | 0.3 s |
+
+The first outage began a second after the peer links were restored. Its gap was at its start and affected the members with the store too; the cause was not investigated.
+No partition was active in any of the three. So this run did not repeat the stall of `8022841`, which had a store outage *during* the partition by zones, and it
+does not show that the relay (`d805b7d`) fixes that case.
+
+**A wiped author again tried to continue its checkpoint.** As with `8022841`, the only warning that is not a store retry is `checkpoint failed`, 40 s after the
+member resumed the upload. No checkpoint was uploaded from second 273 to second 544.
+
+**Refusals.** The reference load had 1.9 million errors `too many requests` and 3.8 million timeouts, and the generators dropped 34,846 requests at their limit of calls in flight.
+Thirteen of its leases expired without a timely renewal, and none within the TTL of an acknowledged one. While six members were paused, the seventh
+acknowledged 260 of the recorder's writes and refused 263.
