@@ -1,7 +1,7 @@
 # Capacity
 
 The first sections describe release 0.1.0. [From 1.5x toward 3x](#from-15x-toward-3x) corrects their explanation of the
-bottleneck, and [range-deletion.md](range-deletion.md) and [overload.md](overload.md) continue those two topics.
+bottleneck, and [range-deletion.md](range-deletion.md) and [overload.md](overload.md) continue those two topics. [Release 0.1.2](#release-012) is the latest work.
 
 ## Problem and method
 
@@ -197,3 +197,48 @@ The machine was fully used, and other jobs ran on it; what delayed the generator
 The two releases alternated only at 1x, where these changes do not apply and 0.1.1 was 0-19 ms slower at p99. An alternating comparison at 2-3x
 and a profile with 20 GB are the next steps. A repeated comparison of the unread byte, a shorter spacing and a longer wait for proposals was spoiled by an
 overlapping run. One run of `baseline` reported 4,000 lost leases because its members were replaced by another cluster's before the generators had finished; it was repeated.
+
+## Release 0.1.2
+
+[The performance page](../docs/performance.md#capacity) has the results. [socket-polling.md](socket-polling.md), [append-strategy.md](append-strategy.md#congested-links),
+[storage-layout.md](storage-layout.md) and [object-store-client.md](object-store-client.md) have the changes.
+
+### The profile at 3x with 20 GB
+
+A member used 3.0 cores: input 24%, of which prefetching values 9%; ranges and point reads 14%; apply 9%; compactions and flushes 8%; watch delivery 7%;
+socket writes 6%. The guest kernel evicts cold pages although memory is free, so members read 10-17 MB/s from their disks. A garbage collection
+ran every 7-9 s and took 50-110 ms. With 1 GB, weak pointers to shared event encodings had been 30-50% of the live objects, so small responses now encode their events in a reused buffer.
+
+| Build, one run each on one set of VMs | Write p50 / p99 | Read p50 / p99 |
+|---|---|---|
+| Batched input and reused event buffers, with a checkpoint running | 139 / 274 | 137 / 295 |
+| The same with uploads held to 1 MiB/s, as in the next two rows | 143 / 252 | 141 / 270 |
+| Short probes, and memtable insertion off the apply path | 120 / 223 | 113 / 219 |
+| A prefetch queue, reused read buffers, and the data in memory-backed files | 105 / 174 | 98 / 166 |
+| That with uploads in 256 KiB chunks, which reached only 17 MB/s | 100 / 176 | 94 / 170 |
+
+Each row has several changes, so none gives the gain of one. The uploading member was not the slowest in later runs, and smaller chunks were not kept.
+Three racers against four, alternately with 1 GB, gave a write p99 of 215 and 229 against 219 and 184.
+
+The reused event buffer had a defect: `WaitForEvents` decoded it after its release, so an election's observer could have received another key's
+event. The race detector found it before the release.
+
+### The machines set the p99
+
+A TCP connection to a closed port times the network without the member. At 3x it took 5-18 ms at p50 to a member and 2-5 ms to a generator. In one run, the
+read p99 of each member's clients was 130 and 137 on VMs that lost 0.02 cores or less to their hosts, and 590 on one that lost 0.9. VMs were selected three times,
+and each set was slower ten minutes later. Running one core per member, to compare member counts cheaply, failed: 3,000 reads a second already gave a p99 of 124-381.
+
+One generator VM lagged by 77 ms at p99. At 1x its clients had a write p99 of 199, and those of the other nine 89-101. It was found late, so it is part of the 1 GB runs,
+of the first 20 GB runs and of etcd's. The four scenarios that had failed with it passed without it, on other members with 20 GB. The page gives both.
+
+etcd sustained none of the loads tried on three sets of VMs, down to 0.5x, 90,000 reads and 10,000 writes a second. With its data in memory-backed files
+it collapsed at 0.75x, so the disk is not the cause, which was not found. The comparison keeps its earlier, better rates.
+
+The wiped member took 140 s instead of 71. On the same VM afterwards, 15 s of a restore fetched 1,009 and 1,161 MB with this release and 894 MB with 0.1.1.
+
+### Left
+
+- The run at 3x after 30 minutes at 1x and several idle ones was four times slower at p99 than the run after the preload. Evicted pages and blob rewrites are guesses; it was not profiled.
+- A small range reads up to eight values in sequence after its barrier.
+- A write makes about three round trips through the member's tunnel: to its client, to the store, and half each for its proposal and the announcement.
