@@ -79,7 +79,7 @@ seldom has two messages for one connection.
 On the mix, socket writes are 14% of the profile, the scheduler 16%, the S3 client 11%, and handling
 all input 14%. With reads alone the scheduler is 24%, because nearly every request wakes an idle
 thread. A poller of our own that reads all sockets once a millisecond would remove most of that.
-It is untried. It would not raise capacity, since a saturated member does not sleep.
+It was built later, for TLS too: see [socket-polling.md](socket-polling.md).
 
 ## Overload
 
