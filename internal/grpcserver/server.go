@@ -56,8 +56,8 @@ type Config struct {
 	KeepaliveTimeout time.Duration
 }
 
-// AsyncHandler starts a unary call. It runs on the goroutine that reads the
-// connection, so it must not wait. It arranges for one call of Finish.
+// AsyncHandler starts a unary call. It runs on a goroutine that may read many
+// connections, so it must not wait. It arranges for one call of Finish.
 type AsyncHandler func(*Call)
 
 // method has exactly one handler.

@@ -53,7 +53,6 @@ func (p *Poller) Add(conn net.Conn) (*Socket, error) {
 	if !isTCP {
 		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn or TLS on a TLSTransport", conn)
 	}
-	s.raw.descriptor = closedDescriptor
 	if err := p.register(s, tcp); err != nil {
 		return nil, err
 	}
