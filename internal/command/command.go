@@ -68,8 +68,11 @@ const (
 	// FeatureDeferredDeletion is the feature version from which a large DeleteRange
 	// takes effect at once, and its per-key work is spread over later entries.
 	FeatureDeferredDeletion = 2
+	// FeatureBoundedApply is the feature version of release 0.2. From it, the work of an
+	// entry is bounded, and members may write the formats that 0.1.2 cannot read.
+	FeatureBoundedApply = 3
 	// FeatureVersion is the newest version of the apply rules that this build has.
-	FeatureVersion = 2
+	FeatureVersion = 3
 )
 
 // Settings holds every parameter that affects apply. As a command it replaces them all.

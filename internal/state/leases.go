@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"github.com/nilvane/tailrace/internal/auth"
 	"github.com/nilvane/tailrace/internal/codec"
 	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/keyrange"
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
 
@@ -95,33 +93,6 @@ func scanLeases(reader mvcc.Reader, visit func(Lease)) error {
 	})
 }
 
-// allAttachments is the metadata range of the keys attached to any lease.
-var allAttachments = keyrange.Range{Key: []byte{prefixAttachment}, End: []byte{prefixAttachment + 1}}
-
-// getAttachmentRange returns the metadata range of the keys attached to one lease.
-func getAttachmentRange(id int64) keyrange.Range {
-	attachments := keyrange.Range{Key: formatLeaseKey(prefixAttachment, id, nil), End: allAttachments.End}
-	if id != -1 {
-		attachments.End = formatLeaseKey(prefixAttachment, int64(uint64(id)+1), nil)
-	}
-	return attachments
-}
-
-// scanAttachedKeys visits keys in key order. A key is valid only during the call.
-// It skips the records that a deferred deletion has yet to remove.
-func scanAttachedKeys(reader mvcc.Reader, attachments keyrange.Range, visit func(key []byte) error) error {
-	return scanRecords(reader, attachments.Key, attachments.End, func(record, _ []byte) error {
-		key := record[leaseKeySize:]
-		if reader.IsDeletionPending(key) {
-			current, err := reader.Get(key, true)
-			if err != nil || current.GetLease() != int64(binary.BigEndian.Uint64(record[1:])) {
-				return err
-			}
-		}
-		return visit(key)
-	})
-}
-
 // SnapshotLeases returns every lease as a change. It must not run concurrently with Apply.
 func (m *Machine) SnapshotLeases() LeaseChanges {
 	var changes []LeaseChange
@@ -145,18 +116,6 @@ func (a *applier) selectLeases(matches func(*leaseState) bool) []*leaseState {
 	}
 	slices.SortFunc(selected, func(x, y *leaseState) int { return cmp.Compare(x.ID, y.ID) })
 	return selected
-}
-
-func (a *applier) attachKey(id int64, key []byte) {
-	if id != 0 {
-		a.batch.SetMetadata(formatLeaseKey(prefixAttachment, id, key), nil)
-	}
-}
-
-func (a *applier) detachKey(id int64, key []byte) {
-	if id != 0 {
-		a.batch.DeleteMetadata(formatLeaseKey(prefixAttachment, id, key))
-	}
 }
 
 func (a *applier) storeLease(lease *leaseState) {
@@ -207,10 +166,7 @@ func (a *applier) revokeLease(id int64) error {
 	a.batch.DeleteMetadata(formatLeaseKey(prefixLease, id, nil))
 	a.leaseChanges = append(a.leaseChanges, LeaseChange{Lease: Lease{ID: id}, IsRemoved: true})
 	a.updateHash(id)
-	return scanAttachedKeys(a.batch, getAttachmentRange(id), func(key []byte) error {
-		_, err := a.batch.DeleteRange(bytes.Clone(key), nil, false, a.recordDeletion)
-		return err
-	})
+	return a.deleteAttachedKeys(id)
 }
 
 // expireLeases skips each lease that was renewed, or granted again, after the
