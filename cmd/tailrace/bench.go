@@ -20,12 +20,20 @@ func newBenchCommand() *cobra.Command {
 	command.AddCommand(
 		newBenchPreloadCommand(),
 		newBenchMergeCommand(),
+		newBenchProbeCommand(),
 		newBenchScenarioCommand(workload.ScenarioSequential, "Alternate writes and reads, one at a time", 1, 1000, 1000),
 		newBenchScenarioCommand(workload.ScenarioLargeValues, "Alternate writes and reads of 1 MB values", 4, 100, 100),
 		newBenchScenarioCommand(workload.ScenarioPaging, "Page through a prefix, 1,000 keys at a time", 1, 2_000_000, 100),
 		newBenchScenarioCommand(workload.ScenarioUnlimitedRanges, "Read a whole prefix on every client at once", 100, 20_000, 1000),
 		newBenchScenarioCommand(workload.ScenarioDeletePrefix, "Delete a prefix with one request", 1, 1_000_000, 100),
 	)
+	return command
+}
+
+func newBenchProbeCommand() *cobra.Command {
+	flags := &benchFlags{config: workload.NewProbeConfig()}
+	command := newBenchRunCommand("probe", "Measure latency with a light open-loop load, beside other load", flags)
+	flags.addProbeFlags(command.Flags())
 	return command
 }
 

@@ -53,6 +53,14 @@ func (b *benchFlags) addRunFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.CheckHashes, "check-hashes", c.CheckHashes, "compare HashKV across endpoints at the end")
 }
 
+func (b *benchFlags) addProbeFlags(flags *pflag.FlagSet) {
+	c := &b.config
+	flags.Lookup("clients").Usage = "connections (default: one for each endpoint)"
+	flags.Float64Var(&c.WriteRate, "write-rate", c.WriteRate, "puts per second")
+	flags.Float64Var(&c.ReadRate, "read-rate", c.ReadRate, "linearizable reads per second")
+	flags.Float64Var(&c.StaleReadRate, "stale-read-rate", c.StaleReadRate, "serializable reads per second")
+}
+
 func (b *benchFlags) addMixFlags(flags *pflag.FlagSet) {
 	c := &b.config
 	flags.Float64Var(&c.Scale, "scale", c.Scale, "multiplier of all rates")
@@ -113,6 +121,9 @@ func (b *benchFlags) buildConfig(flags *pflag.FlagSet) (workload.Config, error) 
 	}
 	if flags.Lookup("leases") != nil && !flags.Changed("leases") {
 		config.LeaseCount = config.ClientCount
+	}
+	if config.Scenario == workload.ScenarioProbe && !flags.Changed("clients") {
+		config.ClientCount = len(config.Endpoints) * config.ShardCount
 	}
 	if !flags.Changed("seed") {
 		config.Seed = uint64(rand.Uint32())

@@ -29,7 +29,8 @@ func (r *run) measureLoad(ctx context.Context) Shard {
 		scenarioFunctions[r.config.Scenario](r, ctx)
 		stopCollector()
 	})
-	if r.config.ShardIndex == 0 {
+	// A probe cannot attribute the servers' CPU time to its own few requests.
+	if r.config.ShardIndex == 0 && r.config.Scenario != ScenarioProbe {
 		shard.Servers = make([]ServerUsage, len(r.endpoints))
 		for index, e := range r.endpoints {
 			monitors.Go(func() { shard.Servers[index] = r.monitorUsage(collectorContext, e.address) })

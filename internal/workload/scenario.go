@@ -11,9 +11,10 @@ import (
 // Scenario selects the requests of a run.
 type Scenario string
 
-// Every scenario but ScenarioMix is closed-loop and ignores the rates.
+// Every scenario but ScenarioMix and ScenarioProbe is closed-loop and ignores the rates.
 const (
 	ScenarioMix             Scenario = ""
+	ScenarioProbe           Scenario = "probe"
 	ScenarioSequential      Scenario = "sequential"
 	ScenarioLargeValues     Scenario = "large-values"
 	ScenarioPaging          Scenario = "paging"
@@ -28,6 +29,7 @@ const (
 
 var scenarioFunctions = map[Scenario]func(*run, context.Context){
 	ScenarioMix:             (*run).runMix,
+	ScenarioProbe:           (*run).runMix,
 	ScenarioSequential:      (*run).runSequential,
 	ScenarioLargeValues:     (*run).runLargeValues,
 	ScenarioPaging:          (*run).runPaging,

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,6 +24,7 @@ var (
 
 // Summary holds the figures of a run. Latencies are in milliseconds.
 type Summary struct {
+	Scenario         Scenario  `json:"scenario,omitempty"`
 	MeasurementStart time.Time `json:"measurement_start"`
 	Seconds          int       `json:"seconds"`
 	IsSustained      bool      `json:"sustained"`
@@ -67,6 +69,19 @@ type Figures struct {
 	Max            float64           `json:"max_ms"`
 	WorstSecondP99 float64           `json:"worst_second_p99_ms"`
 	LongestGap     int               `json:"longest_gap_ms"`
+	// WorstWindow is the second with the most errors, and among those the highest p99.
+	WorstWindow Window `json:"worst_window"`
+}
+
+// Window describes the operations of one class that completed in one second.
+type Window struct {
+	Second int `json:"second"`
+	Point
+	Max float64 `json:"max_ms"`
+}
+
+func newPoint(interval Interval) Point {
+	return Point{interval.getSuccessCount(), interval.getErrorCount(), interval.Latency.getQuantile(0.5), interval.Latency.getQuantile(0.99)}
 }
 
 // Point describes one class in one second.
@@ -113,7 +128,11 @@ func (s seriesSet) computeFigures(seconds int) map[string]Figures {
 			LongestGap: series.getLongestGap(seconds),
 		}
 		for second, interval := range series.Intervals {
-			figures.WorstSecondP99 = max(figures.WorstSecondP99, interval.Latency.getQuantile(0.99))
+			point, worst := newPoint(interval), figures.WorstWindow
+			figures.WorstSecondP99 = max(figures.WorstSecondP99, point.P99)
+			if cmp.Or(cmp.Compare(point.ErrorCount, worst.ErrorCount), cmp.Compare(point.P99, worst.P99)) > 0 {
+				figures.WorstWindow = Window{second, point, interval.Latency.getQuantile(1)}
+			}
 			if second < seconds {
 				figures.Rate += float64(interval.getSuccessCount()) / float64(seconds)
 			}
@@ -124,7 +143,7 @@ func (s seriesSet) computeFigures(seconds int) map[string]Figures {
 }
 
 func summarizeShards(shards []Shard) Summary {
-	summary := Summary{MeasurementStart: shards[0].MeasurementStart, HashCheck: shards[0].HashCheck, Servers: shards[0].Servers}
+	summary := Summary{Scenario: shards[0].Config.Scenario, MeasurementStart: shards[0].MeasurementStart, HashCheck: shards[0].HashCheck, Servers: shards[0].Servers}
 	var lag Histogram
 	var cohorts []Cohort
 	for _, shard := range shards {
@@ -185,7 +204,7 @@ func (s *Summary) addCohorts(cohorts []Cohort) {
 	isSlow := map[int]bool{}
 	for name, series := range all {
 		for second, interval := range series.Intervals[:min(s.Seconds, len(series.Intervals))] {
-			point := Point{interval.getSuccessCount(), interval.getErrorCount(), interval.Latency.getQuantile(0.5), interval.Latency.getQuantile(0.99)}
+			point := newPoint(interval)
 			s.TimeSeries[name] = append(s.TimeSeries[name], point)
 			if (name == nameWrite || name == nameRead) && (point.ErrorCount > 0 || point.P99 > sustainedP99Milliseconds) {
 				isSlow[second] = true

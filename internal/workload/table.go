@@ -30,7 +30,22 @@ func (s *Summary) FormatTable() string {
 		if slices.Contains(writeClasses, class(index)) || slices.Contains(readClasses, class(index)) {
 			indentation = "  "
 		}
-		printRow(indentation, s.Classes, name)
+		if indentation == "" || s.Scenario != ScenarioProbe { // A probe has one class in each total.
+			printRow(indentation, s.Classes, name)
+		}
+	}
+	if s.Scenario == ScenarioProbe {
+		for _, address := range s.listEndpoints() {
+			printLine("%s", address)
+			for _, name := range probeClassNames {
+				printRow("  ", s.Groups[address], name)
+			}
+		}
+		printLine("")
+		for _, name := range probeClassNames {
+			w := s.Classes[name].WorstWindow
+			printLine("worst window of %s: second %d, %d answered, %d errors, p50 %.1f, p99 %.1f, max %.1f", name, w.Second, w.Count, w.ErrorCount, w.P50, w.P99, w.Max)
+		}
 	}
 	if s.DisconnectCount > 0 {
 		printLine("\n%d disconnects; clients of the endpoints that had none:", s.DisconnectCount)
