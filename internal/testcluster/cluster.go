@@ -6,8 +6,10 @@ package testcluster
 import (
 	"cmp"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -44,6 +46,9 @@ type Options struct {
 	InitializedStore *teststore.Server
 	// ProxyPeerLinks routes peer traffic through this process, which CutPeerLink needs.
 	ProxyPeerLinks bool
+	// UsePreviousRelease initialises the store with testtool.PreviousRelease, with that
+	// release's default settings, and starts members with it. See Member.Upgrade.
+	UsePreviousRelease bool
 }
 
 // NewReferenceFaults returns the store of the reference load: 20-80 ms, and 1
@@ -70,10 +75,13 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	executable := testtool.BuildTailrace(t)
+	if options.UsePreviousRelease {
+		executable = testtool.BuildPreviousRelease(t)
+	}
 	store := options.InitializedStore
 	if store == nil {
 		store = teststore.Start(t, options.Store)
-		require.NoError(t, devcluster.InitializeStore(t.Context(), store.Endpoint, cmp.Or(options.SegmentSize, cluster.DefaultSegmentSize), options.Settings))
+		initializeStore(t, store, executable, options)
 	}
 	if options.Faults != nil {
 		store.UpdateFaults(t, func(faults *devstore.Faults) { *faults = *options.Faults })
@@ -90,6 +98,21 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	c.WaitReady()
 	return c
+}
+
+func initializeStore(t testing.TB, store *teststore.Server, executable string, options Options) {
+	t.Helper()
+	segmentSize := cmp.Or(options.SegmentSize, cluster.DefaultSegmentSize)
+	if !options.UsePreviousRelease {
+		require.NoError(t, devcluster.InitializeStore(t.Context(), store.Endpoint, segmentSize, options.Settings))
+		return
+	}
+	require.Zero(t, options.Settings, "Options.UsePreviousRelease excludes Options.Settings")
+	initialization := exec.CommandContext(t.Context(), executable,
+		"init", "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint, "--segment-size", strconv.FormatUint(segmentSize, 10))
+	initialization.Env = devcluster.BuildEnvironment(devcluster.AccessKey)
+	output, err := initialization.CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
 
 func (c *Cluster) shutDown() {
@@ -114,12 +137,21 @@ func (c *Cluster) shutDown() {
 // AddMember starts another member and does not wait for it.
 func (c *Cluster) AddMember() *Member {
 	c.t.Helper()
+	member := c.AddStoppedMember()
+	member.Start()
+	return member
+}
+
+// AddStoppedMember adds a member whose ServeFlags, Executable and data directory
+// the test can change before Start.
+func (c *Cluster) AddStoppedMember() *Member {
+	c.t.Helper()
 	index := len(c.Members)
 	name := devcluster.FormatMemberName(index)
 	member := &Member{
 		Name: name, Zone: devcluster.FormatZone(index), Address: teststore.ReserveAddress(c.t),
 		DataDirectory: c.layout.GetDataDirectory(name), LogPath: c.layout.GetLogPath(name),
-		ServeFlags: slices.Clone(c.options.ServeFlags), cluster: c, index: index,
+		ServeFlags: slices.Clone(c.options.ServeFlags), Executable: c.layout.Executable, cluster: c, index: index,
 	}
 	if c.options.ProxyPeerLinks {
 		peerAddress := teststore.ReserveAddress(c.t)
@@ -128,7 +160,6 @@ func (c *Cluster) AddMember() *Member {
 		member.ServeFlags = append(member.ServeFlags, "--listen-peer-urls", "https://"+peerAddress, "--advertise-peer-urls", "https://"+proxyAddress)
 	}
 	c.Members = append(c.Members, member)
-	member.Start()
 	return member
 }
 

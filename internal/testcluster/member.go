@@ -10,6 +10,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/devcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
+	"github.com/nilvane/tailrace/internal/testtool"
 )
 
 // Member is one `tailrace serve` process. Its address survives restarts. A
@@ -21,8 +22,9 @@ type Member struct {
 	Address       string
 	DataDirectory string
 	LogPath       string
-	// ServeFlags applies from the next Start.
+	// ServeFlags and Executable apply from the next Start.
 	ServeFlags []string
+	Executable string
 
 	cluster *Cluster
 	index   int
@@ -43,6 +45,7 @@ func (m *Member) Start() {
 	m.cluster.t.Helper()
 	require.Nil(m.cluster.t, m.process, "%s is already running", m.Name)
 	spec := m.cluster.layout.NewMemberSpec(m.index, m.Address, m.ServeFlags)
+	spec.Executable = m.Executable
 	if m.cluster.options.Store == teststore.Versity {
 		spec.AccessKey = devcluster.AccessKey
 	}
@@ -129,6 +132,14 @@ func (m *Member) Restart() {
 	}
 	m.Start()
 	m.WaitReady()
+}
+
+// Upgrade stops the member, starts it with this build and waits until it serves.
+func (m *Member) Upgrade() {
+	m.cluster.t.Helper()
+	m.Stop()
+	m.Executable = testtool.BuildTailrace(m.cluster.t)
+	m.Restart()
 }
 
 // Pause sends SIGSTOP.
