@@ -27,7 +27,7 @@ func (r *Replica) applyEntries(logEntries []sharedlog.Entry) error {
 	entries := make([]state.Entry, len(logEntries))
 	for index, logEntry := range logEntries {
 		var err error
-		if entries[index], err = convertEntry(logEntry, r.log.Incarnation(), r.decoder.take); err != nil {
+		if entries[index], err = convertEntry(logEntry, r.decoder.take); err != nil {
 			return err
 		}
 	}

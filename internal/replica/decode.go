@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -15,11 +16,11 @@ import (
 
 // DecodeEntry turns a log entry into the input of the state machine.
 func DecodeEntry(entry sharedlog.Entry) (state.Entry, error) {
-	return convertEntry(entry, 0, decodeBatch)
+	return convertEntry(entry, decodeBatch)
 }
 
-// convertEntry asks for the results of the batches of ownIncarnation.
-func convertEntry(entry sharedlog.Entry, ownIncarnation uint64, decode func(sharedlog.Batch) ([]command.Command, error)) (state.Entry, error) {
+// convertEntry asks for the results of the batches that this member cut.
+func convertEntry(entry sharedlog.Entry, decode func(sharedlog.Batch) ([]command.Command, error)) (state.Entry, error) {
 	converted := state.Entry{Position: entry.Position, Timestamp: entry.Timestamp, Batches: make([]state.Batch, 0, len(entry.Batches))}
 	for _, batch := range entry.Batches {
 		if len(batch.Payload) == 0 {
@@ -31,7 +32,7 @@ func convertEntry(entry sharedlog.Entry, ownIncarnation uint64, decode func(shar
 		}
 		converted.Batches = append(converted.Batches, state.Batch{
 			Incarnation: batch.ID.Incarnation, Sequence: batch.ID.Sequence, ExpiresAt: batch.ExpiresAt,
-			Commands: commands, NeedsResults: batch.ID.Incarnation == ownIncarnation,
+			Commands: commands, NeedsResults: batch.IsOwn,
 		})
 	}
 	return converted, nil
@@ -53,6 +54,7 @@ func decodeBatch(batch sharedlog.Batch) ([]command.Command, error) {
 
 type prefetchedBatch struct {
 	receivedAt time.Duration
+	payload    []byte
 	decode     func() ([]command.Command, error)
 }
 
@@ -75,7 +77,7 @@ func newBatchDecoder(s scheduler.Scheduler, machine *state.Machine) *batchDecode
 func (d *batchDecoder) prefetch(batch sharedlog.Batch) {
 	decode := sync.OnceValues(func() ([]command.Command, error) { return decodeBatch(batch) })
 	d.mutex.Lock()
-	d.batches[batch.ID] = prefetchedBatch{receivedAt: d.scheduler.Now(), decode: decode}
+	d.batches[batch.ID] = prefetchedBatch{receivedAt: d.scheduler.Now(), payload: batch.Payload, decode: decode}
 	d.mutex.Unlock()
 	d.tasks.Go(func() error {
 		// An error matters only if the batch commits, and take reports it then.
@@ -92,7 +94,8 @@ func (d *batchDecoder) take(batch sharedlog.Batch) ([]command.Command, error) {
 	prefetched, isPrefetched := d.batches[batch.ID]
 	delete(d.batches, batch.ID)
 	d.mutex.Unlock()
-	if isPrefetched {
+	// The ID alone proves nothing, because a process that was restored from a memory snapshot reuses IDs.
+	if isPrefetched && bytes.Equal(prefetched.payload, batch.Payload) {
 		return prefetched.decode()
 	}
 	return decodeBatch(batch)

@@ -2,7 +2,8 @@ package scheduler
 
 import (
 	"context"
-	"math/rand/v2"
+	"crypto/rand"
+	"encoding/binary"
 	"time"
 )
 
@@ -38,9 +39,13 @@ func (System) NewSignal() Signal { return make(channelSignal, 1) }
 // NewLatch implements Scheduler.
 func (System) NewLatch() Latch { return make(channelLatch) }
 
-// Uint64 implements Scheduler. The runtime seeds its ChaCha8 generator from
-// the operating system, so the result can serve as a unique ID.
-func (System) Uint64() uint64 { return rand.Uint64() }
+// Uint64 implements Scheduler. It asks the operating system, because a generator in
+// the process would repeat its output after a restore from a memory snapshot.
+func (System) Uint64() uint64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never returns an error.
+	return binary.LittleEndian.Uint64(random[:])
+}
 
 type channelSignal chan struct{}
 

@@ -23,11 +23,13 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*maxRecordBytes))
 )
 
-// BatchID identifies a batch in the whole life of a cluster.
+// BatchID identifies a batch for deduplication. Copies of a process that was restored
+// from a memory snapshot can give one ID to different batches: see ownership.go.
 type BatchID struct {
 	// Incarnation is random for each Log.
 	Incarnation uint64
-	Sequence    uint64
+	// Sequence counts the batches with a payload, and is random in a barrier token.
+	Sequence uint64
 }
 
 // Batch is an immutable list of records from one member. The same batch can
@@ -38,6 +40,8 @@ type Batch struct {
 	ExpiresAt int64
 	// Payload is empty in a batch that serves only as a barrier token.
 	Payload []byte
+	// IsOwn is set in a Delivery if this Log cut the batch. It is not stored.
+	IsOwn bool
 }
 
 // DecodeRecords decompresses the payload and splits it into records.
@@ -63,14 +67,18 @@ type payloadEncoder struct {
 	compressed []byte
 }
 
-// encodePayload is the inverse of DecodeRecords.
-func (e *payloadEncoder) encodePayload(records [][]byte) []byte {
+// nonceFrameHeader starts a skippable zstd frame of 8 bytes, which decoders ignore.
+const nonceFrameHeader = "\x50\x2a\x4d\x18\x08\x00\x00\x00"
+
+// encodePayload is the inverse of DecodeRecords. nonce distinguishes payloads with equal records.
+func (e *payloadEncoder) encodePayload(records [][]byte, nonce uint64) []byte {
 	if len(records) == 0 {
 		return nil
 	}
 	e.list = e.list[:0]
 	codec.WriteList(&e.list, records, (*codec.Writer).WriteBytes)
 	e.compressed = compressor.EncodeAll(e.list, e.compressed[:0])
+	e.compressed = binary.LittleEndian.AppendUint64(append(e.compressed, nonceFrameHeader...), nonce)
 	return bytes.Clone(e.compressed)
 }
 

@@ -13,9 +13,10 @@ const maxFingerprintBytes = maxEntryHeaderBytes + 3*binary.MaxVarintLen64
 // GET of the object's first bytes, its fingerprint, shows whether that PUT won.
 //
 // No other PUT has the same fingerprint. Those of other members have another
-// claimant ID. Those of another process with this member's ID have another first
-// batch, because a candidate starts with a batch of its own process, which
-// proposes it only to other IDs. Retries of this process have another timestamp.
+// claimant ID. Those of another process with this member's ID, even a copy of this
+// one, have another first batch, because a candidate starts with a token whose random
+// ID its process proposes only to other member IDs. Retries of this process have
+// another timestamp.
 type candidate announcement
 
 // prepareCandidate gives entry a unique fingerprint, and reports whether it is a candidate.
@@ -27,7 +28,7 @@ func (p *protocol) prepareCandidate(s *slot, entry *Entry) bool {
 		return false
 	}
 	s.firstClaimTimestamp = entry.Timestamp
-	index := slices.IndexFunc(entry.Batches, func(batch Batch) bool { return batch.ID.Incarnation == p.incarnation })
+	index := slices.IndexFunc(entry.Batches, func(batch Batch) bool { return batch.ID.Incarnation == p.incarnation && len(batch.Payload) == 0 })
 	if index < 0 {
 		return false
 	}

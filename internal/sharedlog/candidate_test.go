@@ -19,7 +19,7 @@ func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
 		p := newProtocol(Config{ClusterID: testClusterID, SegmentSize: 1024, MemberID: memberID}, rand.NewPCG(1, 1), &intake{}, incarnation)
 		p.handlePinResult(0, true)
 		p.addToPool(&pooledBatch{Batch: peerBatch, target: 1})
-		p.cutBatch(p.intake.createEmptyBatch(0), 1)
+		p.cutBatch(p.createToken(), 1)
 		p.claim(p.getSlot(1))
 		return p, *p.effects.claims[0].object
 	}

@@ -139,7 +139,7 @@ func TestStragglerStopsRacingUntilItsLinkRecovers(t *testing.T) {
 
 func TestBatchWaitsForOutcomeAfterMaxSpeculativeClaims(t *testing.T) {
 	p := newProtocol(Config{SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
-	batch := p.cutBatch(p.intake.createEmptyBatch(0), 1)
+	batch := p.cutBatch(p.createToken(), 1)
 	var s *slot
 	for position := uint64(1); position <= maxSpeculativeClaims; position++ {
 		s = p.getSlot(position)

@@ -13,7 +13,7 @@ import (
 var (
 	sampleRecords = [][]byte{[]byte("first"), nil, []byte("third")}
 	sampleEntry   = Entry{Position: 5, Timestamp: 1000, ClaimantID: 3, Batches: []Batch{
-		{ID: BatchID{Incarnation: 9, Sequence: 300}, ExpiresAt: 31000, Payload: new(payloadEncoder).encodePayload(sampleRecords)},
+		{ID: BatchID{Incarnation: 9, Sequence: 300}, ExpiresAt: 31000, Payload: new(payloadEncoder).encodePayload(sampleRecords, 1)},
 		{ID: BatchID{Incarnation: 8, Sequence: 1}, ExpiresAt: 31000},
 	}}
 	sampleMessages = []message{
@@ -91,7 +91,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		require.Equal(t, entry, again)
 		for _, batch := range entry.Batches {
 			if records, err := batch.DecodeRecords(); err == nil {
-				recordsAgain, err := Batch{Payload: new(payloadEncoder).encodePayload(records)}.DecodeRecords()
+				recordsAgain, err := Batch{Payload: new(payloadEncoder).encodePayload(records, 1)}.DecodeRecords()
 				require.NoError(t, err)
 				require.Equal(t, records, recordsAgain)
 			}

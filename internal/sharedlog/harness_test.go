@@ -175,7 +175,7 @@ func (m *testMember) apply(_ context.Context, delivery Delivery) error {
 			return fmt.Errorf("the entry delivered for position %d differs from the stored object", entry.Position)
 		}
 		for _, batch := range entry.Batches {
-			if batch.ID.Incarnation == m.Incarnation() {
+			if batch.IsOwn {
 				m.acknowledge(batch)
 			}
 		}

@@ -99,13 +99,6 @@ func (in *intake) dropExpiredBatches(now time.Duration) {
 	}
 }
 
-func (in *intake) createEmptyBatch(now time.Duration) *openBatch {
-	in.mutex.Lock()
-	defer in.mutex.Unlock()
-	in.lastSequence++
-	return &openBatch{sequence: in.lastSequence, createdAt: now}
-}
-
 // addReader also reports whether the reader is the first of its epoch.
 func (in *intake) addReader() (epoch uint64, isFirst bool) {
 	in.mutex.Lock()

@@ -15,7 +15,6 @@ const requestTimeout = 15 * time.Second
 // Log is one member's access to the shared log. Its methods are safe for concurrent use.
 type Log struct {
 	config      Config
-	incarnation uint64
 	intake      intake
 	deliveries  deliveryQueue
 	hasInput    scheduler.Signal
@@ -33,16 +32,12 @@ type Log struct {
 func New(config Config) *Log {
 	return &Log{
 		config:      config,
-		incarnation: config.Scheduler.Uint64(),
 		hasInput:    config.Scheduler.NewSignal(),
 		hasDelivery: config.Scheduler.NewSignal(),
 		pinReleases: map[uint64]context.CancelFunc{},
 		status:      Status{Committed: config.Position, Frontier: config.Position, GroupSize: 1, ConfirmedAt: distantPast},
 	}
 }
-
-// Incarnation is the BatchID.Incarnation of this Log's batches.
-func (l *Log) Incarnation() uint64 { return l.incarnation }
 
 // Append takes ownership of record, and proposes it until it commits or
 // RetryPeriod has passed. The record's batch appears in a Delivery if it commits.
@@ -104,7 +99,7 @@ func (l *Log) post(input func(*protocol)) {
 // the log is truncated (ErrTruncated). It releases its pins before it returns.
 func (l *Log) Run(ctx context.Context) error {
 	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
-	p := newProtocol(l.config, l.config.Scheduler, &l.intake, l.incarnation)
+	p := newProtocol(l.config, l.config.Scheduler, &l.intake, l.config.Scheduler.Uint64())
 	group.Go(func() error { return l.runProtocol(ctx, group, p) })
 	group.Go(func() error { return l.runDeliveries(ctx) })
 	err := group.Wait()

@@ -99,9 +99,9 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 		}
 	}
 	waiting := p.intake.takeBatches(p.now)
-	// A candidate needs a batch of this member's own.
-	if len(waiting) == 0 && (p.prefersFingerprints() || !p.tuning.DisableBarrierTokens && p.barriers.needsToken(requestedEpoch)) {
-		waiting = append(waiting, p.intake.createEmptyBatch(p.now))
+	// A candidate needs a token of this member's own.
+	if p.prefersFingerprints() || len(waiting) == 0 && !p.tuning.DisableBarrierTokens && p.barriers.needsToken(requestedEpoch) {
+		waiting = append(waiting, p.createToken())
 	}
 	for _, open := range waiting {
 		batches = append(batches, p.cutBatch(open, target).Batch)
@@ -120,7 +120,10 @@ func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
 	batch.Batch = Batch{
 		ID:        BatchID{Incarnation: p.incarnation, Sequence: open.sequence},
 		ExpiresAt: max(p.logTime, p.storeTime) + (batchLifetime - (p.now - open.createdAt)).Milliseconds(),
-		Payload:   p.payloadEncoder.encodePayload(open.records),
+		Payload:   p.payloadEncoder.encodePayload(open.records, p.random.Uint64()),
+	}
+	if len(open.records) > 0 {
+		p.lastCutSequence = open.sequence
 	}
 	p.addToPool(batch)
 	return batch

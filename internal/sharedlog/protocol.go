@@ -63,6 +63,8 @@ type protocol struct {
 	intake    *intake
 	// incarnation distinguishes this Log's batches from all others.
 	incarnation uint64
+	// lastCutSequence belongs to the newest batch with a payload.
+	lastCutSequence uint64
 
 	// committed <= occupiedThrough <= frontier.
 	// Every entry up to committed has been delivered.
@@ -205,13 +207,14 @@ func (p *protocol) decide(s *slot, entry Entry) {
 	s.entry, s.announcement = &entry, nil
 	p.markOccupied(s, 0)
 	p.confirmedAt = p.now
-	for _, batch := range entry.Batches {
+	for index, batch := range entry.Batches {
 		pooled := p.pool.byID[batch.ID]
 		if pooled == nil {
 			pooled = &pooledBatch{Batch: batch, createdAt: p.now}
 			p.addToPool(pooled)
 		}
-		if pooled.isOwn {
+		entry.Batches[index].IsOwn = p.checkOwnership(batch, pooled)
+		if entry.Batches[index].IsOwn {
 			// The batch was cut after its epoch was sealed, so the position was vacant then.
 			p.barriers.addProof(pooled.barrierEpoch, s.position-1)
 		}

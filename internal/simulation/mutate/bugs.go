@@ -41,7 +41,7 @@ var bugs = []bug{
 	{"heartbeat-serves-as-barrier", "promise [35]", []substitution{{"sharedlog/share.go",
 		"sender.canClaim = m.canClaim", "sender.canClaim = m.canClaim\n\tp.barriers.addProof(p.sealEpoch(), m.committed)"}}},
 	{"peer-batch-serves-as-token", "promise [35]", []substitution{{"sharedlog/protocol.go",
-		"if pooled.isOwn {", "if !pooled.isOwn {\n\t\t\tp.barriers.addProof(p.barriers.sealedEpoch, s.position-1)\n\t\t} else {"}}},
+		"if entry.Batches[index].IsOwn {", "if !pooled.isOwn {\n\t\t\tp.barriers.addProof(p.barriers.sealedEpoch, s.position-1)\n\t\t} else {"}}},
 
 	// Reads.
 	{"reuse-probe-sent-before-read", "promise [35]", []substitution{{"sharedlog/fetch.go",
