@@ -20,7 +20,9 @@ func newBenchCommand() *cobra.Command {
 	command.AddCommand(
 		newBenchPreloadCommand(),
 		newBenchMergeCommand(),
+		newBenchEnableAuthCommand(),
 		newBenchProbeCommand(),
+		newBenchRunCommand("services", "Register services through the stock client, and count lost leases", &benchFlags{config: workload.NewServicesConfig()}),
 		newBenchScenarioCommand(workload.ScenarioSequential, "Alternate writes and reads, one at a time", 1, 1000, 1000),
 		newBenchScenarioCommand(workload.ScenarioLargeValues, "Alternate writes and reads of 1 MB values", 4, 100, 100),
 		newBenchScenarioCommand(workload.ScenarioPaging, "Page through a prefix, 1,000 keys at a time", 1, 2_000_000, 100),
@@ -52,8 +54,14 @@ func newBenchScenarioCommand(scenario workload.Scenario, summary string, clientC
 
 func newBenchRunCommand(name, summary string, flags *benchFlags) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
-	flags.addDataFlags(command.Flags())
+	flags.addConnectionFlags(command.Flags())
+	flags.addShardFlags(command.Flags())
 	flags.addRunFlags(command.Flags())
+	if flags.config.Scenario == workload.ScenarioServices {
+		flags.addServiceFlags(command.Flags())
+	} else {
+		flags.addClientFlags(command.Flags())
+	}
 	reportPath := addReportFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := flags.buildConfig(command.Flags())
@@ -89,7 +97,24 @@ func newBenchPreloadCommand() *cobra.Command {
 			return workload.Preload(command.Context(), config, command.ErrOrStderr())
 		},
 	}
+	flags.addConnectionFlags(command.Flags())
+	flags.addShardFlags(command.Flags())
 	flags.addDataFlags(command.Flags())
+	return command
+}
+
+func newBenchEnableAuthCommand() *cobra.Command {
+	flags := &benchFlags{config: workload.NewReferenceConfig(), shard: "0/1"}
+	command := &cobra.Command{Use: "enable-auth", Short: "Create root and the users of a run, and enable authentication", Args: cobra.NoArgs}
+	flags.addConnectionFlags(command.Flags())
+	keyPrefix := command.Flags().String("prefix", "/bench", "the users may read and write the keys that start with this")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		config, err := flags.buildConfig(command.Flags())
+		if err != nil {
+			return err
+		}
+		return workload.EnableAuthentication(command.Context(), config, *keyPrefix, command.ErrOrStderr())
+	}
 	return command
 }
 

@@ -25,32 +25,61 @@ type benchFlags struct {
 	caFile      string
 }
 
-func (b *benchFlags) addDataFlags(flags *pflag.FlagSet) {
+func (b *benchFlags) addConnectionFlags(flags *pflag.FlagSet) {
 	c := &b.config
 	flags.SortFlags = false
 	flags.StringSliceVar(&c.Endpoints, "endpoints", c.Endpoints, "comma-separated host:port of each member")
 	flags.StringVar(&b.caFile, "cacert", "", "use TLS, and trust the CAs in this PEM `file`")
+	flags.StringVar(&c.Password, "password", "", "authenticate, with the root `password` that enable-auth set; prefer TAILRACE_PASSWORD")
+	flags.IntVar(&c.UserCount, "users", c.UserCount, "distinct password users, which the clients take in turn")
+}
+
+func (b *benchFlags) addShardFlags(flags *pflag.FlagSet) {
+	c := &b.config
 	flags.StringVar(&c.Prefix, "prefix", c.Prefix, "key prefix; keys below it are overwritten and deleted")
+	flags.StringVar(&b.shard, "shard", "0/1", "run part `i/n` of the work, counted from 0")
+	flags.Uint64Var(&c.Seed, "seed", 0, "random seed (default: a fresh one)")
+}
+
+func (b *benchFlags) addDataFlags(flags *pflag.FlagSet) {
+	c := &b.config
 	flags.IntVar(&c.KeyCount, "keys", c.KeyCount, "number of keys")
 	flags.StringVar(&b.dataSize, "data-size", "", "total size of the values, such as 20GB; replaces --keys")
 	flags.IntVar(&c.ValueSize, "value-size", c.ValueSize, "mean value size in bytes")
 	flags.IntVar(&c.PreloadConcurrency, "preload-concurrency", c.PreloadConcurrency, "preload transactions in flight")
-	flags.StringVar(&b.shard, "shard", "0/1", "run part `i/n` of the work, counted from 0")
-	flags.Uint64Var(&c.Seed, "seed", 0, "random seed (default: a fresh one)")
 }
 
 func (b *benchFlags) addRunFlags(flags *pflag.FlagSet) {
 	c := &b.config
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "length of the measurement")
+	flags.TimeVar(&c.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which the load starts, warm-up included (default: after setup)")
+	flags.DurationVar(&c.RequestTimeout, "request-timeout", c.RequestTimeout, "timeout of a request, retries included")
+	flags.StringVar(&b.memoryLimit, "memory-limit", "4GB", "soft limit of the generator's memory; more means fewer garbage collections and less scheduling lag")
+}
+
+// addClientFlags adds the flags of the generator's own clients, which every scenario but services uses.
+func (b *benchFlags) addClientFlags(flags *pflag.FlagSet) {
+	c := &b.config
+	b.addDataFlags(flags)
 	flags.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "unmeasured load before the measurement")
-	flags.TimeVar(&c.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which the warm-up starts (default: after setup)")
 	flags.IntVar(&c.ClientCount, "clients", c.ClientCount, "connections")
 	flags.Float64Var(&c.Skew, "skew", c.Skew, "Zipf exponent of key popularity; 0 is uniform")
-	flags.DurationVar(&c.RequestTimeout, "request-timeout", c.RequestTimeout, "timeout of a request, retries included")
 	flags.DurationVar(&c.HangTimeout, "hang-timeout", c.HangTimeout, "clients leave an endpoint that answers no probe for this long")
 	flags.BoolVar(&c.UseRequestIDs, "request-ids", c.UseRequestIDs, "send request IDs and retry writes (unsafe with etcd, which ignores them)")
-	flags.StringVar(&b.memoryLimit, "memory-limit", "4GB", "soft limit of the generator's memory; more means fewer garbage collections and less scheduling lag")
 	flags.BoolVar(&c.CheckHashes, "check-hashes", c.CheckHashes, "compare HashKV across endpoints at the end")
+}
+
+func (b *benchFlags) addServiceFlags(flags *pflag.FlagSet) {
+	c, options := &b.config, &b.config.Services
+	flags.IntVar(&c.ClientCount, "clients", c.ClientCount, "services")
+	flags.DurationVar(&c.LeaseTTL, "lease-ttl", c.LeaseTTL, "TTL of each service's lease")
+	flags.DurationVar(&options.StartSpread, "start-spread", options.StartSpread, "time over which the services start (default: all at once)")
+	flags.IntVar(&options.EndpointCount, "endpoints-per-service", options.EndpointCount, "consecutive endpoints that one service connects to (default: all)")
+	flags.DurationVar(&options.DialTimeout, "dial-timeout", options.DialTimeout, "DialTimeout of clientv3, which bounds the first login")
+	flags.DurationVar(&options.KeepAliveTime, "keepalive-time", options.KeepAliveTime, "DialKeepAliveTime of clientv3, which needs it to leave a silent member (default: off)")
+	flags.DurationVar(&options.KeepAliveTimeout, "keepalive-timeout", options.KeepAliveTimeout, "DialKeepAliveTimeout of clientv3")
+	flags.Float64Var(&c.WriteRate, "write-rate", c.WriteRate, "puts per second, of all services together")
+	flags.Float64Var(&c.ReadRate, "read-rate", c.ReadRate, "linearizable reads per second, of all services together")
 }
 
 func (b *benchFlags) addProbeFlags(flags *pflag.FlagSet) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
@@ -30,6 +31,7 @@ type client struct {
 	index   int
 	primary *endpoint
 	cohort  *cohort
+	account *account
 
 	session   atomic.Pointer[session] // nil while disconnected
 	reconnect chan struct{}           // nil unless the client takes part in the mass reconnect
@@ -72,11 +74,31 @@ func (c *client) connect(ctx context.Context) *session {
 // openSession returns nil if e does not accept a connection.
 func (c *client) openSession(ctx context.Context, e *endpoint) *session {
 	failover := *e.failover.Load()
-	connection, err := dialEndpoint(ctx, e.address, c.run.config.TLS, c.run.config.HangTimeout)
+	connection, err := dialEndpoint(ctx, e.address, c.run.config.TLS, c.account, c.run.config.HangTimeout)
 	if err != nil {
 		return nil
 	}
 	return &session{connection: connection, endpoint: e, failover: failover}
+}
+
+// logIn gets the first token. It retries, because members check few passwords a second.
+func (c *client) logIn(ctx context.Context, initial *session) error {
+	for c.account.password != "" {
+		if err := c.account.replaceToken(ctx, initial.connection, ""); !isTransient(err) || isDisconnection(err) || !sleepFor(ctx, 10*retryDelay) {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyToken sends a read, which replaces an expired token. A stream cannot do so by itself.
+func (c *client) verifyToken(ctx context.Context) bool {
+	if c.account.password == "" {
+		return true
+	}
+	request := &pb.RangeRequest{Key: []byte(c.run.config.Prefix), Serializable: true}
+	_, err := c.invoke(ctx, pb.KV_Range_FullMethodName, request, &pb.RangeResponse{}, true)
+	return err == nil || isRefusal(err)
 }
 
 // maintainSession keeps the client connected until ctx is done, starting with current.
@@ -106,8 +128,10 @@ func (c *client) serveSession(ctx context.Context, current *session, onResumed f
 	defer cancel()
 	keepOpen := func(serveStream func()) {
 		streams.Go(func() {
-			for serveStream(); sleepFor(streamContext, 5*retryDelay); {
-				serveStream()
+			for isOpen := true; isOpen; isOpen = sleepFor(streamContext, 5*retryDelay) {
+				if c.verifyToken(streamContext) {
+					serveStream()
+				}
 			}
 		})
 	}

@@ -29,8 +29,8 @@ func (r *run) measureLoad(ctx context.Context) Shard {
 		scenarioFunctions[r.config.Scenario](r, ctx)
 		stopCollector()
 	})
-	// A probe cannot attribute the servers' CPU time to its own few requests.
-	if r.config.ShardIndex == 0 && r.config.Scenario != ScenarioProbe {
+	// A scenario that runs beside the load cannot attribute the servers' CPU time to its own few requests.
+	if r.config.ShardIndex == 0 && r.config.Scenario != ScenarioProbe && r.fleet == nil {
 		shard.Servers = make([]ServerUsage, len(r.endpoints))
 		for index, e := range r.endpoints {
 			monitors.Go(func() { shard.Servers[index] = r.monitorUsage(collectorContext, e.address) })
@@ -72,6 +72,9 @@ func (r *run) measureLoad(ctx context.Context) Shard {
 	load.Wait()
 	r.drainWatches(r.backgroundContext)
 	r.closeInterval(true)
+	if r.fleet != nil {
+		shard.Services = r.fleet.getFigures()
+	}
 
 	shard.SchedulingLag.merge(r.schedulingLag.drainSamples())
 	for _, c := range r.cohorts {
@@ -117,6 +120,9 @@ func (r *run) printRecent(second int, recent *[classCount]Interval) {
 	r.printProgress("%4d s: writes %d/s p99 %.0f ms, reads %d/s p99 %.0f ms, events %d/s p99 %.0f ms, errors %d, wrong answers %d", second,
 		getRate(writes), writes.Latency.getQuantile(0.99), getRate(reads), reads.Latency.getQuantile(0.99),
 		getRate(events), events.Latency.getQuantile(0.99), errorCount, r.checker.countViolations())
+	if r.fleet != nil {
+		r.printProgress("        %v", r.fleet.getFigures())
+	}
 }
 
 func getCPUTime() time.Duration {

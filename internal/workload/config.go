@@ -19,9 +19,13 @@ import (
 type Config struct {
 	Endpoints []string // host:port, with or without the scheme
 	// TLS is nil for plain connections.
-	TLS      *tls.Config `json:"-"`
-	Scenario Scenario
-	Seed     uint64
+	TLS *tls.Config `json:"-"`
+	// Password is root's, and empty without authentication. Clients take turns
+	// among UserCount users, whose passwords derive from it.
+	Password  string `json:"-"`
+	UserCount int
+	Scenario  Scenario
+	Seed      uint64
 
 	ShardIndex int
 	ShardCount int
@@ -67,13 +71,15 @@ type Config struct {
 	ReconnectShare     float64
 	ExpireAt           time.Duration
 	ExpiringLeaseCount int
+
+	Services ServiceOptions `json:",omitzero"`
 }
 
 // NewReferenceConfig returns the reference load with 1 GB of data.
 func NewReferenceConfig() Config {
 	return Config{
-		Endpoints:  []string{"127.0.0.1:2379"},
-		ShardCount: 1, WarmUp: 10 * time.Second, Duration: time.Minute,
+		Endpoints: []string{"127.0.0.1:2379"},
+		UserCount: 1, ShardCount: 1, WarmUp: 10 * time.Second, Duration: time.Minute,
 		Prefix: "/bench/", KeyCount: 1_000_000, ValueSize: 1000, Skew: 0.99, PreloadConcurrency: 64,
 		Scale: 1, ReadRate: 60_000, WriteRate: 9000, EventRate: 100_000,
 		RangeShare: 0.03, CASShare: 0.2, DeleteShare: 0.05, LockShare: 0.1,
@@ -121,6 +127,11 @@ func (c *Config) Validate() error {
 		"warm-up plus expire-at is %v, expected at least the lease-ttl of %v", c.WarmUp+c.ExpireAt, c.LeaseTTL)
 	require(c.LockShare == 0 || c.WriteRate == 0 || c.LeaseCount >= c.ClientCount,
 		"leases is %d, but locks need one for each of the %d clients; raise it or set lock-share to 0", c.LeaseCount, c.ClientCount)
+	require(c.UserCount == 1 || c.Password != "", "users is %d, which needs a password", c.UserCount)
+	requireOffset("start-spread", c.Services.StartSpread)
+	require(min(c.Services.DialTimeout, c.Services.KeepAliveTime, c.Services.KeepAliveTimeout) >= 0, "dial-timeout, keepalive-time and keepalive-timeout must not be negative")
+	requireRange("endpoints-per-service", float64(c.Services.EndpointCount), 0, float64(len(c.Endpoints)))
+	requireRange("users", float64(c.UserCount), 1, 1e6)
 	requireRange("keys", float64(c.KeyCount), 16, math.MaxInt32)
 	requireRange("value-size", float64(c.ValueSize), 2*valueHeaderSize, maxValueSize)
 	requireRange("skew", c.Skew, 0, 3)

@@ -32,13 +32,13 @@ type endpoint struct {
 	failover atomic.Pointer[chan struct{}]
 }
 
-func newConnection(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+func newConnection(address string, tlsConfig *tls.Config, user *account) (*grpc.ClientConn, error) {
 	transport := insecure.NewCredentials()
 	if tlsConfig != nil {
 		transport = credentials.NewTLS(tlsConfig)
 	}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(transport),
+		grpc.WithTransportCredentials(transport), grpc.WithPerRPCCredentials(user), grpc.WithUnaryInterceptor(user.interceptCall),
 		grpc.WithNoProxy(), grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
 		// Fixed windows disable bandwidth probes, which cost a ping for each response.
 		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
@@ -50,8 +50,8 @@ func newConnection(address string, tlsConfig *tls.Config) (*grpc.ClientConn, err
 }
 
 // dialEndpoint returns an established connection.
-func dialEndpoint(ctx context.Context, address string, tlsConfig *tls.Config, timeout time.Duration) (*grpc.ClientConn, error) {
-	connection, err := newConnection(address, tlsConfig)
+func dialEndpoint(ctx context.Context, address string, tlsConfig *tls.Config, user *account, timeout time.Duration) (*grpc.ClientConn, error) {
+	connection, err := newConnection(address, tlsConfig, user)
 	if err != nil {
 		return nil, err
 	}
@@ -67,8 +67,8 @@ func dialEndpoint(ctx context.Context, address string, tlsConfig *tls.Config, ti
 	return connection, nil
 }
 
-func newEndpoint(address string, tlsConfig *tls.Config) (*endpoint, error) {
-	control, err := newConnection(address, tlsConfig)
+func newEndpoint(address string, tlsConfig *tls.Config, root *account) (*endpoint, error) {
+	control, err := newConnection(address, tlsConfig, root)
 	if err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", address, err)
 	}

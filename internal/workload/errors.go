@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"context"
 	"errors"
 	"strings"
 
@@ -26,6 +27,9 @@ func classifyError(err error) string {
 	if errors.As(rpctypes.Error(err), &etcdError) && strings.HasPrefix(etcdError.Error(), "etcdserver: ") {
 		return etcdError.Error()
 	}
+	if errors.Is(err, context.DeadlineExceeded) { // clientv3 returns the context's own error.
+		return errorTimeout
+	}
 	switch code := status.Code(err); code {
 	case codes.DeadlineExceeded:
 		return errorTimeout
@@ -46,4 +50,6 @@ func isTransient(err error) bool {
 	return isDisconnection(err) || status.Code(err) == codes.DeadlineExceeded || isRefusal(err)
 }
 
-func isRefusal(err error) bool { return errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests) }
+func isRefusal(err error) bool {
+	return err != nil && errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests)
+}

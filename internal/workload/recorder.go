@@ -23,13 +23,15 @@ const (
 	classExpiry
 	classLarge
 	classCompact
+	classLogin
+	classRegister
 	// classRefusal times the operations that other classes count as "too many requests".
 	classRefusal
 	classCount
 )
 
 var classNames = [classCount]string{
-	"put", "cas", "delete", "lock", "get", "range", "stale-read", "watch", "lease", "reconnect", "expiry", "large", "compact", "refusal",
+	"put", "cas", "delete", "lock", "get", "range", "stale-read", "watch", "lease", "reconnect", "expiry", "large", "compact", "login", "register", "refusal",
 }
 
 // clock measures monotonic time since the process began its run.

@@ -21,18 +21,19 @@ type Report struct {
 
 // Shard holds the measurements of one generator process.
 type Shard struct {
-	Config           Config        `json:"config"`
-	MeasurementStart time.Time     `json:"measurement_start"`
-	Seconds          int           `json:"seconds"`
-	Cohorts          []Cohort      `json:"cohorts"`
-	Violations       Violations    `json:"violations"`
-	SchedulingLag    Histogram     `json:"scheduling_lag"`
-	LagSeconds       []int         `json:"lag_seconds,omitempty"`
-	GCSeconds        []int         `json:"gc_seconds,omitempty"`
-	CPUSeconds       float64       `json:"cpu_seconds"`
-	CoreCount        int           `json:"core_count"`
-	Servers          []ServerUsage `json:"servers,omitempty"`
-	HashCheck        string        `json:"hash_check,omitempty"`
+	Config           Config          `json:"config"`
+	MeasurementStart time.Time       `json:"measurement_start"`
+	Seconds          int             `json:"seconds"`
+	Cohorts          []Cohort        `json:"cohorts"`
+	Violations       Violations      `json:"violations"`
+	SchedulingLag    Histogram       `json:"scheduling_lag"`
+	LagSeconds       []int           `json:"lag_seconds,omitempty"`
+	GCSeconds        []int           `json:"gc_seconds,omitempty"`
+	CPUSeconds       float64         `json:"cpu_seconds"`
+	CoreCount        int             `json:"core_count"`
+	Servers          []ServerUsage   `json:"servers,omitempty"`
+	HashCheck        string          `json:"hash_check,omitempty"`
+	Services         *ServiceFigures `json:"services,omitempty"`
 }
 
 // Cohort holds the series, by class, of the clients with one primary endpoint.

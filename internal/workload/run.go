@@ -29,7 +29,9 @@ type run struct {
 	ranks    zipf
 	checker  *checker
 
+	root         *account // of the control connections
 	endpoints    []*endpoint
+	fleet        *fleet // nil except in ScenarioServices
 	clients      []*client
 	cohorts      []*cohort
 	watchTargets map[keyGroup]*watchTarget // read-only after setup
@@ -52,11 +54,7 @@ func Run(ctx context.Context, config Config, progress io.Writer) (*Report, error
 		return nil, err
 	}
 	defer r.close()
-	if err := r.preloadKeys(ctx, 0, 1); err != nil {
-		return nil, err
-	}
-	r.createClients()
-	if err := r.connectClients(ctx); err != nil {
+	if err := r.prepareScenario(ctx); err != nil {
 		return nil, err
 	}
 	prepareHeap(config.estimateAllocatedBytes())
@@ -80,6 +78,18 @@ func Run(ctx context.Context, config Config, progress io.Writer) (*Report, error
 	return newReport([]Shard{shard}), nil
 }
 
+func (r *run) prepareScenario(ctx context.Context) error {
+	if r.config.Scenario == ScenarioServices { // Their start is what the scenario measures.
+		r.createFleet()
+		return nil
+	}
+	if err := r.preloadKeys(ctx, 0, 1); err != nil {
+		return err
+	}
+	r.createClients()
+	return r.connectClients(ctx)
+}
+
 // openRun validates config and starts monitoring the endpoints, of which one must answer.
 func openRun(ctx context.Context, config Config, progress io.Writer) (*run, error) {
 	if err := config.Validate(); err != nil {
@@ -90,11 +100,11 @@ func openRun(ctx context.Context, config Config, progress io.Writer) (*run, erro
 		config: config, progress: progress, random: rand.New(rand.NewPCG(config.Seed, uint64(config.ShardIndex))),
 		writerID: rand.Uint64() | 1, clock: clock{origin: time.Now()},
 		keys: keys, ranks: newZipf(config.KeyCount, config.Skew), checker: &checker{keys: keys, keyCount: config.KeyCount},
-		watchTargets: map[keyGroup]*watchTarget{}, draining: make(chan struct{}),
+		watchTargets: map[keyGroup]*watchTarget{}, draining: make(chan struct{}), root: newAccount(rootName, config.Password),
 	}
 	r.backgroundContext, r.stopBackground = context.WithCancel(context.WithoutCancel(ctx))
 	for _, address := range config.Endpoints {
-		e, err := newEndpoint(config.trimScheme(address), config.TLS)
+		e, err := newEndpoint(config.trimScheme(address), config.TLS, r.root)
 		if err != nil {
 			r.close()
 			return nil, err
@@ -145,6 +155,7 @@ func (r *run) createClients() {
 	clientCount, leaseCount := config.getShardPortion(config.ClientCount), config.getShardPortion(config.LeaseCount)
 	for index := range clientCount {
 		c := &client{run: r, index: index, primary: r.endpoints[(index+config.ShardIndex)%len(r.endpoints)]}
+		c.account = config.newUserAccount(index*config.ShardCount + config.ShardIndex)
 		c.leases = make([]lease, (leaseCount+clientCount-1-index)/clientCount)
 		name := c.primary.address
 		if config.ReconnectAt > 0 && float64(index) < config.ReconnectShare*float64(clientCount) {
@@ -199,6 +210,10 @@ func (c *client) start(ctx context.Context) error {
 		return fmt.Errorf("client %d connected to no endpoint (check the limit on open files): %w", c.index, connectContext.Err())
 	}
 	c.session.Store(initial)
+	if err := c.logIn(ctx, initial); err != nil {
+		_ = initial.connection.Close()
+		return fmt.Errorf("log in as %s: %w", c.account.name, err)
+	}
 	var grants errgroup.Group
 	grants.SetLimit(16)
 	for index := range c.leases {

@@ -11,10 +11,11 @@ import (
 // Scenario selects the requests of a run.
 type Scenario string
 
-// Every scenario but ScenarioMix and ScenarioProbe is closed-loop and ignores the rates.
+// The scenarios from ScenarioSequential on are closed-loop and ignore the rates.
 const (
 	ScenarioMix             Scenario = ""
 	ScenarioProbe           Scenario = "probe"
+	ScenarioServices        Scenario = "services"
 	ScenarioSequential      Scenario = "sequential"
 	ScenarioLargeValues     Scenario = "large-values"
 	ScenarioPaging          Scenario = "paging"
@@ -30,6 +31,7 @@ const (
 var scenarioFunctions = map[Scenario]func(*run, context.Context){
 	ScenarioMix:             (*run).runMix,
 	ScenarioProbe:           (*run).runMix,
+	ScenarioServices:        (*run).runServices,
 	ScenarioSequential:      (*run).runSequential,
 	ScenarioLargeValues:     (*run).runLargeValues,
 	ScenarioPaging:          (*run).runPaging,

@@ -29,9 +29,10 @@ type Summary struct {
 	Seconds          int       `json:"seconds"`
 	IsSustained      bool      `json:"sustained"`
 	// Shortfalls says why the load was not sustained.
-	Shortfalls []string   `json:"shortfalls,omitempty"`
-	Violations Violations `json:"wrong_answers"`
-	HashCheck  string     `json:"hash_check,omitempty"`
+	Shortfalls []string        `json:"shortfalls,omitempty"`
+	Violations Violations      `json:"wrong_answers"`
+	HashCheck  string          `json:"hash_check,omitempty"`
+	Services   *ServiceFigures `json:"services,omitempty"`
 
 	// Classes has each class, and the totals "write" and "read".
 	Classes map[string]Figures `json:"classes"`
@@ -155,6 +156,10 @@ func summarizeShards(shards []Shard) Summary {
 		summary.GeneratorUtilization = max(summary.GeneratorUtilization, cores/float64(max(shard.CoreCount, 1)))
 		summary.GeneratorGCSeconds = append(summary.GeneratorGCSeconds, shard.GCSeconds...)
 		summary.GeneratorLagSeconds = append(summary.GeneratorLagSeconds, shard.LagSeconds...)
+		if shard.Services != nil {
+			summary.Services = cmp.Or(summary.Services, &ServiceFigures{})
+			summary.Services.merge(*shard.Services)
+		}
 		lag.merge(shard.SchedulingLag)
 		cohorts = append(cohorts, shard.Cohorts...)
 	}
@@ -217,6 +222,9 @@ func (s *Summary) addCohorts(cohorts []Cohort) {
 func (s *Summary) findShortfalls() (shortfalls []string) {
 	if count := s.CountWrongAnswers(); count > 0 {
 		shortfalls = append(shortfalls, fmt.Sprintf("%d wrong answers", count))
+	}
+	if f := s.Services; f != nil && (f.RegisteredCount < f.Count || f.LostLeaseCount+f.RefusalCount > 0) {
+		shortfalls = append(shortfalls, fmt.Sprintf("%d unregistered services, %d lost leases, %d refusals", f.Count-f.RegisteredCount, f.LostLeaseCount, f.RefusalCount))
 	}
 	var errorCount, successCount uint64
 	for _, name := range classNames {

@@ -80,6 +80,9 @@ func (s *Summary) FormatTable() string {
 		printLine("servers: %.1f cores on %d of %d endpoints, %.0f us of CPU per request, largest resident memory %.0f MB",
 			s.ServerCores, measuredCount, len(s.Servers), s.ServerCPUPerRequest, residentBytes/1e6)
 	}
+	if s.Services != nil {
+		printLine("%v", s.Services)
+	}
 	if s.HashCheck != "" {
 		printLine("HashKV: %s", s.HashCheck)
 	}
