@@ -26,8 +26,6 @@ import (
 const (
 	cacheSize      = 256 << 20
 	requestTimeout = 5 * time.Second
-	// minRevisionBump applies to a source whose revision is ahead of the clock.
-	minRevisionBump = 1_000_000_000
 )
 
 // Options configures Load.
@@ -54,10 +52,9 @@ type Options struct {
 func Load(ctx context.Context, options Options, source state.Contents) (revision int64, err error) {
 	summary, now := source.GetSummary(), options.Store.EstimateTime()
 	seed := state.Seed{Position: options.Identity.SegmentSize, LogTime: now.UnixMilli(), Revision: summary.Revision + 1, CheckpointID: checkpoint.SeedID}
+	var activationTime time.Time
 	if options.BumpsRevision {
-		// No cluster issues a revision every microsecond, so one that started below the
-		// clock stays below it. That includes earlier restores of the same backup.
-		seed.Revision = max(now.UnixMicro(), summary.Revision+minRevisionBump)
+		seed.Revision, activationTime = computeStartRevision(summary, now), time.Now().Add(clockResolution)
 	}
 	stateOptions := state.Options{
 		ClusterID: options.Identity.ClusterID, InitialSettings: options.Identity.InitialSettings,
@@ -75,6 +72,10 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 		options.Logger.Warn("the data exceeds the quota, so puts fail until `tailrace settings --quota` raises it", "used_bytes", usedBytes, "quota_bytes", quotaBytes)
 	}
 	if err := verifyState(ctx, options, source, machine); err != nil {
+		return 0, err
+	}
+	// A later restore must not see an earlier time than this one, although its estimate may lag.
+	if err := (scheduler.System{}).Sleep(ctx, time.Until(activationTime)); err != nil {
 		return 0, err
 	}
 	return seed.Revision, cluster.InitializeWithContents(ctx, options.Store, options.Identity, func() error { return uploadState(ctx, options, machine) })

@@ -83,6 +83,7 @@ func TestRestoreKeepsContentsAndRaisesRevision(t *testing.T) {
 	actual := getAllKeys(t, root)
 	require.Empty(t, cmp.Diff(expected.Kvs, actual.Kvs, protocmp.Transform()))
 	assert.Greater(t, actual.Header.Revision, issuedRevision)
+	assert.Less(t, actual.Header.Revision, int64(1e14), "clients with 14 significant digits must hold the revision")
 	for _, keyValue := range expected.Kvs[:200] { // Single reads pass through the caches.
 		assert.Equal(t, keyValue.Value, testassert.RequireOK(root.Get(ctx, string(keyValue.Key)))(t).Kvs[0].Value)
 	}

@@ -1,0 +1,48 @@
+package migrate
+
+import (
+	"time"
+
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// A cluster that replaces another starts at the clock revision: the store's time
+// since revisionEpoch, in units of revisionPeriod. No cluster sustains that rate, so
+// one that is below the clock revision stays below it. This covers the source, and
+// every earlier restore of any of its backups. journal/restore-revision.md has the options.
+const (
+	// revisionEpoch is 2026-01-01, in Unix microseconds.
+	revisionEpoch = 1_767_225_600_000_000
+	// revisionPeriod gives 125,000 revisions a second, and reaches revisionLimit in 2051.
+	revisionPeriod = 8 * time.Microsecond
+	// revisionLimit is the lowest revision that clients with 14 significant digits cannot hold.
+	revisionLimit = 100_000_000_000_000
+	// minRevisionBump applies to a source that is ahead of the clock revision.
+	minRevisionBump = 1_000_000_000
+	// clockResolution is that of the Date header, by which an estimate of the store's time may lag.
+	clockResolution = time.Second
+)
+
+func computeClockRevision(instant time.Time) int64 {
+	return max(instant.UnixMicro()-revisionEpoch, 0) / revisionPeriod.Microseconds()
+}
+
+// computeStartRevision returns a revision above all that source can have issued until now.
+func computeStartRevision(source state.Summary, now time.Time) int64 {
+	clockRevision, minRevision := computeClockRevision(now), source.Revision+minRevisionBump
+	switch {
+	case source.Revision >= revisionLimit:
+		// Release 0.1 restored at the Unix time in microseconds.
+		return max(now.UnixMicro(), minRevision)
+	case source.RequestFloor == 0:
+		// An etcd snapshot has no time, so it may be of any age. It advances through
+		// its remaining revisions in the proportion in which the clock revision has.
+		return max(clockRevision, minRevision+int64(float64(clockRevision)*(1-float64(minRevision)/revisionLimit)), minRevision)
+	}
+	// RequestFloor is about the time of the copy. A source that was ahead then keeps its lead.
+	copyRevision := min(computeClockRevision(time.UnixMilli(source.RequestFloor)), clockRevision)
+	if source.Revision < copyRevision {
+		return clockRevision
+	}
+	return minRevision + clockRevision - copyRevision
+}
