@@ -10,6 +10,9 @@ type ContradictionError struct {
 	Key string
 	// Evidence completes the sentence that starts with the key, such as "is missing, but position 143 is committed".
 	Evidence string
+	// IsUnreadable is set if the object is missing or cannot be decoded, and no
+	// other content has taken its place. A checkpoint can then replace a log entry.
+	IsUnreadable bool
 }
 
 func (e *ContradictionError) Error() string {
