@@ -96,7 +96,7 @@ func (m *member) run(ctx context.Context) error {
 	}
 
 	m.registry = registry.New(registry.Config{
-		Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger,
+		Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger, ClusterID: m.identity.ClusterID,
 		Member: registry.Member{
 			ID: m.id, Name: m.config.Name, Zone: m.config.Zone, Version: m.config.Version,
 			ClientURLs: m.listener.AdvertisedURLs(), PeerURLs: []string{peerURL},

@@ -1,10 +1,7 @@
 package registry
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -36,6 +33,7 @@ type Config struct {
 	Scheduler scheduler.Scheduler
 	Store     objectstore.Store
 	Logger    *slog.Logger
+	ClusterID uint64
 	Member    Member
 	// LogRetention is how long a silent member holds the log back.
 	LogRetention time.Duration
@@ -43,6 +41,9 @@ type Config struct {
 	GetStatistics func() map[string]float64
 	// OnChange, if set, receives the live members after each change. It must not block.
 	OnChange func([]Member)
+	// OnDuplicate, if set, reports that a process that started earlier is running
+	// with the same member ID. It must not block.
+	OnDuplicate func(other Member)
 }
 
 // Registry writes this member's record and caches those of all members. It
@@ -61,8 +62,16 @@ type Registry struct {
 	// unless one was requested.
 	nextRefresh scheduler.Latch
 
-	// lastRecord belongs to the heartbeat task.
+	// runningIDs are the members that have written a record since the first refresh.
+	runningIDs map[uint64]bool
+	// lastRecord is changed only by the heartbeat task, which reads it without mutex.
 	lastRecord Record
+
+	// foreignRecord belongs to the heartbeat task; see checkDuplicate.
+	foreignRecord Record
+	// cachedRecords and warnedIDs belong to the refresh task. cachedRecords is nil before the first refresh.
+	cachedRecords map[string]cachedRecord
+	warnedIDs     map[uint64]bool
 }
 
 // New returns a registry that lists only this member until Run has read the bucket.
@@ -73,6 +82,10 @@ func New(config Config) *Registry {
 		heartbeatRequested: config.Scheduler.NewSignal(),
 		refreshRequested:   config.Scheduler.NewSignal(),
 		liveMembers:        []Member{config.Member},
+		warnedIDs:          map[uint64]bool{},
+		lastRecord: Record{
+			FormatVersion: formatVersion, ClusterID: config.ClusterID, Incarnation: max(config.Scheduler.Uint64(), 1), Member: config.Member,
+		},
 	}
 }
 
@@ -102,12 +115,25 @@ func (r *Registry) GetLiveMembers() []Member {
 	return r.liveMembers
 }
 
-// GetRecords returns the records of the last refresh, live or not, in order of
-// ID. The caller must not modify the result.
+// GetRecords returns the records of the last refresh in order of ID: all recent
+// ones, and the newest maxSilentRecordCount others. The caller must not modify the result.
 func (r *Registry) GetRecords() []Record {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.records
+}
+
+// FindRunningMember returns a member that has written its record since the first
+// refresh. Such a record is not left over from a dead process, nor from the
+// prefix that this one was once copied from.
+func (r *Registry) FindRunningMember(memberID uint64) (Member, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := slices.IndexFunc(r.records, func(record Record) bool { return record.ID == memberID })
+	if index < 0 || !r.runningIDs[memberID] {
+		return Member{}, false
+	}
+	return r.records[index].Member, true
 }
 
 // RequestRefresh makes Run read the bucket soon. Requests coalesce.
@@ -129,6 +155,9 @@ func (r *Registry) getNextRefresh() scheduler.Latch {
 
 // Run sends heartbeats and refreshes the cache until ctx ends.
 func (r *Registry) Run(ctx context.Context) error {
+	if err := r.adoptPreviousRecord(ctx); err != nil {
+		return err
+	}
 	// Writing first makes one of two members that start together see the other.
 	if err := r.writeRecord(ctx, false); err != nil {
 		return err
@@ -139,22 +168,6 @@ func (r *Registry) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// MarkStopped removes this member from the live members. Call it after Run has
-// returned. The record stays, and holds the log back for a restart.
-func (r *Registry) MarkStopped(ctx context.Context) error { return r.writeRecord(ctx, true) }
-
-func (r *Registry) runHeartbeats(ctx context.Context) error {
-	isRequested := func() bool { return r.getProgress().hasOtherPhase(r.lastRecord.Progress) }
-	for {
-		if err := r.waitUntilDue(ctx, r.heartbeatRequested, idleHeartbeatInterval, isRequested); err != nil {
-			return err
-		}
-		if err := r.writeRecord(ctx, false); err != nil {
-			return err
-		}
-	}
-}
-
 func (r *Registry) runRefreshes(ctx context.Context) error {
 	isRequested := func() bool {
 		r.mutex.Lock()
@@ -163,7 +176,7 @@ func (r *Registry) runRefreshes(ctx context.Context) error {
 	}
 	// Members tend to start together, so the first refreshes are closer.
 	for interval := time.Second; ; interval = min(2*interval, idleRefreshInterval) {
-		if err := r.readRecords(ctx); err != nil {
+		if err := r.refreshRecords(ctx); err != nil {
 			return err
 		}
 		if err := r.config.Scheduler.Sleep(ctx, minimumInterval); err != nil {
@@ -191,67 +204,4 @@ func (r *Registry) waitUntilDue(ctx context.Context, requested scheduler.Signal,
 		}
 	}
 	return nil
-}
-
-func (r *Registry) writeRecord(ctx context.Context, isStopped bool) error {
-	record := Record{FormatVersion: formatVersion, Member: r.config.Member, IsStopped: isStopped}
-	if r.config.GetStatistics != nil {
-		record.Statistics = r.config.GetStatistics()
-	}
-	key := formatKey(record.ID)
-	if r.config.Store.EstimateTime().IsZero() {
-		if _, err := r.store.List(ctx, key, 1); err != nil { // Any response sets the store's time.
-			return err
-		}
-	}
-	return r.store.Do(ctx, key, func(ctx context.Context) error {
-		record.Progress, record.WrittenAt, record.ProgressedAt = r.getProgress(), r.config.Store.EstimateTime(), r.lastRecord.ProgressedAt
-		if record.Progress != r.lastRecord.Progress {
-			record.ProgressedAt = record.WrittenAt
-		}
-		body, err := json.Marshal(record)
-		if err != nil {
-			record.Statistics = nil // JSON has no NaN; the next attempt omits it.
-			return fmt.Errorf("encode member record: %w", err)
-		}
-		r.lastRecord = record
-		return r.config.Store.Put(ctx, key, body)
-	})
-}
-
-func (r *Registry) readRecords(ctx context.Context) error {
-	r.mutex.Lock()
-	refreshed := r.nextRefresh
-	r.nextRefresh = nil
-	r.mutex.Unlock()
-	records, err := ReadRecords(ctx, r.store)
-	if err != nil {
-		return err
-	}
-	now := r.config.Store.EstimateTime()
-	liveMembers := []Member{r.config.Member}
-	var expiredKeys []string
-	for _, record := range records {
-		switch {
-		case record.ID == r.config.Member.ID:
-		case record.IsLive(now):
-			liveMembers = append(liveMembers, record.Member)
-		case now.Sub(record.WrittenAt) > max(minimumRecordLifetime, r.config.LogRetention):
-			expiredKeys = append(expiredKeys, formatKey(record.ID))
-		}
-	}
-	slices.SortFunc(liveMembers, func(left, right Member) int { return cmp.Compare(left.ID, right.ID) })
-
-	r.mutex.Lock()
-	isChanged := !slices.EqualFunc(liveMembers, r.liveMembers, Member.isEqual)
-	r.records, r.liveMembers = records, liveMembers
-	r.mutex.Unlock()
-	if isChanged && r.config.OnChange != nil {
-		r.config.OnChange(liveMembers)
-	}
-	if refreshed != nil {
-		refreshed.Open()
-	}
-	// If this races with the member's return, its next heartbeat restores the record.
-	return r.store.Delete(ctx, expiredKeys...)
 }

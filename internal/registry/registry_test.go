@@ -15,10 +15,13 @@ import (
 	"github.com/nilvane/tailrace/internal/simulation/simstore"
 )
 
+const testClusterID = 7
+
 type testMember struct {
 	*Registry
-	process     *simscheduler.Process
-	changeCount int
+	process        *simscheduler.Process
+	changeCount    int
+	duplicateCount int
 }
 
 type fixture struct {
@@ -38,6 +41,7 @@ func (f fixture) startMember(ctx context.Context, name string) *testMember {
 	member.Registry = New(Config{
 		Scheduler: member.process, Store: f.bucket.NewClient(member.process), Logger: slog.New(slog.DiscardHandler),
 		Member: Member{ID: DeriveMemberID(name), Name: name}, LogRetention: 10 * time.Minute,
+		ClusterID: testClusterID, OnDuplicate: func(Member) { member.duplicateCount++ },
 		OnChange: func([]Member) { member.changeCount++ },
 	})
 	member.process.Go(func() { _ = member.Run(ctx) })
