@@ -46,5 +46,9 @@ func writeSettings(writer io.Writer, settings command.Settings) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "auto-compaction\t%t\nhistory-retention\t%v\nhistory-size\t%s\nquota\t%s\nfeature-version\t%d\n",
 		settings.AutoCompaction, settings.HistoryRetention, formatSize(settings.HistoryBytes), formatSize(settings.QuotaBytes), settings.FeatureVersion)
+	if limits := settings.WorkLimits.WithDefaults(); settings.FeatureVersion >= command.FeatureBoundedApply {
+		fmt.Fprintf(table, "max-command-keys\t%d\nmax-command-size\t%s\nmax-entry-keys\t%d\nmax-entry-size\t%s\n",
+			limits.CommandKeys, formatSize(limits.CommandBytes), limits.EntryKeys, formatSize(limits.EntryBytes))
+	}
 	return table.Flush()
 }

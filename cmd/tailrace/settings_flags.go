@@ -22,12 +22,18 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 	f := &settingsFlags{flags: flags}
 	if showsDefaults {
 		f.values = command.DefaultSettings()
+		f.values.WorkLimits = f.values.WorkLimits.WithDefaults()
 	}
 	v := &f.values
 	flags.BoolVar(&v.AutoCompaction, "auto-compaction", v.AutoCompaction, "compact history automatically; use --auto-compaction=false for kube-apiserver")
 	flags.DurationVar(&v.HistoryRetention, "history-retention", v.HistoryRetention, "least `time` for which automatic compaction keeps history")
 	flags.Var((*sizeValue)(&v.HistoryBytes), "history-size", "`size` up to which automatic compaction keeps older history too")
 	flags.Var((*sizeValue)(&v.QuotaBytes), "quota", "`size` of keys, values and history at which growth is refused")
+	limits := &v.WorkLimits
+	flags.Int64Var(&limits.CommandKeys, "max-command-keys", limits.CommandKeys, "`number` of keys that one write may examine before it is refused")
+	flags.Var((*sizeValue)(&limits.CommandBytes), "max-command-size", "`size` of stored data that one write may compare or copy before it is refused")
+	flags.Int64Var(&limits.EntryKeys, "max-entry-keys", limits.EntryKeys, "`number` of keys that costly writes may examine in 50 ms before further ones wait")
+	flags.Var((*sizeValue)(&limits.EntryBytes), "max-entry-size", "`size` of stored data that costly writes may touch in 50 ms before further ones wait")
 	flags.Uint64Var(&v.FeatureVersion, "feature-version", v.FeatureVersion, "`version` of the apply rules; raise it only once all members are upgraded")
 	return f
 }
@@ -41,6 +47,10 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 		"history-size":      {HistoryBytes: values.HistoryBytes},
 		"quota":             {QuotaBytes: values.QuotaBytes},
 		"feature-version":   {FeatureVersion: values.FeatureVersion},
+		"max-command-keys":  {MaxCommandKeys: &f.values.WorkLimits.CommandKeys},
+		"max-command-size":  {MaxCommandBytes: &f.values.WorkLimits.CommandBytes},
+		"max-entry-keys":    {MaxEntryKeys: &f.values.WorkLimits.EntryKeys},
+		"max-entry-size":    {MaxEntryBytes: &f.values.WorkLimits.EntryBytes},
 	} {
 		if f.flags.Changed(name) {
 			proto.Merge(update, field)
@@ -53,8 +63,11 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 		return nil, fmt.Errorf("--quota must be positive, not %d", settings.QuotaBytes)
 	case settings.FeatureVersion < 1 || settings.FeatureVersion > command.FeatureVersion:
 		return nil, fmt.Errorf("--feature-version must be from 1 to %d in this release, not %d", command.FeatureVersion, settings.FeatureVersion)
+	case settings.FeatureVersion < command.FeatureBoundedApply && settings.WorkLimits != command.WorkLimits{}:
+		return nil, fmt.Errorf("the --max-command and --max-entry flags need --feature-version %d, not %d", command.FeatureBoundedApply, settings.FeatureVersion)
+	default:
+		return update, settings.WorkLimits.Validate()
 	}
-	return update, nil
 }
 
 func (f *settingsFlags) buildInitialSettings() (command.Settings, error) {

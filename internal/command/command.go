@@ -88,6 +88,8 @@ type Settings struct {
 	// DeferredDeletionKeys is the number of keys from which a deletion is deferred.
 	// Zero selects 8,192. It has no flag: tests lower it to reach that path.
 	DeferredDeletionKeys uint32 `json:"deferred_deletion_keys,omitzero"`
+	// WorkLimits needs FeatureBoundedApply, unless it is zero.
+	WorkLimits WorkLimits `json:"work_limits,omitzero"`
 }
 
 // DefaultSettings returns the settings of a new cluster.

@@ -152,6 +152,9 @@ func (s *Settings) Encode(w *codec.Writer) {
 	if s.FeatureVersion >= FeatureDeferredDeletion {
 		w.WriteUint(uint64(s.DeferredDeletionKeys))
 	}
+	if s.FeatureVersion >= FeatureBoundedApply {
+		s.WorkLimits.encode(w)
+	}
 }
 
 // DecodeSettings reads what Settings.Encode wrote. It fails on a feature version
@@ -167,6 +170,9 @@ func DecodeSettings(r *codec.Reader) Settings {
 	settings.QuotaBytes = r.ReadInt()
 	if settings.FeatureVersion >= FeatureDeferredDeletion {
 		settings.DeferredDeletionKeys = uint32(r.ReadUint())
+	}
+	if settings.FeatureVersion >= FeatureBoundedApply {
+		settings.WorkLimits = decodeWorkLimits(r)
 	}
 	return settings
 }

@@ -296,5 +296,11 @@ func ValidateSettings(s Settings) error {
 	if s.DeferredDeletionKeys != 0 && s.FeatureVersion < FeatureDeferredDeletion {
 		return status.Errorf(codes.InvalidArgument, "tailrace: invalid settings %+v: DeferredDeletionKeys needs FeatureVersion %d", s, FeatureDeferredDeletion)
 	}
+	if s.WorkLimits != (WorkLimits{}) && s.FeatureVersion < FeatureBoundedApply {
+		return status.Errorf(codes.InvalidArgument, "tailrace: the limits on commands and entries need feature version %d, not %d", FeatureBoundedApply, s.FeatureVersion)
+	}
+	if err := s.WorkLimits.Validate(); err != nil {
+		return status.Errorf(codes.InvalidArgument, "tailrace: %v", err)
+	}
 	return nil
 }

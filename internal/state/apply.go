@@ -36,6 +36,7 @@ type applier struct {
 	marks     []historyMark
 	leases    map[int64]*leaseState
 	responses responseStore
+	meter     workMeter
 
 	// The fields below are valid during one call of Apply.
 	batch        *mvcc.Batch
@@ -119,6 +120,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if entry.Position != a.position+1 {
 		return fmt.Errorf("entry has position %d, expected %d", entry.Position, a.position+1)
 	}
+	a.meter.startEntry(entry.Timestamp - a.logTime)
 	a.position, a.logTime = entry.Position, max(a.logTime, entry.Timestamp)
 	a.entryResponseBytes, a.hasDeletionStep = 0, false
 	a.batches.removeExpired(a.logTime)
@@ -142,6 +144,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if err := a.advanceDeletions(); err != nil {
 		return err
 	}
+	a.storeDebt()
 	a.chunkCount += a.responses.finishEntry(a.batch)
 	stats := a.batch.Stats()
 	a.updateHash(int64(a.position), a.logTime, stats.CompactedRevision, stats.KeyCount, a.getUsedBytes(stats), a.chunkCount)
@@ -166,7 +169,9 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 		if batch.NeedsResults {
 			a.query.budget.limit = max(maxResultBytes-a.resultBytes, maxStoredResponseBytes)
 		}
+		a.meter.startCommand()
 		response, err := a.applyCommand(&batch.Commands[i])
+		a.meter.finishCommand()
 		if err != nil && !isClientError(err) {
 			return Outcome{}, err
 		}
@@ -257,6 +262,7 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 			return nil, ErrSettingsChanged
 		}
 		a.settings = *c.Settings
+		a.meter.configure(&a.settings)
 		a.writeHashedRecord([]byte{prefixSettings}, a.settings.Encode)
 	case command.KindCheckpoint:
 		if a.catalog.Apply(*c.Checkpoint, a.logTime) {

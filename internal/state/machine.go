@@ -121,6 +121,7 @@ func (m *Machine) load() error {
 	}{
 		{prefixBatches, a.batches.decode},
 		{prefixMarks, a.decodeMarks},
+		{prefixDebt, a.meter.decodeDebt},
 		{prefixAlarms, a.decodeAlarms},
 		{prefixCatalog, a.decodeCatalog},
 		{prefixSettings, func(r *codec.Reader) { a.settings = command.DecodeSettings(r) }},
@@ -130,6 +131,7 @@ func (m *Machine) load() error {
 			return err
 		}
 	}
+	a.meter.configure(&a.settings)
 	m.newestAuth.Store(a.auth)
 	m.committed.Store(new(a.snapshot))
 	return scanLeases(view, func(lease Lease) { a.leases[lease.ID] = &leaseState{Lease: lease} })

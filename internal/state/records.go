@@ -16,6 +16,8 @@ const (
 	prefixAlarms     = 'A'
 	prefixBatches    = 'B'
 	prefixCatalog    = 'C'
+	prefixDebt       = 'D'
+	prefixHolds      = 'H'
 	prefixMarks      = 'M'
 	prefixProgress   = 'P'
 	prefixSettings   = 'S'

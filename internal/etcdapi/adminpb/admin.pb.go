@@ -31,8 +31,13 @@ type Settings struct {
 	HistoryRetentionNanoseconds *int64                 `protobuf:"varint,3,opt,name=history_retention_nanoseconds,json=historyRetentionNanoseconds,proto3,oneof" json:"history_retention_nanoseconds,omitempty"`
 	HistoryBytes                *int64                 `protobuf:"varint,4,opt,name=history_bytes,json=historyBytes,proto3,oneof" json:"history_bytes,omitempty"`
 	QuotaBytes                  *int64                 `protobuf:"varint,5,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// The limits need feature version 3, and are absent from a response below it. Zero selects the default.
+	MaxCommandKeys  *int64 `protobuf:"varint,6,opt,name=max_command_keys,json=maxCommandKeys,proto3,oneof" json:"max_command_keys,omitempty"`
+	MaxCommandBytes *int64 `protobuf:"varint,7,opt,name=max_command_bytes,json=maxCommandBytes,proto3,oneof" json:"max_command_bytes,omitempty"`
+	MaxEntryKeys    *int64 `protobuf:"varint,8,opt,name=max_entry_keys,json=maxEntryKeys,proto3,oneof" json:"max_entry_keys,omitempty"`
+	MaxEntryBytes   *int64 `protobuf:"varint,9,opt,name=max_entry_bytes,json=maxEntryBytes,proto3,oneof" json:"max_entry_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -100,24 +105,60 @@ func (x *Settings) GetQuotaBytes() int64 {
 	return 0
 }
 
+func (x *Settings) GetMaxCommandKeys() int64 {
+	if x != nil && x.MaxCommandKeys != nil {
+		return *x.MaxCommandKeys
+	}
+	return 0
+}
+
+func (x *Settings) GetMaxCommandBytes() int64 {
+	if x != nil && x.MaxCommandBytes != nil {
+		return *x.MaxCommandBytes
+	}
+	return 0
+}
+
+func (x *Settings) GetMaxEntryKeys() int64 {
+	if x != nil && x.MaxEntryKeys != nil {
+		return *x.MaxEntryKeys
+	}
+	return 0
+}
+
+func (x *Settings) GetMaxEntryBytes() int64 {
+	if x != nil && x.MaxEntryBytes != nil {
+		return *x.MaxEntryBytes
+	}
+	return 0
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\xeb\x02\n" +
+	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\xf5\x04\n" +
 	"\bSettings\x12,\n" +
 	"\x0ffeature_version\x18\x01 \x01(\x04H\x00R\x0efeatureVersion\x88\x01\x01\x12,\n" +
 	"\x0fauto_compaction\x18\x02 \x01(\bH\x01R\x0eautoCompaction\x88\x01\x01\x12G\n" +
 	"\x1dhistory_retention_nanoseconds\x18\x03 \x01(\x03H\x02R\x1bhistoryRetentionNanoseconds\x88\x01\x01\x12(\n" +
 	"\rhistory_bytes\x18\x04 \x01(\x03H\x03R\fhistoryBytes\x88\x01\x01\x12$\n" +
 	"\vquota_bytes\x18\x05 \x01(\x03H\x04R\n" +
-	"quotaBytes\x88\x01\x01B\x12\n" +
+	"quotaBytes\x88\x01\x01\x12-\n" +
+	"\x10max_command_keys\x18\x06 \x01(\x03H\x05R\x0emaxCommandKeys\x88\x01\x01\x12/\n" +
+	"\x11max_command_bytes\x18\a \x01(\x03H\x06R\x0fmaxCommandBytes\x88\x01\x01\x12)\n" +
+	"\x0emax_entry_keys\x18\b \x01(\x03H\aR\fmaxEntryKeys\x88\x01\x01\x12+\n" +
+	"\x0fmax_entry_bytes\x18\t \x01(\x03H\bR\rmaxEntryBytes\x88\x01\x01B\x12\n" +
 	"\x10_feature_versionB\x12\n" +
 	"\x10_auto_compactionB \n" +
 	"\x1e_history_retention_nanosecondsB\x10\n" +
 	"\x0e_history_bytesB\x0e\n" +
-	"\f_quota_bytes2g\n" +
+	"\f_quota_bytesB\x13\n" +
+	"\x11_max_command_keysB\x14\n" +
+	"\x12_max_command_bytesB\x11\n" +
+	"\x0f_max_entry_keysB\x12\n" +
+	"\x10_max_entry_bytes2g\n" +
 	"\x05Admin\x12^\n" +
 	"\x0eUpdateSettings\x12\x14.tailracepb.Settings\x1a\x14.tailracepb.Settings\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v3/tailrace/settingsB6Z4github.com/nilvane/tailrace/internal/etcdapi/adminpbb\x06proto3"
 

@@ -1,0 +1,151 @@
+package state
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/codec"
+	"github.com/nilvane/tailrace/internal/command"
+)
+
+// These are apply rules: changing one needs a new feature version.
+const (
+	// Costs are in keys examined. One step of a scan costs 1, and takes about 0.4 µs.
+	lookupCost = 4
+	writeCost  = 8
+	seekCost   = 48
+	// rangeDeletionCost covers the scans and the count tree update of a range tombstone.
+	rangeDeletionCost = 128
+
+	// repaymentMillis is the log time in which the debt falls by one entry limit.
+	repaymentMillis = 50
+	// minRepaymentMillis is what an entry repays even if log time stands still.
+	minRepaymentMillis = 1
+	// exhaustionFactor times the entry limit is the work after which an entry runs only trivial commands.
+	exhaustionFactor = 2
+)
+
+var (
+	// A command that costs no more than smallWork adds no debt, and does not wait for that of others.
+	smallWork = work{keys: 256, bytes: 64 << 10}
+	// A command that costs no more than trivialWork, such as a put or a compare-and-swap, is never
+	// deferred. Its cost is proportional to its size in the log, which admission control bounds.
+	trivialWork = work{keys: 32, bytes: 4 << 10}
+)
+
+// ErrDeferred reports a command that had no effect because its entry had no
+// budget left. The member that proposed it proposes it again.
+var ErrDeferred = status.Error(codes.Unavailable, "tailrace: request was deferred to a later log entry")
+
+// work is a cost in keys examined and bytes touched. It omits the bytes that a command carries itself.
+type work struct{ keys, bytes int64 }
+
+func (w work) plus(other work) work { return work{w.keys + other.keys, w.bytes + other.bytes} }
+
+func (w work) times(factor int64) work { return work{w.keys * factor, w.bytes * factor} }
+
+func (w work) exceeds(limit work) bool { return w.keys > limit.keys || w.bytes > limit.bytes }
+
+// workMeter bounds the work of each command and entry (journal/bounded-apply.md).
+// What it is charged must depend on the log alone. Below FeatureBoundedApply it
+// counts, but never refuses or defers.
+type workMeter struct {
+	isEnabled                bool
+	commandLimit, entryLimit work
+	// command and entry are the work of the current command and entry so far.
+	command, entry work
+	// allowance is the cost above which the current command is deferred.
+	allowance work
+	// debt is the work of costly commands that log time has yet to repay. It keeps
+	// consecutive entries, each within its limit, from building a backlog.
+	debt work
+	// storedDebt is the value of the debt's record.
+	storedDebt work
+}
+
+func (m *workMeter) configure(settings *command.Settings) {
+	limits := settings.WorkLimits.WithDefaults()
+	m.isEnabled = settings.FeatureVersion >= command.FeatureBoundedApply
+	m.commandLimit, m.entryLimit = work{limits.CommandKeys, limits.CommandBytes}, work{limits.EntryKeys, limits.EntryBytes}
+}
+
+// startEntry repays debt for the log time since the previous entry.
+func (m *workMeter) startEntry(elapsedMillis int64) {
+	const maxElapsedMillis = 1 << 20 // It keeps the products below from overflowing.
+	repaid := m.entryLimit.times(min(max(elapsedMillis, minRepaymentMillis), maxElapsedMillis))
+	m.debt = work{max(m.debt.keys-repaid.keys/repaymentMillis, 0), max(m.debt.bytes-repaid.bytes/repaymentMillis, 0)}
+	m.entry = work{}
+}
+
+func (m *workMeter) startCommand() {
+	m.command = work{}
+	switch {
+	case m.isEntryExhausted():
+		m.allowance = trivialWork
+	case m.debt.exceeds(m.entryLimit):
+		m.allowance = smallWork
+	default:
+		m.allowance = m.commandLimit
+	}
+}
+
+func (m *workMeter) finishCommand() {
+	if m.isEnabled && m.command.exceeds(smallWork) {
+		m.debt = m.debt.plus(m.command)
+	}
+}
+
+// add records work that is done whatever the limits.
+func (m *workMeter) add(done work) {
+	m.command, m.entry = m.command.plus(done), m.entry.plus(done)
+}
+
+// hasRoom reports whether the current command may do more work in this entry.
+func (m *workMeter) hasRoom(more work) bool {
+	return !m.isEnabled || !m.command.plus(more).exceeds(m.allowance)
+}
+
+// reserve records work that the current command needs, or returns a refusal or
+// ErrDeferred. The command must not have had any effect yet.
+func (m *workMeter) reserve(needed work) error {
+	if m.hasRoom(needed) {
+		m.add(needed)
+		return nil
+	}
+	switch total := m.command.plus(needed); {
+	case total.keys > m.commandLimit.keys:
+		return newLimitError("examines more than %d keys", m.commandLimit.keys, "max-command-keys")
+	case total.bytes > m.commandLimit.bytes:
+		return newLimitError("touches more than %d bytes of stored data", m.commandLimit.bytes, "max-command-size")
+	}
+	return ErrDeferred
+}
+
+// newLimitError uses the code of etcd's limits on a request, which clients do not retry.
+func newLimitError(format string, limit int64, setting string) error {
+	return status.Errorf(codes.InvalidArgument,
+		"tailrace: request "+format+", which is the limit; split it, or raise the limit with tailrace settings --%s", limit, setting)
+}
+
+// isEntryExhausted reports whether work that can wait should be left to a later entry.
+func (m *workMeter) isEntryExhausted() bool {
+	return m.isEnabled && m.entry.exceeds(m.entryLimit.times(exhaustionFactor))
+}
+
+func (m *workMeter) encodeDebt(w *codec.Writer) {
+	w.WriteInt(m.debt.keys)
+	w.WriteInt(m.debt.bytes)
+}
+
+func (m *workMeter) decodeDebt(r *codec.Reader) {
+	m.debt = work{keys: r.ReadInt(), bytes: r.ReadInt()}
+	m.storedDebt = m.debt
+}
+
+// storeDebt runs after each entry.
+func (a *applier) storeDebt() {
+	if m := &a.meter; m.debt != m.storedDebt {
+		m.storedDebt = m.debt
+		a.writeHashedRecord([]byte{prefixDebt}, m.encodeDebt)
+	}
+}
