@@ -98,7 +98,6 @@ linters:
             - pkg: github.com/nilvane/tailrace/internal/sharedlog$
             - pkg: github.com/nilvane/tailrace/internal/command$
             - pkg: github.com/nilvane/tailrace/internal/mvcc$
-            - pkg: github.com/nilvane/tailrace/internal/retry$
         layer-7:
           files:
             - *internal
@@ -109,10 +108,11 @@ linters:
             - *not-layer-3
             - *not-layer-4
             - *not-layer-5
-            - &not-layer-6 "!**/internal/{sharedlog,command,mvcc,retry}/*.go"
+            - &not-layer-6 "!**/internal/{sharedlog,command,mvcc}/*.go"
           deny:
             - pkg: github.com/nilvane/tailrace/internal/auth$
             - pkg: github.com/nilvane/tailrace/internal/checkpoint/catalog$
+            - pkg: github.com/nilvane/tailrace/internal/retry$
         layer-8:
           files:
             - *internal
@@ -124,7 +124,7 @@ linters:
             - *not-layer-4
             - *not-layer-5
             - *not-layer-6
-            - "!**/internal/{auth,checkpoint/catalog}/*.go"
+            - "!**/internal/{auth,checkpoint/catalog,retry}/*.go"
           deny:
             - pkg: github.com/nilvane/tailrace/internal/objectstore$
             - pkg: github.com/nilvane/tailrace/internal/scheduler$

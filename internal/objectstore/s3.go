@@ -156,8 +156,16 @@ func (s *S3) putObject(ctx context.Context, key string, body []byte, header http
 
 // List implements Store.
 func (s *S3) List(ctx context.Context, prefix string, limit int) ([]ObjectInfo, error) {
+	return s.ListAfter(ctx, prefix, "", limit)
+}
+
+// ListAfter implements Store.
+func (s *S3) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]ObjectInfo, error) {
 	var objects []ObjectInfo
 	input := &s3.ListObjectsV2Input{Bucket: &s.location.Bucket, Prefix: s.qualifyKey(prefix)}
+	if afterKey != "" {
+		input.StartAfter = s.qualifyKey(afterKey)
+	}
 	for {
 		if limit > 0 {
 			input.MaxKeys = aws.Int32(int32(min(limit-len(objects), maxKeysPerRequest)))

@@ -141,3 +141,24 @@ func checkCreateOnly(ctx context.Context, store Store, key string) error {
 
 // IsSelfTestKey reports whether key belongs to a running or interrupted self-test.
 func IsSelfTestKey(key string) bool { return strings.HasPrefix(key, selfTestKeyPrefix) }
+
+// FormatSelfTestKey returns the key of the self-test object called name.
+func FormatSelfTestKey(name string) string { return selfTestKeyPrefix + name }
+
+// CheckOverwriteRefused is the part of the self-test that running members
+// repeat. It sends two create-only PUTs of key, which no other request may ever
+// have used, and returns *ContradictionError if both succeed. Any other error
+// says nothing of the store's safety. The caller deletes key.
+func CheckOverwriteRefused(ctx context.Context, store Store, key string) error {
+	if err := store.Create(ctx, key, []byte("first")); err != nil {
+		return err
+	}
+	switch err := store.Create(ctx, key, []byte("second")); {
+	case err == nil:
+		return &ContradictionError{Key: key, Evidence: "was overwritten by a create-only PUT, so the store no longer enforces If-None-Match (has versioning been enabled?)"}
+	case errors.Is(err, ErrExists):
+		return nil
+	default:
+		return err
+	}
+}

@@ -46,6 +46,8 @@ type Store interface {
 	// List returns the objects under prefix in key order: the first limit of
 	// them, or all pages if limit is 0.
 	List(ctx context.Context, prefix string, limit int) ([]ObjectInfo, error)
+	// ListAfter is List without the keys up to and including afterKey.
+	ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]ObjectInfo, error)
 	// Delete removes the keys. A vacant key is not an error.
 	Delete(ctx context.Context, keys ...string) error
 	// EstimateTime returns the store's wall-clock time, derived from response

@@ -35,6 +35,7 @@ func (r *Replica) applyEntries(logEntries []sharedlog.Entry) error {
 	if err != nil {
 		return fmt.Errorf("apply positions %d to %d: %w", entries[0].Position, entries[len(entries)-1].Position, err)
 	}
+	r.selectEntryFormat()
 	r.recovery.Observe(logEntries, entries, applied.Hashes)
 	if r.config.OnApplied != nil {
 		r.config.OnApplied(entries, applied)

@@ -103,8 +103,9 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		ClusterID: config.Identity.ClusterID, SegmentSize: config.Identity.SegmentSize,
 		MemberID: config.MemberID, Zone: config.Zone, Tuning: config.Tuning,
 		Position: r.machine.Position(), LogTime: r.machine.LogTime(),
-		Apply: r.applyDelivery, Prefetch: r.decoder.prefetch,
+		Apply: r.applyDelivery, Prefetch: r.decoder.prefetch, IsRetired: r.isRetired,
 	})
+	r.selectEntryFormat()
 	r.expirer = lease.NewExpirer(lease.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger,
 		Propose: func(ctx context.Context, proposal command.Command) error {
@@ -124,6 +125,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	group.Go(func() error { return r.log.Run(ctx) })
 	group.Go(func() error { return r.recovery.Run(ctx, r) })
 	group.Go(func() error { return r.runTimeouts(ctx) })
+	group.Go(func() error { return r.runWitnessReports(ctx) })
 	group.Go(func() error { return r.runDeletionSteps(ctx) })
 	group.Go(func() error {
 		if err := r.WaitReady(ctx); err != nil {
@@ -159,9 +161,9 @@ func (r *Replica) Leases() *lease.Expirer { return r.expirer }
 func (r *Replica) Log() *sharedlog.Log { return r.log }
 
 // IsStoreReachable reports whether the store has recently confirmed anything
-// to this member, directly or through a peer.
+// to this member, directly or through a peer, and lets its writes commit.
 func (r *Replica) IsStoreReachable() bool {
-	return r.config.Scheduler.Now()-r.log.Status().ConfirmedAt < unreachableTimeout
+	return r.config.Scheduler.Now()-r.log.Status().ConfirmedAt < unreachableTimeout && r.GetWriteStall() < unreachableTimeout
 }
 
 func (r *Replica) getRank() int {

@@ -65,6 +65,9 @@ func (p *protocol) sealEpoch() uint64 {
 // releaseBarriers delivers the highest epoch whose proof the committed prefix has reached.
 func (p *protocol) releaseBarriers() {
 	b := &p.barriers
+	if p.isSuspended() {
+		return
+	}
 	for _, proof := range b.proofs {
 		if proof.position <= p.committed && proof.epoch > b.releasedEpoch {
 			b.releasedEpoch = proof.epoch

@@ -58,7 +58,7 @@ func (p *protocol) matchFingerprint(s *slot) {
 		return
 	}
 	for _, c := range s.candidates {
-		fingerprint := appendEntryHeader(nil, Entry{Position: c.position, Timestamp: c.timestamp, ClaimantID: c.claimantID}, p.clusterID)
+		fingerprint := appendEntryHeader(nil, announcement(c).buildEntry(nil), p.clusterID)
 		fingerprint.WriteCount(len(c.batchIDs))
 		writeBatchID(&fingerprint, c.batchIDs[0])
 		if bytes.HasPrefix(s.objectPrefix, fingerprint) {

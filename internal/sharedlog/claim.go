@@ -36,7 +36,7 @@ func (p *protocol) resolvePositions() {
 		if position < p.frontier && !s.isPassed {
 			s.isPassed, s.passedAt = true, p.now
 		}
-		if !s.isOccupied && position <= p.committed+claimWindow {
+		if !s.isOccupied && position <= p.committed+claimWindow && p.tail.isVerified {
 			p.claimIfDue(s)
 		}
 		if position <= fetchLimit && p.isDue(p.computeFetchTime(s)) {
@@ -109,6 +109,9 @@ func (p *protocol) hasGathered(position uint64) bool {
 // forward those that missed their own targets.
 func (p *protocol) claim(s *slot) {
 	entry := Entry{Position: s.position, Timestamp: p.storeTime, ClaimantID: p.group.self.ID}
+	if p.namesPredecessors {
+		entry.Predecessor = Predecessor{Position: p.committed, Checksum: p.checksums.get(p.committed)}
+	}
 	byteCount := 0
 	for _, batch := range p.pool.batches {
 		if byteCount < targetEntryBytes && (batch.target == s.position && batch.isPending(p.now) || p.isStranded(batch)) {
@@ -119,16 +122,18 @@ func (p *protocol) claim(s *slot) {
 	isCandidate := p.prepareCandidate(s, &entry)
 	request := claimRequest{entry: entry, object: objectBuffers.Get().(*[]byte)}
 	*request.object = appendEntry((*request.object)[:0], entry, p.clusterID)
+	request.entry.Checksum = ReadChecksum(*request.object)
 	notice := claimNotice{position: s.position, batchIDs: listBatchIDs(entry.Batches)}
 	p.recordClaim(s, notice.batchIDs)
 	p.broadcast(notice)
 	if isCandidate {
-		own := candidate(describeEntry(entry, readChecksum(*request.object)))
+		own := candidate(describeEntry(request.entry))
 		s.candidates = append(s.candidates, own)
 		p.broadcast(own)
 	}
 	s.claims.observeRequest(p.now)
 	p.health.observeRequest(p.now)
+	p.writes.observeClaim(p.now)
 	p.counters.ClaimCount++
 	p.effects.claims = append(p.effects.claims, request)
 }
@@ -160,17 +165,18 @@ var objectBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // claimResult is the response to a create-only PUT.
 type claimResult struct {
-	entry    Entry
-	checksum uint32
-	latency  time.Duration
-	err      error
+	entry   Entry
+	latency time.Duration
+	err     error
 }
 
 func (p *protocol) handleClaimResult(result claimResult) {
 	isAnswer := p.health.observeResponse(&p.health.putLatency, result.latency, result.err)
+	p.writes.observeClaimResult(isAnswer, result.err)
 	switch {
 	case result.err == nil:
 		p.counters.WinCount++
+		p.compareResponse(result.entry.Position, result.entry.Checksum, "accepted this member's create-only PUT")
 	case !isAnswer:
 		p.counters.UnknownOutcomeCount++
 	}
@@ -182,7 +188,7 @@ func (p *protocol) handleClaimResult(result claimResult) {
 	switch {
 	case result.err == nil:
 		p.decide(s, result.entry)
-		p.announce(result.entry, result.checksum)
+		p.announce(result.entry)
 	case errors.Is(result.err, objectstore.ErrExists):
 		// The object may be this member's own, from an attempt with an unknown outcome.
 		p.markOccupied(s, 0)

@@ -85,6 +85,19 @@ type Config struct {
 	Position uint64
 	LogTime  int64
 
+	// ListWitnesses, if set, reads the objects outside the log that name a
+	// committed position. It retries until ctx ends. See tailCheck for when it is called.
+	ListWitnesses func(ctx context.Context) ([]Witness, error)
+	// IsRetired reports whether the collector has retired segment. It retries until ctx ends.
+	IsRetired func(ctx context.Context, segment uint64) (bool, error)
+	// CheckIdentity returns nil if a fresh read shows that the prefix still belongs to
+	// ClusterID. It retries until ctx ends. Without it, a stray entry stops the log.
+	CheckIdentity func(ctx context.Context) error
+	// OnDamage, if set, is told that an entry which this member has passed is
+	// missing or undecodable in the store. The log continues, and may report the
+	// position again. It does not block.
+	OnDamage func(position uint64, cause *objectstore.ContradictionError)
+
 	// Apply consumes deliveries, one at a time. An error stops the log.
 	Apply func(ctx context.Context, delivery Delivery) error
 	// Prefetch, if set, is told of batches that are likely to be delivered soon.

@@ -8,6 +8,9 @@
 //   - Entries are delivered in position order, with no gap (see commitPrefix).
 //   - A store response counts only under a pin (see pinSet).
 //
+// Those rules assume a store that keeps its objects and honours create-only
+// PUTs. tailCheck and auditor notice one that does not, and stop the log.
+//
 // Everything else decides only who sends which request when, and so affects
 // latency and cost alone. The protocol type makes those decisions without I/O,
 // and Log carries them out.

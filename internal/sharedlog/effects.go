@@ -2,6 +2,7 @@ package sharedlog
 
 import (
 	"context"
+	"errors"
 
 	"github.com/nilvane/tailrace/internal/scheduler"
 )
@@ -11,12 +12,7 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 	for _, request := range effects.claims {
 		group.Go(func() error { l.sendClaim(ctx, request); return nil })
 	}
-	for _, m := range effects.broadcasts {
-		data := encodeMessage(m)
-		for _, peer := range peers {
-			l.config.Transport.Send(peer.ID, data)
-		}
-	}
+	l.broadcast(effects.broadcasts, peers)
 	for _, u := range effects.unicasts {
 		l.config.Transport.Send(u.receiverID, encodeMessage(u.message))
 	}
@@ -30,7 +26,7 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 		l.hasDelivery.Notify()
 	}
 	for _, request := range effects.fetches {
-		group.Go(func() error { l.sendFetch(ctx, request); return nil })
+		group.Go(func() error { return l.sendFetch(ctx, request) })
 	}
 	for _, segment := range effects.acquiredSegments {
 		pinCtx, release := l.config.Scheduler.WithCancel(ctx)
@@ -41,6 +37,24 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 		l.pinReleases[segment]()
 		delete(l.pinReleases, segment)
 	}
+	if request := effects.survey; request != nil {
+		group.Go(func() error { return l.runSurvey(ctx, *request) })
+	}
+	if request := effects.audit; request != nil {
+		group.Go(func() error { return l.runAudit(ctx, *request) })
+	}
+	if effects.startsSelfTest {
+		group.Go(func() error { l.runSelfTest(ctx); return nil })
+	}
+}
+
+func (l *Log) broadcast(messages []message, peers []*peerState) {
+	for _, m := range messages {
+		data := encodeMessage(m)
+		for _, peer := range peers {
+			l.config.Transport.Send(peer.ID, data)
+		}
+	}
 }
 
 func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
@@ -49,24 +63,33 @@ func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
 	defer cancel()
 	sentAt := l.config.Scheduler.Now()
 	err := l.config.Store.Create(ctx, FormatKey(request.entry.Position), *request.object)
-	result := claimResult{entry: request.entry, checksum: readChecksum(*request.object), latency: l.config.Scheduler.Now() - sentAt, err: err}
+	result := claimResult{entry: request.entry, latency: l.config.Scheduler.Now() - sentAt, err: err}
 	l.post(func(p *protocol) { p.handleClaimResult(result) })
 }
 
-func (l *Log) sendFetch(ctx context.Context, request fetchRequest) {
-	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
+func (l *Log) sendFetch(ctx context.Context, request fetchRequest) error {
+	requestContext, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	result := fetchResult{fetchRequest: request}
 	if request.isPrefixOnly {
-		result.body, result.err = l.config.Store.GetPrefix(ctx, FormatKey(request.position), maxFingerprintBytes)
+		result.body, result.err = l.config.Store.GetPrefix(requestContext, FormatKey(request.position), maxFingerprintBytes)
 	} else {
-		result.body, result.err = l.config.Store.Get(ctx, FormatKey(request.position))
+		result.body, result.err = l.config.Store.Get(requestContext, FormatKey(request.position))
 	}
 	result.latency = l.config.Scheduler.Now() - request.sentAt
 	if result.err == nil && !request.isPrefixOnly {
 		result.entry, result.decodeError = DecodeEntry(result.body, l.config.ClusterID, request.position)
 	}
+	// The entries of a cluster that has replaced this one look like strays too.
+	if result.entry.IsStray() {
+		if l.config.CheckIdentity == nil {
+			result.decodeError = errors.New("entry has the cluster ID of another cluster")
+		} else if err := l.config.CheckIdentity(ctx); err != nil {
+			return err
+		}
+	}
 	l.post(func(p *protocol) { p.handleFetchResult(result) })
+	return nil
 }
 
 // holdPin pins segment until ctx ends, which also ends an attempt that is still

@@ -27,6 +27,11 @@ type fetchRequest struct {
 	isBeyondFrontier bool
 	// isPrefixOnly limits the response to the bytes that identify a candidate.
 	isPrefixOnly bool
+	// The remaining fields say what a 404 means, by what was known before the request was sent.
+	// If isProven, the entry was committed. If isExpected, something said that the position is occupied.
+	isProven, isExpected bool
+	// isTailVerified is tailCheck.isVerified.
+	isTailVerified bool
 }
 
 // fetchResult is the response to a GET.
@@ -125,6 +130,8 @@ func (p *protocol) getTailSlot(offset uint64) *slot {
 // fetch sends a GET. If the position may be vacant, it doubles as a barrier probe.
 func (p *protocol) fetch(s *slot, isPrefixOnly bool) {
 	request := fetchRequest{position: s.position, sentAt: p.now, isBeyondFrontier: s.position > p.frontier, isPrefixOnly: isPrefixOnly}
+	request.isProven, request.isExpected = s.position <= p.tail.proof.Position, s.isOccupied || s.position <= p.occupiedThrough
+	request.isTailVerified = p.tail.isVerified
 	if request.isBeyondFrontier {
 		request.barrierEpoch = p.sealEpoch()
 	} else {
@@ -142,10 +149,13 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		return
 	}
 	isVacant := errors.Is(result.err, objectstore.ErrNotFound)
-	if isVacant {
+	switch {
+	case isVacant && result.isTailVerified && !result.isExpected:
 		// Nothing at or above a vacant position has been acknowledged.
 		p.barriers.addProof(result.barrierEpoch, result.position-1)
-		p.confirmedAt = p.now
+		p.confirmedAt, p.tail.seenAt = p.now, p.now
+	case result.err == nil && !result.isPrefixOnly && result.decodeError == nil:
+		p.compareResponse(result.position, result.entry.Checksum, "returned an entry")
 	}
 	if isVacant || result.err == nil && result.isPrefixOnly {
 		p.health.roundTrip.observe(min(result.latency, 2*p.health.getLatency.getHedgeDelay()))
@@ -159,6 +169,8 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	}
 	s.fetches.inFlightCount--
 	switch {
+	case isVacant && result.isExpected:
+		p.markMissing(s, result.fetchRequest)
 	case isVacant:
 		if !s.wasVacant || result.sentAt > s.vacantAt {
 			s.wasVacant, s.vacantAt = true, result.sentAt
@@ -167,20 +179,27 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	case result.isPrefixOnly:
 		p.handleObjectPrefix(s, result.body)
 	case len(result.body) == 0:
-		p.failure = fmt.Errorf("%w: %s is a tombstone", ErrTruncated, FormatKey(s.position))
+		p.failure = &TombstoneError{Position: s.position}
 	case result.decodeError != nil:
 		p.markOccupied(s, 0)
 		if s.decodeFailureCount++; s.decodeFailureCount >= maxDecodeFailures {
-			p.failure = fmt.Errorf("log object %s is damaged: %w", FormatKey(s.position), result.decodeError)
+			p.failure = describeUndecodableObject(s.position, result.decodeError)
 		}
 	default:
 		p.follower.meanEntryBytes += (len(result.body) - p.follower.meanEntryBytes) / 8
 		p.decide(s, result.entry)
 		if s.claims.count > 0 || s.isOpen && p.growth.isFast() {
 			// The winner may be dead or foreign, or may not know yet that it won.
-			p.announce(result.entry, readChecksum(result.body))
+			p.announce(result.entry)
 		}
 	}
+}
+
+func describeUndecodableObject(position uint64, cause error) error {
+	if errors.Is(cause, ErrUnknownFormat) {
+		return fmt.Errorf("log object %s is damaged, or needs a newer release: %w", FormatKey(position), cause)
+	}
+	return &objectstore.ContradictionError{Key: FormatKey(position), Evidence: "is damaged: " + cause.Error(), IsUnreadable: true}
 }
 
 func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {

@@ -42,7 +42,7 @@ func TestVersion1EntryDecodes(t *testing.T) {
 
 func TestDecodeEntryRefusesWrongObjects(t *testing.T) {
 	object := encodeEntry(sampleEntry, testClusterID)
-	_, err := DecodeEntry(object, testClusterID+1, 5)
+	_, err := DecodeEntry(encodeEntry(Entry{Position: 1}, testClusterID), testClusterID+1, 1)
 	require.ErrorContains(t, err, "cluster ID")
 	_, err = DecodeEntry(object, testClusterID, 6)
 	require.ErrorContains(t, err, "position 5, expected 6")
@@ -88,6 +88,7 @@ func FuzzDecodeEntry(f *testing.F) {
 		}
 		again, err := DecodeEntry(encodeEntry(entry, testClusterID), testClusterID, 5)
 		require.NoError(t, err)
+		again.Checksum = entry.Checksum // The input may have overlong varints.
 		require.Equal(t, entry, again)
 		for _, batch := range entry.Batches {
 			if records, err := batch.DecodeRecords(); err == nil {

@@ -21,7 +21,11 @@ const (
 type peerState struct {
 	Peer
 	heardAt time.Duration
-	// The next four fields come from the peer's last heartbeat.
+	// isRefuted means that the store did not confirm the peer's committed position.
+	// The peer is ignored until it reports another one that this member has reached.
+	isRefuted bool
+	// The next five fields come from the peer's last heartbeat.
+	committed       uint64
 	hearsUs         bool
 	canClaim        bool
 	slowdown        float64

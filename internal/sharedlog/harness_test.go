@@ -84,6 +84,7 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 			Scheduler: process, Store: member.store, Pins: member, Transport: endpoint, Logger: slog.New(slog.DiscardHandler),
 			ClusterID: testClusterID, SegmentSize: 1024, MemberID: uint64(index + 1), Zone: fmt.Sprint(index % 3),
 			Tuning: c.tuning, Apply: member.apply,
+			IsRetired: func(_ context.Context, segment uint64) (bool, error) { return segment < c.retiredSegmentCount, nil },
 		}
 		if c.adjustConfig != nil {
 			c.adjustConfig(&config)

@@ -68,16 +68,20 @@ type storeHealth struct {
 	roundTrip              roundTripMeter
 	// slowdown stretches all pacing intervals after a 503. It is at least 1.
 	slowdown float64
-	// unansweredCount requests were sent since the last answer, the first at unansweredSince.
+	unansweredRequests
+}
+
+// unansweredRequests counts the requests sent since the last answer, the first at unansweredSince.
+type unansweredRequests struct {
 	unansweredCount int
 	unansweredSince time.Duration
 }
 
-func (h *storeHealth) observeRequest(now time.Duration) {
-	if h.unansweredCount == 0 {
-		h.unansweredSince = now
+func (r *unansweredRequests) observeRequest(now time.Duration) {
+	if r.unansweredCount == 0 {
+		r.unansweredSince = now
 	}
-	h.unansweredCount++
+	r.unansweredCount++
 }
 
 // observeResponse reports whether err is a definite answer.
@@ -95,5 +99,10 @@ func (h *storeHealth) observeResponse(estimator *latencyEstimator, latency time.
 }
 
 func (h *storeHealth) isFailing(now time.Duration) bool {
-	return h.unansweredCount >= 3 && now-h.unansweredSince > 3*max(h.putLatency.getHedgeDelay(), initialLatency)
+	return h.isOverdue(h.unansweredRequests, now)
+}
+
+// isOverdue reports whether requests are too many and too old to be isolated losses.
+func (h *storeHealth) isOverdue(requests unansweredRequests, now time.Duration) bool {
+	return requests.unansweredCount >= 3 && now-requests.unansweredSince > 3*max(h.putLatency.getHedgeDelay(), initialLatency)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/scheduler"
@@ -14,11 +15,12 @@ const requestTimeout = 15 * time.Second
 
 // Log is one member's access to the shared log. Its methods are safe for concurrent use.
 type Log struct {
-	config      Config
-	intake      intake
-	deliveries  deliveryQueue
-	hasInput    scheduler.Signal
-	hasDelivery scheduler.Signal
+	config            Config
+	intake            intake
+	deliveries        deliveryQueue
+	hasInput          scheduler.Signal
+	hasDelivery       scheduler.Signal
+	namesPredecessors atomic.Bool
 	// pinReleases belongs to the protocol's task.
 	pinReleases map[uint64]context.CancelFunc
 
@@ -35,7 +37,10 @@ func New(config Config) *Log {
 		hasInput:    config.Scheduler.NewSignal(),
 		hasDelivery: config.Scheduler.NewSignal(),
 		pinReleases: map[uint64]context.CancelFunc{},
-		status:      Status{Committed: config.Position, Frontier: config.Position, GroupSize: 1, ConfirmedAt: distantPast},
+		status: Status{
+			Committed: config.Position, Frontier: config.Position, GroupSize: 1,
+			ConfirmedAt: distantPast, WriteCommittedAt: distantPast, WriteWaitingSince: distantFuture,
+		},
 	}
 }
 
@@ -67,6 +72,21 @@ func (l *Log) SetPeers(peers []Peer) {
 	}
 }
 
+// EnablePredecessors makes this member's entries name their Predecessor from
+// now on. Call it only once every member can decode them.
+func (l *Log) EnablePredecessors() { l.namesPredecessors.Store(true) }
+
+// ReportWitness makes the log check the store, unless it soon reaches position by itself.
+func (l *Log) ReportWitness(position uint64) {
+	l.post(func(p *protocol) { p.handleReportedPosition(position) })
+}
+
+// CheckEntry makes the log compare the store with a position that it has
+// committed. A missing or undecodable entry is passed to Config.OnDamage.
+func (l *Log) CheckEntry(position uint64) {
+	l.post(func(p *protocol) { p.handleCheckRequest(checkRequest{position: position}) })
+}
+
 // Receive handles a message from a peer, and takes ownership of its bytes.
 func (l *Log) Receive(memberID uint64, data []byte) {
 	decoded, err := decodeMessage(data)
@@ -95,8 +115,9 @@ func (l *Log) post(input func(*protocol)) {
 	l.hasInput.Notify()
 }
 
-// Run drives the log until ctx ends, Apply fails, a log object is damaged, or
-// the log is truncated (ErrTruncated). It releases its pins before it returns.
+// Run drives the log until ctx ends, Apply fails, a log object is damaged, the log is
+// truncated (ErrTruncated), or the store contradicts itself (*objectstore.ContradictionError).
+// It releases its pins before it returns.
 func (l *Log) Run(ctx context.Context) error {
 	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
 	p := newProtocol(l.config, l.config.Scheduler, &l.intake, l.config.Scheduler.Uint64())
@@ -122,17 +143,23 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 		}
 
 		p.environment = environment{
-			now:            l.config.Scheduler.Now(),
-			storeTime:      max(l.config.Store.EstimateTime().UnixMilli(), 0),
-			isConsumerFull: l.deliveries.isFull(),
+			now:               l.config.Scheduler.Now(),
+			storeTime:         max(l.config.Store.EstimateTime().UnixMilli(), 0),
+			isConsumerFull:    l.deliveries.isFull(),
+			namesPredecessors: l.namesPredecessors.Load(),
 		}
+		p.expireTailCheck()
 		for _, input := range inputs {
 			input(p)
 		}
+		var effects effects
+		if p.failure == nil {
+			effects = p.step()
+		}
 		if p.failure != nil {
+			l.broadcast(p.finalMessages, p.group.peers)
 			return p.failure
 		}
-		effects := p.step()
 		l.mutex.Lock()
 		l.status = p.getStatus()
 		l.mutex.Unlock()

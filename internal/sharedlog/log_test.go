@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/simulation/simnetwork"
 	"github.com/nilvane/tailrace/internal/simulation/simstore"
 )
@@ -150,18 +151,23 @@ func TestWritesKeepUpUnderSustainedThrottling(t *testing.T) {
 	}
 }
 
-func TestIdleClusterOnlyPollsTheTail(t *testing.T) {
-	const idleSeconds = 60
+func TestIdleClusterOnlyPollsTheTailAndChecksTheStore(t *testing.T) {
+	const idleSeconds = 600
+	var lastKeys []string
 	c := newTestCluster(t, 3)
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 7)
 		c.runLoad(ctx, time.Second, 50, 50)
 		c.sleep(ctx, 10*time.Second)
-		c.bucket.RequestCounts = simstore.RequestCounts{}
+		c.bucket.RequestCounts, lastKeys = simstore.RequestCounts{}, c.bucket.ListKeys(KeyPrefix)
 		c.sleep(ctx, idleSeconds*time.Second)
 	})
-	require.Zero(t, c.bucket.RequestCounts[simstore.OperationCreate])
-	require.InDelta(t, 7*idleSeconds, c.bucket.RequestCounts[simstore.OperationGet], 7*idleSeconds/10)
+	require.Equal(t, lastKeys, c.bucket.ListKeys(KeyPrefix))
+	require.Empty(t, c.bucket.ListKeys(objectstore.FormatSelfTestKey("")))
+	require.Zero(t, c.bucket.RequestCounts[simstore.OperationList])
+	// Each self-test sends two PUTs, and each audit one GET.
+	require.InEpsilon(t, 2*idleSeconds/selfTestInterval.Seconds(), c.bucket.RequestCounts[simstore.OperationCreate], 0.2)
+	require.InEpsilon(t, 7*idleSeconds*(1+1/auditInterval.Seconds()), c.bucket.RequestCounts[simstore.OperationGet], 0.1)
 }
 
 func TestOutageAnswersNothingAndDropsOldWrites(t *testing.T) {

@@ -19,6 +19,10 @@ const (
 	kindRoundTripReport = 6
 	kindEntryRequest    = 7
 	kindEntryResponse   = 8
+	// Releases up to 0.1.2 ignore the kinds below.
+	kindLinkedAnnouncement = 9
+	kindLinkedCandidate    = 10
+	kindCheckRequest       = 11
 )
 
 // message is what members send each other. Any message may be lost, delayed or duplicated.
@@ -56,6 +60,21 @@ type announcement struct {
 	claimantID uint64
 	checksum   uint32
 	batchIDs   []BatchID
+	// predecessor, if set, makes the message one of the linked kinds.
+	predecessor Predecessor
+}
+
+// checkRequest asks peers to compare the store with what they know of position.
+type checkRequest struct {
+	position uint64
+	// isConflict means that the sender has seen two winners, rather than a missing entry.
+	isConflict bool
+}
+
+func (m checkRequest) writeTo(w *codec.Writer) {
+	w.WriteUint(kindCheckRequest)
+	w.WriteUint(m.position)
+	w.WriteBool(m.isConflict)
 }
 
 // roundTripReport is the state of the sender's roundTripMeter.
@@ -112,25 +131,35 @@ func (m claimNotice) writeTo(w *codec.Writer) {
 }
 
 func (m announcement) writeTo(w *codec.Writer) {
-	w.WriteUint(kindAnnouncement)
-	m.writeFields(w)
+	m.writeAs(w, kindAnnouncement, kindLinkedAnnouncement)
 }
 
 func (m candidate) writeTo(w *codec.Writer) {
-	w.WriteUint(kindCandidate)
-	announcement(m).writeFields(w)
+	announcement(m).writeAs(w, kindCandidate, kindLinkedCandidate)
 }
 
-func readAnnouncement(r *codec.Reader) announcement {
-	return announcement{r.ReadUint(), r.ReadInt(), r.ReadUint(), uint32(r.ReadUint()), readBatchIDs(r)}
+func readAnnouncement(r *codec.Reader, isLinked bool) announcement {
+	m := announcement{r.ReadUint(), r.ReadInt(), r.ReadUint(), uint32(r.ReadUint()), readBatchIDs(r), Predecessor{}}
+	if isLinked {
+		m.predecessor = readPredecessor(r, m.position)
+	}
+	return m
 }
 
-func (m announcement) writeFields(w *codec.Writer) {
+func (m announcement) writeAs(w *codec.Writer, kind, linkedKind uint64) {
+	isLinked := m.predecessor.Position != 0
+	if isLinked {
+		kind = linkedKind
+	}
+	w.WriteUint(kind)
 	w.WriteUint(m.position)
 	w.WriteInt(m.timestamp)
 	w.WriteUint(m.claimantID)
 	w.WriteUint(uint64(m.checksum))
 	codec.WriteList(w, m.batchIDs, writeBatchID)
+	if isLinked {
+		writePredecessor(w, m.predecessor)
+	}
 }
 
 func encodeMessage(m message) []byte {
@@ -153,10 +182,12 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = proposal{r.ReadUint(), readBatches(r)}
 	case kindClaimNotice:
 		decoded = claimNotice{r.ReadUint(), readBatchIDs(r)}
-	case kindAnnouncement:
-		decoded = readAnnouncement(r)
-	case kindCandidate:
-		decoded = candidate(readAnnouncement(r))
+	case kindAnnouncement, kindLinkedAnnouncement:
+		decoded = readAnnouncement(r, kind == kindLinkedAnnouncement)
+	case kindCandidate, kindLinkedCandidate:
+		decoded = candidate(readAnnouncement(r, kind == kindLinkedCandidate))
+	case kindCheckRequest:
+		decoded = checkRequest{r.ReadUint(), r.ReadBool()}
 	case kindRoundTripReport:
 		decoded = roundTripReport{time.Duration(r.ReadInt())}
 	case kindEntryRequest:

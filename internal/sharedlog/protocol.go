@@ -3,6 +3,8 @@ package sharedlog
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -24,6 +26,15 @@ const (
 // It must restore from a checkpoint.
 var ErrTruncated = errors.New("the log has been truncated past this member's position")
 
+// TombstoneError is ErrTruncated for a position that holds an empty object.
+type TombstoneError struct{ Position uint64 }
+
+func (e *TombstoneError) Error() string {
+	return fmt.Sprintf("%v: %s is a tombstone", ErrTruncated, FormatKey(e.Position))
+}
+
+func (e *TombstoneError) Unwrap() error { return ErrTruncated }
+
 // effects is the work that the protocol hands to its caller.
 type effects struct {
 	claims           []claimRequest
@@ -33,7 +44,11 @@ type effects struct {
 	acquiredSegments []uint64
 	releasedSegments []uint64
 	prefetches       []Batch
-	delivery         Delivery
+	// At most one survey, one audit and one self-test are in flight.
+	survey         *surveyRequest
+	audit          *auditRequest
+	startsSelfTest bool
+	delivery       Delivery
 	// wakeAt is when step must run again, if no input comes first.
 	wakeAt time.Duration
 }
@@ -50,6 +65,8 @@ type environment struct {
 	storeTime int64
 	// isConsumerFull stops the committed prefix until the consumer catches up.
 	isConsumerFull bool
+	// namesPredecessors selects linkedFormatVersion for this member's claims.
+	namesPredecessors bool
 }
 
 // protocol decides which requests and messages to send. It does no I/O, and
@@ -59,6 +76,7 @@ type protocol struct {
 	environment
 	clusterID uint64
 	tuning    Tuning
+	logger    *slog.Logger
 	random    *rand.Rand
 	intake    *intake
 	// incarnation distinguishes this Log's batches from all others.
@@ -89,6 +107,10 @@ type protocol struct {
 	follower   follower
 	barriers   barriers
 	relay      relay
+	tail       tailCheck
+	auditor    auditor
+	writes     writeProgress
+	checksums  checksumHistory
 
 	// members is the group as of this step.
 	members         []*peerState
@@ -101,6 +123,8 @@ type protocol struct {
 	effects  effects
 	// failure stops the log.
 	failure error
+	// finalMessages are broadcast after a failure.
+	finalMessages []message
 }
 
 func newProtocol(config Config, source rand.Source, intake *intake, incarnation uint64) *protocol {
@@ -129,6 +153,10 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		growth:          growthMeter{measuredAt: distantPast, fastRate: cmp.Or(tuning.FastGrowthRate, defaultFastGrowthRate)},
 		relay:           relay{lastRequestAt: distantPast},
 		nextHeartbeatAt: distantPast,
+		logger:          config.Logger,
+		tail:            newTailCheck(),
+		auditor:         newAuditor(config.Position),
+		writes:          newWriteProgress(),
 	}
 	p.members = p.group.listMembers(nil, 0)
 	p.group.self.idealRacerCount = p.computeIdealRacerCount()
@@ -141,11 +169,15 @@ func (p *protocol) step() effects {
 	p.commitPrefix()
 	p.growth.update(p.now)
 	p.releaseBarriers()
+	p.checkTail()
+	p.resolveMissingEntry()
+	p.scheduleAudits()
 	p.effects.acquiredSegments, p.effects.releasedSegments = p.pins.advance(p.committed)
 	p.updateGroup()
 
 	hasRecords, requestedEpoch := p.intake.getDemand(p.now)
-	p.openPosition(hasRecords, requestedEpoch)
+	p.trackWrites(hasRecords)
+	p.openPosition(hasRecords || p.needsWriteProbe(), requestedEpoch)
 	p.resolvePositions()
 	p.followTail()
 	p.probeTail(requestedEpoch)
@@ -204,7 +236,22 @@ func (p *protocol) skipOccupied(position uint64) uint64 {
 // decide records the entry of s. The caller has it from the store under a pin,
 // or from a peer that has; a position is written once, so all members agree.
 func (p *protocol) decide(s *slot, entry Entry) {
+	if s.announcement != nil && s.announcement.checksum != entry.Checksum {
+		p.suspectConflict(s.position)
+	}
 	s.entry, s.announcement = &entry, nil
+	if entry.IsStray() {
+		p.logger.Warn("a log object of another cluster counts as an empty entry", "key", FormatKey(s.position))
+	}
+	if position := entry.GetProvenPosition(); position > max(p.committed, p.tail.proof.Position) {
+		p.addWitness(Witness{Position: position, Key: FormatKey(entry.Position), IsProof: true})
+	}
+	if s.isOpen {
+		p.tail.seenAt = p.now
+	}
+	if s.missing != nil {
+		p.requestAudit(s.position)
+	}
 	p.markOccupied(s, 0)
 	p.confirmedAt = p.now
 	for index, batch := range entry.Batches {
@@ -242,13 +289,15 @@ func (p *protocol) addToPool(batch *pooledBatch) {
 // position waits, so nothing is applied or acknowledged ahead of a hole.
 func (p *protocol) commitPrefix() {
 	previous := p.committed
-	for !p.isConsumerFull {
+	for !p.isConsumerFull && !p.isSuspended() {
 		s := p.slots[p.committed+1]
-		if s == nil || s.entry == nil {
+		if s == nil || s.entry == nil || !p.checkPredecessor(s.entry) {
 			break
 		}
 		delete(p.slots, s.position)
 		p.committed = s.position
+		p.checksums.add(s.position, s.entry.Checksum)
+		p.observeCommit(s)
 		p.logTime = max(p.logTime, s.entry.Timestamp)
 		p.growth.byteCount += estimateEncodedBytes(s.entry.Batches)
 		p.relay.addEntry(*s.entry)

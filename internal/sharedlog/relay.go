@@ -9,7 +9,7 @@ const (
 	relayRequestInterval = heartbeatInterval / 2
 )
 
-// relay passes entries to a member that the store does not answer. It cannot
+// relay passes entries to a member that the store does not answer, or answers with 404. It cannot
 // fetch those whose batches it never received, such as a foreign claimant's.
 type relay struct {
 	// entries end at the committed position, with no gap.
@@ -31,7 +31,7 @@ func (r *relay) addEntry(entry Entry) {
 
 // requestEntries asks a peer for the entries up to peerCommitted that this member lacks.
 func (p *protocol) requestEntries(peerID, peerCommitted uint64) {
-	if !p.health.isFailing(p.now) || p.now < p.relay.lastRequestAt+relayRequestInterval {
+	if !p.health.isFailing(p.now) && p.getMissingSlot() == nil || p.now < p.relay.lastRequestAt+relayRequestInterval {
 		return
 	}
 	var request entryRequest

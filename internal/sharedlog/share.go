@@ -23,7 +23,7 @@ func (p *protocol) updateGroup() {
 	if p.now >= p.nextHeartbeatAt {
 		p.updateStragglerStatus()
 	}
-	canClaim := !p.isStraggler && !p.health.isFailing(p.now) && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
+	canClaim := !p.isStraggler && p.canReachStore() && p.tail.isVerified && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
 	if canClaim != p.group.self.canClaim || p.isDue(p.nextHeartbeatAt) {
 		p.group.self.canClaim, p.group.self.idealRacerCount = canClaim, p.computeIdealRacerCount()
 		p.broadcast(heartbeat{
@@ -43,6 +43,10 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 	if sender == nil {
 		return
 	}
+	if m, isHeartbeat := received.(heartbeat); sender.isRefuted && (!isHeartbeat || m.committed > p.committed || m.committed == sender.committed) {
+		return
+	}
+	sender.isRefuted = false
 	if !sender.isHeard(p.now) {
 		// Answer at once, so that the two members form a group without delay.
 		p.nextHeartbeatAt = p.now
@@ -61,6 +65,8 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 			p.frontier = max(p.frontier, m.position)
 			p.recordClaim(s, m.batchIDs)
 		}
+	case checkRequest:
+		p.handleCheckRequest(m)
 	case announcement:
 		p.handleAnnouncement(m)
 	case entryRequest:
@@ -78,6 +84,7 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
 	sender.hearsUs = slices.Contains(m.heardIDs, p.group.self.ID)
 	sender.canClaim = m.canClaim
+	sender.committed = m.committed
 	sender.slowdown = min(float64(m.slowdownPercent)/100, maxSlowdown)
 	sender.idealRacerCount = int(min(max(m.idealRacerCount, 1), claimWindow))
 	p.occupiedThrough = max(p.occupiedThrough, m.committed)
@@ -118,21 +125,27 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 	}
 }
 
-func (p *protocol) announce(entry Entry, checksum uint32) {
-	p.broadcast(describeEntry(entry, checksum))
+func (p *protocol) announce(entry Entry) {
+	p.broadcast(describeEntry(entry))
 }
 
-func describeEntry(entry Entry, checksum uint32) announcement {
+func describeEntry(entry Entry) announcement {
 	return announcement{
-		position:   entry.Position,
-		timestamp:  entry.Timestamp,
-		claimantID: entry.ClaimantID,
-		checksum:   checksum,
-		batchIDs:   listBatchIDs(entry.Batches),
+		position:    entry.Position,
+		timestamp:   entry.Timestamp,
+		claimantID:  entry.ClaimantID,
+		checksum:    entry.Checksum,
+		batchIDs:    listBatchIDs(entry.Batches),
+		predecessor: entry.Predecessor,
 	}
 }
 
+func (m announcement) buildEntry(batches []Batch) Entry {
+	return Entry{Position: m.position, Timestamp: m.timestamp, ClaimantID: m.claimantID, Batches: batches, Predecessor: m.predecessor}
+}
+
 func (p *protocol) handleAnnouncement(m announcement) {
+	p.compareAnnouncement(m)
 	if s := p.getSlot(m.position); s != nil && s.entry == nil {
 		s.announcement = &m
 		p.frontier = max(p.frontier, m.position)
@@ -149,9 +162,9 @@ func (p *protocol) assembleEntry(s *slot) {
 	if !isComplete {
 		return
 	}
-	entry := Entry{Position: m.position, Timestamp: m.timestamp, ClaimantID: m.claimantID, Batches: batches}
+	entry := m.buildEntry(batches)
 	p.assemblyBuffer = appendEntry(p.assemblyBuffer[:0], entry, p.clusterID)
-	if readChecksum(p.assemblyBuffer) == m.checksum {
+	if entry.Checksum = ReadChecksum(p.assemblyBuffer); entry.Checksum == m.checksum {
 		p.decide(s, entry)
 	}
 }

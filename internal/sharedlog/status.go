@@ -26,8 +26,25 @@ type Status struct {
 	// ConfirmedAt is the scheduler time at which the store last confirmed an
 	// entry or the tail, to this member or to a peer that passed it on.
 	ConfirmedAt time.Duration
+	// WriteCommittedAt is the scheduler time of the last commit of an entry that
+	// holds a batch of this member, or that its group raced for and won.
+	WriteCommittedAt time.Duration
+	// WriteWaitingSince is since when this member has waited for the next such
+	// commit. It lies in the future while the member has nothing to write.
+	WriteWaitingSince time.Duration
+	// IsPutFailing means that the store does not answer this member's own
+	// claims. Its writes may still commit through its peers.
+	IsPutFailing bool
+}
+
+// GetWriteStall returns how long this member has been unable to get a write committed.
+func (s Status) GetWriteStall(now time.Duration) time.Duration {
+	return max(now-s.WriteWaitingSince, 0)
 }
 
 func (p *protocol) getStatus() Status {
-	return Status{Counters: p.counters, Committed: p.committed, Frontier: p.frontier, GroupSize: len(p.members), ConfirmedAt: p.confirmedAt}
+	return Status{
+		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, GroupSize: len(p.members), ConfirmedAt: p.confirmedAt,
+		WriteCommittedAt: p.writes.committedAt, WriteWaitingSince: p.writes.waitingSince, IsPutFailing: p.isPutFailing(),
+	}
 }

@@ -31,7 +31,7 @@ var bugs = []bug{
 
 	// Peers.
 	{"announce-before-response", "promise [12]", []substitution{{"sharedlog/claim.go",
-		"p.broadcast(notice)", "p.broadcast(notice)\n\tp.announce(entry, readChecksum(encodeEntry(entry, p.clusterID)))"}}},
+		"p.broadcast(notice)", "p.broadcast(notice)\n\tp.announce(request.entry)"}}},
 	{"assemble-entry-with-missing-batches", "promise 2", []substitution{
 		{"sharedlog/share.go", "if !isComplete {", "if !isComplete && false {"},
 		{"sharedlog/share.go", "== m.checksum {", "== m.checksum || !isComplete {"},

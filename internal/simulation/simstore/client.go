@@ -76,8 +76,13 @@ func (c *Client) Create(ctx context.Context, key string, body []byte) error {
 
 // List implements objectstore.Store.
 func (c *Client) List(ctx context.Context, prefix string, limit int) ([]objectstore.ObjectInfo, error) {
+	return c.ListAfter(ctx, prefix, "", limit)
+}
+
+// ListAfter implements objectstore.Store.
+func (c *Client) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
 	var objects []objectstore.ObjectInfo
-	for firstKey := prefix; ; firstKey = objects[len(objects)-1].Key + "\x00" {
+	for firstKey := max(prefix, afterKey+"\x00"); ; firstKey = objects[len(objects)-1].Key + "\x00" {
 		pageSize := c.bucket.ListPageSize
 		if limit > 0 {
 			pageSize = min(pageSize, limit-len(objects))

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/retention"
+	"github.com/nilvane/tailrace/internal/retry"
+)
+
+const (
+	// witnessReportInterval is how often the cached member records are compared with the log's position.
+	witnessReportInterval = time.Second
+	retirementReadTimeout = 2 * time.Second
+)
+
+// GetWriteStall returns how long this member has been unable to get a write
+// committed, directly or through a peer. It is 0 while nothing waits.
+func (r *Replica) GetWriteStall() time.Duration {
+	return r.log.Status().GetWriteStall(r.config.Scheduler.Now())
+}
+
+// selectEntryFormat lets the log write the newest format that the feature version allows.
+func (r *Replica) selectEntryFormat() {
+	if r.machine.Settings().FeatureVersion >= command.FeatureBoundedApply {
+		r.log.EnablePredecessors()
+	}
+}
+
+func (r *Replica) isRetired(ctx context.Context, segment uint64) (bool, error) {
+	store := retry.Store{Scheduler: r.config.Scheduler, Store: r.config.Store, Logger: r.config.Logger, Timeout: retirementReadTimeout}
+	return retention.IsRetired(ctx, store, segment)
+}
+
+// runWitnessReports makes the log check the store when a member record is ahead of it.
+func (r *Replica) runWitnessReports(ctx context.Context) error {
+	for reportedSum := uint64(0); ; {
+		if err := r.config.Scheduler.Sleep(ctx, witnessReportInterval); err != nil {
+			return err
+		}
+		// The sum changes with any record that is ahead, so one wrong record neither hides the others nor repeats the check.
+		committed, highestPosition, positionSum := r.GetCommittedPosition(), uint64(0), uint64(0)
+		for _, record := range r.config.Registry.GetRecords() {
+			if record.AppliedPosition > committed {
+				highestPosition, positionSum = max(highestPosition, record.AppliedPosition), positionSum+record.AppliedPosition
+			}
+		}
+		if positionSum != reportedSum {
+			reportedSum = positionSum
+			r.log.ReportWitness(highestPosition)
+		}
+	}
+}
