@@ -70,6 +70,10 @@ type Faults struct {
 	UnknownRate     float64          `json:"unknown_rate"`
 	UnknownOutcomes []UnknownOutcome `json:"unknown_outcomes,omitempty"`
 	MaxLateDelay    time.Duration    `json:"max_late_delay_ns,omitempty"`
+	// IgnoresCreateOnly lets a create-only PUT overwrite an object, as Ceph 16 does in a versioned bucket.
+	IgnoresCreateOnly bool `json:"ignore_create_only,omitempty"`
+	// WriteOutages is Outages for PUT and DELETE requests alone.
+	WriteOutages map[string]Failure `json:"write_outages,omitempty"`
 	// ConflictRate is the probability of status 409 for a create-only PUT.
 	ConflictRate float64 `json:"conflict_rate"`
 	// ThrottleRate is the probability of status 503 for any request.
@@ -96,16 +100,22 @@ func (f *Faults) Validate() error {
 	if f.MaxLateDelay < 0 {
 		return fmt.Errorf("maximum late delay %s must not be negative", f.MaxLateDelay)
 	}
-	for accessKey, failure := range f.Outages {
-		if !slices.Contains([]Failure{FailureTimeout, FailureReset, FailureError}, failure) {
-			return fmt.Errorf("outage %q of client %q must be timeout, reset or error", failure, accessKey)
+	for _, outages := range []map[string]Failure{f.Outages, f.WriteOutages} {
+		for accessKey, failure := range outages {
+			if !slices.Contains([]Failure{FailureTimeout, FailureReset, FailureError}, failure) {
+				return fmt.Errorf("outage %q of client %q must be timeout, reset or error", failure, accessKey)
+			}
 		}
 	}
 	return nil
 }
 
-func (f *Faults) getOutage(accessKey string) Failure {
-	return cmp.Or(f.Outages[accessKey], f.Outages[AllClients])
+func (f *Faults) getOutage(request s3Request) Failure {
+	outage := cmp.Or(f.Outages[request.accessKey], f.Outages[AllClients])
+	if request.operation.isMutation() {
+		return cmp.Or(outage, f.WriteOutages[request.accessKey], f.WriteOutages[AllClients])
+	}
+	return outage
 }
 
 // plan is the sampled course of one request. Delays count from its arrival.

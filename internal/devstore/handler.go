@@ -24,7 +24,7 @@ func (s *Server) serveS3(httpWriter http.ResponseWriter, httpRequest *http.Reque
 	writer := &countingWriter{ResponseWriter: httpWriter, status: http.StatusOK}
 	faults := s.faults.Load()
 	plan := faults.samplePlan(request.operation, scheduler.System{})
-	outage := faults.getOutage(request.accessKey)
+	outage := faults.getOutage(request)
 
 	prepared := newAction(nil)
 	if !plan.isDiscarded && outage == "" {
@@ -45,7 +45,7 @@ func (s *Server) serveS3(httpWriter http.ResponseWriter, httpRequest *http.Reque
 	}
 	s.sleepUntil(arrival.Add(plan.responseDelay))
 
-	outage = cmp.Or(outage, s.faults.Load().getOutage(request.accessKey))
+	outage = cmp.Or(outage, s.faults.Load().getOutage(request))
 	switch failure := cmp.Or(outage, plan.failure); {
 	case failure == FailureTimeout, failure == FailureReset:
 		s.counters.record(request, string(failure), 0)
@@ -88,7 +88,7 @@ func (s *Server) withholdResponse(request s3Request, isOutage bool) {
 			return
 		case <-time.After(outagePollInterval):
 		}
-		if isOutage && s.faults.Load().getOutage(request.accessKey) == "" {
+		if isOutage && s.faults.Load().getOutage(request) == "" {
 			return
 		}
 	}

@@ -60,7 +60,7 @@ func (s *Server) prepareAction(request s3Request) action {
 		prepared.respond = func(writer http.ResponseWriter) { writer.WriteHeader(http.StatusNoContent) }
 		return prepared
 	default:
-		return preparePut(bucket, request)
+		return preparePut(bucket, request, request.operation == operationCreate && !s.faults.Load().IgnoresCreateOnly)
 	}
 }
 
@@ -85,8 +85,7 @@ func prepareGet(bucket *bucket, request s3Request) action {
 	return prepared
 }
 
-func preparePut(bucket *bucket, request s3Request) action {
-	isCreateOnly := request.operation == operationCreate
+func preparePut(bucket *bucket, request s3Request, isCreateOnly bool) action {
 	if isCreateOnly && bucket.hasKey(request.key) {
 		return newFailedAction(errPreconditionFailed)
 	}

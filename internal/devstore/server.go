@@ -193,5 +193,6 @@ func (s *Server) GetFaults() Faults { return *s.faults.Load().clone() }
 func (f *Faults) clone() *Faults {
 	cloned := *f
 	cloned.UnknownOutcomes, cloned.Outages = slices.Clone(f.UnknownOutcomes), maps.Clone(f.Outages)
+	cloned.WriteOutages = maps.Clone(f.WriteOutages)
 	return &cloned
 }
