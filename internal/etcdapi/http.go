@@ -25,7 +25,7 @@ const healthTimeout = 5 * time.Second
 
 var (
 	errNotServing       = errors.New("the member is starting, restoring or stopping")
-	errStoreUnreachable = errors.New("the object store is unreachable")
+	errStoreUnreachable = errors.New("the object store is unreachable, or refuses writes")
 )
 
 func (l *Listener) newMonitoringMux(metricsHandler http.Handler) *http.ServeMux {
@@ -77,7 +77,7 @@ func (l *Listener) checkHealth(request *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(server.abortCtx, healthTimeout)
 	defer cancel()
-	if server.backend.Barrier(ctx) != nil {
+	if server.backend.Barrier(ctx) != nil || !server.backend.IsStoreReachable() {
 		return errStoreUnreachable
 	}
 	return nil

@@ -32,7 +32,12 @@ func (p *protocol) getChecksum(position uint64) uint32 {
 // compareResponse stops the log if the store's response, which action
 // describes, shows another entry at position than the one that this member knows.
 func (p *protocol) compareResponse(position uint64, checksum uint32, action string) {
-	if known := p.getChecksum(position); known != 0 && known != checksum && p.pins.isPinned(position) {
+	switch known := p.getChecksum(position); {
+	case known == 0 || known == checksum:
+	case !p.pins.isPinned(position):
+		// Truncation may have made the position writable again. The audit tells whether it has.
+		p.requestAudit(position)
+	default:
 		p.failOnConflict(position, fmt.Sprintf("has two winners: it held an entry with checksum %08x, and the store %s with checksum %08x", known, action, checksum))
 	}
 }

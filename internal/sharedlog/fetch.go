@@ -145,17 +145,18 @@ func (p *protocol) fetch(s *slot, isPrefixOnly bool) {
 
 func (p *protocol) handleFetchResult(result fetchResult) {
 	p.health.observeResponse(&p.health.getLatency, result.latency, result.err)
+	if result.err == nil && !result.isPrefixOnly && result.decodeError == nil {
+		p.compareResponse(result.position, result.entry.Checksum, "returned an entry")
+	}
 	if !p.pins.isPinned(result.position) {
 		return
 	}
 	isVacant := errors.Is(result.err, objectstore.ErrNotFound)
-	switch {
-	case isVacant && result.isTailVerified && !result.isExpected:
+	if isVacant && result.isTailVerified && !result.isExpected {
 		// Nothing at or above a vacant position has been acknowledged.
 		p.barriers.addProof(result.barrierEpoch, result.position-1)
+		p.observeVacancy(result.position, result.sentAt)
 		p.confirmedAt, p.tail.seenAt = p.now, p.now
-	case result.err == nil && !result.isPrefixOnly && result.decodeError == nil:
-		p.compareResponse(result.position, result.entry.Checksum, "returned an entry")
 	}
 	if isVacant || result.err == nil && result.isPrefixOnly {
 		p.health.roundTrip.observe(min(result.latency, 2*p.health.getLatency.getHedgeDelay()))

@@ -16,7 +16,11 @@ var (
 		{ID: BatchID{Incarnation: 9, Sequence: 300}, ExpiresAt: 31000, Payload: new(payloadEncoder).encodePayload(sampleRecords, 1)},
 		{ID: BatchID{Incarnation: 8, Sequence: 1}, ExpiresAt: 31000},
 	}}
-	sampleMessages = []message{
+	sampleLinkedEntry = Entry{Position: 5, Timestamp: 1000, ClaimantID: 3, Batches: sampleEntry.Batches[1:], Predecessor: Predecessor{Position: 3, Checksum: 0xfedcba98}}
+	sampleMessages    = []message{
+		describeEntry(sampleLinkedEntry),
+		candidate(describeEntry(sampleLinkedEntry)),
+		checkRequest{position: 5, isConflict: true},
 		heartbeat{committed: 4, canClaim: true, slowdownPercent: 125, idealRacerCount: 5, heardIDs: []uint64{1, 2}},
 		proposal{target: 5, batches: sampleEntry.Batches},
 		candidate{position: 5, timestamp: 1000, claimantID: 3, checksum: 77, batchIDs: listBatchIDs(sampleEntry.Batches)},
@@ -38,6 +42,36 @@ func TestVersion1EntryDecodes(t *testing.T) {
 	records, err := entry.Batches[0].DecodeRecords()
 	require.NoError(t, err)
 	require.Equal(t, sampleRecords, records)
+}
+
+func TestVersion2EntryDecodes(t *testing.T) {
+	object, err := hex.DecodeString("54524c47020705d00f03010801b0e403000398f5f2f60f22648413")
+	require.NoError(t, err)
+	require.Equal(t, hex.EncodeToString(object), hex.EncodeToString(encodeEntry(sampleLinkedEntry, testClusterID)))
+	entry, err := DecodeEntry(object, testClusterID, 5)
+	require.NoError(t, err)
+	require.Equal(t, sampleLinkedEntry.Predecessor, entry.Predecessor)
+	require.Equal(t, ReadChecksum(object), entry.Checksum)
+	require.EqualValues(t, 3, entry.GetProvenPosition())
+
+	entry.Predecessor.Position = entry.Position
+	_, err = DecodeEntry(encodeEntry(entry, testClusterID), testClusterID, 5)
+	require.ErrorContains(t, err, "not a valid predecessor")
+}
+
+func TestVersion1EntryProvesOnlyPositionsBelowTheClaimWindow(t *testing.T) {
+	require.Zero(t, Entry{Position: 64}.GetProvenPosition())
+	require.EqualValues(t, 36, Entry{Position: 100}.GetProvenPosition())
+}
+
+func TestEntryOfAnotherClusterIsEmptyAndProvesNothing(t *testing.T) {
+	object := encodeEntry(Entry{Position: 500, Timestamp: 1000, Batches: sampleEntry.Batches, Predecessor: Predecessor{Position: 499}}, testClusterID+1)
+	entry, err := DecodeEntry(object, testClusterID, 500)
+	require.NoError(t, err)
+	require.True(t, entry.IsStray())
+	require.Empty(t, entry.Batches)
+	require.Zero(t, entry.Timestamp)
+	require.Zero(t, entry.GetProvenPosition())
 }
 
 func TestDecodeEntryRefusesWrongObjects(t *testing.T) {
@@ -77,8 +111,10 @@ func TestKeysRoundTripAndSort(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	object := encodeEntry(sampleEntry, testClusterID)
-	f.Add(object[:len(object)-crc32.Size])
+	for _, entry := range []Entry{sampleEntry, sampleLinkedEntry} {
+		object := encodeEntry(entry, testClusterID)
+		f.Add(object[:len(object)-crc32.Size])
+	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		// A valid checksum lets the input reach the field decoders.
 		object := binary.BigEndian.AppendUint32(slices.Clone(content), crc32.Checksum(content, castagnoliTable))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/simulation/simnetwork"
 	"github.com/nilvane/tailrace/internal/simulation/simscheduler"
 	"github.com/nilvane/tailrace/internal/simulation/simstore"
@@ -33,6 +34,12 @@ type testCluster struct {
 	// paddingBytes incompressible bytes follow the ID in each record.
 	paddingBytes int
 	adjustConfig func(*Config)
+	// namesPredecessors selects the entry format of the members that start next.
+	namesPredecessors bool
+	// witnesses are the checkpoints and member records in the bucket.
+	witnesses []Witness
+	// isBucketDamaged permits a delivered entry to differ from the stored object.
+	isBucketDamaged bool
 }
 
 type testRead struct {
@@ -43,10 +50,11 @@ type testRead struct {
 
 type testMember struct {
 	*Log
-	cluster *testCluster
-	process *simscheduler.Process
-	store   *simstore.Client
-	runErr  error
+	cluster          *testCluster
+	process          *simscheduler.Process
+	store            *simstore.Client
+	runErr           error
+	damagedPositions []uint64
 
 	position       uint64
 	pinnedSegments map[uint64]bool
@@ -60,7 +68,7 @@ type testMember struct {
 func newTestCluster(t testing.TB, seed uint64) *testCluster {
 	simulation := simscheduler.New(seed)
 	t.Cleanup(simulation.Close)
-	return &testCluster{t: t, simulation: simulation, bucket: simstore.NewBucket(simulation), network: simnetwork.New(simulation)}
+	return &testCluster{t: t, simulation: simulation, bucket: simstore.NewBucket(simulation), network: simnetwork.New(simulation), namesPredecessors: true}
 }
 
 func (c *testCluster) run(main func(ctx context.Context)) {
@@ -84,12 +92,19 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 			Scheduler: process, Store: member.store, Pins: member, Transport: endpoint, Logger: slog.New(slog.DiscardHandler),
 			ClusterID: testClusterID, SegmentSize: 1024, MemberID: uint64(index + 1), Zone: fmt.Sprint(index % 3),
 			Tuning: c.tuning, Apply: member.apply,
+			ListWitnesses: func(context.Context) ([]Witness, error) { return c.witnesses, nil },
+			OnDamage: func(position uint64, _ *objectstore.ContradictionError) {
+				member.damagedPositions = append(member.damagedPositions, position)
+			},
 			IsRetired: func(_ context.Context, segment uint64) (bool, error) { return segment < c.retiredSegmentCount, nil },
 		}
 		if c.adjustConfig != nil {
 			c.adjustConfig(&config)
 		}
 		member.Log = New(config)
+		if c.namesPredecessors {
+			member.EnablePredecessors()
+		}
 		endpoint.Receive = member.Receive
 		process.Go(func() { member.runErr = member.Run(ctx) })
 		c.members = append(c.members, member)
@@ -172,7 +187,7 @@ func (m *testMember) apply(_ context.Context, delivery Delivery) error {
 		if m.position++; entry.Position != m.position {
 			return fmt.Errorf("position %d is delivered, expected %d", entry.Position, m.position)
 		}
-		if object, _ := m.cluster.bucket.Lookup(FormatKey(entry.Position)); !slices.Equal(object, encodeEntry(entry, testClusterID)) {
+		if object, _ := m.cluster.bucket.Lookup(FormatKey(entry.Position)); !slices.Equal(object, encodeEntry(entry, testClusterID)) && !m.cluster.isBucketDamaged {
 			return fmt.Errorf("the entry delivered for position %d differs from the stored object", entry.Position)
 		}
 		for _, batch := range entry.Batches {
@@ -209,5 +224,8 @@ func requireAllCompleted(t testing.TB, members []*testMember) {
 		require.NoError(t, member.runErr, "member %d", index)
 		require.Empty(t, member.writeStartedAt, "writes of member %d", index)
 		require.Empty(t, member.reads, "reads of member %d", index)
+		if !member.cluster.isBucketDamaged {
+			require.Empty(t, member.damagedPositions, "damage reported by member %d", index)
+		}
 	}
 }

@@ -96,6 +96,9 @@ type protocol struct {
 	slots    map[uint64]*slot
 	// confirmedAt is when this member last learnt something from the store, directly or through a peer.
 	confirmedAt time.Duration
+	// vacantPosition and vacantAt are those of Status.
+	vacantPosition uint64
+	vacantAt       time.Duration
 
 	pins       pinSet
 	pool       batchPool
@@ -264,6 +267,7 @@ func (p *protocol) decide(s *slot, entry Entry) {
 		if entry.Batches[index].IsOwn {
 			// The batch was cut after its epoch was sealed, so the position was vacant then.
 			p.barriers.addProof(pooled.barrierEpoch, s.position-1)
+			p.observeVacancy(s.position, pooled.createdAt)
 		}
 		pooled.isDecided, pooled.target = true, max(pooled.target, s.position)
 	}

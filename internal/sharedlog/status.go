@@ -26,6 +26,10 @@ type Status struct {
 	// ConfirmedAt is the scheduler time at which the store last confirmed an
 	// entry or the tail, to this member or to a peer that passed it on.
 	ConfirmedAt time.Duration
+	// VacantPosition was still vacant at the scheduler time VacantAt, or later.
+	// It is the most recent such pair, and 0 before the first.
+	VacantPosition uint64
+	VacantAt       time.Duration
 	// WriteCommittedAt is the scheduler time of the last commit of an entry that
 	// holds a batch of this member, or that its group raced for and won.
 	WriteCommittedAt time.Duration
@@ -42,9 +46,16 @@ func (s Status) GetWriteStall(now time.Duration) time.Duration {
 	return max(now-s.WriteWaitingSince, 0)
 }
 
+func (p *protocol) observeVacancy(position uint64, vacantAt time.Duration) {
+	if p.vacantPosition == 0 || vacantAt > p.vacantAt {
+		p.vacantPosition, p.vacantAt = position, vacantAt
+	}
+}
+
 func (p *protocol) getStatus() Status {
 	return Status{
 		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, GroupSize: len(p.members), ConfirmedAt: p.confirmedAt,
+		VacantPosition: p.vacantPosition, VacantAt: p.vacantAt,
 		WriteCommittedAt: p.writes.committedAt, WriteWaitingSince: p.writes.waitingSince, IsPutFailing: p.isPutFailing(),
 	}
 }

@@ -57,6 +57,8 @@ type Bucket struct {
 	Faults Faults
 	// Outage applies to every client that has no outage of its own.
 	Outage Outage
+	// IgnoresCreateOnly lets a create-only PUT overwrite an object.
+	IgnoresCreateOnly bool
 	// ListPageSize is the number of keys in one LIST response. Only a single
 	// page is a consistent snapshot.
 	ListPageSize int
@@ -127,7 +129,7 @@ func (b *Bucket) listPage(prefix, firstKey string, limit int) (page []objectstor
 func (b *Bucket) applyMutation(mutation Mutation) bool {
 	index, exists := slices.BinarySearch(b.sortedKeys, mutation.Key)
 	switch {
-	case mutation.Operation == OperationCreate && exists, mutation.Operation == OperationDelete && !exists:
+	case mutation.Operation == OperationCreate && exists && !b.IgnoresCreateOnly, mutation.Operation == OperationDelete && !exists:
 		return false
 	case mutation.Operation == OperationDelete:
 		b.sortedKeys = slices.Delete(b.sortedKeys, index, index+1)
