@@ -106,7 +106,7 @@ func TestStatusNamesAPositionThatWasVacant(t *testing.T) {
 	storedAt := map[uint64]time.Duration{}
 	c.bucket.OnMutation = func(mutation simstore.Mutation) {
 		if position, ok := ParseKey(mutation.Key); ok {
-			storedAt[position] = c.simulation.Now()
+			storedAt[position] = c.members[0].process.Now()
 		}
 	}
 	c.run(func(ctx context.Context) {
