@@ -3,6 +3,8 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,7 +15,25 @@ import (
 	"github.com/nilvane/tailrace/internal/state"
 )
 
+// memberListTimeout bounds the wait for the member records.
+const memberListTimeout = 10 * time.Second
+
 type adminService struct{ *Server }
+
+// checkMembersHave refuses a feature version at which a running member would have to stop.
+func (s *adminService) checkMembersHave(ctx context.Context, featureVersion uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, memberListTimeout)
+	defer cancel()
+	names, err := s.backend.ListMembersWithout(ctx, featureVersion)
+	switch {
+	case err != nil:
+		return status.Errorf(codes.Unavailable, "tailrace: cannot read the feature versions of the members: %v", err)
+	case len(names) > 0:
+		return status.Errorf(codes.FailedPrecondition, "tailrace: feature version %d is unknown to these live members: %s "+
+			"(upgrade or stop them; a member that was killed counts as live for 90 s)", featureVersion, strings.Join(names, ", "))
+	}
+	return nil
+}
 
 // UpdateSettings needs the root role. It proposes a compare-and-swap, so that
 // concurrent updates of different fields all take effect.
@@ -32,6 +52,11 @@ func (s *adminService) UpdateSettings(ctx context.Context, update *adminpb.Setti
 		}
 		if next.FeatureVersion < current.FeatureVersion {
 			return nil, status.Errorf(codes.InvalidArgument, "tailrace: feature version cannot be lowered from %d to %d", current.FeatureVersion, next.FeatureVersion)
+		}
+		if next.FeatureVersion > current.FeatureVersion {
+			if err := s.checkMembersHave(ctx, next.FeatureVersion); err != nil {
+				return nil, err
+			}
 		}
 		result, err := s.backend.Propose(ctx, command.Command{Settings: &next, ExpectedSettings: current})
 		switch {

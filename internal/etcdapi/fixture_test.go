@@ -153,6 +153,8 @@ func (b *localBackend) Members() []*pb.Member {
 	return []*pb.Member{{ID: testMemberID, Name: "self"}, {ID: testMemberID - 1, Name: "other"}}
 }
 
+func (b *localBackend) ListMembersWithout(context.Context, uint64) ([]string, error) { return nil, nil }
+
 // closeGate blocks the store until the returned function runs.
 func (b *localBackend) closeGate(t testing.TB) (open func()) {
 	b.gate.Lock()

@@ -54,6 +54,8 @@ type Backend interface {
 	IsStoreReachable() bool
 	// Members returns the live members, this one included. The result is read-only.
 	Members() []*pb.Member
+	// ListMembersWithout returns the names of the live members that lack featureVersion.
+	ListMembersWithout(ctx context.Context, featureVersion uint64) ([]string, error)
 }
 
 // Generation is a replica that has caught up, from its start or restore until its stop.

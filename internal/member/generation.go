@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/etcdapi"
 	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/peer"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/scheduler"
@@ -23,8 +24,9 @@ const restoreDelay = 200 * time.Millisecond
 // whole generation, so nothing has its state swapped while it reads.
 type generation struct {
 	*replica.Replica
-	hub      *watch.Hub
-	registry *registry.Registry
+	hub       *watch.Hub
+	registry  *registry.Registry
+	transport *peer.Transport
 }
 
 // Members implements etcdapi.Backend.
@@ -55,7 +57,7 @@ func (m *member) runGenerations(ctx context.Context) error {
 // runGeneration opens a replica, and serves it until ctx ends or it fails.
 func (m *member) runGeneration(ctx context.Context) (err error) {
 	startedAt := time.Now()
-	g := &generation{registry: m.registry}
+	g := &generation{registry: m.registry, transport: m.peers.transport}
 	g.Replica, err = replica.Open(ctx, replica.Config{
 		Scheduler: scheduler.System{}, Store: m.store, FS: vfs.Default, Directory: m.config.DataDirectory, Logger: m.logger,
 		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry,

@@ -16,15 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/etcdapi"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/peer"
 	"github.com/nilvane/tailrace/internal/recovery"
 	"github.com/nilvane/tailrace/internal/registry"
-	"github.com/nilvane/tailrace/internal/scheduler"
 )
 
 // shutdownTimeout bounds each step of a graceful stop.
@@ -85,7 +82,6 @@ func (m *member) run(ctx context.Context) error {
 			return err
 		}
 	}
-	m.id = registry.DeriveMemberID(m.config.Name)
 	if err := m.waitForStore(ctx); err != nil {
 		return err
 	}
@@ -94,33 +90,7 @@ func (m *member) run(ctx context.Context) error {
 	if err := recovery.CheckDirectory(vfs.Default, m.config.DataDirectory); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-
-	m.registry = registry.New(registry.Config{
-		Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger, ClusterID: m.identity.ClusterID,
-		Member: registry.Member{
-			ID: m.id, Name: m.config.Name, Zone: m.config.Zone, Version: m.config.Version,
-			ClientURLs: m.listener.AdvertisedURLs(), PeerURLs: []string{peerURL},
-		},
-		LogRetention:  m.config.LogRetention,
-		GetStatistics: m.getStatistics,
-		OnChange:      m.peers.setLiveMembers,
-	})
-	self := peer.Member{ID: m.id, Zone: m.config.Zone, URL: peerURL}
-	if err := m.peers.start(m.identity, self, peerListener, m.registry.RequestRefresh, m.logger); err != nil {
-		return err
-	}
-	defer m.peers.transport.Close()
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.registry.Run(groupCtx) })
-	group.Go(func() error { return m.runGenerations(groupCtx) })
-	err = group.Wait()
-
-	stopCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	if err := m.registry.MarkStopped(stopCtx); err != nil {
-		m.logger.Warn("member stays listed until its record expires", "error", err)
-	}
-	return err
+	return m.runMemberships(ctx, peerListener, peerURL)
 }
 
 // deriveName returns a name that differs between members on one host and survives a wipe.

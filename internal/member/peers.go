@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"strconv"
 	"sync"
 	"sync/atomic"
 
-	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/peer"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/sharedlog"
@@ -48,22 +46,21 @@ type peerLinks struct {
 	transport *peer.Transport
 }
 
-// start begins to accept connections. onConnect is called for each peer that dials in.
-func (p *peerLinks) start(identity cluster.Identity, self peer.Member, listener net.Listener, onConnect func(), logger *slog.Logger) (err error) {
+// start begins to accept connections, with the callbacks of config replaced.
+// onConnect is called for each peer that dials in.
+func (p *peerLinks) start(config peer.Config, onConnect func()) (err error) {
+	config.OnMessage = func(memberID uint64, message []byte) {
+		if log := p.log.Load(); log != nil {
+			log.Receive(memberID, message)
+		}
+	}
+	config.OnPeer = func(peer.Member) {
+		p.publishPeers()
+		onConnect()
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.transport, err = peer.New(peer.Config{
-		Identity: identity, Self: self, Listener: listener, Logger: logger,
-		OnMessage: func(memberID uint64, message []byte) {
-			if log := p.log.Load(); log != nil {
-				log.Receive(memberID, message)
-			}
-		},
-		OnPeer: func(peer.Member) {
-			p.publishPeers()
-			onConnect()
-		},
-	})
+	p.transport, err = peer.New(config)
 	return err
 }
 

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -14,8 +15,10 @@ import (
 
 const (
 	// protocolName carries the protocol version through ALPN, which refuses any other.
-	protocolName = "tailrace-peer/1"
-	maxHelloSize = 4 << 10
+	// Version 2 adds the proof of the prefix after the hello.
+	protocolName       = "tailrace-peer/2"
+	legacyProtocolName = "tailrace-peer/1"
+	maxHelloSize       = 4 << 10
 
 	// The server name that a dialer requests is <dialer>.<acceptor>.<cluster>.tailrace,
 	// and a certificate is for *.<member>.<cluster>.tailrace. Host name
@@ -59,7 +62,7 @@ func newHandshaker(identity cluster.Identity, self Member) (*handshaker, error) 
 		RootCAs:                     roots,
 		ClientCAs:                   roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		NextProtos:                  []string{protocolName},
+		NextProtos:                  []string{protocolName, legacyProtocolName},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}}, nil
@@ -74,24 +77,51 @@ type stream struct {
 	reader *bufio.Reader
 	writer *bufio.Writer
 	socket *coalescingConn
+	// isLegacy is set if the other end has only version 1 of the protocol.
+	isLegacy bool
 }
 
 func (s stream) flush() error {
 	return errors.Join(s.writer.Flush(), s.socket.flush())
 }
 
+// openStream authenticates the acceptor, which takes no notice of the dialer before sendHello.
 func (h *handshaker) openStream(socket net.Conn, acceptorID uint64) (stream, error) {
 	config := h.tlsConfig.Clone()
 	config.ServerName = h.formatServerName(h.self.ID, acceptorID)
 	coalescing := newCoalescingConn(socket)
 	connection := tls.Client(coalescing, config)
+	err := connection.Handshake()
+	return stream{
+		reader: bufio.NewReader(connection), writer: bufio.NewWriterSize(connection, streamBufferSize), socket: coalescing,
+		isLegacy: connection.ConnectionState().NegotiatedProtocol != protocolName,
+	}, err
+}
+
+func (h *handshaker) sendHello(opened stream) error {
 	hello, err := json.Marshal(h.self)
 	if err != nil {
-		return stream{}, err
+		return err
 	}
-	opened := stream{reader: bufio.NewReader(connection), writer: bufio.NewWriterSize(connection, streamBufferSize), socket: coalescing}
 	writeMessage(opened.writer, hello)
-	return opened, opened.flush()
+	return opened.flush()
+}
+
+// IsListening reports whether a process with the ID of member answers at its URL before ctx ends.
+func IsListening(ctx context.Context, identity cluster.Identity, member Member) bool {
+	address, urlErr := ParseURL(member.URL)
+	dialer, err := newHandshaker(identity, member)
+	if urlErr != nil || err != nil {
+		return false
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	_, err = dialer.openStream(socket, member.ID)
+	return err == nil
 }
 
 func (h *handshaker) acceptStream(socket net.Conn) (stream, Member, error) {
@@ -100,7 +130,10 @@ func (h *handshaker) acceptStream(socket net.Conn) (stream, Member, error) {
 	if err := connection.Handshake(); err != nil {
 		return stream{}, Member{}, err
 	}
-	accepted := stream{reader: bufio.NewReaderSize(connection, streamBufferSize), writer: bufio.NewWriter(connection), socket: coalescing}
+	accepted := stream{
+		reader: bufio.NewReaderSize(connection, streamBufferSize), writer: bufio.NewWriter(connection), socket: coalescing,
+		isLegacy: connection.ConnectionState().NegotiatedProtocol != protocolName,
+	}
 	hello, err := readMessage(accepted.reader, maxHelloSize)
 	if err != nil {
 		return stream{}, Member{}, err

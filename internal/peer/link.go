@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -98,6 +99,15 @@ func (t *Transport) runConnection(ctx context.Context, link *link) error {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	stream, err := t.handshaker.openStream(idleTimeoutConn{socket, t.config.IdleTimeout}, link.member.ID)
 	if err != nil {
+		return err
+	}
+	if stream.isLegacy && !slices.Contains(t.ListLegacyPeers(), link.member) {
+		return errUnproven // See LegacyPolicy.
+	}
+	if err := t.handshaker.sendHello(stream); err != nil {
+		return err
+	}
+	if err := t.admitPeer(ctx, stream, link.member); err != nil {
 		return err
 	}
 	t.goroutines.Go(func() {

@@ -1,7 +1,9 @@
 // Package peer carries best-effort messages between members over mutual TLS.
 //
 // Each direction has its own connection: the dialer sends and the acceptor
-// receives. Messages on one connection arrive in order; any may be lost.
+// receives. Messages on one connection arrive in order; any may be lost. A member
+// trusts what its peers say about the log, so no message passes before both ends
+// have proved that they use the same live bucket prefix.
 package peer
 
 import (
@@ -18,6 +20,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 const (
@@ -45,6 +48,9 @@ func (m Member) LogValue() slog.Value {
 type Config struct {
 	Identity cluster.Identity
 	Self     Member
+	// Store is the prefix that peers must prove to use.
+	Store  objectstore.Store
+	Legacy LegacyPolicy
 	// Listener is a plain TCP listener. Close closes it.
 	Listener net.Listener
 	// OnMessage receives and owns each message.
@@ -66,15 +72,18 @@ type Stats struct {
 type Transport struct {
 	config     Config
 	handshaker *handshaker
+	prover     *prover
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
 	sentByteCount, receivedByteCount, droppedMessageCount atomic.Uint64
 
-	mutex         sync.RWMutex
-	links         map[uint64]*link
-	inboundCounts map[uint64]int // Open inbound connections, by member ID.
+	mutex    sync.RWMutex
+	links    map[uint64]*link
+	inbounds map[uint64][]*inbound // By member ID, the newest last.
+
+	warnedLegacyIDs sync.Map
 }
 
 // New starts to accept connections.
@@ -87,8 +96,9 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
-	t := &Transport{config: config, handshaker: handshaker, links: map[uint64]*link{}, inboundCounts: map[uint64]int{}}
+	t := &Transport{config: config, handshaker: handshaker, links: map[uint64]*link{}, inbounds: map[uint64][]*inbound{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.prover = newProver(t.ctx, &t.goroutines, config.Store, config.IdleTimeout)
 	t.goroutines.Go(t.acceptConnections)
 	return t, nil
 }
@@ -128,12 +138,12 @@ func (t *Transport) SetPeers(members []Member) {
 	isListed := make(map[uint64]bool, len(members))
 	for _, member := range members {
 		isListed[member.ID] = true
-		if t.inboundCounts[member.ID] == 0 {
+		if len(t.inbounds[member.ID]) == 0 {
 			t.ensureLink(member)
 		}
 	}
 	for id, link := range t.links {
-		if !isListed[id] && t.inboundCounts[id] == 0 {
+		if !isListed[id] && len(t.inbounds[id]) == 0 {
 			link.cancel()
 			delete(t.links, id)
 		}
@@ -182,12 +192,16 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	handshakeTimer := time.AfterFunc(2*t.config.IdleTimeout, cancel)
 	stream, dialer, err := t.handshaker.acceptStream(idleTimeoutConn{socket, t.config.IdleTimeout})
 	handshakeTimer.Stop()
+	if err == nil {
+		err = t.admitPeer(ctx, stream, dialer)
+	}
 	if err != nil {
 		t.config.Logger.Debug("refused a peer connection", "address", socket.RemoteAddr().String(), "error", err)
 		return
 	}
-	t.addInbound(dialer)
-	defer t.removeInbound(dialer.ID)
+	connection := &inbound{Member: dialer, isLegacy: stream.isLegacy}
+	t.addInbound(connection)
+	defer t.removeInbound(connection)
 	t.goroutines.Go(func() {
 		_ = t.writeMessages(ctx, stream, nil) // The read below reports the failure.
 		cancel()
@@ -196,6 +210,9 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	t.config.OnPeer(dialer)
 	for {
 		message, err := readMessage(stream.reader, maxMessageSize)
+		if err == nil && stream.isLegacy && t.config.Legacy.IsProofRequired() {
+			err = errUnproven
+		}
 		if err != nil {
 			if t.ctx.Err() == nil {
 				t.config.Logger.Info("peer disconnected", "peer", dialer, "error", err)
@@ -204,21 +221,6 @@ func (t *Transport) serveConnection(socket net.Conn) {
 		}
 		t.receivedByteCount.Add(uint64(len(message)))
 		t.config.OnMessage(dialer.ID, message)
-	}
-}
-
-func (t *Transport) addInbound(dialer Member) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.inboundCounts[dialer.ID]++
-	t.ensureLink(dialer)
-}
-
-func (t *Transport) removeInbound(memberID uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.inboundCounts[memberID]--; t.inboundCounts[memberID] == 0 {
-		delete(t.inboundCounts, memberID)
 	}
 }
 

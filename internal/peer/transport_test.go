@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 )
 
 const waitTimeout = time.Minute
+
+var prefixesByClusterID sync.Map
 
 type delivery struct {
 	senderID uint64
@@ -42,15 +45,20 @@ func listen(t testing.TB, id uint64) (net.Listener, Member) {
 	return listener, Member{ID: id, Zone: "zone", URL: "https://" + listener.Addr().String()}
 }
 
+// startPeer gives all peers of one identity the same prefix.
 func startPeer(t testing.TB, identity cluster.Identity, id uint64, idleTimeout time.Duration) *testPeer {
-	listener, self := listen(t, id)
-	started := &testPeer{self: self, deliveries: make(chan delivery, 4096), dialers: make(chan Member, 4096)}
+	prefix, _ := prefixesByClusterID.LoadOrStore(identity.ClusterID, &memoryPrefix{})
+	return startConfiguredPeer(t, id, Config{Identity: identity, Store: &memoryClient{prefix: prefix.(*memoryPrefix)}, IdleTimeout: idleTimeout})
+}
+
+func startConfiguredPeer(t testing.TB, id uint64, config Config) *testPeer {
+	config.Listener, config.Self = listen(t, id)
+	started := &testPeer{self: config.Self, deliveries: make(chan delivery, 4096), dialers: make(chan Member, 4096)}
+	config.Logger = slog.New(slog.DiscardHandler)
+	config.OnMessage = func(senderID uint64, message []byte) { started.deliveries <- delivery{senderID, message} }
+	config.OnPeer = func(dialer Member) { started.dialers <- dialer }
 	var err error
-	started.Transport, err = New(Config{
-		Identity: identity, Self: self, Listener: listener, IdleTimeout: idleTimeout, Logger: slog.New(slog.DiscardHandler),
-		OnMessage: func(senderID uint64, message []byte) { started.deliveries <- delivery{senderID, message} },
-		OnPeer:    func(dialer Member) { started.dialers <- dialer },
-	})
+	started.Transport, err = New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = started.Close() })
 	return started
@@ -185,7 +193,7 @@ func TestHandshakeVerifiesBothEnds(t *testing.T) {
 		"wrong dialer ID":  {2, func(dialer *handshaker) { dialer.self.ID = 4 }, false},
 		"invalid URL":      {2, func(dialer *handshaker) { dialer.self.URL = "host" }, false},
 		"no certificate":   {2, func(dialer *handshaker) { dialer.tlsConfig.Certificates = nil }, false},
-		"unknown version":  {2, func(dialer *handshaker) { dialer.tlsConfig.NextProtos = []string{"tailrace-peer/2"} }, false},
+		"unknown version":  {2, func(dialer *handshaker) { dialer.tlsConfig.NextProtos = []string{"tailrace-peer/3"} }, false},
 		"foreign CA":       {2, adoptCertificate(foreignAuthority), false},
 		"other cluster ID": {2, adoptCertificate(otherCluster), false},
 	} {
@@ -199,7 +207,11 @@ func TestHandshakeVerifiesBothEnds(t *testing.T) {
 		require.NoError(t, err)
 		inbound, err := listener.Accept()
 		require.NoError(t, err)
-		go func() { _, _ = dialer.openStream(outbound, test.acceptorID) }()
+		go func() {
+			if opened, err := dialer.openStream(outbound, test.acceptorID); err == nil {
+				_ = dialer.sendHello(opened)
+			}
+		}()
 		_, _, err = acceptor.acceptStream(inbound)
 		assert.Equal(t, test.isAccepted, err == nil, "%s: %v", name, err)
 		_, _ = inbound.Close(), outbound.Close()

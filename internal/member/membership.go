@@ -1,0 +1,103 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/peer"
+	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/retry"
+	"github.com/nilvane/tailrace/internal/scheduler"
+)
+
+const (
+	// predecessorTimeout is how long a start waits for an answer from the process in its member
+	// record. A dead host sends none, and the registry finds a running process later anyway.
+	predecessorTimeout = 300 * time.Millisecond
+	recordReadTimeout  = 2 * time.Second
+)
+
+var errDuplicateID = errors.New("a running member has this member's ID")
+
+// runMemberships runs the member under the first ID of its name that no running member has.
+// Two processes with one ID would replace each other's record and peer links. Refusing
+// to run is no option: the other one may be dead, paused, or a clone of this machine.
+func (m *member) runMemberships(ctx context.Context, peerListener net.Listener, peerURL string) error {
+	for index := 0; ; index++ {
+		m.id = registry.DeriveAlternateID(m.config.Name, index)
+		err := m.checkIDIsFree(ctx, peerURL)
+		if err == nil {
+			// The transport closes the listener.
+			if err = m.runMembership(ctx, peerListener, peerURL); errors.Is(err, errDuplicateID) {
+				var listenErr error
+				if peerListener, peerURL, listenErr = listenForPeers(m.config); listenErr != nil {
+					return listenErr
+				}
+				defer peerListener.Close()
+			}
+		}
+		if !errors.Is(err, errDuplicateID) {
+			return err
+		}
+		m.logger.Warn("another running member has the same --name, so this one takes another member ID (give each member its own name)", "name", m.config.Name)
+	}
+}
+
+// checkIDIsFree returns errDuplicateID if the process in the record of m.id answers.
+func (m *member) checkIDIsFree(ctx context.Context, ownPeerURL string) error {
+	store := retry.Store{Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger, Timeout: recordReadTimeout}
+	record, err := registry.ReadRecord(ctx, store, m.id)
+	if err != nil || !record.IsLive(m.store.EstimateTime()) || len(record.PeerURLs) == 0 || record.PeerURLs[0] == ownPeerURL {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, predecessorTimeout)
+	defer cancel()
+	if peer.IsListening(ctx, m.identity, peer.Member{ID: m.id, URL: record.PeerURLs[0]}) {
+		return errDuplicateID
+	}
+	return nil
+}
+
+// runMembership runs the registry, the peer links and the generations under m.id.
+func (m *member) runMembership(ctx context.Context, peerListener net.Listener, peerURL string) error {
+	membershipCtx, endMembership := context.WithCancelCause(ctx)
+	defer endMembership(nil)
+	m.registry = registry.New(registry.Config{
+		Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger, ClusterID: m.identity.ClusterID,
+		Member: registry.Member{
+			ID: m.id, Name: m.config.Name, Zone: m.config.Zone, Version: m.config.Version, FeatureVersion: command.FeatureVersion,
+			ClientURLs: m.listener.AdvertisedURLs(), PeerURLs: []string{peerURL},
+		},
+		LogRetention:  m.config.LogRetention,
+		GetStatistics: m.getStatistics,
+		OnChange:      m.peers.setLiveMembers,
+		OnDuplicate:   func(registry.Member) { endMembership(errDuplicateID) },
+	})
+	err := m.peers.start(peer.Config{
+		Identity: m.identity, Self: peer.Member{ID: m.id, Zone: m.config.Zone, URL: peerURL}, Listener: peerListener,
+		Store: m.store, Legacy: &legacyPolicy{member: m}, Logger: m.logger,
+	}, m.registry.RequestRefresh)
+	if err != nil {
+		return err
+	}
+	defer m.peers.transport.Close()
+	group, groupCtx := errgroup.WithContext(membershipCtx)
+	group.Go(func() error { return m.registry.Run(groupCtx) })
+	group.Go(func() error { return m.runGenerations(groupCtx) })
+	err = group.Wait()
+	if errors.Is(context.Cause(membershipCtx), errDuplicateID) && errors.Is(err, context.Canceled) {
+		return errDuplicateID // The record stays the other member's.
+	}
+
+	stopCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := m.registry.MarkStopped(stopCtx); err != nil {
+		m.logger.Warn("member stays listed until its record expires", "error", err)
+	}
+	return err
+}
