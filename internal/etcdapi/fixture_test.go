@@ -63,7 +63,7 @@ func newLocalBackend(t testing.TB) *localBackend {
 	t.Cleanup(func() { require.NoError(t, machine.Close()) })
 	b := &localBackend{machine: machine, hub: watch.NewHub(machine.Store(), watch.Options{})}
 	t.Cleanup(b.hub.Close)
-	b.expirer = lease.NewExpirer(lease.Config{Scheduler: scheduler.System{}}, machine.SnapshotLeases())
+	b.expirer = lease.NewExpirer(lease.Config{Scheduler: scheduler.System{}, GetLogStatus: b.getLogStatus}, machine.SnapshotLeases())
 	return b
 }
 

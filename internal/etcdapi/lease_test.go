@@ -9,7 +9,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/nilvane/tailrace/internal/auth"
 	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/lease"
+	"github.com/nilvane/tailrace/internal/scheduler"
 	"github.com/nilvane/tailrace/internal/testassert"
 )
 
@@ -76,4 +79,51 @@ func TestSlowRenewalShortensTTLButNeverToZero(t *testing.T) {
 	require.Positive(t, testassert.RequireOK(stream.Recv())(t).TTL)
 	require.NoError(t, <-grantErr)
 	require.Positive(t, granted.TTL)
+}
+
+// getLogStatus describes a log that never lags.
+func (b *localBackend) getLogStatus() lease.LogStatus {
+	return lease.LogStatus{Vacancy: lease.Vacancy{Position: 1, At: scheduler.System{}.Now()}}
+}
+
+func TestRepeatedKeepAlivesShareOneLaterCommand(t *testing.T) {
+	const leaseCount, repeatCount = 10, 100
+	f := startFixture(t)
+	for id := range int64(leaseCount) {
+		require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(id+1, 1000))))
+	}
+	position := f.backend.machine.Position()
+	stream := testassert.RequireOK(pb.NewLeaseClient(f.dial()).LeaseKeepAlive(t.Context()))(t)
+	openGate := f.backend.closeGate(t)
+	for index := range int64(leaseCount * repeatCount) {
+		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: index%leaseCount + 1}))
+	}
+	// Once the last request is proposed, the handler has read all others.
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: leaseCount + 1}))
+	f.backend.waitUntilBlocked(t, leaseCount+1)
+	openGate()
+	for index := range int64(leaseCount * repeatCount) {
+		response := testassert.RequireOK(stream.Recv())(t)
+		require.Equal(t, index%leaseCount+1, response.ID)
+		require.Positive(t, response.TTL)
+	}
+	require.Zero(t, testassert.RequireOK(stream.Recv())(t).TTL)
+	// The first command of a lease was proposed before its repeats arrived, so it must not answer them.
+	require.EqualValues(t, 2*leaseCount+1, f.backend.machine.Position()-position)
+}
+
+func TestUrgentRenewalOvertakesABurst(t *testing.T) {
+	f := startFixture(t)
+	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(-1, 2))))
+	queue := newLeaseService(f.server).renewals
+	openGate := f.backend.closeGate(t)
+	burst, urgent := queue.openStream(func(error) {}), queue.openStream(func(error) {})
+	var last *renewal
+	for id := range int64(maxPendingRenewals) {
+		last = burst.requestRenewal(id, auth.Identity{})
+	}
+	first := urgent.requestRenewal(-1, auth.Identity{})
+	openGate()
+	waitUntil(t, func() bool { return first.isDone.Load() && last.isDone.Load() })
+	require.False(t, last.proposedAt.Before(first.proposedAt))
 }

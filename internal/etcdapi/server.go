@@ -139,7 +139,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 func (s *Server) registerServices(registrar grpc.ServiceRegistrar) {
 	pb.RegisterKVServer(registrar, &kvService{Server: s})
 	pb.RegisterWatchServer(registrar, newWatchService(s))
-	pb.RegisterLeaseServer(registrar, &leaseService{Server: s})
+	pb.RegisterLeaseServer(registrar, newLeaseService(s))
 	pb.RegisterClusterServer(registrar, &clusterService{Server: s})
 	pb.RegisterMaintenanceServer(registrar, &maintenanceService{Server: s})
 	pb.RegisterAuthServer(registrar, newAuthService(s))

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,19 +17,29 @@ import (
 
 const (
 	pollInterval = 200 * time.Millisecond
-	// minStallLimit is the longest gap between polls that counts as serving time.
-	minStallLimit = time.Second
-	// probeWindow is how long before a deadline each poll passes a barrier.
-	// IsStoreReachable notices an outage too late for a short TTL.
-	probeWindow    = 3 * time.Second
-	requestTimeout = 5 * time.Second
+	// probeWindow is how long before a deadline each poll requires evidence that renewals can
+	// commit. IsStoreReachable notices an outage too late, and one of writes only if it has any.
+	probeWindow = 3 * time.Second
+	// writeProbeInterval is how long the log may stand still in the probeWindow before
+	// the first member writes. Each further rank waits writeProbeRankDelay longer.
+	writeProbeInterval  = 300 * time.Millisecond
+	writeProbeRankDelay = 100 * time.Millisecond
+	requestTimeout      = 5 * time.Second
 	// rankDelay lets a member see the proposal of the member before it commit.
 	rankDelay = 400 * time.Millisecond
 	maxRank   = 4
+
 	// maxExpiriesPerCommand bounds how long one command delays other writes.
-	maxExpiriesPerCommand = 2000
-	// responseMargin is the part of expiryMargin that a proposal may use up.
-	responseMargin = 400 * time.Millisecond
+	maxExpiriesPerCommand = 1000
+	// A mass expiry keeps maxPendingExpiries commands in flight. They start
+	// expirySpacing apart, so that they are in different entries.
+	maxPendingExpiries = 5
+	expirySpacing      = 15 * time.Millisecond
+
+	// A member is bypassed once its writes have stalled for minBypassedStall,
+	// of which bypassDelay has passed since it applied another member's entry.
+	minBypassedStall = time.Second
+	bypassDelay      = 500 * time.Millisecond
 )
 
 // Config connects an Expirer to its member.
@@ -43,30 +54,41 @@ type Config struct {
 	// GetRank returns the index of this member among the live ones. Members
 	// need not agree: equal ranks cost only duplicate proposals.
 	GetRank func() int
+	// GetLogStatus does not block.
+	GetLogStatus func() LogStatus
+}
+
+// LogStatus is what an Expirer needs to know of its member's log.
+type LogStatus struct {
+	// Vacancy is the newest one that the log has seen, or zero.
+	Vacancy Vacancy
+	// StoreTime is an estimate in Unix milliseconds.
+	StoreTime int64
+	// WriteStall is how long this member's writes have waited without a commit.
+	WriteStall time.Duration
 }
 
 // Expirer proposes lease expiries and ticks of the lease clock.
-//
-// An interruption is a time in which clients may have been unable to renew: the
-// store was unreachable, a barrier failed or stalled, or the process was paused
-// or not yet running. It does not count toward any TTL, and a grace period
-// follows it.
 type Expirer struct {
 	config Config
 
 	mutex  sync.Mutex
 	timers timerSet
-	// advancedAt and polledAt are scheduler times.
-	advancedAt, polledAt time.Duration
-	// stallLimit follows the barrier latency, so leases also expire on a slow store.
-	stallLimit time.Duration
-	isServing  bool
+	bounds commitBounds
+	// The remaining fields are scheduler times at which this member applied any entry, the first
+	// entry of a stall of its own writes, and as many removals as a mass expiry causes.
+	appliedAt, bypassedAt, massRemovalAt time.Duration
 }
 
 // NewExpirer returns an Expirer for the leases of state.Machine.SnapshotLeases.
 func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
-	e := &Expirer{config: config, timers: newTimerSet(), stallLimit: minStallLimit}
-	e.Observe(leases)
+	now := config.Scheduler.Now()
+	e := &Expirer{
+		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
+		timers: timerSet{serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock},
+	}
+	storeTime := config.GetLogStatus().StoreTime
+	e.timers.update(leases, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, storeTime) })
 	return e
 }
 
@@ -74,55 +96,47 @@ func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
 func (e *Expirer) Observe(changes state.LeaseChanges) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.advanceTime()
-	e.timers.update(changes)
+	// In this order, a pause between the two calls makes a lease look older, not younger.
+	now, status, previousCount := e.config.Scheduler.Now(), e.config.GetLogStatus(), len(e.timers.timers)
+	e.timers.serving.advance(now)
+	e.bounds.observeVacancy(status.Vacancy, e.timers.position)
+	e.timers.update(changes, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, status.StoreTime) })
+	e.appliedAt = now
+	if e.bypassedAt < now-status.WriteStall && status.WriteStall > writeProbeInterval {
+		e.bypassedAt = now
+	}
+	if previousCount-len(e.timers.timers) >= maxExpiriesPerCommand/2 {
+		e.massRemovalAt = now
+	}
 }
 
-// GetRemainingTTL returns the whole seconds that a lease has left, without any grace period.
-func (e *Expirer) GetRemainingTTL(id int64) (seconds int64, found bool) {
+// IsBypassed reports whether other members commit entries while this one cannot.
+// They then expire the leases of this member's clients, unless those move.
+func (e *Expirer) IsBypassed() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	t, found := e.timers.timers[id]
-	if !found {
-		return 0, false
-	}
-	e.advanceTime()
-	return int64(max(e.timers.getEnd(t)-e.timers.now, 0) / time.Second), true
-}
-
-// AdjustTTL returns the TTL to report for a grant or renewal that took elapsed.
-// The client starts the TTL when the response arrives, but other members may
-// have started it up to elapsed earlier. A result below 1 means that nothing can
-// be promised, and the caller should renew again; a ttl of 0 stays 0.
-func AdjustTTL(ttl int64, elapsed time.Duration) int64 {
-	lostSeconds := math.Ceil(max(elapsed-responseMargin, 0).Seconds())
-	return max(ttl-int64(lostSeconds), 0)
-}
-
-// advanceTime brings serving time up to date. The caller holds the mutex.
-func (e *Expirer) advanceTime() {
-	now := e.config.Scheduler.Now()
-	if e.isServing && now-e.polledAt <= e.stallLimit {
-		e.timers.now += now - e.advancedAt
-	} else {
-		e.timers.resumedAt = e.timers.now
-	}
-	e.advancedAt = now
+	now, stall := e.config.Scheduler.Now(), e.config.GetLogStatus().WriteStall
+	return stall >= minBypassedStall && e.bypassedAt >= now-stall && now-e.bypassedAt >= bypassDelay
 }
 
 // Run proposes until ctx ends, and returns its error.
 func (e *Expirer) Run(ctx context.Context) error {
 	for {
-		status := e.probeStore(ctx)
-		delay := time.Duration(min(e.config.GetRank(), maxRank)) * rankDelay
-		proposal, isDue := e.poll(status, delay)
-		if isDue {
-			err := e.callWithTimeout(ctx, func(ctx context.Context) error { return e.config.Propose(ctx, proposal) })
-			if err != nil {
-				e.config.Logger.Debug("lease proposal failed", "kind", proposal.Kind(), "error", err)
-			} else if proposal.LeaseExpire != nil && len(proposal.LeaseExpire.IDs) == maxExpiriesPerCommand {
-				continue
-			}
+		rank := time.Duration(max(min(e.config.GetRank(), maxRank), 0))
+		switch probe := e.selectProbe(rank); {
+		case !e.config.IsStoreReachable():
+			e.observePoll(false)
+		case probe == probeNone:
+			e.observePoll(true)
+		case probe == probeBarrier:
+			e.callStore(ctx, e.config.Barrier)
+		// An expiry directly follows a write. Otherwise it could wait out an outage
+		// that began before the deadline, and be the first command to commit after it.
+		case e.propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{}}):
+			e.expireLeases(ctx, rank)
+		}
+		if tick := e.newTickIfDue(rank); tick != nil {
+			e.propose(ctx, command.Command{LeaseTick: tick})
 		}
 		if err := e.config.Scheduler.Sleep(ctx, pollInterval); err != nil {
 			return err
@@ -130,59 +144,117 @@ func (e *Expirer) Run(ctx context.Context) error {
 	}
 }
 
-type storeStatus uint8
+// probeKind is the store call that a poll needs.
+type probeKind uint8
 
 const (
-	storeUnreachable storeStatus = iota
-	storeReachable
-	// storeConfirmed means that a barrier has just passed. Only then is an expiry proposed.
-	storeConfirmed
+	probeNone probeKind = iota
+	probeBarrier
+	// probeWrite is an expiry of no lease. A barrier also passes while the store refuses writes.
+	probeWrite
 )
 
-func (e *Expirer) probeStore(ctx context.Context) storeStatus {
-	e.mutex.Lock()
-	isNearDeadline := e.timers.earliestDeadline-e.timers.now <= probeWindow
-	e.mutex.Unlock()
-	switch {
-	case !e.config.IsStoreReachable():
-		return storeUnreachable
-	case !isNearDeadline:
-		return storeReachable
-	case e.callWithTimeout(ctx, e.config.Barrier) != nil:
-		return storeUnreachable
-	}
-	return storeConfirmed
-}
-
-func (e *Expirer) callWithTimeout(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := e.config.Scheduler.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return call(ctx)
-}
-
-// poll records whether the store is answering, and returns a command if one is due.
-func (e *Expirer) poll(status storeStatus, delay time.Duration) (proposal command.Command, isDue bool) {
+func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	isServing := status != storeUnreachable
-	e.isServing = e.isServing && isServing
-	e.advanceTime()
-	e.stallLimit = minStallLimit
-	if e.isServing {
-		e.stallLimit = max(minStallLimit, 3*min(e.advancedAt-e.polledAt, requestTimeout))
+	e.timers.adoptLeaseClock(func() {
+		e.mutex.Unlock()
+		e.mutex.Lock() // Observe runs in between, so that apply does not wait for all timers.
+	})
+	now := e.config.Scheduler.Now()
+	e.timers.serving.advance(now)
+	e.bounds.observeVacancy(e.config.GetLogStatus().Vacancy, e.timers.position)
+	_, remaining := e.timers.findEarliest()
+	switch isNearDeadline := remaining <= probeWindow; {
+	case e.isExpiryDue(rank), isNearDeadline && now-e.appliedAt >= writeProbeInterval+rank*writeProbeRankDelay:
+		return probeWrite
+	case isNearDeadline, remaining != never && (now-e.bounds.reached.At > maxVacancyAge || e.timers.serving.isStoreSlow()):
+		return probeBarrier
 	}
-	e.isServing, e.polledAt = isServing, e.advancedAt
-	if !isServing {
-		return command.Command{}, false
+	return probeNone
+}
+
+// isExpiryDue leaves a mass expiry to the member that is advancing it. The caller holds the mutex.
+func (e *Expirer) isExpiryDue(rank time.Duration) bool {
+	_, remaining := e.timers.findEarliest()
+	return remaining <= -rank*rankDelay && e.config.Scheduler.Now()-e.massRemovalAt >= rank*rankDelay
+}
+
+func (e *Expirer) observePoll(isAnswering bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.timers.serving.observePoll(e.config.Scheduler.Now(), isAnswering)
+}
+
+// callStore runs a barrier or a proposal as a poll, and reports whether it succeeded.
+func (e *Expirer) callStore(ctx context.Context, call func(context.Context) error) bool {
+	ctx, cancel := e.config.Scheduler.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	startedAt := e.config.Scheduler.Now()
+	err := call(ctx)
+	e.observePoll(err == nil)
+	if err != nil {
+		e.config.Logger.Debug("store call of the lease timers failed", "error", err)
+		return false
 	}
-	timers := &e.timers
-	if expired := timers.findExpired(delay); len(expired) != 0 && status == storeConfirmed {
-		expired = expired[:min(len(expired), maxExpiriesPerCommand)]
-		return command.Command{LeaseExpire: &command.LeaseExpire{Position: timers.position, LogTime: timers.logTime, IDs: expired}}, true
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.timers.serving.observeLatency(e.config.Scheduler.Now() - startedAt)
+	e.bounds.observeVacancy(Vacancy{Position: e.timers.position + 1, At: startedAt}, e.timers.position)
+	return true
+}
+
+func (e *Expirer) propose(ctx context.Context, proposal command.Command) bool {
+	return e.callStore(ctx, func(ctx context.Context) error { return e.config.Propose(ctx, proposal) })
+}
+
+// expireLeases proposes expiries until none is due. It directly follows a successful proposal.
+func (e *Expirer) expireLeases(ctx context.Context, rank time.Duration) {
+	e.mutex.Lock()
+	isDue := e.isExpiryDue(rank)
+	e.mutex.Unlock()
+	group, ctx := scheduler.NewGroup(ctx, e.config.Scheduler)
+	for pendingCount := 0; isDue && pendingCount < maxPendingExpiries; pendingCount++ {
+		first := e.takeExpiry(rank)
+		group.Go(func() error {
+			for expiry := first; len(expiry.IDs) > 0 && e.proposeExpiry(ctx, expiry); {
+				expiry = e.takeExpiry(rank)
+			}
+			return nil
+		})
+		isDue = len(first.IDs) == maxExpiriesPerCommand && e.config.Scheduler.Sleep(ctx, expirySpacing) == nil
 	}
-	if elapsed := timers.now - timers.tickedAt; elapsed-delay >= timers.tickInterval {
-		elapsedMillis := uint32(min(elapsed.Milliseconds(), math.MaxUint32))
-		return command.Command{LeaseTick: &command.LeaseTick{Sequence: timers.clock.TickCount, ElapsedMillis: elapsedMillis}}, true
+	_ = group.Wait() // No task fails.
+}
+
+// takeExpiry returns an expiry of the leases that are due, which may be none.
+func (e *Expirer) takeExpiry(rank time.Duration) *command.LeaseExpire {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	expiry := &command.LeaseExpire{Position: e.timers.position, LogTime: e.timers.logTime}
+	if e.timers.serving.advance(e.config.Scheduler.Now()); e.timers.serving.isServing {
+		expiry.IDs = e.timers.takeExpired(rank*rankDelay, maxExpiriesPerCommand)
+		slices.Sort(expiry.IDs)
 	}
-	return command.Command{}, false
+	return expiry
+}
+
+// proposeExpiry reports whether expiry had an effect and may have left due leases, so that the next should follow at once.
+func (e *Expirer) proposeExpiry(ctx context.Context, expiry *command.LeaseExpire) bool {
+	isApplied := e.propose(ctx, command.Command{LeaseExpire: expiry})
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	remainingCount := e.timers.requeue(expiry.IDs)
+	return isApplied && remainingCount < len(expiry.IDs) && (remainingCount > 0 || len(expiry.IDs) == maxExpiriesPerCommand)
+}
+
+// newTickIfDue returns nil if no tick is due.
+func (e *Expirer) newTickIfDue(rank time.Duration) *command.LeaseTick {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	elapsed := e.timers.serving.now - e.timers.tickedAt
+	if !e.timers.serving.isServing || elapsed-rank*rankDelay < e.timers.getTickInterval() {
+		return nil
+	}
+	return &command.LeaseTick{Sequence: e.timers.clock.TickCount, ElapsedMillis: uint32(min(elapsed.Milliseconds(), math.MaxUint32))}
 }

@@ -29,7 +29,10 @@ type cluster struct {
 	latency time.Duration
 	// During an outage, requests wait for its end. Members notice it only after detectionDelay.
 	outageStart, outageEnd time.Duration
-	proposalCounts         map[command.Kind]int
+	// allowsReads limits the outage to writes, and no member then notices it.
+	allowsReads bool
+	// proposalCounts leaves out the probes.
+	proposalCounts map[command.Kind]int
 }
 
 const detectionDelay = 3 * time.Second
@@ -40,8 +43,18 @@ type member struct {
 	observedCount int
 }
 
+// startTime is the store's time at the start, in Unix milliseconds.
+const startTime = 1_800_000_000_000
+
+// runCluster runs test under the rules of the lease clock before and from FeatureBoundedApply.
 func runCluster(t *testing.T, memberCount int, test func(*cluster)) {
-	machine, err := state.Open(state.Options{Directory: "state", FS: vfs.NewMem(), Deterministic: true})
+	for _, settings := range []command.Settings{command.FallbackSettings(), command.DefaultSettings()} {
+		runClusterWithSettings(t, settings, memberCount, test)
+	}
+}
+
+func runClusterWithSettings(t *testing.T, settings command.Settings, memberCount int, test func(*cluster)) {
+	machine, err := state.Open(state.Options{Directory: "state", FS: vfs.NewMem(), Deterministic: true, InitialSettings: settings})
 	require.NoError(t, err)
 	defer machine.Close()
 	sim := simscheduler.New(1)
@@ -68,20 +81,32 @@ func (c *cluster) replaceMember(rank int) {
 			m.Observe(c.log[m.observedCount])
 		}
 	}
-	barrier := func(ctx context.Context) error {
+	waitForStore := func(ctx context.Context) error {
 		defer catchUp()
 		return m.process.Sleep(ctx, max(c.outageEnd-c.sim.Now(), 0)+c.latency)
+	}
+	barrier := func(ctx context.Context) error {
+		if !c.allowsReads {
+			return waitForStore(ctx)
+		}
+		defer catchUp()
+		return m.process.Sleep(ctx, c.latency)
 	}
 	m.Expirer = NewExpirer(Config{
 		Scheduler: m.process, Logger: slog.New(slog.DiscardHandler), Barrier: barrier,
 		Propose: func(ctx context.Context, proposal command.Command) error {
-			c.proposalCounts[proposal.Kind()]++
+			if proposal.LeaseExpire == nil || len(proposal.LeaseExpire.IDs) > 0 {
+				c.proposalCounts[proposal.Kind()]++
+			}
 			// A proposal commits after an outage even if its proposer has given up.
 			c.sim.AfterFunc(max(c.outageEnd-c.sim.Now(), 0)+c.latency/2, func() { c.commit(proposal) })
-			return barrier(ctx)
+			return waitForStore(ctx)
 		},
-		IsStoreReachable: func() bool { return c.sim.Now() < c.outageStart+detectionDelay || c.sim.Now() >= c.outageEnd },
-		GetRank:          func() int { return rank },
+		IsStoreReachable: func() bool {
+			return c.allowsReads || c.sim.Now() < c.outageStart+detectionDelay || c.sim.Now() >= c.outageEnd
+		},
+		GetRank:      func() int { return rank },
+		GetLogStatus: func() LogStatus { return LogStatus{StoreTime: startTime + c.sim.Now().Milliseconds()} },
 	}, c.machine.SnapshotLeases())
 	m.process.Go(func() { _ = m.Run(c.ctx) })
 	m.process.Go(func() {
@@ -95,7 +120,7 @@ func (c *cluster) replaceMember(rank int) {
 func (c *cluster) commit(commands ...command.Command) {
 	position := c.machine.Position() + 1
 	applied, err := c.machine.Apply([]state.Entry{{
-		Position: position, Timestamp: c.sim.Now().Milliseconds(),
+		Position: position, Timestamp: startTime + c.sim.Now().Milliseconds(),
 		Batches: []state.Batch{{Sequence: position, ExpiresAt: math.MaxInt64, Commands: commands}},
 	}})
 	require.NoError(c.t, err)
@@ -153,7 +178,7 @@ func TestMassExpiryIsBatched(t *testing.T) {
 	runCluster(t, 7, func(c *cluster) {
 		c.grantLeases(4000, 5)
 		c.requireExpiryBetween(5*time.Second, 6200*time.Millisecond)
-		assert.Equal(t, 2, c.proposalCounts[command.KindLeaseExpire])
+		assert.Equal(t, 4000/maxExpiriesPerCommand, c.proposalCounts[command.KindLeaseExpire])
 	})
 }
 
@@ -207,9 +232,9 @@ func TestReplacingMembersOneByOneResetsNoTTL(t *testing.T) {
 			c.sleep(25 * time.Second)
 			c.replaceMember(rank)
 		}
-		remaining, found := c.members[2].GetRemainingTTL(1)
+		remaining, found := c.members[2].GetTimeUntilExpiry(1)
 		require.True(t, found)
-		assert.InDelta(t, 30, remaining, 6)
+		assert.InDelta(t, 30, remaining.Seconds(), 6)
 		c.requireExpiryBetween(25*time.Second, 37*time.Second)
 	})
 }
@@ -230,6 +255,78 @@ func TestLeasesExpireOnASlowStore(t *testing.T) {
 		c.latency = 2 * time.Second
 		c.grantLeases(1, 5)
 		c.requireExpiryBetween(5*time.Second, 20*time.Second)
+	})
+}
+
+func TestOutageOfWritesLeavesTimeToRenew(t *testing.T) {
+	for _, outage := range []time.Duration{4 * time.Second, 12 * time.Second, time.Minute} {
+		runCluster(t, 3, func(c *cluster) {
+			c.grantLeases(1, 5)
+			c.sleep(1500 * time.Millisecond)
+			c.allowsReads, c.outageStart, c.outageEnd = true, c.sim.Now(), c.sim.Now()+outage
+			c.requireExpiryBetween(outage+3*time.Second, outage+7*time.Second)
+		})
+	}
+}
+
+func TestStallsDelayExpiryByTheirDurationAndOneGracePeriod(t *testing.T) {
+	const ttl = 10 * time.Second
+	for _, stall := range []time.Duration{1300 * time.Millisecond, 2500 * time.Millisecond, 7 * time.Second} {
+		for _, servingTime := range []time.Duration{1700 * time.Millisecond, 3700 * time.Millisecond} {
+			runCluster(t, 3, func(c *cluster) {
+				c.sleep(time.Minute)
+				c.grantLeases(1, int64(ttl.Seconds()))
+				for served := time.Duration(0); c.machine.LeaseCount() > 0; served += servingTime {
+					require.LessOrEqual(t, served, ttl+maxGracePeriod, "stalls of %v, %v apart", stall, servingTime)
+					c.sleep(servingTime)
+					c.outageStart, c.outageEnd = c.sim.Now(), c.sim.Now()+stall
+					c.sleep(stall)
+				}
+			})
+		}
+	}
+}
+
+func TestMassExpiryHasOneProposer(t *testing.T) {
+	const leaseCount = 60_000
+	runClusterWithSettings(t, command.DefaultSettings(), 3, func(c *cluster) {
+		c.grantLeases(leaseCount, 5)
+		c.requireExpiryBetween(5*time.Second, 7*time.Second)
+		assert.Equal(t, leaseCount/maxExpiriesPerCommand, c.proposalCounts[command.KindLeaseExpire])
+	})
+}
+
+func TestLaggingMemberAdoptsTheLeaseClock(t *testing.T) {
+	runCluster(t, 2, func(c *cluster) {
+		c.grantLeases(1, 100)
+		c.sleep(time.Second)
+		c.members[1].process.Pause()
+		c.sleep(69 * time.Second)
+		c.members[0].process.Kill()
+		c.members[1].process.Resume()
+		c.requireExpiryBetween(30*time.Second, 52*time.Second)
+	})
+}
+
+func TestRemainingTTLIsALowerBound(t *testing.T) {
+	runCluster(t, 4, func(c *cluster) {
+		c.sleep(time.Minute)
+		c.members[1].process.Pause()
+		c.grantLeases(1, 10)
+		c.sleep(time.Second)
+		c.commit()
+		c.sleep(5 * time.Second)
+		c.members[1].process.Resume()
+		c.replaceMember(2)
+		c.sleep(100 * time.Millisecond)
+		for rank, m := range c.members {
+			expected := []int64{2, 3, 4}
+			if rank == 2 && c.machine.Settings().FeatureVersion < command.FeatureBoundedApply {
+				expected = []int64{0} // The state does not say when the lease was renewed.
+			}
+			assert.Contains(t, expected, m.GetRemainingTTL(1), "rank %d", rank)
+		}
+		c.requireExpiryBetween(4*time.Second, 5*time.Second)
 	})
 }
 

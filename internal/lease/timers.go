@@ -1,8 +1,8 @@
 package lease
 
 import (
+	"container/heap"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/state"
@@ -12,111 +12,203 @@ const (
 	// expiryMargin is added to every TTL. It covers the time between the first
 	// member's apply of a renewal and the response's arrival at the client.
 	expiryMargin = 500 * time.Millisecond
-	// maxGracePeriod bounds the time that clients get to renew after an
-	// interruption. A shorter lease gets its full TTL.
-	maxGracePeriod = 10 * time.Second
 	// ticksPerTTL and maxTickInterval bound how much of a TTL is lost when every
 	// member that saw the renewal is replaced: two tick intervals.
 	ticksPerTTL     = 10
 	maxTickInterval = time.Minute
+	// maxClockLead is how far the lease clock may gain on serving time before the timers adopt it.
+	maxClockLead = 250 * time.Millisecond
+
+	maxGraceSeconds = int64(maxGracePeriod / time.Second)
+	// maxTickedSeconds is the TTL from which the tick interval is maxTickInterval.
+	maxTickedSeconds = int64(ticksPerTTL * maxTickInterval / time.Second)
 
 	never = time.Duration(math.MaxInt64)
+	// notQueued is the queueIndex of a timer whose expiry is being proposed.
+	notQueued = -1
 )
 
 type timer struct {
-	state.Lease
-	// renewedAt is when this member learned of the renewal.
-	renewedAt time.Duration
+	state.LeaseChange
+	// end is the serving time at which the TTL ends.
+	end time.Duration
+	// committedAfter is a scheduler time before the commit of the renewal, or unknownTime.
+	committedAfter time.Duration
+	queueIndex     int
 }
 
 func (t *timer) getTTL() time.Duration { return time.Duration(t.TTL) * time.Second }
 
-// timerSet holds the lease timers of one member. Its times are serving time: a
-// monotonic clock that stands still during interruptions.
+func (t *timer) getClockStart() int64 {
+	if t.Cohort != nil {
+		return t.Cohort.GetClockStart()
+	}
+	return t.ClockStart
+}
+
+func (t *timer) isBefore(other *timer) bool {
+	return t.end < other.end || t.end == other.end && t.ID < other.ID
+}
+
+// timerQueue implements heap.Interface.
+type timerQueue []*timer
+
+func (q *timerQueue) Len() int           { return len(*q) }
+func (q *timerQueue) Less(i, j int) bool { return (*q)[i].isBefore((*q)[j]) }
+
+func (q *timerQueue) Swap(i, j int) {
+	timers := *q
+	timers[i], timers[j] = timers[j], timers[i]
+	timers[i].queueIndex, timers[j].queueIndex = i, j
+}
+
+func (q *timerQueue) Push(element any) {
+	t := element.(*timer)
+	t.queueIndex, *q = len(*q), append(*q, t)
+}
+
+func (q *timerQueue) Pop() any {
+	last := len(*q) - 1
+	t := (*q)[last]
+	(*q)[last], *q, t.queueIndex = nil, (*q)[:last], notQueued
+	return t
+}
+
+// timerSet holds the lease timers of one member. Only adoptLeaseClock visits them all.
 //
 // No lease expires early. The member applies a renewal only after it committed,
 // serving time never runs faster than real time, and neither does the lease clock.
 type timerSet struct {
-	timers map[int64]*timer
-	now    time.Duration
-	// resumedAt is the end of the last interruption, or the start of the member.
-	resumedAt time.Duration
+	serving servingClock
+	timers  map[int64]*timer
+	// queues has one heap for each longest grace period, in seconds. Within
+	// one, the order of the ends is also the order of the deadlines.
+	queues [maxGraceSeconds + 1]timerQueue
+	// countsByTTL counts the leases by their TTL, up to maxTickedSeconds.
+	countsByTTL [maxTickedSeconds + 1]int
 
 	position uint64
 	logTime  int64
 	clock    state.LeaseClock
-	// tickedAt is when this member learned of the last tick.
+	// tickedAt is the serving time at which this member learned of the last tick.
 	tickedAt time.Duration
-
-	// earliestDeadline and tickInterval are lower bounds that findExpired makes
-	// exact, so that the timers are scanned only when one may be due.
-	earliestDeadline time.Duration
-	tickInterval     time.Duration
+	// clockLead is how much the lease clock has gained on serving time since the
+	// timers adopted it. It gains while this member catches up with the log.
+	clockLead time.Duration
 }
 
-func newTimerSet() timerSet {
-	return timerSet{timers: map[int64]*timer{}, earliestDeadline: never, tickInterval: never}
-}
+func (s *timerSet) getQueue(t *timer) *timerQueue { return &s.queues[min(t.TTL, maxGraceSeconds)] }
 
-func (s *timerSet) update(changes state.LeaseChanges) {
+// update applies changes. boundCommitTime returns the committedAfter of a renewal.
+func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state.Lease) time.Duration) {
+	now := s.serving.now
 	s.position, s.logTime = changes.Position, changes.LogTime
 	if changes.Clock != s.clock {
-		// The lease clock may show that leases are older than this member knew.
-		s.clock, s.tickedAt, s.earliestDeadline = changes.Clock, s.now, s.now
+		gain := time.Duration(changes.Clock.Millis-s.clock.Millis)*time.Millisecond - (now - s.tickedAt)
+		s.clock, s.tickedAt, s.clockLead = changes.Clock, now, max(s.clockLead+gain, 0)
 	}
 	for _, change := range changes.Changes {
+		t := s.timers[change.ID]
+		if t != nil && t.RenewedPosition == change.RenewedPosition && !change.IsRemoved {
+			t.LeaseChange = change
+			continue
+		}
+		if t != nil {
+			s.countsByTTL[min(t.TTL, maxTickedSeconds)]--
+			if t.queueIndex != notQueued {
+				heap.Remove(s.getQueue(t), t.queueIndex)
+			}
+		}
 		if change.IsRemoved {
 			delete(s.timers, change.ID)
 			continue
 		}
-		t := s.timers[change.ID]
 		if t == nil {
 			t = &timer{}
 			s.timers[change.ID] = t
 		}
-		if t.RenewedPosition != change.RenewedPosition {
-			t.renewedAt = s.now
+		t.LeaseChange, t.committedAfter = change, boundCommitTime(change.Lease)
+		t.end = min(now+t.getTTL(), s.computeEndByClock(t))
+		s.countsByTTL[min(t.TTL, maxTickedSeconds)]++
+		heap.Push(s.getQueue(t), t)
+	}
+}
+
+// computeEndByClock returns when the TTL of t ends at the latest, according to the lease clock.
+func (s *timerSet) computeEndByClock(t *timer) time.Duration {
+	// Apply may have started the cohort at a tick that update has yet to see.
+	if start := t.getClockStart(); start != state.ClockNotStarted && start < s.clock.Millis {
+		return s.tickedAt - time.Duration(s.clock.Millis-start)*time.Millisecond + t.getTTL()
+	}
+	return never
+}
+
+// adoptLeaseClock shortens the timers of leases that are older than this member
+// knew. The set may change during yield, which it calls between timers.
+func (s *timerSet) adoptLeaseClock(yield func()) {
+	const timersPerYield = 1000
+	if s.clockLead <= maxClockLead {
+		return
+	}
+	s.clockLead = 0
+	visitedCount := 0
+	for _, t := range s.timers {
+		if end := s.computeEndByClock(t); end < t.end && t.queueIndex != notQueued {
+			t.end = end
+			heap.Fix(s.getQueue(t), t.queueIndex)
 		}
-		t.Lease = change.Lease
-		s.updateLowerBounds(t)
-	}
-}
-
-func (s *timerSet) updateLowerBounds(t *timer) {
-	s.earliestDeadline = min(s.earliestDeadline, s.getDeadline(t))
-	// A shorter lease gains nothing from ticks: a new member gives it a full TTL.
-	if t.getTTL() > maxGracePeriod {
-		s.tickInterval = min(s.tickInterval, t.getTTL()/ticksPerTTL, maxTickInterval)
-	}
-}
-
-// getEnd returns when the TTL of t ends.
-func (s *timerSet) getEnd(t *timer) time.Duration {
-	start := t.renewedAt
-	if t.ClockStart != state.ClockNotStarted {
-		start = min(start, s.tickedAt-time.Duration(s.clock.Millis-t.ClockStart)*time.Millisecond)
-	}
-	return start + t.getTTL()
-}
-
-// getDeadline returns when t may be expired.
-func (s *timerSet) getDeadline(t *timer) time.Duration {
-	return max(s.getEnd(t), s.resumedAt+min(t.getTTL(), maxGracePeriod)) + expiryMargin
-}
-
-// findExpired returns the sorted IDs of the leases whose deadline passed at least delay ago.
-func (s *timerSet) findExpired(delay time.Duration) []int64 {
-	if s.now < s.earliestDeadline {
-		return nil
-	}
-	s.earliestDeadline, s.tickInterval = never, never
-	var expired []int64
-	for id, t := range s.timers {
-		s.updateLowerBounds(t)
-		if s.getDeadline(t) <= s.now-delay {
-			expired = append(expired, id)
+		if visitedCount++; visitedCount%timersPerYield == 0 {
+			yield()
 		}
 	}
-	slices.Sort(expired)
-	return expired
+}
+
+// getTickInterval returns never if no lease gains from ticks. A new member
+// gives a full TTL to a lease that is no longer than the grace period.
+func (s *timerSet) getTickInterval() time.Duration {
+	for ttl := maxGraceSeconds + 1; ttl <= maxTickedSeconds; ttl++ {
+		if s.countsByTTL[ttl] > 0 {
+			return time.Duration(ttl) * time.Second / ticksPerTTL
+		}
+	}
+	return never
+}
+
+// findEarliest returns the timer that may be expired first, and the serving time until then.
+func (s *timerSet) findEarliest() (earliest *timer, remaining time.Duration) {
+	remaining = never
+	for _, queue := range s.queues {
+		if len(queue) == 0 {
+			continue
+		}
+		t := queue[0]
+		if untilDeadline := s.serving.addGracePeriod(t.end, t.getTTL()) + expiryMargin - s.serving.now; untilDeadline < remaining {
+			earliest, remaining = t, untilDeadline
+		}
+	}
+	return earliest, remaining
+}
+
+// takeExpired dequeues up to limit timers whose deadline passed at least delay ago. requeue follows.
+func (s *timerSet) takeExpired(delay time.Duration, limit int) (ids []int64) {
+	for len(ids) < limit {
+		t, remaining := s.findEarliest()
+		if remaining > -delay {
+			break
+		}
+		heap.Pop(s.getQueue(t))
+		ids = append(ids, t.ID)
+	}
+	return ids
+}
+
+// requeue queues those of ids that were neither removed nor renewed since takeExpired, and counts them.
+func (s *timerSet) requeue(ids []int64) (count int) {
+	for _, id := range ids {
+		if t := s.timers[id]; t != nil && t.queueIndex == notQueued {
+			heap.Push(s.getQueue(t), t)
+			count++
+		}
+	}
+	return count
 }

@@ -112,7 +112,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 			_, err := r.Propose(ctx, proposal)
 			return err
 		},
-		Barrier: r.Barrier, IsStoreReachable: r.IsStoreReachable, GetRank: r.getRank,
+		Barrier: r.Barrier, IsStoreReachable: r.IsStoreReachable, GetRank: r.getRank, GetLogStatus: r.getLeaseLogStatus,
 	}, r.machine.SnapshotLeases())
 	return r, nil
 }

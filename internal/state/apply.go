@@ -35,6 +35,7 @@ type applier struct {
 	batches   batchSet
 	marks     []historyMark
 	leases    map[int64]*leaseState
+	cohorts   leaseCohorts
 	responses responseStore
 	meter     workMeter
 

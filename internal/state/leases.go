@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,8 +23,9 @@ const (
 	expiryMillisLimit   = 3000
 )
 
-// ClockNotStarted is the ClockStart of a lease that was renewed after the last tick.
-const ClockNotStarted = -1
+// timedLeaseVersion is the version of the lease record that has RenewedLogTime. It is stored
+// negated, because the first version has no number and starts with a positive TTL.
+const timedLeaseVersion = 2
 
 // Lease is the replicated state of a lease.
 type Lease struct {
@@ -32,21 +34,19 @@ type Lease struct {
 	TTL int64
 	// RenewedPosition is the position of the grant or the last renewal.
 	RenewedPosition uint64
+	// RenewedLogTime is the log time at RenewedPosition, or 0 if it is unknown.
+	// It is stored from FeatureBoundedApply.
+	RenewedLogTime int64
 	// ClockStart is LeaseClock.Millis after the first tick that followed the renewal.
+	// From FeatureBoundedApply it stays ClockNotStarted, and a LeaseCohort holds that value.
 	ClockStart int64
-}
-
-// LeaseClock tells a member that did not see a renewal how old it is at least.
-// Each tick adds a duration that a member measured after it applied the previous
-// tick, so the clock never runs faster than real time.
-type LeaseClock struct {
-	TickCount uint64
-	Millis    int64
 }
 
 // LeaseChange is the new state of a lease, or its removal.
 type LeaseChange struct {
 	Lease
+	// Cohort is nil if ClockStart is set.
+	Cohort    *LeaseCohort
 	IsRemoved bool
 }
 
@@ -66,6 +66,7 @@ type leaseWriter struct {
 
 type leaseState struct {
 	Lease
+	cohort *LeaseCohort
 	// authorized caches who may write every attached key, so that a put does
 	// not scan them. It stays true when a key is attached, because that put has
 	// just made its own sender the cached user.
@@ -73,13 +74,30 @@ type leaseState struct {
 }
 
 func (l *Lease) encode(w *codec.Writer) {
+	if l.RenewedLogTime != 0 {
+		w.WriteInt(-timedLeaseVersion)
+		w.WriteInt(l.RenewedLogTime)
+	}
 	w.WriteInt(l.TTL)
 	w.WriteUint(l.RenewedPosition)
 	w.WriteInt(l.ClockStart)
 }
 
 func (l *Lease) decode(r *codec.Reader) {
-	l.TTL, l.RenewedPosition, l.ClockStart = r.ReadInt(), r.ReadUint(), r.ReadInt()
+	if l.TTL = r.ReadInt(); l.TTL == -timedLeaseVersion {
+		l.RenewedLogTime, l.TTL = r.ReadInt(), r.ReadInt()
+	} else if l.TTL < 0 {
+		r.Fail(fmt.Errorf("%w: lease record version %d", mvcc.ErrUnknownFormat, -l.TTL))
+	}
+	l.RenewedPosition, l.ClockStart = r.ReadUint(), r.ReadInt()
+}
+
+// selectStoredLogTime returns the RenewedLogTime to store under settings.
+func selectStoredLogTime(settings command.Settings, logTime int64) int64 {
+	if settings.FeatureVersion < command.FeatureBoundedApply {
+		return 0
+	}
+	return logTime
 }
 
 func scanLeases(reader mvcc.Reader, visit func(Lease)) error {
@@ -95,11 +113,19 @@ func scanLeases(reader mvcc.Reader, visit func(Lease)) error {
 
 // SnapshotLeases returns every lease as a change. It must not run concurrently with Apply.
 func (m *Machine) SnapshotLeases() LeaseChanges {
-	var changes []LeaseChange
+	changes := make([]LeaseChange, 0, len(m.applier.leases))
 	for _, lease := range m.applier.selectLeases(func(*leaseState) bool { return true }) {
-		changes = append(changes, LeaseChange{Lease: lease.Lease})
+		changes = append(changes, m.applier.newLeaseChange(lease))
 	}
 	return m.applier.newLeaseChanges(changes)
+}
+
+func (a *applier) newLeaseChange(lease *leaseState) LeaseChange {
+	change := LeaseChange{Lease: lease.Lease, Cohort: lease.cohort}
+	if lease.RenewedPosition == a.position {
+		change.RenewedLogTime = a.logTime
+	}
+	return change
 }
 
 func (a *applier) newLeaseChanges(changes []LeaseChange) LeaseChanges {
@@ -120,7 +146,7 @@ func (a *applier) selectLeases(matches func(*leaseState) bool) []*leaseState {
 
 func (a *applier) storeLease(lease *leaseState) {
 	a.writeHashedRecord(formatLeaseKey(prefixLease, lease.ID, nil), lease.encode)
-	a.leaseChanges = append(a.leaseChanges, LeaseChange{Lease: lease.Lease})
+	a.leaseChanges = append(a.leaseChanges, a.newLeaseChange(lease))
 }
 
 func (a *applier) grantLease(request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
@@ -143,7 +169,9 @@ func (a *applier) renewLease(id int64) int64 {
 	if lease == nil {
 		return 0
 	}
-	lease.RenewedPosition, lease.ClockStart = a.position, ClockNotStarted
+	lease.RenewedPosition, lease.RenewedLogTime = a.position, selectStoredLogTime(a.settings, a.logTime)
+	lease.ClockStart = ClockNotStarted
+	a.setCohort(lease, a.cohorts.selectForRenewal(a.position))
 	a.storeLease(lease)
 	return lease.TTL
 }
@@ -161,6 +189,7 @@ func (a *applier) revokeLease(id int64) error {
 	if a.leases[id] == nil {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
+	a.setCohort(a.leases[id], nil)
 	delete(a.leases, id)
 	a.leaseCount--
 	a.batch.DeleteMetadata(formatLeaseKey(prefixLease, id, nil))
@@ -186,17 +215,4 @@ func (a *applier) expireLeases(expiry *command.LeaseExpire) error {
 		a.batch.EndTransaction()
 	}
 	return nil
-}
-
-func (a *applier) advanceLeaseClock(tick *command.LeaseTick) {
-	if tick.Sequence != a.leaseClock.TickCount {
-		return
-	}
-	a.leaseClock.TickCount++
-	a.leaseClock.Millis += int64(tick.ElapsedMillis)
-	a.updateHash(a.leaseClock.Millis)
-	for _, lease := range a.selectLeases(func(lease *leaseState) bool { return lease.ClockStart == ClockNotStarted }) {
-		lease.ClockStart = a.leaseClock.Millis
-		a.storeLease(lease)
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
 )
 
 func (h *harness) newExpireCommand(ids ...int64) command.Command {
@@ -33,7 +34,7 @@ func TestGrantAndRenew(t *testing.T) {
 	assert.EqualValues(t, 60, results[4].Response.(*pb.LeaseKeepAliveResponse).TTL)
 	assert.Zero(t, results[5].Response.(*pb.LeaseKeepAliveResponse).TTL)
 	assert.Equal(t, rpctypes.ErrGRPCLeaseNotFound, results[6].Err)
-	leases, err := h.LeaseLeases(anonymous)
+	leases, err := h.LeaseLeases(anonymous, 0)
 	require.NoError(t, err)
 	assert.Len(t, leases.Leases, 2)
 }
@@ -46,14 +47,14 @@ func TestRevocationDeletesAttachedKeysInOneRevision(t *testing.T) {
 			newPutCommand("detached", "", 0), newPutCommand("moved", "", 2))
 		h.restart()
 		request := &pb.LeaseTimeToLiveRequest{ID: id, Keys: true}
-		response, err := h.LeaseTimeToLive(anonymous, request)
+		response, err := h.LeaseTimeToLive(anonymous, request, 0)
 		require.NoError(t, err)
 		assert.Equal(t, [][]byte{[]byte("a"), []byte("c")}, response.Keys)
 
 		h.requireApplied(newPutCommand("b", "", id), newRevokeCommand(id))
 		assert.Equal(t, []string{"PUT b@8", "DELETE a@9", "DELETE b@9", "DELETE c@9"}, h.listEvents())
 		assert.Equal(t, []string{"detached=", "moved="}, h.listKeys())
-		response, err = h.LeaseTimeToLive(anonymous, request)
+		response, err = h.LeaseTimeToLive(anonymous, request, 0)
 		require.NoError(t, err)
 		assert.EqualValues(t, -1, response.TTL)
 	}
@@ -90,11 +91,85 @@ func TestLateExpiryIsVoid(t *testing.T) {
 	}
 }
 
+func newTick(sequence uint64) command.Command {
+	return command.Command{LeaseTick: &command.LeaseTick{Sequence: sequence, ElapsedMillis: 1000}}
+}
+
+func newRenewCommand(id int64) command.Command {
+	return command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: id}}
+}
+
+func (h *harness) listClockStarts() (starts []int64) {
+	for _, change := range h.SnapshotLeases().Changes {
+		if change.Cohort != nil {
+			change.ClockStart = change.Cohort.GetClockStart()
+		}
+		starts = append(starts, change.ClockStart)
+	}
+	return starts
+}
+
+func (h *harness) countTickRecords() (count int) {
+	view, err := h.store.NewView()
+	require.NoError(h.t, err)
+	defer view.Close()
+	require.NoError(h.t, scanRecords(view, []byte{prefixLeaseTick}, []byte{prefixLeaseTick + 1}, func(_, _ []byte) error {
+		count++
+		return nil
+	}))
+	return count
+}
+
+func TestTickRewritesNoLease(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		h := newHarness(t)
+		h.requireApplied(newGrantCommand(1), newTick(0), newGrantCommand(2))
+		h.updateSettings(func(settings *command.Settings) { settings.FeatureVersion = command.FeatureBoundedApply })
+		for _, step := range []struct {
+			commands            []command.Command
+			expectedStarts      []int64
+			expectedRecordCount int
+		}{
+			{[]command.Command{newTick(1), newTick(2), newGrantCommand(3)}, []int64{1000, 2000, 2000}, 1},
+			{[]command.Command{newGrantCommand(4)}, []int64{1000, 2000, 2000, ClockNotStarted}, 1},
+			{[]command.Command{newTick(2)}, []int64{1000, 2000, 2000, 3000}, 2},
+			{[]command.Command{newTick(3)}, []int64{1000, 2000, 2000, 3000}, 3},
+			{[]command.Command{newRenewCommand(1), newRenewCommand(2), newRevokeCommand(3)}, []int64{ClockNotStarted, ClockNotStarted, 3000}, 2},
+			{[]command.Command{newTick(4)}, []int64{5000, 5000, 3000}, 2},
+		} {
+			h.requireApplied(step.commands...)
+			if len(step.commands) == 1 && step.commands[0].LeaseTick != nil {
+				assert.Empty(t, h.applied.Leases.Changes)
+			}
+			if restarts {
+				h.restart()
+			}
+			assert.Equal(t, step.expectedStarts, h.listClockStarts())
+			assert.Equal(t, step.expectedRecordCount, h.countTickRecords())
+		}
+	}
+}
+
+func TestLeaseRecordVersions(t *testing.T) {
+	var lease Lease
+	require.NoError(t, decodeRecord(nil, []byte{20, 7, 1}, lease.decode))
+	assert.Equal(t, Lease{TTL: 10, RenewedPosition: 7, ClockStart: ClockNotStarted}, lease)
+	require.NoError(t, decodeRecord(nil, []byte{3, 8, 20, 7, 1}, lease.decode))
+	assert.Equal(t, Lease{TTL: 10, RenewedPosition: 7, RenewedLogTime: 4, ClockStart: ClockNotStarted}, lease)
+	assert.ErrorIs(t, decodeRecord(nil, []byte{5, 8, 20, 7, 1}, lease.decode), mvcc.ErrUnknownFormat)
+}
+
+func TestLeaseListsRespectMaxBytes(t *testing.T) {
+	h := newHarness(t)
+	h.requireApplied(newGrantCommand(1), newGrantCommand(2), newPutCommand("a", "", 1), newPutCommand("b", "", 1))
+	_, err := h.LeaseLeases(anonymous, listedLeaseBytes)
+	assert.ErrorIs(t, err, ErrResponseTooLarge)
+	_, err = h.LeaseTimeToLive(anonymous, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}, listedKeyBytes+1)
+	assert.ErrorIs(t, err, ErrResponseTooLarge)
+}
+
 func TestLeaseClockCountsEachIntervalOnce(t *testing.T) {
 	h := newHarness(t)
-	newTick := func(sequence uint64) command.Command {
-		return command.Command{LeaseTick: &command.LeaseTick{Sequence: sequence, ElapsedMillis: 1000}}
-	}
 	h.requireApplied(newGrantCommand(1), newTick(0), newTick(0), newTick(1), newGrantCommand(2))
 	h.restart()
 	leases := h.SnapshotLeases()

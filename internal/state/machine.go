@@ -134,7 +134,7 @@ func (m *Machine) load() error {
 	a.meter.configure(&a.settings)
 	m.newestAuth.Store(a.auth)
 	m.committed.Store(new(a.snapshot))
-	return scanLeases(view, func(lease Lease) { a.leases[lease.ID] = &leaseState{Lease: lease} })
+	return a.loadLeases(view)
 }
 
 // Close closes the store.

@@ -26,6 +26,7 @@ const (
 	prefixAttachment = 'k' // + lease ID + key
 	prefixLease      = 'l' // + lease ID
 	prefixResponses  = 'r' // + bucket + position
+	prefixLeaseTick  = 't' // + position
 )
 
 // progress holds the scalars that nearly every entry changes.

@@ -38,7 +38,7 @@ func Create(options Options, seed Seed, contents Contents) error {
 		}); err != nil {
 			return err
 		}
-		if err := loadLeases(loader, summary.LeaseTTLs, seed.Position); err != nil {
+		if err := loadLeases(loader, summary.LeaseTTLs, seed.Position, selectStoredLogTime(options.InitialSettings, seed.LogTime)); err != nil {
 			return err
 		}
 		if err := contents.ScanKeys(func(keyValue *mvccpb.KeyValue) error {
@@ -62,12 +62,12 @@ func Create(options Options, seed Seed, contents Contents) error {
 }
 
 // loadLeases gives each lease its full TTL, as etcd does after a restart.
-func loadLeases(loader *mvcc.Loader, ttls map[int64]int64, position uint64) error {
+func loadLeases(loader *mvcc.Loader, ttls map[int64]int64, position uint64, logTime int64) error {
 	for id, ttl := range ttls {
 		if id == 0 || ttl <= 0 {
 			return fmt.Errorf("lease has ID %x and TTL %d, expected a non-zero ID and a positive TTL", id, ttl)
 		}
-		lease := Lease{TTL: ttl, RenewedPosition: position, ClockStart: ClockNotStarted}
+		lease := Lease{TTL: ttl, RenewedPosition: position, RenewedLogTime: logTime, ClockStart: ClockNotStarted}
 		if err := loadRecord(loader, formatLeaseKey(prefixLease, id, nil), lease.encode); err != nil {
 			return err
 		}

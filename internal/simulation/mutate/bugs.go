@@ -87,9 +87,9 @@ var bugs = []bug{
 	{"expire-lease-unconditionally", "promise 2", []substitution{{"state/leases.go",
 		" || lease.RenewedPosition > expiry.Position", ""}}},
 	{"renewal-keeps-old-timer", "lease safety", []substitution{{"lease/timers.go",
-		"if t.RenewedPosition != change.RenewedPosition {", "if t.RenewedPosition == 0 {"}}},
-	{"outage-counts-toward-ttl", "lease safety", []substitution{{"lease/expirer.go",
-		"if e.isServing && now-e.polledAt <= e.stallLimit {", "if e.advancedAt != 0 {"}}},
-	{"report-full-ttl-after-slow-renewal", "lease safety", []substitution{{"lease/expirer.go",
+		"t.RenewedPosition == change.RenewedPosition && ", ""}}},
+	{"outage-counts-toward-ttl", "lease safety", []substitution{{"lease/serving.go",
+		"c.isServing = c.isServing && now-c.servedAt <= c.getStallLimit()", "c.isServing = c.advancedAt != 0"}}},
+	{"report-full-ttl-after-slow-renewal", "lease safety", []substitution{{"lease/remaining.go",
 		"ttl-int64(lostSeconds)", "ttl-0*int64(lostSeconds)"}}},
 }

@@ -1,0 +1,97 @@
+package lease
+
+import (
+	"math"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const (
+	// responseMargin is the part of expiryMargin that a request may use up in the member.
+	responseMargin = 400 * time.Millisecond
+	// maxVacancyAge is the age of the newest Vacancy from which a member with leases
+	// passes a barrier. An idle member gets one with each read of the tail, once a second.
+	maxVacancyAge = 1200 * time.Millisecond
+	// storeTimeError bounds the difference between two members' estimates of the
+	// store's time, which come from dates in whole seconds.
+	storeTimeError = time.Second
+
+	unknownTime = time.Duration(math.MinInt64 / 2)
+)
+
+// Vacancy states that no entry at or above Position was applied anywhere before the scheduler time At.
+type Vacancy struct {
+	Position uint64
+	At       time.Duration
+}
+
+// commitBounds finds a time before the commit of a renewal. The time at which
+// this member applied it is no such bound, because the member may have lagged.
+type commitBounds struct {
+	// reached holds for every entry that is yet to be observed, and ahead from its Position.
+	reached, ahead Vacancy
+}
+
+// observeVacancy takes a vacancy while the timers are at position.
+func (b *commitBounds) observeVacancy(vacancy Vacancy, position uint64) {
+	for _, candidate := range [...]Vacancy{b.ahead, vacancy} {
+		if candidate.Position != 0 && candidate.Position <= position+1 && candidate.At > b.reached.At {
+			b.reached = candidate
+		}
+	}
+	if b.ahead.Position <= position+1 {
+		b.ahead = vacancy
+	}
+}
+
+// boundCommitTime returns a scheduler time before the commit of the renewal of lease, or
+// unknownTime. It relies on storeTime, in Unix milliseconds, only without a recent vacancy.
+func (b *commitBounds) boundCommitTime(lease state.Lease, now time.Duration, storeTime int64) time.Duration {
+	bound := b.reached.At
+	if b.ahead.Position != 0 && b.ahead.Position <= lease.RenewedPosition {
+		bound = max(bound, b.ahead.At)
+	}
+	if now-bound <= maxVacancyAge+responseMargin || lease.RenewedLogTime == 0 {
+		return bound
+	}
+	// A negative age means that the store's clock went back, so it proves nothing.
+	if age := time.UnixMilli(storeTime).Add(storeTimeError).Sub(time.UnixMilli(lease.RenewedLogTime)); age >= 0 && age < now-bound {
+		return now - age
+	}
+	return bound
+}
+
+// GetRemainingTTL returns a lower bound of the whole seconds that a lease has left, and 0 if
+// it is missing. It counts interruptions, because another member may have served through them.
+func (e *Expirer) GetRemainingTTL(id int64) int64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	t := e.timers.timers[id]
+	if t == nil || t.committedAfter == unknownTime {
+		return 0
+	}
+	// As in etcd, the result is below the granted TTL.
+	age := max(e.config.Scheduler.Now()-t.committedAfter-responseMargin, 1)
+	return int64(max(t.getTTL()-age, 0) / time.Second)
+}
+
+// GetTimeUntilExpiry returns how long this member would wait for a renewal, without any grace period.
+func (e *Expirer) GetTimeUntilExpiry(id int64) (remaining time.Duration, found bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	t, found := e.timers.timers[id]
+	if !found {
+		return 0, false
+	}
+	return max(t.end-e.timers.serving.now, 0), true
+}
+
+// AdjustTTL returns the TTL to report for a grant or renewal that took elapsed.
+// The client starts the TTL when the response arrives, but other members may
+// have started it up to elapsed earlier. A result below 1 means that nothing can
+// be promised, and the caller should renew again; a ttl of 0 stays 0.
+func AdjustTTL(ttl int64, elapsed time.Duration) int64 {
+	lostSeconds := math.Ceil(max(elapsed-responseMargin, 0).Seconds())
+	return max(ttl-int64(lostSeconds), 0)
+}

@@ -1,0 +1,93 @@
+package lease
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// minStallLimit is the longest gap between polls that counts as serving time.
+	minStallLimit = time.Second
+	// minGracePeriod and maxGracePeriod bound the time that clients get to renew
+	// after an interruption. No lease gets more than its TTL.
+	minGracePeriod = time.Second
+	maxGracePeriod = 10 * time.Second
+	// maxProposalDelay exceeds the time from the end of a grace period to the proposal of an expiry.
+	maxProposalDelay = expiryMargin + maxRank*rankDelay + pollInterval
+)
+
+// gracePeriod follows an interruption. Both fields are in serving time.
+type gracePeriod struct {
+	start, length time.Duration
+}
+
+// servingClock measures serving time: a monotonic clock that starts at 0 and
+// stands still during interruptions.
+//
+// An interruption is a time in which clients may have been unable to renew: the
+// store was unreachable, a barrier or a write failed or stalled, or the process
+// was paused or not yet running.
+type servingClock struct {
+	now       time.Duration
+	isServing bool
+	// advancedAt and servedAt, the end of the last successful poll, are scheduler times.
+	advancedAt, servedAt time.Duration
+	// latencies are those of the last two store calls. If both were slow, the
+	// store is slow and not stalled, and leases must still expire.
+	latencies [2]time.Duration
+	// gracePeriods have rising starts and falling lengths.
+	gracePeriods []gracePeriod
+}
+
+func (c *servingClock) getStallLimit() time.Duration {
+	return max(minStallLimit, 3*min(c.latencies[0], c.latencies[1], requestTimeout))
+}
+
+// isStoreSlow reports whether the stall limit is raised. Only further store calls lower it again.
+func (c *servingClock) isStoreSlow() bool { return c.getStallLimit() > minStallLimit }
+
+// advance brings serving time up to the scheduler time now.
+func (c *servingClock) advance(now time.Duration) {
+	c.isServing = c.isServing && now-c.servedAt <= c.getStallLimit()
+	if c.isServing {
+		c.now += now - c.advancedAt
+	}
+	c.advancedAt = now
+}
+
+// observeLatency records the duration of a store call, after the poll that it belongs to.
+func (c *servingClock) observeLatency(latency time.Duration) {
+	c.latencies = [2]time.Duration{c.latencies[1], latency}
+}
+
+// observePoll records whether the store is answering at the scheduler time now.
+func (c *servingClock) observePoll(now time.Duration, isAnswering bool) {
+	c.isServing = c.isServing && isAnswering
+	c.advance(now)
+	if !isAnswering {
+		return
+	}
+	if !c.isServing {
+		// Renewals wait in the member through a short stall, and commit when it ends.
+		// After a longer one, clients must also reconnect and perhaps log in.
+		c.startGracePeriod(min(max(2*(now-c.servedAt-minStallLimit), minGracePeriod), maxGracePeriod))
+	}
+	c.isServing, c.servedAt = true, now
+}
+
+func (c *servingClock) startGracePeriod(length time.Duration) {
+	c.gracePeriods = slices.DeleteFunc(c.gracePeriods, func(earlier gracePeriod) bool {
+		return earlier.length <= length || earlier.start+earlier.length+maxProposalDelay < c.now
+	})
+	c.gracePeriods = append(c.gracePeriods, gracePeriod{start: c.now, length: length})
+}
+
+// addGracePeriod returns until when a lease may be renewed, if its ttl ends at end.
+// A grace period counts from end at the latest, so all of them together add at most one.
+func (c *servingClock) addGracePeriod(end, ttl time.Duration) time.Duration {
+	extended := max(end, min(ttl, maxGracePeriod)) // The start of the member is an interruption too.
+	for _, grace := range c.gracePeriods {
+		extended = max(extended, min(grace.start, end)+min(grace.length, ttl))
+	}
+	return extended
+}

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+// The memory that a response takes for each lease, and for each attached key beyond its bytes.
+const (
+	listedLeaseBytes = 72
+	listedKeyBytes   = 32
+)
+
+// LeaseTimeToLive describes a lease. TTL is -1 if it is missing, and otherwise the granted
+// TTL: only the member's timers know the remaining time. maxBytes is as in Range.
+func (m *Machine) LeaseTimeToLive(identity auth.Identity, request *pb.LeaseTimeToLiveRequest, maxBytes int64) (*pb.LeaseTimeToLiveResponse, error) {
+	view, err := m.openView(func(permissions *auth.State, reader mvcc.Reader) error {
+		if !request.Keys {
+			return permissions.CheckAuthenticated(identity)
+		}
+		return authorizeAttachedKeys(permissions, identity, reader, getAttachmentRange(request.ID), permissions.CheckRead)
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	response := &pb.LeaseTimeToLiveResponse{Header: &pb.ResponseHeader{Revision: view.Stats().Revision}, ID: request.ID, TTL: -1}
+	var lease Lease
+	found, err := readRecord(view, formatLeaseKey(prefixLease, request.ID, nil), lease.decode)
+	if err != nil || !found {
+		return response, err
+	}
+	response.TTL, response.GrantedTTL = lease.TTL, lease.TTL
+	if !request.Keys {
+		return response, nil
+	}
+	var byteCount int64
+	return response, scanAttachedKeys(view, getAttachmentRange(request.ID), func(key []byte) error {
+		if byteCount += int64(len(key)) + listedKeyBytes; maxBytes != 0 && byteCount > maxBytes {
+			return ErrResponseTooLarge
+		}
+		response.Keys = append(response.Keys, slices.Clone(key))
+		return nil
+	})
+}
+
+// LeaseLeases lists all leases. maxBytes is as in Range.
+func (m *Machine) LeaseLeases(identity auth.Identity, maxBytes int64) (*pb.LeaseLeasesResponse, error) {
+	expectedCount := m.LeaseCount()
+	if maxBytes != 0 && expectedCount*listedLeaseBytes > maxBytes {
+		return nil, ErrResponseTooLarge
+	}
+	view, err := m.openView(func(permissions *auth.State, reader mvcc.Reader) error {
+		return authorizeAttachedKeys(permissions, identity, reader, allAttachments, permissions.CheckRead)
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	response := &pb.LeaseLeasesResponse{Header: &pb.ResponseHeader{Revision: view.Stats().Revision}, Leases: make([]*pb.LeaseStatus, 0, expectedCount)}
+	return response, scanLeases(view, func(lease Lease) { response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID}) })
+}
