@@ -3,5 +3,9 @@ package replica
 import "github.com/nilvane/tailrace/internal/lease"
 
 func (r *Replica) getLeaseLogStatus() lease.LogStatus {
-	return lease.LogStatus{StoreTime: r.config.Store.EstimateTime().UnixMilli(), WriteStall: r.GetWriteStall()}
+	status := r.log.Status()
+	return lease.LogStatus{
+		Vacancy:   lease.Vacancy{Position: status.VacantPosition, At: status.VacantAt},
+		StoreTime: r.config.Store.EstimateTime().UnixMilli(), WriteStall: status.GetWriteStall(r.config.Scheduler.Now()),
+	}
 }
