@@ -18,6 +18,9 @@ const (
 	maxTickInterval = time.Minute
 	// maxClockLead is how far the lease clock may gain on serving time before the timers adopt it.
 	maxClockLead = 250 * time.Millisecond
+	// Timers that end within one orderResolution expire in ID order, and so up to that much later.
+	// Their records are in ID order too, which makes a mass expiry read and write them sequentially.
+	orderResolution = 250 * time.Millisecond
 
 	maxGraceSeconds = int64(maxGracePeriod / time.Second)
 	// maxTickedSeconds is the TTL from which the tick interval is maxTickInterval.
@@ -47,7 +50,8 @@ func (t *timer) getClockStart() int64 {
 }
 
 func (t *timer) isBefore(other *timer) bool {
-	return t.end < other.end || t.end == other.end && t.ID < other.ID
+	slot, otherSlot := t.end/orderResolution, other.end/orderResolution
+	return slot < otherSlot || slot == otherSlot && t.ID < other.ID
 }
 
 // timerQueue implements heap.Interface.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ func grantWithKey(ctx context.Context, client *clientv3.Client, ttl time.Duratio
 	if err != nil {
 		return 0, err
 	}
-	return granted.ID, attachKey(ctx, client, int(granted.ID), granted.ID)
+	return granted.ID, attachKey(ctx, client, rand.Int(), granted.ID)
 }
 
 func attachKey(ctx context.Context, client *clientv3.Client, keyNumber int, id clientv3.LeaseID) error {
