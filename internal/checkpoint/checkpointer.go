@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/checkpoint/catalog"
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/scheduler"
 )
 
@@ -136,8 +137,13 @@ func (c *Checkpointer) getSilenceTimeout(pending catalog.Checkpoint) time.Durati
 	return c.config.getStallTimeout()
 }
 
+// measureAge counts from the last change of the pending checkpoint if a wrong date of
+// the store has put the start in the future.
 func (c *Checkpointer) measureAge(checkpoint catalog.Checkpoint) time.Duration {
-	return max(0, c.config.Repository.store.Store.EstimateTime().Sub(time.UnixMilli(checkpoint.StartedAt)))
+	if age := c.config.Repository.store.Store.EstimateTime().Sub(time.UnixMilli(checkpoint.StartedAt)); age >= -objectstore.MaxClockStep {
+		return max(0, age)
+	}
+	return c.config.Scheduler.Now() - c.pendingTime
 }
 
 func (c *Checkpointer) verifyPending(ctx context.Context, pending catalog.Checkpoint, hash uint64) error {

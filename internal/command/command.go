@@ -39,6 +39,8 @@ type Command struct {
 	Checkpoint  *catalog.Operation
 	// DeletionStep needs FeatureDeferredDeletion.
 	DeletionStep *DeletionStep
+	// TimeCorrection needs FeatureBoundedApply.
+	TimeCorrection *TimeCorrection
 
 	// ExpectedSettings, unless zero, makes Settings apply only if it replaces these.
 	ExpectedSettings Settings
@@ -63,6 +65,14 @@ type LeaseTick struct {
 // DeletionStep makes its entry do more of the work of deferred deletions. Every
 // entry does some, so members propose it only while the log is idle.
 type DeletionStep struct{}
+
+// TimeCorrection records that a wrong date of the store has moved log time ahead.
+type TimeCorrection struct {
+	// Offset is log time minus the date, in milliseconds. It can only grow.
+	Offset int64
+	// AheadSince is a date after the jump, in Unix milliseconds.
+	AheadSince int64
+}
 
 const (
 	// FeatureDeferredDeletion is the feature version from which a large DeleteRange
@@ -131,11 +141,12 @@ const (
 	KindSettings
 	KindCheckpoint
 	KindDeletionStep
+	KindTimeCorrection
 )
 
 var kindNames = [...]string{
 	"Invalid", "Put", "DeleteRange", "Txn", "Compact", "LeaseGrant", "LeaseRevoke", "LeaseRenew",
-	"Alarm", "Auth", "LeaseExpire", "LeaseTick", "Settings", "Checkpoint", "DeletionStep",
+	"Alarm", "Auth", "LeaseExpire", "LeaseTick", "Settings", "Checkpoint", "DeletionStep", "TimeCorrection",
 }
 
 func (k Kind) String() string {
@@ -179,6 +190,8 @@ func (c *Command) Kind() Kind {
 		return KindCheckpoint
 	case c.DeletionStep != nil:
 		return KindDeletionStep
+	case c.TimeCorrection != nil:
+		return KindTimeCorrection
 	}
 	return KindInvalid
 }

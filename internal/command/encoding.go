@@ -86,6 +86,9 @@ func (c *Command) EncodePayload(w *codec.Writer) {
 	case KindCheckpoint:
 		w.WriteBytes(c.Checkpoint.Encode())
 	case KindDeletionStep:
+	case KindTimeCorrection:
+		w.WriteInt(c.TimeCorrection.Offset)
+		w.WriteInt(c.TimeCorrection.AheadSince)
 	case KindInvalid:
 		// An undecodable command in the log would stop every member.
 		panic("command: no field of the Command is set")
@@ -133,6 +136,8 @@ func Decode(data []byte) (Command, error) {
 		c.Checkpoint = &operation
 	case KindDeletionStep:
 		c.DeletionStep = &DeletionStep{}
+	case KindTimeCorrection:
+		c.TimeCorrection = &TimeCorrection{Offset: r.ReadInt(), AheadSince: r.ReadInt()}
 	default:
 		r.Fail(fmt.Errorf("unknown kind %d", kind))
 	}

@@ -159,7 +159,7 @@ func (b *bucket) stageUpload(key string, body io.Reader) (upload, error) {
 }
 
 // commitUpload consumes staged.
-func (b *bucket) commitUpload(staged upload, isCreateOnly bool) error {
+func (b *bucket) commitUpload(staged upload, isCreateOnly bool, dateOffset time.Duration) error {
 	lock := b.getKeyLock(staged.key)
 	lock.Lock()
 	defer lock.Unlock()
@@ -172,7 +172,7 @@ func (b *bucket) commitUpload(staged upload, isCreateOnly bool) error {
 		return err
 	}
 	err := b.syncDirectory(filepath.Dir(staged.path))
-	b.insert(object{staged.key, staged.size, time.Now().UnixNano()})
+	b.insert(object{staged.key, staged.size, time.Now().Add(dateOffset).UnixNano()})
 	return err
 }
 

@@ -78,6 +78,8 @@ type Faults struct {
 	ConflictRate float64 `json:"conflict_rate"`
 	// ThrottleRate is the probability of status 503 for any request.
 	ThrottleRate float64 `json:"throttle_rate"`
+	// DateOffset shifts the Date of responses, and the modification time of new objects.
+	DateOffset time.Duration `json:"date_offset_ns,omitempty"`
 	// Outages fails all requests of an access key, including those in flight.
 	Outages map[string]Failure `json:"outages,omitempty"`
 }

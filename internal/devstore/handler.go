@@ -45,6 +45,9 @@ func (s *Server) serveS3(httpWriter http.ResponseWriter, httpRequest *http.Reque
 	}
 	s.sleepUntil(arrival.Add(plan.responseDelay))
 
+	if faults.DateOffset != 0 {
+		writer.Header().Set("Date", time.Now().Add(faults.DateOffset).UTC().Format(http.TimeFormat))
+	}
 	outage = cmp.Or(outage, s.faults.Load().getOutage(request))
 	switch failure := cmp.Or(outage, plan.failure); {
 	case failure == FailureTimeout, failure == FailureReset:

@@ -60,7 +60,7 @@ func (s *Server) prepareAction(request s3Request) action {
 		prepared.respond = func(writer http.ResponseWriter) { writer.WriteHeader(http.StatusNoContent) }
 		return prepared
 	default:
-		return preparePut(bucket, request, request.operation == operationCreate && !s.faults.Load().IgnoresCreateOnly)
+		return preparePut(bucket, request, request.operation == operationCreate && !s.faults.Load().IgnoresCreateOnly, s.faults.Load().DateOffset)
 	}
 }
 
@@ -85,7 +85,7 @@ func prepareGet(bucket *bucket, request s3Request) action {
 	return prepared
 }
 
-func preparePut(bucket *bucket, request s3Request, isCreateOnly bool) action {
+func preparePut(bucket *bucket, request s3Request, isCreateOnly bool, dateOffset time.Duration) action {
 	if isCreateOnly && bucket.hasKey(request.key) {
 		return newFailedAction(errPreconditionFailed)
 	}
@@ -98,7 +98,7 @@ func preparePut(bucket *bucket, request s3Request, isCreateOnly bool) action {
 		staged.discard()
 		return newFailedAction(errBadDigest)
 	}
-	prepared := newAction(func() error { return bucket.commitUpload(staged, isCreateOnly) })
+	prepared := newAction(func() error { return bucket.commitUpload(staged, isCreateOnly, dateOffset) })
 	prepared.discard = staged.discard
 	return prepared
 }

@@ -115,7 +115,7 @@ func (m *member) waitForStore(ctx context.Context) error {
 			err = objectstore.RunSelfTest(ctx, m.store)
 		}
 		if err == nil {
-			return nil
+			return m.confirmStoreDate(ctx)
 		}
 		if !errors.Is(err, objectstore.ErrUnavailable) || ctx.Err() != nil {
 			return fmt.Errorf("%s: %w", m.store.Location(), err)

@@ -6,20 +6,33 @@ import (
 	"time"
 )
 
-const clockSampleCount = 15
+const (
+	clockSampleCount = 15
+	// MaxClockStep is the largest change of the store's time that needs no confirmation.
+	MaxClockStep = 10 * time.Second
+	// clockStepTimeout is how long a larger step must last if the local clock does not confirm it.
+	clockStepTimeout = 5 * time.Minute
+)
 
 // Clock estimates the store's wall-clock time from the Date headers of its
 // responses, so that no member's own wall clock reaches the log. The median of
 // recent samples discards a minority of wrong dates.
+//
+// Between samples the estimate advances with the monotonic clock, so idle time of
+// any length is no step. A step is either a fault of the store's clock, or a gap in
+// the monotonic clock, as after a suspend. The local wall clock tells them apart.
 type Clock struct {
 	mutex       sync.Mutex
 	origins     [clockSampleCount]time.Time // Store time at monotonic time 0, one per sample.
 	sampleCount int
 	origin      time.Time
+	// stepStartTime is when an unconfirmed step was first seen, if hasStep.
+	hasStep       bool
+	stepStartTime time.Duration
 }
 
-// Observe records a response date, received at monotonic time now.
-func (c *Clock) Observe(date time.Time, now time.Duration) {
+// Observe records a response date, received at monotonic time now and at localTime on the wall clock.
+func (c *Clock) Observe(date, localTime time.Time, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// A date is truncated to whole seconds, so it is half a second early on average.
@@ -28,7 +41,15 @@ func (c *Clock) Observe(date time.Time, now time.Duration) {
 	origins := c.origins
 	sorted := origins[:min(c.sampleCount, clockSampleCount)]
 	slices.SortFunc(sorted, time.Time.Compare)
-	c.origin = sorted[(len(sorted)-1)/2]
+	median, localOrigin := sorted[(len(sorted)-1)/2], localTime.Add(-now)
+
+	if !c.hasStep {
+		c.stepStartTime = now
+	}
+	isConfirmed := median.Sub(localOrigin).Abs() <= c.origin.Sub(localOrigin).Abs() || now-c.stepStartTime >= clockStepTimeout
+	if c.hasStep = median.Sub(c.origin).Abs() > MaxClockStep && !isConfirmed; !c.hasStep {
+		c.origin = median
+	}
 }
 
 // Estimate returns the store's time at monotonic time now, or the zero time

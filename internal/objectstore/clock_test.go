@@ -12,7 +12,7 @@ var clockOrigin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 func TestClockAdvancesWithMonotonicTime(t *testing.T) {
 	var clock Clock
 	assert.True(t, clock.Estimate(time.Hour).IsZero())
-	clock.Observe(clockOrigin, time.Minute)
+	clock.Observe(clockOrigin, clockOrigin, time.Minute)
 	assert.Equal(t, clockOrigin.Add(time.Hour+time.Second/2), clock.Estimate(time.Hour+time.Minute))
 }
 
@@ -24,17 +24,36 @@ func TestClockIgnoresMinorityOfWrongDates(t *testing.T) {
 		if index%3 == 1 {
 			date = date.AddDate(10, 0, 0)
 		}
-		clock.Observe(date, now)
+		clock.Observe(date, date, now)
 		assert.WithinDuration(t, clockOrigin.Add(now), clock.Estimate(now), time.Second/2)
 	}
 }
 
-func TestClockFollowsLastingChange(t *testing.T) {
-	var clock Clock
-	for _, date := range []time.Time{clockOrigin, clockOrigin.Add(time.Hour), clockOrigin} {
-		for range clockSampleCount {
-			clock.Observe(date, 0)
-		}
-		assert.WithinDuration(t, date, clock.Estimate(0), time.Second/2)
+// observeDates fills the clock's samples.
+func observeDates(clock *Clock, date, localTime time.Time, now time.Duration) {
+	for range clockSampleCount {
+		clock.Observe(date, localTime, now)
 	}
+}
+
+func TestClockFollowsUnconfirmedStepOnlyIfItLasts(t *testing.T) {
+	for _, step := range []time.Duration{8 * time.Hour, -8 * time.Hour, 2 * MaxClockStep} {
+		var clock Clock
+		observeDates(&clock, clockOrigin, clockOrigin, 0)
+		for now := time.Minute; now <= time.Minute+clockStepTimeout; now += time.Second {
+			assert.WithinDuration(t, clockOrigin.Add(now), clock.Estimate(now), time.Second)
+			observeDates(&clock, clockOrigin.Add(now+step), clockOrigin.Add(now), now)
+		}
+		assert.WithinDuration(t, clockOrigin.Add(step), clock.Estimate(0), time.Second)
+	}
+}
+
+func TestClockFollowsStepThatTheLocalClockConfirms(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	var clock Clock
+	observeDates(&clock, clockOrigin.Add(week), clockOrigin, 0)
+	observeDates(&clock, clockOrigin, clockOrigin, 0)
+	assert.WithinDuration(t, clockOrigin, clock.Estimate(0), time.Second, "after a start during a jump")
+	observeDates(&clock, clockOrigin.Add(week), clockOrigin.Add(week), 0)
+	assert.WithinDuration(t, clockOrigin.Add(week), clock.Estimate(0), time.Second, "after a suspend")
 }

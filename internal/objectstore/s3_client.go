@@ -108,7 +108,7 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 }
 
 // datedClient feeds the Date header of the store's answers into a Clock. Other
-// errors may come from a proxy with another clock, and log time never moves back.
+// errors may come from a proxy with another clock, and a wrong date disturbs the log.
 type datedClient struct {
 	client aws.HTTPClient
 	start  time.Time
@@ -127,7 +127,7 @@ func (c *datedClient) Do(request *http.Request) (*http.Response, error) {
 	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
 		c.skew.Store(int64(time.Until(date)))
 		if isAnswer {
-			c.clock.Observe(date, time.Since(c.start))
+			c.clock.Observe(date, time.Now(), time.Since(c.start))
 		}
 	}
 	return response, nil

@@ -102,7 +102,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		Scheduler: config.Scheduler, Store: config.Store, Pins: r.recovery.Pins(), Transport: config.Transport, Logger: config.Logger,
 		ClusterID: config.Identity.ClusterID, SegmentSize: config.Identity.SegmentSize,
 		MemberID: config.MemberID, Zone: config.Zone, Tuning: config.Tuning,
-		Position: r.machine.Position(), LogTime: r.machine.LogTime(),
+		Position: r.machine.Position(), GetLogTime: r.machine.GetLogTime,
 		Apply: r.applyDelivery, Prefetch: r.decoder.prefetch, IsRetired: r.isRetired,
 	})
 	r.selectEntryFormat()
@@ -127,6 +127,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	group.Go(func() error { return r.runTimeouts(ctx) })
 	group.Go(func() error { return r.runWitnessReports(ctx) })
 	group.Go(func() error { return r.runDeletionSteps(ctx) })
+	group.Go(func() error { return r.runTimeCorrections(ctx) })
 	group.Go(func() error {
 		if err := r.WaitReady(ctx); err != nil {
 			return err

@@ -81,9 +81,10 @@ type Config struct {
 	Zone        string
 	Tuning      Tuning
 
-	// Position and LogTime describe the last entry that the consumer has applied.
+	// Position is that of the last entry that the consumer has applied.
 	Position uint64
-	LogTime  int64
+	// GetLogTime, if set, converts a timestamp to the consumer's log time, in which batches expire.
+	GetLogTime func(timestamp int64) int64
 
 	// ListWitnesses, if set, reads the objects outside the log that name a
 	// committed position. It retries until ctx ends. See tailCheck for when it is called.

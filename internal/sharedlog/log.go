@@ -148,6 +148,9 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 			isConsumerFull:    l.deliveries.isFull(),
 			namesPredecessors: l.namesPredecessors.Load(),
 		}
+		if l.config.GetLogTime != nil {
+			p.consumerTime = l.config.GetLogTime(p.storeTime)
+		}
 		p.expireTailCheck()
 		for _, input := range inputs {
 			input(p)

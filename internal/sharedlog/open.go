@@ -119,7 +119,7 @@ func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
 	}
 	batch.Batch = Batch{
 		ID:        BatchID{Incarnation: p.incarnation, Sequence: open.sequence},
-		ExpiresAt: max(p.logTime, p.storeTime) + (batchLifetime - (p.now - open.createdAt)).Milliseconds(),
+		ExpiresAt: max(p.logTime, p.storeTime, p.consumerTime) + (batchLifetime - (p.now - open.createdAt)).Milliseconds(),
 		Payload:   p.payloadEncoder.encodePayload(open.records, p.random.Uint64()),
 	}
 	if len(open.records) > 0 {

@@ -63,6 +63,8 @@ type environment struct {
 	now time.Duration
 	// storeTime is the estimate of the store's time, in Unix milliseconds.
 	storeTime int64
+	// consumerTime is storeTime as the consumer's log time.
+	consumerTime int64
 	// isConsumerFull stops the committed prefix until the consumer catches up.
 	isConsumerFull bool
 	// namesPredecessors selects linkedFormatVersion for this member's claims.
@@ -142,7 +144,6 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		committed:       config.Position,
 		occupiedThrough: config.Position,
 		frontier:        config.Position,
-		logTime:         config.LogTime,
 		slots:           map[uint64]*slot{},
 		confirmedAt:     distantPast,
 		pins:            newPinSet(config.SegmentSize, config.Position+1),

@@ -44,6 +44,7 @@ func listFaults() []fault {
 		{name: "clock jump", inject: injectClockJump},
 		{name: "store outage of one member", canOutlastLog: true, inject: injectMemberOutage},
 		{name: "store outage", inject: injectStoreOutage},
+		{name: "store date jump", isExclusive: true, inject: injectDateJump},
 		{name: "store latency spike", inject: injectLatencySpike},
 		{name: "peer partition", inject: injectPartition},
 	}
@@ -187,6 +188,14 @@ func injectStoreOutage(w *world, _ *member, wait func()) {
 	w.bucket.Outage = w.drawOutage()
 	wait()
 	w.bucket.Outage = simstore.OutageNone
+}
+
+// injectDateJump restarts target meanwhile, because only a starting member takes the date unconfirmed.
+func injectDateJump(w *world, target *member, wait func()) {
+	w.bucket.Faults.DateOffset = chooseOne(w.Random, 5*time.Minute, 8*time.Hour, 365*24*time.Hour)
+	injectRestart(func(m *member) { m.crash(false) })(w, target, func() {})
+	wait()
+	w.bucket.Faults.DateOffset = 0
 }
 
 // injectLatencySpike delays many requests at once, so that they overtake each other.

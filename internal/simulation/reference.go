@@ -1,11 +1,9 @@
 package simulation
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 
-	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -18,7 +16,6 @@ import (
 const (
 	expiryPositionLimit = 16
 	expiryMillisLimit   = 3000
-	requestFloorMillis  = 100
 )
 
 // keyVersion is a key as of one revision. A deletion has only key and modRevision.
@@ -41,8 +38,8 @@ type effect struct {
 // referenceMachine is a second implementation of apply, in memory and without
 // any code from package state, for the commands that the workload sends.
 type referenceMachine struct {
-	world   *world
-	logTime int64
+	world *world
+	referenceClock
 	// revisions is indexed by position, and changes by revision.
 	revisions         []int64
 	changes           [][]keyVersion
@@ -92,7 +89,7 @@ func (r *referenceMachine) listVersions(revision int64) (versions []keyVersion) 
 }
 
 func (r *referenceMachine) applyEntry(entry state.Entry) {
-	r.logTime = max(r.logTime, entry.Timestamp)
+	r.advanceTime(entry.Timestamp)
 	for _, batch := range entry.Batches {
 		switch id := (sharedlog.BatchID{Incarnation: batch.Incarnation, Sequence: batch.Sequence}); {
 		case batch.ExpiresAt < r.logTime:
@@ -113,11 +110,16 @@ func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
 	if c.LeaseExpire != nil {
 		r.expireLeases(c.LeaseExpire, position)
 	}
+	if c.TimeCorrection != nil {
+		r.world.recorder.addCount("apply: time correction", 1)
+		r.correctTime(c.TimeCorrection.Offset)
+	}
 	name := c.Identity.User
 	if name == "" || r.isOutsideRequestWindow(c.RequestID) {
 		return
 	}
 	if _, isRepeated := r.effects[name]; !isRepeated {
+		r.rememberRequest(c.RequestID)
 		isSuccess := r.execute(c, position)
 		r.endTransaction()
 		r.effects[name] = effect{revision: r.getRevision(), isSuccess: isSuccess}
@@ -130,15 +132,6 @@ func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
 	if c.LeaseGrant != nil {
 		r.renewLease(c.LeaseGrant.ID, position)
 	}
-}
-
-func (r *referenceMachine) isOutsideRequestWindow(requestID string) bool {
-	parsed, err := uuid.Parse(requestID)
-	if err != nil {
-		return false
-	}
-	timestamp, window := int64(binary.BigEndian.Uint64(parsed[:])>>16), state.RequestWindow.Milliseconds()
-	return timestamp < (r.logTime-window)/requestFloorMillis*requestFloorMillis || timestamp > r.logTime+window
 }
 
 func (r *referenceMachine) execute(c *command.Command, position uint64) (isSuccess bool) {

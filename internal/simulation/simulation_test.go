@@ -26,6 +26,7 @@ var expectedEvents = []string{
 	"apply: expiry void by renewal",
 	"apply: lease expired",
 	"apply: repeated request ID",
+	"apply: time correction",
 	"bucket: deleted position created again",
 	"bucket: entry above a vacant position",
 	"bucket: entry deleted",

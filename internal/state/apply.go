@@ -121,8 +121,8 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if entry.Position != a.position+1 {
 		return fmt.Errorf("entry has position %d, expected %d", entry.Position, a.position+1)
 	}
-	a.meter.startEntry(entry.Timestamp - a.logTime)
-	a.position, a.logTime = entry.Position, max(a.logTime, entry.Timestamp)
+	a.meter.startEntry(a.getLogTime(entry.Timestamp) - a.logTime)
+	a.position, a.logTime = entry.Position, a.getLogTime(entry.Timestamp)
 	a.entryResponseBytes, a.hasDeletionStep = 0, false
 	a.batches.removeExpired(a.logTime)
 	if err := a.evictResponses(); err != nil {
@@ -266,11 +266,13 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 		a.meter.configure(&a.settings)
 		a.writeHashedRecord([]byte{prefixSettings}, a.settings.Encode)
 	case command.KindCheckpoint:
-		if a.catalog.Apply(*c.Checkpoint, a.logTime) {
+		if a.catalog.Apply(*c.Checkpoint, a.getDate()) {
 			a.writeHashedRecord([]byte{prefixCatalog}, func(w *codec.Writer) { w.WriteBytes(a.catalog.Encode()) })
 		}
 	case command.KindDeletionStep:
 		a.hasDeletionStep = true
+	case command.KindTimeCorrection:
+		a.correctTime(c.TimeCorrection)
 	case command.KindInvalid:
 		return nil, status.Error(codes.InvalidArgument, "tailrace: empty command")
 	}

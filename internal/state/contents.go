@@ -66,19 +66,23 @@ func (m *Machine) Export(identity auth.Identity) (*Export, error) {
 	return &Export{view: view, summary: summary}, nil
 }
 
-// findRequestCeiling returns the end of the bucket of the log time or, if a
+// findRequestCeiling returns the end of the bucket of the log's date or, if a
 // client's clock is ahead, of the newest bucket that holds a response.
 func findRequestCeiling(reader mvcc.Reader, clusterID uint64) (int64, error) {
 	stored, err := readProgress(reader, clusterID)
 	if err != nil {
 		return 0, err
 	}
-	newestBucket := stored.logTime / bucketMillis
+	var dates calendar
+	if _, err := readRecord(reader, []byte{prefixCalendar}, dates.decode); err != nil {
+		return 0, err
+	}
+	newestBucket := (stored.logTime - dates.timeOffset) / bucketMillis
 	err = scanRecords(reader, formatChunkKey(newestBucket, 0), []byte{prefixResponses + 1}, func(key, _ []byte) error {
 		newestBucket = int64(binary.BigEndian.Uint64(key[1:]))
 		return nil
 	})
-	return max(stored.requestFloor, (newestBucket+1)*bucketMillis), err
+	return max(stored.requestFloor, dates.untrackedEnd, (newestBucket+1)*bucketMillis), err
 }
 
 // Close releases the export.

@@ -41,6 +41,7 @@ type snapshot struct {
 	alarms   []alarm
 	auth     *auth.State
 	catalog  catalog.Catalog
+	calendar calendar
 }
 
 // Machine is the state of one member. Apply and SnapshotLeases belong to one
@@ -120,6 +121,7 @@ func (m *Machine) load() error {
 		decode func(*codec.Reader)
 	}{
 		{prefixBatches, a.batches.decode},
+		{prefixCalendar, a.calendar.decode},
 		{prefixMarks, a.decodeMarks},
 		{prefixDebt, a.meter.decodeDebt},
 		{prefixAlarms, a.decodeAlarms},
@@ -172,7 +174,7 @@ func (m *Machine) Store() *mvcc.Store { return m.store }
 // Position returns the last applied position, or 0.
 func (m *Machine) Position() uint64 { return m.committed.Load().position }
 
-// LogTime returns the greatest timestamp of any applied entry.
+// LogTime returns the greatest timestamp of any applied entry, plus the offset of any TimeCorrection.
 func (m *Machine) LogTime() int64 { return m.committed.Load().logTime }
 
 // Hash returns the running hash of apply results. It depends on the log alone.

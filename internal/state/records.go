@@ -18,6 +18,7 @@ const (
 	prefixCatalog    = 'C'
 	prefixDebt       = 'D'
 	prefixHolds      = 'H'
+	prefixCalendar   = 'T'
 	prefixMarks      = 'M'
 	prefixProgress   = 'P'
 	prefixSettings   = 'S'

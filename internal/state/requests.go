@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -19,7 +20,7 @@ import (
 
 const (
 	// RequestWindow is how long responses are kept, and how far the timestamp
-	// of a UUIDv7 request ID may differ from log time.
+	// of a UUIDv7 request ID may differ from the log's date.
 	RequestWindow = 10 * time.Minute
 	// maxStoredResponseBytes fits the previous value of any one key.
 	maxStoredResponseBytes = 2 << 20
@@ -48,7 +49,7 @@ type requestRecord struct {
 	user        string
 	fingerprint int64
 	revision    int64
-	logTime     int64
+	date        int64
 	hasResponse bool
 	code        codes.Code
 	// body is the encoded response if code is OK, and otherwise the error message.
@@ -59,7 +60,7 @@ func (record *requestRecord) encode(w *codec.Writer) {
 	w.WriteString(record.user)
 	w.WriteInt(record.fingerprint)
 	w.WriteInt(record.revision)
-	w.WriteInt(record.logTime)
+	w.WriteInt(record.date)
 	w.WriteBool(record.hasResponse)
 	w.WriteUint(uint64(record.code))
 	w.WriteBytes(record.body)
@@ -67,7 +68,7 @@ func (record *requestRecord) encode(w *codec.Writer) {
 
 func (record *requestRecord) decode(r *codec.Reader) {
 	*record = requestRecord{
-		user: r.ReadString(), fingerprint: r.ReadInt(), revision: r.ReadInt(), logTime: r.ReadInt(),
+		user: r.ReadString(), fingerprint: r.ReadInt(), revision: r.ReadInt(), date: r.ReadInt(),
 		hasResponse: r.ReadBool(), code: codes.Code(r.ReadUint()), body: r.ReadBytes(),
 	}
 }
@@ -76,7 +77,7 @@ func (record *requestRecord) decode(r *codec.Reader) {
 type requestID struct {
 	key      requestKey
 	isUUIDv7 bool
-	// timestamp is that of a UUIDv7, and otherwise the log time of the first attempt.
+	// timestamp is that of a UUIDv7, and otherwise the date of the first attempt.
 	timestamp int64
 }
 
@@ -85,7 +86,7 @@ func (a *applier) parseRequestID(text string) requestID {
 		return requestID{key: requestKey(parsed), isUUIDv7: true, timestamp: int64(binary.BigEndian.Uint64(parsed[:]) >> 16)}
 	}
 	digest := sha256.Sum256([]byte(text))
-	return requestID{key: requestKey(digest[:]), timestamp: a.logTime}
+	return requestID{key: requestKey(digest[:]), timestamp: a.getDate()}
 }
 
 func (id *requestID) formatPermanentKey() []byte {
@@ -96,13 +97,13 @@ func (id *requestID) formatPermanentKey() []byte {
 func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, err error) {
 	switch {
 	case !id.isUUIDv7:
-		if found, err = readRecord(a.batch, id.formatPermanentKey(), record.decode); !found || err != nil || record.logTime < a.requestFloor {
+		if found, err = readRecord(a.batch, id.formatPermanentKey(), record.decode); !found || err != nil || record.date < a.requestFloor {
 			return found, err
 		}
-		id.timestamp = record.logTime
-	case id.timestamp < a.requestFloor:
+		id.timestamp = record.date
+	case id.timestamp < a.requestFloor, a.calendar.mayHaveEvicted(id.timestamp):
 		return false, ErrRequestIDTooOld
-	case id.timestamp-a.logTime > RequestWindow.Milliseconds():
+	case id.timestamp-a.getDate() > RequestWindow.Milliseconds():
 		return false, ErrRequestIDInFuture
 	}
 	bucket, err := a.responses.openBucket(a.batch, id.timestamp, a.position)
@@ -152,7 +153,7 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 	if refusal != nil && (!isClientError(refusal) || errors.Is(refusal, rpctypes.ErrGRPCNoSpace)) {
 		return nil, refusal
 	}
-	record = requestRecord{user: c.Identity.User, fingerprint: fingerprint, revision: a.batch.Stats().Revision, logTime: a.logTime}
+	record = requestRecord{user: c.Identity.User, fingerprint: fingerprint, revision: a.batch.Stats().Revision, date: a.getDate()}
 	if !id.isUUIDv7 {
 		writeRecord(a.batch, id.formatPermanentKey(), record.encode)
 		a.requestIDCount++
@@ -224,18 +225,33 @@ func newEmptyResponse(c *command.Command) proto.Message {
 	}
 }
 
+func (a *applier) computeRequestFloor() int64 {
+	return (a.getDate() - RequestWindow.Milliseconds()) / bucketMillis * bucketMillis
+}
+
 // evictResponses raises the floor and deletes the responses that it passes.
 func (a *applier) evictResponses() error {
-	floor := (a.logTime - RequestWindow.Milliseconds()) / bucketMillis * bucketMillis
+	floor := a.computeRequestFloor()
 	if floor <= a.requestFloor {
 		return nil
 	}
 	previousFloor := a.requestFloor
 	a.requestFloor = floor
+	isTracked := a.settings.FeatureVersion >= command.FeatureBoundedApply
+	if isTracked && !a.calendar.isTracking {
+		a.calendar.startTracking(previousFloor)
+		a.writeHashedRecord([]byte{prefixCalendar}, a.calendar.encode)
+	}
 	if a.chunkCount == 0 {
 		return nil
 	}
-	evictedCount, err := a.responses.evict(a.batch, previousFloor, floor)
-	a.chunkCount -= evictedCount
+	buckets, err := a.responses.evict(a.batch, previousFloor, floor)
+	a.chunkCount -= int64(len(buckets))
+	if isTracked && len(buckets) > 0 {
+		for _, number := range slices.Compact(buckets) {
+			a.calendar.addEvictedSpan(timeSpan{start: number * bucketMillis, end: (number + 1) * bucketMillis})
+		}
+		a.writeHashedRecord([]byte{prefixCalendar}, a.calendar.encode)
+	}
 	return err
 }

@@ -154,13 +154,14 @@ func (s *responseStore) dropIndex(number int64) {
 	}
 }
 
-// evict deletes the records between two floors, and returns the number of their chunks.
-func (s *responseStore) evict(batch *mvcc.Batch, previousFloor, floor int64) (chunkCount int64, err error) {
+// evict deletes the records between two floors, and returns the bucket of each of their chunks.
+func (s *responseStore) evict(batch *mvcc.Batch, previousFloor, floor int64) (buckets []int64, err error) {
 	err = batch.ScanMetadata(formatChunkKey(previousFloor/bucketMillis, 0), formatChunkKey(floor/bucketMillis, 0), func(key, _ []byte) bool {
-		s.dropIndex(int64(binary.BigEndian.Uint64(key[1:])))
+		number := int64(binary.BigEndian.Uint64(key[1:]))
+		s.dropIndex(number)
 		batch.DeleteMetadata(key)
-		chunkCount++
+		buckets = append(buckets, number)
 		return true
 	})
-	return chunkCount, err
+	return buckets, err
 }

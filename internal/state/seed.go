@@ -27,9 +27,11 @@ func Create(options Options, seed Seed, contents Contents) error {
 	summary := contents.GetSummary()
 	return mvcc.Load(options.toStoreOptions(), seed.Revision, func(loader *mvcc.Loader) error {
 		// Responses are not transferred, so the floor must refuse every UUIDv7 issued so far.
+		// No valid one is more than a window ahead: a higher floor comes from a wrong date of the store.
+		floor := min(max(summary.RequestFloor, seed.LogTime), seed.LogTime+RequestWindow.Milliseconds()+bucketMillis)
 		start := progress{
 			clusterID: options.ClusterID, hash: options.ClusterID, position: seed.Position, logTime: seed.LogTime,
-			leaseCount: int64(len(summary.LeaseTTLs)), requestFloor: max(summary.RequestFloor, seed.LogTime) / bucketMillis * bucketMillis,
+			leaseCount: int64(len(summary.LeaseTTLs)), requestFloor: floor / bucketMillis * bucketMillis,
 		}
 		if err := contents.ScanRequestIDs(func(id, record []byte) error {
 			start.requestIDCount++

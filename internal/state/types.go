@@ -26,7 +26,7 @@ var (
 // Entry is one decoded position of the log.
 type Entry struct {
 	Position uint64
-	// Timestamp is in Unix milliseconds. Log time is its running maximum.
+	// Timestamp is in Unix milliseconds. Log time is the running maximum of it plus the offset of a TimeCorrection.
 	Timestamp int64
 	Batches   []Batch
 }

@@ -55,7 +55,7 @@ type Checkpoint struct {
 	// lineages share no object.
 	Lineage              uint64
 	Position, Hash, Size uint64
-	// StartedAt is the log time of Start, in Unix milliseconds.
+	// StartedAt is the log's date at Start, in Unix milliseconds.
 	StartedAt              int64
 	IsPublished, IsDamaged bool
 }
@@ -78,13 +78,13 @@ type Catalog struct {
 	Verified []Checkpoint
 }
 
-// Apply executes operation at logTime, and reports whether its precondition held.
-func (c *Catalog) Apply(operation Operation, logTime int64) bool {
+// Apply executes operation at date, and reports whether its precondition held.
+func (c *Catalog) Apply(operation Operation, date int64) bool {
 	isPending := operation.ID != 0 && operation.ID == c.Pending.ID
 	isUploading := isPending && !c.Pending.IsPublished
 	switch {
 	case operation.Kind == Start && operation.ID == c.LastID+1:
-		c.start(operation, logTime)
+		c.start(operation, date)
 	case operation.Kind == Progress && isUploading:
 		c.Pending.Size = operation.Size
 	case operation.Kind == Publish && isUploading && operation.Position >= c.GetNewest().Position:
@@ -105,9 +105,9 @@ func (c *Catalog) Apply(operation Operation, logTime int64) bool {
 	return true
 }
 
-func (c *Catalog) start(operation Operation, logTime int64) {
+func (c *Catalog) start(operation Operation, date int64) {
 	c.LastID = operation.ID
-	c.Pending = Checkpoint{ID: operation.ID, AuthorID: operation.AuthorID, Token: operation.Token, Lineage: operation.ID, StartedAt: logTime}
+	c.Pending = Checkpoint{ID: operation.ID, AuthorID: operation.AuthorID, Token: operation.Token, Lineage: operation.ID, StartedAt: date}
 	if parent := c.GetFallback(); parent.ID != 0 {
 		c.Pending.ParentID, c.Pending.Lineage = parent.ID, parent.Lineage
 	}

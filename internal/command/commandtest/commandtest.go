@@ -180,6 +180,8 @@ func (g *Generator) DrawCommand() command.Command {
 		if g.IntN(4) != 0 {
 			c.Settings.FeatureVersion, c.Settings.DeferredDeletionKeys = command.FeatureDeferredDeletion, 1+g.Uint32N(3)
 		}
+	case choice < 31 && g.IntN(3) == 0:
+		c.TimeCorrection = &command.TimeCorrection{Offset: g.Int64N(time.Hour.Milliseconds()), AheadSince: g.LogTime}
 	case choice < 31 && g.IntN(2) == 0:
 		c.DeletionStep = &command.DeletionStep{}
 	case choice < 31:

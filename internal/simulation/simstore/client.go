@@ -149,7 +149,7 @@ func (c *Client) writeObject(ctx context.Context, operation Operation, key strin
 }
 
 func (c *Client) observeResponse() {
-	c.clock.Observe(c.bucket.drawResponseDate(), c.scheduler.Now())
+	c.clock.Observe(c.bucket.drawResponseDate(), c.bucket.Now(), c.scheduler.Now())
 	if c.OnResponse != nil {
 		c.OnResponse()
 	}

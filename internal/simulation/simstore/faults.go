@@ -44,16 +44,17 @@ const (
 
 // Faults holds the probability of each fault per request.
 type Faults struct {
-	LostRequest       float64 // No effect, no response.
-	LostResponse      float64 // Effect, no response.
-	ErrorBeforeCommit float64 // No effect, ErrConnectionReset.
-	ErrorAfterCommit  float64 // Effect, ErrConnectionReset.
-	LateCommit        float64 // ErrConnectionReset, then the effect up to MaxDelay later.
-	SlowRequest       float64 // Effect and response up to MaxDelay late.
-	SlowResponse      float64 // Response up to MaxDelay after the effect.
-	Conflict          float64 // No effect, ErrConflict. Only for Create.
-	Throttle          float64 // No effect, objectstore.ErrThrottled.
-	WrongDate         float64 // The response's date is wrong by up to a day.
+	LostRequest       float64       // No effect, no response.
+	LostResponse      float64       // Effect, no response.
+	ErrorBeforeCommit float64       // No effect, ErrConnectionReset.
+	ErrorAfterCommit  float64       // Effect, ErrConnectionReset.
+	LateCommit        float64       // ErrConnectionReset, then the effect up to MaxDelay later.
+	SlowRequest       float64       // Effect and response up to MaxDelay late.
+	SlowResponse      float64       // Response up to MaxDelay after the effect.
+	Conflict          float64       // No effect, ErrConflict. Only for Create.
+	Throttle          float64       // No effect, objectstore.ErrThrottled.
+	WrongDate         float64       // The response's date is wrong by up to a day.
+	DateOffset        time.Duration // Shifts the date of every response.
 	MaxDelay          time.Duration
 }
 
@@ -89,7 +90,7 @@ func (b *Bucket) drawFaultDelay() time.Duration {
 }
 
 func (b *Bucket) drawResponseDate() time.Time {
-	date := b.Now()
+	date := b.Now().Add(b.Faults.DateOffset)
 	if b.simulation.DrawChance(b.Faults.WrongDate) {
 		date = date.Add(b.simulation.DrawDuration(-24*time.Hour, 24*time.Hour))
 	}

@@ -1,0 +1,76 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// The apply rules that the reference restates.
+const (
+	requestBucketMillis = 100
+	maxMergedGapMillis  = 60_000
+)
+
+// referenceClock restates how log time decides which request IDs are refused.
+type referenceClock struct {
+	// logTime is timeOffset ahead of the date.
+	logTime, timeOffset int64
+	requestFloor        int64
+	// These hold the start times of the buckets of request IDs.
+	rememberedBuckets, evictedBuckets []int64
+}
+
+func getBucketStart(timestamp int64) int64 {
+	return timestamp / requestBucketMillis * requestBucketMillis
+}
+
+func (c *referenceClock) computeFloor() int64 {
+	return getBucketStart(c.logTime - c.timeOffset - state.RequestWindow.Milliseconds())
+}
+
+func (c *referenceClock) advanceTime(timestamp int64) {
+	c.logTime = max(c.logTime, timestamp+c.timeOffset)
+	c.requestFloor = max(c.requestFloor, c.computeFloor())
+	c.rememberedBuckets = slices.DeleteFunc(c.rememberedBuckets, func(start int64) bool {
+		if start < c.requestFloor {
+			c.evictedBuckets = append(c.evictedBuckets, start)
+		}
+		return start < c.requestFloor
+	})
+}
+
+func (c *referenceClock) correctTime(offset int64) {
+	if offset > c.timeOffset {
+		c.timeOffset = offset
+		c.requestFloor = min(c.requestFloor, c.computeFloor())
+	}
+}
+
+func parseTimestamp(requestID string) (timestamp int64, isUUID bool) {
+	parsed, err := uuid.Parse(requestID)
+	return int64(binary.BigEndian.Uint64(parsed[:]) >> 16), err == nil
+}
+
+func (c *referenceClock) rememberRequest(requestID string) {
+	if timestamp, isUUID := parseTimestamp(requestID); isUUID {
+		c.rememberedBuckets = append(c.rememberedBuckets, getBucketStart(timestamp))
+	} else if requestID != "" {
+		c.rememberedBuckets = append(c.rememberedBuckets, getBucketStart(c.logTime-c.timeOffset))
+	}
+}
+
+func (c *referenceClock) isOutsideRequestWindow(requestID string) bool {
+	timestamp, isUUID := parseTimestamp(requestID)
+	if !isUUID {
+		return false
+	}
+	slices.Sort(c.evictedBuckets)
+	next, isEvicted := slices.BinarySearch(c.evictedBuckets, getBucketStart(timestamp))
+	isInMergedGap := next > 0 && next < len(c.evictedBuckets) &&
+		c.evictedBuckets[next]-c.evictedBuckets[next-1]-requestBucketMillis <= maxMergedGapMillis
+	return isEvicted || isInMergedGap || timestamp < c.requestFloor || timestamp > c.logTime-c.timeOffset+state.RequestWindow.Milliseconds()
+}
