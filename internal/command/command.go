@@ -44,6 +44,8 @@ type Command struct {
 
 	// ExpectedSettings, unless zero, makes Settings apply only if it replaces these.
 	ExpectedSettings Settings
+	// CompareProof may accompany Txn from FeatureBoundedApply on. It is not part of the payload.
+	CompareProof *CompareProof
 }
 
 // LeaseExpire revokes those of the leases that were not renewed after Position.

@@ -44,9 +44,9 @@ func TestEncodingRoundTrips(t *testing.T) {
 
 func TestDecodeRefusesUnknownVersions(t *testing.T) {
 	encoded := command.Encode(command.Command{Put: newPut("k", "v", 0)})
-	encoded[0] = 2
+	encoded[0] = 3
 	_, err := command.Decode(encoded)
-	require.ErrorContains(t, err, "unknown format version 2")
+	require.ErrorContains(t, err, "unknown format version 3")
 
 	_, err = command.Decode(command.Encode(command.Command{Settings: &command.Settings{FeatureVersion: command.FeatureVersion + 1}}))
 	require.ErrorContains(t, err, "feature version")

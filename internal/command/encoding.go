@@ -16,14 +16,24 @@ import (
 // unknown fields into the log, where a later build might give them a meaning.
 const formatVersion = 1
 
+// proofFormatVersion is formatVersion with a CompareProof at the end.
+const proofFormatVersion = 2
+
 // Encode returns the log encoding of c.
 func Encode(c Command) []byte {
 	w := make(codec.Writer, 0, estimateSize(&c))
-	w.WriteUint(formatVersion)
+	if c.CompareProof == nil {
+		w.WriteUint(formatVersion)
+	} else {
+		w.WriteUint(proofFormatVersion)
+	}
 	w.WriteString(c.RequestID)
 	w.WriteString(c.Identity.User)
 	w.WriteUint(c.Identity.CredentialRevision)
 	c.EncodePayload(&w)
+	if c.CompareProof != nil {
+		c.CompareProof.encode(&w)
+	}
 	return w
 }
 
@@ -98,7 +108,8 @@ func (c *Command) EncodePayload(w *codec.Writer) {
 // Decode is the inverse of Encode. The keys and values of the command alias data.
 func Decode(data []byte) (Command, error) {
 	r := codec.NewReader(data)
-	if version := r.ReadUint(); version != formatVersion {
+	version := r.ReadUint()
+	if version != formatVersion && version != proofFormatVersion {
 		r.Fail(fmt.Errorf("unknown format version %d", version))
 	}
 	c := Command{RequestID: r.ReadString(), Identity: auth.Identity{User: r.ReadString(), CredentialRevision: r.ReadUint()}}
@@ -140,6 +151,9 @@ func Decode(data []byte) (Command, error) {
 		c.TimeCorrection = &TimeCorrection{Offset: r.ReadInt(), AheadSince: r.ReadInt()}
 	default:
 		r.Fail(fmt.Errorf("unknown kind %d", kind))
+	}
+	if version == proofFormatVersion {
+		c.CompareProof = decodeCompareProof(r)
 	}
 	if err := r.Finish(); err != nil {
 		return Command{}, fmt.Errorf("decode command: %w", err)

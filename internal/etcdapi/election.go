@@ -62,7 +62,7 @@ func (s *electionService) executeIfLeader(ctx context.Context, leader *concurren
 }
 
 func (s *electionService) Leader(ctx context.Context, request *concurrencypb.LeaderRequest) (*concurrencypb.LeaderResponse, error) {
-	response, err := readState(ctx, s.Server, newCandidateQuery(request.Name, pb.RangeRequest_ASCEND), false, (*state.Machine).Range)
+	response, err := readState(ctx, s.Server, newCandidateQuery(request.Name, pb.RangeRequest_ASCEND), false, (*state.Machine).RangeContext)
 	if err != nil {
 		return nil, err
 	}

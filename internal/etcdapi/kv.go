@@ -54,7 +54,7 @@ func (s *kvService) Compact(ctx context.Context, request *pb.CompactionRequest) 
 }
 
 // readFunction is a method expression of state.Machine.
-type readFunction[Request any, Response response] func(machine *state.Machine, identity auth.Identity, request Request, maxBytes int64) (Response, error)
+type readFunction[Request any, Response response] func(machine *state.Machine, ctx context.Context, identity auth.Identity, request Request, maxBytes int64) (Response, error)
 
 // readState answers a valid read.
 func readState[Request any, Response response](ctx context.Context, s *Server, request Request, allowsStale bool,
@@ -73,7 +73,7 @@ func executeRead[Request any, Response response](ctx context.Context, s *Server,
 ) (none Response, err error) {
 	var result Response
 	err = s.responses.runRead(ctx, func(maxBytes int64) (err error) {
-		result, err = read(s.state, identity, request, maxBytes)
+		result, err = read(s.state, ctx, identity, request, maxBytes)
 		return err
 	})
 	if err != nil {

@@ -148,9 +148,9 @@ func (r *asyncRead) answer(identity auth.Identity) {
 
 func (r *asyncRead) execute(ctx context.Context, identity auth.Identity) (response, error) {
 	if r.txnRequest != nil {
-		return executeRead(ctx, r.server, identity, r.txnRequest, (*state.Machine).Txn)
+		return executeRead(ctx, r.server, identity, r.txnRequest, (*state.Machine).TxnContext)
 	}
-	return executeRead(ctx, r.server, identity, r.rangeRequest, (*state.Machine).Range)
+	return executeRead(ctx, r.server, identity, r.rangeRequest, (*state.Machine).RangeContext)
 }
 
 type asyncWrite struct {
@@ -185,7 +185,7 @@ func (w *asyncWrite) resume(results []state.Result, err error) {
 	case lacksIdentity(w.proposal, results[w.resultIndex]):
 		w.finishBlocking(w.propose)
 	default:
-		w.finish(getResponse[response](results[w.resultIndex]))
+		w.finishResult(results[w.resultIndex])
 	}
 }
 

@@ -131,7 +131,7 @@ func (s *Server) waitForOwnership(ctx context.Context, name, key []byte, createR
 
 // readCandidates reads the local state with the caller's permissions.
 func (s *Server) readCandidates(ctx context.Context, query *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return readState(ctx, s, query, true, (*state.Machine).Range)
+	return readState(ctx, s, query, true, (*state.Machine).RangeContext)
 }
 
 // newCandidateQuery selects the oldest (ASCEND) or the newest (DESCEND) candidate.

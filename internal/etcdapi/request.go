@@ -33,6 +33,9 @@ func proposeCommand[Response response](ctx context.Context, s *Server, proposal 
 			return none, err
 		}
 		result, err := s.backend.Propose(ctx, proposal)
+		if err == nil {
+			result, err = s.completeResult(ctx, proposal, result)
+		}
 		if err != nil {
 			return none, err
 		}

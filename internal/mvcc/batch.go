@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"errors"
-	"slices"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,7 +25,7 @@ type Batch struct {
 	metadata *pebble.Batch
 	// hasSpilledMetadata is set from spillMetadata until Commit.
 	hasSpilledMetadata bool
-	events             []Event
+	eventBuffer
 	// subrevision is the number of changes in the open transaction.
 	subrevision uint32
 	isClosed    bool
@@ -77,9 +76,6 @@ func (s *Store) NewBatch() (*Batch, error) {
 	b.resetMetadata()
 	return b, nil
 }
-
-// ReserveEvents allocates room for count more events at once.
-func (b *Batch) ReserveEvents(count int) { b.events = slices.Grow(b.events, count) }
 
 // Put writes a version of key and returns the previous one, or nil. Without
 // withPreviousValue, the result has no value and is valid only until the next Put.
@@ -173,12 +169,7 @@ func (b *Batch) writeVersion(key []byte, current, previous version) error {
 	} else {
 		b.pending = append(b.pending, keyVersion{key, current})
 	}
-	event := current.toEvent(key)
-	event.previous = previous
-	if len(b.events) == cap(b.events) {
-		b.ReserveEvents(len(b.events)) // append grows a large slice by only a quarter.
-	}
-	b.events = append(b.events, event)
+	b.recordEvent(key, &current, &previous)
 
 	if isFull := b.rows.Len() >= b.store.limits.spillBytes; isFull && b.pipeline != nil {
 		return b.spillInBackground()
@@ -305,7 +296,7 @@ func (b *Batch) Commit() ([]Event, error) {
 	if err := b.store.fail(b.commit()); err != nil {
 		return nil, err
 	}
-	return b.events, nil
+	return b.takeEvents(), nil
 }
 
 func (b *Batch) commit() error {
@@ -341,7 +332,7 @@ func (b *Batch) commit() error {
 	if err := store.paceWrites(size); err != nil {
 		return err
 	}
-	return store.scheduleMaintenance(len(b.events) + len(b.lateTombstones))
+	return store.scheduleMaintenance(len(b.events) + b.droppedCount + len(b.lateTombstones))
 }
 
 // Close ends the batch, and does nothing after Commit. Abandoning changes to

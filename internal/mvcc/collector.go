@@ -69,7 +69,7 @@ func (s *Store) collectGarbage(entryLimit int) (hasMore bool, err error) {
 	if err := s.saveCounts(current); err != nil {
 		return false, err
 	}
-	end := formatChunkKey(max(current.getCollectableRevision(), 0), 0)
+	end := formatChunkKey(max(current.getRetainedRevision(), 0), 0)
 	if bytes.Compare(s.collectorCursor, end) >= 0 {
 		return false, nil
 	}

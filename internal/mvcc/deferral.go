@@ -54,7 +54,7 @@ func (b *Batch) hasChangedInTransaction(keys keyRange) bool {
 			return true
 		}
 	}
-	return false
+	return b.hasDroppedChange(keys)
 }
 
 // clearCounts removes from the count tree the keys that are live at revision.

@@ -54,7 +54,13 @@ func (r *reader) prepareScan() error {
 	if r.batch == nil {
 		return nil
 	}
-	return r.batch.spill()
+	if err := r.batch.spill(); err != nil || len(r.store.counter.oversized) == 0 {
+		return err
+	}
+	// A count scans two buckets, so they must not have grown with the batch.
+	err := r.store.counter.splitOversized(r)
+	r.counts = r.store.counter.shareRoot()
+	return err
 }
 
 // getVersion returns the version of key at revision, which may not be live.

@@ -18,6 +18,8 @@ const (
 	tableDeferredHistory = 'd'
 	// tableEvents maps the last event ID of a chunk to the chunk.
 	tableEvents = 'e'
+	// tableRetention is one row with the durable revision of Batch.RetainHistory, if there is one.
+	tableRetention = 'h'
 	// tableIndex maps an escaped key, a terminator and a header to a value.
 	tableIndex = 'i'
 	// tableMetadata holds the records of the layer above.

@@ -19,6 +19,8 @@ type committedState struct {
 	deferredHistoryBytes int64
 	// deletions complements the rows in Pebble.
 	deletions deletionList
+	// retention has a row of its own.
+	retention retention
 }
 
 func encodeState(state committedState) []byte {

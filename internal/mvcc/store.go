@@ -106,6 +106,9 @@ func (s *Store) recoverState() error {
 	if found {
 		state, err = decodeState(data)
 	}
+	if err == nil {
+		state.retention, err = loadRetention(s.database)
+	}
 	if err != nil {
 		return err
 	}

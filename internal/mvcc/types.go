@@ -115,6 +115,9 @@ type Event struct {
 	// RangeEnd is set in a range event, which stands for the DELETE events of a
 	// deferred deletion from Kv.Key to RangeEnd. Store.ScanDeletedKeys lists them.
 	RangeEnd []byte
+	// IsGap is set in an event that stands for all events through Kv.ModRevision
+	// that Batch.LimitEvents dropped. Store.ReadEvents returns them.
+	IsGap bool
 	// previous is the version that the event superseded. It is not live in a creation.
 	previous version
 }

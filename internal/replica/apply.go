@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -11,11 +12,17 @@ import (
 )
 
 // applyDelivery applies entries, and only then answers the calls that they complete.
-func (r *Replica) applyDelivery(_ context.Context, delivery sharedlog.Delivery) error {
-	if len(delivery.Entries) > 0 {
-		if err := r.applyEntries(delivery.Entries); err != nil {
+func (r *Replica) applyDelivery(ctx context.Context, delivery sharedlog.Delivery) error {
+	// The log bounds a delivery by its compressed size, which says little about its memory.
+	for entries := delivery.Entries; len(entries) > 0; {
+		count := 0
+		for size := int64(0); count < len(entries) && size < targetApplyBytes; count++ {
+			size += getDecodedBytes(entries[count])
+		}
+		if err := cmp.Or(r.applyEntries(entries[:count]), ctx.Err()); err != nil {
 			return err
 		}
+		entries = entries[count:]
 	}
 	if delivery.BarrierEpoch != 0 {
 		r.reads.releaseThrough(delivery.BarrierEpoch)

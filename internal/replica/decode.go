@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,14 +15,36 @@ import (
 	"github.com/nilvane/tailrace/internal/state"
 )
 
+// The sizes are those of decompressed payloads. Decoded commands take about as much
+// if they have large values, and 30 times as much if they are all tiny.
+const (
+	// targetApplyBytes is the size beyond which one call of Apply takes no further entry.
+	targetApplyBytes = 2 << 20
+	// maxResidentEntryBytes is the size beyond which the batches of one entry are decoded one at a time.
+	maxResidentEntryBytes = 16 << 20
+	// defaultMemoryBytes is the default of Config.ApplyMemoryBytes.
+	defaultMemoryBytes = 256 << 20
+	// The events of one call of Apply, and the prefetched batches, each take a part of that.
+	eventMemoryDivisor    = 4
+	prefetchMemoryDivisor = 8
+)
+
 // DecodeEntry turns a log entry into the input of the state machine.
 func DecodeEntry(entry sharedlog.Entry) (state.Entry, error) {
 	return convertEntry(entry, decodeBatch)
 }
 
+func getDecodedBytes(entry sharedlog.Entry) (size int64) {
+	for _, batch := range entry.Batches {
+		size += batch.GetDecodedBytes()
+	}
+	return size
+}
+
 // convertEntry asks for the results of the batches that this member cut.
 func convertEntry(entry sharedlog.Entry, decode func(sharedlog.Batch) ([]command.Command, error)) (state.Entry, error) {
 	converted := state.Entry{Position: entry.Position, Timestamp: entry.Timestamp, Batches: make([]state.Batch, 0, len(entry.Batches))}
+	var residentBytes int64
 	for _, batch := range entry.Batches {
 		if len(batch.Payload) == 0 {
 			continue // A barrier token.
@@ -34,9 +57,17 @@ func convertEntry(entry sharedlog.Entry, decode func(sharedlog.Batch) ([]command
 			Incarnation: batch.ID.Incarnation, Sequence: batch.ID.Sequence, ExpiresAt: batch.ExpiresAt,
 			Commands: commands, NeedsResults: batch.IsOwn,
 		})
+		// Apply cannot stop within an entry, so every batch has been decoded once before it starts.
+		// Recovery looks for checkpoint commands afterwards.
+		if residentBytes += batch.GetDecodedBytes(); residentBytes > maxResidentEntryBytes && !slices.ContainsFunc(commands, isCheckpoint) {
+			added := &converted.Batches[len(converted.Batches)-1]
+			added.Commands, added.LoadCommands = nil, func() ([]command.Command, error) { return decodeBatch(batch) }
+		}
 	}
 	return converted, nil
 }
+
+func isCheckpoint(c command.Command) bool { return c.Checkpoint != nil }
 
 func decodeBatch(batch sharedlog.Batch) ([]command.Command, error) {
 	records, err := batch.DecodeRecords()
@@ -53,9 +84,10 @@ func decodeBatch(batch sharedlog.Batch) ([]command.Command, error) {
 }
 
 type prefetchedBatch struct {
-	receivedAt time.Duration
-	payload    []byte
-	decode     func() ([]command.Command, error)
+	receivedAt   time.Duration
+	payload      []byte
+	decodedBytes int64
+	decode       func() ([]command.Command, error)
 }
 
 // batchDecoder decodes batches and warms the caches for them in parallel,
@@ -67,18 +99,20 @@ type batchDecoder struct {
 
 	mutex   sync.Mutex
 	batches map[sharedlog.BatchID]prefetchedBatch
+	// decodedBytes is the size of batches. A batch that would take it above maxBytes is not prefetched.
+	decodedBytes, maxBytes int64
 }
 
-func newBatchDecoder(s scheduler.Scheduler, machine *state.Machine) *batchDecoder {
+func newBatchDecoder(s scheduler.Scheduler, machine *state.Machine, maxBytes int64) *batchDecoder {
 	tasks, _ := scheduler.NewGroup(context.Background(), s)
-	return &batchDecoder{scheduler: s, machine: machine, tasks: tasks, batches: map[sharedlog.BatchID]prefetchedBatch{}}
+	return &batchDecoder{scheduler: s, machine: machine, tasks: tasks, maxBytes: maxBytes, batches: map[sharedlog.BatchID]prefetchedBatch{}}
 }
 
 func (d *batchDecoder) prefetch(batch sharedlog.Batch) {
 	decode := sync.OnceValues(func() ([]command.Command, error) { return decodeBatch(batch) })
-	d.mutex.Lock()
-	d.batches[batch.ID] = prefetchedBatch{receivedAt: d.scheduler.Now(), payload: batch.Payload, decode: decode}
-	d.mutex.Unlock()
+	if !d.admit(batch.ID, prefetchedBatch{receivedAt: d.scheduler.Now(), payload: batch.Payload, decodedBytes: batch.GetDecodedBytes(), decode: decode}) {
+		return
+	}
 	d.tasks.Go(func() error {
 		// An error matters only if the batch commits, and take reports it then.
 		if commands, err := decode(); err == nil {
@@ -88,11 +122,23 @@ func (d *batchDecoder) prefetch(batch sharedlog.Batch) {
 	})
 }
 
+func (d *batchDecoder) admit(id sharedlog.BatchID, batch prefetchedBatch) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	total := d.decodedBytes + batch.decodedBytes - d.batches[id].decodedBytes
+	if total > d.maxBytes {
+		return false
+	}
+	d.batches[id], d.decodedBytes = batch, total
+	return true
+}
+
 // take returns the commands of a committed batch.
 func (d *batchDecoder) take(batch sharedlog.Batch) ([]command.Command, error) {
 	d.mutex.Lock()
 	prefetched, isPrefetched := d.batches[batch.ID]
 	delete(d.batches, batch.ID)
+	d.decodedBytes -= prefetched.decodedBytes
 	d.mutex.Unlock()
 	// The ID alone proves nothing, because a process that was restored from a memory snapshot reuses IDs.
 	if isPrefetched && bytes.Equal(prefetched.payload, batch.Payload) {
@@ -105,7 +151,13 @@ func (d *batchDecoder) take(batch sharedlog.Batch) ([]command.Command, error) {
 func (d *batchDecoder) evictBefore(deadline time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	maps.DeleteFunc(d.batches, func(_ sharedlog.BatchID, batch prefetchedBatch) bool { return batch.receivedAt < deadline })
+	maps.DeleteFunc(d.batches, func(_ sharedlog.BatchID, batch prefetchedBatch) bool {
+		if batch.receivedAt >= deadline {
+			return false
+		}
+		d.decodedBytes -= batch.decodedBytes
+		return true
+	})
 }
 
 // wait returns once no prefetch uses the machine.

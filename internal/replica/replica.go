@@ -4,6 +4,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -54,6 +55,8 @@ type Config struct {
 	// CacheSize and Deterministic are those of mvcc.Options.
 	CacheSize     int64
 	Deterministic bool
+	// ApplyMemoryBytes scales the events and the prefetched batches that apply holds. Zero selects 256 MiB.
+	ApplyMemoryBytes int64
 	// OnApplied, if set, observes each call of Apply before its writes are
 	// acknowledged. It does not block.
 	OnApplied func(entries []state.Entry, applied state.Applied)
@@ -97,7 +100,9 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		return nil, err
 	}
 	r.machine, r.deletionPending = r.recovery.Machine(), config.Scheduler.NewSignal()
-	r.decoder = newBatchDecoder(config.Scheduler, r.machine)
+	memoryBytes := cmp.Or(config.ApplyMemoryBytes, defaultMemoryBytes)
+	r.machine.SetEventLimit(memoryBytes / eventMemoryDivisor)
+	r.decoder = newBatchDecoder(config.Scheduler, r.machine, memoryBytes/prefetchMemoryDivisor)
 	r.log = sharedlog.New(sharedlog.Config{
 		Scheduler: config.Scheduler, Store: config.Store, Pins: r.recovery.Pins(), Transport: config.Transport, Logger: config.Logger,
 		ClusterID: config.Identity.ClusterID, SegmentSize: config.Identity.SegmentSize,

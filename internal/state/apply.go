@@ -18,10 +18,9 @@ import (
 )
 
 const (
-	// maxResultBytes bounds the memory that the large responses of one call of Apply take.
-	maxResultBytes = 512 << 20
+	defaultEventLimit = 64 << 20
 	// maxCommitResponseBytes is the size of stored responses after which Apply commits early.
-	maxCommitResponseBytes = 64 << 20
+	maxCommitResponseBytes = 8 << 20
 )
 
 // applier is the writer's state.
@@ -38,11 +37,17 @@ type applier struct {
 	cohorts   leaseCohorts
 	responses responseStore
 	meter     workMeter
+	holds     historyHolds
+	// eventLimit bounds the memory of the events of one call of Apply.
+	eventLimit int64
 
 	// The fields below are valid during one call of Apply.
 	batch        *mvcc.Batch
 	leaseChanges []LeaseChange
-	resultBytes  int64
+	// resultBytes and eventBytes are the memory of the results and events so far.
+	resultBytes, eventBytes int64
+	// resultKeyCount and entryResponseKeyCount are the work that this entry spent on results and on stored responses.
+	resultKeyCount, entryResponseKeyCount int64
 	// entryResponseBytes is the size of the keys and values in the responses that this entry stored.
 	entryResponseBytes int64
 	// hasDeletionStep is set if this entry has a DeletionStep.
@@ -51,8 +56,11 @@ type applier struct {
 	uncommittedStepCount int
 
 	// The fields below are valid during one command.
-	query    query
-	identity auth.Identity
+	query       query
+	identity    auth.Identity
+	needsResult bool
+	// repeated is set if the command is a retry whose response is deferred.
+	repeated *DeferredResponse
 	// scratch and responseBuffer are reused for encoding.
 	scratch        codec.Writer
 	responseBuffer []byte
@@ -62,7 +70,7 @@ type applier struct {
 // see whole entries. An error is local to this member and permanent.
 func (m *Machine) Apply(entries []Entry) (Applied, error) {
 	a := &m.applier
-	a.leaseChanges, a.resultBytes = nil, 0
+	a.leaseChanges, a.resultBytes, a.eventBytes = nil, 0, 0
 	applied := Applied{Hashes: make([]uint64, 0, len(entries))}
 	for m.applyErr == nil && len(applied.Hashes) < len(entries) {
 		if err := m.commitEntries(entries[len(applied.Hashes):], &applied); err != nil {
@@ -86,6 +94,7 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	a := &m.applier
 	a.batch, a.query.reader, a.uncommittedStepCount = batch, batch, 0
 	batch.ReserveEvents(countCommands(entries))
+	batch.LimitEvents(a.eventLimit - a.eventBytes)
 	for i, responseBytes := 0, int64(0); i < len(entries) && responseBytes < maxCommitResponseBytes && a.uncommittedStepCount < maxUncommittedSteps; i++ {
 		if err := a.applyEntry(&entries[i], applied); err != nil {
 			return err
@@ -95,15 +104,19 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	}
 	writeRecord(batch, []byte{prefixProgress}, a.encodeProgress)
 	writeRecord(batch, []byte{prefixBatches}, a.batches.encode)
+	a.retainHistory()
 	m.newestAuth.Store(a.auth)
 	events, err := batch.Commit()
 	if err != nil {
 		return err
 	}
 	m.committed.Store(new(a.snapshot))
-	if applied.Events != nil {
+	if len(events) > 0 && events[0].IsGap {
+		a.eventBytes = 0
+	} else if applied.Events != nil {
 		events = append(applied.Events, events...)
 	}
+	a.eventBytes += batch.GetEventBytes()
 	applied.Events = events
 	return nil
 }
@@ -124,10 +137,12 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	a.meter.startEntry(a.getLogTime(entry.Timestamp) - a.logTime)
 	a.position, a.logTime = entry.Position, a.getLogTime(entry.Timestamp)
 	a.entryResponseBytes, a.hasDeletionStep = 0, false
+	a.resultKeyCount, a.entryResponseKeyCount = 0, 0
 	a.batches.removeExpired(a.logTime)
 	if err := a.evictResponses(); err != nil {
 		return err
 	}
+	a.expireRetryHolds(a.hasAlarm(pb.AlarmType_NOSPACE))
 	if err := a.compactHistory(); err != nil {
 		return err
 	}
@@ -162,43 +177,33 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 		outcome.Status = BatchDuplicate
 		return outcome, nil
 	}
-	if batch.NeedsResults {
-		outcome.Results = make([]Result, len(batch.Commands))
-	}
-	for i := range batch.Commands {
-		a.query.budget = responseBudget{limit: noResponse}
-		if batch.NeedsResults {
-			a.query.budget.limit = max(maxResultBytes-a.resultBytes, maxStoredResponseBytes)
+	commands := batch.Commands
+	if batch.LoadCommands != nil {
+		var err error
+		if commands, err = batch.LoadCommands(); err != nil {
+			return Outcome{}, err
 		}
+	}
+	if a.needsResult = batch.NeedsResults; a.needsResult {
+		outcome.Results = make([]Result, len(commands))
+	}
+	revision := a.batch.Stats().Revision
+	for i := range commands {
+		a.query.budget, a.repeated = a.newLocalBudget(a.needsResult), nil
 		a.meter.startCommand()
-		response, err := a.applyCommand(&batch.Commands[i])
+		response, err := a.applyCommand(&commands[i])
 		a.meter.finishCommand()
 		if err != nil && !isClientError(err) {
 			return Outcome{}, err
 		}
-		revision := a.batch.EndTransaction()
+		baseRevision := revision
+		revision = a.batch.EndTransaction()
 		a.updateHash(revision)
-		if batch.NeedsResults {
-			outcome.Results[i] = a.newResult(response, err, revision)
+		if a.needsResult {
+			outcome.Results[i] = a.newResult(&commands[i], response, err, baseRevision, revision)
 		}
 	}
 	return outcome, nil
-}
-
-func (a *applier) newResult(response proto.Message, err error, revision int64) Result {
-	switch {
-	case err != nil:
-		return Result{Err: err}
-	case a.query.budget.isExceeded():
-		return Result{Err: newLostResponseError(revision, "its response is too large")}
-	}
-	a.resultBytes += a.query.budget.used
-	return Result{Response: response}
-}
-
-// newLostResponseError uses a code that no client retries or mistakes for a refusal.
-func newLostResponseError(revision int64, reason string) error {
-	return status.Errorf(codes.AlreadyExists, "tailrace: request was processed at revision %d, but %s", revision, reason)
 }
 
 func (a *applier) applyCommand(c *command.Command) (proto.Message, error) {
@@ -217,8 +222,8 @@ func (a *applier) applyCommand(c *command.Command) (proto.Message, error) {
 	return a.execute(c)
 }
 
-// execute runs an authorized command. The response is meaningful only if the
-// error is nil and the response budget is not exceeded.
+// execute runs an authorized command. If the response budget is exceeded, the
+// response lacks keys and values, or is nil if nobody needs it.
 func (a *applier) execute(c *command.Command) (proto.Message, error) {
 	response, err := a.dispatch(c)
 	if err != nil {
@@ -238,8 +243,14 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 		}
 		return a.executePut(c.Put)
 	case command.KindDeleteRange:
+		if err := a.checkDeleteRange(c.DeleteRange); err != nil {
+			return nil, err
+		}
 		return a.executeDeleteRange(c.DeleteRange)
 	case command.KindTxn:
+		if err := a.loadProof(c); err != nil {
+			return nil, err
+		}
 		return a.query.executeTxn(c.Txn, a)
 	case command.KindCompact:
 		return &pb.CompactionResponse{Header: a.query.newHeader()}, a.batch.Compact(c.Compact.Revision)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
 )
 
 // These are apply rules: changing one needs a new feature version.
@@ -19,6 +20,9 @@ const (
 	busyStepDivisor = 32
 )
 
+// tinyDeletion is an apply rule too.
+var tinyDeletion = work{keys: 8, bytes: 4 << 10}
+
 // maxUncommittedSteps bounds the memory of a replay, after which Apply commits early.
 const maxUncommittedSteps = 16
 
@@ -26,20 +30,36 @@ func (a *applier) getDeferredDeletionKeys() int {
 	return int(cmp.Or(a.settings.DeferredDeletionKeys, defaultDeferredDeletionKeys))
 }
 
+// checkDeleteRange reserves the cost that does not depend on the number of keys.
+func (a *applier) checkDeleteRange(request *pb.DeleteRangeRequest) error {
+	if len(request.RangeEnd) == 0 {
+		return a.meter.reserve(work{keys: writeCost})
+	}
+	if err := a.meter.reserve(work{keys: rangeDeletionCost}); err != nil || !a.meter.isThrottled() {
+		return err
+	}
+	// The command waits for its turn, because range tombstones for few keys would accumulate.
+	var scanned work
+	err := a.batch.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
+		scanned = scanned.plus(getScanWork(keyValue))
+		return !scanned.exceeds(tinyDeletion)
+	})
+	if err == nil && scanned.exceeds(tinyDeletion) {
+		return ErrDeferred
+	}
+	return err
+}
+
 func (a *applier) executeDeleteRange(request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	budget := &a.query.budget
-	needsPrevious := request.PrevKv && !budget.isExceeded()
-	var previous []*mvccpb.KeyValue
+	previous, err := a.query.readDeletedKeys(request)
+	if err != nil {
+		return nil, err
+	}
 	deletedCount, err := a.deferDeletion(request)
 	if deletedCount == 0 && err == nil {
-		deletedCount, err = a.batch.DeleteRange(request.Key, request.RangeEnd, needsPrevious, func(deleted *mvccpb.KeyValue) {
-			a.recordDeletion(deleted)
-			if needsPrevious && budget.charge(deleted) {
-				previous = append(previous, deleted)
-			}
-		})
+		deletedCount, err = a.batch.DeleteRange(request.Key, request.RangeEnd, false, a.recordDeletion)
 	}
-	if err != nil || budget.isExceeded() {
+	if err != nil || !a.query.budget.needsResponse() {
 		return nil, err
 	}
 	return &pb.DeleteRangeResponse{Header: a.query.newHeader(), Deleted: deletedCount, PrevKvs: previous}, nil
@@ -52,14 +72,45 @@ func (a *applier) recordDeletion(deleted *mvccpb.KeyValue) {
 
 // deferDeletion returns the number of keys that it deleted, which is zero if the request does not qualify.
 func (a *applier) deferDeletion(request *pb.DeleteRangeRequest) (int64, error) {
-	if request.PrevKv || a.settings.FeatureVersion < command.FeatureDeferredDeletion {
+	minCount := int64(a.getDeferredDeletionKeys())
+	switch {
+	case len(request.RangeEnd) == 0:
+		return 0, nil
+	case a.meter.isEnabled:
+		if isReserved, err := a.reserveImmediateDeletion(request, minCount); isReserved || err != nil {
+			return 0, err
+		}
+		minCount = 1
+	case request.PrevKv || a.settings.FeatureVersion < command.FeatureDeferredDeletion:
 		return 0, nil
 	}
-	deletedCount, err := a.batch.DeferDeleteRange(request.Key, request.RangeEnd, int64(a.getDeferredDeletionKeys()))
+	deletedCount, err := a.batch.DeferDeleteRange(request.Key, request.RangeEnd, minCount)
 	if deletedCount > 0 {
 		a.updateHash(hashBytes(request.Key), hashBytes(request.RangeEnd), deletedCount)
 	}
 	return deletedCount, err
+}
+
+// reserveImmediateDeletion reports whether the range has fewer than keyLimit keys,
+// and the command has room to delete them one by one. The scan is paid for in any case.
+func (a *applier) reserveImmediateDeletion(request *pb.DeleteRangeRequest, keyLimit int64) (isReserved bool, err error) {
+	var scanned work
+	getCost := func() work { return work{keys: scanned.keys * writeCost, bytes: scanned.bytes} }
+	isReserved = true
+	err = a.batch.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
+		scanned = scanned.plus(getScanWork(keyValue))
+		// rangeDeletionCost covers a few keys, which are not worth a range tombstone.
+		isReserved = scanned.keys < keyLimit && (!scanned.exceeds(tinyDeletion) || a.meter.hasRoom(getCost()))
+		return isReserved
+	})
+	switch {
+	case !scanned.exceeds(tinyDeletion):
+	case isReserved:
+		a.meter.add(getCost())
+	default:
+		a.meter.add(scanned)
+	}
+	return isReserved, err
 }
 
 // advanceDeletions runs after each entry. The log paces it, not a local clock,

@@ -34,6 +34,8 @@ type harness struct {
 	now int64
 	// applied is the result of the last entry.
 	applied Applied
+	// keepsDeferred leaves deferred responses unread.
+	keepsDeferred bool
 }
 
 func newHarness(t testing.TB) *harness {
@@ -57,7 +59,24 @@ func (h *harness) applyBatches(batches ...Batch) []Outcome {
 	var err error
 	h.applied, err = h.Apply([]Entry{{Position: h.Position() + 1, Timestamp: h.now, Batches: batches}})
 	require.NoError(h.t, err)
+	for _, outcome := range h.applied.Outcomes {
+		for index, result := range outcome.Results {
+			if !h.keepsDeferred {
+				outcome.Results[index] = h.readResult(result)
+			}
+		}
+	}
 	return h.applied.Outcomes
+}
+
+// readResult reads the response of result if it is deferred.
+func (h *harness) readResult(result Result) Result {
+	if result.Deferred == nil {
+		return result
+	}
+	defer result.Deferred.Release()
+	response, err := h.ReadResponse(h.t.Context(), result.Deferred, 0)
+	return Result{Response: response, Err: err}
 }
 
 // advanceTime applies an empty entry after duration.

@@ -50,6 +50,8 @@ type Machine struct {
 	options Options
 	store   *mvcc.Store
 	applier applier
+	// scanSlots is shared by the long reads.
+	scanSlots chan struct{}
 	// applyErr makes a failure permanent: the applier's memory is ahead of the store.
 	applyErr error
 
@@ -65,7 +67,7 @@ func Open(options Options) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{options: options, store: store}
+	m := &Machine{options: options, store: store, scanSlots: newScanSlots()}
 	if err := m.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open state in %s: %w", options.Directory, err), store.Close())
 	}
@@ -124,6 +126,7 @@ func (m *Machine) load() error {
 		{prefixCalendar, a.calendar.decode},
 		{prefixMarks, a.decodeMarks},
 		{prefixDebt, a.meter.decodeDebt},
+		{prefixHolds, a.holds.decode},
 		{prefixAlarms, a.decodeAlarms},
 		{prefixCatalog, a.decodeCatalog},
 		{prefixSettings, func(r *codec.Reader) { a.settings = command.DecodeSettings(r) }},
@@ -134,10 +137,14 @@ func (m *Machine) load() error {
 		}
 	}
 	a.meter.configure(&a.settings)
+	a.query.meter, a.eventLimit = &a.meter, defaultEventLimit
 	m.newestAuth.Store(a.auth)
 	m.committed.Store(new(a.snapshot))
 	return a.loadLeases(view)
 }
+
+// SetEventLimit bounds the memory of Applied.Events. It must not run concurrently with Apply.
+func (m *Machine) SetEventLimit(maxBytes int64) { m.applier.eventLimit = maxBytes }
 
 // Close closes the store.
 func (m *Machine) Close() error { return m.store.Close() }

@@ -11,9 +11,10 @@ import (
 // These are apply rules: changing one needs a new feature version.
 const (
 	// Costs are in keys examined. One step of a scan costs 1, and takes about 0.4 µs.
-	lookupCost = 4
-	writeCost  = 8
-	seekCost   = 48
+	outlineCost = 2
+	lookupCost  = 4
+	writeCost   = 8
+	seekCost    = 48
 	// rangeDeletionCost covers the scans and the count tree update of a range tombstone.
 	rangeDeletionCost = 128
 
@@ -56,6 +57,8 @@ type workMeter struct {
 	command, entry work
 	// allowance is the cost above which the current command is deferred.
 	allowance work
+	// exempted is the part of command that others caused. It counts toward the debt alone.
+	exempted work
 	// debt is the work of costly commands that log time has yet to repay. It keeps
 	// consecutive entries, each within its limit, from building a backlog.
 	debt work
@@ -78,7 +81,7 @@ func (m *workMeter) startEntry(elapsedMillis int64) {
 }
 
 func (m *workMeter) startCommand() {
-	m.command = work{}
+	m.command, m.exempted = work{}, work{}
 	switch {
 	case m.isEntryExhausted():
 		m.allowance = trivialWork
@@ -90,15 +93,24 @@ func (m *workMeter) startCommand() {
 }
 
 func (m *workMeter) finishCommand() {
-	if m.isEnabled && m.command.exceeds(smallWork) {
-		m.debt = m.debt.plus(m.command)
+	if total := m.command.plus(m.exempted); m.isEnabled && total.exceeds(smallWork) {
+		m.debt = m.debt.plus(total)
 	}
 }
+
+// exempt keeps the command's work so far from counting toward its limit.
+func (m *workMeter) exempt() { m.command, m.exempted = work{}, m.exempted.plus(m.command) }
 
 // add records work that is done whatever the limits.
 func (m *workMeter) add(done work) {
 	m.command, m.entry = m.command.plus(done), m.entry.plus(done)
 }
+
+// addToEntry records work for which the command is not to blame.
+func (m *workMeter) addToEntry(done work) { m.entry = m.entry.plus(done) }
+
+// isThrottled reports whether the current command may use less than its limit.
+func (m *workMeter) isThrottled() bool { return m.isEnabled && m.allowance != m.commandLimit }
 
 // hasRoom reports whether the current command may do more work in this entry.
 func (m *workMeter) hasRoom(more work) bool {

@@ -12,42 +12,13 @@ import (
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
 
-const (
-	// keyValueOverhead approximates the memory of a KeyValue without its bytes.
-	keyValueOverhead = 128
-	// noResponse is the budget of a command whose response nobody reads.
-	noResponse int64 = -1
-)
-
-// responseBudget bounds the memory of a response under construction. Until limit
-// is exceeded, peak does not depend on limit.
-type responseBudget struct {
-	limit, used, peak int64
-}
-
-func (b *responseBudget) isExceeded() bool { return b.peak > b.limit }
-
-// charge accounts for keyValue and reports whether it fits.
-func (b *responseBudget) charge(keyValue *mvccpb.KeyValue) bool {
-	b.used += getSize(keyValue)
-	b.peak = max(b.peak, b.used)
-	return !b.isExceeded()
-}
-
-func (b *responseBudget) release(keyValues ...*mvccpb.KeyValue) {
-	for _, keyValue := range keyValues {
-		b.used -= getSize(keyValue)
-	}
-}
-
-func getSize(keyValue *mvccpb.KeyValue) int64 {
-	return int64(keyValueOverhead + len(keyValue.Key) + len(keyValue.Value))
-}
-
 // query evaluates the reading parts of one request, on a view or in the write batch.
 type query struct {
 	reader mvcc.Reader
 	budget responseBudget
+	// meter is disabled outside apply.
+	meter    *workMeter
+	comparer comparer
 	// path is reused by executeTxn.
 	path []bool
 	// compareBuffer and rangeBuffer may be nil. With rangeBuffer, the query has one range.
@@ -80,17 +51,22 @@ func (q *query) newHeader() *pb.ResponseHeader {
 	return &pb.ResponseHeader{Revision: q.reader.Stats().Revision}
 }
 
-// executeRange returns an incomplete or nil response if the budget is exceeded.
+// executeRange returns an incomplete response if the budget is exceeded, and nil if nobody needs it.
 func (q *query) executeRange(request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	if q.budget.isExceeded() {
+	if !q.budget.needsResponse() {
 		return nil, nil
 	}
 	parts, readBuffer := q.allocateRangeResponse()
 	response := &parts.response
 	response.Header, parts.header.Revision = &parts.header, q.reader.Stats().Revision
 	keys := newStoreQuery(request)
+	// The work of a range at an old revision depends on the changes since, which no limit counts.
+	if len(keys.End) != 0 && keys.Revision > 0 && q.budget.keyLimit != noKeyLimit {
+		q.budget.exhaust()
+	}
 	var err error
 	switch {
+	case !q.budget.examine(getReadCost(keys.End)):
 	case request.CountOnly:
 		response.Count, err = q.reader.Count(keys)
 	case !command.IsKeyOrdered(request) || command.HasRevisionFilter(request):
@@ -131,7 +107,7 @@ func trimKeyValues(request *pb.RangeRequest, keyValues []*mvccpb.KeyValue) {
 func (q *query) collectInKeyOrder(keys mvcc.Query, limit int64, response *pb.RangeResponse) (err error) {
 	collect := func(keyValue *mvccpb.KeyValue) bool {
 		response.Kvs = append(response.Kvs, keyValue)
-		return q.budget.charge(keyValue) && int64(len(response.Kvs)) != limit
+		return q.budget.charge(keyValue) && q.budget.examine(1) && int64(len(response.Kvs)) != limit
 	}
 	if limit > 0 && len(keys.End) > 0 {
 		response.Count, err = q.reader.ScanAndCount(keys, collect)
@@ -162,7 +138,9 @@ func (q *query) collectSorted(request *pb.RangeRequest, response *pb.RangeRespon
 		}
 	}
 	if err := q.reader.Scan(keys, func(keyValue *mvccpb.KeyValue) bool {
-		response.Count++
+		if response.Count++; !q.budget.examineKeyValue(keyValue) {
+			return false
+		}
 		if !isWithin(keyValue.ModRevision, request.MinModRevision, request.MaxModRevision) ||
 			!isWithin(keyValue.CreateRevision, request.MinCreateRevision, request.MaxCreateRevision) {
 			return true
@@ -175,6 +153,9 @@ func (q *query) collectSorted(request *pb.RangeRequest, response *pb.RangeRespon
 	}); err != nil {
 		return err
 	}
+	if q.budget.isExceeded() {
+		return nil
+	}
 	sortAndTruncate()
 	if defersValues {
 		return q.loadValues(response.Kvs, request.Revision)
@@ -184,7 +165,7 @@ func (q *query) collectSorted(request *pb.RangeRequest, response *pb.RangeRespon
 
 func (q *query) loadValues(keyValues []*mvccpb.KeyValue, revision int64) error {
 	for _, keyValue := range keyValues {
-		if q.budget.isExceeded() {
+		if !q.budget.examine(lookupCost) {
 			break
 		}
 		if err := q.reader.Scan(mvcc.Query{Key: keyValue.Key, Revision: revision}, func(loaded *mvccpb.KeyValue) bool {

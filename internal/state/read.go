@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -47,17 +48,49 @@ func (m *Machine) openRangeView(identity auth.Identity, request *pb.RangeRequest
 	})
 }
 
-func newReadQuery(view *mvcc.View, maxBytes int64) query {
-	return query{reader: view, budget: responseBudget{limit: cmp.Or(maxBytes, math.MaxInt64)}}
+// readMeter holds what a read allocates beside its query.
+type readMeter struct {
+	pacer readPacer
+	meter workMeter
+}
+
+// newReadQuery returns a query on which the caller must call finishRead.
+func (m *Machine) newReadQuery(ctx context.Context, reader mvcc.Reader, maxBytes int64) query {
+	owned := &readMeter{pacer: readPacer{ctx: ctx, slots: m.scanSlots}}
+	budget := responseBudget{limit: cmp.Or(maxBytes, math.MaxInt64), keyLimit: noKeyLimit, pacer: &owned.pacer}
+	return query{reader: reader, budget: budget, meter: &owned.meter}
+}
+
+// finishRead returns the outcome of a read whose last step returned err.
+func (q *query) finishRead(err error) error {
+	if pacer := q.budget.pacer; pacer != nil {
+		pacer.releaseSlot()
+		err = cmp.Or(pacer.err, err)
+	}
+	if err == nil && q.budget.isExceeded() {
+		return ErrResponseTooLarge
+	}
+	return err
 }
 
 // Range answers a validated request from the applied state. It returns
 // ErrResponseTooLarge once it holds more than maxBytes, unless that is 0.
 func (m *Machine) Range(identity auth.Identity, request *pb.RangeRequest, maxBytes int64) (*pb.RangeResponse, error) {
-	return m.RangeInto(nil, identity, request, maxBytes)
+	return m.RangeContext(context.Background(), identity, request, maxBytes)
 }
 
-// RangeInto is Range, except that the response is valid only until the next use
+// RangeContext is Range, except that it stops when ctx ends.
+func (m *Machine) RangeContext(ctx context.Context, identity auth.Identity, request *pb.RangeRequest, maxBytes int64) (*pb.RangeResponse, error) {
+	view, err := m.openRangeView(identity, request)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	q := m.newReadQuery(ctx, view, maxBytes)
+	return q.readRange(request)
+}
+
+// RangeInto is Range for a single key. The response is valid only until the next use
 // of buffer, unless that is nil. It then allocates no response for one small value.
 func (m *Machine) RangeInto(buffer *RangeBuffer, identity auth.Identity, request *pb.RangeRequest, maxBytes int64) (*pb.RangeResponse, error) {
 	view, err := m.openRangeView(identity, request)
@@ -65,17 +98,25 @@ func (m *Machine) RangeInto(buffer *RangeBuffer, identity auth.Identity, request
 		return nil, err
 	}
 	defer view.Close()
-	q := newReadQuery(view, maxBytes)
-	q.rangeBuffer = buffer
+	q := query{reader: view, budget: responseBudget{limit: cmp.Or(maxBytes, math.MaxInt64), keyLimit: noKeyLimit}, rangeBuffer: buffer}
+	return q.readRange(request)
+}
+
+func (q *query) readRange(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	response, err := q.executeRange(request)
-	if err == nil && q.budget.isExceeded() {
-		return nil, ErrResponseTooLarge
+	if err = q.finishRead(err); err != nil {
+		return nil, err
 	}
-	return response, err
+	return response, nil
 }
 
 // Txn answers a validated, read-only transaction. maxBytes is as in Range.
 func (m *Machine) Txn(identity auth.Identity, request *pb.TxnRequest, maxBytes int64) (*pb.TxnResponse, error) {
+	return m.TxnContext(context.Background(), identity, request, maxBytes)
+}
+
+// TxnContext is Txn, except that it stops when ctx ends.
+func (m *Machine) TxnContext(ctx context.Context, identity auth.Identity, request *pb.TxnRequest, maxBytes int64) (*pb.TxnResponse, error) {
 	if !command.IsReadOnlyTxn(request) {
 		return nil, status.Error(codes.Internal, "tailrace: a transaction that may write must go through the log")
 	}
@@ -86,12 +127,24 @@ func (m *Machine) Txn(identity auth.Identity, request *pb.TxnRequest, maxBytes i
 		return nil, err
 	}
 	defer view.Close()
-	q := newReadQuery(view, maxBytes)
-	response, err := q.executeTxn(request, nil)
-	if err == nil && q.budget.isExceeded() {
-		return nil, ErrResponseTooLarge
+	q := m.newReadQuery(ctx, view, maxBytes)
+	response, err := q.readTxn(request)
+	if err = q.finishRead(err); err != nil {
+		return nil, err
 	}
-	return response, err
+	return response, nil
+}
+
+// readTxn evaluates all range comparisons in one scan. One failure decides them, because the transaction is not nested.
+func (q *query) readTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if compares := command.ListRangeCompares(request); len(compares) != 0 {
+		counterexamples, err := q.findCounterexamples(compares, true)
+		if err != nil || q.budget.isExceeded() {
+			return nil, err
+		}
+		q.comparer.setProven(compares, counterexamples)
+	}
+	return q.executeTxn(request, nil)
 }
 
 // RangeStream sends the answer to a validated request in chunks of one revision.
@@ -139,7 +192,7 @@ func (s *rangeStream) readChunk(view *mvcc.View) (*pb.RangeResponse, error) {
 		s.remaining.Revision = s.revision
 	}
 	chunk := &pb.RangeResponse{}
-	budget := responseBudget{limit: streamChunkBytes}
+	budget := responseBudget{limit: streamChunkBytes, keyLimit: noKeyLimit}
 	isAtLimit := false
 	if err := view.Scan(s.remaining, func(keyValue *mvccpb.KeyValue) bool {
 		chunk.Kvs = append(chunk.Kvs, keyValue)

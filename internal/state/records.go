@@ -16,13 +16,13 @@ const (
 	prefixAlarms     = 'A'
 	prefixBatches    = 'B'
 	prefixCatalog    = 'C'
-	prefixDebt       = 'D'
 	prefixHolds      = 'H'
 	prefixCalendar   = 'T'
 	prefixMarks      = 'M'
 	prefixProgress   = 'P'
 	prefixSettings   = 'S'
 	prefixAuth       = 'U'
+	prefixDebt       = 'W'
 	prefixRequestID  = 'i' // + hash of the ID
 	prefixAttachment = 'k' // + lease ID + key
 	prefixLease      = 'l' // + lease ID

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,26 +51,46 @@ type requestRecord struct {
 	fingerprint int64
 	revision    int64
 	date        int64
-	hasResponse bool
+	response    responseKind
 	code        codes.Code
 	// body is the encoded response if code is OK, and otherwise the error message.
 	body []byte
+	// baseRevision precedes the request. It is stored only with responseOutline.
+	baseRevision int64
 }
+
+// responseKind says what a record holds of the first response. The values are stored.
+type responseKind uint64
+
+const (
+	responseAbsent responseKind = iota
+	responseWhole
+	// responseOutline is that of a DeferredResponse. It needs FeatureBoundedApply.
+	responseOutline
+)
 
 func (record *requestRecord) encode(w *codec.Writer) {
 	w.WriteString(record.user)
 	w.WriteInt(record.fingerprint)
 	w.WriteInt(record.revision)
 	w.WriteInt(record.date)
-	w.WriteBool(record.hasResponse)
+	w.WriteUint(uint64(record.response))
 	w.WriteUint(uint64(record.code))
 	w.WriteBytes(record.body)
+	if record.response == responseOutline {
+		w.WriteInt(record.baseRevision)
+	}
 }
 
 func (record *requestRecord) decode(r *codec.Reader) {
 	*record = requestRecord{
 		user: r.ReadString(), fingerprint: r.ReadInt(), revision: r.ReadInt(), date: r.ReadInt(),
-		hasResponse: r.ReadBool(), code: codes.Code(r.ReadUint()), body: r.ReadBytes(),
+		response: responseKind(r.ReadUint()), code: codes.Code(r.ReadUint()), body: r.ReadBytes(),
+	}
+	if record.response == responseOutline {
+		record.baseRevision = r.ReadInt()
+	} else if record.response > responseOutline {
+		r.Fail(fmt.Errorf("unknown response kind %d", record.response))
 	}
 }
 
@@ -110,7 +131,7 @@ func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, 
 	if err != nil {
 		return false, err
 	}
-	encoded, err := bucket.findRecord(a.batch, id.key)
+	encoded, err := bucket.findRecord(a.batch, id.key, &a.meter)
 	if err != nil || encoded == nil {
 		return found, err
 	}
@@ -146,11 +167,11 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 	}
 
 	// Every member builds the response up to the same size, whether or not it proposed c.
-	budget, storedLimit := &a.query.budget, min(maxStoredResponseBytes, maxEntryResponseBytes-a.entryResponseBytes)
-	budget.limit = max(budget.limit, storedLimit)
+	a.query.budget = a.newStoredBudget()
+	baseRevision := a.batch.Stats().Revision
 	response, refusal := a.execute(c)
 	// Remembering a NOSPACE refusal would grow the state beyond its quota.
-	if refusal != nil && (!isClientError(refusal) || errors.Is(refusal, rpctypes.ErrGRPCNoSpace)) {
+	if refusal != nil && (!isClientError(refusal) || isDeferral(refusal) || errors.Is(refusal, rpctypes.ErrGRPCNoSpace)) {
 		return nil, refusal
 	}
 	record = requestRecord{user: c.Identity.User, fingerprint: fingerprint, revision: a.batch.Stats().Revision, date: a.getDate()}
@@ -159,18 +180,35 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 		a.requestIDCount++
 	}
 	if refusal != nil {
-		record.hasResponse, record.code, record.body = true, status.Code(refusal), []byte(status.Convert(refusal).Message())
-	} else if budget.peak <= storedLimit {
-		if a.responseBuffer, err = (proto.MarshalOptions{}).MarshalAppend(a.responseBuffer[:0], response); err != nil {
-			return nil, err
-		}
-		record.hasResponse, record.body = true, a.responseBuffer
-		a.entryResponseBytes += budget.peak
+		record.response, record.code, record.body = responseWhole, status.Code(refusal), []byte(status.Convert(refusal).Message())
+	} else if err := a.recordResponse(c, id, response, baseRevision, &record); err != nil {
+		return nil, err
 	}
 	if err := a.storeRequest(id, &record); err != nil {
 		return nil, err
 	}
 	return response, refusal
+}
+
+// recordResponse adds response to record: whole if it fits the budget, and otherwise its outline.
+func (a *applier) recordResponse(c *command.Command, id requestID, response proto.Message, baseRevision int64, record *requestRecord) (err error) {
+	budget := &a.query.budget
+	a.entryResponseKeyCount += budget.keyCount
+	switch {
+	case !budget.isExceeded():
+		record.response = responseWhole
+		a.entryResponseBytes += budget.peak
+	case !a.meter.isEnabled:
+		return nil
+	default:
+		record.response, record.baseRevision = responseOutline, baseRevision
+		a.holdForRetries(id.timestamp, newDeferredResponse(c, response, baseRevision, record.revision).oldestRevision)
+		// What was read in vain counts too, so that an entry of such requests stops reading.
+		a.entryResponseBytes += min(budget.peak, budget.limit)
+	}
+	a.responseBuffer, err = proto.MarshalOptions{}.MarshalAppend(a.responseBuffer[:0], response)
+	record.body = a.responseBuffer
+	return err
 }
 
 func (a *applier) storeRequest(id requestID, record *requestRecord) error {
@@ -187,15 +225,28 @@ func (a *applier) storeRequest(id requestID, record *requestRecord) error {
 
 func (a *applier) repeatResponse(c *command.Command, record *requestRecord) (proto.Message, error) {
 	a.updateHash(record.revision)
-	if !record.hasResponse {
+	if record.response == responseAbsent {
 		return nil, newLostResponseError(record.revision, "its response is not stored")
 	}
 	if record.code != codes.OK {
 		return nil, status.Error(record.code, string(record.body))
 	}
+	if !a.needsResult && c.LeaseGrant == nil {
+		return nil, nil
+	}
+	// A retry is idempotent, so the proposer may send it again once it has memory for the result.
+	if a.resultBytes += int64(len(record.body)); a.resultBytes > maxResultBytes && len(record.body) > int(trivialWork.bytes) {
+		return nil, ErrDeferred
+	}
 	response := newEmptyResponse(c)
 	if err := proto.Unmarshal(record.body, response); err != nil {
 		return nil, err
+	}
+	if record.response == responseOutline {
+		a.repeated = newDeferredResponse(c, response, record.baseRevision, record.revision)
+		if a.repeated.oldestRevision < min(a.batch.Stats().CompactedRevision, a.holds.getOldestForRetries()) {
+			return nil, newLostResponseError(record.revision, "the history that its response needs was compacted")
+		}
 	}
 	// The client starts the TTL when this response arrives, so the lease must last that long.
 	if grant, isGrant := response.(*pb.LeaseGrantResponse); isGrant && a.renewLease(grant.ID) == 0 {

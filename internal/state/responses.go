@@ -90,10 +90,13 @@ func (s *responseStore) openBucket(reader mvcc.Reader, unixMillis int64, positio
 }
 
 // findRecord returns the record of key, or nil.
-func (b *responseBucket) findRecord(reader mvcc.Reader, key requestKey) (record []byte, err error) {
+func (b *responseBucket) findRecord(reader mvcc.Reader, key requestKey, meter *workMeter) (record []byte, err error) {
 	position, found := b.positions[key]
 	if !found {
 		return nil, nil
+	}
+	if meter.isEntryExhausted() {
+		return nil, ErrDeferred
 	}
 	chunk := []byte(b.openChunk)
 	if position != b.usedPosition {
@@ -101,6 +104,7 @@ func (b *responseBucket) findRecord(reader mvcc.Reader, key requestKey) (record 
 			return nil, err
 		}
 	}
+	meter.addToEntry(work{keys: int64(len(chunk)) / bytesPerKey})
 	err = scanChunk(chunk, func(candidate requestKey, value []byte) {
 		if candidate == key {
 			record = bytes.Clone(value)

@@ -1,13 +1,8 @@
 package state
 
 import (
-	"bytes"
-	"cmp"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
 
@@ -47,11 +42,17 @@ func (q *query) planTxn(request *pb.TxnRequest, writer *applier) error {
 	for _, operation := range selectBranch(request, succeeded) {
 		switch o := operation.Request.(type) {
 		case *pb.RequestOp_RequestRange:
-			err = q.checkTxnRevision(o.RequestRange.Revision)
+			if err = q.checkTxnRevision(o.RequestRange.Revision); err == nil {
+				err = q.meter.reserve(work{keys: outlineCost})
+			}
 		case *pb.RequestOp_RequestPut:
 			err = writer.checkPut(o.RequestPut)
+		case *pb.RequestOp_RequestDeleteRange:
+			err = writer.checkDeleteRange(o.RequestDeleteRange)
 		case *pb.RequestOp_RequestTxn:
-			err = q.planTxn(o.RequestTxn, writer)
+			if err = q.meter.reserve(work{keys: outlineCost}); err == nil {
+				err = q.planTxn(o.RequestTxn, writer)
+			}
 		}
 		if err != nil {
 			return err
@@ -78,7 +79,7 @@ func (q *query) executeBranch(request *pb.TxnRequest, path *[]bool, writer *appl
 	*path = (*path)[1:]
 	branch := selectBranch(request, succeeded)
 	var response *pb.TxnResponse
-	if !q.budget.isExceeded() {
+	if q.budget.needsResponse() {
 		response = &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: succeeded, Responses: make([]*pb.ResponseOp, len(branch))}
 	}
 	for i, operation := range branch {
@@ -93,7 +94,7 @@ func (q *query) executeBranch(request *pb.TxnRequest, path *[]bool, writer *appl
 	return response, nil
 }
 
-// executeOperation returns a nil response once the budget is exceeded.
+// executeOperation returns a nil response if nobody needs it.
 func (q *query) executeOperation(operation *pb.RequestOp, path *[]bool, writer *applier) (*pb.ResponseOp, error) {
 	switch o := operation.Request.(type) {
 	case *pb.RequestOp_RequestRange:
@@ -121,52 +122,4 @@ func (q *query) executeOperation(operation *pb.RequestOp, path *[]bool, writer *
 		}
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: response}}, nil
 	}
-}
-
-// evaluateCompare reports whether compare holds for every key in its range.
-func (q *query) evaluateCompare(compare *pb.Compare) (bool, error) {
-	keysOnly := compare.Target != pb.Compare_VALUE
-	if len(compare.RangeEnd) == 0 {
-		keyValue, err := q.reader.GetInto(q.compareBuffer, compare.Key, keysOnly)
-		return matchCompare(compare, keyValue), err
-	}
-	holds := matchCompare(compare, nil)
-	err := q.reader.Scan(mvcc.Query{Key: compare.Key, End: compare.RangeEnd, KeysOnly: keysOnly}, func(keyValue *mvccpb.KeyValue) bool {
-		holds = matchCompare(compare, keyValue)
-		return holds
-	})
-	return holds, err
-}
-
-// matchCompare treats a nil keyValue as a missing key: its numbers are 0, and no
-// comparison of its value holds. As in etcd, an unknown target compares as equal
-// and an unknown operator holds.
-func matchCompare(compare *pb.Compare, keyValue *mvccpb.KeyValue) bool {
-	var order int
-	switch operand := command.GetCompareOperand(compare); compare.Target {
-	case pb.Compare_VALUE:
-		if keyValue == nil {
-			return false
-		}
-		order = bytes.Compare(keyValue.Value, compare.GetValue())
-	case pb.Compare_VERSION:
-		order = cmp.Compare(keyValue.GetVersion(), operand)
-	case pb.Compare_CREATE:
-		order = cmp.Compare(keyValue.GetCreateRevision(), operand)
-	case pb.Compare_MOD:
-		order = cmp.Compare(keyValue.GetModRevision(), operand)
-	case pb.Compare_LEASE:
-		order = cmp.Compare(keyValue.GetLease(), operand)
-	}
-	switch compare.Result {
-	case pb.Compare_EQUAL:
-		return order == 0
-	case pb.Compare_NOT_EQUAL:
-		return order != 0
-	case pb.Compare_GREATER:
-		return order > 0
-	case pb.Compare_LESS:
-		return order < 0
-	}
-	return true
 }

@@ -37,6 +37,9 @@ type Batch struct {
 	Incarnation, Sequence uint64
 	ExpiresAt             int64
 	Commands              []command.Command
+	// LoadCommands, if set, replaces Commands, so that the batches of a large entry
+	// need not be in memory at once.
+	LoadCommands func() ([]command.Command, error)
 	// NeedsResults selects the batch for Applied.Outcomes. It is local to the
 	// member and has no influence on the state.
 	NeedsResults bool
@@ -68,13 +71,26 @@ type Result struct {
 	Response proto.Message
 	// Err is a gRPC status error.
 	Err error
+	// Deferred replaces Response if that must be read with Machine.ReadResponse.
+	Deferred *DeferredResponse
+}
+
+// NeedsProposal reports whether the command had no effect, and must be proposed again.
+func (r Result) NeedsProposal() bool { return isDeferral(r.Err) }
+
+// IsComplete reports whether Response or Err is the answer to the client.
+func (r Result) IsComplete() bool { return r.Deferred == nil && !r.NeedsProposal() }
+
+func isDeferral(err error) bool {
+	return err != nil && (errors.Is(err, ErrDeferred) || errors.Is(err, ErrProofRequired))
 }
 
 // Applied is what one call of Apply did, in log order.
 type Applied struct {
 	Outcomes []Outcome
-	Events   []mvcc.Event
-	Leases   LeaseChanges
+	// Events starts with a gap event if they exceeded the memory limit.
+	Events []mvcc.Event
+	Leases LeaseChanges
 	// Hashes holds the running hash after each entry.
 	Hashes []uint64
 }

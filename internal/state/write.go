@@ -10,14 +10,23 @@ func (a *applier) checkPut(request *pb.PutRequest) error {
 	if request.Lease != 0 && a.leases[request.Lease] == nil {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
-	if !request.IgnoreValue && !request.IgnoreLease {
-		return nil
+	cost := work{keys: writeCost}
+	if request.IgnoreValue || request.IgnoreLease {
+		current, err := a.batch.Get(request.Key, true)
+		if err != nil {
+			return err
+		} else if current == nil {
+			return rpctypes.ErrGRPCKeyNotFound
+		}
+		cost.keys += lookupCost
 	}
-	current, err := a.batch.Get(request.Key, true)
-	if err == nil && current == nil {
-		return rpctypes.ErrGRPCKeyNotFound
+	if request.IgnoreValue {
+		var err error
+		if cost.bytes, err = a.batch.GetValueSize(request.Key); err != nil {
+			return err
+		}
 	}
-	return err
+	return a.meter.reserve(cost)
 }
 
 func (a *applier) executePut(request *pb.PutRequest) (*pb.PutResponse, error) {
@@ -35,8 +44,9 @@ func (a *applier) executePut(request *pb.PutRequest) (*pb.PutResponse, error) {
 			leaseID = current.GetLease()
 		}
 	}
-	needsResponse := !a.query.budget.isExceeded()
-	previous, err := a.batch.Put(request.Key, value, leaseID, needsResponse && request.PrevKv)
+	budget := &a.query.budget
+	needsPrevious := request.PrevKv && budget.examine(lookupCost)
+	previous, err := a.batch.Put(request.Key, value, leaseID, needsPrevious)
 	if err != nil {
 		return nil, err
 	}
@@ -45,11 +55,11 @@ func (a *applier) executePut(request *pb.PutRequest) (*pb.PutResponse, error) {
 		a.attachKey(leaseID, request.Key)
 	}
 	a.updateHash(hashBytes(request.Key), hashBytes(value), leaseID, previous.GetModRevision(), previous.GetVersion())
-	if !needsResponse {
+	if !budget.needsResponse() {
 		return nil, nil
 	}
 	response := &pb.PutResponse{Header: a.query.newHeader()}
-	if request.PrevKv && previous != nil && a.query.budget.charge(previous) {
+	if needsPrevious && previous != nil && budget.charge(previous) {
 		response.PrevKv = previous
 	}
 	return response, nil

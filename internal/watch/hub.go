@@ -131,7 +131,7 @@ func (h *Hub) runDispatcher() {
 		changes = slices.DeleteFunc(changes, func(change mvcc.Event) bool {
 			return change.Kv.ModRevision <= dispatchedRevision
 		})
-		if len(changes) > 0 {
+		if changes = h.skipGap(changes); len(changes) > 0 {
 			for _, s := range h.dispatch(newSegment(newEntries(changes), estimateSize(changes))) {
 				notify(s.wakeup)
 			}

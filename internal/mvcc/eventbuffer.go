@@ -1,0 +1,71 @@
+package mvcc
+
+import (
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// eventMemoryOverhead approximates the memory of an Event beside its keys and values.
+const eventMemoryOverhead = 256
+
+// eventBuffer holds the events that Commit returns. Past its limit it drops them,
+// because the event log has them too.
+type eventBuffer struct {
+	events []Event
+	// eventBytes is the memory of events. An eventLimit of zero is no limit.
+	eventBytes, eventLimit int64
+	// droppedRevision is the last revision whose events were dropped, or 0.
+	droppedRevision int64
+	droppedCount    int
+}
+
+// ReserveEvents allocates room for count more events at once.
+func (b *eventBuffer) ReserveEvents(count int) { b.events = slices.Grow(b.events, count) }
+
+// LimitEvents bounds the memory of the events that Commit returns. It affects no other result.
+func (b *eventBuffer) LimitEvents(maxBytes int64) { b.eventLimit = max(maxBytes, 1) }
+
+// GetEventBytes returns the memory of the events so far.
+func (b *eventBuffer) GetEventBytes() int64 { return b.eventBytes }
+
+func (b *eventBuffer) recordEvent(key []byte, current, previous *version) {
+	if current.revision <= b.droppedRevision {
+		b.droppedCount++
+		return
+	}
+	event := current.toEvent(key)
+	event.previous = *previous
+	if b.eventBytes += eventMemoryOverhead + int64(event.Size()); b.eventLimit > 0 && b.eventBytes > b.eventLimit {
+		b.droppedRevision, b.droppedCount = current.revision, b.droppedCount+len(b.events)+1
+		b.events, b.eventBytes = nil, 0
+		return
+	}
+	if len(b.events) == cap(b.events) {
+		b.ReserveEvents(len(b.events)) // append grows a large slice by only a quarter.
+	}
+	b.events = append(b.events, event)
+}
+
+// takeEvents returns whole revisions, after a gap event if any were dropped.
+func (b *eventBuffer) takeEvents() []Event {
+	if b.droppedRevision == 0 {
+		return b.events
+	}
+	kept := slices.DeleteFunc(b.events, func(event Event) bool { return event.Kv.ModRevision <= b.droppedRevision })
+	return slices.Insert(kept, 0, Event{IsGap: true, Kv: &mvccpb.KeyValue{ModRevision: b.droppedRevision}})
+}
+
+// hasDroppedChange reports whether the open transaction has lost events from the
+// buffer, and has changed one of keys. A failure is reported by Commit.
+func (b *Batch) hasDroppedChange(keys keyRange) (found bool) {
+	revision := b.stats.Revision
+	if b.subrevision == 0 || b.droppedRevision != revision || b.store.fail(b.spill()) != nil {
+		return false
+	}
+	_ = b.store.fail(scanLog(b.source, revision, revision, func(entry *logEntry) (bool, error) {
+		found = keys.contains(entry.key)
+		return !found, nil
+	}))
+	return found || len(b.queue.selectOverlapping(keys, revision, revision)) > 0
+}

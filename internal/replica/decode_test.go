@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/codec"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+)
+
+const compressibleValueBytes = 1 << 20
+
+// newCompressibleBatches returns batches of about 100 bytes that each hold a put of 1 MiB.
+func newCompressibleBatches(t *testing.T, count int) (batches []sharedlog.Batch) {
+	var list codec.Writer
+	record := command.Encode(command.Command{Put: &pb.PutRequest{Key: []byte("key"), Value: make([]byte, compressibleValueBytes)}})
+	codec.WriteList(&list, [][]byte{record}, (*codec.Writer).WriteBytes)
+	compressor, err := zstd.NewWriter(nil)
+	require.NoError(t, err)
+	payload := compressor.EncodeAll(list, nil)
+	for sequence := range uint64(count) {
+		batches = append(batches, sharedlog.Batch{ID: sharedlog.BatchID{Sequence: sequence}, Payload: payload})
+	}
+	return batches
+}
+
+func TestLargeEntryIsDecodedOneBatchAtATime(t *testing.T) {
+	entry, err := DecodeEntry(sharedlog.Entry{Batches: newCompressibleBatches(t, 40)})
+	require.NoError(t, err)
+	residentBytes := 0
+	for _, batch := range entry.Batches {
+		commands := batch.Commands
+		if residentBytes += len(commands) * compressibleValueBytes; commands == nil {
+			commands, err = batch.LoadCommands()
+			require.NoError(t, err)
+		}
+		require.Len(t, commands[0].Put.Value, compressibleValueBytes)
+	}
+	require.LessOrEqual(t, residentBytes, maxResidentEntryBytes)
+}
+
+func TestPrefetchIsBoundedByDecodedSize(t *testing.T) {
+	decoder := newBatchDecoder(scheduler.System{}, nil, 4*compressibleValueBytes)
+	batches := newCompressibleBatches(t, 10)
+	for _, batch := range append(batches, batches...) {
+		decoder.admit(batch.ID, prefetchedBatch{decodedBytes: batch.GetDecodedBytes()})
+	}
+	require.Len(t, decoder.batches, 3)
+	_, err := decoder.take(batches[0])
+	require.NoError(t, err)
+	decoder.evictBefore(1)
+	require.Zero(t, decoder.decodedBytes)
+}

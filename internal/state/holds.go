@@ -1,0 +1,93 @@
+package state
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/nilvane/tailrace/internal/codec"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+const (
+	// holdStepMillis rounds up the request timestamps of holds, which bounds their number.
+	holdStepMillis = 10_000
+	// localHoldMillis ends the hold of a response that its caller has abandoned.
+	localHoldMillis = 60_000
+)
+
+// retryHold retains history from revision on for the retries of the requests with timestamps below end.
+type retryHold struct{ end, revision int64 }
+
+// localHold retains history for one DeferredResponse.
+type localHold struct {
+	expiresAt, revision int64
+	isReleased          *atomic.Bool
+}
+
+// historyHolds keeps the history that deferred responses read on disk. It does not
+// affect the compacted revision or the quota, so clients see no difference.
+type historyHolds struct {
+	// retries is replicated, and local belongs to this member.
+	retries []retryHold
+	local   []localHold
+}
+
+// holdForRetries keeps revision for as long as a request with timestamp is remembered.
+func (a *applier) holdForRetries(timestamp, revision int64) {
+	added := retryHold{end: (timestamp/holdStepMillis + 1) * holdStepMillis, revision: revision}
+	if slices.ContainsFunc(a.holds.retries, func(hold retryHold) bool { return hold.end >= added.end && hold.revision <= added.revision }) {
+		return
+	}
+	a.setRetryHolds(append(slices.DeleteFunc(a.holds.retries, func(hold retryHold) bool { return hold.end == added.end }), added))
+}
+
+// expireRetryHolds runs before each entry. While an alarm reports a lack of space,
+// compaction must free it, so a retry may then lose its response.
+func (a *applier) expireRetryHolds(lacksSpace bool) {
+	previousCount := len(a.holds.retries)
+	kept := slices.DeleteFunc(a.holds.retries, func(hold retryHold) bool {
+		return hold.end <= a.requestFloor || lacksSpace && hold.revision < a.batch.Stats().CompactedRevision
+	})
+	if len(kept) != previousCount {
+		a.setRetryHolds(kept)
+	}
+}
+
+func (a *applier) setRetryHolds(holds []retryHold) {
+	a.holds.retries = holds
+	a.writeHashedRecord([]byte{prefixHolds}, a.holds.encode)
+}
+
+func (h *historyHolds) getOldestForRetries() int64 {
+	oldest := int64(mvcc.NoRetention)
+	for _, hold := range h.retries {
+		oldest = min(oldest, hold.revision)
+	}
+	return oldest
+}
+
+func (a *applier) holdLocally(d *DeferredResponse) {
+	d.isReleased = new(atomic.Bool)
+	a.holds.local = append(a.holds.local, localHold{expiresAt: a.logTime + localHoldMillis, revision: d.oldestRevision, isReleased: d.isReleased})
+}
+
+// retainHistory runs before each commit.
+func (a *applier) retainHistory() {
+	a.holds.local = slices.DeleteFunc(a.holds.local, func(hold localHold) bool { return hold.isReleased.Load() || hold.expiresAt < a.logTime })
+	oldest := int64(mvcc.NoRetention)
+	for _, hold := range a.holds.local {
+		oldest = min(oldest, hold.revision)
+	}
+	a.batch.RetainHistory(a.holds.getOldestForRetries(), oldest)
+}
+
+func (h *historyHolds) encode(w *codec.Writer) {
+	codec.WriteList(w, h.retries, func(w *codec.Writer, hold retryHold) {
+		w.WriteInt(hold.end)
+		w.WriteInt(hold.revision)
+	})
+}
+
+func (h *historyHolds) decode(r *codec.Reader) {
+	h.retries = codec.ReadList(r, func() retryHold { return retryHold{end: r.ReadInt(), revision: r.ReadInt()} })
+}

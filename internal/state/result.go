@@ -1,0 +1,68 @@
+package state
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/internal/command"
+)
+
+// The first three are apply rules: changing one needs a new feature version.
+const (
+	// maxInlineKeys and maxEntryInlineKeys bound the work that one command and one
+	// entry spend on responses. A response that needs more is deferred.
+	maxInlineKeys      = 1024
+	maxEntryInlineKeys = 32 << 10
+	// maxBoundedEntryResponseBytes replaces maxEntryResponseBytes from FeatureBoundedApply on.
+	maxBoundedEntryResponseBytes = 4 << 20
+	// maxResultBytes bounds the keys and values in the results of one call of Apply.
+	maxResultBytes = 16 << 20
+)
+
+// newLocalBudget returns the budget of a response that is not stored. It decides
+// only when the response is read, so it may differ between members.
+func (a *applier) newLocalBudget(needsResult bool) responseBudget {
+	if !needsResult {
+		return responseBudget{limit: noResponse}
+	}
+	return responseBudget{
+		limit:    max(min(maxStoredResponseBytes, maxResultBytes-a.resultBytes), 0),
+		keyLimit: max(min(maxInlineKeys, maxEntryInlineKeys-a.resultKeyCount), 0),
+	}
+}
+
+// newStoredBudget returns the budget within which every member builds the response to a request ID.
+func (a *applier) newStoredBudget() responseBudget {
+	if !a.meter.isEnabled {
+		return responseBudget{limit: min(maxStoredResponseBytes, maxEntryResponseBytes-a.entryResponseBytes), keyLimit: noKeyLimit}
+	}
+	return responseBudget{
+		limit:    max(min(maxStoredResponseBytes, maxBoundedEntryResponseBytes-a.entryResponseBytes), 0),
+		keyLimit: max(min(maxInlineKeys, maxEntryInlineKeys-a.entryResponseKeyCount), 0),
+	}
+}
+
+// newResult converts the outcome of c, which took the state from baseRevision to revision.
+func (a *applier) newResult(c *command.Command, response proto.Message, err error, baseRevision, revision int64) Result {
+	budget := &a.query.budget
+	a.resultKeyCount += budget.keyCount
+	deferred := a.repeated
+	switch {
+	case err != nil:
+		return Result{Err: err}
+	case deferred != nil:
+	case budget.isExceeded() || budget.used > 0 && a.resultBytes+budget.used > maxResultBytes:
+		deferred = newDeferredResponse(c, response, baseRevision, revision)
+	default:
+		a.resultBytes += budget.used
+		return Result{Response: response}
+	}
+	a.holdLocally(deferred)
+	return Result{Deferred: deferred}
+}
+
+// newLostResponseError uses a code that no client retries or mistakes for a refusal.
+func newLostResponseError(revision int64, reason string) error {
+	return status.Errorf(codes.AlreadyExists, "tailrace: request was processed at revision %d, but %s", revision, reason)
+}
