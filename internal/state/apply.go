@@ -134,7 +134,9 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if entry.Position != a.position+1 {
 		return fmt.Errorf("entry has position %d, expected %d", entry.Position, a.position+1)
 	}
-	a.meter.startEntry(a.getLogTime(entry.Timestamp) - a.logTime)
+	elapsedMillis := a.getLogTime(entry.Timestamp) - a.logTime
+	a.meter.startEntry(elapsedMillis)
+	a.holds.advanceTime(elapsedMillis)
 	a.position, a.logTime = entry.Position, a.getLogTime(entry.Timestamp)
 	a.entryResponseBytes, a.hasDeletionStep = 0, false
 	a.resultKeyCount, a.entryResponseKeyCount = 0, 0

@@ -13,6 +13,8 @@ const (
 	holdStepMillis = 10_000
 	// localHoldMillis ends the hold of a response that its caller has abandoned.
 	localHoldMillis = 60_000
+	// maxHoldStepMillis keeps a jump of log time from ending the holds of responses that are being read.
+	maxHoldStepMillis = 1000
 )
 
 // retryHold retains history from revision on for the retries of the requests with timestamps below end.
@@ -30,6 +32,12 @@ type historyHolds struct {
 	// retries is replicated, and local belongs to this member.
 	retries []retryHold
 	local   []localHold
+	// localTime is log time without its jumps.
+	localTime int64
+}
+
+func (h *historyHolds) advanceTime(elapsedMillis int64) {
+	h.localTime += min(elapsedMillis, maxHoldStepMillis)
 }
 
 // holdForRetries keeps revision for as long as a request with timestamp is remembered.
@@ -68,12 +76,12 @@ func (h *historyHolds) getOldestForRetries() int64 {
 
 func (a *applier) holdLocally(d *DeferredResponse) {
 	d.isReleased = new(atomic.Bool)
-	a.holds.local = append(a.holds.local, localHold{expiresAt: a.logTime + localHoldMillis, revision: d.oldestRevision, isReleased: d.isReleased})
+	a.holds.local = append(a.holds.local, localHold{expiresAt: a.holds.localTime + localHoldMillis, revision: d.oldestRevision, isReleased: d.isReleased})
 }
 
 // retainHistory runs before each commit.
 func (a *applier) retainHistory() {
-	a.holds.local = slices.DeleteFunc(a.holds.local, func(hold localHold) bool { return hold.isReleased.Load() || hold.expiresAt < a.logTime })
+	a.holds.local = slices.DeleteFunc(a.holds.local, func(hold localHold) bool { return hold.isReleased.Load() || hold.expiresAt < a.holds.localTime })
 	oldest := int64(mvcc.NoRetention)
 	for _, hold := range a.holds.local {
 		oldest = min(oldest, hold.revision)
