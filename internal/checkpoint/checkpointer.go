@@ -48,6 +48,8 @@ type Config struct {
 	// GetPeerIDs returns the other members that appear to serve.
 	GetPeerIDs       func() []uint64
 	IsStoreReachable func() bool
+	// GetDamagedPosition returns the highest applied position that a restore cannot read, or 0.
+	GetDamagedPosition func() uint64
 }
 
 // Checkpointer takes checkpoints and verifies those of other members. The
@@ -155,8 +157,10 @@ func (c *Checkpointer) verifyPending(ctx context.Context, pending catalog.Checkp
 }
 
 func (c *Checkpointer) isDue(current catalog.Catalog) bool {
-	hasDamage := slices.ContainsFunc(current.Verified, func(checkpoint catalog.Checkpoint) bool { return checkpoint.IsDamaged })
-	if hasDamage && current.GetFallback().ID == 0 {
+	// Damage is repaired once two usable checkpoints are above it.
+	fallback := current.GetFallback()
+	hasDamage := slices.ContainsFunc(current.Verified, func(checkpoint catalog.Checkpoint) bool { return checkpoint.IsDamaged && checkpoint.ID > fallback.ID })
+	if hasDamage || fallback.Position < c.config.GetDamagedPosition() {
 		return true
 	}
 	newest := current.GetNewest()

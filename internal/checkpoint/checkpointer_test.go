@@ -103,7 +103,7 @@ func TestLostManifestIsReplacedWithoutNewWrites(t *testing.T) {
 		cluster.collectGarbage(ctx)
 		cluster.bucket.Remove(formatManifestKey(damaged.ID))
 		require.NoError(t, cluster.restoreCheckpoint(ctx, damaged), "the listed copy remains")
-		cluster.bucket.Remove(formatVerifiedKey(damaged.ID))
+		cluster.bucket.Remove(FormatVerifiedKey(damaged.ID))
 		require.ErrorIs(t, cluster.repository.Reconcile(ctx, testLog{cluster, cluster.simulation.Process}, cluster.catalog), ErrDamaged)
 		replacement := cluster.waitForCheckpoint(ctx)
 		assert.Zero(t, replacement.ParentID)

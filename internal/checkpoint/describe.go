@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -17,13 +18,32 @@ type Description struct {
 }
 
 // DescribeVerified returns the verified checkpoints, oldest first. It reads
-// their manifests, and not their files.
+// their manifests and lists their chunks, so it does not see damaged content.
 func (r *Repository) DescribeVerified(ctx context.Context) ([]Description, error) {
+	for {
+		descriptions, err := r.describeListed(ctx)
+		if err != nil || !slices.ContainsFunc(descriptions, func(described Description) bool { return described.IsDamaged }) {
+			return descriptions, err
+		}
+		// A checkpoint that was dropped meanwhile has missing objects too.
+		ids, err := r.ListVerified(ctx)
+		descriptions = slices.DeleteFunc(descriptions, func(described Description) bool { return !slices.Contains(ids, described.ID) })
+		if err != nil || len(descriptions) > 0 {
+			return descriptions, err
+		}
+	}
+}
+
+func (r *Repository) describeListed(ctx context.Context) ([]Description, error) {
 	objects, err := r.store.List(ctx, verifiedPrefix, 0)
 	if err != nil {
 		return nil, err
 	}
-	descriptions := []Description{}
+	chunks, err := r.store.List(ctx, dataPrefix, 0)
+	if err != nil {
+		return nil, err
+	}
+	descriptions, sizes := []Description{}, indexSizes(chunks)
 	for _, object := range objects {
 		id, isValid := parseOwnerID(object.Key, verifiedPrefix)
 		if !isValid {
@@ -34,7 +54,8 @@ func (r *Repository) DescribeVerified(ctx context.Context) ([]Description, error
 			return nil, err
 		}
 		descriptions = append(descriptions, Description{
-			ID: id, VerifiedAt: object.LastModified, Position: manifest.Position, Bytes: manifest.GetSize(), IsDamaged: err != nil,
+			ID: id, VerifiedAt: object.LastModified, Position: manifest.Position, Bytes: manifest.GetSize(),
+			IsDamaged: err != nil || sizes.checkFiles(manifest.Files...) != nil,
 		})
 	}
 	return descriptions, nil

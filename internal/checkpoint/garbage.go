@@ -12,27 +12,34 @@ import (
 // each usable checkpoint for restores, and deletes every object that
 // catalog.Catalog proves unreferenced, including those that late PUTs recreated.
 //
-// If it finds a manifest damaged, it reports that through log, deletes nothing
+// If it finds a manifest damaged or a chunk missing, it reports that through log, deletes nothing
 // and returns ErrDamaged. After nil, current's usable checkpoints were listed.
 func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Catalog) error {
 	listedIDs, err := r.ListVerified(ctx)
 	if err != nil {
 		return err
 	}
-	referencedKeys := map[string]bool{}
+	objects, err := r.store.List(ctx, dataPrefix, 0)
+	if err != nil {
+		return err
+	}
+	referencedKeys, objectSizes := map[string]bool{}, indexSizes(objects)
 	for _, checkpoint := range current.Verified {
 		manifest, err := r.ReadManifest(ctx, checkpoint.ID)
+		if err == nil && !checkpoint.IsDamaged {
+			err = objectSizes.checkFiles(manifest.Files...)
+		}
 		switch {
 		case errors.Is(err, ErrDamaged) && checkpoint.IsDamaged:
 			continue // Nothing can restore it or reuse its objects.
 		case errors.Is(err, ErrDamaged):
-			// This has no effect if the manifest is missing because of a Drop.
+			// This has no effect if the objects are missing because of a Drop.
 			return errors.Join(err, log.ProposeOperation(ctx, catalog.Operation{Kind: catalog.MarkDamaged, ID: checkpoint.ID}))
 		case err != nil:
 			return err
 		}
 		if !checkpoint.IsDamaged && !slices.Contains(listedIDs, checkpoint.ID) {
-			if err := r.writeManifest(ctx, r.putObject, formatVerifiedKey(checkpoint.ID), manifest); err != nil {
+			if err := r.writeManifest(ctx, r.putObject, FormatVerifiedKey(checkpoint.ID), manifest); err != nil {
 				return err
 			}
 		}
@@ -44,16 +51,16 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 		}
 	}
 
+	if len(current.Verified) > 0 && current.GetNewest().ID == 0 {
+		return nil // A bucket that was rolled back has older checkpoints, which are now its only ones.
+	}
+
 	isFinished := func(id uint64) bool { return id <= current.LastID && id != current.Pending.ID }
 	var garbageKeys []string
 	for _, id := range listedIDs {
 		if isFinished(id) && !current.Contains(id) {
-			garbageKeys = append(garbageKeys, formatVerifiedKey(id))
+			garbageKeys = append(garbageKeys, FormatVerifiedKey(id))
 		}
-	}
-	objects, err := r.store.List(ctx, dataPrefix, 0)
-	if err != nil {
-		return err
 	}
 	for _, object := range objects {
 		if id, isValid := parseOwnerID(object.Key, dataPrefix); isValid && isFinished(id) && !referencedKeys[object.Key] {
@@ -70,5 +77,5 @@ func (r *Repository) Withdraw(ctx context.Context, log Log, id uint64) error {
 	if err := log.ProposeOperation(ctx, catalog.Operation{Kind: catalog.MarkDamaged, ID: id}); err != nil {
 		return err
 	}
-	return r.store.Delete(ctx, formatVerifiedKey(id))
+	return r.store.Delete(ctx, FormatVerifiedKey(id))
 }

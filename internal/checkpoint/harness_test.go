@@ -89,7 +89,7 @@ func (c *testCluster) startMember(ctx context.Context, member *testMember) {
 	checkpointer := NewCheckpointer(Config{
 		Policy: testPolicy, Scheduler: member.process, Repository: repository, Log: testLog{c, member.process},
 		History: member.history, Logger: repository.store.Logger, MemberID: member.id, FS: fs, Directory: "snapshot",
-		CatalogChanged: member.process.NewSignal(),
+		CatalogChanged: member.process.NewSignal(), GetDamagedPosition: func() uint64 { return 0 },
 		WriteSnapshot: func(directory string) (uint64, uint64, error) {
 			member.snapshots[c.position] = maps.Clone(member.files)
 			writeFiles(c.t, fs, directory, member.files)
@@ -177,7 +177,7 @@ func (c *testCluster) restoreCheckpoint(ctx context.Context, checkpoint catalog.
 func (c *testCluster) requireNoGarbage(ctx context.Context) {
 	var expectedKeys []string
 	for _, checkpoint := range c.catalog.Verified {
-		expectedKeys = append(expectedKeys, formatManifestKey(checkpoint.ID), formatVerifiedKey(checkpoint.ID))
+		expectedKeys = append(expectedKeys, formatManifestKey(checkpoint.ID), FormatVerifiedKey(checkpoint.ID))
 		for _, file := range c.readManifest(ctx, checkpoint.ID).Files {
 			for index := range file.Checksums {
 				expectedKeys = append(expectedKeys, file.formatChunkKey(index))

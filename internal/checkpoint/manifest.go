@@ -50,6 +50,15 @@ func (m Manifest) GetSize() (size int64) {
 	return size
 }
 
+// CheckState returns ErrDamaged unless the restored files have the manifest's
+// position and hash. The zero manifest stands for an empty state.
+func (m Manifest) CheckState(position, hash uint64) error {
+	if m.ID != 0 && (position != m.Position || hash != m.Hash) {
+		return fmt.Errorf("%w: its files have position %d and hash %x, its manifest %d and %x", ErrDamaged, position, hash, m.Position, m.Hash)
+	}
+	return nil
+}
+
 func (f File) countChunks() int {
 	if f.Size == 0 {
 		return 0

@@ -32,7 +32,9 @@ var ErrDamaged = errors.New("checkpoint is damaged")
 
 func formatDataPrefix(id uint64) string  { return fmt.Sprintf("%s%020d/", dataPrefix, id) }
 func formatManifestKey(id uint64) string { return formatDataPrefix(id) + "manifest.json" }
-func formatVerifiedKey(id uint64) string { return fmt.Sprintf("%s%020d", verifiedPrefix, id) }
+
+// FormatVerifiedKey returns the key that lists checkpoint id for restores.
+func FormatVerifiedKey(id uint64) string { return fmt.Sprintf("%s%020d", verifiedPrefix, id) }
 
 func (f File) formatChunkKey(index int) string {
 	return fmt.Sprintf("%s%s.%d", formatDataPrefix(f.OwnerID), f.Name, index)
@@ -77,7 +79,7 @@ func (r *Repository) ListVerified(ctx context.Context) ([]uint64, error) {
 // ReadManifest returns the first intact copy of the manifest of checkpoint id.
 func (r *Repository) ReadManifest(ctx context.Context, id uint64) (Manifest, error) {
 	damage := ErrDamaged
-	for _, key := range []string{formatManifestKey(id), formatVerifiedKey(id)} {
+	for _, key := range []string{formatManifestKey(id), FormatVerifiedKey(id)} {
 		manifest, err := r.readManifestCopy(ctx, key, id)
 		if err == nil || ctx.Err() != nil {
 			return manifest, err

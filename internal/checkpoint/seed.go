@@ -23,5 +23,5 @@ func UploadSeed(ctx context.Context, config Config) (Manifest, error) {
 	if err != nil {
 		return Manifest{}, err
 	}
-	return manifest, config.Repository.writeManifest(ctx, transfer.writeObject, formatVerifiedKey(SeedID), manifest)
+	return manifest, config.Repository.writeManifest(ctx, transfer.writeObject, FormatVerifiedKey(SeedID), manifest)
 }

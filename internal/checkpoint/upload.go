@@ -128,18 +128,8 @@ func (u *upload) loadStoredFiles(ctx context.Context, parentID uint64) ([]object
 	if err != nil {
 		return nil, err
 	}
-	objectSizes := make(map[string]int64, len(objects))
-	for _, object := range objects {
-		objectSizes[object.Key] = object.Size
-	}
-	u.storedFiles = indexFiles(slices.DeleteFunc(files, func(file File) bool {
-		for index := range file.countChunks() {
-			if _, length := file.getChunkBounds(index); objectSizes[file.formatChunkKey(index)] != length {
-				return true
-			}
-		}
-		return false
-	}))
+	sizes := indexSizes(objects)
+	u.storedFiles = indexFiles(slices.DeleteFunc(files, func(file File) bool { return sizes.checkFiles(file) != nil }))
 	return objects, nil
 }
 

@@ -83,7 +83,7 @@ func (m *member) run(ctx context.Context) error {
 		}
 	}
 	if err := m.waitForStore(ctx); err != nil {
-		return err
+		return errors.Join(err, recovery.ReadStop(vfs.Default, m.config.DataDirectory))
 	}
 
 	// A second process on the same directory must fail before it replaces the first one's record.

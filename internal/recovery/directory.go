@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -20,11 +21,19 @@ const (
 	pinsName     = "pins"
 	snapshotName = "snapshot"
 	replayName   = "replay"
+	incomingName = "incoming"
+	replacedName = "replaced"
+	divergedName = "diverged"
+	appliedName  = "applied-entries"
+	stopName     = "contradiction.json"
+	ownerName    = "owner.json"
 )
 
+var errMalformed = errors.New("file is malformed")
+
 // dataDirectory is a locked data directory. The marker exists from before the
-// state is deleted until its replacement is durable, so a crash in between
-// cannot leave a partial state that looks whole.
+// state is moved or deleted until its replacement is durable, so a crash in
+// between cannot leave a partial state that looks whole.
 type dataDirectory struct {
 	fs   vfs.FS
 	path string
@@ -39,7 +48,7 @@ func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read data directory: %w", err)
 	}
-	for _, name := range []string{stateName, pinsName, snapshotName, replayName} {
+	for _, name := range []string{stateName, pinsName, snapshotName, replayName, incomingName, replacedName, divergedName} {
 		if slices.Contains(names, name) && !slices.Contains(names, lockName) {
 			return nil, fmt.Errorf("data directory %s contains %q but no %q, so it is not a member's (choose an empty --data-dir)", path, name, lockName)
 		}
@@ -48,7 +57,7 @@ func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
 	if directory.lock, err = fs.Lock(directory.getPath(lockName)); err != nil {
 		return nil, fmt.Errorf("lock data directory %s (stop the member that uses it, or choose another --data-dir): %w", path, err)
 	}
-	err = errors.Join(localfs.SyncDirectory(fs, path), fs.RemoveAll(directory.getPath(snapshotName)), fs.RemoveAll(directory.getPath(replayName)))
+	err = errors.Join(localfs.SyncDirectory(fs, path), directory.removeAll(snapshotName, replayName, incomingName))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("prepare data directory: %w", err), directory.lock.Close())
 	}
@@ -66,10 +75,50 @@ func CheckDirectory(fs vfs.FS, path string) error {
 
 func (d *dataDirectory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
-func (d *dataDirectory) isRestoreRequired() bool {
-	_, err := d.fs.Stat(d.getPath(markerName))
+func (d *dataDirectory) contains(name string) bool {
+	_, err := d.fs.Stat(d.getPath(name))
 	return !errors.Is(err, os.ErrNotExist)
 }
+
+func (d *dataDirectory) removeAll(names ...string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, d.fs.RemoveAll(d.getPath(name)))
+	}
+	return err
+}
+
+// writeJSON replaces the file called name atomically and durably.
+func (d *dataDirectory) writeJSON(name string, value any) error {
+	temporaryPath := d.getPath(name + ".tmp")
+	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(value), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(temporaryPath, d.getPath(name)); err != nil {
+		return err
+	}
+	return localfs.SyncDirectory(d.fs, d.path)
+}
+
+func (d *dataDirectory) readJSON(name string, value any) error {
+	file, err := d.fs.Open(d.getPath(name))
+	if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, value); err != nil {
+		return fmt.Errorf("%s: %w: %w", d.getPath(name), errMalformed, err)
+	}
+	return nil
+}
+
+func (d *dataDirectory) isRestoreRequired() bool { return d.contains(markerName) }
 
 // createMarker keeps a marker that names a checkpoint.
 func (d *dataDirectory) createMarker() error {
@@ -80,12 +129,12 @@ func (d *dataDirectory) createMarker() error {
 }
 
 // requireRestore marks the state as unusable. On a disk too full even for the
-// marker, it frees space by deleting the state first.
+// marker, it sets the state aside instead.
 func (d *dataDirectory) requireRestore() error {
 	if d.createMarker() == nil {
 		return nil
 	}
-	return errors.Join(d.fs.RemoveAll(d.getPath(stateName)), localfs.SyncDirectory(d.fs, d.path))
+	return errors.Join(d.setStateAside(), localfs.SyncDirectory(d.fs, d.path))
 }
 
 // requireRestoreFrom is requireRestore with a marker that names checkpoint
@@ -112,24 +161,51 @@ func (d *dataDirectory) readAnchorID() (anchorID uint64, isSet bool) {
 	return anchorID, errors.Join(err, file.Close()) == nil
 }
 
-// clearState deletes the state, and leaves the marker until commitState.
-func (d *dataDirectory) clearState() error {
-	if err := d.requireRestore(); err != nil {
-		return err
+// setStateAside keeps the state until the member serves again, because the log
+// above a checkpoint may turn out to be incomplete. If an earlier state is still kept,
+// this one has never served, and a checkpoint and the log reproduce it.
+func (d *dataDirectory) setStateAside() error {
+	if d.contains(replacedName) || !d.contains(stateName) {
+		return d.removeAll(stateName)
 	}
-	if err := d.fs.RemoveAll(d.getPath(stateName)); err != nil {
-		return err
-	}
-	return d.createMarker()
+	return d.fs.Rename(d.getPath(stateName), d.getPath(replacedName))
 }
 
-// commitState removes the marker. The state's files must be synced.
-func (d *dataDirectory) commitState() error {
-	if err := localfs.SyncDirectory(d.fs, d.path); err != nil {
-		return err
-	}
-	if err := d.fs.Remove(d.getPath(markerName)); err != nil {
-		return err
+// installIncoming makes the incoming database the state. Its files must be synced.
+func (d *dataDirectory) installIncoming() error {
+	for _, step := range []func() error{
+		d.createMarker,
+		d.setStateAside,
+		func() error { return d.fs.Rename(d.getPath(incomingName), d.getPath(stateName)) },
+		func() error { return localfs.SyncDirectory(d.fs, d.path) },
+		func() error { return d.fs.Remove(d.getPath(markerName)) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
 	}
 	return localfs.SyncDirectory(d.fs, d.path)
+}
+
+// releaseReplaced follows the first read barrier of the state. A state with another hash
+// is kept for the operator: a changed log causes that too, if no checksum shows the change.
+func (d *dataDirectory) releaseReplaced(hasDiverged bool) error {
+	if !d.contains(replacedName) {
+		return nil
+	}
+	if !hasDiverged {
+		return d.removeAll(replacedName)
+	}
+	if err := d.removeAll(divergedName); err != nil {
+		return err
+	}
+	return d.fs.Rename(d.getPath(replacedName), d.getPath(divergedName))
+}
+
+// deleteStates frees the space of every database, and leaves the marker.
+func (d *dataDirectory) deleteStates() error {
+	if err := errors.Join(d.removeAll(divergedName), d.requireRestore()); err != nil {
+		return err
+	}
+	return errors.Join(d.removeAll(stateName, replacedName), d.createMarker())
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/nilvane/tailrace/internal/checkpoint"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/recovery"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/simulation/simscheduler"
@@ -49,6 +50,8 @@ type fixture struct {
 	bucket     *simstore.Bucket
 	members    []*testMember
 	writeCount int64
+	// checkpointInterval and logRetention apply to members that start afterwards.
+	checkpointInterval, logRetention time.Duration
 }
 
 type testMember struct {
@@ -57,12 +60,18 @@ type testMember struct {
 	isDiskFull atomic.Bool
 	// uploadRate is 0 for the default.
 	uploadRate int64
-	client     *simstore.Client
-	process    *simscheduler.Process
-	log        messageLog
+	// hasRoomForOneDatabase fails a download while the member has a state.
+	hasRoomForOneDatabase bool
+	client                *simstore.Client
+	process               *simscheduler.Process
+	log                   messageLog
 	// replica is nil unless the member serves.
 	replica *replica.Replica
 	stop    func()
+	// stopError is set if the process has ended because of a contradiction. Unless
+	// mayStop is set, that fails the test.
+	stopError *recovery.StopError
+	mayStop   bool
 }
 
 // messageLog collects log output, which Pebble's goroutines write too.
@@ -96,17 +105,20 @@ func runSeed(t *testing.T, seed uint64, memberCount int, test func(f *fixture)) 
 	simulation := simscheduler.New(seed)
 	defer simulation.Close()
 	require.NoError(t, simulation.Run(func(ctx context.Context) {
-		f := &fixture{Simulation: simulation, t: t, ctx: ctx, bucket: simstore.NewBucket(simulation)}
-		for index := range memberCount {
-			member := &testMember{name: fmt.Sprint("member-", index), fs: vfs.NewCrashableMem()}
-			f.members = append(f.members, member)
-			f.startMember(member)
+		f := &fixture{Simulation: simulation, t: t, ctx: ctx, bucket: simstore.NewBucket(simulation), checkpointInterval: 2 * time.Second, logRetention: logRetention}
+		f.setClusterID(identity.ClusterID)
+		for range memberCount {
+			f.addMember()
 		}
 		test(f)
 		for _, member := range f.members {
 			member.stop()
 		}
 	}))
+}
+
+func (f *fixture) setClusterID(clusterID uint64) {
+	f.bucket.Set(cluster.IdentityKey, fmt.Appendf(nil, `{"cluster_id":"%d"}`, clusterID))
 }
 
 func (f *fixture) newLogger(member *testMember) *slog.Logger {
@@ -123,15 +135,25 @@ func (f *fixture) newLogger(member *testMember) *slog.Logger {
 	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("member", member.name)
 }
 
+func (f *fixture) addMember() *testMember {
+	member := &testMember{name: fmt.Sprint("member-", len(f.members)), fs: vfs.NewCrashableMem()}
+	f.members = append(f.members, member)
+	f.startMember(member)
+	return member
+}
+
 func (f *fixture) startMember(member *testMember) {
-	member.process = f.NewProcess(member.name)
+	member.process, member.stopError = f.NewProcess(member.name), nil
 	member.client = f.bucket.NewClient(member.process)
 	config := replica.Config{
 		Scheduler: member.process, Store: member.client, Directory: dataDirectory, Logger: f.newLogger(member),
 		Identity: identity, MemberID: registry.DeriveMemberID(member.name), Deterministic: true,
-		Checkpoints: checkpoint.Policy{Interval: 2 * time.Second, ChunkSize: 256, UploadRate: member.uploadRate}, LogRetention: logRetention,
+		Checkpoints: checkpoint.Policy{Interval: f.checkpointInterval, ChunkSize: 256, UploadRate: member.uploadRate}, LogRetention: f.logRetention,
 		FS: errorfs.Wrap(member.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if member.isDiskFull.Load() && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+				return syscall.ENOSPC
+			}
+			if member.hasRoomForOneDatabase && operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "incoming") && member.hasFile("state") {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -139,7 +161,7 @@ func (f *fixture) startMember(member *testMember) {
 	}
 	config.Registry = registry.New(registry.Config{
 		Scheduler: member.process, Store: member.client, Logger: config.Logger,
-		Member: registry.Member{ID: config.MemberID, Name: member.name}, LogRetention: logRetention,
+		ClusterID: identity.ClusterID, Member: registry.Member{ID: config.MemberID, Name: member.name}, LogRetention: f.logRetention,
 	})
 	ctx, cancel := member.process.WithCancel(f.ctx)
 	stopped := f.NewLatch()
@@ -153,9 +175,17 @@ func (f *fixture) startMember(member *testMember) {
 		for errors.Is(err, replica.ErrRestoreRequired) {
 			err = member.runGeneration(ctx, config)
 		}
-		require.ErrorIs(f.t, err, context.Canceled)
+		if !member.mayStop || !errors.As(err, &member.stopError) {
+			require.ErrorIs(f.t, err, context.Canceled)
+		}
+		cancel()
 		stopped.Open()
 	})
+}
+
+func (m *testMember) hasFile(name string) bool {
+	_, err := m.fs.Stat(m.fs.PathJoin(dataDirectory, name))
+	return err == nil
 }
 
 func (m *testMember) runGeneration(ctx context.Context, config replica.Config) error {

@@ -69,7 +69,9 @@ type Replica interface {
 // Manager holds one open state, from Open to Close.
 type Manager struct {
 	config     Config
+	guard      *identityGuard
 	store      retry.Store
+	applied    *appliedEntries
 	repository *checkpoint.Repository
 	directory  *dataDirectory
 	pins       *retention.Pins
@@ -79,12 +81,17 @@ type Manager struct {
 	restoredFiles []checkpoint.File
 	// wasRestoreForced is set if the previous state was found damaged or wrong.
 	wasRestoreForced bool
+	// hasDiverged is set if the previous state was found wrong.
+	hasDiverged bool
 
 	storageFailed                       scheduler.Signal
 	checkpointerWakeup, collectorWakeup scheduler.Signal
+	entryApplied, auditRequested        scheduler.Signal
 
 	mutex    sync.Mutex
 	progress registry.Progress
+	// suspectPosition awaits an audit. damagedPosition is the highest applied entry that is known to be unreadable.
+	suspectPosition, damagedPosition uint64
 }
 
 // Open locks the data directory and opens its state, after a restore if that is
@@ -95,14 +102,22 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
+	guard := newIdentityGuard(config)
+	config.Store = guard
 	m := &Manager{
 		config:             config,
+		guard:              guard,
+		entryApplied:       config.Scheduler.NewSignal(),
+		auditRequested:     config.Scheduler.NewSignal(),
 		store:              retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: requestTimeout},
 		repository:         checkpoint.NewRepository(config.Scheduler, config.Store, config.Identity.ClusterID, config.Logger),
 		directory:          directory,
 		storageFailed:      config.Scheduler.NewSignal(),
 		checkpointerWakeup: config.Scheduler.NewSignal(),
 		collectorWakeup:    config.Scheduler.NewSignal(),
+	}
+	if m.applied, err = loadAppliedEntries(directory.fs, directory.getPath(appliedName), config.Identity.ClusterID); err != nil {
+		config.Logger.Warn("cannot read the checksums of applied entries", "error", err)
 	}
 	m.pins, err = retention.OpenPins(retention.PinsConfig{
 		Scheduler: config.Scheduler, Store: config.Store, FS: directory.fs, Directory: directory.getPath(pinsName), Logger: config.Logger,
@@ -111,8 +126,14 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 		err = m.openState(ctx)
 	}
 	if err != nil {
+		if stop := m.classifyContradiction(err); stop != nil && stop.kind != stopForGap {
+			err = errors.Join(stop, directory.saveStop(stop))
+		}
 		m.closeState()
 		return nil, errors.Join(err, directory.lock.Close())
+	}
+	if err := directory.saveOwner(config.Identity); err != nil {
+		config.Logger.Warn("cannot record the cluster in the data directory", "error", err)
 	}
 	position, hash := m.machine.Position(), m.machine.Hash()
 	m.history = checkpoint.NewHistory(position, hash)
@@ -124,6 +145,9 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 
 // Machine returns the state. The Manager closes it.
 func (m *Manager) Machine() *state.Machine { return m.machine }
+
+// Store returns the store for the log. Its mutations fail once the prefix is no longer this cluster's.
+func (m *Manager) Store() objectstore.Store { return m.guard }
 
 // Pins returns the pins for the log.
 func (m *Manager) Pins() *retention.Pins { return m.pins }
@@ -167,6 +191,9 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 	group, ctx := scheduler.NewGroup(ctx, m.config.Scheduler)
 	group.Go(func() error { return m.pins.Run(ctx) })
 	group.Go(func() error { return m.runFlushes(ctx) })
+	group.Go(func() error { return m.guard.run(ctx) })
+	group.Go(func() error { return m.runAppliedEntrySaves(ctx) })
+	group.Go(func() error { return m.runAudits(ctx) })
 	replayContext, stopReports := m.config.Scheduler.WithCancel(ctx)
 	group.Go(func() error {
 		for m.config.Scheduler.Sleep(replayContext, progressLogPeriod) == nil {
@@ -182,8 +209,13 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 		}
 		m.updateProgress(func(progress *registry.Progress) { progress.IsReady = true })
 		log := catalogLog{m, replica}
-		group.Go(func() error { return newCollection(m, log).run(ctx) })
+		collection := newCollection(m, log)
+		group.Go(func() error { return collection.run(ctx) })
+		group.Go(func() error { return m.runSurveys(ctx, log, collection.isResponsible) })
 		group.Go(func() error { return m.runHashComparison(ctx, log) })
+		if err := m.directory.releaseReplaced(m.hasDiverged); err != nil {
+			m.config.Logger.Warn("cannot delete the replaced state", "error", err)
+		}
 		return m.newCheckpointer(log).Run(ctx)
 	})
 	return group.Wait()
@@ -218,7 +250,7 @@ func (m *Manager) newCheckpointer(log catalogLog) *checkpoint.Checkpointer {
 		RestoredFiles:    m.restoredFiles,
 		WriteSnapshot:    m.machine.Checkpoint,
 		ValidateFile:     func(path string) error { return mvcc.ValidateFile(m.directory.fs, path) },
-		IsStoreReachable: log.replica.IsStoreReachable,
+		IsStoreReachable: log.replica.IsStoreReachable, GetDamagedPosition: m.getDamagedPosition,
 		GetPeerIDs: func() (ids []uint64) {
 			for _, peer := range m.getServingPeers() {
 				ids = append(ids, peer.ID)
@@ -240,8 +272,15 @@ func (m *Manager) getServingPeers() (peers []registry.Record) {
 }
 
 // ClassifyFailure wraps cause in ErrRestoreRequired if a restore repairs it,
-// and then ensures that the next Open restores.
+// and then ensures that the next Open restores. It turns a contradiction that no
+// restore repairs into a *StopError, which the next Open returns too.
 func (m *Manager) ClassifyFailure(cause error) error {
+	if stop := m.classifyContradiction(cmp.Or(m.guard.getFailure(), cause)); stop != nil {
+		if err := m.directory.saveStop(stop); err != nil || stop.kind != stopForGap {
+			return errors.Join(stop, err)
+		}
+		return fmt.Errorf("%w: %w", ErrRestoreRequired, stop.Cause)
+	}
 	switch {
 	case errors.Is(cause, errWrongState):
 		if err := m.directory.requireRestoreFrom(getAnchorID(m.machine.Catalog())); err != nil {
@@ -256,8 +295,11 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		// If the store does not answer, the next Open asks again.
 		ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 		defer cancel()
-		if isTruncated, err := m.isTruncatedAbove(ctx, m.machine.Position()); err == nil && !isTruncated {
-			return fmt.Errorf("log object is damaged, because it is empty outside a retired segment: %w", cause)
+		tombstone, isTombstone := errors.AsType[*sharedlog.TombstoneError](cause)
+		if isTruncated, err := m.isTruncatedAbove(ctx, m.machine.Position()); err == nil && !isTruncated && isTombstone {
+			return m.ClassifyFailure(&objectstore.ContradictionError{
+				Key: sharedlog.FormatKey(tombstone.Position), Evidence: "is empty, but its segment is not retired", IsUnreadable: true,
+			})
 		}
 	default:
 		return cause
@@ -276,8 +318,13 @@ func (m *Manager) Close() error {
 	m.updateProgress(func(progress *registry.Progress) { progress.IsReady = false })
 	ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
-	if err := m.pins.ReleaseAll(ctx); err != nil {
-		m.config.Logger.Warn("pins remain until the next start", "error", err)
+	if m.guard.getFailure() == nil {
+		if err := m.pins.ReleaseAll(ctx); err != nil {
+			m.config.Logger.Warn("pins remain until the next start", "error", err)
+		}
+	}
+	if err := m.applied.close(); err != nil {
+		m.config.Logger.Warn("cannot save the checksums of applied entries", "error", err)
 	}
 	m.closeState()
 	return m.directory.lock.Close()
@@ -291,6 +338,7 @@ func (m *Manager) closeState() {
 	if err := m.machine.Close(); err != nil {
 		m.config.Logger.Warn("cannot close the local state", "error", err)
 	}
+	m.machine = nil
 }
 
 // catalogLog implements checkpoint.Log.

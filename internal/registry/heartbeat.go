@@ -76,7 +76,7 @@ func (r *Registry) writeRecord(ctx context.Context, isStopped bool) error {
 	if r.config.GetStatistics != nil {
 		record.Statistics = r.config.GetStatistics()
 	}
-	key := formatKey(record.ID)
+	key := FormatKey(record.ID)
 	return r.store.Do(ctx, key, func(ctx context.Context) error {
 		record.Progress, record.WrittenAt, record.ProgressedAt = r.getProgress(), r.config.Store.EstimateTime(), r.lastRecord.ProgressedAt
 		record.CommittedPosition = max(record.CommittedPosition, record.AppliedPosition)

@@ -138,7 +138,8 @@ func measureAge(now, timestamp time.Time) time.Duration {
 	return now.Sub(timestamp)
 }
 
-func formatKey(memberID uint64) string { return fmt.Sprintf("%s%016x", keyPrefix, memberID) }
+// FormatKey returns the key of the record of memberID.
+func FormatKey(memberID uint64) string { return fmt.Sprintf("%s%016x", keyPrefix, memberID) }
 
 func decodeRecord(body []byte) (Record, error) {
 	var record Record
@@ -154,7 +155,7 @@ func decodeRecord(body []byte) (Record, error) {
 
 // ReadRecord returns the record of memberID, or the zero value if there is none.
 func ReadRecord(ctx context.Context, store retry.Store, memberID uint64) (Record, error) {
-	return readRecordAt(ctx, store, formatKey(memberID))
+	return readRecordAt(ctx, store, FormatKey(memberID))
 }
 
 // readRecordAt skips a record that it cannot decode, which its owner's next heartbeat replaces.

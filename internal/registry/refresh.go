@@ -66,7 +66,7 @@ func selectObjects(objects []objectstore.ObjectInfo, now time.Time) (selected, s
 }
 
 func (r *Registry) loadRecord(ctx context.Context, object objectstore.ObjectInfo) (cachedRecord, error) {
-	if object.Key == formatKey(r.config.Member.ID) {
+	if object.Key == FormatKey(r.config.Member.ID) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		return cachedRecord{Record: r.lastRecord, object: object}, nil

@@ -21,7 +21,7 @@ func (f fixture) storeRecord(t *testing.T, name string, record Record) {
 	}
 	body, err := json.Marshal(record)
 	require.NoError(t, err)
-	f.bucket.Set(formatKey(record.ID), body)
+	f.bucket.Set(FormatKey(record.ID), body)
 }
 
 func TestRequestCountIsIndependentOfDeadMemberCount(t *testing.T) {

@@ -13,6 +13,9 @@ import (
 
 // applyDelivery applies entries, and only then answers the calls that they complete.
 func (r *Replica) applyDelivery(ctx context.Context, delivery sharedlog.Delivery) error {
+	if err := r.recovery.RecordEntries(delivery.Entries); err != nil {
+		return err
+	}
 	// The log bounds a delivery by its compressed size, which says little about its memory.
 	for entries := delivery.Entries; len(entries) > 0; {
 		count := 0

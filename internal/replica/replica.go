@@ -104,11 +104,12 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	r.machine.SetEventLimit(memoryBytes / eventMemoryDivisor)
 	r.decoder = newBatchDecoder(config.Scheduler, r.machine, memoryBytes/prefetchMemoryDivisor)
 	r.log = sharedlog.New(sharedlog.Config{
-		Scheduler: config.Scheduler, Store: config.Store, Pins: r.recovery.Pins(), Transport: config.Transport, Logger: config.Logger,
+		Scheduler: config.Scheduler, Store: r.recovery.Store(), Pins: r.recovery.Pins(), Transport: config.Transport, Logger: config.Logger,
 		ClusterID: config.Identity.ClusterID, SegmentSize: config.Identity.SegmentSize,
 		MemberID: config.MemberID, Zone: config.Zone, Tuning: config.Tuning,
 		Position: r.machine.Position(), GetLogTime: r.machine.GetLogTime,
 		Apply: r.applyDelivery, Prefetch: r.decoder.prefetch, IsRetired: r.isRetired,
+		ListWitnesses: r.recovery.ListWitnesses, CheckIdentity: r.recovery.CheckIdentity, OnDamage: r.recovery.ReportDamage,
 	})
 	r.selectEntryFormat()
 	r.expirer = lease.NewExpirer(lease.Config{

@@ -75,6 +75,7 @@ func newWorld(simulation *simscheduler.Simulation, trace io.Writer) *world {
 	w.TimeLimit = time.Hour
 	w.identity = cluster.Identity{ClusterID: simulation.Uint64() | 1, SegmentSize: w.scenario.SegmentSize, InitialSettings: command.DefaultSettings()}
 	w.identity.InitialSettings.DeferredDeletionKeys = 2
+	w.bucket.Set(cluster.IdentityKey, fmt.Appendf(nil, `{"cluster_id":"%d"}`, w.identity.ClusterID))
 	w.processes, _ = scheduler.NewGroup(context.Background(), simulation)
 	w.checker = newChecker(w)
 	w.oracle = newOracle(w)

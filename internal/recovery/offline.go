@@ -1,0 +1,78 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// StoppedState is the database in the data directory of a stopped member, open for reading.
+type StoppedState struct {
+	*state.Machine
+	directory *dataDirectory
+}
+
+// OpenStoppedState opens the most advanced database in the data directory
+// options.Directory, and keeps members from starting on it until Close. It reads
+// nothing from a bucket, and warns through options.Logger of what the database may lack.
+func OpenStoppedState(options state.Options) (*StoppedState, error) {
+	path := options.Directory
+	if !(&dataDirectory{fs: options.FS, path: path}).contains(lockName) {
+		return nil, fmt.Errorf("%s is not a member's data directory: it has no file %q", path, lockName)
+	}
+	directory, err := lockDataDirectory(options.FS, path)
+	if err != nil {
+		return nil, err
+	}
+	machine, err := directory.openMostAdvanced(options)
+	if err != nil {
+		return nil, errors.Join(err, directory.lock.Close())
+	}
+	return &StoppedState{machine, directory}, nil
+}
+
+func (d *dataDirectory) openMostAdvanced(options state.Options) (*state.Machine, error) {
+	owner, err := d.loadOwner()
+	if err != nil {
+		return nil, err
+	}
+	if options.InitialSettings = owner.InitialSettings; owner.ClusterID == 0 {
+		options.Logger.Warn("the data directory does not record the settings of `tailrace init`; pass those that were not the defaults", "missing_file", ownerName)
+	}
+	var machine *state.Machine
+	var openErr error
+	for _, name := range []string{stateName, replacedName} {
+		if options.Directory = d.getPath(name); !d.contains(name) {
+			continue
+		}
+		opened, err := state.OpenReadOnly(options)
+		if err != nil {
+			options.Logger.Warn("skipping a database that does not open", "directory", options.Directory, "error", err)
+			openErr = cmp.Or(openErr, err)
+			continue
+		}
+		if machine == nil || opened.Position() > machine.Position() {
+			machine, opened = opened, machine
+		}
+		if opened != nil {
+			_ = opened.Close() // Nothing was written.
+		}
+	}
+	if machine == nil || machine.Position() == 0 {
+		if machine != nil {
+			_ = machine.Close() // Nothing was written.
+		}
+		return nil, errors.Join(fmt.Errorf("data directory %s has no database with data", d.path), openErr)
+	}
+	// A file that cannot be read only removes the warning.
+	if applied, _ := loadAppliedEntries(d.fs, d.getPath(appliedName), owner.ClusterID); applied.getLastPosition() > machine.Position() {
+		options.Logger.Warn("the member was killed before it had stored all entries that it applied; another member's directory may have them",
+			"stored_position", machine.Position(), "applied_position", applied.getLastPosition())
+	}
+	return machine, nil
+}
+
+// Close closes the database and unlocks the data directory.
+func (s *StoppedState) Close() error { return errors.Join(s.Machine.Close(), s.directory.lock.Close()) }
