@@ -32,8 +32,12 @@ func addLoadFlags(command *cobra.Command, showsDefaultSettings bool) *loader {
 	return &loader{
 		command: command, store: addStoreFlags(command), settings: addSettingsFlags(command.Flags(), showsDefaultSettings),
 		segmentSize:   addSegmentSizeFlag(command),
-		workDirectory: command.Flags().String("work-dir", ".", "`directory` for temporary files, which are as large as the data"),
+		workDirectory: addWorkDirectoryFlag(command),
 	}
+}
+
+func addWorkDirectoryFlag(command *cobra.Command) *string {
+	return command.Flags().String("work-dir", ".", "`directory` for temporary files, which are as large as the data")
 }
 
 // run checks the flags and the prefix, and then calls load with a temporary

@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addLogFlags(root.PersistentFlags())
 	root.AddCommand(
-		newDevCommand(), newInitCommand(), newServeCommand(), newStatusCommand(), newSettingsCommand(), newLogCommand(),
+		newDevCommand(), newInitCommand(), newServeCommand(), newStatusCommand(), newVerifyCommand(), newSettingsCommand(), newLogCommand(),
 		newRestoreCommand(), newImportCommand(), newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
 	return root

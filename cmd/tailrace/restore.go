@@ -2,45 +2,79 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/nilvane/tailrace/internal/auth"
 	"github.com/nilvane/tailrace/internal/backup"
+	"github.com/nilvane/tailrace/internal/recovery"
+	"github.com/nilvane/tailrace/internal/state"
 )
+
+// sourceCacheSize suffices for a database that is only scanned.
+const sourceCacheSize = 64 << 20
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Create a cluster under an empty prefix from a backup",
-		Long: "Create a cluster under an empty prefix from a file that `etcdctl snapshot save` got from Tailrace.\n" +
+		Use:   "restore [FILE]",
+		Short: "Create a cluster under an empty prefix from a backup or a member's data directory",
+		Long: "Create a cluster under an empty prefix from a file that `etcdctl snapshot save` got from Tailrace, or from --from-data-dir.\n" +
 			"Its revision is above all that the old cluster issued, and older history counts as compacted.\n" +
-			"Settings whose flags are omitted are those of the backup.",
-		Args: cobra.ExactArgs(1),
+			"Settings whose flags are omitted are those of the source.",
+		Args: cobra.MaximumNArgs(1),
 	}
 	loader := addLoadFlags(command, false)
+	loader.options.BumpsRevision = true
+	dataDirectory := command.Flags().String("from-data-dir", "", "data `directory` of a stopped member to restore instead of a file; its database is only read")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		file, err := os.Open(arguments[0])
-		if err != nil {
-			return err
+		switch {
+		case (len(arguments) == 0) == (*dataDirectory == ""):
+			return errors.New("give either a backup file or --from-data-dir")
+		case len(arguments) == 0:
+			return restoreDataDirectory(loader, *dataDirectory)
 		}
-		defer file.Close()
-		info, err := file.Stat()
-		if err != nil {
-			return err
-		}
-		return loader.run(func(ctx context.Context) error {
-			slog.Info("verifying the backup", "bytes", info.Size())
-			source, err := backup.Open(io.NewSectionReader(file, 0, info.Size()))
-			if err != nil {
-				return fmt.Errorf("%s: %w", file.Name(), err)
-			}
-			loader.options.BumpsRevision = true
-			return loader.loadContents(ctx, source)
-		})
+		return restoreBackup(loader, arguments[0])
 	}
 	return command
+}
+
+func restoreBackup(loader *loader, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return loader.run(func(ctx context.Context) error {
+		slog.Info("verifying the backup", "bytes", info.Size())
+		source, err := backup.Open(io.NewSectionReader(file, 0, info.Size()))
+		if err != nil {
+			return fmt.Errorf("%s: %w", file.Name(), err)
+		}
+		return loader.loadContents(ctx, source)
+	})
+}
+
+func restoreDataDirectory(loader *loader, path string) error {
+	stopped, err := recovery.OpenStoppedState(state.Options{Directory: path, FS: vfs.Default, CacheSize: sourceCacheSize, Logger: slog.Default()})
+	if err != nil {
+		return fmt.Errorf("--from-data-dir: %w", err)
+	}
+	defer stopped.Close()
+	source, err := stopped.Export(auth.Identity{User: auth.RootName})
+	if err != nil {
+		return fmt.Errorf("--from-data-dir: %w", err)
+	}
+	defer source.Close()
+	slog.Info("reading the member's database", "position", stopped.Position(), "revision", stopped.Revision())
+	return loader.run(func(ctx context.Context) error { return loader.loadContents(ctx, source) })
 }

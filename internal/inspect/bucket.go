@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/checkpoint"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/retention"
@@ -21,8 +22,9 @@ const requestTimeout = 30 * time.Second
 
 // Bucket is the prefix of one cluster.
 type Bucket struct {
-	store    retry.Store
-	identity cluster.Identity
+	store      retry.Store
+	identity   cluster.Identity
+	repository *checkpoint.Repository
 }
 
 // Open reads the cluster's identity.
@@ -31,7 +33,10 @@ func Open(ctx context.Context, store objectstore.Store, logger *slog.Logger) (*B
 	if err != nil {
 		return nil, err
 	}
-	return &Bucket{identity: identity, store: retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: logger, Timeout: requestTimeout}}, nil
+	return &Bucket{
+		identity: identity, repository: checkpoint.NewRepository(scheduler.System{}, store, identity.ClusterID, logger),
+		store: retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: logger, Timeout: requestTimeout},
+	}, nil
 }
 
 type logObject struct {

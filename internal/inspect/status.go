@@ -36,7 +36,7 @@ type MemberStatus struct {
 	Zone       string   `json:"zone"`
 	Version    string   `json:"version"`
 	ClientURLs []string `json:"client_urls"`
-	// State is serving, starting, restoring, stopped or silent.
+	// State is serving, starting, restoring, blocked, stopped or silent.
 	State           string    `json:"state"`
 	ReportedAt      time.Time `json:"reported_at"`
 	AppliedPosition uint64    `json:"applied_position"`
@@ -58,6 +58,8 @@ type LogStatus struct {
 	EntryCount    int       `json:"entries"`
 	Bytes         int64     `json:"bytes"`
 	OldestAt      time.Time `json:"oldest_at,omitzero"`
+	// Gaps are the committed entries that the listing lacks.
+	Gaps []Problem `json:"gaps"`
 }
 
 // RequestStatus sums the recent request rates of the live members.
@@ -69,26 +71,37 @@ type RequestStatus struct {
 
 // ReadStatus works whether or not any member runs.
 func (b *Bucket) ReadStatus(ctx context.Context, prices Prices) (Status, error) {
-	status := Status{
+	return repeatWhileCollected(func() (Status, error) { return b.readStatusOnce(ctx, prices) })
+}
+
+func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Status, err error) {
+	status = Status{
 		ClusterID: fmt.Sprintf("%x", b.identity.ClusterID), Time: b.store.Store.EstimateTime(),
 		Members: []MemberStatus{}, ServingByZone: map[string]int{},
 	}
 	var records []registry.Record
 	var objects []logObject
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		records, err = registry.ReadRecords(ctx, b.store)
+		records, err = registry.ReadRecords(groupContext, b.store)
 		return err
 	})
 	group.Go(func() (err error) {
-		objects, err = b.listLog(ctx)
+		objects, err = b.listLog(groupContext)
 		return err
 	})
 	group.Go(func() (err error) {
-		status.Checkpoints, err = checkpoint.NewRepository(b.store.Scheduler, b.store.Store, b.identity.ClusterID, b.store.Logger).DescribeVerified(ctx)
+		status.Checkpoints, err = b.repository.DescribeVerified(groupContext)
 		return err
 	})
 	if err := group.Wait(); err != nil {
+		return Status{}, err
+	}
+	// A record of another cluster is left from one that had the same prefix.
+	records = slices.DeleteFunc(records, func(record registry.Record) bool {
+		return record.ClusterID != 0 && record.ClusterID != b.identity.ClusterID
+	})
+	if status.Log.Gaps, err = b.findGaps(ctx, status.Checkpoints, records, objects); err != nil {
 		return Status{}, err
 	}
 	status.summarizeLog(objects)
@@ -146,6 +159,8 @@ func classifyMember(record registry.Record, now time.Time) string {
 		return "serving"
 	case record.RestoringCheckpointID != 0:
 		return "restoring"
+	case record.DamagedPosition != 0:
+		return "blocked"
 	}
 	return "starting"
 }

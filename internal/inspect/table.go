@@ -26,6 +26,9 @@ func (s Status) WriteTable(output io.Writer) error {
 	if s.Log.EntryCount > 0 {
 		fmt.Fprintf(table, ", from position %d (%s)", s.Log.FirstPosition, s.formatAge(s.Log.OldestAt))
 	}
+	for _, gap := range s.Log.Gaps {
+		fmt.Fprintf(table, "\nGap\t%s; run `tailrace verify`", gap)
+	}
 	fmt.Fprintf(table, "\nRequests\t%.1f PUT/s, %.1f GET/s: about $%.0f a month\n", s.Requests.PutsPerSecond, s.Requests.GetsPerSecond, s.Requests.DollarsPerMonth)
 
 	fmt.Fprint(table, "\nMEMBER\tZONE\tSTATE\tREPORTED\tPOSITION\tLAG\tREVISION\tWIN RATE\tVERSION\tCLIENT URLS\n")
