@@ -101,7 +101,7 @@ func (v *verifier) verifyCheckpoints(ctx context.Context) (err error) {
 	for index, described := range slices.Backward(v.Checkpoints) {
 		v.store.Logger.Info("reading a checkpoint", "checkpoint_id", described.ID, "total_bytes", described.Bytes)
 		damage := v.verifyCheckpoint(ctx, described.ID)
-		if damage == nil {
+		if v.Checkpoints[index].IsDamaged = damage != nil; damage == nil {
 			usableCount++
 			continue
 		} else if !errors.Is(damage, checkpoint.ErrDamaged) {
@@ -112,7 +112,6 @@ func (v *verifier) verifyCheckpoints(ctx context.Context) (err error) {
 		case err != nil:
 			return err
 		case slices.Contains(ids, described.ID):
-			v.Checkpoints[index].IsDamaged = true
 			v.Problems = append(v.Problems, Problem{
 				Key: checkpoint.FormatVerifiedKey(described.ID), Description: "cannot be restored: " + damage.Error(), IsSuperseded: usableCount >= 2,
 			})

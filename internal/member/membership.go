@@ -10,6 +10,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/peer"
+	"github.com/nilvane/tailrace/internal/recovery"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/retry"
 	"github.com/nilvane/tailrace/internal/scheduler"
@@ -92,6 +93,9 @@ func (m *member) runMembership(ctx context.Context, peerListener net.Listener, p
 	err = group.Wait()
 	if errors.Is(context.Cause(membershipCtx), errDuplicateID) && errors.Is(err, context.Canceled) {
 		return errDuplicateID // The record stays the other member's.
+	}
+	if recovery.IsPrefixLost(err) {
+		return err // A record would be a stray under the prefix.
 	}
 
 	stopCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)

@@ -55,11 +55,15 @@ func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondi
 	return condition, nil
 }
 
-// listPositions returns the positions of the log's objects, except empty ones, in order.
-func (m *Manager) listPositions(ctx context.Context) (positions []uint64, err error) {
+// listPositions returns the positions above basePosition that hold an object other than an empty one, in order.
+func (m *Manager) listPositions(ctx context.Context, basePosition uint64) (positions []uint64, err error) {
+	var objects []objectstore.ObjectInfo
 	store := m.store
 	store.Timeout = listingTimeout
-	objects, err := store.List(ctx, sharedlog.KeyPrefix, 0)
+	err = store.Do(ctx, sharedlog.KeyPrefix, func(ctx context.Context) (err error) {
+		objects, err = m.config.Store.ListAfter(ctx, sharedlog.KeyPrefix, sharedlog.FormatKey(basePosition), 0)
+		return err
+	})
 	for _, object := range objects {
 		if position, isEntry := sharedlog.ParseKey(object.Key); isEntry && object.Size > 0 {
 			positions = append(positions, position)
@@ -70,8 +74,8 @@ func (m *Manager) listPositions(ctx context.Context) (positions []uint64, err er
 
 // hasDataFrom reports whether a checkpoint or an entry of this cluster is at or above position.
 func (m *Manager) hasDataFrom(ctx context.Context, position uint64) (bool, error) {
-	positions, err := m.listPositions(ctx)
-	if err != nil || slices.ContainsFunc(positions, func(listed uint64) bool { return listed >= position && m.isEntryOfCluster(ctx, listed) }) {
+	positions, err := m.listPositions(ctx, position-1)
+	if err != nil || slices.ContainsFunc(positions, func(listed uint64) bool { return m.isEntryOfCluster(ctx, listed) }) {
 		return true, err
 	}
 	// This comes second, so that it covers the entries that were collected meanwhile.
@@ -128,7 +132,7 @@ func (m *Manager) checkLocalState(ctx context.Context, statePosition uint64) err
 
 // checkAppliedEntries returns a stop if any retained entry differs from the one that was applied.
 func (m *Manager) checkAppliedEntries(ctx context.Context) error {
-	positions, err := m.listPositions(ctx)
+	positions, err := m.listPositions(ctx, 0)
 	if err != nil {
 		return err
 	}

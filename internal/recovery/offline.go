@@ -41,6 +41,9 @@ func (d *dataDirectory) openMostAdvanced(options state.Options) (*state.Machine,
 	if options.InitialSettings = owner.InitialSettings; owner.ClusterID == 0 {
 		options.Logger.Warn("the data directory does not record the settings of `tailrace init`; pass those that were not the defaults", "missing_file", ownerName)
 	}
+	if d.isRestoreRequired() {
+		options.Logger.Warn("the member had found its database damaged, or different from the other members'; prefer another member's directory")
+	}
 	var machine *state.Machine
 	var openErr error
 	for _, name := range []string{stateName, replacedName} {

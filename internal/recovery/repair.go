@@ -34,10 +34,13 @@ func getBasePosition(current catalog.Catalog) uint64 {
 // repairEntry checks an applied entry. If it is unreadable and a restore may need
 // it, checkpoints become due until two are at or above it.
 func (m *Manager) repairEntry(ctx context.Context, position uint64) error {
+	if position <= getBasePosition(m.machine.Catalog()) {
+		return m.CheckIdentity(ctx) // The first position of a restored cluster has no entry.
+	}
 	isUnreadable, err := m.checkAppliedEntry(ctx, position)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if isUnreadable && position > max(m.damagedPosition, getBasePosition(m.machine.Catalog())) {
+	if isUnreadable && position > m.damagedPosition {
 		m.damagedPosition = position
 		m.config.Logger.Error("a log object that this member has applied is missing or damaged; checkpoints above it will replace it", "key", sharedlog.FormatKey(position))
 		m.checkpointerWakeup.Notify()
@@ -113,7 +116,7 @@ func (m *Manager) findMissingPosition(ctx context.Context, basePosition, lastPos
 	if lastPosition <= basePosition {
 		return 0, nil
 	}
-	positions, err := m.listPositions(ctx)
+	positions, err := m.listPositions(ctx, basePosition)
 	for position := lastPosition; position > basePosition && err == nil; position-- {
 		if _, isListed := slices.BinarySearch(positions, position); !isListed {
 			return position, nil

@@ -102,7 +102,7 @@ func (m *Manager) restoreIfNecessary(ctx context.Context) error {
 			return err
 		}
 		if errors.Is(err, errNoCheckpoint) {
-			// The report makes running members check the checkpoints.
+			// The empty state cannot read position 1 either. The report makes running members check the checkpoints.
 			m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = 1 })
 		}
 		m.config.Logger.Error("restore failed", "error", err, "retry_delay", delay)
