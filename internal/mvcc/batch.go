@@ -23,6 +23,8 @@ type Batch struct {
 	*writeBuffers
 	// metadata is separate from rows because Open cannot undo its spill.
 	metadata *pebble.Batch
+	// idleMetadataIterator is left from the last scan of metadata, or is nil.
+	idleMetadataIterator *pebble.Iterator
 	// hasSpilledMetadata is set from spillMetadata until Commit.
 	hasSpilledMetadata bool
 	eventBuffer
@@ -301,6 +303,7 @@ func (b *Batch) Commit() ([]Event, error) {
 
 func (b *Batch) commit() error {
 	store, counter := b.store, b.store.counter
+	b.closeMetadataIterator()
 	if err := store.Err(); err != nil {
 		return err
 	}
@@ -345,6 +348,7 @@ func (b *Batch) Close() {
 	if b.hasSpilledMetadata || b.stats.Revision != b.store.Revision() {
 		_ = b.store.fail(errAbandonedBatch) // The failure is reported through Err.
 	}
+	b.closeMetadataIterator()
 	_ = b.metadata.Close() // It fails only if the batch is already closed.
 	b.store.writerMutex.Unlock()
 }

@@ -3,6 +3,7 @@ package mvcc
 import "errors"
 
 func (b *Batch) resetMetadata() {
+	b.closeMetadataIterator()
 	b.metadata = b.store.database.NewIndexedBatch()
 	b.metadataSource = b.store.newWaitingSource(b.metadata)
 }

@@ -243,11 +243,12 @@ func (r *reader) scanMetadata(keys keyRange, visit func(key, value []byte) bool)
 	if keys.end != nil {
 		bounds.UpperBound = formatMetadataKey(keys.end)
 	}
-	iterator, err := r.metadataSource.NewIter(&bounds)
+	source := r.metadataSource
+	iterator, err := r.openMetadataIterator(&bounds)
 	if err != nil {
 		return err
 	}
-	defer closeIterator(iterator, &err)
+	defer r.releaseMetadataIterator(iterator, source, &err)
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil || !visit(iterator.Key()[1:], value) {
