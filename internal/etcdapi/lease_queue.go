@@ -58,11 +58,12 @@ type renewalStream struct {
 	newest map[int64]*renewal
 	// ready holds the renewals that wait only for the window. The most urgent
 	// has waited since readyAt, and may do so for allowedDelay.
-	ready        []*renewal
-	readyAt      time.Time
-	allowedDelay time.Duration
-	heapIndex    int
-	isClosed     bool
+	ready         []*renewal
+	readyAt       time.Time
+	allowedDelay  time.Duration
+	heapIndex     int
+	proposedCount int
+	isClosed      bool
 }
 
 func (s *renewalStream) getDueTime() time.Time { return s.readyAt.Add(s.allowedDelay) }
@@ -156,10 +157,11 @@ func (q *renewalQueue) markReady(r *renewal, since time.Time) {
 }
 
 // proposeReady fills the window. It takes whole streams, because each answers in order.
+// A stream does not wait for its own renewals, which maxPendingRenewals limits.
 func (q *renewalQueue) proposeReady() {
 	for len(q.waiting) > 0 {
 		s, now := q.waiting[0], time.Now()
-		if q.proposedCount >= renewalWindow<<min(now.Sub(s.readyAt)/s.allowedDelay, maxWindowDoublings) {
+		if q.proposedCount-s.proposedCount >= renewalWindow<<min(now.Sub(s.readyAt)/s.allowedDelay, maxWindowDoublings) {
 			return
 		}
 		heap.Pop(&q.waiting)
@@ -173,6 +175,7 @@ func (q *renewalQueue) proposeReady() {
 			}
 			r.proposedAt, r.index = now, index
 			q.proposedCount++
+			s.proposedCount++
 			asyncCall{server: q.server}.resumeAfter(pending, r)
 		}
 	}
@@ -184,6 +187,7 @@ func (r *renewal) resume(results []state.Result, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.proposedCount--
+	s.proposedCount--
 	if err != nil {
 		// The store is failing, so the waiting streams would only time out one window after another.
 		s.fail(err)

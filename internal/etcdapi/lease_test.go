@@ -117,12 +117,12 @@ func TestUrgentRenewalOvertakesABurst(t *testing.T) {
 	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(-1, 2))))
 	queue := newLeaseService(f.server).renewals
 	openGate := f.backend.closeGate(t)
-	burst, urgent := queue.openStream(func(error) {}), queue.openStream(func(error) {})
+	openStream := func() *renewalStream { return queue.openStream(func(error) {}) }
 	var last *renewal
-	for id := range int64(maxPendingRenewals) {
-		last = burst.requestRenewal(id, auth.Identity{})
+	for id := range int64(2 * renewalWindow) {
+		last = openStream().requestRenewal(id, auth.Identity{})
 	}
-	first := urgent.requestRenewal(-1, auth.Identity{})
+	first := openStream().requestRenewal(-1, auth.Identity{})
 	openGate()
 	waitUntil(t, func() bool { return first.isDone.Load() && last.isDone.Load() })
 	require.False(t, last.proposedAt.Before(first.proposedAt))

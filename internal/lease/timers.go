@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"container/heap"
 	"math"
 	"time"
 
@@ -18,17 +17,12 @@ const (
 	maxTickInterval = time.Minute
 	// maxClockLead is how far the lease clock may gain on serving time before the timers adopt it.
 	maxClockLead = 250 * time.Millisecond
-	// Timers that end within one orderResolution expire in ID order, and so up to that much later.
-	// Their records are in ID order too, which makes a mass expiry read and write them sequentially.
-	orderResolution = 250 * time.Millisecond
 
 	maxGraceSeconds = int64(maxGracePeriod / time.Second)
 	// maxTickedSeconds is the TTL from which the tick interval is maxTickInterval.
 	maxTickedSeconds = int64(ticksPerTTL * maxTickInterval / time.Second)
 
 	never = time.Duration(math.MaxInt64)
-	// notQueued is the queueIndex of a timer whose expiry is being proposed.
-	notQueued = -1
 )
 
 type timer struct {
@@ -47,35 +41,6 @@ func (t *timer) getClockStart() int64 {
 		return t.Cohort.GetClockStart()
 	}
 	return t.ClockStart
-}
-
-func (t *timer) isBefore(other *timer) bool {
-	slot, otherSlot := t.end/orderResolution, other.end/orderResolution
-	return slot < otherSlot || slot == otherSlot && t.ID < other.ID
-}
-
-// timerQueue implements heap.Interface.
-type timerQueue []*timer
-
-func (q *timerQueue) Len() int           { return len(*q) }
-func (q *timerQueue) Less(i, j int) bool { return (*q)[i].isBefore((*q)[j]) }
-
-func (q *timerQueue) Swap(i, j int) {
-	timers := *q
-	timers[i], timers[j] = timers[j], timers[i]
-	timers[i].queueIndex, timers[j].queueIndex = i, j
-}
-
-func (q *timerQueue) Push(element any) {
-	t := element.(*timer)
-	t.queueIndex, *q = len(*q), append(*q, t)
-}
-
-func (q *timerQueue) Pop() any {
-	last := len(*q) - 1
-	t := (*q)[last]
-	(*q)[last], *q, t.queueIndex = nil, (*q)[:last], notQueued
-	return t
 }
 
 // timerSet holds the lease timers of one member. Only adoptLeaseClock visits them all.
@@ -120,7 +85,7 @@ func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state
 		if t != nil {
 			s.countsByTTL[min(t.TTL, maxTickedSeconds)]--
 			if t.queueIndex != notQueued {
-				heap.Remove(s.getQueue(t), t.queueIndex)
+				s.getQueue(t).remove(t)
 			}
 		}
 		if change.IsRemoved {
@@ -134,7 +99,7 @@ func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state
 		t.LeaseChange, t.committedAfter = change, boundCommitTime(change.Lease)
 		t.end = min(now+t.getTTL(), s.computeEndByClock(t))
 		s.countsByTTL[min(t.TTL, maxTickedSeconds)]++
-		heap.Push(s.getQueue(t), t)
+		s.getQueue(t).insert(t)
 	}
 }
 
@@ -158,8 +123,9 @@ func (s *timerSet) adoptLeaseClock(yield func()) {
 	visitedCount := 0
 	for _, t := range s.timers {
 		if end := s.computeEndByClock(t); end < t.end && t.queueIndex != notQueued {
+			s.getQueue(t).remove(t)
 			t.end = end
-			heap.Fix(s.getQueue(t), t.queueIndex)
+			s.getQueue(t).insert(t)
 		}
 		if visitedCount++; visitedCount%timersPerYield == 0 {
 			yield()
@@ -185,7 +151,7 @@ func (s *timerSet) findEarliest() (earliest *timer, remaining time.Duration) {
 		if len(queue) == 0 {
 			continue
 		}
-		t := queue[0]
+		t := queue[0].timer
 		if untilDeadline := s.serving.addGracePeriod(t.end, t.getTTL()) + expiryMargin - s.serving.now; untilDeadline < remaining {
 			earliest, remaining = t, untilDeadline
 		}
@@ -200,7 +166,7 @@ func (s *timerSet) takeExpired(delay time.Duration, limit int) (ids []int64) {
 		if remaining > -delay {
 			break
 		}
-		heap.Pop(s.getQueue(t))
+		s.getQueue(t).remove(t)
 		ids = append(ids, t.ID)
 	}
 	return ids
@@ -210,7 +176,7 @@ func (s *timerSet) takeExpired(delay time.Duration, limit int) (ids []int64) {
 func (s *timerSet) requeue(ids []int64) (count int) {
 	for _, id := range ids {
 		if t := s.timers[id]; t != nil && t.queueIndex == notQueued {
-			heap.Push(s.getQueue(t), t)
+			s.getQueue(t).insert(t)
 			count++
 		}
 	}

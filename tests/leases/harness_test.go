@@ -4,6 +4,7 @@ package leases_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -25,8 +26,10 @@ const (
 	maxGracePeriod = 10 * time.Second
 )
 
+var usesPreviousRelease = flag.Bool("previous-release", false, "run the members of the previous release, for comparison")
+
 func startCluster(t testing.TB, options testcluster.Options) *testcluster.Cluster {
-	options.Faults = testcluster.NewReferenceFaults(t)
+	options.Faults, options.UsePreviousRelease = testcluster.NewReferenceFaults(t), *usesPreviousRelease
 	return testcluster.Start(t, options)
 }
 

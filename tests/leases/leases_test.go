@@ -116,6 +116,7 @@ func TestKeepAlivesSurviveOutage(t *testing.T) {
 }
 
 func TestTimeToLiveIsALowerBound(t *testing.T) {
+	t.Parallel()
 	const ttl = 10 * time.Second
 	for name, test := range map[string]struct{ before, after func(*testcluster.Member) }{
 		"restart": {func(*testcluster.Member) {}, func(m *testcluster.Member) { m.Stop(); m.Restart() }},
@@ -176,6 +177,7 @@ func TestShortStallsDelayExpiryByOneGracePeriodAtMost(t *testing.T) {
 
 // KeepAlive gives up after one TTL without a response, so these clients repeat KeepAliveOnce.
 func TestRenewedLeasesSurviveRefusedWrites(t *testing.T) {
+	t.Parallel()
 	const leaseCount, ttl = 18, 5 * time.Second
 	for _, failure := range []devstore.Failure{devstore.FailureError, devstore.FailureTimeout} {
 		t.Run(string(failure), func(t *testing.T) {
