@@ -318,6 +318,7 @@ func (b *Batch) commit() error {
 	if counter.needsMerge.Swap(false) {
 		buckets, _ := mergeBuckets(counter.root, b.stats.CompactedRevision, store.limits)
 		counter.replaceBuckets(keyRange{}, buckets)
+		counter.leases.mergeBuckets(counter.root)
 	}
 	b.deletions = b.queue
 	if err := errors.Join(b.rows.Apply(&b.lateRows, nil), b.rows.Apply(b.metadata, nil), b.rows.Set([]byte{tableState}, encodeState(b.committedState), nil)); err != nil {

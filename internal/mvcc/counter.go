@@ -11,6 +11,7 @@ import (
 type counter struct {
 	countTree
 	limits *limits
+	leases leaseCounter
 	// oversized holds the starts of the buckets to split at the next Commit.
 	oversized [][]byte
 	// eventCount is the number of events recorded since the tree was loaded.
@@ -37,7 +38,7 @@ func loadCounter(source rowSource, state committedState, limits *limits) (*count
 	}
 	c.replaceBuckets(keyRange{}, buckets)
 	// The tree is not exact yet, so the scans get one bucket that they never skip.
-	replay := reader{source: source, committedState: state, counts: (&countNode{bucket: bucket{bucketStats: bucketStats{count: 1}}}).updateSubtree()}
+	replay := reader{source: source, metadataSource: source, committedState: state, counts: (&countNode{bucket: bucket{bucketStats: bucketStats{count: 1}}}).updateSubtree()}
 	if err := replay.scanCountChanges(c.savedRevision+1, state.stats.Revision, func(entry *logEntry) { c.recordEvent(entry, false) }); err != nil {
 		return nil, err
 	}
@@ -47,6 +48,10 @@ func loadCounter(source rowSource, state committedState, limits *limits) (*count
 // recordEvent applies one event. isInWeight is set if the weight of its bucket is known to include the key.
 func (c *counter) recordEvent(entry *logEntry, isInWeight bool) {
 	c.eventCount++
+	if len(c.leases.tracked) > 0 && entry.previous.getLease() != entry.current.getLease() {
+		c.leases.recordRow(c.root, entry.key, entry.previous, -1)
+		c.leases.recordRow(c.root, entry.key, entry.current, 1)
+	}
 	change := entry.getCountChange()
 	if change == 0 {
 		return
@@ -67,6 +72,7 @@ func (c *counter) splitOversized(r *reader) error {
 		old, end := c.root.findBucket(start)
 		pieces := []bucket{{start, bucketStats{lastChange: old.lastChange}}}
 		var lastPrefix []byte
+		c.leases.forgetBucket(start)
 		err := scanHeads(r.source, keyRange{start, end}, r.stats.Revision, func(cursor *indexCursor) (bool, error) {
 			if pieces[len(pieces)-1].weight == c.limits.bucketWeight {
 				separator := getSeparator(decodeKey(lastPrefix), decodeKey(cursor.prefix))
@@ -76,6 +82,9 @@ func (c *counter) splitOversized(r *reader) error {
 			piece.weight++
 			if r.deletions.isRowLive(cursor, r.stats.Revision) {
 				piece.count++
+				if counts := c.leases.tracked[cursor.header.getLease()]; counts != nil {
+					counts.add(piece.start, 1)
+				}
 			}
 			lastPrefix = append(lastPrefix[:0], cursor.prefix...)
 			return true, nil

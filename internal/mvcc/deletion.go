@@ -7,10 +7,12 @@ import (
 )
 
 // deletion is a range tombstone: the part of a deferred deletion that has no
-// rows yet. It stands for one DELETE event for each key in keys that was live at
-// revision-1, in key order, from subrevision on.
+// rows yet. It stands for one DELETE event for each key in keys that was live just
+// before eventID, in key order, from that subrevision on.
 type deletion struct {
 	keys keyRange
+	// lease, unless zero, selects only the keys that had this lease.
+	lease int64
 	eventID
 	// baseHistoryBytes is the header of the deletion's chunks.
 	baseHistoryBytes int64
@@ -19,10 +21,12 @@ type deletion struct {
 // deletionList is in event order. Snapshots share it, so it is never modified in place.
 type deletionList []deletion
 
-// findCovering returns the first deletion of key in revisions (written, read], or nil.
-func (l deletionList) findCovering(key []byte, written, read int64) *deletion {
+// findCovering returns the first deletion, up to event through, of the row of key
+// that was written with lease. It returns nil if there is none.
+func (l deletionList) findCovering(key []byte, lease int64, written, through eventID) *deletion {
 	for index := range l {
-		if d := &l[index]; written < d.revision && d.revision <= read && d.keys.contains(key) {
+		d := &l[index]
+		if written.compare(d.eventID) < 0 && d.compare(through) <= 0 && (d.lease == 0 || d.lease == lease) && d.keys.contains(key) {
 			return d
 		}
 	}
@@ -31,7 +35,7 @@ func (l deletionList) findCovering(key []byte, written, read int64) *deletion {
 
 // resolveVersion turns stored, the newest row of key at or below revision, into the version at revision.
 func (l deletionList) resolveVersion(key []byte, stored version, revision int64) version {
-	if d := l.findCovering(key, stored.revision, revision); d != nil && stored.isLive() {
+	if d := l.findCovering(key, stored.lease, stored.getEventID(), getLastEventID(revision)); d != nil && stored.isLive() {
 		return version{revision: d.revision}
 	}
 	return stored
@@ -39,11 +43,16 @@ func (l deletionList) resolveVersion(key []byte, stored version, revision int64)
 
 // isRowLive reports whether the row at cursor, its key's newest at or below revision, is live at revision.
 func (l deletionList) isRowLive(cursor *indexCursor, revision int64) bool {
+	return l.isRowLiveAfter(cursor, getLastEventID(revision))
+}
+
+// isRowLiveAfter is isRowLive for the state after event through.
+func (l deletionList) isRowLiveAfter(cursor *indexCursor, through eventID) bool {
 	if len(l) == 0 || !cursor.header.isLive() {
 		return cursor.header.isLive()
 	}
 	cursor.keyBuffer = appendKey(cursor.keyBuffer[:0], cursor.prefix)
-	return l.findCovering(cursor.keyBuffer, cursor.header.revision(), revision) == nil
+	return l.findCovering(cursor.keyBuffer, cursor.header.getLease(), cursor.header.getEventID(), through) == nil
 }
 
 // selectOverlapping returns the deletions in revisions [from, to], narrowed to keys.
@@ -75,11 +84,28 @@ func (r *reader) getCollectableRevision() int64 {
 // visit returns false. The cursor is at the deleted row.
 func (r *reader) scanDeletion(d deletion, visit func(key []byte, tombstone version, cursor *indexCursor) (bool, error)) error {
 	tombstone := version{revision: d.revision, subrevision: d.subrevision}
-	return r.scanLive(d.keys, d.revision-1, func(cursor *indexCursor) (bool, error) {
-		proceed, err := visit(decodeKey(cursor.prefix), tombstone, cursor)
+	return r.scanCandidates(d, func(key []byte, cursor *indexCursor) (bool, error) {
+		if cursor == nil {
+			return true, nil
+		}
+		proceed, err := visit(key, tombstone, cursor)
 		tombstone.subrevision++
 		return proceed, err
 	})
+}
+
+// scanCandidates is scanDeletion, but also visits, with a nil cursor, the keys that
+// it examines and d does not delete.
+func (r *reader) scanCandidates(d deletion, visit func(key []byte, cursor *indexCursor) (bool, error)) error {
+	if d.lease != 0 {
+		return r.scanLeaseDeletion(d, visit)
+	}
+	// d may be narrower than the reader's own copy of it, which must not hide the keys.
+	index, isSame := slices.BinarySearchFunc(r.deletions, d.eventID, deletion.compare)
+	if !isSame {
+		index--
+	}
+	return r.scanLiveAfter(d.keys, r.deletions[index].getPrevious(), func(cursor *indexCursor) (bool, error) { return visit(decodeKey(cursor.prefix), cursor) })
 }
 
 // scanCountChanges visits, in no particular order, the events of revisions
@@ -105,6 +131,7 @@ func (r *reader) scanCountChanges(from, to int64, visit func(*logEntry)) error {
 
 // ScanDeletedKeys visits, in key order, the versions that a range event deleted
 // among those that query.Key and query.End select, until visit returns false.
+// A key that the same revision created has only Key set.
 // It returns ErrCompacted if they may have been removed.
 func (s *Store) ScanDeletedKeys(event Event, query Query, visit func(*mvccpb.KeyValue) bool) error {
 	current, err := s.acquireSnapshot()
@@ -116,7 +143,24 @@ func (s *Store) ScanDeletedKeys(event Event, query Query, visit func(*mvccpb.Key
 		return ErrCompacted
 	}
 	keys := newKeyRange(event.Kv.Key, event.RangeEnd).intersect(newKeyRange(query.Key, query.End))
-	return s.fail(current.scanRange(keys, event.Kv.ModRevision-1, query.KeysOnly, func(key []byte, v version) (bool, error) {
+	visitRow := current.newVersionVisitor(query.KeysOnly, func(key []byte, v version) (_ bool, err error) {
+		// As in every event, prev_kv is the key before the revision, if the revision has also put it.
+		if v.revision == event.Kv.ModRevision {
+			if v, err = current.getVersion(key, v.revision-1, query.KeysOnly, nil); err != nil {
+				return false, err
+			}
+			if !v.isLive() {
+				return visit(&mvccpb.KeyValue{Key: key}), nil
+			}
+		}
 		return visit(v.toKeyValue(key, query.KeysOnly)), nil
+	})
+	// The attachments of a revoked lease may be gone, so its keys are found in the index.
+	lease, first := event.previous.lease, eventID{event.Kv.ModRevision, event.previous.subrevision}
+	return s.fail(current.scanLiveAfter(keys, first.getPrevious(), func(cursor *indexCursor) (bool, error) {
+		if lease != 0 && cursor.header.getLease() != lease {
+			return true, nil
+		}
+		return visitRow(cursor)
 	}))
 }

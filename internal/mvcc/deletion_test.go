@@ -52,5 +52,5 @@ func TestFormatVersionRisesAtFirstDeferredDeletion(t *testing.T) {
 	}
 	require.EqualValues(t, baseFormatVersion, readVersion())
 	deferDeletionOfAllKeys(t, store)
-	require.EqualValues(t, formatVersion, readVersion())
+	require.EqualValues(t, rangeFormatVersion, readVersion())
 }

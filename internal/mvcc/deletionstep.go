@@ -14,6 +14,9 @@ const maxStepKeyBytes = 1 << 20
 // HasPendingDeletions reports whether AdvanceDeletions has work to do.
 func (b *Batch) HasPendingDeletions() bool { return len(b.queue) > 0 }
 
+// CountPendingDeletions returns the number of deferred deletions that AdvanceDeletions has yet to finish.
+func (b *Batch) CountPendingDeletions() int { return len(b.queue) }
+
 // HasPendingDeletions reports whether the last committed batch left work for AdvanceDeletions.
 func (s *Store) HasPendingDeletions() bool { return len(s.current.Load().deletions) > 0 }
 
@@ -29,7 +32,7 @@ func (b *Batch) AdvanceDeletions(keyLimit int, visit func(*mvccpb.KeyValue) erro
 		return nil
 	}
 	b.queue = slices.Clone(b.queue)
-	oldest, firstIndex := &b.queue[0], len(b.lateTombstones)
+	oldest := &b.queue[0]
 	var deleted []*mvccpb.KeyValue
 	var rowKey, chunk []byte
 	var historyBytes int64
@@ -41,17 +44,20 @@ func (b *Batch) AdvanceDeletions(keyLimit int, visit func(*mvccpb.KeyValue) erro
 		chunk = chunk[:0]
 		return b.lateRows.Set(formatChunkKey(oldest.revision, oldest.subrevision-1), data, nil)
 	}
-	isFinished, keyBytes := true, 0
-	err := b.scanDeletion(*oldest, func(key []byte, tombstone version, cursor *indexCursor) (bool, error) {
-		if len(b.lateTombstones)-firstIndex >= keyLimit || keyBytes >= maxStepKeyBytes {
+	isFinished, keyCount, keyBytes := true, 0, 0
+	err := b.scanCandidates(*oldest, func(key []byte, cursor *indexCursor) (bool, error) {
+		if keyCount >= keyLimit || keyBytes >= maxStepKeyBytes {
 			oldest.keys.start, isFinished = key, false
 			return false, nil
+		}
+		if keyCount, keyBytes = keyCount+1, keyBytes+len(key); cursor == nil {
+			return true, nil
 		}
 		previous, err := cursor.header.decode()
 		if err != nil {
 			return false, err
 		}
-		keyBytes += len(key)
+		tombstone := version{revision: oldest.revision, subrevision: oldest.subrevision}
 		oldest.subrevision++
 		historyBytes += getHistoryBytes(key, &tombstone, &previous)
 		b.stats.LiveBytes -= int64(len(key)) + int64(previous.valueSize)

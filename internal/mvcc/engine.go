@@ -47,6 +47,8 @@ type limits struct {
 	pacingBytes int64
 	// bucketWeight is the size of a bucket after a split. It splits at twice that.
 	bucketWeight int64
+	// trackedLeaseKeys is the number of keys from which leaseCounter tracks a lease.
+	trackedLeaseKeys int64
 	// scanWeight is the largest range that is counted by a scan at an old revision.
 	scanWeight int64
 	// maxSkippedKeys is the number of unvisited keys at which ScanAndCount calls Count.
@@ -71,14 +73,14 @@ type limits struct {
 
 var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
-	bucketWeight: 256, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 512,
+	bucketWeight: 256, trackedLeaseKeys: 4096, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 512,
 	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
 	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64, minFileWriteRate: 32 << 20,
 }
 
 var deterministicLimits = limits{
 	defaultCacheSize: 1 << 20, spillBytes: 16 << 10, chunkBytes: 256, pacingBytes: 128 << 10,
-	bucketWeight: 4, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4,
+	bucketWeight: 4, trackedLeaseKeys: 3, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4,
 	minIndexSteps: 4, maxIndexSteps: 64, maxLogEntries: 64, fileBufferBytes: 256,
 	preloadStepKeys: 16, hashTaskBuckets: 2, maxMetadataBytes: 512 << 20, maxSkippedKeys: 3,
 }

@@ -79,14 +79,19 @@ func scanRows(source rowSource, keys keyRange, step func(*indexCursor) (bool, er
 // scanHeads visits each key's newest row at or below revision, tombstones
 // included, until visit returns false.
 func scanHeads(source rowSource, keys keyRange, revision int64, visit func(*indexCursor) (bool, error)) error {
+	return scanHeadsAfter(source, keys, getLastEventID(revision), visit)
+}
+
+// scanHeadsAfter is scanHeads for the state after event through.
+func scanHeadsAfter(source rowSource, keys keyRange, through eventID, visit func(*indexCursor) (bool, error)) error {
 	steps := 0
 	return scanRows(source, keys, func(cursor *indexCursor) (bool, error) {
-		if cursor.header.revision() > revision {
-			if steps++; steps < maxVersionSteps {
+		if cursor.header.getEventID().compare(through) > 0 {
+			if steps++; steps < maxVersionSteps || cursor.header.revision() == through.revision {
 				return cursor.iterator.Next(), nil
 			}
 			steps = 0
-			return cursor.seekRevision(revision), nil
+			return cursor.seekRevision(through.revision), nil
 		}
 		steps = 0
 		proceed, err := visit(cursor)

@@ -51,6 +51,11 @@ func (m *model) listKeys(key, end []byte, revision int64) []*mvccpb.KeyValue {
 	return slices.SortedFunc(maps.Values(live), func(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
 }
 
+// listKeysBefore returns the keys that were live just before the event at eventIndex.
+func (m *model) listKeysBefore(key, end []byte, eventIndex int) []*mvccpb.KeyValue {
+	return (&model{events: m.events[:eventIndex]}).listKeys(key, end, m.revision)
+}
+
 func (m *model) getKey(key []byte, revision int64) *mvccpb.KeyValue {
 	if found := m.listKeys(key, nil, revision); len(found) > 0 {
 		return found[0]
@@ -108,7 +113,7 @@ func (m *model) deferDeletion(key, end []byte, minCount int) int {
 // advanceDeletions returns the deleted versions of the next keyLimit keys of the oldest deferred deletion.
 func (m *model) advanceDeletions(keyLimit int) (deleted []*mvccpb.KeyValue) {
 	for len(m.deferred) > 0 && len(deleted) < keyLimit {
-		deleted = append(deleted, m.events[m.deferred[0][0]].PrevKv)
+		deleted = append(deleted, m.listKeysBefore(m.events[m.deferred[0][0]].Kv.Key, nil, m.deferred[0][0])[0])
 		if m.deferred[0] = m.deferred[0][1:]; len(m.deferred[0]) == 0 {
 			m.deferred = m.deferred[1:]
 			break

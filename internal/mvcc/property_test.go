@@ -105,7 +105,14 @@ func (m *storeMachine) applyOperation(t *rapid.T, batch *Batch) {
 
 func (m *storeMachine) deferDeletion(t *rapid.T, batch *Batch) {
 	key, end := drawRange(t)
-	minCount, mayDecline := rapid.IntRange(1, 3).Draw(t, "minCount"), m.expected.inTransaction || len(m.expected.deferred) == maxPendingDeletions
+	if rapid.Bool().Draw(t, "coversOwnTransaction") {
+		count, err := batch.DeleteRangeDeferred(key, end, 1)
+		require.NoError(t, err)
+		require.EqualValues(t, m.expected.deferDeletion(key, end, 1), count)
+		m.mirror = append(m.mirror, func(b *Batch) { _, _ = b.DeleteRangeDeferred(key, end, 1) })
+		return
+	}
+	minCount, mayDecline := rapid.IntRange(1, 3).Draw(t, "minCount"), m.expected.inTransaction || len(m.expected.deferred) >= maxPendingDeletions
 	count, err := batch.DeferDeleteRange(key, end, int64(minCount))
 	require.NoError(t, err)
 	if count > 0 || !mayDecline {
@@ -173,7 +180,7 @@ func (m *storeMachine) writeBatch(t *rapid.T) {
 
 // checkRangeEvent requires event to stand for a prefix of expected, and returns the rest.
 func (m *storeMachine) checkRangeEvent(t *rapid.T, event Event, expected []*mvccpb.Event) []*mvccpb.Event {
-	count := len(m.expected.listKeys(event.Kv.Key, event.RangeEnd, event.Kv.ModRevision-1))
+	count := len(m.expected.listKeysBefore(event.Kv.Key, event.RangeEnd, len(m.expected.events)-len(expected)))
 	var query Query
 	query.Key, query.End = drawRange(t)
 	var expectedLines, actualLines []string
@@ -183,7 +190,11 @@ func (m *storeMachine) checkRangeEvent(t *rapid.T, event Event, expected []*mvcc
 		}
 	}
 	err := m.store.ScanDeletedKeys(event, query, func(previous *mvccpb.KeyValue) bool {
-		actualLines = append(actualLines, formatEvent(event.Type, &mvccpb.KeyValue{Key: previous.Key, ModRevision: event.Kv.ModRevision}, previous))
+		tombstone := &mvccpb.KeyValue{Key: previous.Key, ModRevision: event.Kv.ModRevision}
+		if previous.Version == 0 {
+			previous = nil
+		}
+		actualLines = append(actualLines, formatEvent(event.Type, tombstone, previous))
 		return true
 	})
 	if err != nil {

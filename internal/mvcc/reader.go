@@ -100,12 +100,23 @@ func (r *reader) GetInto(buffer *ReadBuffer, key []byte, keysOnly bool) (*mvccpb
 
 // scanLive visits the rows that are live at revision until visit returns false.
 func (r *reader) scanLive(keys keyRange, revision int64, visit func(*indexCursor) (bool, error)) error {
+	return r.scanLiveAfter(keys, getLastEventID(revision), visit)
+}
+
+// scanLiveAfter is scanLive for the state after event through.
+func (r *reader) scanLiveAfter(keys keyRange, through eventID, visit func(*indexCursor) (bool, error)) error {
+	// The count tree knows only whole revisions.
+	revision := through.revision
+	if through != getLastEventID(revision) {
+		revision--
+	}
+	deletions := r.deletions.selectOverlapping(keys, 0, through.revision)
 	start, proceed := r.counts.skipEmptyBuckets(keys.start, revision)
 	for proceed {
 		proceed = false
 		deletedRun := 0
-		err := scanHeads(r.source, keyRange{start, keys.end}, revision, func(cursor *indexCursor) (bool, error) {
-			if r.deletions.isRowLive(cursor, revision) {
+		err := scanHeadsAfter(r.source, keyRange{start, keys.end}, through, func(cursor *indexCursor) (bool, error) {
+			if deletions.isRowLiveAfter(cursor, through) {
 				deletedRun = 0
 				return visit(cursor)
 			}

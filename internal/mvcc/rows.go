@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -130,6 +131,17 @@ func (id eventID) compare(other eventID) int {
 	return cmp.Or(cmp.Compare(id.revision, other.revision), cmp.Compare(id.subrevision, other.subrevision))
 }
 
+// getLastEventID returns the highest ID that an event of revision can have.
+func getLastEventID(revision int64) eventID { return eventID{revision, math.MaxUint32} }
+
+// getPrevious returns the highest ID below id.
+func (id eventID) getPrevious() eventID {
+	if id.subrevision == 0 {
+		return getLastEventID(id.revision - 1)
+	}
+	return eventID{id.revision, id.subrevision - 1}
+}
+
 func (v *version) getEventID() eventID { return eventID{v.revision, v.subrevision} }
 
 func (v *version) isLive() bool { return v.number != 0 }
@@ -166,6 +178,18 @@ func appendHeader(row []byte, v *version) []byte {
 func (h header) revision() int64 { return int64(^binary.BigEndian.Uint64(h)) }
 
 func (h header) subrevision() uint32 { return ^binary.BigEndian.Uint32(h[8:]) }
+
+func (h header) getEventID() eventID { return eventID{h.revision(), h.subrevision()} }
+
+// getLease returns zero for a tombstone, and for an empty or malformed header.
+func (h header) getLease() int64 {
+	if !h.isLive() {
+		return 0
+	}
+	fields := decoder{data: h[eventIDSize:]}
+	_, _ = fields.readInteger(), fields.readInteger()
+	return fields.readInteger()
+}
 
 func (h header) isLive() bool { return len(h) > eventIDSize }
 

@@ -133,6 +133,12 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
+	if !s.options.ReadOnly {
+		stored := reader{store: s, source: s.database, metadataSource: s.database, committedState: state}
+		if err := s.counter.leases.load(&stored, s.limits.trackedLeaseKeys); err != nil {
+			return err
+		}
+	}
 	s.writeBuffers = writeBuffers{rows: s.newRowBatch(), committedRows: s.newRowBatch(), pendingIndexes: map[string]int{}}
 	s.startInsertion(s.writeBuffers.committedRows)
 	s.publish(state)

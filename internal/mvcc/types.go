@@ -113,12 +113,13 @@ type Event struct {
 	// Kv holds only Key and ModRevision in a DELETE event.
 	Kv *mvccpb.KeyValue
 	// RangeEnd is set in a range event, which stands for the DELETE events of a
-	// deferred deletion from Kv.Key to RangeEnd. Store.ScanDeletedKeys lists them.
+	// deferred deletion of all or some keys from Kv.Key to RangeEnd. Store.ScanDeletedKeys lists them.
 	RangeEnd []byte
 	// IsGap is set in an event that stands for all events through Kv.ModRevision
 	// that Batch.LimitEvents dropped. Store.ReadEvents returns them.
 	IsGap bool
 	// previous is the version that the event superseded. It is not live in a creation.
+	// In a range event it holds only the subrevision and the lease of the tombstone.
 	previous version
 }
 

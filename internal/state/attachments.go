@@ -8,6 +8,9 @@ import (
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
 
+// maxImmediateKeyBytes is the size of a lease's keys from which their deletion is deferred. It is an apply rule.
+const maxImmediateKeyBytes = 1 << 20
+
 // allAttachments is the metadata range of the keys attached to any lease.
 var allAttachments = keyrange.Range{Key: []byte{prefixAttachment}, End: []byte{prefixAttachment + 1}}
 
@@ -35,20 +38,36 @@ func scanAttachedKeys(reader mvcc.Reader, attachments keyrange.Range, visit func
 	})
 }
 
-func (a *applier) attachKey(id int64, key []byte) {
-	if id != 0 {
-		a.batch.SetMetadata(formatLeaseKey(prefixAttachment, id, key), nil)
-	}
+// attachedKeys describes the attachments of a lease that is about to be revoked.
+type attachedKeys struct {
+	// isDeferred selects a tombstone. cost is the work of the chosen way.
+	isDeferred bool
+	cost       work
 }
 
-func (a *applier) detachKey(id int64, key []byte) {
-	if id != 0 {
-		a.batch.DeleteMetadata(formatLeaseKey(prefixAttachment, id, key))
+// measureAttachedKeys chooses a tombstone if deleting the keys of a lease one by one
+// costs more than a command may, so that no limit ever refuses a revocation.
+func (a *applier) measureAttachedKeys(id int64) (attachedKeys, error) {
+	if !a.meter.isEnabled {
+		return attachedKeys{}, nil
 	}
+	const keyCost = lookupCost + writeCost
+	countLimit := min(int64(a.getDeferredDeletionKeys()), a.meter.commandLimit.keys/keyCost/2)
+	byteLimit := min(maxImmediateKeyBytes, a.meter.commandLimit.bytes/2)
+	count, keyBytes, err := a.batch.MeasureAttachments(id, countLimit, byteLimit)
+	if count >= countLimit || keyBytes >= byteLimit {
+		return attachedKeys{isDeferred: true, cost: work{keys: 2*count + rangeDeletionCost, bytes: min(keyBytes, byteLimit)}}, err
+	}
+	return attachedKeys{cost: work{keys: writeCost + count*keyCost, bytes: keyBytes}}, err
 }
 
 // deleteAttachedKeys deletes the keys of a lease in one revision, in key order.
-func (a *applier) deleteAttachedKeys(id int64) error {
+func (a *applier) deleteAttachedKeys(id int64, keys attachedKeys) error {
+	if keys.isDeferred {
+		deletedCount, err := a.batch.DeleteLeaseDeferred(id)
+		a.updateHash(deletedCount)
+		return err
+	}
 	return scanAttachedKeys(a.batch, getAttachmentRange(id), func(key []byte) error {
 		_, err := a.batch.DeleteRange(bytes.Clone(key), nil, false, a.recordDeletion)
 		return err

@@ -18,6 +18,12 @@ const (
 	// step, which take 5% of apply's time at 100 entries a second. An entry with a
 	// DeletionStep does the whole threshold.
 	busyStepDivisor = 32
+	// From FeatureBoundedApply, a step with more than backlogDeletionCount unfinished
+	// deletions uses backlogStepDivisor, and deletions below the threshold get no tombstone.
+	backlogDeletionCount = 32
+	backlogStepDivisor   = 4
+	// deletionStepCost is the keys of a step that each deletion takes beside its own.
+	deletionStepCost = 8
 )
 
 // tinyDeletion is an apply rule too.
@@ -35,8 +41,11 @@ func (a *applier) checkDeleteRange(request *pb.DeleteRangeRequest) error {
 	if len(request.RangeEnd) == 0 {
 		return a.meter.reserve(work{keys: writeCost})
 	}
-	if err := a.meter.reserve(work{keys: rangeDeletionCost}); err != nil || !a.meter.isThrottled() {
+	if err := a.meter.reserve(work{keys: rangeDeletionCost}); err != nil {
 		return err
+	}
+	if !a.meter.isThrottled() {
+		return a.checkDeletionBacklog(request)
 	}
 	// The command waits for its turn, because range tombstones for few keys would accumulate.
 	var scanned work
@@ -45,6 +54,30 @@ func (a *applier) checkDeleteRange(request *pb.DeleteRangeRequest) error {
 		return !scanned.exceeds(tinyDeletion)
 	})
 	if err == nil && scanned.exceeds(tinyDeletion) {
+		return ErrDeferred
+	}
+	return err
+}
+
+func (a *applier) hasDeletionBacklog() bool {
+	return a.meter.isEnabled && a.batch.CountPendingDeletions() > backlogDeletionCount
+}
+
+// checkDeletionBacklog makes a command wait that has no room to delete a small range
+// key by key, because every read checks every tombstone.
+func (a *applier) checkDeletionBacklog(request *pb.DeleteRangeRequest) error {
+	if !a.hasDeletionBacklog() {
+		return nil
+	}
+	keyLimit, scanned := int64(a.getDeferredDeletionKeys()), work{}
+	err := a.batch.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
+		scanned = scanned.plus(getScanWork(keyValue))
+		return scanned.keys < keyLimit && a.meter.hasRoom(scanned)
+	})
+	if scanned.keys < keyLimit {
+		scanned.keys *= writeCost
+	}
+	if err == nil && a.meter.reserve(scanned) != nil {
 		return ErrDeferred
 	}
 	return err
@@ -66,13 +99,13 @@ func (a *applier) executeDeleteRange(request *pb.DeleteRangeRequest) (*pb.Delete
 }
 
 func (a *applier) recordDeletion(deleted *mvccpb.KeyValue) {
-	a.detachKey(deleted.Lease, deleted.Key)
+	a.batch.DetachKey(deleted.Lease, deleted.Key)
 	a.updateHash(hashBytes(deleted.Key), deleted.ModRevision)
 }
 
 // deferDeletion returns the number of keys that it deleted, which is zero if the request does not qualify.
 func (a *applier) deferDeletion(request *pb.DeleteRangeRequest) (int64, error) {
-	minCount := int64(a.getDeferredDeletionKeys())
+	minCount, deleteRange := int64(a.getDeferredDeletionKeys()), a.batch.DeferDeleteRange
 	switch {
 	case len(request.RangeEnd) == 0:
 		return 0, nil
@@ -80,11 +113,11 @@ func (a *applier) deferDeletion(request *pb.DeleteRangeRequest) (int64, error) {
 		if isReserved, err := a.reserveImmediateDeletion(request, minCount); isReserved || err != nil {
 			return 0, err
 		}
-		minCount = 1
+		minCount, deleteRange = 1, a.batch.DeleteRangeDeferred
 	case request.PrevKv || a.settings.FeatureVersion < command.FeatureDeferredDeletion:
 		return 0, nil
 	}
-	deletedCount, err := a.batch.DeferDeleteRange(request.Key, request.RangeEnd, minCount)
+	deletedCount, err := deleteRange(request.Key, request.RangeEnd, minCount)
 	if deletedCount > 0 {
 		a.updateHash(hashBytes(request.Key), hashBytes(request.RangeEnd), deletedCount)
 	}
@@ -120,11 +153,26 @@ func (a *applier) advanceDeletions() error {
 		return nil
 	}
 	keyLimit := a.getDeferredDeletionKeys()
-	if !a.hasDeletionStep {
+	switch {
+	case a.hasDeletionStep:
+	case a.hasDeletionBacklog():
+		keyLimit = max(keyLimit/backlogStepDivisor, 1)
+	default:
 		keyLimit = max(keyLimit/busyStepDivisor, 1)
 	}
 	a.uncommittedStepCount++
-	return a.batch.AdvanceDeletions(keyLimit, a.recordDeferredDeletion)
+	for keyBytes := 0; ; {
+		pendingCount := a.batch.CountPendingDeletions()
+		err := a.batch.AdvanceDeletions(keyLimit, func(deleted *mvccpb.KeyValue) error {
+			keyLimit, keyBytes = keyLimit-1, keyBytes+len(deleted.Key)
+			return a.recordDeferredDeletion(deleted)
+		})
+		// From FeatureBoundedApply, the rest of the step goes to the next deletion.
+		isFinished := a.batch.CountPendingDeletions() < pendingCount
+		if keyLimit -= deletionStepCost; err != nil || !a.meter.isEnabled || !isFinished || keyLimit <= 0 || keyBytes >= maxImmediateKeyBytes {
+			return err
+		}
+	}
 }
 
 // recordDeferredDeletion keeps the attachment of a key that has since been put with the same lease.

@@ -52,25 +52,33 @@ func (h *harness) observeState(request *pb.RangeRequest) []string {
 
 // drawKeyCommand omits the commands whose results depend on the used bytes, the hash or a user.
 func drawKeyCommand(generator *commandtest.Generator) command.Command {
-	if generator.IntN(2) == 0 {
+	switch choice := generator.IntN(40); {
+	case choice == 0:
+		return newRevokeCommand(1 + generator.Int64N(2))
+	case choice < 4:
+		return newGrantCommand(1 + generator.Int64N(2))
+	case choice < 24:
 		return newPutCommand(string(rune('a'+generator.IntN(8)))+fmt.Sprint(generator.IntN(3)), "value", generator.Int64N(3))
 	}
 	for {
 		c := generator.DrawCommand()
-		if c.Settings == nil && c.Alarm == nil && c.Auth == nil && (c.LeaseGrant == nil || c.LeaseGrant.ID != 0) {
+		if c.Settings == nil && c.Alarm == nil && c.Auth == nil && c.TimeCorrection == nil && (c.LeaseGrant == nil || c.LeaseGrant.ID != 0) {
 			return c
 		}
 	}
 }
 
 func TestDeferredDeletionMatchesImmediateDeletion(t *testing.T) {
-	for seed := range *deletionSeedCount {
+	for seed := range 2 * *deletionSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			generator := commandtest.NewGenerator(seed)
 			immediate, deferred := newHarness(t), newHarness(t)
 			immediate.requireApplied()
-			deferred.enableDeferredDeletion(1 + uint32(seed%4))
+			deferred.updateSettings(func(s *command.Settings) {
+				// The later version also defers revocations, and deletions of ranges that their transaction has changed.
+				s.FeatureVersion, s.DeferredDeletionKeys = command.FeatureDeferredDeletion+seed%2, 1+uint32(seed/2%4)
+			})
 			pendingCount := 0
 			for range 300 {
 				generator.Position, generator.LogTime, generator.Revision = immediate.Position(), immediate.LogTime(), immediate.Revision()
@@ -157,4 +165,34 @@ func (h *harness) restartFromCheckpoint() {
 	require.NoError(h.t, err)
 	h.options.Directory = directory
 	h.restart()
+}
+
+func TestRevocationOfScatteredKeysTakesBoundedWork(t *testing.T) {
+	const keyCount, threshold = 3000, 16
+	h := newHarness(t)
+	h.updateSettings(func(s *command.Settings) {
+		s.FeatureVersion, s.DeferredDeletionKeys = command.FeatureBoundedApply, threshold
+	})
+	h.requireApplied(newGrantCommand(1))
+	for index := range keyCount {
+		h.requireApplied(newPutCommand(fmt.Sprintf("key%04d", index), "value", int64(index%2)))
+	}
+	h.restart()
+	revision := h.Revision()
+
+	h.requireApplied(newRevokeCommand(1))
+	assert.Less(t, h.applier.meter.entry.keys, int64(keyCount/10))
+	assert.Len(t, h.applied.Events, 1)
+	assert.Equal(t, revision+1, h.Revision())
+	assert.Len(t, h.listKeys(), keyCount/2)
+
+	// The ID is free at once, and the new lease may take a key whose row is still pending.
+	h.requireApplied(newGrantCommand(1), newPutCommand("key2999", "again", 1), newPutCommand("key2997", "again", 1), newPutCommand("key2997", "free", 0))
+	for h.restart(); h.store.HasPendingDeletions(); {
+		h.requireApplied(deletionStep)
+	}
+	h.dumpState()
+	assert.Len(t, h.listKeys(), keyCount/2+2)
+	h.requireApplied(newRevokeCommand(1))
+	assert.Equal(t, []string{fmt.Sprintf("DELETE key2999@%d", h.Revision())}, h.listEvents())
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -189,13 +190,22 @@ func (a *applier) revokeLease(id int64) error {
 	if a.leases[id] == nil {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
+	keys, err := a.measureAttachedKeys(id)
+	if err != nil {
+		return err
+	}
+	if !a.meter.hasRoom(keys.cost) {
+		a.meter.add(work{keys: keys.cost.keys / writeCost}) // The measurement was work too.
+		return ErrDeferred
+	}
+	a.meter.add(keys.cost)
 	a.setCohort(a.leases[id], nil)
 	delete(a.leases, id)
 	a.leaseCount--
 	a.batch.DeleteMetadata(formatLeaseKey(prefixLease, id, nil))
 	a.leaseChanges = append(a.leaseChanges, LeaseChange{Lease: Lease{ID: id}, IsRemoved: true})
 	a.updateHash(id)
-	return a.deleteAttachedKeys(id)
+	return a.deleteAttachedKeys(id, keys)
 }
 
 // expireLeases skips each lease that was renewed, or granted again, after the
@@ -209,7 +219,9 @@ func (a *applier) expireLeases(expiry *command.LeaseExpire) error {
 		if lease := a.leases[id]; lease == nil || lease.RenewedPosition > expiry.Position {
 			continue
 		}
-		if err := a.revokeLease(id); err != nil {
+		if err := a.revokeLease(id); errors.Is(err, ErrDeferred) {
+			return nil // The remaining leases stay overdue, so a member proposes their expiry again.
+		} else if err != nil {
 			return err
 		}
 		a.batch.EndTransaction()

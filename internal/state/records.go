@@ -23,11 +23,11 @@ const (
 	prefixSettings   = 'S'
 	prefixAuth       = 'U'
 	prefixDebt       = 'W'
-	prefixRequestID  = 'i' // + hash of the ID
-	prefixAttachment = 'k' // + lease ID + key
-	prefixLease      = 'l' // + lease ID
-	prefixResponses  = 'r' // + bucket + position
-	prefixLeaseTick  = 't' // + position
+	prefixRequestID  = 'i'                   // + hash of the ID
+	prefixAttachment = mvcc.AttachmentPrefix // + lease ID + key
+	prefixLease      = 'l'                   // + lease ID
+	prefixResponses  = 'r'                   // + bucket + position
+	prefixLeaseTick  = 't'                   // + position
 )
 
 // progress holds the scalars that nearly every entry changes.

@@ -51,8 +51,8 @@ func (a *applier) executePut(request *pb.PutRequest) (*pb.PutResponse, error) {
 		return nil, err
 	}
 	if previous.GetLease() != leaseID {
-		a.detachKey(previous.GetLease(), request.Key)
-		a.attachKey(leaseID, request.Key)
+		a.batch.DetachKey(previous.GetLease(), request.Key)
+		a.batch.AttachKey(leaseID, request.Key)
 	}
 	a.updateHash(hashBytes(request.Key), hashBytes(value), leaseID, previous.GetModRevision(), previous.GetVersion())
 	if !budget.needsResponse() {
