@@ -90,10 +90,12 @@ func (m *Manager) surveyBucket(ctx context.Context, log checkpoint.Log, reported
 		return err
 	}
 	current, appliedPosition := log.GetCatalog(), m.machine.Position()
-	if err := m.repository.Reconcile(ctx, log, current); errors.Is(err, checkpoint.ErrDamaged) {
-		m.config.Logger.Warn("a checkpoint is incomplete", "error", err)
-	} else if err != nil {
+	switch err := m.repository.Reconcile(ctx, log, current); {
+	case err != nil && !errors.Is(err, checkpoint.ErrDamaged):
 		return err
+	case err != nil && slices.ContainsFunc(log.GetCatalog().Verified, func(verified catalog.Checkpoint) bool { return verified.IsDamaged }):
+		// Otherwise the checkpoint was dropped while it was read.
+		m.config.Logger.Error("replacing an incomplete checkpoint", "error", err)
 	}
 	basePosition := getBasePosition(current)
 	missingPosition, err := m.findMissingPosition(ctx, basePosition, appliedPosition)
