@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -58,7 +59,7 @@ func (a *account) needsLogin(err error) bool {
 }
 
 // replaceToken logs in, unless a concurrent call has already replaced rejectedToken.
-func (a *account) replaceToken(ctx context.Context, connection grpc.ClientConnInterface, rejectedToken string) error {
+func (a *account) replaceToken(ctx context.Context, rejectedToken string, authenticate func(request, response proto.Message) error) error {
 	select {
 	case a.loginLock <- struct{}{}:
 		defer func() { <-a.loginLock }()
@@ -68,7 +69,8 @@ func (a *account) replaceToken(ctx context.Context, connection grpc.ClientConnIn
 	if a.getToken() != rejectedToken {
 		return nil
 	}
-	response, err := pb.NewAuthClient(connection).Authenticate(ctx, &pb.AuthenticateRequest{Name: a.name, Password: a.password})
+	var response pb.AuthenticateResponse
+	err := authenticate(&pb.AuthenticateRequest{Name: a.name, Password: a.password}, &response)
 	if err == nil {
 		a.token.Store(&response.Token)
 	}
@@ -93,7 +95,10 @@ func (a *account) interceptCall(ctx context.Context, method string, request, res
 	if method == pb.Auth_Authenticate_FullMethodName || !a.needsLogin(err) {
 		return err
 	}
-	if err := a.replaceToken(ctx, connection, token); err != nil {
+	authenticate := func(request, response proto.Message) error {
+		return connection.Invoke(ctx, pb.Auth_Authenticate_FullMethodName, request, response)
+	}
+	if err := a.replaceToken(ctx, token, authenticate); err != nil {
 		return err
 	}
 	return invoke(ctx, method, request, response, connection, options...)

@@ -36,17 +36,21 @@ func (c *Config) getBurstFactor(offset time.Duration) float64 {
 // returns when every operation has ended.
 func (r *run) generateLoad(ctx context.Context) {
 	dispatcherCount := min(max(runtime.GOMAXPROCS(0)/4, 1), 4, r.config.MaxInFlight)
+	sleep := time.Sleep
+	if r.probeTimer != nil {
+		dispatcherCount, sleep = 1, r.probeTimer.sleep
+	}
 	var dispatchers sync.WaitGroup
 	for range dispatcherCount {
 		random := splitRandom(r.random)
-		dispatchers.Go(func() { r.dispatchArrivals(ctx, random, dispatcherCount) })
+		dispatchers.Go(func() { r.dispatchArrivals(ctx, random, dispatcherCount, sleep) })
 	}
 	dispatchers.Wait()
 }
 
 // dispatchArrivals never waits for a response. It reuses workers to keep their
 // grown stacks, and counts an arrival as an error when all of them are busy.
-func (r *run) dispatchArrivals(ctx context.Context, random *rand.Rand, dispatcherCount int) {
+func (r *run) dispatchArrivals(ctx context.Context, random *rand.Rand, dispatcherCount int, sleep func(time.Duration)) {
 	rates, totalRate := r.config.getArrivalRates()
 	if totalRate == 0 {
 		return
@@ -69,7 +73,7 @@ func (r *run) dispatchArrivals(ctx context.Context, random *rand.Rand, dispatche
 		if delay := due - r.clock.getTime(); delay > time.Second {
 			sleepFor(ctx, delay)
 		} else {
-			time.Sleep(delay)
+			sleep(delay)
 		}
 		next := operation{class: drawClass(random, &rates, totalRate), client: r.clients[random.IntN(len(r.clients))], intendedTime: due}
 		if next.rank = r.ranks.drawRank(random); next.class == classLock {

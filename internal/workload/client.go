@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -9,12 +10,12 @@ import (
 
 	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/metadata"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/workload/transport"
 )
 
 const (
@@ -45,7 +46,7 @@ type client struct {
 
 // session is one connection to one endpoint.
 type session struct {
-	connection *grpc.ClientConn
+	connection *transport.Conn
 	endpoint   *endpoint
 	failover   <-chan struct{}
 	// staleRevision is the highest revision of a stale read on this connection.
@@ -74,7 +75,9 @@ func (c *client) connect(ctx context.Context) *session {
 // openSession returns nil if e does not accept a connection.
 func (c *client) openSession(ctx context.Context, e *endpoint) *session {
 	failover := *e.failover.Load()
-	connection, err := dialEndpoint(ctx, e.address, c.run.config.TLS, c.account, c.run.config.HangTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.run.config.HangTimeout)
+	defer cancel()
+	connection, err := transport.Dial(ctx, e.address, c.run.config.TLS)
 	if err != nil {
 		return nil
 	}
@@ -84,7 +87,7 @@ func (c *client) openSession(ctx context.Context, e *endpoint) *session {
 // logIn gets the first token. It retries, because members check few passwords a second.
 func (c *client) logIn(ctx context.Context, initial *session) error {
 	for c.account.password != "" {
-		if err := c.account.replaceToken(ctx, initial.connection, ""); !isTransient(err) || isDisconnection(err) || !sleepFor(ctx, 10*retryDelay) {
+		if err := c.replaceToken(ctx, initial, time.Now().Add(setupTimeout), ""); !isTransient(err) || isDisconnection(err) || !sleepFor(ctx, 10*retryDelay) {
 			return err
 		}
 	}
@@ -143,23 +146,19 @@ func (c *client) serveSession(ctx context.Context, current *session, onResumed f
 	} else {
 		onResumed()
 	}
-	streams.Go(func() {
-		current.connection.WaitForStateChange(streamContext, connectivity.Ready)
-		cancel()
-	})
 
 	next = c.waitForSessionEnd(streamContext, current)
 	c.session.Store(next)
 	if ctx.Err() == nil && c.run.clock.measurementStart.Load() != 0 {
 		c.cohort.disconnectCount.Add(1)
 	}
-	if next == nil {
-		_ = current.connection.Close()
+	if next == nil && !current.connection.IsDraining() {
+		current.connection.Close()
 		return nil
 	}
 	c.run.background.Go(func() { // Requests in flight complete on the old connection.
 		sleepFor(ctx, c.run.config.RequestTimeout)
-		_ = current.connection.Close()
+		current.connection.Close()
 	})
 	return next
 }
@@ -172,6 +171,8 @@ func (c *client) waitForSessionEnd(ctx context.Context, current *session) (next 
 		}
 		select {
 		case <-ctx.Done():
+			return nil
+		case <-current.connection.Done():
 			return nil
 		case <-current.failover:
 			return nil
@@ -186,31 +187,61 @@ func (c *client) waitForSessionEnd(ctx context.Context, current *session) (next 
 	return next
 }
 
+// replaceToken logs in on current.
+func (c *client) replaceToken(ctx context.Context, current *session, deadline time.Time, rejectedToken string) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return c.account.replaceToken(ctx, rejectedToken, func(request, response proto.Message) error {
+		return current.connection.Call(ctx, pb.Auth_Authenticate_FullMethodName, deadline, request, response)
+	})
+}
+
+func newTokenHeader(token string) transport.Header {
+	return transport.Header{Name: rpctypes.TokenFieldNameGRPC, Value: token}
+}
+
+func (c *client) openStream(ctx context.Context, current *session, method string) (*transport.Stream, error) {
+	return current.connection.OpenStream(ctx, method, time.Now().Add(c.run.config.RequestTimeout), newTokenHeader(c.account.getToken()))
+}
+
 // invoke sends a request within the request timeout, and returns the session
 // that answered. After a disconnection it sends it again if isIdempotent.
-func (c *client) invoke(ctx context.Context, method string, request, response any, isIdempotent bool) (*session, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.run.config.RequestTimeout)
-	defer cancel()
-	for {
+func (c *client) invoke(ctx context.Context, method string, request, response proto.Message, isIdempotent bool) (*session, error) {
+	return c.invokeWithID(ctx, method, request, response, isIdempotent, "")
+}
+
+// invokeWrite sends a write, which only a request ID makes safe to retry.
+func (c *client) invokeWrite(ctx context.Context, method string, request, response proto.Message) error {
+	var requestID string
+	if c.run.config.UseRequestIDs {
+		requestID = uuid.Must(uuid.NewV7()).String()
+	}
+	_, err := c.invokeWithID(ctx, method, request, response, requestID != "", requestID)
+	return err
+}
+
+func (c *client) invokeWithID(ctx context.Context, method string, request, response proto.Message, isIdempotent bool, requestID string) (*session, error) {
+	for deadline := time.Now().Add(c.run.config.RequestTimeout); ; {
 		if current := c.session.Load(); current != nil {
-			err := current.connection.Invoke(ctx, method, request, response)
-			if !isIdempotent || !isDisconnection(err) {
+			token := c.account.getToken()
+			err := current.connection.Call(ctx, method, deadline, request, response, newTokenHeader(token), transport.Header{Name: requestIDHeader, Value: requestID})
+			canRepeat := isIdempotent || errors.Is(err, transport.ErrNotProcessed)
+			if c.account.needsLogin(err) {
+				if err, canRepeat = c.replaceToken(ctx, current, deadline, token), true; err == nil {
+					continue
+				}
+			}
+			if !canRepeat || !isDisconnection(err) {
 				return current, err
 			}
 		}
 		if !sleepFor(ctx, retryDelay) {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
+		if time.Now().After(deadline) {
+			return nil, status.FromContextError(context.DeadlineExceeded).Err()
+		}
 	}
-}
-
-// invokeWrite sends a write, which only a request ID makes safe to retry.
-func (c *client) invokeWrite(ctx context.Context, method string, request, response any) error {
-	if c.run.config.UseRequestIDs {
-		ctx = metadata.AppendToOutgoingContext(ctx, requestIDHeader, uuid.Must(uuid.NewV7()).String())
-	}
-	_, err := c.invoke(ctx, method, request, response, c.run.config.UseRequestIDs)
-	return err
 }
 
 // sleepFor reports false if ctx is done first.

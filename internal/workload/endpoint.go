@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
@@ -32,7 +31,7 @@ type endpoint struct {
 	failover atomic.Pointer[chan struct{}]
 }
 
-func newConnection(address string, tlsConfig *tls.Config, user *account) (*grpc.ClientConn, error) {
+func newControlConnection(address string, tlsConfig *tls.Config, user *account) (*grpc.ClientConn, error) {
 	transport := insecure.NewCredentials()
 	if tlsConfig != nil {
 		transport = credentials.NewTLS(tlsConfig)
@@ -49,26 +48,8 @@ func newConnection(address string, tlsConfig *tls.Config, user *account) (*grpc.
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)))
 }
 
-// dialEndpoint returns an established connection.
-func dialEndpoint(ctx context.Context, address string, tlsConfig *tls.Config, user *account, timeout time.Duration) (*grpc.ClientConn, error) {
-	connection, err := newConnection(address, tlsConfig, user)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	connection.Connect()
-	for state := connection.GetState(); state != connectivity.Ready; state = connection.GetState() {
-		if state == connectivity.TransientFailure || !connection.WaitForStateChange(ctx, state) {
-			_ = connection.Close()
-			return nil, fmt.Errorf("connection to %s is in state %v", address, state)
-		}
-	}
-	return connection, nil
-}
-
 func newEndpoint(address string, tlsConfig *tls.Config, root *account) (*endpoint, error) {
-	control, err := newConnection(address, tlsConfig, root)
+	control, err := newControlConnection(address, tlsConfig, root)
 	if err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", address, err)
 	}

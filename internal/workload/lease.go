@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/workload/transport"
 )
 
 // lease is a lease that its client keeps renewing.
@@ -55,7 +57,7 @@ func (c *client) streamRenewals(ctx context.Context, session *session) {
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	defer cancel()
-	stream, err := pb.NewLeaseClient(session.connection).LeaseKeepAlive(ctx)
+	stream, err := c.openStream(ctx, session, pb.Lease_LeaseKeepAlive_FullMethodName)
 	if err != nil {
 		return
 	}
@@ -70,8 +72,8 @@ func (c *client) streamRenewals(ctx context.Context, session *session) {
 	})
 	recorder := c.getRecorder(classLease)
 	for {
-		response, err := stream.Recv()
-		if err != nil {
+		var response pb.LeaseKeepAliveResponse
+		if stream.Receive(&response) != nil {
 			return
 		}
 		l := leasesByID[response.ID]
@@ -102,7 +104,7 @@ func (c *client) streamRenewals(ctx context.Context, session *session) {
 
 // sendRenewals renews every lease at once, as a client does after connecting,
 // and then each one three times per TTL. It returns if a renewal times out.
-func (c *client) sendRenewals(ctx context.Context, stream pb.Lease_LeaseKeepAliveClient) {
+func (c *client) sendRenewals(ctx context.Context, stream *transport.Stream) {
 	interval := c.run.config.LeaseTTL / 3 / time.Duration(len(c.leases))
 	for sequence := 0; !c.run.isRevoking.Load(); sequence++ {
 		delay := interval

@@ -18,14 +18,7 @@ func (o operation) cycleLock(ctx context.Context, random *rand.Rand) {
 	key := fmt.Appendf(nil, "%slock/%d", r.config.Prefix, o.rank)
 	token := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, r.writerID), random.Uint64())
 	leaseID, floor := lease.id.Load(), r.checker.revision.Load()
-	acquire := &pb.TxnRequest{
-		Compare: compareModRevision(key, 0),
-		Success: []*pb.RequestOp{wrapPut(&pb.PutRequest{Key: key, Value: token, Lease: leaseID})},
-	}
-	release := &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: token}}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}}},
-	}
+	acquire, release := newLockRequests(key, token, leaseID)
 	var response pb.TxnResponse
 	if o.recordResult(o.client.invokeWrite(ctx, pb.KV_Txn_FullMethodName, acquire, &response)) {
 		r.checker.checkRevision(floor, response.Header.GetRevision(), response.Succeeded)
@@ -45,4 +38,16 @@ func (o operation) cycleLock(ctx context.Context, random *rand.Rand) {
 	}
 	// The outcome is unknown and already counted as an error: free the lock if it is held.
 	_, _ = o.client.invoke(ctx, pb.KV_Txn_FullMethodName, release, &response, true)
+}
+
+func newLockRequests(key, token []byte, leaseID int64) (acquire, release *pb.TxnRequest) {
+	acquire = &pb.TxnRequest{
+		Compare: compareModRevision(key, 0),
+		Success: []*pb.RequestOp{wrapPut(&pb.PutRequest{Key: key, Value: token, Lease: leaseID})},
+	}
+	release = &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: token}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}}},
+	}
+	return acquire, release
 }

@@ -123,11 +123,7 @@ func (o operation) swapKey(ctx context.Context, random *rand.Rand) {
 	}
 	o = o.startStep(classCAS)
 	put, floor := o.newPut(random, drawValueSize(random, r.config.ValueSize)), r.checker.revision.Load()
-	request := &pb.TxnRequest{
-		Compare: compareModRevision(put.Key, expectedRevision),
-		Success: []*pb.RequestOp{wrapPut(put)},
-		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: put.Key}}}},
-	}
+	request := newSwap(put, expectedRevision)
 	var response pb.TxnResponse
 	if !o.recordResult(o.client.invokeWrite(ctx, pb.KV_Txn_FullMethodName, request, &response)) {
 		return
@@ -176,6 +172,15 @@ func (r *run) checkWrite(rank uint32, floor, revision int64, value []byte) {
 		if target := r.watchTargets[newKeyGroup(rank, digitCount)]; target != nil {
 			r.checker.checkChange(target, revision, revision)
 		}
+	}
+}
+
+// newSwap returns a transaction that replaces expectedRevision of put's key, or else reads the key.
+func newSwap(put *pb.PutRequest, expectedRevision int64) *pb.TxnRequest {
+	return &pb.TxnRequest{
+		Compare: compareModRevision(put.Key, expectedRevision),
+		Success: []*pb.RequestOp{wrapPut(put)},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: put.Key}}}},
 	}
 }
 

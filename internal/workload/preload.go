@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	dataDirectory   = "data/"
 	markerDirectory = "preloaded/"
 	minChunkSize    = 500
 	// A transaction stays below etcd's defaults of 128 operations and 1.5 MiB.

@@ -88,3 +88,11 @@ func FuzzParseProcessMetrics(f *testing.F) {
 		require.Equal(t, []float64{1.5, 2e6}, []float64{cpuSeconds, residentBytes})
 	})
 }
+
+func TestLaggingGeneratorDoesNotSustain(t *testing.T) {
+	for lag, expected := range map[time.Duration]bool{time.Millisecond: false, time.Second: true} {
+		summary := summarizeShards([]Shard{{SchedulingLag: Histogram{getBucketIndex(lag), []uint64{1}}}})
+		assert.Equal(t, expected, summary.HasGeneratorLagged)
+		assert.Equal(t, expected, strings.Contains(summary.FormatTable(), "the generator's scheduling lag"))
+	}
+}

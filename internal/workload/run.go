@@ -36,6 +36,7 @@ type run struct {
 	cohorts      []*cohort
 	watchTargets map[keyGroup]*watchTarget // read-only after setup
 
+	probeTimer    *preciseTimer // nil except in ScenarioProbe
 	schedulingLag atomicHistogram
 	draining      chan struct{} // closed when the load has ended
 	isRevoking    atomic.Bool
@@ -54,6 +55,12 @@ func Run(ctx context.Context, config Config, progress io.Writer) (*Report, error
 		return nil, err
 	}
 	defer r.close()
+	if config.Scenario == ScenarioProbe {
+		if r.probeTimer, err = newPreciseTimer(); err != nil {
+			return nil, err
+		}
+		defer r.probeTimer.close()
+	}
 	if err := r.prepareScenario(ctx); err != nil {
 		return nil, err
 	}
@@ -95,7 +102,7 @@ func openRun(ctx context.Context, config Config, progress io.Writer) (*run, erro
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	keys := keyspace{config.Prefix + "data/"}
+	keys := keyspace{config.Prefix + dataDirectory}
 	r := &run{
 		config: config, progress: progress, random: rand.New(rand.NewPCG(config.Seed, uint64(config.ShardIndex))),
 		writerID: rand.Uint64() | 1, clock: clock{origin: time.Now()},
@@ -211,7 +218,7 @@ func (c *client) start(ctx context.Context) error {
 	}
 	c.session.Store(initial)
 	if err := c.logIn(ctx, initial); err != nil {
-		_ = initial.connection.Close()
+		initial.connection.Close()
 		return fmt.Errorf("log in as %s: %w", c.account.name, err)
 	}
 	var grants errgroup.Group
@@ -220,7 +227,7 @@ func (c *client) start(ctx context.Context) error {
 		grants.Go(func() error { return c.grantLease(ctx, &c.leases[index]) })
 	}
 	if err := grants.Wait(); err != nil {
-		_ = initial.connection.Close()
+		initial.connection.Close()
 		return fmt.Errorf("grant a lease for client %d: %w", c.index, err)
 	}
 	c.run.background.Go(func() { c.maintainSession(c.run.backgroundContext, initial) })

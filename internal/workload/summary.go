@@ -45,7 +45,9 @@ type Summary struct {
 
 	SchedulingLagP99 float64 `json:"scheduling_lag_p99_ms"`
 	SchedulingLagMax float64 `json:"scheduling_lag_max_ms"`
-	GeneratorCores   float64 `json:"generator_cores"`
+	// HasGeneratorLagged is set if the generator sent its requests so late that the servers saw less than the load.
+	HasGeneratorLagged bool    `json:"generator_lagged"`
+	GeneratorCores     float64 `json:"generator_cores"`
 	// GeneratorGCSeconds lists the seconds in which a shard finished a garbage collection.
 	GeneratorGCSeconds []int `json:"generator_gc_seconds,omitempty"`
 	// GeneratorLagSeconds lists the seconds in which a shard sent its requests late.
@@ -164,6 +166,7 @@ func summarizeShards(shards []Shard) Summary {
 		cohorts = append(cohorts, shard.Cohorts...)
 	}
 	summary.SchedulingLagP99, summary.SchedulingLagMax = lag.getQuantile(0.99), lag.getQuantile(1)
+	summary.HasGeneratorLagged = summary.SchedulingLagP99 > maxLagP99Milliseconds
 	slices.Sort(summary.GeneratorGCSeconds)
 	summary.GeneratorLagSeconds = slices.Compact(slices.Sorted(slices.Values(summary.GeneratorLagSeconds)))
 	summary.addCohorts(cohorts)
@@ -223,15 +226,17 @@ func (s *Summary) findShortfalls() (shortfalls []string) {
 	if count := s.CountWrongAnswers(); count > 0 {
 		shortfalls = append(shortfalls, fmt.Sprintf("%d wrong answers", count))
 	}
+	if s.HasGeneratorLagged {
+		shortfalls = append(shortfalls, fmt.Sprintf("the generator's scheduling lag has a p99 of %.0f ms, above %d ms", s.SchedulingLagP99, maxLagP99Milliseconds))
+	}
 	if f := s.Services; f != nil && (f.RegisteredCount < f.Count || f.LostLeaseCount+f.RefusalCount > 0) {
 		shortfalls = append(shortfalls, fmt.Sprintf("%d unregistered services, %d lost leases, %d refusals", f.Count-f.RegisteredCount, f.LostLeaseCount, f.RefusalCount))
 	}
-	var errorCount, successCount uint64
+	var successCount uint64
 	for _, name := range classNames {
-		errorCount += sumCounts(s.Classes[name].ErrorCounts)
 		successCount += s.Classes[name].Count
 	}
-	if errorCount > 0 {
+	if errorCount := sumCounts(s.CountErrors()); errorCount > 0 {
 		shortfalls = append(shortfalls, fmt.Sprintf("%d errors", errorCount))
 	}
 	if successCount == 0 {
@@ -243,6 +248,14 @@ func (s *Summary) findShortfalls() (shortfalls []string) {
 		}
 	}
 	return shortfalls
+}
+
+// CountErrors returns the errors of all classes, by kind.
+func (s *Summary) CountErrors() (counts map[string]uint64) {
+	for _, name := range classNames {
+		counts = addCounts(counts, s.Classes[name].ErrorCounts)
+	}
+	return counts
 }
 
 // CountWrongAnswers returns the number of failed checks.

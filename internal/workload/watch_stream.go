@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/nilvane/tailrace/internal/workload/transport"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 func (c *client) streamWatches(ctx context.Context, session *session, onCreated func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := pb.NewWatchClient(session.connection).Watch(ctx)
+	stream, err := c.openStream(ctx, session, pb.Watch_Watch_FullMethodName)
 	if err != nil {
 		return
 	}
@@ -35,9 +37,9 @@ func (c *client) streamWatches(ctx context.Context, session *session, onCreated 
 	go c.sendWatchRequests(ctx, stream, startRevisions, &isCreated)
 
 	recorder := c.getRecorder(classWatch)
+	var response pb.WatchResponse
 	for pendingCount := len(c.watches); ; {
-		response, err := stream.Recv()
-		if err != nil {
+		if stream.Receive(&response) != nil {
 			return
 		}
 		revision := response.Header.GetRevision()
@@ -82,7 +84,7 @@ func (c *client) streamWatches(ctx context.Context, session *session, onCreated 
 }
 
 // sendWatchRequests ignores send errors, which the stream's receiver also gets.
-func (c *client) sendWatchRequests(ctx context.Context, stream pb.Watch_WatchClient, startRevisions []int64, isCreated *atomic.Bool) {
+func (c *client) sendWatchRequests(ctx context.Context, stream *transport.Stream, startRevisions []int64, isCreated *atomic.Bool) {
 	for index, group := range c.watchGroups {
 		key, end := c.run.keys.formatRange(group)
 		create := &pb.WatchCreateRequest{WatchId: int64(index + 1), Key: key, RangeEnd: end, StartRevision: startRevisions[index]}

@@ -1,0 +1,283 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// messagePrefixSize covers a message's compression flag and length.
+const messagePrefixSize = 5
+
+// Header is an entry of a call's metadata. One with an empty Value is not sent.
+type Header = hpack.HeaderField
+
+// Stream is one call. One goroutine may send while another receives.
+type Stream struct {
+	conn     *Conn
+	isUnary  bool
+	deadline time.Time
+	wakeup   chan struct{}
+	encoded  []byte // the sender's
+	// unread is the end of taken that the receiver has not decoded.
+	taken, unread []byte
+
+	// The connection's mutex guards the remaining fields.
+	id                uint32
+	sendWindow        int
+	isRequestComplete bool
+	input             []byte
+	// receivedBytes have been received since the last update of the stream's window.
+	receivedBytes uint32
+	// outcome is nil until the stream ends, and io.EOF after the status OK.
+	outcome error
+}
+
+var unaryStreams = sync.Pool{New: func() any { return &Stream{wakeup: make(chan struct{}, 1)} }}
+
+// Call sends a unary request and waits for its response. Every error is a gRPC status.
+func (c *Conn) Call(ctx context.Context, method string, deadline time.Time, request, response proto.Message, metadata ...Header) error {
+	s := unaryStreams.Get().(*Stream)
+	*s = Stream{conn: c, isUnary: true, deadline: deadline, wakeup: s.wakeup, encoded: s.encoded, input: s.input[:0], taken: s.taken}
+	stopWatching := func() bool { return true }
+	if ctx.Done() != nil {
+		stopWatching = s.cancelWith(ctx)
+	}
+	err := s.exchangeMessages(method, request, response, metadata)
+	if stopWatching() && max(cap(s.encoded), cap(s.input), cap(s.taken)) <= maxRetainedSize {
+		unaryStreams.Put(s)
+	}
+	return err
+}
+
+func (s *Stream) exchangeMessages(method string, request, response proto.Message, metadata []Header) error {
+	if err := s.encodeMessage(request); err != nil {
+		return err
+	}
+	s.conn.mutex.Lock()
+	s.writeHeaders(method, metadata)
+	s.writeMessage()
+	s.conn.flushAndUnlock()
+
+	var outcome error
+	for outcome == nil {
+		outcome = s.takeInput()
+	}
+	if !errors.Is(outcome, io.EOF) {
+		return outcome
+	}
+	if isDecoded, err := s.decodeMessage(response); err != nil || isDecoded && len(s.unread) == 0 {
+		return err
+	}
+	return status.Error(codes.Internal, "the response is not exactly one message")
+}
+
+// OpenStream starts a streaming call, which lasts until ctx ends. deadline
+// bounds only the wait for the server's limit on concurrent streams.
+func (c *Conn) OpenStream(ctx context.Context, method string, deadline time.Time, metadata ...Header) (*Stream, error) {
+	s := &Stream{conn: c, deadline: deadline, wakeup: make(chan struct{}, 1)}
+	s.cancelWith(ctx)
+	c.mutex.Lock()
+	s.writeHeaders(method, metadata)
+	err := s.outcome
+	c.flushAndUnlock()
+	return s, err
+}
+
+// Send waits for the send window. After an error, Receive returns the same one.
+func (s *Stream) Send(message proto.Message) error {
+	if err := s.encodeMessage(message); err != nil {
+		return err
+	}
+	s.conn.mutex.Lock()
+	s.writeMessage()
+	err := s.outcome
+	s.conn.flushAndUnlock()
+	return err
+}
+
+// Receive waits for the next message. It returns io.EOF after the status OK.
+func (s *Stream) Receive(message proto.Message) error {
+	for outcome := error(nil); ; outcome = s.takeInput() {
+		if isDecoded, err := s.decodeMessage(message); isDecoded || err != nil {
+			return err
+		}
+		if outcome != nil {
+			return outcome
+		}
+	}
+}
+
+func (s *Stream) cancelWith(ctx context.Context) (stop func() bool) {
+	return context.AfterFunc(ctx, func() {
+		s.conn.mutex.Lock()
+		defer s.conn.mutex.Unlock()
+		s.conn.resetStream(s, status.FromContextError(ctx.Err()).Err())
+	})
+}
+
+func (s *Stream) encodeMessage(message proto.Message) (err error) {
+	s.encoded, err = proto.MarshalOptions{}.MarshalAppend(append(s.encoded[:0], make([]byte, messagePrefixSize)...), message)
+	if err != nil {
+		return status.Errorf(codes.Internal, "encode the request: %v", err)
+	}
+	binary.BigEndian.PutUint32(s.encoded[1:], uint32(len(s.encoded)-messagePrefixSize))
+	return nil
+}
+
+// decodeMessage reports false if unread holds no whole message.
+func (s *Stream) decodeMessage(message proto.Message) (bool, error) {
+	if len(s.unread) < messagePrefixSize {
+		return false, nil
+	}
+	if s.unread[0] != 0 {
+		return false, status.Error(codes.Internal, "the response is compressed")
+	}
+	end := messagePrefixSize + int(binary.BigEndian.Uint32(s.unread[1:]))
+	if len(s.unread) < end {
+		return false, nil
+	}
+	err := proto.Unmarshal(s.unread[messagePrefixSize:end], message)
+	if s.unread = s.unread[end:]; err != nil {
+		return false, status.Errorf(codes.Internal, "decode the response: %v", err)
+	}
+	return true, nil
+}
+
+// writeHeaders opens the stream or sets its outcome. It needs the mutex, and may release it meanwhile.
+func (s *Stream) writeHeaders(method string, metadata []Header) {
+	c := s.conn
+	timeout := time.Until(s.deadline)
+	for ; s.outcome == nil && !c.isDone && timeout > 0 && uint32(len(c.streams)) >= c.maxStreamCount; timeout = time.Until(s.deadline) {
+		c.scheduleExpiry(s.deadline)
+		c.changed.Wait()
+	}
+	if timeout <= 0 {
+		c.endStream(s, errTimeout)
+	} else if c.isDone {
+		c.endStream(s, ErrNotProcessed)
+	}
+	if s.outcome != nil {
+		return
+	}
+	s.id, s.sendWindow, c.streams[c.nextStreamID] = c.nextStreamID, c.streamSendWindow, s
+	if c.nextStreamID += 2; c.nextStreamID > maxStreamID {
+		c.stopAccepting()
+	}
+
+	c.headerBlock.Reset()
+	writeField := func(name, value string) {
+		if value != "" {
+			_ = c.encoder.WriteField(Header{Name: name, Value: value})
+		}
+	}
+	writeField(":method", "POST")
+	writeField(":scheme", c.scheme)
+	writeField(":path", method)
+	writeField(":authority", c.authority)
+	writeField("content-type", "application/grpc")
+	writeField("user-agent", "tailrace-bench")
+	writeField("te", "trailers")
+	if s.isUnary {
+		writeField("grpc-timeout", formatTimeout(timeout))
+		c.scheduleExpiry(s.deadline)
+	}
+	for _, header := range metadata {
+		writeField(header.Name, header.Value)
+	}
+	block := &c.headerBlock
+	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, EndHeaders: block.Len() <= maxFrameSize, BlockFragment: block.Next(maxFrameSize)})
+	for block.Len() > 0 {
+		isLast := block.Len() <= maxFrameSize
+		_ = c.framer.WriteContinuation(s.id, isLast, block.Next(maxFrameSize))
+	}
+}
+
+// formatTimeout rounds up to at most the 8 digits that gRPC allows.
+func formatTimeout(timeout time.Duration) string {
+	if timeout < 99*time.Second {
+		return strconv.FormatInt(timeout.Microseconds()+1, 10) + "u"
+	}
+	return strconv.FormatInt(min(int64(timeout.Seconds())+1, 99_999_999), 10) + "S"
+}
+
+// writeMessage writes encoded, unless the stream ends first. It needs the mutex, and may release it meanwhile.
+func (s *Stream) writeMessage() {
+	c := s.conn
+	for remaining := s.encoded; len(remaining) > 0 && s.outcome == nil; {
+		size := min(len(remaining), maxFrameSize, s.sendWindow, c.sendWindow)
+		if size <= 0 {
+			c.flushInBackground()
+			c.changed.Wait()
+			continue
+		}
+		s.isRequestComplete = s.isUnary && size == len(remaining)
+		_ = c.framer.WriteData(s.id, s.isRequestComplete, remaining[:size])
+		remaining, s.sendWindow, c.sendWindow = remaining[size:], s.sendWindow-size, c.sendWindow-size
+	}
+}
+
+// takeInput waits for input or the end of the stream, appends the input to
+// unread and returns the outcome. Only taken input replenishes the window, so
+// a receiver that is behind slows the server down.
+func (s *Stream) takeInput() error {
+	c := s.conn
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(s.input) == 0 && s.outcome == nil {
+		c.mutex.Unlock()
+		<-s.wakeup
+		c.mutex.Lock()
+	}
+	if len(s.unread) == 0 {
+		s.taken, s.input = s.input, s.taken
+	} else {
+		if len(s.unread) < len(s.taken) {
+			s.taken = append(s.taken[:0], s.unread...)
+		}
+		s.taken = append(s.taken, s.input...)
+	}
+	s.unread, s.input = s.taken, s.input[:0]
+	if s.receivedBytes >= windowUpdateSize && s.outcome == nil {
+		_ = c.framer.WriteWindowUpdate(s.id, s.receivedBytes)
+		s.receivedBytes = 0
+		c.flushInBackground()
+	}
+	return s.outcome
+}
+
+func (s *Stream) wakeReceiver() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// endStream needs the mutex. The first outcome stays.
+func (c *Conn) endStream(s *Stream, outcome error) {
+	if s.outcome == nil {
+		s.outcome = outcome
+		delete(c.streams, s.id)
+		s.wakeReceiver()
+		c.changed.Broadcast()
+	}
+}
+
+// resetStream is endStream for a stream that the server may still consider open.
+func (c *Conn) resetStream(s *Stream, outcome error) {
+	if s.outcome == nil && s.id != 0 {
+		_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeCancel)
+		c.flushInBackground()
+	}
+	c.endStream(s, outcome)
+}
