@@ -37,6 +37,8 @@ type member struct {
 	listener *etcdapi.Listener
 	registry *registry.Registry
 	peers    peerLinks
+	// followLog is runGenerations, except in a log-only member.
+	followLog func(context.Context) error
 	// current is nil between generations.
 	current atomic.Pointer[generation]
 
@@ -53,6 +55,7 @@ func Run(ctx context.Context, config Config, store *objectstore.S3, logger *slog
 	}
 	configureGarbageCollector(config.CacheMiB << 20)
 	m := &member{config: config, logger: logger, store: store}
+	m.followLog = m.runGenerations
 	err := m.run(ctx)
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		return nil

@@ -1,0 +1,52 @@
+package member
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/retention"
+	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/sharedlog"
+)
+
+// RunLogOnly runs a member that registers, links to its peers and follows the log
+// from its first position, but has no state and serves no client. It passes the
+// log to use, and returns when either fails. Only the test bed calls it.
+func RunLogOnly(ctx context.Context, config Config, store *objectstore.S3, logger *slog.Logger, use func(context.Context, *sharedlog.Log) error) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	m := &member{config: config, logger: logger, store: store}
+	m.followLog = func(ctx context.Context) error {
+		pins, err := retention.OpenPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, FS: vfs.NewMem(), Directory: "pins", Logger: logger})
+		if err != nil {
+			return err
+		}
+		log := sharedlog.New(sharedlog.Config{
+			Scheduler: scheduler.System{}, Store: store, Pins: pins, Transport: m.peers.transport, Logger: logger,
+			ClusterID: m.identity.ClusterID, SegmentSize: m.identity.SegmentSize, MemberID: m.id, Zone: config.Zone, Tuning: config.Tuning,
+			Apply: m.discardDelivery,
+		})
+		m.peers.setLog(log)
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return pins.Run(ctx) })
+		group.Go(func() error { return log.Run(ctx) })
+		group.Go(func() error { return use(ctx, log) })
+		return group.Wait()
+	}
+	return m.run(ctx)
+}
+
+// discardDelivery lets truncation pass the entries. The member never reports itself
+// ready, so no peer compares hashes with it or leaves a checkpoint to it.
+func (m *member) discardDelivery(_ context.Context, delivery sharedlog.Delivery) error {
+	if count := len(delivery.Entries); count > 0 {
+		m.registry.SetProgress(registry.Progress{DurablePosition: delivery.Entries[count-1].Position})
+	}
+	return nil
+}
