@@ -100,7 +100,7 @@ func (c *client) verifyToken(ctx context.Context) bool {
 		return true
 	}
 	request := &pb.RangeRequest{Key: []byte(c.run.config.Prefix), Serializable: true}
-	_, err := c.invoke(ctx, pb.KV_Range_FullMethodName, request, &pb.RangeResponse{}, true)
+	_, err := c.invoke(ctx, pb.KV_Range_FullMethodName, request, &pb.RangeResponse{})
 	return err == nil || isRefusal(err)
 }
 
@@ -204,10 +204,10 @@ func (c *client) openStream(ctx context.Context, current *session, method string
 	return current.connection.OpenStream(ctx, method, time.Now().Add(c.run.config.RequestTimeout), newTokenHeader(c.account.getToken()))
 }
 
-// invoke sends a request within the request timeout, and returns the session
-// that answered. After a disconnection it sends it again if isIdempotent.
-func (c *client) invoke(ctx context.Context, method string, request, response proto.Message, isIdempotent bool) (*session, error) {
-	return c.invokeWithID(ctx, method, request, response, isIdempotent, "")
+// invoke sends an idempotent request within the request timeout, and returns
+// the session that answered. After a disconnection it sends it again.
+func (c *client) invoke(ctx context.Context, method string, request, response proto.Message) (*session, error) {
+	return c.invokeWithID(ctx, method, request, response, true, "")
 }
 
 // invokeWrite sends a write, which only a request ID makes safe to retry.

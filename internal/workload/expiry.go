@@ -38,7 +38,7 @@ func (r *run) expireLeases(ctx context.Context) {
 			err := c.grantLease(ctx, l)
 			if err == nil {
 				request := &pb.PutRequest{Key: keys.formatKey(uint32(index)), Lease: l.id.Load()}
-				_, err = c.invoke(ctx, pb.KV_Put_FullMethodName, request, &pb.PutResponse{}, true)
+				_, err = c.invoke(ctx, pb.KV_Put_FullMethodName, request, &pb.PutResponse{})
 			}
 			if err != nil {
 				l.id.Store(0)

@@ -36,7 +36,7 @@ func (c *client) grantLease(ctx context.Context, l *lease) error {
 	var response pb.LeaseGrantResponse
 	request := &pb.LeaseGrantRequest{TTL: int64(c.run.config.LeaseTTL.Seconds())}
 	for {
-		_, err := c.invoke(ctx, pb.Lease_LeaseGrant_FullMethodName, request, &response, true)
+		_, err := c.invoke(ctx, pb.Lease_LeaseGrant_FullMethodName, request, &response)
 		if err == nil {
 			break
 		}
@@ -141,7 +141,7 @@ func (r *run) revokeLeases(ctx context.Context) {
 			for index := range c.leases {
 				request := &pb.LeaseRevokeRequest{ID: c.leases[index].id.Load()}
 				// A lease that this fails to revoke expires by itself.
-				_, _ = c.invoke(ctx, pb.Lease_LeaseRevoke_FullMethodName, request, &pb.LeaseRevokeResponse{}, true)
+				_, _ = c.invoke(ctx, pb.Lease_LeaseRevoke_FullMethodName, request, &pb.LeaseRevokeResponse{})
 			}
 		})
 	}

@@ -37,7 +37,7 @@ func (o operation) cycleLock(ctx context.Context, random *rand.Rand) {
 		}
 	}
 	// The outcome is unknown and already counted as an error: free the lock if it is held.
-	_, _ = o.client.invoke(ctx, pb.KV_Txn_FullMethodName, release, &response, true)
+	_, _ = o.client.invoke(ctx, pb.KV_Txn_FullMethodName, release, &response)
 }
 
 func newLockRequests(key, token []byte, leaseID int64) (acquire, release *pb.TxnRequest) {

@@ -66,7 +66,7 @@ func (o operation) getKey(ctx context.Context) (modRevision int64, ok bool) {
 	}
 	var response pb.RangeResponse
 	request := &pb.RangeRequest{Key: checker.keys.formatKey(o.rank), Serializable: isStale}
-	answering, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, request, &response, true)
+	answering, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, request, &response)
 	if !o.recordResult(err) {
 		return 0, false
 	}
@@ -87,7 +87,7 @@ func (o operation) getRange(ctx context.Context) {
 	key, end := checker.keys.formatRange(group)
 	floor := checker.revision.Load()
 	var response pb.RangeResponse
-	_, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key, RangeEnd: end, Limit: rangeLimit}, &response, true)
+	_, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key, RangeEnd: end, Limit: rangeLimit}, &response)
 	if !o.recordResult(err) {
 		return
 	}

@@ -107,7 +107,7 @@ func (o operation) scanKeys(ctx context.Context, limit int64) {
 	for remainingCount := int64(checker.keyCount); ; {
 		page := o.startStep(classRange)
 		var response pb.RangeResponse
-		if _, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, request, &response, true); err != nil {
+		if _, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, request, &response); err != nil {
 			scan.recordResult(err)
 			return
 		}

@@ -231,7 +231,8 @@ func (s *service) sendRequests(ctx context.Context, leaseID clientv3.LeaseID, wr
 			return
 		}
 		requestContext, cancel := context.WithTimeout(ctx, config.RequestTimeout)
-		class, err := classGet, error(nil)
+		class := classGet
+		var err error
 		if s.random.Float64()*totalRate < config.WriteRate {
 			var revision int64
 			revision, err = s.putKey(requestContext, leaseID, due)
