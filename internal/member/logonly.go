@@ -3,16 +3,21 @@ package member
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/retention"
+	"github.com/nilvane/tailrace/internal/retry"
 	"github.com/nilvane/tailrace/internal/scheduler"
 	"github.com/nilvane/tailrace/internal/sharedlog"
 )
+
+const retirementReadTimeout = 2 * time.Second
 
 // RunLogOnly runs a member that registers, links to its peers and follows the log
 // from its first position, but has no state and serves no client. It passes the
@@ -31,7 +36,14 @@ func RunLogOnly(ctx context.Context, config Config, store *objectstore.S3, logge
 			Scheduler: scheduler.System{}, Store: store, Pins: pins, Transport: m.peers.transport, Logger: logger,
 			ClusterID: m.identity.ClusterID, SegmentSize: m.identity.SegmentSize, MemberID: m.id, Zone: config.Zone, Tuning: config.Tuning,
 			Apply: m.discardDelivery,
+			IsRetired: func(ctx context.Context, segment uint64) (bool, error) {
+				return retention.IsRetired(ctx, retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: logger, Timeout: retirementReadTimeout}, segment)
+			},
 		})
+		// Without a state, it cannot follow a later change of the feature version.
+		if m.identity.InitialSettings.FeatureVersion >= command.FeatureBoundedApply {
+			log.EnablePredecessors()
+		}
 		m.peers.setLog(log)
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return pins.Run(ctx) })
