@@ -91,7 +91,8 @@ func (b *bed) startLoad(ctx context.Context, name string, scale float64, warmUp,
 		return generator, start, err
 	}
 	generator, err = b.startBench(name, b.generatorCores, slices.Concat(b.formatDataFlags(), b.formatShareFlags(), []string{
-		"--scale", fmt.Sprint(scale), "--warm-up", warmUp.String(), "--duration", duration.String(), "--check-hashes=false", "--json", b.getReportPath(name),
+		"--scale", fmt.Sprint(scale), "--warm-up", warmUp.String(), "--duration", duration.String(), "--check-hashes=false",
+		"--memory-limit", "8GB", "--json", b.getReportPath(name),
 	}, strings.Fields(b.loadFlags))...)
 	if err != nil {
 		return generator, start, err

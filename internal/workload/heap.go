@@ -8,23 +8,24 @@ import (
 	"sync"
 )
 
-// The generator's allocations, most of which are gRPC's.
 const (
-	allocatedBytesPerRequest = 10_000
-	allocatedBytesPerEvent   = 2000
+	allocatedBytesPerRequest = 500
+	// A write also allocates its value, and a failed compare-and-swap the one that it reads.
+	allocatedBytesPerWrite = 1000
+	// inFlightSeconds of arrivals each hold a goroutine's stack and buffers, of about inFlightBytes.
+	inFlightSeconds = 0.2
+	inFlightBytes   = 20_000
 )
 
 // estimateAllocatedBytes returns what one shard allocates during the load.
 func (c *Config) estimateAllocatedBytes() float64 {
-	rate := (c.ReadRate + c.StaleReadRate + c.WriteRate) * allocatedBytesPerRequest
-	if c.WatchCount > 0 {
-		rate += c.EventRate * allocatedBytesPerEvent
-	}
+	requestRate := c.ReadRate + c.StaleReadRate + c.WriteRate
+	rate := requestRate*allocatedBytesPerRequest + c.WriteRate*(allocatedBytesPerWrite+1.5*float64(c.ValueSize))
 	seconds := (c.WarmUp + c.Duration).Seconds()
 	if c.BurstAt > 0 {
 		seconds += max(c.BurstFactor-1, 0) * c.BurstDuration.Seconds()
 	}
-	return rate * c.Scale * seconds / float64(c.ShardCount)
+	return (rate*seconds + requestRate*inFlightSeconds*inFlightBytes) * c.Scale / float64(c.ShardCount)
 }
 
 // prepareHeap makes byteCount bytes of free heap resident, within the memory

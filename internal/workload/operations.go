@@ -64,13 +64,13 @@ func (o operation) getKey(ctx context.Context) (modRevision int64, ok bool) {
 	if isStale && initial != nil {
 		staleFloor = initial.staleRevision.Load()
 	}
-	var response pb.RangeResponse
-	request := &pb.RangeRequest{Key: checker.keys.formatKey(o.rank), Serializable: isStale}
-	answering, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, request, &response)
+	call := newRangeCall(checker.keys.formatKey(o.rank), nil, 0, isStale)
+	defer call.release()
+	answering, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, &call.request, call)
 	if !o.recordResult(err) {
 		return 0, false
 	}
-	revision := response.Header.GetRevision()
+	revision := call.Header.GetRevision()
 	if isStale { // It may lag, but one connection never goes back.
 		if floor = 0; answering == initial {
 			floor = staleFloor
@@ -78,7 +78,7 @@ func (o operation) getKey(ctx context.Context) (modRevision int64, ok bool) {
 		answering.staleRevision.raiseTo(revision)
 	}
 	checker.checkRevision(floor, revision, false)
-	return checker.checkGet(o.rank, before, response.Kvs, revision, isStale), true
+	return checker.checkGet(o.rank, before, call.Kvs, revision, isStale), true
 }
 
 func (o operation) getRange(ctx context.Context) {
@@ -86,15 +86,16 @@ func (o operation) getRange(ctx context.Context) {
 	group := newKeyGroup(o.rank, getDigitCount(checker.keyCount, minRangeSize))
 	key, end := checker.keys.formatRange(group)
 	floor := checker.revision.Load()
-	var response pb.RangeResponse
-	_, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key, RangeEnd: end, Limit: rangeLimit}, &response)
+	call := newRangeCall(key, end, rangeLimit, false)
+	defer call.release()
+	_, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, &call.request, call)
 	if !o.recordResult(err) {
 		return
 	}
-	checker.checkRevision(floor, response.Header.GetRevision(), false)
-	checker.checkPairs(group, response.Kvs, response.Header.GetRevision())
-	checker.checkRangeCount(group, response.Count)
-	checker.checkCount("keys in a range response", int64(len(response.Kvs)), min(response.Count, rangeLimit))
+	checker.checkRevision(floor, call.Header.GetRevision(), false)
+	checker.checkPairs(group, call.Kvs, call.Header.GetRevision())
+	checker.checkRangeCount(group, call.Count)
+	checker.checkCount("keys in a range response", int64(len(call.Kvs)), min(call.Count, rangeLimit))
 }
 
 func (o operation) newPut(random *rand.Rand, size int) *pb.PutRequest {

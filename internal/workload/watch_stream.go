@@ -37,7 +37,7 @@ func (c *client) streamWatches(ctx context.Context, session *session, onCreated 
 	go c.sendWatchRequests(ctx, stream, startRevisions, &isCreated)
 
 	recorder := c.getRecorder(classWatch)
-	var response pb.WatchResponse
+	var response watchResponse
 	for pendingCount := len(c.watches); ; {
 		if stream.Receive(&response) != nil {
 			return

@@ -22,6 +22,11 @@ const messagePrefixSize = 5
 // Header is an entry of a call's metadata. One with an empty Value is not sent.
 type Header = hpack.HeaderField
 
+// Decoder is a response that decodes itself. data is valid until the call returns or the stream's next Receive.
+type Decoder interface {
+	Decode(data []byte) error
+}
+
 // Stream is one call. One goroutine may send while another receives.
 type Stream struct {
 	conn     *Conn
@@ -147,7 +152,12 @@ func (s *Stream) decodeMessage(message proto.Message) (bool, error) {
 	if len(s.unread) < end {
 		return false, nil
 	}
-	err := proto.Unmarshal(s.unread[messagePrefixSize:end], message)
+	var err error
+	if decoder, ok := message.(Decoder); ok {
+		err = decoder.Decode(s.unread[messagePrefixSize:end])
+	} else {
+		err = proto.Unmarshal(s.unread[messagePrefixSize:end], message)
+	}
 	if s.unread = s.unread[end:]; err != nil {
 		return false, status.Errorf(codes.Internal, "decode the response: %v", err)
 	}
