@@ -52,11 +52,11 @@ func (b *commitBounds) boundCommitTime(lease state.Lease, now time.Duration, sto
 	if b.ahead.Position != 0 && b.ahead.Position <= lease.RenewedPosition {
 		bound = max(bound, b.ahead.At)
 	}
-	if now-bound <= maxVacancyAge+responseMargin || lease.RenewedLogTime == 0 {
+	if now-bound <= maxVacancyAge+responseMargin || lease.RenewedDate == 0 {
 		return bound
 	}
 	// A negative age means that the store's clock went back, so it proves nothing.
-	if age := time.UnixMilli(storeTime).Add(storeTimeError).Sub(time.UnixMilli(lease.RenewedLogTime)); age >= 0 && age < now-bound {
+	if age := time.UnixMilli(storeTime).Add(storeTimeError).Sub(time.UnixMilli(lease.RenewedDate)); age >= 0 && age < now-bound {
 		return now - age
 	}
 	return bound

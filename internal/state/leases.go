@@ -24,7 +24,7 @@ const (
 	expiryMillisLimit   = 3000
 )
 
-// timedLeaseVersion is the version of the lease record that has RenewedLogTime. It is stored
+// timedLeaseVersion is the version of the lease record that has RenewedDate. It is stored
 // negated, because the first version has no number and starts with a positive TTL.
 const timedLeaseVersion = 2
 
@@ -35,9 +35,9 @@ type Lease struct {
 	TTL int64
 	// RenewedPosition is the position of the grant or the last renewal.
 	RenewedPosition uint64
-	// RenewedLogTime is the log time at RenewedPosition, or 0 if it is unknown.
-	// It is stored from FeatureBoundedApply.
-	RenewedLogTime int64
+	// RenewedDate is the store's time at RenewedPosition in Unix milliseconds, or 0 if
+	// it is unknown. It is stored from FeatureBoundedApply.
+	RenewedDate int64
 	// ClockStart is LeaseClock.Millis after the first tick that followed the renewal.
 	// From FeatureBoundedApply it stays ClockNotStarted, and a LeaseCohort holds that value.
 	ClockStart int64
@@ -75,9 +75,9 @@ type leaseState struct {
 }
 
 func (l *Lease) encode(w *codec.Writer) {
-	if l.RenewedLogTime != 0 {
+	if l.RenewedDate != 0 {
 		w.WriteInt(-timedLeaseVersion)
-		w.WriteInt(l.RenewedLogTime)
+		w.WriteInt(l.RenewedDate)
 	}
 	w.WriteInt(l.TTL)
 	w.WriteUint(l.RenewedPosition)
@@ -86,19 +86,19 @@ func (l *Lease) encode(w *codec.Writer) {
 
 func (l *Lease) decode(r *codec.Reader) {
 	if l.TTL = r.ReadInt(); l.TTL == -timedLeaseVersion {
-		l.RenewedLogTime, l.TTL = r.ReadInt(), r.ReadInt()
+		l.RenewedDate, l.TTL = r.ReadInt(), r.ReadInt()
 	} else if l.TTL < 0 {
 		r.Fail(fmt.Errorf("%w: lease record version %d", mvcc.ErrUnknownFormat, -l.TTL))
 	}
 	l.RenewedPosition, l.ClockStart = r.ReadUint(), r.ReadInt()
 }
 
-// selectStoredLogTime returns the RenewedLogTime to store under settings.
-func selectStoredLogTime(settings command.Settings, logTime int64) int64 {
+// selectStoredDate returns the RenewedDate to store under settings.
+func selectStoredDate(settings command.Settings, date int64) int64 {
 	if settings.FeatureVersion < command.FeatureBoundedApply {
 		return 0
 	}
-	return logTime
+	return date
 }
 
 func scanLeases(reader mvcc.Reader, visit func(Lease)) error {
@@ -124,7 +124,7 @@ func (m *Machine) SnapshotLeases() LeaseChanges {
 func (a *applier) newLeaseChange(lease *leaseState) LeaseChange {
 	change := LeaseChange{Lease: lease.Lease, Cohort: lease.cohort}
 	if lease.RenewedPosition == a.position {
-		change.RenewedLogTime = a.logTime
+		change.RenewedDate = a.getDate()
 	}
 	return change
 }
@@ -170,7 +170,7 @@ func (a *applier) renewLease(id int64) int64 {
 	if lease == nil {
 		return 0
 	}
-	lease.RenewedPosition, lease.RenewedLogTime = a.position, selectStoredLogTime(a.settings, a.logTime)
+	lease.RenewedPosition, lease.RenewedDate = a.position, selectStoredDate(a.settings, a.getDate())
 	lease.ClockStart = ClockNotStarted
 	a.setCohort(lease, a.cohorts.selectForRenewal(a.position))
 	a.storeLease(lease)

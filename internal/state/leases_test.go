@@ -155,7 +155,7 @@ func TestLeaseRecordVersions(t *testing.T) {
 	require.NoError(t, decodeRecord(nil, []byte{20, 7, 1}, lease.decode))
 	assert.Equal(t, Lease{TTL: 10, RenewedPosition: 7, ClockStart: ClockNotStarted}, lease)
 	require.NoError(t, decodeRecord(nil, []byte{3, 8, 20, 7, 1}, lease.decode))
-	assert.Equal(t, Lease{TTL: 10, RenewedPosition: 7, RenewedLogTime: 4, ClockStart: ClockNotStarted}, lease)
+	assert.Equal(t, Lease{TTL: 10, RenewedPosition: 7, RenewedDate: 4, ClockStart: ClockNotStarted}, lease)
 	assert.ErrorIs(t, decodeRecord(nil, []byte{5, 8, 20, 7, 1}, lease.decode), mvcc.ErrUnknownFormat)
 }
 

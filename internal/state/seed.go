@@ -40,7 +40,7 @@ func Create(options Options, seed Seed, contents Contents) error {
 		}); err != nil {
 			return err
 		}
-		if err := loadLeases(loader, summary.LeaseTTLs, seed.Position, selectStoredLogTime(options.InitialSettings, seed.LogTime)); err != nil {
+		if err := loadLeases(loader, summary.LeaseTTLs, seed.Position, selectStoredDate(options.InitialSettings, seed.LogTime)); err != nil {
 			return err
 		}
 		if err := contents.ScanKeys(func(keyValue *mvccpb.KeyValue) error {
@@ -69,7 +69,7 @@ func loadLeases(loader *mvcc.Loader, ttls map[int64]int64, position uint64, logT
 		if id == 0 || ttl <= 0 {
 			return fmt.Errorf("lease has ID %x and TTL %d, expected a non-zero ID and a positive TTL", id, ttl)
 		}
-		lease := Lease{TTL: ttl, RenewedPosition: position, RenewedLogTime: logTime, ClockStart: ClockNotStarted}
+		lease := Lease{TTL: ttl, RenewedPosition: position, RenewedDate: logTime, ClockStart: ClockNotStarted}
 		if err := loadRecord(loader, formatLeaseKey(prefixLease, id, nil), lease.encode); err != nil {
 			return err
 		}
