@@ -179,10 +179,21 @@ func TestShortStallsDelayExpiryByOneGracePeriodAtMost(t *testing.T) {
 func TestRenewedLeasesSurviveRefusedWrites(t *testing.T) {
 	t.Parallel()
 	const leaseCount, ttl = 18, 5 * time.Second
-	for _, failure := range []devstore.Failure{devstore.FailureError, devstore.FailureTimeout} {
-		t.Run(string(failure), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		failure  devstore.Failure
+		duration time.Duration
+		isCut    bool
+	}{
+		"errors":                 {devstore.FailureError, 26 * time.Second, false},
+		"errors without peers":   {devstore.FailureError, 19 * time.Second, true},
+		"timeouts without peers": {devstore.FailureTimeout, 12 * time.Second, true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			ctx := startTest(t)
-			cluster := startCluster(t, testcluster.Options{})
+			cluster := startCluster(t, testcluster.Options{ProxyPeerLinks: true})
+			if test.isCut {
+				cluster.CutFromPeers(cluster.Members[2])
+			}
 			renewalCtx, stopRenewals := context.WithCancel(ctx)
 			var renewers sync.WaitGroup
 			defer renewers.Wait()
@@ -194,14 +205,17 @@ func TestRenewedLeasesSurviveRefusedWrites(t *testing.T) {
 				id := testassert.RequireOK(grantWithKey(ctx, client, ttl))(t)
 				renewers.Go(func() {
 					for ; renewalCtx.Err() == nil; time.Sleep(ttl / 3) {
-						if _, err := client.KeepAliveOnce(renewalCtx, id); errors.Is(err, rpctypes.ErrLeaseNotFound) {
+						callCtx, cancel := context.WithTimeout(renewalCtx, time.Second)
+						_, err := client.KeepAliveOnce(callCtx, id)
+						cancel()
+						if errors.Is(err, rpctypes.ErrLeaseNotFound) {
 							lostCount.Add(1)
 						}
 					}
 				})
 			}
-			refuseWrites(t, cluster, map[string]devstore.Failure{devstore.AllClients: failure})
-			time.Sleep(13 * time.Second)
+			refuseWrites(t, cluster, map[string]devstore.Failure{devstore.AllClients: test.failure})
+			time.Sleep(test.duration)
 			refuseWrites(t, cluster, nil)
 			time.Sleep(2 * ttl)
 			assert.Zero(t, lostCount.Load())
