@@ -1,5 +1,5 @@
 # docker build --build-arg VERSION=v1.2.3 --tag tailrace:v1.2.3 .
-FROM golang:1.26 AS build
+FROM golang:1.26.12 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
