@@ -1,0 +1,74 @@
+// Package budget divides a member's memory and file descriptors among their
+// uses, and gives each client connection a share. It changes no setting of the process.
+package budget
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	// MinMemoryBytes is the smallest budget.
+	MinMemoryBytes = 256 << 20
+	// maxDefaultCacheBytes holds the heads of 25 million keys.
+	maxDefaultCacheBytes = 4 << 30
+	// minWorkingBytes lets the largest request and the largest value through.
+	minWorkingBytes = 128 << 20
+	// connectionBytes is the memory of a TLS connection and the allowances of its accounts.
+	connectionBytes = 64 << 10
+)
+
+// Memory is one member's budget and its parts, in bytes. The parts are limits,
+// not allocations.
+type Memory struct {
+	TotalBytes int64
+	// ProcessBytes is TotalBytes without the executable, the kernel's socket
+	// buffers and a minimal page cache.
+	ProcessBytes int64
+	CacheBytes   int64
+	// ApplyBytes covers log entries from their delivery until they are committed, also in a replay.
+	ApplyBytes int64
+	// WatchWindowBytes covers the recent events that watchers share.
+	WatchWindowBytes int64
+	Clients          ClientLimits
+}
+
+// GetAvailableMemory returns the limit of the process's cgroup, but at most
+// three quarters of the machine's memory.
+func GetAvailableMemory() (int64, error) {
+	machineBytes, err := memlimit.FromSystem()
+	if err != nil {
+		return 0, fmt.Errorf("read the size of the machine's memory: %w", err)
+	}
+	availableBytes := machineBytes / 4 * 3
+	switch cgroupBytes, err := memlimit.FromCgroup(); {
+	case err == nil:
+		availableBytes = min(availableBytes, cgroupBytes)
+	case !errors.Is(err, memlimit.ErrNoLimit) && !errors.Is(err, memlimit.ErrNoCgroup) && !errors.Is(err, memlimit.ErrCgroupsNotSupported):
+		return 0, fmt.Errorf("read the memory limit of the cgroup: %w", err)
+	}
+	return int64(availableBytes), nil
+}
+
+// DivideMemory divides totalBytes, which is at least MinMemoryBytes. A
+// cacheBytes of zero selects the default. Caches that do not fit are reduced.
+func DivideMemory(totalBytes, cacheBytes int64) Memory {
+	processBytes := totalBytes - totalBytes/16 - 48<<20
+	defaultCacheBytes := min(max(totalBytes*3/8-96<<20, totalBytes-4<<30, 32<<20), maxDefaultCacheBytes)
+	cacheBytes = min(cmp.Or(cacheBytes, defaultCacheBytes), processBytes-max(minWorkingBytes, processBytes/8))
+	// The parts add up to all of workingBytes. No pool fills, because each client
+	// leaves more free than it holds, and that remainder is the garbage collector's headroom.
+	workingBytes := processBytes - cacheBytes
+	return Memory{
+		TotalBytes: totalBytes, ProcessBytes: processBytes, CacheBytes: cacheBytes,
+		ApplyBytes:       min(workingBytes/8, 1<<30),
+		WatchWindowBytes: min(workingBytes/32, 64<<20),
+		Clients: ClientLimits{
+			RequestBytes: workingBytes / 8, StreamBytes: workingBytes / 8, ResponseBytes: workingBytes / 3,
+			ConnectionCount: int(workingBytes / 4 / connectionBytes),
+		},
+	}
+}

@@ -1,0 +1,171 @@
+package budget
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// allowanceBytes is what an account may always hold. The connection limit
+	// pays for it, so small calls do not touch the pool's shared counter.
+	allowanceBytes = 16 << 10
+
+	// contendedStallTimeout applies while other connections may need the memory,
+	// and ownStallTimeout while only the connection's own calls wait for it.
+	contendedStallTimeout = 2 * time.Second
+	ownStallTimeout       = 30 * time.Second
+)
+
+// pool is memory that the accounts of all connections share.
+type pool struct {
+	capacityBytes int64
+	usedBytes     atomic.Int64
+	// waiterCount counts the accounts with a waiting Reserve, and starvedCount
+	// those of them that are within their share.
+	waiterCount, starvedCount atomic.Int64
+
+	mutex sync.Mutex
+	// released is closed and replaced after usedBytes falls.
+	released chan struct{}
+}
+
+func newPool(capacityBytes int64) *pool {
+	return &pool{capacityBytes: capacityBytes, released: make(chan struct{})}
+}
+
+func (p *pool) getFreeBytes() int64 { return p.capacityBytes - p.usedBytes.Load() }
+
+func (p *pool) getReleaseSignal() <-chan struct{} {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.released
+}
+
+func (p *pool) wakeWaiters() {
+	if p.waiterCount.Load() > 0 {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		close(p.released)
+		p.released = make(chan struct{})
+	}
+}
+
+// Account is one connection's use of a pool. It may grow while it holds at most
+// half as much as is free. One connection thus gets a third of an idle pool, the
+// share of each falls as more compete, and a newcomer finds memory left.
+// It is safe for concurrent use.
+type Account struct {
+	pool      *pool
+	heldBytes atomic.Int64
+	// turn lets one Reserve at a time wait on the pool.
+	turn chan struct{}
+}
+
+func (a *Account) initialize(source *pool) { a.pool, a.turn = source, make(chan struct{}, 1) }
+
+func getPooledBytes(heldBytes int64) int64 { return max(heldBytes-allowanceBytes, 0) }
+
+func isWithinShare(heldBytes, freeBytes int64) bool {
+	return getPooledBytes(heldBytes) <= max(freeBytes, 0)/2
+}
+
+// Charge accounts for memory that already exists, whether or not it fits.
+func (a *Account) Charge(byteCount int64) {
+	heldBytes := a.heldBytes.Add(byteCount)
+	if change := getPooledBytes(heldBytes) - getPooledBytes(heldBytes-byteCount); change != 0 {
+		a.pool.usedBytes.Add(change)
+		if change < 0 {
+			a.pool.wakeWaiters()
+		}
+	}
+}
+
+// Release undoes a Charge, a TryCharge or a Reserve.
+func (a *Account) Release(byteCount int64) { a.Charge(-byteCount) }
+
+// TryCharge charges byteCount if the share and the pool allow it.
+func (a *Account) TryCharge(byteCount int64) bool {
+	for {
+		heldBytes := a.heldBytes.Load()
+		change := getPooledBytes(heldBytes+byteCount) - getPooledBytes(heldBytes)
+		if change > 0 {
+			usedBytes := a.pool.usedBytes.Load()
+			if freeBytes := a.pool.capacityBytes - usedBytes; change > freeBytes || !isWithinShare(heldBytes, freeBytes) {
+				return false
+			}
+			if !a.pool.usedBytes.CompareAndSwap(usedBytes, usedBytes+change) {
+				continue
+			}
+		}
+		if a.heldBytes.CompareAndSwap(heldBytes, heldBytes+byteCount) {
+			return true
+		}
+		a.pool.usedBytes.Add(-change)
+		a.pool.wakeWaiters()
+	}
+}
+
+// Reserve waits until TryCharge succeeds. byteCount must be below the pool's capacity.
+func (a *Account) Reserve(ctx context.Context, byteCount int64) error {
+	if a.TryCharge(byteCount) {
+		return nil
+	}
+	select {
+	case a.turn <- struct{}{}:
+		defer func() { <-a.turn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	a.pool.waiterCount.Add(1)
+	defer a.pool.waiterCount.Add(-1)
+	for ctx.Err() == nil {
+		released := a.pool.getReleaseSignal()
+		if a.TryCharge(byteCount) {
+			return nil
+		}
+		var starvedCount int64
+		if a.IsWithinShare() {
+			starvedCount = 1
+		}
+		a.pool.starvedCount.Add(starvedCount)
+		select {
+		case <-released:
+		case <-ctx.Done():
+		}
+		a.pool.starvedCount.Add(-starvedCount)
+	}
+	return context.Cause(ctx)
+}
+
+// IsWithinShare reports whether the account may grow.
+func (a *Account) IsWithinShare() bool {
+	heldBytes := a.heldBytes.Load()
+	return heldBytes <= allowanceBytes || isWithinShare(heldBytes, a.pool.getFreeBytes())
+}
+
+// IsPoolIdle reports whether under a quarter of the pool is used.
+func (a *Account) IsPoolIdle() bool { return a.pool.usedBytes.Load() < a.pool.capacityBytes/4 }
+
+// IsOverdrawn reports whether Charge has taken the pool far past its capacity, and this account has a part in that.
+func (a *Account) IsOverdrawn() bool {
+	return a.heldBytes.Load() > allowanceBytes && a.pool.getFreeBytes() < -a.pool.capacityBytes/2
+}
+
+// GetStallTimeout returns how long a call may hold the account's memory while
+// its client neither sends nor reads. Zero stands for no limit, because nobody needs the memory.
+func (a *Account) GetStallTimeout() time.Duration {
+	switch {
+	case a.heldBytes.Load() <= allowanceBytes:
+		return 0
+	case a.pool.getFreeBytes() < a.pool.capacityBytes/2 || a.pool.starvedCount.Load() > 0:
+		return contendedStallTimeout
+	case !a.IsWithinShare():
+		return ownStallTimeout
+	}
+	return 0
+}
+
+// GetCapacity returns the size of the pool.
+func (a *Account) GetCapacity() int64 { return a.pool.capacityBytes }
