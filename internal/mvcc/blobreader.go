@@ -19,10 +19,8 @@ import (
 )
 
 const (
-	// maxOpenBlobFiles is high because rewrites shrink blob files but never merge them.
-	maxOpenBlobFiles = 32 << 10
-	blockIDBits      = 20
-	valueIDBits      = 12
+	blockIDBits = 20
+	valueIDBits = 12
 	// removedBlock marks a block of which a rewrite has kept no value.
 	removedBlock = math.MaxUint32
 )
@@ -169,7 +167,8 @@ func (b *blobBlock) readBlock(file *blobFile, index int) error {
 // the value. When it yields nothing, the caller reads through Pebble, which
 // also reports any damage.
 type blobReader struct {
-	store *Store
+	maxFileCount int64
+	store        *Store
 	// files maps a file ID to its *blobFile.
 	files sync.Map
 	// mutex guards the writes to files and fileCount.
@@ -212,7 +211,7 @@ func (r *blobReader) loadValue(v *version) bool {
 // getFile returns nil if the file cannot be opened.
 func (r *blobReader) getFile(fileID uint64) *blobFile {
 	cached, found := r.files.Load(fileID)
-	if !found && r.fileCount.Load() < maxOpenBlobFiles {
+	if !found && r.fileCount.Load() < r.maxFileCount {
 		if err := r.openFile(fileID); err != nil {
 			r.store.options.Logger.Warn("cannot open blob file", "file_id", fileID, "error", err)
 		}

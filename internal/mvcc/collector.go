@@ -79,6 +79,7 @@ func (s *Store) collectGarbage(entryLimit int) (hasMore bool, err error) {
 	}
 	if s.collectorCursor = resumeKey; resumeKey == nil {
 		s.collectorCursor = end
+		s.collectedRevision.Store(current.getCollectableRevision())
 	}
 	return resumeKey != nil, nil
 }

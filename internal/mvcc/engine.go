@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/nilvane/tailrace/internal/budget"
 )
 
 const (
@@ -21,9 +23,7 @@ const (
 
 	tableFilter = bloom.FilterPolicy(10)
 
-	memtableSize = 64 << 20
-	// maxMemtableCount and maxL0Sublevels are the backlogs at which writes wait.
-	maxMemtableCount = 8
+	// maxL0Sublevels and memtableLimits.backlogBytes are the backlogs at which writes wait.
 	maxL0Sublevels   = 40
 	backlogPollDelay = 2 * time.Millisecond
 	// maxPacedBacklog is the fraction of either backlog above which file writes bypass the writePacer.
@@ -86,6 +86,7 @@ var deterministicLimits = limits{
 }
 
 func (s *Store) buildPebbleOptions() *pebble.Options {
+	s.memtables = s.selectMemtableLimits()
 	fileSystem := &engineFS{FS: s.options.FS, store: s}
 	options := &pebble.Options{
 		FS:                 fileSystem,
@@ -95,15 +96,15 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		// Pebble charges memtables to the block cache.
-		CacheSize:    s.options.CacheSize * (100 - headCachePercent - valueCachePercent) / 100,
-		MemTableSize: memtableSize,
+		CacheSize:    getPebbleCacheSize(s.options.CacheSize),
+		MemTableSize: uint64(s.memtables.size),
 		// Pebble's own stall never ends on a full disk, so paceWrites replaces it.
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       8,
 		LBaseMaxBytes:               1 << 30,
 		FlushSplitBytes:             1 << 40,
-		MaxOpenFiles:                8192,
+		MaxOpenFiles:                budget.GetDescriptors().TableCount,
 		MaxManifestFileSize:         16 << 20,
 		// Blob rewrites run only in a slot that no other compaction needs.
 		CompactionConcurrencyRange: func() (int, int) { return 3, 4 },
@@ -163,7 +164,7 @@ func (s *Store) applyRows(rows *pebble.Batch) error {
 // paceWrites follows a write of size bytes. It waits while Pebble is too far
 // behind, unless the store fails.
 func (s *Store) paceWrites(size int) error {
-	if s.uncheckedBytes.Add(int64(size)) < s.limits.pacingBytes {
+	if s.uncheckedBytes.Add(int64(size)) < min(s.limits.pacingBytes, s.memtables.size/2) {
 		return s.Err()
 	}
 	s.uncheckedBytes.Store(0)
@@ -173,7 +174,7 @@ func (s *Store) paceWrites(size int) error {
 	}
 	for s.Err() == nil {
 		metrics := s.database.Metrics()
-		backlog := max(float64(metrics.MemTable.Size)/(maxMemtableCount*memtableSize), float64(metrics.Levels[0].Sublevels)/maxL0Sublevels)
+		backlog := max(float64(metrics.MemTable.Size)/float64(s.memtables.backlogBytes), float64(metrics.Levels[0].Sublevels)/maxL0Sublevels)
 		s.hasBacklog.Store(backlog > maxPacedBacklog)
 		if backlog < 1 {
 			break

@@ -105,11 +105,17 @@ func scanChunks(source rowSource, start, end []byte, visit func(key []byte, even
 
 // scanLog visits the events of revisions [from, to] until visit returns false.
 func scanLog(source rowSource, from, to int64, visit func(*logEntry) (bool, error)) error {
+	return scanLogFrom(source, eventID{revision: from}, to, visit)
+}
+
+// scanLogFrom is scanLog, but skips the chunks that end before start.
+func scanLogFrom(source rowSource, start eventID, to int64, visit func(*logEntry) (bool, error)) error {
+	from := start.revision
 	if from > to {
 		return nil
 	}
 	var entry logEntry
-	return scanChunks(source, formatChunkKey(max(from, 0), 0), nil, func(_ []byte, events *chunk) (bool, error) {
+	return scanChunks(source, formatChunkKey(max(from, 0), start.subrevision), nil, func(_ []byte, events *chunk) (bool, error) {
 		for events.readEntry(&entry) {
 			if revision := entry.current.revision(); revision > to {
 				return false, nil

@@ -3,9 +3,33 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 )
+
+// shortageErrors say nothing about the files. A failed store has left them as after a crash.
+var shortageErrors = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN, syscall.ENOSPC, syscall.EDQUOT}
+
+// IsShortage reports whether err comes from a lack of descriptors, memory or
+// disk space. The database is then intact, and opens again once that has passed.
+func IsShortage(err error) bool { return findShortage(err) != nil }
+
+func findShortage(err error) error {
+	if index := slices.IndexFunc(shortageErrors, func(shortage error) bool { return errors.Is(err, shortage) }); index >= 0 {
+		return shortageErrors[index]
+	}
+	return nil
+}
+
+// hideCause returns an error with only the text of err and its shortage, if any.
+func hideCause(err error) error {
+	if shortage := findShortage(err); shortage != nil {
+		return fmt.Errorf("%s (%w)", err.Error(), shortage)
+	}
+	return errors.New(err.Error())
+}
 
 // Err returns the first ErrStorage, or nil.
 func (s *Store) Err() error {
@@ -50,5 +74,11 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	_ = l.store.fail(fmt.Errorf(format, arguments...)) // The failure is reported through Err.
+	err := fmt.Errorf(format, arguments...)
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError && IsShortage(cause) {
+			err = fmt.Errorf("%w (%w)", err, findShortage(cause))
+		}
+	}
+	_ = l.store.fail(err) // The failure is reported through Err.
 }

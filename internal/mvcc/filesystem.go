@@ -110,8 +110,8 @@ func (s *Store) checkBlobFilesExist() (err error) {
 func (f *engineFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasSuffix(name, blobSuffix) {
 		if err := validateBlobFooter(f.FS, name); err != nil {
-			// Only the text is kept, so that Pebble cannot classify it as corruption.
-			return nil, f.store.fail(errors.New("open " + name + ": " + err.Error()))
+			// Pebble must not classify it as corruption.
+			return nil, f.store.fail(fmt.Errorf("open %s: %w", name, hideCause(err)))
 		}
 	}
 	return f.FS.Open(name, options...)

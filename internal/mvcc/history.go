@@ -10,6 +10,9 @@ import (
 // eventOverhead approximates the encoded size of an event beside keys and values.
 const eventOverhead = 32
 
+// eventMemoryOverhead approximates what a decoded event takes in addition.
+const eventMemoryOverhead = 256
+
 // ReadEvents reads history. It returns ErrCompacted if query.FromRevision is
 // below the compacted revision. Its work is bounded, so a result may end before
 // query.ToRevision even if it is empty.
@@ -40,6 +43,8 @@ type eventReader struct {
 	rows   pointReader
 	result EventResult
 	size   int
+	// last is the cursor after the last event of result.
+	last EventCursor
 	// unread holds the range tombstones whose events belong in the result.
 	unread deletionList
 }
@@ -82,7 +87,11 @@ func (e *eventReader) readEvents() (err error) {
 // next. It returns false if one belongs to the next page.
 func (e *eventReader) appendDeletionsBefore(next eventID) (proceed bool, err error) {
 	for proceed = true; proceed && err == nil && len(e.unread) > 0 && e.unread[0].compare(next) < 0; e.unread = e.unread[1:] {
-		err = e.scanDeletion(e.unread[0], func(key []byte, tombstone version, _ *indexCursor) (_ bool, err error) {
+		rest, hasRest := e.skipInDeletion(e.unread[0])
+		if !hasRest {
+			continue
+		}
+		err = e.scanDeletion(rest, func(key []byte, tombstone version, _ *indexCursor) (_ bool, err error) {
 			proceed, err = e.appendEvent(key, tombstone)
 			return proceed, err
 		})
@@ -92,7 +101,7 @@ func (e *eventReader) appendDeletionsBefore(next eventID) (proceed bool, err err
 
 func (e *eventReader) readLog(keys keyRange) error {
 	remainingEntries := e.store.limits.maxLogEntries
-	return scanLog(e.source, e.query.FromRevision, e.query.ToRevision, func(entry *logEntry) (bool, error) {
+	return scanLogFrom(e.source, eventID{e.query.FromRevision, e.getStartSubrevision()}, e.query.ToRevision, func(entry *logEntry) (bool, error) {
 		if proceed, err := e.appendDeletionsBefore(eventID{entry.current.revision(), entry.current.subrevision()}); err != nil || !proceed {
 			return false, err
 		}
@@ -144,7 +153,17 @@ func (e *eventReader) findChangesInIndex(keys keyRange) (changes []keyVersion, i
 
 // appendEvent returns false if the change belongs to the next page.
 func (e *eventReader) appendEvent(key []byte, change version) (bool, error) {
+	if e.skipEvent(key, change.subrevision, !change.isLive()) {
+		return true, nil
+	}
 	events := e.result.Events
+	if e.query.SplitBytes > 0 && len(events) > 0 && e.size+len(events)*eventMemoryOverhead >= e.query.SplitBytes {
+		if e.result.NextRevision = change.revision; events[len(events)-1].Kv.ModRevision == change.revision {
+			e.result.Cursor = new(e.last)
+		}
+		return false, nil
+	}
+	e.last = EventCursor{minSubrevision: change.subrevision, key: key, isDeletion: !change.isLive()}
 	if e.query.ByteLimit > 0 && e.size >= e.query.ByteLimit && events[len(events)-1].Kv.ModRevision < change.revision {
 		e.result.NextRevision = change.revision
 		return false, nil

@@ -9,15 +9,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/budget"
 )
 
 // Store has one writer and any number of concurrent readers.
 type Store struct {
-	options  Options
-	limits   *limits
-	database *pebble.DB
-	heads    *headCache
-	blobs    *blobReader
+	options   Options
+	limits    *limits
+	memtables memtableLimits
+	database  *pebble.DB
+	heads     *headCache
+	blobs     *blobReader
 	// flushedTables holds the outputs of flushes for cacheLocations.
 	flushedTables chan []pebble.TableInfo
 
@@ -38,8 +41,9 @@ type Store struct {
 	filePacer  writePacer
 
 	// collectorCursor is a key below which the event log is empty.
-	collectorCursor []byte
-	collectorWakeup chan struct{}
+	collectorCursor   []byte
+	collectorWakeup   chan struct{}
+	collectedRevision atomic.Int64
 
 	backgroundTasks sync.WaitGroup
 
@@ -77,11 +81,12 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 		closing:         make(chan struct{}),
 		failed:          make(chan struct{}),
 	}
-	s.blobs = &blobReader{store: s}
+	s.blobs = &blobReader{store: s, maxFileCount: int64(budget.GetDescriptors().BlobFileCount)}
 	s.lastInsertion.Store(noInsertion)
 	var err error
 	if s.database, err = pebble.Open(options.Directory, s.buildPebbleOptions()); err != nil {
-		return nil, fmt.Errorf("%w: open %s: %w", ErrStorage, options.Directory, err)
+		// engineFS hides the first failure from Pebble, whose own error is then only a consequence.
+		return nil, fmt.Errorf("%w: open %s: %w", ErrStorage, options.Directory, errors.Join(s.Err(), err))
 	}
 	if err := s.recoverState(); err != nil {
 		if !errors.Is(err, ErrUnknownFormat) {

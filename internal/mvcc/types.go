@@ -17,7 +17,7 @@ var (
 	// ErrClosed reports a call after Store.Close.
 	ErrClosed = errors.New("mvcc: store is closed")
 	// ErrStorage wraps every disk error and every corruption. The store stays
-	// failed: its owner closes it, deletes the directory and restores it.
+	// failed: its owner closes it and, unless IsShortage, deletes the directory and restores it.
 	ErrStorage = errors.New("mvcc: local storage failed")
 	// ErrUnknownFormat reports a directory that another format version wrote.
 	ErrUnknownFormat = errors.New("mvcc: unknown storage format version")
@@ -136,8 +136,13 @@ type EventQuery struct {
 	// the current revision, selects the current revision.
 	FromRevision, ToRevision int64
 	// ByteLimit, if positive, ends the result with the revision in which its
-	// size reaches the limit. A revision is never split.
+	// size reaches the limit. It splits no revision.
 	ByteLimit int
+	// SplitBytes, if positive, ends the result within a revision once its memory
+	// reaches the limit. The result then has a Cursor.
+	SplitBytes int
+	// After, unless nil, is the Cursor of a result whose NextRevision was FromRevision.
+	After *EventCursor
 	// WithPrevious fills PrevKv, except in events at the compacted revision.
 	WithPrevious bool
 }
@@ -146,4 +151,6 @@ type EventQuery struct {
 type EventResult struct {
 	Events       []*mvccpb.Event
 	NextRevision int64
+	// Cursor is set if Events also holds the first events of NextRevision.
+	Cursor *EventCursor
 }

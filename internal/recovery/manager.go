@@ -286,6 +286,9 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		if err := m.directory.requireRestoreFrom(getAnchorID(m.machine.Catalog())); err != nil {
 			return errors.Join(cause, err)
 		}
+	case mvcc.IsShortage(cmp.Or(m.machine.Store().Err(), cause)):
+		// The database is intact, so the next Open uses it.
+		cause = cmp.Or(m.machine.Store().Err(), cause)
 	case m.machine.Store().Err() != nil, errors.Is(cause, checkpoint.ErrLocalDamage):
 		if err := m.directory.requireRestore(); err != nil {
 			return errors.Join(cause, err)

@@ -82,6 +82,8 @@ type Progress struct {
 	DurablePosition       uint64 `json:"durable_position"`
 	RestoringCheckpointID uint64 `json:"restoring_checkpoint_id,omitempty"`
 	RestoredBytes         uint64 `json:"restored_bytes,omitempty"`
+	// IsDiskShort is set while the member's disk has too little free space.
+	IsDiskShort bool `json:"disk_short,omitempty"`
 	// DamagedCheckpointIDs are the last checkpoints that the member could not restore.
 	DamagedCheckpointIDs [2]uint64 `json:"damaged_checkpoint_ids,omitzero"`
 	// DamagedPosition is a log position that the member cannot read, or 0.
@@ -89,7 +91,7 @@ type Progress struct {
 }
 
 func (p Progress) hasOtherPhase(other Progress) bool {
-	return p.IsReady != other.IsReady || p.IsHashConfirmed != other.IsHashConfirmed || p.DamagedPosition != other.DamagedPosition ||
+	return p.IsReady != other.IsReady || p.IsDiskShort != other.IsDiskShort || p.IsHashConfirmed != other.IsHashConfirmed || p.DamagedPosition != other.DamagedPosition ||
 		p.RestoringCheckpointID != other.RestoringCheckpointID || p.DamagedCheckpointIDs != other.DamagedCheckpointIDs
 }
 

@@ -25,6 +25,11 @@ type alarm struct {
 	alarmType pb.AlarmType
 }
 
+// DiskAlarmMemberID marks the NOSPACE alarm that members activate and deactivate themselves. It is "disk" in ASCII.
+const DiskAlarmMemberID = 0x6469736b
+
+var diskAlarm = alarm{memberID: DiskAlarmMemberID, alarmType: pb.AlarmType_NOSPACE}
+
 // quotaAlarm is reported, but never stored, while the quota is exhausted, so it lifts by itself.
 var quotaAlarm = alarm{alarmType: pb.AlarmType_NOSPACE}
 
@@ -65,11 +70,19 @@ func (a *applier) checkAlarms(c *command.Command) error {
 		return rpctypes.ErrGRPCCorrupt
 	}
 	isFull := a.hasAlarm(pb.AlarmType_NOSPACE) || a.isQuotaExhausted(a.batch.Stats())
-	if isFull && (c.Put != nil || c.LeaseGrant != nil || containsPut(c.Txn)) {
+	if isFull && IsGrowth(c) {
 		return rpctypes.ErrGRPCNoSpace
 	}
 	return nil
 }
+
+// IsGrowth reports whether NOSPACE refuses c.
+func IsGrowth(c *command.Command) bool {
+	return c.Put != nil || c.LeaseGrant != nil || containsPut(c.Txn)
+}
+
+// HasDiskAlarm reports whether the members have logged that all their disks are short of space.
+func (m *Machine) HasDiskAlarm() bool { return slices.Contains(m.committed.Load().alarms, diskAlarm) }
 
 func containsPut(request *pb.TxnRequest) bool {
 	for _, branch := range command.GetBranches(request) {

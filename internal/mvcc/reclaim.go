@@ -1,0 +1,30 @@
+package mvcc
+
+import "context"
+
+// ReclaimSpace compacts all tables, so that the rows which the collector has
+// removed so far free their disk space even if no more writes come. Values are
+// in blob files, which Pebble then deletes or rewrites by itself.
+func (s *Store) ReclaimSpace(ctx context.Context) error {
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		return err
+	}
+	defer current.release()
+	if err := s.flushMemtables(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { // Pebble would wait forever for a flush that has failed.
+		select {
+		case <-s.failed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return s.database.Compact(ctx, []byte{0x00}, []byte{0xFF}, true)
+}
+
+// GetCollectedRevision returns the revision below which the collector has removed all obsolete rows.
+func (s *Store) GetCollectedRevision() int64 { return s.collectedRevision.Load() }

@@ -1,0 +1,38 @@
+package mvcc
+
+const (
+	minMemtableSize = 2 << 20
+	maxMemtableSize = 64 << 20
+	// maxMemtableCount is the number of full memtables at which writes wait.
+	maxMemtableCount = 8
+	// memtablesPerDisk keeps a flush of all memtables from filling a small disk.
+	memtablesPerDisk = 128
+)
+
+type memtableLimits struct{ size, backlogBytes int64 }
+
+func getPebbleCacheSize(cacheSize int64) int64 {
+	return cacheSize * (100 - headCachePercent - valueCachePercent) / 100
+}
+
+// GetHeapCacheSize returns the part of Options.CacheSize that is on the Go heap.
+func GetHeapCacheSize(cacheSize int64) int64 {
+	if isPebbleCacheOnHeap {
+		return cacheSize
+	}
+	return cacheSize - getPebbleCacheSize(cacheSize)
+}
+
+// selectMemtableLimits fits the memtables into Pebble's cache, to which they are charged.
+func (s *Store) selectMemtableLimits() memtableLimits {
+	size := int64(maxMemtableSize)
+	if !s.options.Deterministic {
+		size = min(size, getPebbleCacheSize(s.options.CacheSize)/maxMemtableCount)
+		// A directory that Open is about to create has no usage yet.
+		if usage, err := s.options.FS.GetDiskUsage(s.options.FS.PathDir(s.options.Directory)); err == nil && usage.TotalBytes > 0 {
+			size = min(size, int64(usage.TotalBytes/memtablesPerDisk))
+		}
+	}
+	size = max(size, minMemtableSize)
+	return memtableLimits{size: size, backlogBytes: maxMemtableCount * size}
+}
