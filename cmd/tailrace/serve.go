@@ -23,6 +23,11 @@ func newServeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		memory, err := config.DivideMemory()
+		if err != nil {
+			return err
+		}
+		go member.TuneGarbageCollector(command.Context(), memory)
 		return member.Run(command.Context(), config, store, slog.Default())
 	}
 	return command

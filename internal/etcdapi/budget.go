@@ -4,147 +4,99 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/budget"
+	"github.com/nilvane/tailrace/internal/grpcserver"
 	"github.com/nilvane/tailrace/internal/state"
 )
 
 const (
-	// smallResponseBytes is the size up to which a read never waits for memory.
+	// smallResponseBytes is the size up to which a read of one key needs no reservation.
 	smallResponseBytes = 64 << 10
-	// mediumResponseBytes fits any one key, which so never waits for large ranges.
+	// mediumResponseBytes fits any one key.
 	mediumResponseBytes = maxMessageBytes
 	// largeResponseBytes leaves room below gRPC's message limit of 2 GiB.
 	largeResponseBytes = 1536 << 20
-	// maxUnsentBytes limits the responses of one sizeClass that wait for the network.
-	maxUnsentBytes = 256 << 20
-	// unsentTimeout ends the accounting of a response that its client does not
-	// read, or that gRPC dropped with its connection, so that others go on.
-	unsentTimeout = 30 * time.Second
+	// responseGrowthFactor separates the sizes that a read tries above mediumResponseBytes.
+	responseGrowthFactor = 8
+	// A response exists decoded and encoded. JSON is a third larger, and its encoder copies it.
+	grpcCopyCount = 2
+	jsonCopyCount = 5
+	// chunkBytes covers one chunk of a RangeStream or a snapshot while it is built.
+	chunkBytes = 2 * mediumResponseBytes
 )
 
-// responseBudget bounds the memory and the processors of read responses, whatever the number of
-// concurrent requests. A response is one message, so it cannot be bounded itself.
+// errNoStreamMemory is Unavailable, because clients give up a watch after ResourceExhausted.
+var errNoStreamMemory = status.Error(codes.Unavailable,
+	"tailrace: this connection has used its share of the member's memory for streams and watches; use more members, or raise --memory-mib")
+
+// responseBudget runs reads within their connection's share of the memory for responses.
 type responseBudget struct {
-	medium, large *sizeClass
+	// largeSlots leaves processors to small reads, the log and apply.
+	largeSlots chan struct{}
 }
 
 func newResponseBudget() *responseBudget {
-	// The slots leave processors to small reads, the log and apply.
-	processorCount := runtime.GOMAXPROCS(0)
-	return &responseBudget{
-		medium: newSizeClass(mediumResponseBytes, max(1, processorCount/2)),
-		large:  newSizeClass(largeResponseBytes, min(max(1, processorCount/4), 2)),
-	}
+	return &responseBudget{largeSlots: make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/4), 2))}
 }
 
-// runRead calls read with a rising maxBytes until the response fits, and queues
-// for each size that needs it. The size is unknown until the read has run.
-func (b *responseBudget) runRead(ctx context.Context, read func(maxBytes int64) error) (err error) {
-	if b.medium.tryAcquireSlot() {
-		err = read(mediumResponseBytes)
-		b.medium.releaseSlot()
-	} else if err = read(smallResponseBytes); errors.Is(err, state.ErrResponseTooLarge) {
-		err = b.medium.queueRead(ctx, read)
+// runRead calls read with a rising maxBytes until the response fits, because
+// its size is unknown until the read has run. It waits for the memory of each attempt.
+func (b *responseBudget) runRead(ctx context.Context, read func(maxBytes int64) error) error {
+	account, copyCount := &budget.GetClient(ctx).Responses, int64(grpcCopyCount)
+	if ctx.Value(connectionKey{}) != nil {
+		copyCount = jsonCopyCount
 	}
-	if err != nil && errors.Is(err, state.ErrResponseTooLarge) {
-		err = b.large.queueRead(ctx, read)
-	}
-	return err
-}
-
-// selectPool returns the source of the buffer for a response of size bytes.
-func (b *responseBudget) selectPool(size int) mem.BufferPool {
-	switch {
-	case size > mediumResponseBytes:
-		return b.large.newAccountedPool(size, mem.NopBufferPool{})
-	case size > smallResponseBytes:
-		return b.medium.newAccountedPool(size, mem.DefaultBufferPool())
-	}
-	return mem.DefaultBufferPool()
-}
-
-// sizeClass accounts for the responses in one range of sizes.
-type sizeClass struct {
-	maxBytes    int64
-	readSlots   chan struct{}
-	unsentBytes atomic.Int64
-
-	mutex    sync.Mutex
-	released chan struct{} // closed and replaced after unsentBytes falls
-}
-
-func newSizeClass(maxBytes int64, slotCount int) *sizeClass {
-	return &sizeClass{maxBytes: maxBytes, readSlots: make(chan struct{}, slotCount), released: make(chan struct{})}
-}
-
-func (c *sizeClass) hasCapacity() bool { return c.unsentBytes.Load() < maxUnsentBytes }
-
-// tryAcquireSlot reports whether a read may run at once. If so, releaseSlot follows.
-func (c *sizeClass) tryAcquireSlot() bool {
-	if !c.hasCapacity() {
-		return false
-	}
-	select {
-	case c.readSlots <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-func (c *sizeClass) releaseSlot() { <-c.readSlots }
-
-// queueRead runs read, in arrival order, once there is capacity for its response.
-func (c *sizeClass) queueRead(ctx context.Context, read func(maxBytes int64) error) error {
-	select {
-	case c.readSlots <- struct{}{}:
-		defer c.releaseSlot()
-	case <-ctx.Done():
-		return ctx.Err()
+	limitBytes := min(account.GetCapacity()/4*3/copyCount, largeResponseBytes)
+	maxBytes := int64(smallResponseBytes)
+	if account.IsPoolIdle() {
+		maxBytes = mediumResponseBytes
 	}
 	for {
-		c.mutex.Lock()
-		released := c.released
-		c.mutex.Unlock()
-		if c.hasCapacity() {
-			return read(c.maxBytes)
+		reservedBytes := copyCount * maxBytes
+		if err := account.Reserve(ctx, reservedBytes); err != nil {
+			return err
 		}
+		err := b.runAttempt(ctx, maxBytes, read)
+		if err == nil && maxBytes > mediumResponseBytes {
+			// The transport charges the response once it is encoded. Until then, the reservation must keep other large reads out.
+			release := func() { account.Release(reservedBytes) }
+			if !grpcserver.AfterEncoding(ctx, release) {
+				context.AfterFunc(ctx, release)
+			}
+			return nil
+		}
+		account.Release(reservedBytes)
+		if !errors.Is(err, state.ErrResponseTooLarge) || maxBytes >= limitBytes {
+			return err
+		}
+		maxBytes = max(min(maxBytes*responseGrowthFactor, limitBytes), mediumResponseBytes)
+	}
+}
+
+func (b *responseBudget) runAttempt(ctx context.Context, maxBytes int64, read func(maxBytes int64) error) error {
+	if maxBytes > mediumResponseBytes {
 		select {
-		case <-released:
+		case b.largeSlots <- struct{}{}:
+			defer func() { <-b.largeSlots }()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+	return read(maxBytes)
 }
 
-// newAccountedPool counts size as unsent until the pool's one buffer is
-// returned, which gRPC does after it has written the last byte.
-func (c *sizeClass) newAccountedPool(size int, source mem.BufferPool) mem.BufferPool {
-	c.unsentBytes.Add(int64(size))
-	release := func() {
-		c.unsentBytes.Add(-int64(size))
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		close(c.released)
-		c.released = make(chan struct{})
-	}
-	return accountedPool{BufferPool: source, release: release, timeout: time.AfterFunc(unsentTimeout, release)}
-}
-
-type accountedPool struct {
-	mem.BufferPool
-	release func()
-	timeout *time.Timer
-}
-
-func (p accountedPool) Put(buffer *[]byte) {
-	p.BufferPool.Put(buffer)
-	if p.timeout.Stop() {
-		p.release()
-	}
+// runChunkedCall runs a short call that streams its response.
+func (s *Server) runChunkedCall(ctx context.Context, run func(context.Context) error) error {
+	return s.runShortCall(ctx, func(ctx context.Context) error {
+		account := &budget.GetClient(ctx).Responses
+		if err := account.Reserve(ctx, chunkBytes); err != nil {
+			return err
+		}
+		defer account.Release(chunkBytes)
+		return run(ctx)
+	})
 }

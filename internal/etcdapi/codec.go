@@ -11,11 +11,8 @@ import (
 // levels, and a valid request nests at most MaxTxnOperations of them.
 const maxMessageDepth = 2*command.MaxTxnOperations + 8
 
-// codec is the protobuf codec with support for watchMessage, a limit on
-// nesting, and memory accounting of large responses.
-type codec struct {
-	responses *responseBudget
-}
+// codec is the protobuf codec with support for watchMessage and a limit on nesting.
+type codec struct{}
 
 func (codec) AppendSmall(buffer []byte, value any) ([]byte, bool) {
 	if message, ok := value.(*watchMessage); ok {
@@ -29,7 +26,7 @@ func (codec) AppendSmall(buffer []byte, value any) ([]byte, bool) {
 	return buffer, err == nil // Marshal reports the error.
 }
 
-func (c codec) Marshal(value any) (mem.BufferSlice, error) {
+func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	if message, ok := value.(*watchMessage); ok {
 		return message.response.Encode(&message.header), nil
 	}
@@ -40,7 +37,10 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 		encoded, err := options.MarshalAppend(make([]byte, 0, size), message)
 		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 	}
-	pool := c.responses.selectPool(size)
+	pool := mem.DefaultBufferPool()
+	if size > smallResponseBytes {
+		pool = mem.NopBufferPool{} // A pooled buffer could be many times the size that the budget counts.
+	}
 	buffer := pool.Get(size)
 	if _, err := options.MarshalAppend((*buffer)[:0], message); err != nil {
 		pool.Put(buffer)

@@ -42,7 +42,7 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		handler, run := stream.Handler, r.runLongCall
 		switch "/" + description.ServiceName + "/" + stream.StreamName {
 		case pb.KV_RangeStream_FullMethodName, pb.Maintenance_Snapshot_FullMethodName:
-			run = r.runShortCall
+			run = r.runChunkedCall
 		case pb.Watch_Watch_FullMethodName:
 			handler = r.guardWatch(handler)
 		}

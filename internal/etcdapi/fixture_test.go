@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/nilvane/tailrace/internal/budget"
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/lease"
 	"github.com/nilvane/tailrace/internal/replica"
@@ -191,6 +192,7 @@ func openListener(t testing.TB, configure ...func(*Config)) (*Listener, error) {
 	}
 	registry := prometheus.NewRegistry()
 	listener, err := Listen(config, ListenerOptions{
+		Clients: budget.NewClients(testLimits), Monitors: budget.NewClients(budget.Unlimited), CheckDisk: func() error { return nil },
 		Logger: slog.New(slog.DiscardHandler), Registerer: registry, MetricsHandler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 	})
 	if err == nil {

@@ -57,7 +57,7 @@ func (l *Listener) checkReadiness(request *http.Request) error {
 	if !slices.Contains(request.URL.Query()["exclude"], "linearizable_read") && !server.backend.IsStoreReachable() {
 		return errStoreUnreachable
 	}
-	return nil
+	return l.checkDisk()
 }
 
 func (l *Listener) checkHealth(request *http.Request) error {
@@ -71,6 +71,9 @@ func (l *Listener) checkHealth(request *http.Request) error {
 		if !slices.Contains(query["exclude"], alarm.Alarm.String()) {
 			return fmt.Errorf("ALARM %s", alarm.Alarm)
 		}
+	}
+	if err := l.checkDisk(); err != nil && !slices.Contains(query["exclude"], "NOSPACE") {
+		return err
 	}
 	if query.Get("serializable") == "true" {
 		return nil

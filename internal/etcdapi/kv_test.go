@@ -11,9 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/command"
@@ -111,49 +109,6 @@ func putLargeRange(t *testing.T, f *fixture) *pb.RangeRequest {
 		testassert.RequireOK(f.backend.applyCommands(newPutCommand(fmt.Sprint("large/", index), string(bytes.Repeat([]byte{'v'}, 512<<10)))))(t)
 	}
 	return &pb.RangeRequest{Key: []byte("large/"), RangeEnd: []byte("large0")}
-}
-
-func TestReadsWaitOnlyForTheirOwnSizeClass(t *testing.T) {
-	f := startFixture(t)
-	kv, budget := pb.NewKVClient(f.dial()), f.server.responses
-	large, medium := putLargeRange(t, f), &pb.RangeRequest{Key: []byte("large/1")}
-	for _, test := range []struct {
-		exhausted         *sizeClass
-		blocked, admitted *pb.RangeRequest
-	}{
-		{budget.large, large, medium},
-		{budget.medium, medium, &pb.RangeRequest{Key: medium.Key, KeysOnly: true}},
-	} {
-		unsent := test.exhausted.newAccountedPool(maxUnsentBytes, mem.NopBufferPool{})
-		var reads errgroup.Group
-		slotCount := cap(test.exhausted.readSlots)
-		for range slotCount + 3 {
-			reads.Go(func() error {
-				response, err := kv.Range(t.Context(), test.blocked)
-				if err == nil && int64(len(response.Kvs)) != response.Count {
-					err = fmt.Errorf("response has %d of %d keys", len(response.Kvs), response.Count)
-				}
-				return err
-			})
-		}
-		waitUntil(t, func() bool { return len(test.exhausted.readSlots) == slotCount })
-		require.Len(t, testassert.RequireOK(kv.Range(t.Context(), test.admitted))(t).Kvs, 1)
-		require.Len(t, test.exhausted.readSlots, slotCount)
-
-		unsent.Put(nil)
-		require.NoError(t, reads.Wait())
-		waitUntil(t, func() bool { return test.exhausted.unsentBytes.Load() == 0 })
-	}
-}
-
-func TestResponseIsAccountedUntilItsBufferIsFreed(t *testing.T) {
-	budget := newResponseBudget()
-	for size, class := range map[int]*sizeClass{smallResponseBytes: budget.medium, mediumResponseBytes: budget.large} {
-		encoded := testassert.RequireOK(codec{budget}.Marshal(&pb.SnapshotResponse{Blob: make([]byte, size)}))(t)
-		require.EqualValues(t, encoded.Len(), class.unsentBytes.Load())
-		encoded.Free()
-		require.Zero(t, class.unsentBytes.Load())
-	}
 }
 
 func TestRangeStreamSendsHeaderLast(t *testing.T) {

@@ -17,13 +17,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/nilvane/tailrace/internal/budget"
 	"github.com/nilvane/tailrace/internal/etcdapi/clientport"
 )
 
 const (
 	httpHeaderTimeout = 10 * time.Second
 	httpIdleTimeout   = 2 * time.Minute
-	maxHeaderBytes    = 64 << 10
+	// maxHeaderBytes is low because net/http's map of short fields takes many times their size.
+	maxHeaderBytes = 16 << 10
 )
 
 // ListenerOptions holds the process-wide dependencies of a Listener. All are required.
@@ -31,6 +33,10 @@ type ListenerOptions struct {
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
 	MetricsHandler http.Handler
+	// Clients limits the connections to the client URLs, and Monitors those to the metrics URLs.
+	Clients, Monitors *budget.Clients
+	// CheckDisk returns an error while clients should prefer another member.
+	CheckDisk func() error
 }
 
 // Listener owns the client ports for the life of the process. Between one
@@ -39,6 +45,7 @@ type Listener struct {
 	config           Config
 	logger           *slog.Logger
 	metrics          *metrics
+	checkDisk        func() error
 	clients          *clientport.Router
 	monitoring       *clientport.Router
 	httpServers      []*http.Server
@@ -56,8 +63,8 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 		return nil, err
 	}
 	l := &Listener{
-		config: config, logger: options.Logger, metrics: newMetrics(options.Registerer),
-		clients: clientport.NewRouter(options.Logger), monitoring: clientport.NewRouter(options.Logger),
+		config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer),
+		clients: clientport.NewRouter(options.Logger, options.Clients), monitoring: clientport.NewRouter(options.Logger, options.Monitors),
 	}
 	if err := l.openPorts(); err != nil {
 		l.Close()
@@ -161,6 +168,7 @@ func listenOnEndpoints(router *clientport.Router, endpoints []endpoint, certific
 type connectionKey struct{}
 
 func (l *Listener) serveHTTP(router *clientport.Router, handler http.Handler) {
+	var clients sync.Map // From net.Conn to *budget.Client.
 	server := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: httpHeaderTimeout,
@@ -168,7 +176,21 @@ func (l *Listener) serveHTTP(router *clientport.Router, handler http.Handler) {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(l.logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, conn)
+			client := router.TakeClient(conn)
+			clients.Store(conn, client)
+			return context.WithValue(budget.WithClient(ctx, client), connectionKey{}, conn)
+		},
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			stored, _ := clients.Load(conn)
+			switch client := stored.(*budget.Client); state {
+			case http.StateActive:
+				client.SetCallCount(1)
+			case http.StateNew, http.StateIdle:
+				client.SetCallCount(0)
+			case http.StateClosed, http.StateHijacked:
+				clients.Delete(conn)
+				client.Close()
+			}
 		},
 	}
 	l.httpServers = append(l.httpServers, server)

@@ -17,6 +17,11 @@ const (
 	minRevisionKey = "tailrace-min-revision"
 )
 
+// metadataKeys are all that the services read. The transports drop the others.
+var metadataKeys = []string{
+	requestIDKey, minRevisionKey, rpctypes.MetadataRequireLeaderKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
+}
+
 // getMetadata returns the first value of key.
 func getMetadata(ctx context.Context, key string) string {
 	if values := grpcserver.GetMetadata(ctx, key); len(values) > 0 {

@@ -113,10 +113,10 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	}
 	s.drainCtx, s.drain = context.WithCancel(context.Background())
 	s.abortCtx, s.abort = context.WithCancel(context.Background())
-	codec := codec{s.responses}
-	s.gateway = gateway.New(codec, maxJSONMessageBytes)
+	s.gateway = gateway.New(codec{}, maxJSONMessageBytes, metadataKeys)
 	s.grpc = grpcserver.New(grpcserver.Config{
-		Codec: codec, MaxMessageBytes: maxMessageBytes, MaxStreams: maxStreamsPerConnection, HandshakeTimeout: httpHeaderTimeout,
+		TakeClient: l.clients.TakeClient, RequestRefusal: errTooManyRequests, StreamRefusal: errNoStreamMemory, MetadataKeys: metadataKeys,
+		Codec: codec{}, MaxMessageBytes: maxMessageBytes, MaxStreams: maxStreamsPerConnection, HandshakeTimeout: httpHeaderTimeout,
 		MinPingInterval: l.config.KeepaliveMinTime, KeepaliveInterval: l.config.KeepaliveInterval, KeepaliveTimeout: l.config.KeepaliveTimeout,
 	})
 	s.registerServices(registrar{s})
@@ -177,7 +177,11 @@ func (s *Server) monitorStore(endLeadership context.CancelFunc) {
 		case <-ticker.C:
 		}
 		if s.backend.IsStoreReachable() {
-			s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_SERVING)
+			servingStatus := grpc_health_v1.HealthCheckResponse_SERVING
+			if s.listener.checkDisk() != nil {
+				servingStatus = grpc_health_v1.HealthCheckResponse_NOT_SERVING
+			}
+			s.health.SetServingStatus("", servingStatus)
 			continue
 		}
 		s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)

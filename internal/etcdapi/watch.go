@@ -20,6 +20,12 @@ type watchMessage struct {
 	response *watch.Response
 }
 
+// GetMessageLength implements grpcserver.MessagePart.
+func (m *watchMessage) GetMessageLength() int { return m.response.GetMessageLength(&m.header) }
+
+// IsLastPart implements gateway.MessagePart.
+func (m *watchMessage) IsLastPart() bool { return m.response.IsLastPart() }
+
 func newWatchService(server *Server) pb.WatchServer {
 	return &watchService{server: server}
 }

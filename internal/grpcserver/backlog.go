@@ -4,10 +4,14 @@ import (
 	"bytes"
 
 	"google.golang.org/grpc/mem"
+
+	"github.com/nilvane/tailrace/internal/budget"
 )
 
 // backlog is the part of a response that waits for flow control or the socket.
 type backlog struct {
+	// account is charged for each buffer until all of it is sent.
+	account *budget.Account
 	buffers mem.BufferSlice
 	// offset is the number of bytes of buffers[0] that were sent.
 	offset    int
@@ -23,6 +27,7 @@ type backlog struct {
 func (b *backlog) add(message outgoingMessage) {
 	b.buffers = append(append(b.buffers, mem.SliceBuffer(bytes.Clone(message.head))), message.buffers...)
 	length := len(message.head) + message.buffers.Len()
+	b.account.Charge(int64(length))
 	b.messageLengths, b.byteCount = append(b.messageLengths, length), b.byteCount+length
 }
 
@@ -38,6 +43,7 @@ func (b *backlog) moveTo(output []byte, length int) []byte {
 		output = append(output, data[:count]...)
 		length, b.offset = length-count, b.offset+count
 		if count == len(data) {
+			b.account.Release(int64(b.buffers[0].Len()))
 			b.buffers[0].Free()
 			b.buffers[0] = nil
 			b.buffers, b.offset = b.buffers[1:], 0
@@ -47,6 +53,7 @@ func (b *backlog) moveTo(output []byte, length int) []byte {
 }
 
 func (b *backlog) discard() {
+	b.account.Release(int64(b.buffers.Len()))
 	b.buffers.Free()
 	b.buffers, b.messageLengths, b.byteCount = nil, nil, 0
 }

@@ -35,6 +35,7 @@ type Call struct {
 	receiveWindow  int
 	sendWindow     int64
 	backlog        *backlog
+	memory         callMemory
 }
 
 type cancelableContext struct {
@@ -133,8 +134,12 @@ func (c *Call) Finish(response any, err error) {
 		conn.writeMessage(c, message)
 	}
 	c.isRunning = false
+	conn.chargeInput(c, 0)
+	for _, action := range c.memory.afterEncoding {
+		action()
+	}
 	if c.isClosed.Load() {
-		conn.releaseCall()
+		conn.releaseCall(c)
 	} else {
 		conn.endStream(c, c.encodeTrailers(err))
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
+	"github.com/nilvane/tailrace/internal/budget"
 	"github.com/nilvane/tailrace/internal/netpoll"
 )
 
@@ -24,8 +25,6 @@ const (
 
 	streamWindowBytes     = 256 << 10
 	connectionWindowBytes = 4 << 20
-	// maxInputBytes limits the request bytes of one connection that no handler has taken.
-	maxInputBytes = 256 << 20
 
 	// drainPingTimeout limits the wait between the two GOAWAY frames of a drain.
 	drainPingTimeout = 2 * time.Second
@@ -53,7 +52,8 @@ const (
 type connection struct {
 	server *Server
 	socket *netpoll.Socket
-	// ctx carries the peer.
+	client *budget.Client
+	// ctx carries the peer and client.
 	ctx    context.Context
 	reader frameReader
 
@@ -71,7 +71,8 @@ type connection struct {
 	callCount    int
 	lastStreamID uint32
 
-	inputBytes int
+	// waitingCallCount is the number of calls that waited for the client at the last sweep.
+	waitingCallCount int
 	// consumedWindow is the part of the connection's receive window that is yet to be returned.
 	consumedWindow int
 
@@ -79,25 +80,26 @@ type connection struct {
 	pings pingState
 }
 
-func newConnection(server *Server, conn net.Conn) (*connection, error) {
+func newConnection(server *Server, conn net.Conn, client *budget.Client) (*connection, error) {
 	socket, err := server.poller.Add(conn)
 	if err != nil {
 		return nil, err
 	}
 	socket.Control(func(descriptor int) { setAcknowledgementTimeout(descriptor, server.config.KeepaliveTimeout) })
-	client := &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()}
+	remote := &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()}
 	if secured, ok := conn.(*tls.Conn); ok {
-		client.AuthInfo = credentials.TLSInfo{State: secured.ConnectionState()}
+		remote.AuthInfo = credentials.TLSInfo{State: secured.ConnectionState()}
 	}
 	now := time.Now()
 	c := &connection{
-		server: server, socket: socket, ctx: peer.NewContext(context.Background(), client),
+		server: server, socket: socket, client: client, ctx: peer.NewContext(budget.WithClient(context.Background(), client), remote),
 		phaseDeadline: now.Add(server.config.HandshakeTimeout), streams: map[uint32]*Call{},
 		writer: writer{sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes},
 		pings:  pingState{lastInputAt: now},
 	}
 	c.changed.L = &c.mutex
 	c.reader.initialize()
+	c.reader.headers.metadataKeys = server.config.MetadataKeys
 	c.writeSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(server.config.MaxStreams)},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
@@ -109,6 +111,14 @@ func newConnection(server *Server, conn net.Conn) (*connection, error) {
 
 // serve returns once the connection has closed and its calls have finished.
 func (c *connection) serve() {
+	evict := func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.close()
+	}
+	if !c.client.SetCloser(evict) {
+		evict()
+	}
 	c.mutex.Lock()
 	c.unlockAndFlush()
 	c.socket.ReadAll(c.consumeInput)
@@ -170,7 +180,6 @@ func (c *connection) closeStreams() {
 func (c *connection) closeStream(call *Call) {
 	call.isClosed.Store(true)
 	delete(c.streams, call.id)
-	c.inputBytes -= len(call.input)
 	call.input = nil
 	if call.backlog != nil {
 		call.backlog.discard()
@@ -179,13 +188,15 @@ func (c *connection) closeStream(call *Call) {
 		lazy.cancel()
 	}
 	if !call.isRunning {
-		c.releaseCall()
+		c.releaseCall(call)
 	}
 	c.closeIfDrained()
 }
 
-func (c *connection) releaseCall() {
-	if c.callCount--; c.callCount == 0 && c.phase == phaseClosed {
+func (c *connection) releaseCall(call *Call) {
+	c.releaseMemory(call)
+	c.callCount--
+	if c.client.SetCallCount(c.callCount); c.callCount == 0 && c.phase == phaseClosed {
 		c.changed.Broadcast()
 	}
 }
@@ -209,5 +220,6 @@ func (c *connection) checkTimeouts(now time.Time) {
 	if !c.pings.hasInput {
 		c.socket.ReleaseInput()
 	}
+	c.resetStalledCalls(now)
 	c.checkKeepalive(now)
 }

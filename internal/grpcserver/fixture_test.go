@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"strconv"
 	"testing"
 	"time"
@@ -15,9 +16,13 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/budget"
 )
 
 const (
@@ -66,8 +71,14 @@ type fixture struct {
 	held    chan *Call
 }
 
+func admitInto(clients *budget.Clients) func(net.Conn) *budget.Client {
+	return func(net.Conn) *budget.Client { return clients.Admit(netip.Addr{}, func() {}) }
+}
+
 func startFixture(t testing.TB, configure ...func(*Config)) *fixture {
 	config := Config{
+		TakeClient: admitInto(budget.NewClients(budget.Unlimited)), MetadataKeys: []string{"echo-bin", "token", "key-bin"},
+		RequestRefusal: status.Error(codes.ResourceExhausted, "no memory"), StreamRefusal: status.Error(codes.Unavailable, "no memory"),
 		Codec: bytesCodec{}, MaxMessageBytes: testMessageSize, MaxStreams: 100,
 		HandshakeTimeout: time.Hour, MinPingInterval: time.Hour, KeepaliveInterval: time.Hour, KeepaliveTimeout: time.Hour,
 	}

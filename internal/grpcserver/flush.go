@@ -208,7 +208,10 @@ func (c *connection) sendOutput(output *[]byte) (needsWait bool, err error) {
 }
 
 func (c *connection) flushBlocking(isLast bool) {
-	c.finishFlush(isLast, c.socket.Flush())
+	c.isSocketFull.Store(true)
+	err := c.socket.Flush()
+	c.isSocketFull.Store(false)
+	c.finishFlush(isLast, err)
 	c.unlockAndFlush()
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,9 +21,11 @@ import (
 
 const (
 	maxHeaderListBytes = 64 << 10
-	grpcContentType    = "application/grpc"
-	encodingGzip       = "gzip"
-	binarySuffix       = "-bin"
+	// maxMetadataValues limits the values that a call retains.
+	maxMetadataValues = 16
+	grpcContentType   = "application/grpc"
+	encodingGzip      = "gzip"
+	binarySuffix      = "-bin"
 )
 
 // Responses never use HPACK's dynamic table, so a block is the same on every
@@ -44,6 +47,9 @@ type metadataField struct{ key, value string }
 
 // requestHeaders collects one header block.
 type requestHeaders struct {
+	// metadataKeys is Config.MetadataKeys.
+	metadataKeys []string
+
 	streamID                uint32
 	endsStream              bool
 	encodedBytes, listBytes int
@@ -56,10 +62,14 @@ type requestHeaders struct {
 	method, path, contentType, encoding, userAgent string
 	deadline                                       time.Time
 	metadata                                       []metadataField
+	metadataBytes                                  int
+	hasExcessMetadata                              bool
 }
 
 func (h *requestHeaders) reset(frame *http2.HeadersFrame) {
-	*h = requestHeaders{streamID: frame.StreamID, endsStream: frame.StreamEnded(), isMalformed: frame.Priority.StreamDep == frame.StreamID}
+	*h = requestHeaders{
+		metadataKeys: h.metadataKeys, streamID: frame.StreamID, endsStream: frame.StreamEnded(), isMalformed: frame.Priority.StreamDep == frame.StreamID,
+	}
 }
 
 func (h *requestHeaders) addField(field hpack.HeaderField) {
@@ -104,8 +114,11 @@ func (h *requestHeaders) addMetadata(key, value string) {
 		h.isMalformed = true
 		return
 	}
+	if !slices.Contains(h.metadataKeys, key) {
+		return
+	}
 	if !strings.HasSuffix(key, binarySuffix) {
-		h.metadata = append(h.metadata, metadataField{key, value})
+		h.retainMetadata(key, value)
 		return
 	}
 	// A proxy may join values with commas, and padding is optional.
@@ -114,8 +127,19 @@ func (h *requestHeaders) addMetadata(key, value string) {
 		if err != nil {
 			h.invalidField = key
 		}
-		h.metadata = append(h.metadata, metadataField{key, string(decoded)})
+		if h.retainMetadata(key, string(decoded)); h.hasExcessMetadata {
+			return
+		}
 	}
+}
+
+func (h *requestHeaders) retainMetadata(key, value string) {
+	if len(h.metadata) == maxMetadataValues {
+		h.hasExcessMetadata = true
+		return
+	}
+	h.metadata = append(h.metadata, metadataField{key, value})
+	h.metadataBytes += int(hpack.HeaderField{Name: key, Value: value}.Size())
 }
 
 func (h *requestHeaders) isWellFormed() bool {
@@ -133,6 +157,8 @@ func (h *requestHeaders) encodeRefusal(isKnownMethod bool) []byte {
 	switch {
 	case h.listBytes > maxHeaderListBytes:
 		return encode(http.StatusOK, codes.ResourceExhausted, "grpc: the request headers exceed %d bytes", maxHeaderListBytes)
+	case h.hasExcessMetadata:
+		return encode(http.StatusOK, codes.ResourceExhausted, "grpc: the request has more than %d values for the metadata keys %q", maxMetadataValues, h.metadataKeys)
 	case !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':
 		return encode(http.StatusUnsupportedMediaType, codes.InvalidArgument, "grpc: content-type is %.100q, expected %q", h.contentType, grpcContentType)
 	case h.method != http.MethodPost:

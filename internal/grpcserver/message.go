@@ -40,6 +40,9 @@ func (c *Call) decodeMessage(encoded []byte, message any) (err error) {
 		if payload, err = decompress(payload, config.MaxMessageBytes); err != nil {
 			return err
 		}
+		if !c.chargeDecompressed(len(payload)) {
+			return config.RequestRefusal
+		}
 	} else if flag != 0 {
 		return status.Errorf(codes.Internal, "grpc: compression flag %d does not match grpc-encoding", flag)
 	}
@@ -47,6 +50,12 @@ func (c *Call) decodeMessage(encoded []byte, message any) (err error) {
 		return status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
 	}
 	return nil
+}
+
+func (c *Call) chargeDecompressed(length int) bool {
+	c.conn.mutex.Lock()
+	defer c.conn.mutex.Unlock()
+	return c.conn.chargeRequest(c, max(length, cap(c.input)))
 }
 
 func decompress(compressed []byte, maxBytes int) (payload []byte, err error) {
@@ -61,6 +70,14 @@ func decompress(compressed []byte, maxBytes int) (payload []byte, err error) {
 		return nil, status.Errorf(codes.ResourceExhausted, "grpc: the decompressed request exceeds %d bytes", maxBytes)
 	}
 	return payload, nil
+}
+
+// MessagePart is a piece of a stream's response that is too large to hold in
+// memory at once. SendMsg takes the pieces of one message in order.
+type MessagePart interface {
+	// GetMessageLength returns the length of the whole message if this is its first
+	// piece, 0 for a later piece, and -1 if this is a whole message.
+	GetMessageLength() int
 }
 
 // outgoingMessage is an encoded response.
@@ -87,6 +104,13 @@ func encodeMessage(codec Codec, message any) (outgoingMessage, error) {
 		encoded.head, encoded.buffers = encoded.scratch[:prefixBytes], buffers
 	}
 	encoded.head[0] = 0
-	binary.BigEndian.PutUint32(encoded.head[1:], uint32(len(encoded.head)-prefixBytes+encoded.buffers.Len()))
+	length := len(encoded.head) - prefixBytes + encoded.buffers.Len()
+	if part, ok := message.(MessagePart); ok && part.GetMessageLength() >= 0 {
+		if length = part.GetMessageLength(); length == 0 {
+			encoded.head = encoded.head[prefixBytes:]
+			return encoded, nil
+		}
+	}
+	binary.BigEndian.PutUint32(encoded.head[1:], uint32(length))
 	return encoded, nil
 }

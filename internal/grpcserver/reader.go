@@ -256,10 +256,15 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 	}
 	c.streams[id] = call
 	c.callCount++
+	c.client.SetCallCount(c.callCount)
 	c.countCall(headers.userAgent)
 	if refusal := headers.encodeRefusal(call.method != nil); refusal != nil {
 		c.endStream(call, refusal)
 		return nil, nil
+	}
+	if err := c.chargeOverhead(call, headers.metadataBytes); err != nil {
+		c.endStream(call, call.encodeTrailers(err))
+		return nil, nil //nolint:nilerr // The call has ended, and the connection is intact.
 	}
 	if call.method.stream != nil {
 		call.stream = newServerStream(call)
@@ -270,7 +275,7 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 
 func (c *connection) handleData(frame *http2.DataFrame) (ready *Call, err error) {
 	// The connection's window is returned on receipt, so that one stream that is
-	// not being read stalls no other. maxInputBytes bounds the memory instead.
+	// not being read stalls no other. The budget bounds the memory instead.
 	if c.consumedWindow += int(frame.Length); c.consumedWindow >= connectionWindowBytes/4 {
 		c.writeWindowUpdate(0, c.consumedWindow)
 		c.consumedWindow = 0
@@ -287,41 +292,54 @@ func (c *connection) handleData(frame *http2.DataFrame) (ready *Call, err error)
 	}
 	call.isInputEnded = frame.StreamEnded()
 	data := frame.Data()
-	if c.inputBytes+len(data) > maxInputBytes {
-		return nil, http2.StreamError{StreamID: call.id, Code: http2.ErrCodeEnhanceYourCalm}
-	}
+	call.memory.movedBytes += len(data)
 	if call.stream == nil {
 		return c.receiveUnary(call, data), nil
 	}
-	c.bufferInput(call, data)
+	if !c.bufferInput(call, data) {
+		c.reclaimCall(call)
+	}
 	notify(call.stream.readable)
 	return nil, nil
 }
 
-func (c *connection) bufferInput(call *Call, data []byte) {
-	if len(call.input)+len(data) > cap(call.input) {
-		call.input = slices.Grow(call.input, len(call.input)+len(data)) // append would copy a large message five times.
+// bufferInput reports false if the budget has no memory for data.
+func (c *connection) bufferInput(call *Call, data []byte) bool {
+	if length := len(call.input) + len(data); length > cap(call.input) {
+		capacity := len(call.input) + length // append would copy a large message five times.
+		if messageLength, _ := getMessageLength(call.input, c.server.config.MaxMessageBytes); length <= messageLength {
+			capacity = min(capacity, messageLength)
+		}
+		if !c.chargeInput(call, capacity) {
+			return false
+		}
+		call.input = append(make([]byte, 0, capacity), call.input...)
 	}
 	call.input = append(call.input, data...)
-	c.inputBytes += len(data)
+	return true
 }
 
 // receiveUnary returns call once its request is complete.
 func (c *connection) receiveUnary(call *Call, data []byte) (ready *Call) {
 	// An AsyncHandler returns before the framer's buffer is reused.
 	if len(call.input) > 0 || !call.isInputEnded || call.method.async == nil {
-		c.bufferInput(call, data)
+		if !c.bufferInput(call, data) {
+			c.endStream(call, call.encodeTrailers(c.server.config.RequestRefusal))
+			return nil
+		}
 		data = call.input
 	}
 	length, err := getMessageLength(data, c.server.config.MaxMessageBytes)
 	if err == nil && (len(data) > length || len(data) < length && call.isInputEnded) {
 		err = status.Error(codes.Internal, "grpc: a unary call needs exactly one request message")
 	}
+	if err == nil && call.isInputEnded && !c.chargeRequest(call, length) {
+		err = c.server.config.RequestRefusal
+	}
 	switch {
 	case err != nil:
 		c.endStream(call, call.encodeTrailers(err))
 	case call.isInputEnded:
-		c.inputBytes -= len(call.input)
 		call.request, call.input = data, nil
 		return call
 	default:

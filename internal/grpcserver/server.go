@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
+	"github.com/nilvane/tailrace/internal/budget"
 	"github.com/nilvane/tailrace/internal/netpoll"
 )
 
@@ -40,6 +41,12 @@ type Codec interface {
 // Config holds the settings of a Server. All are required.
 type Config struct {
 	Codec Codec
+	// TakeClient returns the budget of a connection from the listener. The server closes it.
+	TakeClient func(net.Conn) *budget.Client
+	// RequestRefusal and StreamRefusal end a call for which that budget has no memory.
+	RequestRefusal, StreamRefusal error
+	// MetadataKeys are the keys for GetMetadata. The server drops all others.
+	MetadataKeys []string
 	// MaxMessageBytes limits a request, both before and after decompression.
 	MaxMessageBytes int
 	// MaxStreams limits the calls of one connection. A call that the client has
@@ -160,18 +167,20 @@ func (s *Server) stop(action func(*connection)) {
 func (s *Server) addConnection(conn net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isStopping {
-		conn.Close()
-		return
+	client := s.config.TakeClient(conn)
+	var c *connection
+	if !s.isStopping {
+		c, _ = newConnection(s, conn, client) // The client connects again.
 	}
-	c, err := newConnection(s, conn)
-	if err != nil {
+	if c == nil {
 		conn.Close()
+		client.Close()
 		return
 	}
 	s.connections[c] = struct{}{}
 	s.tasks.Go(func() {
 		defer s.link.addSocket(conn.RemoteAddr(), c)()
+		defer client.Close()
 		c.serve()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -105,13 +105,16 @@ func (s *serverStream) takeMessage() (encoded []byte, err error) {
 	if err := s.getContextError(); err != nil {
 		return nil, err
 	}
+	if call.input == nil {
+		conn.chargeInput(call, 0) // The handler has held the previous message until now.
+	}
 	length, err := getMessageLength(call.input, conn.server.config.MaxMessageBytes)
 	switch {
 	case err != nil:
 		return nil, err
 	case length <= len(call.input):
 		encoded, call.input = call.input[:length], call.input[length:]
-		if conn.inputBytes -= length; len(call.input) == 0 {
+		if len(call.input) == 0 {
 			call.input = nil
 		}
 		length = 0

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 )
@@ -41,6 +42,8 @@ type writer struct {
 	// isReading is set while the reader handles input, after which it flushes.
 	isReading    bool
 	isHalfClosed bool
+	// isSocketFull is set while a write waits for the client. It needs no mutex.
+	isSocketFull atomic.Bool
 }
 
 func (w *writer) getOutputLength() int {
@@ -124,8 +127,14 @@ func (c *connection) writeMessage(call *Call, message outgoingMessage) {
 		*c.output = append(*c.output, message.head...)
 		return
 	}
+	if c.client.Responses.IsOverdrawn() {
+		// Reads wait for the budget, but the response to a write exists before its size is known.
+		message.buffers.Free()
+		c.reclaimCall(call)
+		return
+	}
 	if call.backlog == nil {
-		call.backlog = new(backlog)
+		call.backlog = &backlog{account: &c.client.Responses}
 	}
 	call.backlog.add(message)
 	c.queueBacklog(call)
@@ -135,6 +144,7 @@ func (c *connection) writeDataHeader(call *Call, length int) {
 	c.sendWindow -= int64(length)
 	call.sendWindow -= int64(length)
 	c.pings.responseBytes += length
+	call.memory.movedBytes += length
 	c.writeFrameHeader(http2.FrameData, 0, call.id, length)
 }
 

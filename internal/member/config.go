@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/nilvane/tailrace/internal/budget"
 	"github.com/nilvane/tailrace/internal/checkpoint"
 	"github.com/nilvane/tailrace/internal/etcdapi"
-	"github.com/nilvane/tailrace/internal/mvcc"
 	"github.com/nilvane/tailrace/internal/retention"
 	"github.com/nilvane/tailrace/internal/sharedlog"
 )
@@ -17,6 +17,8 @@ import (
 const (
 	minPutBudget = 5
 	minCacheMiB  = 16
+	minMemoryMiB = budget.MinMemoryBytes >> 20
+	maxSizeMiB   = 1 << 30
 	// minUploadRate lets an upload report progress before another member replaces it.
 	minUploadRate = 1 << 20
 )
@@ -29,6 +31,7 @@ type Config struct {
 	Zone             string
 	ListenPeerURL    string
 	AdvertisePeerURL string
+	MemoryMiB        int64
 	CacheMiB         int64
 	Tuning           sharedlog.Tuning
 	Checkpoints      checkpoint.Policy
@@ -41,7 +44,6 @@ func DefaultConfig(version string) Config {
 	return Config{
 		Version:       version,
 		ListenPeerURL: "https://127.0.0.1:0",
-		CacheMiB:      mvcc.DefaultCacheSize >> 20,
 		Tuning:        sharedlog.Tuning{PutBudget: sharedlog.DefaultPutBudget},
 		Checkpoints:   checkpoint.Policy{Interval: checkpoint.DefaultInterval, UploadRate: checkpoint.DefaultUploadRate},
 		LogRetention:  retention.DefaultLogRetention,
@@ -56,7 +58,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Zone, "zone", c.Zone, "failure `zone` of this member; racers are chosen from different zones")
 	flags.StringVar(&c.ListenPeerURL, "listen-peer-urls", c.ListenPeerURL, "`URL` on which to accept other members; port 0 selects a free port")
 	flags.StringVar(&c.AdvertisePeerURL, "advertise-peer-urls", c.AdvertisePeerURL, "`URL` at which other members reach this one (default: --listen-peer-urls)")
-	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB`")
+	flags.Int64Var(&c.MemoryMiB, "memory-mib", c.MemoryMiB, "memory budget in `MiB` (default: the cgroup's limit, but at most three quarters of the machine)")
+	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB` (default: up to half of --memory-mib, and at most 4096)")
 	flags.IntVar(&c.Tuning.PutBudget, "put-budget", c.Tuning.PutBudget, "PUT `requests` per second for the whole cluster; fewer cost less and add latency")
 	flags.DurationVar(&c.Checkpoints.Interval, "checkpoint-interval", c.Checkpoints.Interval, "longest time between checkpoints while the log grows")
 	flags.Int64Var(&c.Checkpoints.UploadRate, "checkpoint-upload-rate", c.Checkpoints.UploadRate, "`bytes` per second for uploading a checkpoint, and as many for reading it back")
@@ -68,8 +71,10 @@ func (c *Config) validate() error {
 	switch {
 	case c.DataDirectory == "":
 		return errors.New("--data-dir is required")
-	case c.CacheMiB < minCacheMiB:
-		return fmt.Errorf("--cache-mib must be at least %d, not %d", minCacheMiB, c.CacheMiB)
+	case c.MemoryMiB != 0 && (c.MemoryMiB < minMemoryMiB || c.MemoryMiB > maxSizeMiB):
+		return fmt.Errorf("--memory-mib must be at least %d and at most %d, not %d", minMemoryMiB, maxSizeMiB, c.MemoryMiB)
+	case c.CacheMiB != 0 && (c.CacheMiB < minCacheMiB || c.CacheMiB > maxSizeMiB):
+		return fmt.Errorf("--cache-mib must be at least %d and at most %d, not %d", minCacheMiB, maxSizeMiB, c.CacheMiB)
 	case c.Checkpoints.Interval <= 0:
 		return fmt.Errorf("--checkpoint-interval must be positive, not %v", c.Checkpoints.Interval)
 	case c.Checkpoints.UploadRate < minUploadRate:

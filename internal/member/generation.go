@@ -18,8 +18,6 @@ import (
 	"github.com/nilvane/tailrace/internal/watch"
 )
 
-const restoreDelay = 200 * time.Millisecond
-
 // generation is a replica and what is built on it. A restore replaces the
 // whole generation, so nothing has its state swapped while it reads.
 type generation struct {
@@ -27,6 +25,7 @@ type generation struct {
 	hub       *watch.Hub
 	registry  *registry.Registry
 	transport *peer.Transport
+	disk      *diskState
 }
 
 // Members implements etcdapi.Backend.
@@ -38,17 +37,11 @@ func (g *generation) Members() []*pb.Member {
 	return members
 }
 
-// runGenerations starts a new generation whenever one needs a restore.
+// runGenerations starts a new generation whenever one needs a restore or has run out of a resource.
 func (m *member) runGenerations(ctx context.Context) error {
+	var backoff reopenBackoff
 	for {
-		err := m.runGeneration(ctx)
-		if !errors.Is(err, replica.ErrRestoreRequired) {
-			return err
-		}
-		m.restoreCount.Add(1)
-		m.logger.Warn("restoring from a checkpoint", "reason", err)
-		// The delay paces a failure that recurs, such as a disk that is too small.
-		if err := (scheduler.System{}).Sleep(ctx, restoreDelay); err != nil {
+		if err := m.waitToReopen(ctx, &backoff, m.runGeneration(ctx)); err != nil {
 			return err
 		}
 	}
@@ -57,14 +50,14 @@ func (m *member) runGenerations(ctx context.Context) error {
 // runGeneration opens a replica, and serves it until ctx ends or it fails.
 func (m *member) runGeneration(ctx context.Context) (err error) {
 	startedAt := time.Now()
-	g := &generation{registry: m.registry, transport: m.peers.transport}
+	g := &generation{registry: m.registry, transport: m.peers.transport, disk: &m.disk}
 	g.Replica, err = replica.Open(ctx, replica.Config{
 		Scheduler: scheduler.System{}, Store: m.store, FS: vfs.Default, Directory: m.config.DataDirectory, Logger: m.logger,
 		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry,
 		Transport: m.peers.transport, Tuning: m.config.Tuning,
 		Checkpoints: m.config.Checkpoints, LogRetention: m.config.LogRetention,
-		CacheSize: m.config.CacheMiB << 20,
-		OnEvents:  func(events []mvcc.Event) { g.hub.Publish(events) },
+		CacheSize: m.memory.CacheBytes, ApplyMemoryBytes: m.memory.ApplyBytes,
+		OnEvents: func(events []mvcc.Event) { g.hub.Publish(events) },
 	})
 	if err != nil {
 		return fmt.Errorf("open --data-dir %s: %w", m.config.DataDirectory, err)
@@ -74,7 +67,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 			m.logger.Warn("closing the local state failed; the next start replays more of the log", "error", closeErr)
 		}
 	}()
-	g.hub = watch.NewHub(g.State().Store(), watch.Options{})
+	g.hub = watch.NewHub(g.State().Store(), watch.Options{WindowBytes: int(m.memory.WatchWindowBytes)})
 	defer g.hub.Close()
 	m.current.Store(g)
 	defer func() {
@@ -105,6 +98,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 	if err := g.WaitReady(ctx); err != nil {
 		return err
 	}
+	defer m.startDiskAlarm(replicaCtx, g)()
 	server, err := m.listener.Serve(etcdapi.Generation{Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id})
 	if err != nil {
 		return err

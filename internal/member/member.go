@@ -29,6 +29,7 @@ const shutdownTimeout = 5 * time.Second
 
 // member holds what outlives a generation.
 type member struct {
+	resources
 	config   Config
 	logger   *slog.Logger
 	store    *objectstore.S3
@@ -53,9 +54,11 @@ func Run(ctx context.Context, config Config, store *objectstore.S3, logger *slog
 	if err := config.validate(); err != nil {
 		return err
 	}
-	configureGarbageCollector(config.CacheMiB << 20)
 	m := &member{config: config, logger: logger, store: store}
 	m.followLog = m.runGenerations
+	if err := m.divideResources(); err != nil {
+		return err
+	}
 	err := m.run(ctx)
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
@@ -69,6 +72,7 @@ func (m *member) run(ctx context.Context) error {
 	var err error
 	m.listener, err = etcdapi.Listen(m.config.API, etcdapi.ListenerOptions{
 		Logger: m.logger, Registerer: metrics, MetricsHandler: promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}),
+		Clients: m.clients, Monitors: m.monitors, CheckDisk: m.checkDisk,
 	})
 	if err != nil {
 		return err

@@ -90,6 +90,7 @@ func (m *member) runMembership(ctx context.Context, peerListener net.Listener, p
 	group, groupCtx := errgroup.WithContext(membershipCtx)
 	group.Go(func() error { return m.registry.Run(groupCtx) })
 	group.Go(func() error { return m.followLog(groupCtx) })
+	group.Go(func() error { return m.runDiskMonitor(groupCtx) })
 	err = group.Wait()
 	if errors.Is(context.Cause(membershipCtx), errDuplicateID) && errors.Is(err, context.Canceled) {
 		return errDuplicateID // The record stays the other member's.

@@ -1,25 +1,63 @@
 package member
 
 import (
-	"os"
-	"runtime/debug"
+	"fmt"
+
+	"github.com/nilvane/tailrace/internal/budget"
 )
 
-const (
-	gcPercent = 800
-	// workingMemoryBytes is for connections, watches and requests in flight.
-	workingMemoryBytes = 2 << 30
-)
+// DivideMemory returns the budget that the settings select.
+func (c *Config) DivideMemory() (budget.Memory, error) {
+	if err := c.validate(); err != nil {
+		return budget.Memory{}, err
+	}
+	totalBytes := c.MemoryMiB << 20
+	if totalBytes == 0 {
+		availableBytes, err := budget.GetAvailableMemory()
+		if err != nil {
+			return budget.Memory{}, fmt.Errorf("%w (set --memory-mib)", err)
+		}
+		totalBytes = max(availableBytes, budget.MinMemoryBytes)
+	}
+	return budget.DivideMemory(totalBytes, c.CacheMiB<<20), nil
+}
 
-// configureGarbageCollector makes collections rare, because each one slows
-// every request for longer than a PUT takes, and bounds the heap that this costs.
-// The runtime's own variables take precedence.
-func configureGarbageCollector(cacheBytes int64) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+// resources holds the limits that outlive generations.
+type resources struct {
+	memory            budget.Memory
+	clients, monitors *budget.Clients
+	disk              diskState
+}
+
+func (m *member) divideResources() (err error) {
+	if m.memory, err = m.config.DivideMemory(); err != nil {
+		return err
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		// With cgo, Pebble's part of the caches is outside the heap.
-		debug.SetMemoryLimit(cacheBytes*3/4 + workingMemoryBytes)
+	if m.memory.CacheBytes < m.config.CacheMiB<<20 {
+		m.logger.Warn("--cache-mib does not fit in the memory budget and is reduced", "cache_mib", m.memory.CacheBytes>>20, "memory_mib", m.memory.TotalBytes>>20)
 	}
+	descriptors := budget.GetDescriptors()
+	clientLimits, monitorLimits := m.memory.Clients, budget.Unlimited
+	clientLimits.ConnectionCount = min(clientLimits.ConnectionCount, descriptors.ClientCount)
+	monitorLimits.ConnectionCount = descriptors.MonitoringCount
+	m.clients, m.monitors = budget.NewClients(clientLimits), budget.NewClients(monitorLimits)
+	m.logger.Info("resource limits", "memory_mib", m.memory.TotalBytes>>20, "cache_mib", m.memory.CacheBytes>>20, "max_connections", clientLimits.ConnectionCount)
+	return nil
+}
+
+func init() {
+	clientStatistic := func(name, help string, get func(budget.Statistics) int64) statistic[*member] {
+		return statistic[*member]{name, help, func(m *member) float64 { return float64(get(m.clients.GetStatistics())) }}
+	}
+	processStatistics = append(processStatistics,
+		statistic[*member]{"memory_budget_bytes", "The member's memory budget.", func(m *member) float64 { return float64(m.memory.TotalBytes) }},
+		statistic[*member]{"disk_short", "1 while the file system of --data-dir has too little free space.", func(m *member) float64 { return convertBool(m.disk.isShort.Load()) }},
+		clientStatistic("memory_request_bytes", "Budget held by requests.", func(s budget.Statistics) int64 { return s.RequestBytes }),
+		clientStatistic("memory_stream_bytes", "Budget held by open streams and watches.", func(s budget.Statistics) int64 { return s.StreamBytes }),
+		clientStatistic("memory_response_bytes", "Budget held by responses and watch events.", func(s budget.Statistics) int64 { return s.ResponseBytes }),
+		clientStatistic("client_connections", "Open client connections.", func(s budget.Statistics) int64 { return int64(s.ConnectionCount) }),
+		clientStatistic("client_connections_refused_total", "Connections refused at the limit.", func(s budget.Statistics) int64 { return s.RefusedConnectionCount }),
+		clientStatistic("client_connections_evicted_total", "Connections closed to admit another.", func(s budget.Statistics) int64 { return s.EvictedConnectionCount }),
+		clientStatistic("client_calls_reset_total", "Calls ended to reclaim their memory.", func(s budget.Statistics) int64 { return s.ResetCallCount }),
+	)
 }

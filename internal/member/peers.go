@@ -9,9 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/nilvane/tailrace/internal/budget"
 	"github.com/nilvane/tailrace/internal/peer"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/sharedlog"
+	"golang.org/x/net/netutil"
 )
 
 // listenForPeers opens the peer port and returns the URL to advertise for it.
@@ -34,7 +36,7 @@ func listenForPeers(config Config) (net.Listener, string, error) {
 		return nil, "", errors.Join(fmt.Errorf("--listen-peer-urls %s is a wildcard address, so --advertise-peer-urls is required", config.ListenPeerURL), listener.Close())
 	}
 	host, _, _ := net.SplitHostPort(address) // Listen has accepted the address.
-	return listener, cmp.Or(config.AdvertisePeerURL, "https://"+net.JoinHostPort(host, strconv.Itoa(bound.Port))), nil
+	return netutil.LimitListener(listener, budget.GetDescriptors().PeerCount), cmp.Or(config.AdvertisePeerURL, "https://"+net.JoinHostPort(host, strconv.Itoa(bound.Port))), nil
 }
 
 // peerLinks connects the transport, which outlives generations, to the current log.

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"context"
-	"fmt"
 
 	"google.golang.org/grpc/mem"
 
@@ -14,7 +13,9 @@ const maxReusedCapacity = 256
 
 // collector gathers the encoded events of one response: whole revisions, up to Options.ResponseBytes.
 type collector struct {
-	hub     *Hub
+	hub *Hub
+	// ctx is that of the stream, from collect until reset.
+	ctx     context.Context
 	options watcherOptions
 	// span starts as the revisions to read, and ends as the prefix of them that events covers.
 	span revisionSpan
@@ -22,7 +23,11 @@ type collector struct {
 	events            mem.BufferSlice
 	size              int
 	lastEventRevision int64
-	err               error
+	// wholeCount is the number of events below lastEventRevision.
+	wholeCount int
+	// isBeforeLargeRevision is set if span ends because the next revision exceeds Options.MaxWholeBytes.
+	isBeforeLargeRevision bool
+	err                   error
 	// expansions keeps the events of range deletions shared until the response is sent.
 	expansions []*expansion
 	// scratch is set from collect until reset.
@@ -34,6 +39,7 @@ type collector struct {
 // collect reads w's events in a prefix of span, from the window if possible.
 func (c *collector) collect(ctx context.Context, w *watcher, span revisionSpan) error {
 	c.options, c.span, c.scratch = w.options, span, scratchPool.Get().(*eventScratch)
+	c.ctx = ctx
 	recent := c.hub.window.Load()
 	if span.first >= recent.firstRevision {
 		recent.collect(w.group.keys, c)
@@ -52,6 +58,11 @@ func (c *collector) add(e entry, keys keyRange) bool {
 		c.span.last = e.revision - 1
 		return false
 	}
+	if e.revision != c.lastEventRevision {
+		c.wholeCount = len(c.events)
+	} else if c.size >= c.hub.options.MaxWholeBytes {
+		return c.endBeforeLargeRevision(e.revision)
+	}
 	if e.isRange {
 		return c.addDeletion(e, keys)
 	}
@@ -66,6 +77,13 @@ func (c *collector) add(e entry, keys keyRange) bool {
 	return true
 }
 
+// endBeforeLargeRevision drops the events of revision, and reports false.
+func (c *collector) endBeforeLargeRevision(revision int64) bool {
+	clear(c.events[c.wholeCount:])
+	c.events, c.span.last, c.isBeforeLargeRevision = c.events[:c.wholeCount], revision-1, true
+	return false
+}
+
 func (c *collector) encodeRecent(e entry) (mem.Buffer, error) {
 	withPrevKV := c.options.includesPrevKV(e.revision)
 	if change := &e.event.change; !withPrevKV && c.scratch.canHold(change.Kv) {
@@ -75,10 +93,20 @@ func (c *collector) encodeRecent(e entry) (mem.Buffer, error) {
 }
 
 func (c *collector) addDeletion(e entry, keys keyRange) bool {
-	expanded, err := e.event.deletion.expand(c.hub.store, expansionKey{keys, c.options.includesPrevKV(e.revision)})
+	if !keys.isSingleKey() {
+		release, err := c.hub.reserveRead(c.ctx)
+		if c.err = err; err != nil {
+			return false
+		}
+		defer release()
+	}
+	expanded, err := e.event.deletion.expand(c.hub, expansionKey{keys, c.options.includesPrevKV(e.revision)})
 	if err != nil {
 		c.err = err
 		return false
+	}
+	if expanded.isTooLarge {
+		return c.endBeforeLargeRevision(e.revision)
 	}
 	if len(expanded.events) > 0 {
 		c.expansions, c.events = append(c.expansions, expanded), append(c.events, expanded.events...)
@@ -89,39 +117,17 @@ func (c *collector) addDeletion(e entry, keys keyRange) bool {
 }
 
 func (c *collector) collectHistory(ctx context.Context, keys keyRange) error {
-	select {
-	case c.hub.historyReadSlots <- struct{}{}:
-		defer func() { <-c.hub.historyReadSlots }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	c.hub.historyReadCount.Add(1)
-	result, err := c.hub.store.ReadEvents(mvcc.EventQuery{
-		Key:          []byte(keys.start),
-		End:          []byte(keys.end),
-		FromRevision: c.span.first,
-		ToRevision:   c.span.last,
-		ByteLimit:    c.hub.options.ResponseBytes,
-		WithPrevious: c.options.withPrevKV,
-	})
+	release, err := c.hub.reserveRead(ctx)
 	if err != nil {
-		return fmt.Errorf("read events from revision %d: %w", c.span.first, err)
+		return err
 	}
-	c.span.last = result.NextRevision - 1
-	for _, message := range result.Events {
-		if c.options.excludes(message.Type) {
-			continue
-		}
-		if !c.options.includesPrevKV(message.Kv.ModRevision) {
-			message.PrevKv = nil
-		}
-		encoded, err := encodeEvent(message)
-		if err != nil {
-			return err
-		}
-		c.events = append(c.events, encoded)
-	}
-	return nil
+	defer release()
+	result, events, err := c.hub.readHistory(mvcc.EventQuery{
+		FromRevision: c.span.first, ToRevision: c.span.last,
+		ByteLimit: c.hub.options.ResponseBytes, SplitBytes: c.hub.options.MaxWholeBytes,
+	}, keys, c.options)
+	c.events, c.span.last, c.isBeforeLargeRevision = append(c.events, events...), result.NextRevision-1, result.Cursor != nil
+	return err
 }
 
 func (c *collector) reset() {

@@ -12,6 +12,9 @@ import (
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
 
+// encodingOverheadBytes is the memory of an encoded event apart from its bytes.
+const encodingOverheadBytes = 64
+
 // rangeDeletion is a range event. Its DELETE events are read from the store on
 // the goroutines of the streams that need them, so no other watcher waits.
 type rangeDeletion struct {
@@ -27,7 +30,11 @@ type expansionKey struct {
 }
 
 // expansion holds the encoded events of a range event within one watched range.
-type expansion struct{ events mem.BufferSlice }
+type expansion struct {
+	events mem.BufferSlice
+	// isTooLarge is set, instead of events, if they exceed Options.MaxWholeBytes.
+	isTooLarge bool
+}
 
 // expansionCache shares an expansion for as long as a response uses it.
 type expansionCache struct {
@@ -40,9 +47,9 @@ func newRangeDeletion(change mvcc.Event) *rangeDeletion {
 }
 
 // expand returns mvcc.ErrCompacted if the deleted keys have been removed.
-func (d *rangeDeletion) expand(store *mvcc.Store, key expansionKey) (*expansion, error) {
+func (d *rangeDeletion) expand(hub *Hub, key expansionKey) (*expansion, error) {
 	if key.keys.isSingleKey() {
-		return d.readEvents(store, key)
+		return d.readEvents(hub, key)
 	}
 	stored, _ := d.caches.LoadOrStore(key, new(expansionCache))
 	cache := stored.(*expansionCache)
@@ -51,23 +58,29 @@ func (d *rangeDeletion) expand(store *mvcc.Store, key expansionKey) (*expansion,
 	if cached := cache.pointer.Value(); cached != nil {
 		return cached, nil
 	}
-	expanded, err := d.readEvents(store, key)
+	expanded, err := d.readEvents(hub, key)
 	cache.pointer = weak.Make(expanded)
 	return expanded, err
 }
 
-func (d *rangeDeletion) readEvents(store *mvcc.Store, key expansionKey) (*expansion, error) {
+func (d *rangeDeletion) readEvents(hub *Hub, key expansionKey) (*expansion, error) {
 	expanded := new(expansion)
 	message := &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{ModRevision: d.change.Kv.ModRevision}}
 	var encodeErr error
 	query := mvcc.Query{Key: []byte(key.keys.start), End: []byte(key.keys.end), KeysOnly: !key.withPrevKV}
-	err := store.ScanDeletedKeys(d.change, query, func(deleted *mvccpb.KeyValue) bool {
+	size := 0
+	err := hub.store.ScanDeletedKeys(d.change, query, func(deleted *mvccpb.KeyValue) bool {
+		if size >= hub.options.MaxWholeBytes {
+			*expanded = expansion{isTooLarge: true}
+			return false
+		}
 		if message.Kv.Key = deleted.Key; key.withPrevKV {
 			message.PrevKv = deleted
 		}
 		var encoded *mem.SliceBuffer
 		encoded, encodeErr = encodeEvent(message)
 		expanded.events = append(expanded.events, encoded)
+		size += encoded.Len() + encodingOverheadBytes
 		return encodeErr == nil
 	})
 	if err = cmp.Or(err, encodeErr); err != nil {

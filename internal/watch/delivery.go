@@ -78,6 +78,13 @@ func (s *stream) deliverRound(ctx context.Context) error {
 
 // deliver sends w's events in a prefix of span, and returns the rest of span.
 func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (rest revisionSpan, err error) {
+	// A client that does not read must not be given more, on any of its streams.
+	if account := &s.client.Responses; !account.IsWithinShare() {
+		if err := account.Reserve(ctx, 1); err != nil {
+			return revisionSpan{}, err
+		}
+		account.Release(1)
+	}
 	c := &s.collector
 	defer c.reset()
 	err = c.collect(ctx, w, span)
@@ -87,16 +94,24 @@ func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (re
 	if err != nil {
 		return revisionSpan{}, err
 	}
-	return revisionSpan{first: c.span.last + 1, last: span.last}, s.sendEvents(w, c.events, c.span.last)
+	rest = revisionSpan{first: c.span.last + 1, last: span.last}
+	if err = s.sendEvents(w, c.events, c.span.last, false); err == nil && c.isBeforeLargeRevision {
+		err = s.deliverLargeRevision(ctx, w, rest.first)
+		if rest.first++; w.isStopped {
+			rest = revisionSpan{}
+		}
+	}
+	return rest, err
 }
 
-func (s *stream) sendEvents(w *watcher, events mem.BufferSlice, revision int64) error {
+// sendEvents marks the last response as a fragment too if hasMore is set.
+func (s *stream) sendEvents(w *watcher, events mem.BufferSlice, revision int64, hasMore bool) error {
 	for len(events) > 0 {
 		count := len(events)
 		if w.options.fragment {
 			count = countFragmentEvents(events, s.connection.FragmentBytes)
 		}
-		err := s.send(Response{Revision: revision, watchID: w.id, fragment: count < len(events), events: events[:count]})
+		err := s.send(Response{Revision: revision, watchID: w.id, fragment: count < len(events) || hasMore, events: events[:count]})
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -117,10 +118,21 @@ func (f *fixture) connect(connection Connection) *client {
 		close:     func() { cancel(); server.Wait() },
 	}
 	connection.Requests = c.requests
+	var message []byte
+	var declaredLength int
 	connection.Send = func(response *Response) error {
 		decoded := new(pb.WatchResponse)
-		encoded := response.Encode(&pb.ResponseHeader{Revision: response.Revision})
-		if err := proto.Unmarshal(encoded.Materialize(), decoded); err != nil {
+		header := &pb.ResponseHeader{Revision: response.Revision}
+		if length := response.GetMessageLength(header); length != 0 {
+			message, declaredLength = nil, length
+		}
+		if message = append(message, response.Encode(header).Materialize()...); !response.IsLastPart() {
+			return nil
+		}
+		if declaredLength > 0 && declaredLength != len(message) {
+			return fmt.Errorf("message has %d bytes, expected %d", len(message), declaredLength)
+		}
+		if err := proto.Unmarshal(message, decoded); err != nil {
 			return err
 		}
 		select {

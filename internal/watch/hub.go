@@ -25,6 +25,9 @@ type Options struct {
 	// ResponseBytes is the size from which a response takes no further revision. A blocked stream
 	// holds one response. The default is 256 KiB.
 	ResponseBytes int
+	// MaxWholeBytes is the size above which a revision's events are not held in memory at once.
+	// The default is 4 MiB.
+	MaxWholeBytes int
 	// MaxHistoryReads limits concurrent reads of the store, so that many resuming watchers leave
 	// CPU time for other requests. The default is a quarter of GOMAXPROCS, and at least 2.
 	MaxHistoryReads int
@@ -55,6 +58,9 @@ type Hub struct {
 
 	historyReadSlots chan struct{}
 
+	largeMutex     sync.Mutex
+	largeRevisions map[largeRevisionKey]*largeRevision
+
 	streamCount, watcherCount, sentEventCount, historyReadCount atomic.Int64
 
 	lifetime   context.Context
@@ -66,12 +72,14 @@ type Hub struct {
 func NewHub(store *mvcc.Store, options Options) *Hub {
 	options.WindowBytes = cmp.Or(options.WindowBytes, 64<<20)
 	options.ResponseBytes = cmp.Or(options.ResponseBytes, 256<<10)
+	options.MaxWholeBytes = cmp.Or(options.MaxWholeBytes, 4<<20)
 	options.MaxHistoryReads = cmp.Or(options.MaxHistoryReads, max(2, runtime.GOMAXPROCS(0)/4))
 	h := &Hub{
 		store:            store,
 		options:          options,
 		backlogReady:     make(chan struct{}, 1),
 		index:            newIndex(),
+		largeRevisions:   map[largeRevisionKey]*largeRevision{},
 		historyReadSlots: make(chan struct{}, options.MaxHistoryReads),
 	}
 	h.window.Store(newEmptyWindow(store.Revision()))

@@ -240,6 +240,7 @@ func (m *model) receiveAvailable(t *rapid.T) {
 func TestEventsAreOrderedWithoutGapOrDuplicate(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t, Options{
+			MaxWholeBytes: rapid.SampledFrom([]int{4, 1200, 0}).Draw(t, "MaxWholeBytes"),
 			WindowBytes:   rapid.SampledFrom([]int{1, 10_000, 100_000, 1 << 30}).Draw(t, "windowBytes"),
 			ResponseBytes: rapid.SampledFrom([]int{1, 300, 1 << 20}).Draw(t, "responseBytes"),
 		})

@@ -28,7 +28,32 @@ type Response struct {
 	compactRevision int64
 	cancelReason    string
 	events          mem.BufferSlice
+	part            responsePart
 }
+
+// responsePart describes a piece of a response that is too large to hold at
+// once. The zero value is a whole response.
+type responsePart struct {
+	totalEventBytes int
+	// continues is set in each piece but the first, and hasNext in each but the last.
+	continues, hasNext bool
+}
+
+// GetMessageLength returns -1 for a whole response. Otherwise the encodings of
+// consecutive Responses form one message, and it returns that message's length
+// for the first of them and 0 for the others.
+func (r *Response) GetMessageLength(header *pb.ResponseHeader) int {
+	switch {
+	case r.part.totalEventBytes == 0:
+		return -1
+	case r.part.continues:
+		return 0
+	}
+	return len(r.appendEnvelope(nil, header)) + r.part.totalEventBytes
+}
+
+// IsLastPart reports whether r ends a message.
+func (r *Response) IsLastPart() bool { return !r.part.hasNext }
 
 // Encode returns the protobuf encoding of the response. Protobuf messages concatenate, so the
 // result is a new envelope followed by the events. It stays valid after Connection.Send returns.
@@ -55,6 +80,9 @@ func (r *Response) AppendSmall(buffer []byte, header *pb.ResponseHeader) (extend
 
 // appendEnvelope runs for every watcher, and proto.Marshal takes longer.
 func (r *Response) appendEnvelope(buffer []byte, header *pb.ResponseHeader) []byte {
+	if r.part.continues {
+		return buffer
+	}
 	envelope := append(protowire.AppendTag(buffer, 1, protowire.BytesType), 0)
 	headerOffset := len(envelope)
 	envelope = appendVarintFields(envelope, 1, header.ClusterId, header.MemberId, uint64(header.Revision), header.RaftTerm)

@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/budget"
 )
 
 // The cancel reasons are etcd's.
@@ -19,6 +21,13 @@ const (
 	reasonEmptyRange  = "mvcc: watcher range is empty"
 	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
 )
+
+// watcherBytes is the memory of a watcher and its group, apart from their keys.
+const watcherBytes = 384
+
+// errNoMemory is Unavailable, because clients resume the watches of a failed stream, on any member.
+var errNoMemory = status.Error(codes.Unavailable,
+	"tailrace: this connection has used its share of the member's memory for watches; use more members, or raise --memory-mib")
 
 // Connection is the client's side of a stream. Serve calls its functions from its own goroutine.
 type Connection struct {
@@ -40,6 +49,7 @@ type Connection struct {
 type stream struct {
 	hub        *Hub
 	connection Connection
+	client     *budget.Client
 
 	mutex sync.Mutex
 	// ready lists the watchers whose pending span is not empty, each once.
@@ -69,6 +79,7 @@ func (h *Hub) Serve(ctx context.Context, connection Connection) error {
 	s := &stream{
 		hub:        h,
 		connection: connection,
+		client:     budget.GetClient(ctx),
 		wakeup:     make(chan struct{}, 1),
 		watchers:   make(map[int64]*watcher),
 		collector:  collector{hub: h},
@@ -106,6 +117,7 @@ func (s *stream) run(ctx context.Context) error {
 func (s *stream) close() {
 	for _, w := range s.watchers {
 		s.stopWatcher(w)
+		s.client.Streams.Release(int64(w.chargedBytes))
 	}
 	s.hub.streamCount.Add(-1)
 }
@@ -157,6 +169,9 @@ func (s *stream) createWatcher(request *pb.WatchCreateRequest) error {
 	if !w.options.hasExplicitStart {
 		w.startRevision = revision + 1
 	}
+	if w.chargedBytes = int32(watcherBytes + len(keys.start) + len(keys.end)); !s.client.Streams.TryCharge(int64(w.chargedBytes)) {
+		return errNoMemory
+	}
 	s.watchers[id] = w
 	s.hub.addWatcher(w, keys)
 	s.progress.minRevision = revision
@@ -201,6 +216,7 @@ func (s *stream) cancelWatcher(id int64) error {
 	}
 	s.stopWatcher(w)
 	delete(s.watchers, id)
+	s.client.Streams.Release(int64(w.chargedBytes))
 	return s.send(Response{Revision: s.hub.store.Revision(), watchID: id, canceled: true})
 }
 

@@ -29,7 +29,7 @@ func (h *Hub) WaitForEvents(ctx context.Context, request *pb.WatchCreateRequest)
 			return rpctypes.ErrGRPCCompacted
 		case response.canceled:
 			return status.Error(codes.InvalidArgument, response.cancelReason)
-		case response.created || response.fragment:
+		case response.created || response.fragment || !response.IsLastPart():
 			return nil
 		}
 		return errEventsReceived

@@ -23,6 +23,8 @@ type watcher struct {
 	isStopped bool
 	// hasSentEvents suppresses the next periodic progress response.
 	hasSentEvents bool
+	// chargedBytes is the watcher's part of its connection's budget.
+	chargedBytes int32
 }
 
 type watcherOptions struct {

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/budget"
 	"github.com/nilvane/tailrace/internal/netpoll"
 )
 
@@ -30,7 +31,10 @@ const (
 
 // Router sends each accepted connection to the HTTP queue or the gRPC queue.
 type Router struct {
-	logger    *slog.Logger
+	logger  *slog.Logger
+	clients *budget.Clients
+	// routed maps each net.Conn in a queue to its *budget.Client.
+	routed    sync.Map
 	httpQueue *queue
 	grpcQueue atomic.Pointer[queue]
 	ctx       context.Context
@@ -38,10 +42,17 @@ type Router struct {
 	tasks     sync.WaitGroup
 }
 
-// NewRouter returns a Router without ports.
-func NewRouter(logger *slog.Logger) *Router {
+// NewRouter returns a Router without ports. clients limits its connections.
+func NewRouter(logger *slog.Logger, clients *budget.Clients) *Router {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Router{logger: logger, httpQueue: newQueue(), ctx: ctx, cancel: cancel}
+	return &Router{logger: logger, clients: clients, httpQueue: newQueue(), ctx: ctx, cancel: cancel}
+}
+
+// TakeClient returns, once, the budget of a connection from one of the
+// Router's listeners. The caller closes it with the connection.
+func (r *Router) TakeClient(conn net.Conn) *budget.Client {
+	client, _ := r.routed.LoadAndDelete(conn)
+	return client.(*budget.Client)
 }
 
 // HTTPListener yields the HTTP/1.1 connections of all ports.
@@ -88,28 +99,39 @@ func (r *Router) acceptConnections(listener net.Listener, certificates *Certific
 			time.Sleep(acceptBackoff)
 			continue
 		}
-		r.tasks.Go(func() { r.routeConnection(conn.(*net.TCPConn), certificates) })
+		client := r.clients.Admit(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), func() { conn.Close() })
+		if client == nil {
+			conn.Close()
+			continue
+		}
+		r.tasks.Go(func() {
+			if !r.routeConnection(conn.(*net.TCPConn), client, certificates) {
+				conn.Close()
+				client.Close()
+			}
+		})
 	}
 }
 
-func (r *Router) routeConnection(raw *net.TCPConn, certificates *Certificates) {
+func (r *Router) routeConnection(raw *net.TCPConn, client *budget.Client, certificates *Certificates) (isRouted bool) {
 	defer context.AfterFunc(r.ctx, func() { raw.Close() })()
 	conn, isGRPC, err := classifyConnection(raw, certificates)
 	if err != nil {
-		// A TCP health check connects and closes, which is no failure.
-		if !errors.Is(err, io.EOF) && r.ctx.Err() == nil {
+		// A TCP health check connects and closes, which is no failure. Nor is an eviction.
+		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && r.ctx.Err() == nil {
 			r.logger.Warn("rejected a client connection", "remote", raw.RemoteAddr().String(), "error", err)
 		}
-		raw.Close()
-		return
+		return false
 	}
 	target := r.httpQueue
 	if isGRPC {
 		target = r.grpcQueue.Load()
 	}
-	if target == nil || !target.offer(r.ctx, conn) {
-		raw.Close()
+	r.routed.Store(conn, client)
+	if isRouted = target != nil && target.offer(r.ctx, conn); !isRouted {
+		r.routed.Delete(conn)
 	}
+	return isRouted
 }
 
 func classifyConnection(raw *net.TCPConn, certificates *Certificates) (conn net.Conn, isGRPC bool, err error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/budget"
 	"github.com/nilvane/tailrace/internal/testcert"
 )
 
@@ -19,7 +20,7 @@ const preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 var discardLogger = slog.New(slog.DiscardHandler)
 
 func startRouter(t *testing.T, certificates *Certificates) (*Router, string) {
-	router := NewRouter(discardLogger)
+	router := NewRouter(discardLogger, budget.NewClients(budget.Unlimited))
 	t.Cleanup(router.Close)
 	address, err := router.Listen("127.0.0.1:0", certificates)
 	require.NoError(t, err)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,17 +25,22 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/nilvane/tailrace/internal/budget"
 )
 
 const (
 	metadataHeaderPrefix = "Grpc-Metadata-"
-	bodyTimeout          = 30 * time.Second
+	// maxMetadataValues limits the values that a call retains.
+	maxMetadataValues = 16
+	bodyTimeout       = 30 * time.Second
 )
 
 // Gateway is a grpc.ServiceRegistrar and an http.Handler.
 type Gateway struct {
 	codec           Codec
 	maxMessageBytes int64
+	metadataKeys    []string
 	routes          map[string]route
 }
 
@@ -53,9 +59,10 @@ type Codec interface {
 
 // New returns a Gateway without services. Responses pass through codec, so a
 // handler may send whatever the gRPC server's codec accepts. maxMessageBytes
-// limits the JSON text of one request message.
-func New(codec Codec, maxMessageBytes int64) *Gateway {
-	return &Gateway{codec: codec, maxMessageBytes: maxMessageBytes, routes: map[string]route{}}
+// limits the JSON text of one request message. Handlers see only the metadata
+// with the lowercase metadataKeys.
+func New(codec Codec, maxMessageBytes int64, metadataKeys []string) *Gateway {
+	return &Gateway{codec: codec, maxMessageBytes: maxMessageBytes, metadataKeys: metadataKeys, routes: map[string]route{}}
 }
 
 // RegisterService adds the paths in the google.api.http options of a service.
@@ -96,17 +103,22 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		WriteJSON(writer, http.StatusMethodNotAllowed, newErrorBody(status.New(codes.Unimplemented, "Method Not Allowed")))
 		return
 	}
-	if target.unary == nil {
-		g.serveStream(writer, request, target)
+	ctx, err := g.newCallContext(request)
+	if err != nil {
+		WriteError(writer, err)
 		return
 	}
-	response, err := target.unary(target.service, newCallContext(request), func(message any) error {
-		return g.readBody(writer, request, message)
-	}, nil)
+	transfer := newTransfer(budget.GetClient(ctx), writer, request.Body)
+	defer transfer.close()
+	if target.unary == nil {
+		g.serveStream(ctx, transfer, target)
+		return
+	}
+	response, err := target.unary(target.service, ctx, func(message any) error { return g.readBody(transfer, message) }, nil)
 	if err == nil {
 		err = g.encodeResponse(response, target.responseType, func(text []byte) error {
 			writer.Header().Set("Content-Type", contentType)
-			_, _ = writer.Write(text) // An error cannot reach a client that is gone.
+			_ = transfer.write(text) // An error cannot reach a client that is gone.
 			return nil
 		})
 	}
@@ -116,10 +128,14 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // readBody decodes a body that holds at most one message.
-func (g *Gateway) readBody(writer http.ResponseWriter, request *http.Request, message any) error {
-	controller := http.NewResponseController(writer)
+func (g *Gateway) readBody(transfer *transfer, message any) error {
+	controller := transfer.controller
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
-	text, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, g.maxMessageBytes))
+	text, err := io.ReadAll(http.MaxBytesReader(transfer.writer, io.NopCloser(transfer), g.maxMessageBytes))
+	transfer.endMessage()
+	if errors.Is(err, errNoMemory) {
+		return errNoMemory
+	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
@@ -130,17 +146,23 @@ func (g *Gateway) readBody(writer http.ResponseWriter, request *http.Request, me
 	return decodeRequest(text, message)
 }
 
-func newCallContext(request *http.Request) context.Context {
-	incoming := metadata.MD{}
+// newCallContext empties request.Header, which a stream would otherwise retain.
+func (g *Gateway) newCallContext(request *http.Request) (context.Context, error) {
+	incoming, valueCount := metadata.MD{}, 0
 	for name, values := range request.Header {
-		if key, found := strings.CutPrefix(name, metadataHeaderPrefix); found || name == "Authorization" {
+		key, found := strings.CutPrefix(name, metadataHeaderPrefix)
+		if key = strings.ToLower(key); (found || name == "Authorization") && slices.Contains(g.metadataKeys, key) {
+			if valueCount += len(values); valueCount > maxMetadataValues {
+				return nil, status.Errorf(codes.ResourceExhausted, "the request has more than %d values for the metadata keys %q", maxMetadataValues, g.metadataKeys)
+			}
 			incoming.Append(key, values...)
 		}
 	}
+	clear(request.Header)
 	client := new(peer.Peer)
 	client.LocalAddr, _ = request.Context().Value(http.LocalAddrContextKey).(net.Addr)
 	if request.TLS != nil {
 		client.AuthInfo = credentials.TLSInfo{State: *request.TLS}
 	}
-	return peer.NewContext(metadata.NewIncomingContext(request.Context(), incoming), client)
+	return peer.NewContext(metadata.NewIncomingContext(request.Context(), incoming), client), nil
 }

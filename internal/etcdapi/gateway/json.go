@@ -30,18 +30,17 @@ func decodeRequest(text []byte, message any) error {
 	return nil
 }
 
-// encodeResponse passes the JSON text of response to write. It holds the
-// codec's buffers until then, because the codec accounts for their memory.
+// encodeResponse passes the JSON text of response to write.
 func (g *Gateway) encodeResponse(response any, responseType protoreflect.MessageType, write func(text []byte) error) error {
-	encoded, err := g.codec.Marshal(response)
-	if err != nil {
-		return err
-	}
-	defer encoded.Free()
 	message, isMessage := response.(proto.Message)
 	if !isMessage {
+		encoded, err := g.codec.Marshal(response)
+		if err != nil {
+			return err
+		}
 		message = responseType.New().Interface()
-		if err := proto.Unmarshal(encoded.Materialize(), message); err != nil {
+		err = proto.Unmarshal(encoded.Materialize(), message)
+		if encoded.Free(); err != nil {
 			return err
 		}
 	}

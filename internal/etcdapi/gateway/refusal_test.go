@@ -16,7 +16,7 @@ import (
 )
 
 func TestConnectionIsReusableAfterStreamRefusedWithUnreadBody(t *testing.T) {
-	gateway := New(nil, 256)
+	gateway := New(nil, 256, nil)
 	gateway.RegisterService(&grpc.ServiceDesc{
 		ServiceName: pb.Maintenance_ServiceDesc.ServiceName,
 		Streams: []grpc.StreamDesc{{StreamName: "Snapshot", ServerStreams: true, Handler: func(any, grpc.ServerStream) error {

@@ -1,11 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -16,15 +16,15 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+const maxRetainedBufferBytes = 8 << 10
+
 // httpStream is a grpc.ServerStream on one HTTP exchange. The request body is
 // a sequence of JSON objects, and the response has one {"result":…} per line.
 type httpStream struct {
-	ctx        context.Context
-	gateway    *Gateway
-	route      route
-	request    *http.Request
-	writer     http.ResponseWriter
-	controller *http.ResponseController
+	ctx     context.Context
+	gateway *Gateway
+	route   route
+	*transfer
 
 	// A handler may leave goroutines in RecvMsg or SendMsg when it returns, but
 	// net/http forbids the use of an exchange after ServeHTTP.
@@ -37,11 +37,18 @@ type httpStream struct {
 	isFinished   bool
 }
 
-func (g *Gateway) serveStream(writer http.ResponseWriter, request *http.Request, target route) {
-	stream := &httpStream{
-		ctx: newCallContext(request), gateway: g, route: target, request: request,
-		writer: writer, controller: http.NewResponseController(writer), body: io.LimitedReader{R: request.Body},
-	}
+// MessagePart is a piece of a stream's response that is too large to hold in
+// memory at once. Each piece adds elements to the message's last field.
+type MessagePart interface {
+	// GetMessageLength is 0 for a piece that continues a message.
+	GetMessageLength() int
+	// IsLastPart is true for a piece that ends a message, and for a whole message.
+	IsLastPart() bool
+}
+
+func (g *Gateway) serveStream(ctx context.Context, transfer *transfer, target route) {
+	writer := transfer.writer
+	stream := &httpStream{ctx: ctx, gateway: g, route: target, transfer: transfer, body: io.LimitedReader{R: transfer}}
 	stream.decoder = json.NewDecoder(&stream.body)
 	var err error
 	if target.stream.ClientStreams {
@@ -91,13 +98,24 @@ func (s *httpStream) RecvMsg(message any) error {
 	}
 	if !s.route.stream.ClientStreams {
 		s.receiveErr = io.EOF
-		return s.gateway.readBody(s.writer, s.request, message)
+		return s.gateway.readBody(s.transfer, message)
 	}
 	s.body.N = s.gateway.maxMessageBytes
 	var text json.RawMessage
-	switch err := s.decoder.Decode(&text); {
+	err := s.decoder.Decode(&text)
+	s.endMessage()
+	switch {
 	case err == nil:
 		s.receiveErr = decodeRequest(text, message)
+		if len(text) > maxRetainedBufferBytes {
+			// A new decoder drops the buffer, which has grown to the size of the message.
+			buffered, _ := io.ReadAll(s.decoder.Buffered()) // It is in memory.
+			s.body.R = io.MultiReader(bytes.NewReader(buffered), s.body.R)
+			s.decoder = json.NewDecoder(&s.body)
+		}
+		s.releaseInput()
+	case errors.Is(err, errNoMemory):
+		s.receiveErr = errNoMemory
 	case s.body.N == 0:
 		s.receiveErr = rpctypes.ErrGRPCRequestTooLarge
 	case errors.Is(err, io.EOF):
@@ -116,8 +134,17 @@ func (s *httpStream) SendMsg(message any) error {
 			return io.ErrClosedPipe
 		}
 		s.hasSent = true
+		prefix, suffix := `{"result":`, "}\n"
+		if part, ok := message.(MessagePart); ok {
+			if part.GetMessageLength() == 0 {
+				prefix, text = ",", text[bytes.IndexByte(text, '[')+1:]
+			}
+			if !part.IsLastPart() {
+				suffix, text = "", bytes.TrimSuffix(text, []byte("]}"))
+			}
+		}
 		// One write makes one HTTP chunk, which some clients parse as one message.
-		if _, err := s.writer.Write(slices.Concat([]byte(`{"result":`), text, []byte("}\n"))); err != nil {
+		if err := s.write(slices.Concat([]byte(prefix), text, []byte(suffix))); err != nil {
 			return err
 		}
 		return s.controller.Flush()

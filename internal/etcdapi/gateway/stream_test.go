@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/budget"
 )
 
 // FuzzReceive checks that any body ends with io.EOF or a client error.
@@ -19,8 +22,8 @@ func FuzzReceive(f *testing.F) {
 	f.Add([]byte(`{"progress_request":{}}{"create_request":`))
 	f.Add(bytes.Repeat([]byte("["), 1000))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		stream := &httpStream{
-			gateway: New(nil, 256), route: route{stream: grpc.StreamDesc{ClientStreams: true}},
+		stream := &httpStream{transfer: newTransfer(budget.GetClient(t.Context()), httptest.NewRecorder(), nil),
+			gateway: New(nil, 256, nil), route: route{stream: grpc.StreamDesc{ClientStreams: true}},
 			body: io.LimitedReader{R: bytes.NewReader(body)},
 		}
 		stream.decoder = json.NewDecoder(&stream.body)

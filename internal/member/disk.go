@@ -1,0 +1,133 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const (
+	diskSampleInterval = 100 * time.Millisecond
+	// databaseSampleInterval is longer, because the database's size takes Pebble's mutex.
+	databaseSampleInterval = 5 * time.Second
+	// baseReserveBytes holds the flush of all memtables.
+	baseReserveBytes = 512 << 20
+
+	// The ballast file is deleted after the disk has filled. Pebble must write a
+	// manifest before it deletes the output of the flush or compaction that failed.
+	ballastName     = "ballast"
+	maxBallastBytes = 32 << 20
+)
+
+var (
+	errDiskShort = errors.New("the file system of --data-dir has too little free space")
+	// errDiskCritical is Unavailable, because another member may have space.
+	errDiskCritical = status.Error(codes.Unavailable, "tailrace: this member's disk is almost full, so it accepts no puts or lease grants")
+)
+
+// diskState is the latest assessment of this member's disk. Apply never reads it.
+type diskState struct {
+	isShort, isCritical atomic.Bool
+}
+
+// getDiskReserve returns the free space below which a disk is short. It allows
+// for compactions, which write their output before they delete their input.
+func getDiskReserve(diskBytes, databaseBytes int64) int64 {
+	return min(diskBytes/4, baseReserveBytes+databaseBytes/8)
+}
+
+// runDiskMonitor assesses the disk until ctx ends.
+func (m *member) runDiskMonitor(ctx context.Context) error {
+	ticker := time.NewTicker(diskSampleInterval)
+	defer ticker.Stop()
+	var databaseBytes int64
+	var sampledAt time.Time
+	for ; ctx.Err() == nil; <-ticker.C {
+		g := m.current.Load()
+		if g != nil && time.Since(sampledAt) >= databaseSampleInterval {
+			databaseBytes, sampledAt = g.State().Store().DiskBytes(), time.Now()
+		}
+		usage, err := vfs.Default.GetDiskUsage(m.config.DataDirectory)
+		if err != nil || usage.TotalBytes == 0 {
+			continue // The database reports a directory that fails.
+		}
+		availableBytes, reserveBytes := int64(usage.AvailBytes), getDiskReserve(int64(usage.TotalBytes), databaseBytes)
+		// A shortage ends only well above the reserve, also after a restart, so that it does not flap.
+		wasShort := m.disk.isShort.Load()
+		isShort := availableBytes < reserveBytes || (wasShort || g != nil && g.State().HasDiskAlarm()) && availableBytes < reserveBytes*5/4
+		m.disk.isCritical.Store(availableBytes < reserveBytes/2)
+		if isShort == wasShort {
+			continue
+		}
+		m.disk.isShort.Store(isShort)
+		m.registry.SetDiskShort(isShort)
+		if isShort {
+			m.logger.Warn("the disk is short of space", "data_dir", m.config.DataDirectory, "available_bytes", availableBytes, "reserve_bytes", reserveBytes)
+			m.createBallast(min(availableBytes/8, maxBallastBytes))
+		} else {
+			m.logger.Info("the disk has enough space again", "available_bytes", availableBytes)
+			m.releaseBallast()
+		}
+	}
+	return ctx.Err()
+}
+
+func (m *member) createBallast(byteCount int64) {
+	file, err := vfs.Default.Create(filepath.Join(m.config.DataDirectory, ballastName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Preallocate(0, byteCount), file.Close())
+	}
+	if err != nil {
+		m.logger.Warn("cannot reserve space for opening the database on a full disk", "error", err)
+	}
+}
+
+func (m *member) releaseBallast() {
+	if err := os.Remove(filepath.Join(m.config.DataDirectory, ballastName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		m.logger.Warn("cannot delete the ballast file", "error", err)
+	}
+}
+
+// checkDisk fails the readiness of a member that is short of space alone. Under
+// the alarm all are short, and must keep serving reads, deletes and renewals.
+func (m *member) checkDisk() error {
+	if g := m.current.Load(); g != nil && m.disk.isShort.Load() && !g.State().HasDiskAlarm() {
+		return errDiskShort
+	}
+	return nil
+}
+
+// checkGrowth keeps a fast writer from filling all disks before the alarm is in the log.
+func (g *generation) checkGrowth(proposal *command.Command) error {
+	if g.disk.isCritical.Load() && state.IsGrowth(proposal) && !g.State().HasDiskAlarm() {
+		return errDiskCritical
+	}
+	return nil
+}
+
+// Propose implements etcdapi.Backend.
+func (g *generation) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
+	if err := g.checkGrowth(&proposal); err != nil {
+		return state.Result{}, err
+	}
+	return g.Replica.Propose(ctx, proposal)
+}
+
+// StartProposal implements etcdapi.Backend.
+func (g *generation) StartProposal(proposal command.Command) (pending replica.Pending, index int, err error) {
+	if err := g.checkGrowth(&proposal); err != nil {
+		return nil, 0, err
+	}
+	return g.Replica.StartProposal(proposal)
+}

@@ -1,0 +1,140 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const (
+	// A member that is short reads the others' records at an interval that
+	// doubles between these, because one member may stay short for days.
+	minRecordInterval = 250 * time.Millisecond
+	maxRecordInterval = 5 * time.Second
+	// absenceTimeout exceeds the time between the records of a member whose log grows.
+	absenceTimeout = 35 * time.Second
+	// compactionInterval is also the least age of the history that the alarm
+	// discards, so that watchers which keep up are not canceled.
+	compactionInterval = time.Second
+	minReclaimInterval = 2 * time.Second
+)
+
+// startDiskAlarm takes this member's part in the cluster's response to full
+// disks, until stop is called. All of it uses commands that any client with the
+// root role could send, so it works at every feature version.
+func (m *member) startDiskAlarm(ctx context.Context, g *generation) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { m.runAlarmUpdates(ctx, g) })
+	tasks.Go(func() { m.runAlarmCompactions(ctx, g) })
+	tasks.Go(func() { m.runReclaims(ctx, g.State().Store()) })
+	return func() {
+		cancel()
+		tasks.Wait()
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) (isRunning bool) {
+	return scheduler.System{}.Sleep(ctx, duration) == nil
+}
+
+func (g *generation) proposeAsRoot(ctx context.Context, proposal command.Command) error {
+	proposal.Identity = auth.Identity{User: auth.RootName}
+	result, err := g.Replica.Propose(ctx, proposal)
+	return cmp.Or(err, result.Err)
+}
+
+// runAlarmUpdates keeps the alarm active exactly while every serving member is short.
+func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
+	// pastPosition was applied at least absenceTimeout ago.
+	var pastPosition uint64
+	recentPosition, sampledAt := g.State().Position(), time.Now()
+	var recordInterval time.Duration
+	var readAt time.Time
+	for sleep(ctx, diskSampleInterval) {
+		if time.Since(sampledAt) >= absenceTimeout {
+			pastPosition, recentPosition, sampledAt = recentPosition, g.State().Position(), time.Now()
+		}
+		needsAlarm := m.disk.isShort.Load()
+		if !needsAlarm {
+			recordInterval = 0
+		} else {
+			if time.Since(readAt) < recordInterval || m.registry.Refresh(ctx) != nil {
+				continue
+			}
+			readAt, recordInterval = time.Now(), min(max(recordInterval*5/4, minRecordInterval), maxRecordInterval)
+			needsAlarm = !hasPeerWithSpace(m.registry.GetRecords(), m.id, m.store.EstimateTime(), pastPosition)
+		}
+		if needsAlarm == g.State().HasDiskAlarm() {
+			continue
+		}
+		request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: state.DiskAlarmMemberID, Alarm: pb.AlarmType_NOSPACE}
+		if needsAlarm {
+			request.Action = pb.AlarmRequest_ACTIVATE
+		}
+		switch err := g.proposeAsRoot(ctx, command.Command{Alarm: request}); {
+		case err != nil:
+			m.logger.Warn("cannot update the disk alarm", "action", request.Action, "error", err)
+			sleep(ctx, minRecordInterval)
+		case needsAlarm:
+			m.logger.Error("every serving member is short of disk space: puts and lease grants are refused until one has space again",
+				"auto_compaction", g.State().Settings().AutoCompaction)
+		default:
+			m.logger.Info("a serving member has disk space again: the alarm is lifted")
+		}
+	}
+}
+
+// hasPeerWithSpace ignores a peer below pastPosition, because the record of a
+// member that has crashed stays live for longer than a disk takes to fill.
+func hasPeerWithSpace(records []registry.Record, ownID uint64, now time.Time, pastPosition uint64) bool {
+	return slices.ContainsFunc(records, func(record registry.Record) bool {
+		return record.ID != ownID && record.IsReady && record.IsLive(now) && record.AppliedPosition >= pastPosition && !record.IsDiskShort
+	})
+}
+
+// runAlarmCompactions discards history under the alarm, whatever the retention.
+func (m *member) runAlarmCompactions(ctx context.Context, g *generation) {
+	for revision := int64(0); sleep(ctx, compactionInterval); revision = g.State().Revision() {
+		if !g.State().HasDiskAlarm() || !g.State().Settings().AutoCompaction || revision <= max(g.State().Store().CompactedRevision(), 0) {
+			continue
+		}
+		switch err := g.proposeAsRoot(ctx, command.Command{Compact: &pb.CompactionRequest{Revision: revision}}); {
+		case err == nil:
+			m.logger.Warn("compacted the history to free disk space", "revision", revision)
+		case !errors.Is(err, mvcc.ErrCompacted): // Another member was first.
+			m.logger.Warn("cannot compact the history", "revision", revision, "error", err)
+		}
+	}
+}
+
+// runReclaims frees the space of compacted history on a short disk. Pebble
+// would otherwise wait for more writes, which the alarm refuses.
+func (m *member) runReclaims(ctx context.Context, store *mvcc.Store) {
+	reclaimedRevision := int64(-1)
+	for delay := minReclaimInterval; sleep(ctx, delay); {
+		revision, startedAt := store.GetCollectedRevision(), time.Now()
+		if !m.disk.isShort.Load() || revision <= reclaimedRevision {
+			delay = diskSampleInterval
+			continue
+		}
+		if err := store.ReclaimSpace(ctx); err == nil {
+			reclaimedRevision = revision
+		} else if ctx.Err() == nil {
+			m.logger.Warn("cannot reclaim disk space", "error", err)
+		}
+		delay = max(minReclaimInterval, 4*time.Since(startedAt)) // It rewrites the whole index.
+	}
+}

@@ -1,0 +1,51 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/scheduler"
+)
+
+const (
+	minReopenDelay = 200 * time.Millisecond
+	maxReopenDelay = 30 * time.Second
+	// stableDuration is the life of a generation after which its failure counts as the first.
+	stableDuration = 2 * time.Minute
+)
+
+// reopenBackoff spaces out the generations of a failure that recurs, because
+// each may download a checkpoint or replay the log.
+type reopenBackoff struct {
+	delay      time.Duration
+	reopenedAt time.Time
+}
+
+func (b *reopenBackoff) getNextDelay(now time.Time) time.Duration {
+	if now.Sub(b.reopenedAt) > stableDuration {
+		b.delay = 0
+	}
+	b.delay = min(max(2*b.delay, minReopenDelay), maxReopenDelay)
+	b.reopenedAt = now.Add(b.delay)
+	return b.delay
+}
+
+// waitToReopen returns nil once the next generation may start, or cause if a new one would not help.
+func (m *member) waitToReopen(ctx context.Context, backoff *reopenBackoff, cause error) error {
+	isShortage := mvcc.IsShortage(cause)
+	if !isShortage && !errors.Is(cause, replica.ErrRestoreRequired) {
+		return cause
+	}
+	delay := backoff.getNextDelay(time.Now())
+	if isShortage {
+		m.logger.Error("out of disk space, memory or file descriptors; the database is kept and will be opened again", "error", cause, "retry_delay", delay)
+		m.releaseBallast()
+	} else {
+		m.restoreCount.Add(1)
+		m.logger.Warn("restoring from a checkpoint", "reason", cause, "delay", delay)
+	}
+	return scheduler.System{}.Sleep(ctx, delay)
+}
