@@ -29,7 +29,7 @@ type Memory struct {
 	// buffers and a minimal page cache.
 	ProcessBytes int64
 	CacheBytes   int64
-	// ApplyBytes covers log entries from their delivery until they are committed, also in a replay.
+	// ApplyBytes covers log entries from their download until they are committed, also in a replay.
 	ApplyBytes int64
 	// WatchWindowBytes covers the recent events that watchers share.
 	WatchWindowBytes int64

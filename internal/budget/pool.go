@@ -145,9 +145,6 @@ func (a *Account) IsWithinShare() bool {
 	return heldBytes <= allowanceBytes || isWithinShare(heldBytes, a.pool.getFreeBytes())
 }
 
-// IsPoolIdle reports whether under a quarter of the pool is used.
-func (a *Account) IsPoolIdle() bool { return a.pool.usedBytes.Load() < a.pool.capacityBytes/4 }
-
 // IsOverdrawn reports whether Charge has taken the pool far past its capacity, and this account has a part in that.
 func (a *Account) IsOverdrawn() bool {
 	return a.heldBytes.Load() > allowanceBytes && a.pool.getFreeBytes() < -a.pool.capacityBytes/2

@@ -51,31 +51,28 @@ func (b *responseBudget) runRead(ctx context.Context, read func(maxBytes int64) 
 		copyCount = jsonCopyCount
 	}
 	limitBytes := min(account.GetCapacity()/4*3/copyCount, largeResponseBytes)
-	maxBytes := int64(smallResponseBytes)
-	if account.IsPoolIdle() {
-		maxBytes = mediumResponseBytes
-	}
-	for {
+	for maxBytes := int64(mediumResponseBytes); ; maxBytes = min(maxBytes*responseGrowthFactor, limitBytes) {
 		reservedBytes := copyCount * maxBytes
 		if err := account.Reserve(ctx, reservedBytes); err != nil {
 			return err
 		}
+		release := func() { account.Release(reservedBytes) }
 		err := b.runAttempt(ctx, maxBytes, read)
-		if err == nil && maxBytes > mediumResponseBytes {
-			// The transport charges the response once it is encoded. Until then, the reservation must keep other large reads out.
-			release := func() { account.Release(reservedBytes) }
-			if !grpcserver.AfterEncoding(ctx, release) {
-				context.AfterFunc(ctx, release)
-			}
-			return nil
+		// The reservation lasts until the transport has charged the encoded response.
+		// A long call, such as Lock, reads only single keys and would hold it while it waits.
+		if err != nil || ctx.Value(longCallKey{}) != nil {
+			release()
+		} else if !grpcserver.AfterEncoding(ctx, release) {
+			context.AfterFunc(ctx, release)
 		}
-		account.Release(reservedBytes)
 		if !errors.Is(err, state.ErrResponseTooLarge) || maxBytes >= limitBytes {
 			return err
 		}
-		maxBytes = max(min(maxBytes*responseGrowthFactor, limitBytes), mediumResponseBytes)
 	}
 }
+
+// longCallKey marks the context of a call without a natural end.
+type longCallKey struct{}
 
 func (b *responseBudget) runAttempt(ctx context.Context, maxBytes int64, read func(maxBytes int64) error) error {
 	if maxBytes > mediumResponseBytes {

@@ -112,7 +112,7 @@ func (s *Server) runLongCall(parent context.Context, run func(context.Context) e
 	if err := s.checkLeader(parent); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(s.pinIdentity(parent))
+	ctx, cancel := context.WithCancelCause(context.WithValue(s.pinIdentity(parent), longCallKey{}, true))
 	defer cancel(nil)
 	defer context.AfterFunc(s.drainCtx, func() { cancel(rpctypes.ErrGRPCStopped) })()
 	if requiresLeader(ctx) {

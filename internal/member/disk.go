@@ -51,6 +51,7 @@ func getDiskReserve(diskBytes, databaseBytes int64) int64 {
 func (m *member) runDiskMonitor(ctx context.Context) error {
 	ticker := time.NewTicker(diskSampleInterval)
 	defer ticker.Stop()
+	m.registry.SetDiskShort(m.disk.isShort.Load())
 	var databaseBytes int64
 	var sampledAt time.Time
 	for ; ctx.Err() == nil; <-ticker.C {

@@ -36,6 +36,7 @@ func (m *member) divideResources() (err error) {
 	if m.memory.CacheBytes < m.config.CacheMiB<<20 {
 		m.logger.Warn("--cache-mib does not fit in the memory budget and is reduced", "cache_mib", m.memory.CacheBytes>>20, "memory_mib", m.memory.TotalBytes>>20)
 	}
+	m.config.Tuning.BufferBytes = int(m.memory.ApplyBytes / 2)
 	descriptors := budget.GetDescriptors()
 	clientLimits, monitorLimits := m.memory.Clients, budget.Unlimited
 	clientLimits.ConnectionCount = min(clientLimits.ConnectionCount, descriptors.ClientCount)

@@ -10,9 +10,6 @@ import (
 // eventOverhead approximates the encoded size of an event beside keys and values.
 const eventOverhead = 32
 
-// eventMemoryOverhead approximates what a decoded event takes in addition.
-const eventMemoryOverhead = 256
-
 // ReadEvents reads history. It returns ErrCompacted if query.FromRevision is
 // below the compacted revision. Its work is bounded, so a result may end before
 // query.ToRevision even if it is empty.

@@ -35,7 +35,7 @@ const (
 )
 
 // ErrRestoreRequired reports that the state must be closed and opened again,
-// which replaces it with a checkpoint.
+// which replaces it with a checkpoint unless the cause is an mvcc.IsShortage.
 var ErrRestoreRequired = errors.New("state must be restored")
 
 // errWrongState marks a local state that opens but must not be used.

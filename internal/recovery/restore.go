@@ -63,6 +63,8 @@ func (m *Manager) openState(ctx context.Context) error {
 		switch m.machine, err = m.openMachine(stateName, m.config.State.CacheSize); {
 		case errors.Is(err, state.ErrWrongCluster), errors.Is(err, mvcc.ErrUnknownFormat):
 			return err
+		case mvcc.IsShortage(err):
+			return fmt.Errorf("%w: %w", ErrRestoreRequired, err) // The next Open finds the database as it is.
 		case err != nil:
 			m.config.Logger.Warn("discarding a local state that does not open", "error", err)
 		default:

@@ -38,6 +38,8 @@ type Tuning struct {
 	// PutBudget is the rate of PUT requests per second that the whole cluster
 	// aims to stay under. Probes get probeBudgetFactor times as many GET requests.
 	PutBudget int
+	// BufferBytes, unless zero, lowers the bounds on entries that are fetched ahead or wait for the consumer.
+	BufferBytes int
 	// RacerCount fixes the number of members that claim each position at once,
 	// which otherwise follows the store's latency. It serves only for the
 	// comparison in journal/append-strategy.md.

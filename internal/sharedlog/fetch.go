@@ -1,6 +1,7 @@
 package sharedlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -13,6 +14,8 @@ const (
 	idlePollInterval = time.Second
 	// fetchBudgetBytes bounds the expected size of the entries fetched ahead.
 	fetchBudgetBytes = 64 << 20
+	// assumedEntryBytes is the part of Tuning.BufferBytes that each concurrent fetch needs.
+	assumedEntryBytes = 1 << 20
 	// maxDecodeFailures allows for an object that was damaged only in transit.
 	maxDecodeFailures = 3
 )
@@ -57,7 +60,10 @@ type follower struct {
 
 // computeFetchLimit returns the highest position that may be fetched now.
 func (p *protocol) computeFetchLimit() uint64 {
-	return p.committed + uint64(min(max(fetchBudgetBytes/(p.follower.meanEntryBytes+1), 8), fetchWindow))
+	budgetBytes := min(fetchBudgetBytes, cmp.Or(p.tuning.BufferBytes, fetchBudgetBytes))
+	// An entry's size is unknown until it has arrived, so with little memory the mean is not trusted.
+	window := min(cmp.Or(p.tuning.BufferBytes/assumedEntryBytes, fetchWindow), fetchWindow)
+	return p.committed + uint64(max(min(budgetBytes/(p.follower.meanEntryBytes+1), window), 8))
 }
 
 // computeFetchTime returns when this member should next fetch s, at or below the frontier.

@@ -145,7 +145,7 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 		p.environment = environment{
 			now:               l.config.Scheduler.Now(),
 			storeTime:         max(l.config.Store.EstimateTime().UnixMilli(), 0),
-			isConsumerFull:    l.deliveries.isFull(),
+			isConsumerFull:    l.deliveries.isFull(l.config.Tuning.BufferBytes),
 			namesPredecessors: l.namesPredecessors.Load(),
 		}
 		if l.config.GetLogTime != nil {
@@ -176,7 +176,7 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 
 func (l *Log) runDeliveries(ctx context.Context) error {
 	for ctx.Err() == nil {
-		wasFull := l.deliveries.isFull()
+		wasFull := l.deliveries.isFull(l.config.Tuning.BufferBytes)
 		delivery, ok := l.deliveries.pop()
 		if !ok {
 			_ = l.hasDelivery.Wait(ctx, scheduler.NoTimeout) // The loop condition checks ctx.

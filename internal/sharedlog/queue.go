@@ -62,8 +62,8 @@ func (q *deliveryQueue) pop() (delivery Delivery, ok bool) {
 	return delivery, itemCount > 0
 }
 
-func (q *deliveryQueue) isFull() bool {
+func (q *deliveryQueue) isFull(bufferBytes int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.byteCount >= maxQueuedBytes
+	return q.byteCount >= maxQueuedBytes || bufferBytes > 0 && q.byteCount >= bufferBytes
 }
