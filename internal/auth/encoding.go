@@ -2,7 +2,6 @@ package auth
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -39,23 +38,21 @@ func DecodeOperation(r *codec.Reader) *Operation {
 	}
 }
 
-// Encode appends the state to w. Equal states have equal encodings.
+// Encode appends the whole state to w. Equal states have equal encodings.
 func (s *State) Encode(w *codec.Writer) {
 	w.WriteUint(s.revision)
 	w.WriteBytes(s.tokenKey)
-	w.WriteCount(len(s.roles))
-	for _, name := range slices.Sorted(maps.Keys(s.roles)) {
+	codec.WriteList(w, s.listDefinedRoles(), func(w *codec.Writer, name string) {
 		w.WriteString(name)
-		codec.WriteList(w, s.roles[name], writePermission)
-	}
-	w.WriteCount(len(s.users))
-	for _, name := range slices.Sorted(maps.Keys(s.users)) {
-		account := s.users[name]
+		codec.WriteList(w, s.rolesByName.get(name).permissions.listPermissions(), func(w *codec.Writer, granted grantedPermission) {
+			writePermission(w, granted.Permission)
+		})
+	})
+	w.WriteCount(s.users.countRows())
+	for name, account := range s.users.iterateRows() {
 		w.WriteString(name)
-		w.WriteBytes(account.passwordHash)
-		w.WriteBool(account.noPassword)
-		w.WriteUint(account.credentialRevision)
-		codec.WriteList(w, account.roles, (*codec.Writer).WriteString)
+		account.encodeCredentials(w)
+		codec.WriteList(w, s.listRoleNames(account), (*codec.Writer).WriteString)
 	}
 }
 
@@ -64,18 +61,40 @@ func DecodeState(r *codec.Reader) *State {
 	s := NewState()
 	s.revision, s.tokenKey = r.ReadUint(), r.ReadBytes()
 	for range r.ReadCount() {
-		name := r.ReadString()
-		s.roles[name] = codec.ReadList(r, func() Permission { return readPermission(r) })
+		s.loadRole(r.ReadString(), codec.ReadList(r, func() Permission { return readPermission(r) }))
 	}
 	for range r.ReadCount() {
-		s.storeUser(r.ReadString(), user{
-			passwordHash:       r.ReadBytes(),
-			noPassword:         r.ReadBool(),
-			credentialRevision: r.ReadUint(),
-			roles:              codec.ReadList(r, r.ReadString),
-		})
+		s.loadUser(r.ReadString(), decodeCredentials(r), codec.ReadList(r, r.ReadString))
 	}
 	return s
+}
+
+// loadRole adds a role to a state that is under construction.
+func (s *State) loadRole(name string, permissions []Permission) {
+	loaded := s.ensureRole(name)
+	loaded.isDefined = true
+	for _, permission := range permissions {
+		loaded.permissions = loaded.permissions.insertPermission(grantedPermission{permission, s.allocateID()})
+	}
+}
+
+// loadUser adds a user to a state that is under construction.
+func (s *State) loadUser(name string, account *user, roleNames []string) {
+	for _, roleName := range roleNames {
+		account.roleIDs = append(account.roleIDs, s.ensureRole(roleName).id)
+	}
+	slices.Sort(account.roleIDs)
+	s.users.set(name, account)
+}
+
+func (u *user) encodeCredentials(w *codec.Writer) {
+	w.WriteBytes(u.passwordHash)
+	w.WriteBool(u.noPassword)
+	w.WriteUint(u.credentialRevision)
+}
+
+func decodeCredentials(r *codec.Reader) *user {
+	return &user{passwordHash: r.ReadBytes(), noPassword: r.ReadBool(), credentialRevision: r.ReadUint()}
 }
 
 func writePermission(w *codec.Writer, permission Permission) {

@@ -15,6 +15,10 @@ import (
 	"github.com/nilvane/tailrace/internal/keyrange"
 )
 
+// maxHashCost bounds the time for which one login occupies a processor to
+// several seconds. bcrypt itself allows a cost of 31, which takes days.
+const maxHashCost = 16
+
 // OperationKind selects what an Operation does. The values are stored in the log.
 type OperationKind uint8
 
@@ -111,6 +115,17 @@ func NewOperation(request proto.Message) (*Operation, error) {
 	return nil, fmt.Errorf("request type %T does not change the auth state", request)
 }
 
+// HashesPassword reports whether NewOperation computes a bcrypt hash for request.
+func HashesPassword(request proto.Message) bool {
+	switch r := request.(type) {
+	case *pb.AuthUserAddRequest:
+		return !r.GetOptions().GetNoPassword() && (r.Password != "" || r.HashedPassword == "")
+	case *pb.AuthUserChangePasswordRequest:
+		return r.Password != ""
+	}
+	return false
+}
+
 // newPasswordOperation hashes password, unless only a base64 bcrypt hash is given.
 func newPasswordOperation(kind OperationKind, name, password, encodedHash string) (*Operation, error) {
 	var hash []byte
@@ -122,6 +137,9 @@ func newPasswordOperation(kind OperationKind, name, password, encodedHash string
 	}
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "tailrace: invalid password: %v", err)
+	}
+	if cost, err := bcrypt.Cost(hash); err == nil && cost > maxHashCost {
+		return nil, status.Errorf(codes.InvalidArgument, "tailrace: invalid password: the bcrypt hash has cost %d, the maximum is %d", cost, maxHashCost)
 	}
 	return &Operation{Kind: kind, User: name, Secret: hash}, nil
 }

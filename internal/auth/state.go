@@ -3,7 +3,7 @@
 package auth
 
 import (
-	"maps"
+	"iter"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -24,38 +24,59 @@ type Identity struct {
 	CredentialRevision uint64
 }
 
-// Permission grants one type of access to a key range.
-type Permission struct {
-	Type  authpb.Permission_Type
-	Range keyrange.Range
-}
-
+// user is immutable once it is in a State.
 type user struct {
 	passwordHash       []byte
 	noPassword         bool
 	credentialRevision uint64
-	roles              []string // sorted
-
-	// readable and writable are the unions of the roles' permissions.
-	readable, writable keyrange.Set
+	// roleIDs is sorted. It may hold deleted roles, whose IDs are never used
+	// again, so that the deletion of a role changes no user.
+	roleIDs []uint64
 }
 
-func (u user) hasRole(role string) bool {
-	_, found := slices.BinarySearch(u.roles, role)
+// hasRole is false for a nil user or role.
+func (u *user) hasRole(held *role) bool {
+	if u == nil || held == nil {
+		return false
+	}
+	_, found := slices.BinarySearch(u.roleIDs, held.id)
 	return found
 }
 
-// State is an immutable snapshot of users, roles and the token key.
+// role is immutable once it is in a State.
+type role struct {
+	id   uint64
+	name string
+	// isDefined is false for a role that users hold but RoleAdd has not created, which etcd allows for root.
+	isDefined   bool
+	permissions *permissionTree
+	// reductionCount rises whenever the role may have lost access to a key. It is not stored.
+	reductionCount uint64
+}
+
+// State is an immutable snapshot of users, roles and the token key. Successive
+// states share everything that did not change.
 type State struct {
 	revision uint64
 	tokenKey []byte // empty while authentication is disabled
-	users    map[string]user
-	roles    map[string][]Permission // sorted by key
+	// lastID is the newest ID of a role or a permission.
+	lastID uint64
+	// hasRecords is set once the state is stored as separate records.
+	hasRecords bool
+
+	users       table[string, *user]
+	rolesByName table[string, *role]
+	rolesByID   table[uint64, *role]
+	// orphans holds, by role ID, the permissions of deleted roles whose records still exist.
+	orphans table[uint64, *permissionTree]
 }
 
 // NewState returns the state of a new cluster.
 func NewState() *State {
-	return &State{revision: 1, users: map[string]user{}, roles: map[string][]Permission{}}
+	return &State{
+		revision: 1, users: newTable[string, *user](), rolesByName: newTable[string, *role](),
+		rolesByID: newTable[uint64, *role](), orphans: newTable[uint64, *permissionTree](),
+	}
 }
 
 // IsEnabled reports whether permissions are enforced.
@@ -65,71 +86,45 @@ func (s *State) IsEnabled() bool { return len(s.tokenKey) != 0 }
 // not raise it; to detect any change, compare State pointers.
 func (s *State) Revision() uint64 { return s.revision }
 
-// CheckAuthenticated requires a valid identity while authentication is enabled.
-func (s *State) CheckAuthenticated(identity Identity) error {
-	if !s.IsEnabled() {
-		return nil
-	}
-	if identity.User == "" {
-		return rpctypes.ErrGRPCUserEmpty
-	}
-	if identity.CredentialRevision != 0 && identity.CredentialRevision != s.users[identity.User].credentialRevision {
-		return rpctypes.ErrGRPCInvalidAuthToken
+// findDefinedRole returns nil unless RoleAdd has created the role.
+func (s *State) findDefinedRole(name string) *role {
+	if found := s.rolesByName.get(name); found != nil && found.isDefined {
+		return found
 	}
 	return nil
 }
 
-// CheckAdmin requires the root role while authentication is enabled.
-func (s *State) CheckAdmin(identity Identity) error {
-	if err := s.CheckAuthenticated(identity); err != nil || !s.IsEnabled() {
-		return err
+func (s *State) isAdmin(account *user) bool { return account.hasRole(s.rolesByName.get(RootName)) }
+
+// iterateRoles yields the existing roles of account, which may be nil.
+func (s *State) iterateRoles(account *user) iter.Seq[*role] {
+	return func(yield func(*role) bool) {
+		if account == nil {
+			return
+		}
+		for _, id := range account.roleIDs {
+			if held := s.rolesByID.get(id); held != nil && !yield(held) {
+				return
+			}
+		}
 	}
-	account, found := s.users[identity.User]
-	if !found {
-		return rpctypes.ErrGRPCUserNotFound
-	}
-	if !account.hasRole(RootName) {
-		return rpctypes.ErrGRPCPermissionDenied
-	}
-	return nil
 }
 
-// CheckRead requires read permission on [key, end), in etcd's range notation.
-func (s *State) CheckRead(identity Identity, key, end []byte) error {
-	return s.checkRange(identity, keyrange.Range{Key: key, End: end}, authpb.Permission_READ)
+func (s *State) listRoleNames(account *user) (names []string) {
+	for held := range s.iterateRoles(account) {
+		names = append(names, held.name)
+	}
+	slices.Sort(names)
+	return names
 }
 
-// CheckWrite requires write permission on [key, end), in etcd's range notation.
-func (s *State) CheckWrite(identity Identity, key, end []byte) error {
-	return s.checkRange(identity, keyrange.Range{Key: key, End: end}, authpb.Permission_WRITE)
-}
-
-func (s *State) checkRange(identity Identity, keys keyrange.Range, access authpb.Permission_Type) error {
-	if err := s.CheckAuthenticated(identity); err != nil || !s.IsEnabled() {
-		return err
+func (s *State) listDefinedRoles() (names []string) {
+	for name, listed := range s.rolesByName.iterateRows() {
+		if listed.isDefined {
+			names = append(names, name)
+		}
 	}
-	account := s.users[identity.User]
-	granted := account.readable
-	if access == authpb.Permission_WRITE {
-		granted = account.writable
-	}
-	if account.hasRole(RootName) || granted.Covers(keys) {
-		return nil
-	}
-	return rpctypes.ErrGRPCPermissionDenied
-}
-
-// RetainsReadAccess reports whether identity may read, in s, every key that it
-// may read in older.
-func (s *State) RetainsReadAccess(older *State, identity Identity) bool {
-	if s.IsEnabled() && identity.CredentialRevision != 0 && !s.HasTokenKeyOf(older) {
-		return false
-	}
-	if s.CheckAdmin(identity) == nil {
-		return true
-	}
-	return s.CheckAuthenticated(identity) == nil && older.CheckAdmin(identity) != nil &&
-		s.users[identity.User].readable.CoversSet(older.users[identity.User].readable)
+	return names
 }
 
 // GetUser answers UserGet, for administrators and the named user.
@@ -137,24 +132,25 @@ func (s *State) GetUser(identity Identity, name string) (*pb.AuthUserGetResponse
 	if err := s.checkAdminUnless(identity, identity.User == name); err != nil {
 		return nil, err
 	}
-	account, found := s.users[name]
-	if !found {
+	account := s.users.get(name)
+	if account == nil {
 		return nil, rpctypes.ErrGRPCUserNotFound
 	}
-	return &pb.AuthUserGetResponse{Roles: slices.Clone(account.roles)}, nil
+	return &pb.AuthUserGetResponse{Roles: s.listRoleNames(account)}, nil
 }
 
 // GetRole answers RoleGet, for administrators and holders of the role.
 func (s *State) GetRole(identity Identity, name string) (*pb.AuthRoleGetResponse, error) {
-	if err := s.checkAdminUnless(identity, s.users[identity.User].hasRole(name)); err != nil {
+	if err := s.checkAdminUnless(identity, s.users.get(identity.User).hasRole(s.rolesByName.get(name))); err != nil {
 		return nil, err
 	}
-	permissions, found := s.roles[name]
-	if !found {
+	found := s.findDefinedRole(name)
+	if found == nil {
 		return nil, rpctypes.ErrGRPCRoleNotFound
 	}
+	permissions := found.permissions.listPermissions()
 	if name == RootName {
-		permissions = []Permission{{Type: authpb.Permission_READWRITE, Range: keyrange.Range{End: []byte{0}}}}
+		permissions = []grantedPermission{{Permission: Permission{Type: authpb.Permission_READWRITE, Range: keyrange.Range{End: []byte{0}}}}}
 	}
 	response := &pb.AuthRoleGetResponse{}
 	for _, permission := range permissions {
@@ -176,7 +172,11 @@ func (s *State) ListUsers(identity Identity) (*pb.AuthUserListResponse, error) {
 	if err := s.CheckAdmin(identity); err != nil {
 		return nil, err
 	}
-	return &pb.AuthUserListResponse{Users: slices.Sorted(maps.Keys(s.users))}, nil
+	response := &pb.AuthUserListResponse{}
+	for name := range s.users.iterateRows() {
+		response.Users = append(response.Users, name)
+	}
+	return response, nil
 }
 
 // ListRoles answers RoleList.
@@ -184,23 +184,5 @@ func (s *State) ListRoles(identity Identity) (*pb.AuthRoleListResponse, error) {
 	if err := s.CheckAdmin(identity); err != nil {
 		return nil, err
 	}
-	return &pb.AuthRoleListResponse{Roles: slices.Sorted(maps.Keys(s.roles))}, nil
-}
-
-// storeUser stores account with its permissions derived from the current roles.
-func (s *State) storeUser(name string, account user) {
-	var readable, writable []keyrange.Range
-	for _, role := range account.roles {
-		for _, permission := range s.roles[role] {
-			isReadWrite := permission.Type == authpb.Permission_READWRITE
-			if isReadWrite || permission.Type == authpb.Permission_READ {
-				readable = append(readable, permission.Range)
-			}
-			if isReadWrite || permission.Type == authpb.Permission_WRITE {
-				writable = append(writable, permission.Range)
-			}
-		}
-	}
-	account.readable, account.writable = keyrange.NewSet(readable), keyrange.NewSet(writable)
-	s.users[name] = account
+	return &pb.AuthRoleListResponse{Roles: s.listDefinedRoles()}, nil
 }

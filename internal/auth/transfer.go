@@ -2,7 +2,6 @@ package auth
 
 import (
 	"crypto/rand"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 
@@ -18,13 +17,11 @@ func Import(isEnabled bool, revision uint64, users []*authpb.User, roles []*auth
 		s.tokenKey = []byte(redactedTokenKey)
 	}
 	for _, role := range roles {
-		s.roles[string(role.Name)] = importPermissions(role.KeyPermission)
+		s.loadRole(string(role.Name), importPermissions(role.KeyPermission))
 	}
 	for _, account := range users {
-		s.storeUser(string(account.Name), user{
-			passwordHash: account.Password, noPassword: account.Options.GetNoPassword(),
-			credentialRevision: s.revision, roles: slices.Sorted(slices.Values(account.Roles)),
-		})
+		credentials := &user{passwordHash: account.Password, noPassword: account.Options.GetNoPassword(), credentialRevision: s.revision}
+		s.loadUser(string(account.Name), credentials, account.Roles)
 	}
 	return s
 }
@@ -33,18 +30,20 @@ func Import(isEnabled bool, revision uint64, users []*authpb.User, roles []*auth
 // store several and a revocation here removes one. It omits what grants nothing
 // in etcd: an unknown type, and an empty key, which etcd sorts after every key.
 func importPermissions(stored []*authpb.Permission) (permissions []Permission) {
+	indexes := map[[2]string]int{}
 	for _, granted := range stored {
 		if _, isKnown := authpb.Permission_Type_name[int32(granted.PermType)]; !isKnown || len(granted.Key) == 0 {
 			continue
 		}
 		keys := keyrange.Range{Key: granted.Key, End: granted.RangeEnd}
-		if index := findPermission(permissions, keys); index < 0 {
+		bounds := [2]string{string(keys.Key), string(keys.End)}
+		if index, found := indexes[bounds]; !found {
+			indexes[bounds] = len(permissions)
 			permissions = append(permissions, Permission{Type: granted.PermType, Range: keys})
 		} else if permissions[index].Type != granted.PermType {
 			permissions[index].Type = authpb.Permission_READWRITE
 		}
 	}
-	sortPermissions(permissions)
 	return permissions
 }
 
@@ -68,4 +67,6 @@ func (s *State) replaceTokenKey(key string) *State {
 }
 
 // CountAccounts returns the numbers of users and roles.
-func (s *State) CountAccounts() (userCount, roleCount int) { return len(s.users), len(s.roles) }
+func (s *State) CountAccounts() (userCount, roleCount int) {
+	return s.users.countRows(), len(s.listDefinedRoles())
+}

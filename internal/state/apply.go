@@ -292,16 +292,6 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 	return nil, nil
 }
 
-func (a *applier) updateAuth(operation *auth.Operation) error {
-	next, err := a.auth.Apply(operation)
-	if err != nil {
-		return err
-	}
-	a.auth = next
-	a.writeHashedRecord([]byte{prefixAuth}, next.Encode)
-	return nil
-}
-
 func (a *applier) decodeCatalog(r *codec.Reader) {
 	var err error
 	if a.catalog, err = catalog.Decode(r.ReadBytes()); err != nil {

@@ -52,10 +52,10 @@ func (m *Machine) Export(identity auth.Identity) (*Export, error) {
 	// Every field comes from the view, because Apply may have advanced since it was opened.
 	summary := Summary{
 		Revision: view.Stats().Revision, KeyCount: view.Stats().KeyCount, LeaseTTLs: map[int64]int64{},
-		Settings: m.getInitialSettings(), Auth: auth.NewState(),
+		Settings: m.getInitialSettings(),
 	}
 	_, settingsErr := readRecord(view, []byte{prefixSettings}, func(r *codec.Reader) { summary.Settings = command.DecodeSettings(r) })
-	_, authErr := readRecord(view, []byte{prefixAuth}, func(r *codec.Reader) { summary.Auth = auth.DecodeState(r).RedactTokenKey() })
+	permissions, authErr := readAuth(view)
 	leasesErr := scanLeases(view, func(lease Lease) { summary.LeaseTTLs[lease.ID] = lease.TTL })
 	var floorErr error
 	summary.RequestFloor, floorErr = findRequestCeiling(view, m.options.ClusterID)
@@ -63,6 +63,7 @@ func (m *Machine) Export(identity auth.Identity) (*Export, error) {
 		view.Close()
 		return nil, err
 	}
+	summary.Auth = permissions.RedactTokenKey()
 	return &Export{view: view, summary: summary}, nil
 }
 

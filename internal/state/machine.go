@@ -113,7 +113,7 @@ func (m *Machine) load() error {
 	}
 	defer view.Close()
 	a := &m.applier
-	a.settings, a.auth, a.leases = m.getInitialSettings(), auth.NewState(), map[int64]*leaseState{}
+	a.settings, a.leases = m.getInitialSettings(), map[int64]*leaseState{}
 	a.responses, a.query.compareBuffer = newResponseStore(), new(mvcc.ReadBuffer)
 	if a.progress, err = readProgress(view, m.options.ClusterID); err != nil {
 		return err
@@ -130,7 +130,6 @@ func (m *Machine) load() error {
 		{prefixAlarms, a.decodeAlarms},
 		{prefixCatalog, a.decodeCatalog},
 		{prefixSettings, func(r *codec.Reader) { a.settings = command.DecodeSettings(r) }},
-		{prefixAuth, func(r *codec.Reader) { a.auth = auth.DecodeState(r) }},
 	} {
 		if _, err := readRecord(view, []byte{record.prefix}, record.decode); err != nil {
 			return err
@@ -138,6 +137,9 @@ func (m *Machine) load() error {
 	}
 	a.meter.configure(&a.settings)
 	a.query.meter, a.eventLimit = &a.meter, defaultEventLimit
+	if a.auth, err = readAuth(view); err != nil {
+		return err
+	}
 	m.newestAuth.Store(a.auth)
 	m.committed.Store(new(a.snapshot))
 	return a.loadLeases(view)

@@ -28,6 +28,7 @@ const (
 	prefixLease      = 'l'                   // + lease ID
 	prefixResponses  = 'r'                   // + bucket + position
 	prefixLeaseTick  = 't'                   // + position
+	prefixAuthRecord = 'u'                   // + key of an auth.Record; these replace prefixAuth
 )
 
 // progress holds the scalars that nearly every entry changes.

@@ -1,0 +1,61 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/codec"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+// updateAuth rewrites the whole auth state below FeatureBoundedApply. From it,
+// the first change converts that one record to many, and later ones write a few.
+func (a *applier) updateAuth(operation *auth.Operation) error {
+	if a.settings.FeatureVersion < command.FeatureBoundedApply && !a.auth.HasRecords() {
+		next, err := a.auth.Apply(operation)
+		if err != nil {
+			return err
+		}
+		a.auth = next
+		a.writeHashedRecord([]byte{prefixAuth}, next.Encode)
+		return nil
+	}
+	next, records, err := a.auth.ApplyToRecords(operation)
+	if err != nil {
+		return err
+	}
+	if next.HasRecords() != a.auth.HasRecords() {
+		a.batch.DeleteMetadata([]byte{prefixAuth})
+	}
+	a.auth = next
+	for _, record := range records {
+		key := append([]byte{prefixAuthRecord}, record.Key...)
+		a.updateHash(hashBytes(key), hashBytes(record.Value))
+		if record.Value == nil {
+			a.batch.DeleteMetadata(key)
+		} else {
+			a.batch.SetMetadata(key, record.Value)
+		}
+	}
+	return nil
+}
+
+// readAuth returns the stored auth state, in either form.
+func readAuth(reader mvcc.Reader) (*auth.State, error) {
+	stored, err := auth.LoadRecords(func(visit func(auth.Record) error) error {
+		return scanRecords(reader, []byte{prefixAuthRecord}, []byte{prefixAuthRecord + 1}, func(key, value []byte) error {
+			return visit(auth.Record{Key: key[1:], Value: value})
+		})
+	})
+	if errors.Is(err, auth.ErrUnknownRecordsVersion) {
+		err = fmt.Errorf("%w: %w", mvcc.ErrUnknownFormat, err)
+	}
+	if stored != nil || err != nil {
+		return stored, err
+	}
+	stored = auth.NewState()
+	_, err = readRecord(reader, []byte{prefixAuth}, func(r *codec.Reader) { stored = auth.DecodeState(r) })
+	return stored, err
+}
