@@ -29,11 +29,14 @@ func (s *kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStre
 	if err != nil {
 		return err
 	}
-	return s.state.RangeStream(identity, request, func(chunk *pb.RangeResponse) error {
-		if chunk.Header != nil {
-			s.completeHeader(chunk.Header)
-		}
-		return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
+	// Only the first chunk can have a future revision, so a second attempt repeats nothing.
+	return s.confirmFutureRevision(stream.Context(), func() error {
+		return s.state.RangeStream(identity, request, func(chunk *pb.RangeResponse) error {
+			if chunk.Header != nil {
+				s.completeHeader(chunk.Header)
+			}
+			return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
+		})
 	})
 }
 

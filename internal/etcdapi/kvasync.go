@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/auth"
 	"github.com/nilvane/tailrace/internal/budget"
@@ -66,6 +67,8 @@ type asyncRead struct {
 	asyncCall
 	rangeRequest *pb.RangeRequest
 	txnRequest   *pb.TxnRequest
+	// hasPassedBarrier makes a "future revision" final.
+	hasPassedBarrier bool
 }
 
 func (r *asyncRead) start(allowsStale bool) error {
@@ -117,7 +120,7 @@ func (r *asyncRead) prefetchValue() {
 func (r *asyncRead) resume(_ []state.Result, err error) {
 	var identity auth.Identity
 	if err == nil {
-		err = r.Err()
+		r.hasPassedBarrier, err = true, r.Err()
 	}
 	if err == nil {
 		identity, err = r.server.authorizeLocally(r.Context, (*auth.State).CheckAuthenticated)
@@ -139,7 +142,7 @@ func (r *asyncRead) answer(identity auth.Identity) {
 			defer rangeBufferPool.Put(buffer)
 		}
 		result, err := r.server.state.RangeInto(buffer, identity, r.rangeRequest, smallResponseBytes)
-		if !errors.Is(err, state.ErrResponseTooLarge) {
+		if !errors.Is(err, state.ErrResponseTooLarge) && (r.hasPassedBarrier || !errors.Is(err, rpctypes.ErrGRPCFutureRev)) {
 			r.finish(result, err)
 			return
 		}
@@ -147,7 +150,18 @@ func (r *asyncRead) answer(identity auth.Identity) {
 	r.finishBlocking(func(ctx context.Context) (response, error) { return r.execute(ctx, identity) })
 }
 
-func (r *asyncRead) execute(ctx context.Context, identity auth.Identity) (response, error) {
+func (r *asyncRead) execute(ctx context.Context, identity auth.Identity) (result response, err error) {
+	if r.hasPassedBarrier {
+		return r.executeOnce(ctx, identity)
+	}
+	err = r.server.confirmFutureRevision(ctx, func() (err error) {
+		result, err = r.executeOnce(ctx, identity)
+		return err
+	})
+	return result, err
+}
+
+func (r *asyncRead) executeOnce(ctx context.Context, identity auth.Identity) (response, error) {
 	if r.txnRequest != nil {
 		return executeRead(ctx, r.server, identity, r.txnRequest, (*state.Machine).TxnContext)
 	}
