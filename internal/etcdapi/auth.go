@@ -1,13 +1,12 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"runtime"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/auth"
@@ -17,28 +16,13 @@ import (
 type authService struct {
 	pb.UnsafeAuthServer
 	*Server
-	// hashers keeps bcrypt to half of the cores, so that a wave of logins does
-	// not delay other requests.
-	hashers *semaphore.Weighted
+	hashes *hashQueue
+	tags   *tagChecker
 }
 
+// newAuthService keeps bcrypt to half of the cores, so that a wave of logins does not delay other requests.
 func newAuthService(server *Server) *authService {
-	return &authService{Server: server, hashers: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
-}
-
-func (s *authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	if err := s.backend.Barrier(ctx); err != nil {
-		return nil, err
-	}
-	if err := s.hashers.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.hashers.Release(1)
-	token, err := s.state.Auth().Authenticate(request.Name, request.Password, time.Now().Add(s.tokens.ttl))
-	if err != nil {
-		return nil, err
-	}
-	return &pb.AuthenticateResponse{Header: s.newCurrentHeader(), Token: token}, nil
+	return &authService{Server: server, hashes: newHashQueue(max(1, runtime.GOMAXPROCS(0)/2), server.config.MaxInflightRequests), tags: newTagChecker()}
 }
 
 func (s *authService) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (*pb.AuthStatusResponse, error) {
@@ -55,18 +39,28 @@ func changeAuth[Response response](ctx context.Context, s *authService, request 
 	if proto.Size(request) > command.MaxRequestBytes {
 		return none, rpctypes.ErrGRPCRequestTooLarge
 	}
-	if _, err := s.authorize(ctx, (*auth.State).CheckAdmin); err != nil {
+	identity, err := s.authorize(ctx, (*auth.State).CheckAdmin)
+	if err != nil {
 		return none, err
 	}
-	if err := s.hashers.Acquire(ctx, 1); err != nil {
-		return none, err
-	}
-	operation, err := auth.NewOperation(request)
-	s.hashers.Release(1)
+	operation, err := s.newOperation(ctx, identity, request)
 	if err != nil {
 		return none, err
 	}
 	return proposeRequest[Response](ctx, s.Server, command.Command{Auth: operation})
+}
+
+func (s *authService) newOperation(ctx context.Context, identity auth.Identity, request proto.Message) (operation *auth.Operation, err error) {
+	if !auth.HashesPassword(request) {
+		return auth.NewOperation(request)
+	}
+	share, leave, err := s.hashes.admitCall(hashClient{user: identity.User}, proto.Size(request))
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	waitErr := s.hashes.runHash(ctx, share, func() { operation, err = auth.NewOperation(request) })
+	return operation, cmp.Or(waitErr, err)
 }
 
 func (s *authService) UserGet(ctx context.Context, request *pb.AuthUserGetRequest) (response *pb.AuthUserGetResponse, err error) {

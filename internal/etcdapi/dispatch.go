@@ -30,6 +30,8 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		switch "/" + description.ServiceName + "/" + method.MethodName {
 		case concurrencypb.Lock_Lock_FullMethodName, concurrencypb.Election_Campaign_FullMethodName:
 			handler = r.wrapLongCall(handler)
+		case pb.Auth_Authenticate_FullMethodName: // Logins have their own bound, so they cause no refusal of other calls.
+			handler = r.wrapLongCall(handler)
 		case grpc_health_v1.Health_Check_FullMethodName: // Overload is no reason to restart a member.
 		case pb.KV_Txn_FullMethodName:
 			handler = r.wrapShortCall(translateDepthError(handler))

@@ -58,8 +58,8 @@ func (s *Server) identifyCaller(ctx context.Context, authState *auth.State) (aut
 	if pinned, isPinned := ctx.Value(pinnedIdentityKey{}).(pinnedIdentity); isPinned && authState.HasTokenKeyOf(pinned.authState) {
 		return pinned.identity, nil
 	}
-	if token := cmp.Or(getMetadata(ctx, rpctypes.TokenFieldNameGRPC), getMetadata(ctx, rpctypes.TokenFieldNameSwagger)); token != "" {
-		return s.tokens.verifyToken(strings.TrimPrefix(token, "Bearer "), authState, time.Now())
+	if token := getToken(ctx); token != "" {
+		return s.tokens.verifyToken(token, authState, time.Now())
 	}
 	if client, found := peer.FromContext(ctx); found && s.config.ClientCertAuth {
 		if info, ok := client.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
@@ -67,6 +67,10 @@ func (s *Server) identifyCaller(ctx context.Context, authState *auth.State) (aut
 		}
 	}
 	return auth.Identity{}, nil
+}
+
+func getToken(ctx context.Context) string {
+	return strings.TrimPrefix(cmp.Or(getMetadata(ctx, rpctypes.TokenFieldNameGRPC), getMetadata(ctx, rpctypes.TokenFieldNameSwagger)), "Bearer ")
 }
 
 type pinnedIdentityKey struct{}

@@ -52,6 +52,7 @@ type Listener struct {
 	tasks            sync.WaitGroup
 	advertisedURLs   []string
 	needsAuthEnabled bool
+	tagKey           *TagKey
 
 	serverMutex sync.Mutex
 	server      *Server // nil while no generation is ready
@@ -63,7 +64,7 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 		return nil, err
 	}
 	l := &Listener{
-		config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer),
+		config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer), tagKey: newTagKey(time.Now()),
 		clients: clientport.NewRouter(options.Logger, options.Clients), monitoring: clientport.NewRouter(options.Logger, options.Monitors),
 	}
 	if err := l.openPorts(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nilvane/tailrace/internal/budget"
+	"github.com/nilvane/tailrace/internal/etcdapi"
 	"github.com/nilvane/tailrace/internal/peer"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/sharedlog"
@@ -41,7 +42,8 @@ func listenForPeers(config Config) (net.Listener, string, error) {
 
 // peerLinks connects the transport, which outlives generations, to the current log.
 type peerLinks struct {
-	log atomic.Pointer[sharedlog.Log]
+	log    atomic.Pointer[sharedlog.Log]
+	tagKey *etcdapi.TagKey
 
 	// mutex orders the updates of the log's peers.
 	mutex     sync.Mutex
@@ -52,12 +54,13 @@ type peerLinks struct {
 // onConnect is called for each peer that dials in.
 func (p *peerLinks) start(config peer.Config, onConnect func()) (err error) {
 	config.OnMessage = func(memberID uint64, message []byte) {
-		if log := p.log.Load(); log != nil {
+		if log := p.log.Load(); !p.tagKey.ReceiveMessage(message) && log != nil {
 			log.Receive(memberID, message)
 		}
 	}
-	config.OnPeer = func(peer.Member) {
+	config.OnPeer = func(member peer.Member) {
 		p.publishPeers()
+		p.transport.Send(member.ID, p.tagKey.GetMessage())
 		onConnect()
 	}
 	p.mutex.Lock()
