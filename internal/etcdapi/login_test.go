@@ -60,8 +60,11 @@ func (f loginFixture) requireFailedLogin(user, password, token string) {
 func TestRepeatedLoginNeedsNoHashOnAnyMember(t *testing.T) {
 	commands := append(newAuthCommands(t), newFeatureCommand(command.FeatureBoundedApply))
 	first, second := startLoginFixture(t, commands), startLoginFixture(t, commands)
-	first.server.tokens.ttl = -time.Hour
-	expired := first.requireLogin("alice", "", 1)
+	authState := first.server.state.Auth()
+	issued := testassert.RequireOK(authState.ReadClaims(first.requireLogin("alice", first.requireLogin("alice", "", 1), 0)))(t)
+	claims := auth.NewClaims(issued.Identity, time.Now().Add(-time.Hour))
+	claims.TagPassword(first.listener.tagKey.getKey(), testPassword)
+	expired := authState.IssueToken(claims)
 	first.requireLogin("alice", expired, 0)
 	first.requireLogin("root", expired, 1)
 
@@ -69,7 +72,7 @@ func TestRepeatedLoginNeedsNoHashOnAnyMember(t *testing.T) {
 	require.True(t, first.listener.tagKey.ReceiveMessage(second.listener.tagKey.GetMessage()))
 	require.True(t, second.listener.tagKey.ReceiveMessage(first.listener.tagKey.GetMessage()))
 	renewed := second.requireLogin("alice", expired, 0)
-	require.NoError(t, getError(first.server.state.Auth().VerifyToken(renewed, time.Now())))
+	require.NoError(t, getError(authState.VerifyToken(renewed, time.Now())))
 	require.False(t, first.listener.tagKey.ReceiveMessage([]byte(tagKeyMessagePrefix)))
 }
 
