@@ -41,6 +41,8 @@ type Command struct {
 	DeletionStep *DeletionStep
 	// TimeCorrection needs FeatureBoundedApply.
 	TimeCorrection *TimeCorrection
+	// Withdrawal needs FeatureBoundedApply.
+	Withdrawal *Withdrawal
 
 	// ExpectedSettings, unless zero, makes Settings apply only if it replaces these.
 	ExpectedSettings Settings
@@ -144,11 +146,12 @@ const (
 	KindCheckpoint
 	KindDeletionStep
 	KindTimeCorrection
+	KindWithdrawal
 )
 
 var kindNames = [...]string{
 	"Invalid", "Put", "DeleteRange", "Txn", "Compact", "LeaseGrant", "LeaseRevoke", "LeaseRenew",
-	"Alarm", "Auth", "LeaseExpire", "LeaseTick", "Settings", "Checkpoint", "DeletionStep", "TimeCorrection",
+	"Alarm", "Auth", "LeaseExpire", "LeaseTick", "Settings", "Checkpoint", "DeletionStep", "TimeCorrection", "Withdrawal",
 }
 
 func (k Kind) String() string {
@@ -194,6 +197,8 @@ func (c *Command) Kind() Kind {
 		return KindDeletionStep
 	case c.TimeCorrection != nil:
 		return KindTimeCorrection
+	case c.Withdrawal != nil:
+		return KindWithdrawal
 	}
 	return KindInvalid
 }

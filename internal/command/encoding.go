@@ -99,6 +99,8 @@ func (c *Command) EncodePayload(w *codec.Writer) {
 	case KindTimeCorrection:
 		w.WriteInt(c.TimeCorrection.Offset)
 		w.WriteInt(c.TimeCorrection.AheadSince)
+	case KindWithdrawal:
+		c.Withdrawal.encode(w)
 	case KindInvalid:
 		// An undecodable command in the log would stop every member.
 		panic("command: no field of the Command is set")
@@ -149,6 +151,8 @@ func Decode(data []byte) (Command, error) {
 		c.DeletionStep = &DeletionStep{}
 	case KindTimeCorrection:
 		c.TimeCorrection = &TimeCorrection{Offset: r.ReadInt(), AheadSince: r.ReadInt()}
+	case KindWithdrawal:
+		c.Withdrawal = decodeWithdrawal(r)
 	default:
 		r.Fail(fmt.Errorf("unknown kind %d", kind))
 	}

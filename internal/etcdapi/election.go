@@ -1,17 +1,18 @@
 package etcdapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/etcdapi/concurrencypb"
-	"github.com/nilvane/tailrace/internal/state"
 )
 
 // The codes and texts are etcd's.
@@ -62,48 +63,119 @@ func (s *electionService) executeIfLeader(ctx context.Context, leader *concurren
 }
 
 func (s *electionService) Leader(ctx context.Context, request *concurrencypb.LeaderRequest) (*concurrencypb.LeaderResponse, error) {
-	response, err := readState(ctx, s.Server, newCandidateQuery(request.Name, pb.RangeRequest_ASCEND), false, (*state.Machine).RangeContext)
+	tracker, err := s.startLeaderReads(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}
-	if len(response.Kvs) == 0 {
+	defer s.releaseTracker(tracker)
+	response, err := s.readLeader(ctx, tracker, 0)
+	if err == nil && response.Kv == nil {
 		return nil, errNoElectionLeader
 	}
-	return &concurrencypb.LeaderResponse{Header: response.Header, Kv: response.Kvs[0]}, nil
+	return response, err
 }
 
-// Observe reads the leader at each revision that changes a candidate, so that
-// it skips no proclamation unless that is compacted.
+// startLeaderReads passes a barrier. releaseTracker follows unless it fails.
+func (s *electionService) startLeaderReads(ctx context.Context, name []byte) (*candidateTracker, error) {
+	candidates := getCandidateRange(name)
+	_, err := s.prepareRead(ctx, false)
+	if err == nil {
+		err = s.authorizeCandidates(ctx, candidates)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.acquireTracker(candidates), nil
+}
+
+// readLeader reads at revision, which must have changed a candidate, or at the
+// current one if that is 0. The response has no Kv if there is no leader.
+func (s *electionService) readLeader(ctx context.Context, tracker *candidateTracker, revision int64) (*concurrencypb.LeaderResponse, error) {
+	leader, _, err := tracker.findOwner(ctx, revision)
+	if err != nil {
+		return nil, err
+	}
+	// The tracker may lag behind the current revision, but a leader remains one while its key exists.
+	var response *pb.RangeResponse
+	if leader != (candidate{}) {
+		if response, err = s.readCandidates(ctx, &pb.RangeRequest{Key: []byte(leader.key), Revision: revision}); err != nil {
+			return nil, err
+		}
+	}
+	if len(response.GetKvs()) == 0 || response.Kvs[0].CreateRevision != leader.createRevision {
+		if response, err = s.readCandidates(ctx, &pb.RangeRequest{
+			Key: tracker.keys.Key, RangeEnd: tracker.keys.End, Revision: revision,
+			SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
+		}); err != nil {
+			return nil, err
+		}
+		s.candidates.examinedCount.Add(response.Count)
+	}
+	result := &concurrencypb.LeaderResponse{Header: s.newHeader(cmp.Or(revision, response.Header.Revision))}
+	if len(response.Kvs) > 0 {
+		result.Kv = response.Kvs[0]
+	}
+	return result, nil
+}
+
+// Observe skips no leader and no proclamation unless that is compacted. It
+// watches only the leader's key, so other candidates cost it nothing.
 func (s *electionService) Observe(request *concurrencypb.LeaderRequest, stream concurrencypb.Election_ObserveServer) error {
 	ctx := stream.Context()
-	if err := s.backend.Barrier(ctx); err != nil {
+	tracker, err := s.startLeaderReads(ctx, request.Name)
+	if err != nil {
 		return err
 	}
-	query := newCandidateQuery(request.Name, pb.RangeRequest_ASCEND)
-	var sentRevision int64
-	observeChange := func() error {
-		response, err := s.readCandidates(ctx, query)
-		if err != nil {
+	defer s.releaseTracker(tracker)
+	var sent *mvccpb.KeyValue
+	sendLeader := func(response *concurrencypb.LeaderResponse) error {
+		if response.Kv.ModRevision == sent.GetModRevision() && bytes.Equal(response.Kv.Key, sent.Key) {
+			return nil
+		}
+		if err := s.authorizeCandidates(ctx, tracker.keys); err != nil {
 			return err
 		}
-		revision := cmp.Or(query.Revision, response.Header.Revision)
-		if len(response.Kvs) > 0 && response.Kvs[0].ModRevision != sentRevision {
-			sentRevision = response.Kvs[0].ModRevision
-			if err := stream.Send(&concurrencypb.LeaderResponse{Header: s.newHeader(revision), Kv: response.Kvs[0]}); err != nil {
-				return err
-			}
-		}
-		events, err := s.hub.WaitForEvents(ctx, &pb.WatchCreateRequest{Key: query.Key, RangeEnd: query.RangeEnd, StartRevision: revision + 1})
-		if err == nil {
-			query.Revision = events[0].Kv.ModRevision
-		}
-		return err
+		sent = response.Kv
+		return stream.Send(response)
 	}
-	for {
-		if err := observeChange(); errors.Is(err, rpctypes.ErrGRPCCompacted) {
-			query.Revision = 0
+	for revision := int64(0); ; {
+		if revision, err = s.observeTenure(ctx, tracker, revision, sendLeader); errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			revision = 0
 		} else if err != nil {
 			return err
+		}
+	}
+}
+
+// observeTenure sends the leader at revision and its proclamations, and returns the revision at which the leader changes.
+func (s *electionService) observeTenure(
+	ctx context.Context, tracker *candidateTracker, revision int64, send func(*concurrencypb.LeaderResponse) error,
+) (endRevision int64, err error) {
+	first, err := s.readLeader(ctx, tracker, revision)
+	if err != nil {
+		return 0, err
+	}
+	watch := &pb.WatchCreateRequest{Key: tracker.keys.Key, RangeEnd: tracker.keys.End, StartRevision: first.Header.Revision + 1}
+	if first.Kv != nil {
+		watch.Key, watch.RangeEnd = first.Kv.Key, nil
+		if err := send(first); err != nil {
+			return 0, err
+		}
+	}
+	for {
+		events, err := s.hub.WaitForEvents(ctx, watch)
+		if err != nil {
+			return 0, err
+		}
+		s.candidates.examinedCount.Add(int64(len(events)))
+		for _, event := range events {
+			if first.Kv == nil || event.Type == mvccpb.Event_DELETE {
+				return event.Kv.ModRevision, nil
+			}
+			if err := send(&concurrencypb.LeaderResponse{Header: s.newHeader(event.Kv.ModRevision), Kv: event.Kv}); err != nil {
+				return 0, err
+			}
+			watch.StartRevision = event.Kv.ModRevision + 1
 		}
 	}
 }

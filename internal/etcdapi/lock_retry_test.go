@@ -11,15 +11,15 @@ import (
 	"github.com/nilvane/tailrace/internal/testassert"
 )
 
-// delayingBackend calls beforeTxn before it proposes a transaction.
+// delayingBackend calls beforeRemoval before it proposes the cleanup of a failed call.
 type delayingBackend struct {
 	Backend
-	beforeTxn func()
+	beforeRemoval func()
 }
 
 func (b delayingBackend) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
-	if proposal.Txn != nil {
-		b.beforeTxn()
+	if proposal.Txn != nil || proposal.Withdrawal != nil {
+		b.beforeRemoval()
 	}
 	return b.Backend.Propose(ctx, proposal)
 }
@@ -29,12 +29,13 @@ func (f lockFixture) abandonLock(leaseID int64, beforeRemoval func()) {
 	s := f.server
 	slowMember := &Server{
 		listener: s.listener, backend: delayingBackend{s.backend, beforeRemoval},
-		state: s.state, hub: s.hub, responses: s.responses, abortCtx: s.abortCtx,
+		state: s.state, hub: s.hub, responses: s.responses, abortCtx: s.abortCtx, drainCtx: s.drainCtx,
 	}
 	cancelled, cancel := context.WithCancel(f.t.Context())
 	cancel()
 	_, _, err := slowMember.acquireOwnership(cancelled, []byte("lock"), leaseID, nil)
 	require.ErrorIs(f.t, err, context.Canceled)
+	slowMember.tasks.Wait()
 }
 
 func (f lockFixture) countKeys(key string) int64 {

@@ -85,6 +85,7 @@ type Server struct {
 
 	admission  *admission
 	prefetches prefetchQueue
+	candidates candidateTrackers
 	httpCalls  sync.WaitGroup
 	tasks      sync.WaitGroup
 

@@ -286,6 +286,8 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 		a.hasDeletionStep = true
 	case command.KindTimeCorrection:
 		a.correctTime(c.TimeCorrection)
+	case command.KindWithdrawal:
+		return nil, a.withdrawCandidate(c.Withdrawal)
 	case command.KindInvalid:
 		return nil, status.Error(codes.InvalidArgument, "tailrace: empty command")
 	}

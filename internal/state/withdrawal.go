@@ -1,0 +1,85 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/nilvane/tailrace/internal/codec"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/mvcc"
+)
+
+const (
+	withdrawalsFormatVersion = 1
+	// maxWithdrawnRuns is an apply rule. Each gap between runs is a call that
+	// succeeded or still waits. A withdrawal past the limit keeps the key, which is safe.
+	maxWithdrawnRuns = 64
+)
+
+// withdrawals lists the withdrawn versions of one key. It is the value of the
+// key's attachment to its lease, so it is removed with the key.
+type withdrawals struct {
+	createRevision int64
+	// runs are sorted, and neither overlap nor touch.
+	runs []versionRun
+}
+
+type versionRun struct{ first, last int64 }
+
+func (s *withdrawals) encode(w *codec.Writer) {
+	w.WriteUint(withdrawalsFormatVersion)
+	w.WriteInt(s.createRevision)
+	codec.WriteList(w, s.runs, func(w *codec.Writer, run versionRun) {
+		w.WriteInt(run.first)
+		w.WriteInt(run.last)
+	})
+}
+
+func (s *withdrawals) decode(r *codec.Reader) {
+	if !r.HasMore() {
+		return // An attachment is empty until the first withdrawal.
+	}
+	if version := r.ReadUint(); version != withdrawalsFormatVersion {
+		r.Fail(fmt.Errorf("%w: withdrawals version %d", mvcc.ErrUnknownFormat, version))
+	}
+	s.createRevision = r.ReadInt()
+	s.runs = codec.ReadList(r, func() versionRun { return versionRun{r.ReadInt(), r.ReadInt()} })
+}
+
+func (s *withdrawals) addVersion(version int64) {
+	added, start := versionRun{version, version}, 0
+	for start < len(s.runs) && s.runs[start].last < version-1 {
+		start++
+	}
+	end := start
+	for ; end < len(s.runs) && s.runs[end].first <= version+1; end++ {
+		added = versionRun{min(added.first, s.runs[end].first), max(added.last, s.runs[end].last)}
+	}
+	if end > start || len(s.runs) < maxWithdrawnRuns {
+		s.runs = slices.Replace(s.runs, start, end, added)
+	}
+}
+
+// withdrawCandidate deletes the key if every put of it belongs to a failed call.
+func (a *applier) withdrawCandidate(withdrawal *command.Withdrawal) error {
+	a.meter.add(work{keys: 2*lookupCost + 2*writeCost})
+	current, err := a.batch.Get(withdrawal.Key, true)
+	if err != nil || current == nil || current.CreateRevision != withdrawal.CreateRevision {
+		return err
+	}
+	recordKey := formatLeaseKey(prefixAttachment, current.Lease, withdrawal.Key)
+	var withdrawn withdrawals
+	if isAttached, err := readRecord(a.batch, recordKey, withdrawn.decode); err != nil || !isAttached {
+		return err
+	}
+	if withdrawn.createRevision != current.CreateRevision {
+		withdrawn = withdrawals{createRevision: current.CreateRevision}
+	}
+	withdrawn.addVersion(withdrawal.Version)
+	if withdrawn.runs[0] == (versionRun{1, current.Version}) {
+		_, err = a.batch.DeleteRange(withdrawal.Key, nil, false, a.recordDeletion)
+		return err
+	}
+	a.writeHashedRecord(recordKey, withdrawn.encode)
+	return nil
+}
