@@ -45,43 +45,86 @@ func (s *State) CheckAdmin(identity Identity) error {
 	return nil
 }
 
+// Meter is told the number of roles before each search of their permissions, and
+// may end a check with an error. The numbers depend only on the log.
+type Meter func(roleCount int) error
+
 // CheckRead requires read permission on [key, end), in etcd's range notation.
 func (s *State) CheckRead(identity Identity, key, end []byte) error {
-	return s.checkRange(identity, keyrange.Range{Key: key, End: end}, readAccess)
+	return s.CheckRange(identity, keyrange.Range{Key: key, End: end}, ReadAccess, nil)
 }
 
 // CheckWrite requires write permission on [key, end), in etcd's range notation.
 func (s *State) CheckWrite(identity Identity, key, end []byte) error {
-	return s.checkRange(identity, keyrange.Range{Key: key, End: end}, writeAccess)
+	return s.CheckRange(identity, keyrange.Range{Key: key, End: end}, WriteAccess, nil)
 }
 
-func (s *State) checkRange(identity Identity, keys keyrange.Range, needed access) error {
+// CheckRange requires permission on keys. meter may be nil.
+func (s *State) CheckRange(identity Identity, keys keyrange.Range, needed Access, meter Meter) error {
 	if !s.IsEnabled() {
 		return nil
 	}
 	account, err := s.findCaller(identity)
-	if err != nil || s.isAdmin(account) || s.coversRange(account, keys, needed) {
+	if err != nil || s.isAdmin(account) {
 		return err
 	}
-	return rpctypes.ErrGRPCPermissionDenied
+	return s.checkCoverage(account, keys, needed, meter)
 }
 
-// coversRange follows adjoining permissions, of any of the roles, from keys.Key to keys.End.
-func (s *State) coversRange(account *user, keys keyrange.Range, needed access) bool {
+// checkCoverage follows adjoining permissions, of any of the roles, from keys.Key to keys.End.
+func (s *State) checkCoverage(account *user, keys keyrange.Range, needed Access, meter Meter) error {
 	for next := keys.Key; ; {
-		var highest upperBound
-		for held := range s.iterateRoles(account) {
-			end := held.permissions.findHighestEnd(next, needed)
-			if end.isUnbounded() || end.exceeds(next) && !keys.IsUnbounded() && bytes.Compare(keys.End, end) <= 0 {
-				return true
+		if meter != nil {
+			if err := meter(s.countSearchedRoles(account)); err != nil {
+				return err
 			}
-			highest = selectHigherBound(highest, end)
 		}
-		if !highest.exceeds(next) {
-			return false
+		end := s.findHighestEnd(account, next, needed)
+		if !end.exceeds(next) {
+			return rpctypes.ErrGRPCPermissionDenied
 		}
-		next = highest
+		if end.isUnbounded() || !keys.IsUnbounded() && bytes.Compare(keys.End, end) <= 0 {
+			return nil
+		}
+		next = end
 	}
+}
+
+func (s *State) findHighestEnd(account *user, key []byte, needed Access) (end upperBound) {
+	for held := range s.iterateRoles(account) {
+		end = selectHigherBound(end, held.permissions.findHighestEnd(key, needed))
+	}
+	return end
+}
+
+// countSearchedRoles includes deleted roles only if records store them, because a restart otherwise drops them.
+func (s *State) countSearchedRoles(account *user) int {
+	if s.hasRecords && account != nil {
+		return len(account.roleIDs)
+	}
+	return s.countRoles(account)
+}
+
+// CountVisitedRoles returns the number of roles that a change to the named user visits.
+func (s *State) CountVisitedRoles(name string) int { return s.countSearchedRoles(s.users.get(name)) }
+
+// FindWritableEnd requires write permission on key, and returns the exclusive
+// end of a writable range that begins there, or nil if that has no end.
+func (s *State) FindWritableEnd(identity Identity, key []byte) ([]byte, error) {
+	if !s.IsEnabled() {
+		return nil, nil
+	}
+	account, err := s.findCaller(identity)
+	if err != nil || s.isAdmin(account) {
+		return nil, err
+	}
+	switch end := s.findHighestEnd(account, key, WriteAccess); {
+	case end.isUnbounded():
+		return nil, nil
+	case end.exceeds(key):
+		return end, nil
+	}
+	return nil, rpctypes.ErrGRPCPermissionDenied
 }
 
 // RetainsReadAccess reports whether identity may read, in s, every key that it
@@ -104,7 +147,7 @@ func (s *State) RetainsReadAccess(older *State, identity Identity) bool {
 			continue
 		}
 		if !held.permissions.visitPermissions(func(permission grantedPermission) bool {
-			return !permission.allows(readAccess) || permission.Range.IsEmpty() || s.coversRange(account, permission.Range, readAccess)
+			return !permission.allows(ReadAccess) || permission.Range.IsEmpty() || s.checkCoverage(account, permission.Range, ReadAccess, nil) == nil
 		}) {
 			return false
 		}

@@ -23,16 +23,17 @@ type grantedPermission struct {
 	id uint64
 }
 
-// access is READ or WRITE, as an index.
-type access uint8
+// Access is what an operation needs of a key.
+type Access uint8
 
+// A READWRITE permission grants both.
 const (
-	readAccess access = iota
-	writeAccess
+	ReadAccess Access = iota
+	WriteAccess
 	accessCount
 )
 
-func (p Permission) allows(needed access) bool {
+func (p Permission) allows(needed Access) bool {
 	return p.Type == authpb.Permission_READWRITE ||
 		p.Type == [accessCount]authpb.Permission_Type{authpb.Permission_READ, authpb.Permission_WRITE}[needed]
 }
@@ -79,14 +80,14 @@ func (t *permissionTree) copyWithChildren(left, right *permissionTree) *permissi
 	return node
 }
 
-func (t *permissionTree) getOwnEnd(needed access) upperBound {
+func (t *permissionTree) getOwnEnd(needed Access) upperBound {
 	if !t.permission.allows(needed) {
 		return nil
 	}
 	return t.end
 }
 
-func (t *permissionTree) getHighestEnd(needed access) upperBound {
+func (t *permissionTree) getHighestEnd(needed Access) upperBound {
 	if t == nil {
 		return nil
 	}
@@ -109,7 +110,7 @@ func (t *permissionTree) findPermission(keys keyrange.Range) (permission granted
 }
 
 // findHighestEnd returns the highest end of the permissions that begin at or before key.
-func (t *permissionTree) findHighestEnd(key []byte, needed access) (end upperBound) {
+func (t *permissionTree) findHighestEnd(key []byte, needed Access) (end upperBound) {
 	for t != nil {
 		if bytes.Compare(t.permission.Range.Key, key) > 0 {
 			t = t.left

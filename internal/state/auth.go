@@ -22,6 +22,9 @@ func (a *applier) updateAuth(operation *auth.Operation) error {
 		a.writeHashedRecord([]byte{prefixAuth}, next.Encode)
 		return nil
 	}
+	if err := a.meter.reserve(work{keys: int64(min(a.auth.CountVisitedRoles(operation.User), auth.MaxRolesPerUser))}); err != nil {
+		return err
+	}
 	next, records, err := a.auth.ApplyToRecords(operation)
 	if err != nil {
 		return err
@@ -32,6 +35,7 @@ func (a *applier) updateAuth(operation *auth.Operation) error {
 	a.auth = next
 	for _, record := range records {
 		key := append([]byte{prefixAuthRecord}, record.Key...)
+		a.meter.add(work{keys: writeCost, bytes: int64(len(key) + len(record.Value))})
 		a.updateHash(hashBytes(key), hashBytes(record.Value))
 		if record.Value == nil {
 			a.batch.DeleteMetadata(key)

@@ -1,6 +1,9 @@
 package state
 
 import (
+	"bytes"
+	"errors"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/auth"
@@ -8,6 +11,15 @@ import (
 	"github.com/nilvane/tailrace/internal/keyrange"
 	"github.com/nilvane/tailrace/internal/mvcc"
 )
+
+const (
+	// freeRoleSearches is an apply rule: so many searches for each key count as part of the command's size.
+	freeRoleSearches = 16
+	// maxSkippedAttachments is the number of steps of a scan that cost about as much as a seek.
+	maxSkippedAttachments = 32
+)
+
+var errScanEnded = errors.New("scan ended early")
 
 // authorize checks the sender's permissions as of this point in the log.
 func (a *applier) authorize(c *command.Command) error {
@@ -34,11 +46,23 @@ func (a *applier) authorize(c *command.Command) error {
 	}
 }
 
+// authorizeKeys charges the searches of the sender's roles to the command.
+func (a *applier) authorizeKeys(key, end []byte, needed auth.Access) error {
+	freeCount := freeRoleSearches
+	return a.auth.CheckRange(a.identity, keyrange.Range{Key: key, End: end}, needed, func(roleCount int) error {
+		chargedCount := roleCount - freeCount
+		if freeCount = max(-chargedCount, 0); chargedCount <= 0 {
+			return nil
+		}
+		return a.meter.reserve(work{keys: int64(chargedCount)})
+	})
+}
+
 func (a *applier) authorizeWrite(key, end []byte, returnsPrevious bool) error {
-	if err := a.auth.CheckWrite(a.identity, key, end); err != nil || !returnsPrevious {
+	if err := a.authorizeKeys(key, end, auth.WriteAccess); err != nil || !returnsPrevious {
 		return err
 	}
-	return a.auth.CheckRead(a.identity, key, end)
+	return a.authorizeKeys(key, end, auth.ReadAccess)
 }
 
 func (a *applier) authorizePut(request *pb.PutRequest) error {
@@ -49,6 +73,7 @@ func (a *applier) authorizePut(request *pb.PutRequest) error {
 }
 
 // authorizeLease requires write permission on every key that is attached to the lease.
+// It is not metered, because the log does not decide whether its cache holds the result.
 func (a *applier) authorizeLease(id int64) error {
 	if err := a.auth.CheckAuthenticated(a.identity); err != nil {
 		return err
@@ -57,11 +82,40 @@ func (a *applier) authorizeLease(id int64) error {
 	if lease == nil || lease.authorized == writer {
 		return nil
 	}
-	err := authorizeAttachedKeys(a.auth, a.identity, a.batch, getAttachmentRange(id), a.auth.CheckWrite)
+	err := authorizeLeaseWrite(a.auth, a.identity, a.batch, id)
 	if err == nil {
 		lease.authorized = writer
 	}
 	return err
+}
+
+// authorizeLeaseWrite seeks past each range that identity may write, so its work
+// is bounded by the number of those ranges and not by the number of keys.
+func authorizeLeaseWrite(permissions *auth.State, identity auth.Identity, reader mvcc.Reader, id int64) error {
+	if permissions.CheckAdmin(identity) == nil {
+		return nil
+	}
+	for attachments := getAttachmentRange(id); ; {
+		var writableEnd []byte
+		var skippedCount int
+		err := scanAttachedKeys(reader, attachments, func(key []byte) (err error) {
+			if bytes.Compare(key, writableEnd) >= 0 {
+				writableEnd, err = permissions.FindWritableEnd(identity, key)
+				skippedCount = 0
+			}
+			if skippedCount++; err == nil && (writableEnd == nil || skippedCount > maxSkippedAttachments) {
+				return errScanEnded
+			}
+			return err
+		})
+		if !errors.Is(err, errScanEnded) {
+			return err
+		}
+		if writableEnd == nil {
+			return nil
+		}
+		attachments.Key = formatLeaseKey(prefixAttachment, id, writableEnd)
+	}
 }
 
 func authorizeAttachedKeys(
@@ -83,8 +137,14 @@ func authorizeTxn(permissions *auth.State, identity auth.Identity, request *pb.T
 	if err := permissions.CheckAuthenticated(identity); err != nil {
 		return err
 	}
+	checkRead := func(key, end []byte) error {
+		if writer != nil {
+			return writer.authorizeKeys(key, end, auth.ReadAccess)
+		}
+		return permissions.CheckRead(identity, key, end)
+	}
 	for _, compare := range request.Compare {
-		if err := permissions.CheckRead(identity, compare.Key, compare.RangeEnd); err != nil {
+		if err := checkRead(compare.Key, compare.RangeEnd); err != nil {
 			return err
 		}
 	}
@@ -93,7 +153,7 @@ func authorizeTxn(permissions *auth.State, identity auth.Identity, request *pb.T
 			var err error
 			switch o := operation.Request.(type) {
 			case *pb.RequestOp_RequestRange:
-				err = permissions.CheckRead(identity, o.RequestRange.Key, o.RequestRange.RangeEnd)
+				err = checkRead(o.RequestRange.Key, o.RequestRange.RangeEnd)
 			case *pb.RequestOp_RequestPut:
 				err = writer.authorizePut(o.RequestPut)
 			case *pb.RequestOp_RequestDeleteRange:

@@ -1,0 +1,88 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/keyrange"
+	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/testassert"
+)
+
+// countingReader counts the metadata records that its scans visit.
+type countingReader struct {
+	mvcc.Reader
+	visitedCount int
+}
+
+func (r *countingReader) ScanMetadata(start, end []byte, visit func(key, value []byte) bool) error {
+	return r.Reader.ScanMetadata(start, end, func(key, value []byte) bool {
+		r.visitedCount++
+		return visit(key, value)
+	})
+}
+
+func TestLeaseAuthorizationSkipsWritableRanges(t *testing.T) {
+	const keyCount, rangeCount = 5000, 3
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "%05d", index) }
+	h, random, identity := newHarness(t), rand.New(rand.NewPCG(1, 0)), auth.Identity{User: "service"}
+	commands := []command.Command{newGrantCommand(1), newGrantCommand(2), newPutCommand("other", "", 2)}
+	for index := range keyCount {
+		commands = append(commands, newPutCommand(string(formatKey(index)), "", 1))
+	}
+	h.requireApplied(commands...)
+	view := testassert.RequireOK(h.Store().NewView())(t)
+	defer view.Close()
+	outcomes := map[error]int{}
+	for range 200 {
+		// The ranges adjoin, overlap, or leave out one key.
+		role, start := &authpb.Role{Name: []byte("role")}, random.IntN(8)/7
+		for index := range rangeCount {
+			end := (index+1)*keyCount/rangeCount - random.IntN(8)/7
+			role.KeyPermission = append(role.KeyPermission, &authpb.Permission{PermType: authpb.Permission_WRITE, Key: formatKey(start), RangeEnd: formatKey(end)})
+			start = end + random.IntN(3) - 1
+		}
+		if random.IntN(2) == 0 {
+			role.KeyPermission[rangeCount-1].RangeEnd = []byte{0}
+		}
+		permissions := auth.Import(true, 1, []*authpb.User{{Name: []byte(identity.User), Roles: []string{"role"}}}, []*authpb.Role{role})
+		expected := authorizeAttachedKeys(permissions, identity, view, getAttachmentRange(1), permissions.CheckWrite)
+		reader := &countingReader{Reader: view}
+		require.Equal(t, expected, authorizeLeaseWrite(permissions, identity, reader, 1))
+		require.LessOrEqual(t, reader.visitedCount, rangeCount*(maxSkippedAttachments+1)+1)
+		outcomes[expected]++
+	}
+	require.Len(t, outcomes, 2)
+}
+
+func TestCostlyPermissionChecksAreMetered(t *testing.T) {
+	const roleCount = 1000
+	h := newHarness(t)
+	operations := []auth.Operation{{Kind: auth.UserAdd, User: "root"}, {Kind: auth.UserGrantRole, User: "root", Role: "root"}, {Kind: auth.UserAdd, User: "service"}}
+	for index := range roleCount {
+		name, keys := fmt.Sprint(index), keyrange.Range{Key: fmt.Appendf(nil, "%05d", index), End: fmt.Appendf(nil, "%05d", index+1)}
+		operations = append(operations, auth.Operation{Kind: auth.RoleAdd, Role: name}, auth.Operation{Kind: auth.UserGrantRole, User: "service", Role: name},
+			auth.Operation{Kind: auth.RoleGrantPermission, Role: name, Permission: auth.Permission{Type: authpb.Permission_READWRITE, Range: keys}})
+	}
+	var commands []command.Command
+	for _, operation := range append(operations, auth.Operation{Kind: auth.Enable, Secret: []byte("key")}) {
+		commands = append(commands, command.Command{Auth: &operation})
+	}
+	h.requireApplied(commands...)
+	deleteUpTo := func(end string) error {
+		return h.applyCommand(command.Command{Identity: auth.Identity{User: "service"}, DeleteRange: &pb.DeleteRangeRequest{Key: []byte("00000"), RangeEnd: []byte(end)}}).Err
+	}
+	require.NoError(t, deleteUpTo("01000"))
+
+	settings := command.DefaultSettings()
+	h.requireApplied(command.Command{Settings: &settings})
+	require.NoError(t, deleteUpTo("00010"))
+	require.ErrorContains(t, deleteUpTo("01000"), "max-command-keys")
+}
