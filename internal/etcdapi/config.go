@@ -30,6 +30,7 @@ type Config struct {
 	AuthTokenTTLSeconds         int
 	MaxInflightRequests         int64
 	WatchProgressNotifyInterval time.Duration
+	LockDeadlinePercentile      int
 
 	KeepaliveMinTime  time.Duration
 	KeepaliveInterval time.Duration
@@ -46,6 +47,7 @@ func DefaultConfig() Config {
 		AuthTokenTTLSeconds:         300,
 		MaxInflightRequests:         20_000,
 		WatchProgressNotifyInterval: 10 * time.Minute,
+		LockDeadlinePercentile:      90,
 		KeepaliveMinTime:            5 * time.Second,
 		KeepaliveInterval:           2 * time.Hour,
 		KeepaliveTimeout:            20 * time.Second,
@@ -67,6 +69,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.AuthTokenTTLSeconds, "auth-token-ttl", c.AuthTokenTTLSeconds, "`seconds` without use after which a token expires")
 	flags.Int64Var(&c.MaxInflightRequests, "max-inflight-requests", c.MaxInflightRequests, "`number` of concurrent calls above which clients get \"too many requests\"")
 	flags.DurationVar(&c.WatchProgressNotifyInterval, "watch-progress-notify-interval", c.WatchProgressNotifyInterval, "time between periodic watch progress notifications")
+	flags.IntVar(&c.LockDeadlinePercentile, "lock-deadline-percentile", c.LockDeadlinePercentile, "`percentile` of write latency below which the deadline of a client-side lock attempt times out without a write; 0 starts all")
 	flags.DurationVar(&c.KeepaliveMinTime, "grpc-keepalive-min-time", c.KeepaliveMinTime, "shortest time between a client's pings")
 	flags.DurationVar(&c.KeepaliveInterval, "grpc-keepalive-interval", c.KeepaliveInterval, "idle time after which the server pings a client")
 	flags.DurationVar(&c.KeepaliveTimeout, "grpc-keepalive-timeout", c.KeepaliveTimeout, "time after which an unanswered ping closes the connection")
@@ -88,6 +91,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--auth-token-ttl must be positive, not %d", c.AuthTokenTTLSeconds)
 	case c.MaxInflightRequests <= 0:
 		return fmt.Errorf("--max-inflight-requests must be positive, not %d", c.MaxInflightRequests)
+	case c.LockDeadlinePercentile < 0 || c.LockDeadlinePercentile > 100:
+		return fmt.Errorf("--lock-deadline-percentile must be from 0 to 100, not %d", c.LockDeadlinePercentile)
 	case c.WatchProgressNotifyInterval <= 0:
 		return fmt.Errorf("--watch-progress-notify-interval must be positive, not %s", c.WatchProgressNotifyInterval)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -58,6 +59,10 @@ func startTxnCall(call asyncCall, request *pb.TxnRequest) error {
 	}
 	if command.IsReadOnlyTxn(request) {
 		return (&asyncRead{asyncCall: call, txnRequest: request}).start(command.IsSerializableTxn(request))
+	}
+	if call.server.isLateAcquisition(call.Context, request) {
+		call.finishBlocking(waitForDeadline)
+		return nil
 	}
 	return startWrite(call, command.Command{Txn: request})
 }
@@ -194,6 +199,9 @@ func startWrite(call asyncCall, proposal command.Command) (err error) {
 }
 
 func (w *asyncWrite) resume(results []state.Result, err error) {
+	if w.resultIndex == 0 && err == nil && w.transport != nil {
+		w.server.writeLatencies.addSample(w.startedAt, time.Now())
+	}
 	switch {
 	case err != nil:
 		w.finish(nil, err)

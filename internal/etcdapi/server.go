@@ -85,9 +85,11 @@ type Server struct {
 
 	admission  *admission
 	prefetches prefetchQueue
-	candidates candidateTrackers
 	httpCalls  sync.WaitGroup
 	tasks      sync.WaitGroup
+
+	candidates     candidateTrackers
+	writeLatencies writeLatencies
 
 	// drainCtx ends when Stop begins, and abortCtx when Stop stops waiting.
 	drainCtx, abortCtx context.Context
