@@ -165,10 +165,11 @@ func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 	e.timers.serving.advance(now)
 	e.bounds.observeVacancy(e.config.GetLogStatus().Vacancy, e.timers.position)
 	_, remaining := e.timers.findEarliest()
+	needsVacancy := e.appliedAt > e.bounds.reached.At && now-e.bounds.reached.At > maxVacancyAge
 	switch isNearDeadline := remaining <= probeWindow; {
 	case e.isExpiryDue(rank), isNearDeadline && now-e.appliedAt >= writeProbeInterval+rank*writeProbeRankDelay:
 		return probeWrite
-	case isNearDeadline, remaining != never && (now-e.bounds.reached.At > maxVacancyAge || e.timers.serving.isStoreSlow()):
+	case isNearDeadline, remaining != never && (needsVacancy || e.timers.serving.isStoreSlow()):
 		return probeBarrier
 	}
 	return probeNone

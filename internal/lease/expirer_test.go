@@ -330,6 +330,30 @@ func TestRemainingTTLIsALowerBound(t *testing.T) {
 	})
 }
 
+func TestRemainingTTLOfARenewalWithoutADate(t *testing.T) {
+	const ttl = 1000
+	runClusterWithSettings(t, command.FallbackSettings(), 2, func(c *cluster) {
+		c.grantLeases(1, ttl)
+		c.commit()
+		for age := int64(20); age < ttl; age += 20 {
+			c.sleep(20 * time.Second)
+			c.replaceMember(1)
+			remaining := c.members[1].GetRemainingTTL(1)
+			require.LessOrEqual(t, remaining, ttl-age)
+			require.GreaterOrEqual(t, remaining, ttl-age-200)
+		}
+	})
+}
+
+func TestUnnoticedStartOfAnOutageCountsTowardItsGracePeriod(t *testing.T) {
+	runCluster(t, 1, func(c *cluster) {
+		c.grantLeases(1, 10)
+		c.sleep(4 * time.Second)
+		c.outageStart, c.outageEnd = c.sim.Now(), c.sim.Now()+7*time.Second
+		c.requireExpiryBetween(7*time.Second+maxGracePeriod, 9*time.Second+maxGracePeriod)
+	})
+}
+
 func TestAdjustTTL(t *testing.T) {
 	for elapsed, expected := range map[time.Duration]int64{
 		0: 10, responseMargin: 10, responseMargin + 1: 9, 3 * time.Second: 7, time.Minute: 0,

@@ -10,9 +10,9 @@ import (
 const (
 	// responseMargin is the part of expiryMargin that a request may use up in the member.
 	responseMargin = 400 * time.Millisecond
-	// maxVacancyAge is the age of the newest Vacancy from which a member with leases
-	// passes a barrier. An idle member gets one with each read of the tail, once a second.
-	maxVacancyAge = 1200 * time.Millisecond
+	// maxVacancyAge is the age of the newest Vacancy from which a member with leases passes a
+	// barrier. While the log is idle that is unnecessary: it reads the tail once a second.
+	maxVacancyAge = time.Second
 	// storeTimeError bounds the difference between two members' estimates of the
 	// store's time, which come from dates in whole seconds.
 	storeTimeError = time.Second
@@ -62,18 +62,42 @@ func (b *commitBounds) boundCommitTime(lease state.Lease, now time.Duration, sto
 	return bound
 }
 
-// GetRemainingTTL returns a lower bound of the whole seconds that a lease has left, and 0 if
-// it is missing. It counts interruptions, because another member may have served through them.
+// GetRemainingTTL returns a lower bound of the whole seconds that a lease has left, and 0 if it is
+// missing. A barrier precedes it. It counts interruptions, because another member may have served through them.
 func (e *Expirer) GetRemainingTTL(id int64) int64 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	t := e.timers.timers[id]
-	if t == nil || t.committedAfter == unknownTime {
+	if t == nil {
 		return 0
 	}
+	age := e.config.Scheduler.Now() - t.committedAfter
+	if t.committedAfter == unknownTime {
+		age = e.timers.boundAgeByClock(t)
+	}
 	// As in etcd, the result is below the granted TTL.
-	age := max(e.config.Scheduler.Now()-t.committedAfter-responseMargin, 1)
-	return int64(max(t.getTTL()-age, 0) / time.Second)
+	return int64(max(t.getTTL()-max(age-responseMargin, 1), 0) / time.Second)
+}
+
+// boundAgeByClock returns the most serving time that any member can have counted for t, if this
+// one has just passed a barrier. It is loose, and serves only for a renewal that has no date.
+//
+// A serving member commits a tick within one interval and tickDelay after the previous
+// one, and each tick adds at least the shortest interval to the lease clock.
+func (s *timerSet) boundAgeByClock(t *timer) time.Duration {
+	if t.TTL <= maxGraceSeconds {
+		return t.getTTL()
+	}
+	tickDelay := maxRank*rankDelay + pollInterval + s.serving.getStallLimit()
+	tickSpacing := min(t.getTTL()/ticksPerTTL, maxTickInterval) + tickDelay
+	start := t.getClockStart()
+	if start == state.ClockNotStarted {
+		return tickSpacing
+	}
+	const minTickInterval = maxGracePeriod / ticksPerTTL
+	clockAge := time.Duration(max(s.clock.Millis-start, 0)) * time.Millisecond
+	tickCount := min(clockAge/minTickInterval, time.Duration(s.clock.TickCount))
+	return clockAge + tickCount*tickDelay + 2*tickSpacing
 }
 
 // GetTimeUntilExpiry returns how long this member would wait for a renewal, without any grace period.

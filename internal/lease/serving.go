@@ -8,6 +8,8 @@ import (
 const (
 	// minStallLimit is the longest gap between polls that counts as serving time.
 	minStallLimit = time.Second
+	// unnoticedOutage is how long an outage lasts before Config.IsStoreReachable reports it.
+	unnoticedOutage = 2500 * time.Millisecond
 	// minGracePeriod and maxGracePeriod bound the time that clients get to renew
 	// after an interruption. No lease gets more than its TTL.
 	minGracePeriod = time.Second
@@ -62,7 +64,9 @@ func (c *servingClock) observeLatency(latency time.Duration) {
 
 // observePoll records whether the store is answering at the scheduler time now.
 func (c *servingClock) observePoll(now time.Duration, isAnswering bool) {
-	c.isServing = c.isServing && isAnswering
+	if c.isServing && !isAnswering {
+		c.isServing, c.servedAt = false, c.servedAt-unnoticedOutage
+	}
 	c.advance(now)
 	if !isAnswering {
 		return
