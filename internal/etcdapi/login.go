@@ -40,6 +40,7 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 	}
 	var identity auth.Identity
 	if waitErr := s.hashes.runHash(ctx, share, func() {
+		s.listener.metrics.loginHashes.Inc()
 		authState = s.state.Auth() // The password may have changed during the wait.
 		identity, err = authState.CheckPassword(request.Name, request.Password)
 	}); waitErr != nil {

@@ -14,6 +14,8 @@ import (
 type metrics struct {
 	handled  *prometheus.CounterVec
 	duration *prometheus.HistogramVec
+	// loginHashes has no equivalent in etcd.
+	loginHashes prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -25,8 +27,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "grpc_server_handling_seconds", Help: "Duration of unary client calls.",
 			Buckets: []float64{.001, .01, .025, .05, .075, .1, .15, .25, .5, 1, 5},
 		}, []string{"grpc_type", "grpc_service", "grpc_method"}),
+		loginHashes: prometheus.NewCounter(prometheus.CounterOpts{Name: "tailrace_login_hashes_total", Help: "Logins that computed a password hash."}),
 	}
-	registerer.MustRegister(m.handled, m.duration)
+	registerer.MustRegister(m.handled, m.duration, m.loginHashes)
 	return m
 }
 

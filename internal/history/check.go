@@ -32,6 +32,7 @@ var checks = []struct {
 	{Keys, "store outages", checkOutages},
 	{Keys, "leases", checkLeases},
 	{Locks, "mutual exclusion", checkMutualExclusion},
+	{Locks, "failed lock calls", checkAbandonments},
 	{Locks, "fencing", checkFencing},
 	{Locks, "leader order", checkLeaderOrder},
 	{RangeDeletions, "atomic range deletions", checkRangeDeletions},

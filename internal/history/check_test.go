@@ -188,6 +188,7 @@ var defects = map[string]map[string]func(*History){
 		"a key outlives its lease":    setResponse(finalRead, 8, b5, c7),
 	},
 	"mutual exclusion":       exclusionDefects,
+	"failed lock calls":      abandonmentDefects,
 	"fencing":                fencingDefects,
 	"leader order":           leaderDefects,
 	"atomic range deletions": rangeDeletionDefects,

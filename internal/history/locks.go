@@ -18,6 +18,15 @@ type LockHistory struct {
 	// LeaderReads holds the responses to Leader, and LeaderStreams those of each call of Observe.
 	LeaderReads   []LeaderRead
 	LeaderStreams [][]LeaderRead
+	Abandonments  []Abandonment
+}
+
+// Abandonment is a candidate whose calls have all failed while another owned
+// the lock, on members that then kept running. Its lease has not ended.
+type Abandonment struct {
+	Key string
+	// Revision is of a read after the members had time to clean up.
+	Revision int64
 }
 
 // Tenure is the result of a successful Lock or Campaign.
@@ -112,6 +121,15 @@ func checkMutualExclusion(r *resolution, report reportFunc) {
 	}
 }
 
+// checkAbandonments requires that a failed call leaves no key behind, which would become the owner.
+func checkAbandonments(r *resolution, report reportFunc) {
+	for _, abandonment := range r.Locks.Abandonments {
+		if left := r.lockLog.getKeyValue(abandonment.Key, abandonment.Revision); left.Version != 0 {
+			report("all calls had failed, but %+v existed at revision %d", left, abandonment.Revision)
+		}
+	}
+}
+
 // checkFencing requires a token to be the create revision of its key, and a
 // write to be accepted exactly while that key is the oldest candidate. Accepted
 // writes then have tokens that never decrease.
@@ -167,6 +185,7 @@ func measureLockCoverage(r *resolution) Coverage {
 		{"locks and elections won", len(r.Locks.Tenures), 4},
 		{"fenced writes accepted", acceptedCount, 2},
 		{"fenced writes refused", len(writes) - acceptedCount, 1},
+		{"abandoned candidates", len(r.Locks.Abandonments), 0},
 		{"leader reads", len(r.Locks.LeaderReads), 2},
 		{"leaders observed", len(slices.Concat(r.Locks.LeaderStreams...)), 2},
 	}

@@ -20,6 +20,7 @@ func newValidLockHistory() LockHistory {
 			}},
 			{Key: second11.Key, Acquisition: Interval{1005, 1060}, Revision: 13, Token: 11, EndTime: 1100},
 		},
+		Abandonments:  []Abandonment{{first10.Key, 13}, {"/lock/3", 13}},
 		LeaderReads:   []LeaderRead{{"/lock", Interval{1070, 1075}, 13, second11}},
 		LeaderStreams: [][]LeaderRead{{{"/lock", Interval{1001, 1012}, 10, first10}, {"/lock", Interval{1001, 1062}, 13, second11}}},
 	}
@@ -29,6 +30,10 @@ var exclusionDefects = map[string]func(*History){
 	"a waiting candidate acquires": func(h *History) { h.Locks.Tenures[1].Revision = 12 },
 	"two tenures overlap":          func(h *History) { h.Locks.Tenures[1].Acquisition.End = 1040 },
 	"a holder loses its key":       func(h *History) { h.Locks.Watches[0].Responses[1].Time = 1045 },
+}
+
+var abandonmentDefects = map[string]func(*History){
+	"a failed caller owns the lock": func(h *History) { h.Locks.Abandonments[1].Key = second11.Key },
 }
 
 var fencingDefects = map[string]func(*History){

@@ -107,6 +107,7 @@ func (r *Recorder) startLocks(startRevision int64) {
 		r.workload.start(func(ctx context.Context) { r.readLeader(ctx, election.name) })
 	})
 	r.workload.repeat(retryInterval, func(ctx context.Context) { r.observeLeaders(ctx, election.name) })
+	r.startAbandonments(candidates.Key + "abandoned-")
 	r.finishSteps = append(r.finishSteps, func(ctx context.Context) error {
 		var last *clientv3.PutResponse
 		if err := retryUntilSuccess(ctx, func(ctx context.Context) (err error) {
