@@ -24,6 +24,10 @@ const (
 	expiryMillisLimit   = 3000
 )
 
+// expiryWork fits 1,000 leases with one key each. An expiry may do that much whatever the debt, because
+// its proposer waits for it, and more only for its first lease. It is an apply rule.
+var expiryWork = work{keys: 20 << 10, bytes: 256 << 10}
+
 // timedLeaseVersion is the version of the lease record that has RenewedDate. It is stored
 // negated, because the first version has no number and starts with a positive TTL.
 const timedLeaseVersion = 2
@@ -215,6 +219,9 @@ func (a *applier) expireLeases(expiry *command.LeaseExpire) error {
 		a.position-expiry.Position > expiryPositionLimit && a.logTime-expiry.LogTime > expiryMillisLimit {
 		return nil
 	}
+	if !a.meter.isEntryExhausted() && !a.meter.allowance.exceeds(expiryWork) {
+		a.meter.allowance = expiryWork
+	}
 	for _, id := range expiry.IDs {
 		if lease := a.leases[id]; lease == nil || lease.RenewedPosition > expiry.Position {
 			continue
@@ -225,6 +232,9 @@ func (a *applier) expireLeases(expiry *command.LeaseExpire) error {
 			return err
 		}
 		a.batch.EndTransaction()
+		if a.meter.allowance.exceeds(expiryWork) {
+			a.meter.allowance = expiryWork
+		}
 	}
 	return nil
 }

@@ -70,6 +70,23 @@ func TestExpiryLosesToRenewalAndToANewGrant(t *testing.T) {
 	assert.EqualValues(t, 2, h.LeaseCount())
 }
 
+func TestExpiryHasAFixedAllowance(t *testing.T) {
+	h := newHarness(t)
+	h.updateSettings(func(settings *command.Settings) { settings.FeatureVersion = command.FeatureBoundedApply })
+	var ids []int64
+	var commands []command.Command
+	for id := int64(1); id <= 8000; id++ {
+		commands, ids = append(commands, newGrantCommand(id), newPutCommand(fmt.Sprint(id), "", id)), append(ids, id)
+	}
+	h.requireApplied(commands...)
+	// Log time stands still, so the debt grows beyond its limit.
+	for h.LeaseCount() > 1024 {
+		count := h.LeaseCount()
+		h.requireApplied(h.newExpireCommand(ids...))
+		require.EqualValues(t, 1024, count-h.LeaseCount())
+	}
+}
+
 func TestLateExpiryIsVoid(t *testing.T) {
 	for name, test := range map[string]struct {
 		entryCount    int
