@@ -23,14 +23,14 @@ import (
 
 var (
 	serviceCount     = flag.Int("services", 4000, "number of services, each with its own user, in BenchmarkServices")
-	servicesDuration = flag.Duration("services-duration", 110*time.Second, "length of BenchmarkServices")
+	servicesDuration = flag.Duration("services-duration", 100*time.Second, "length of BenchmarkServices")
 )
 
 // BenchmarkServices starts all services at once on seven members with TLS, then
 // restarts each member in turn, and then kills the largest zone.
 func BenchmarkServices(b *testing.B) {
 	// One process would need a descriptor for each pair of a service and a member.
-	const memberCount, shardCount, startTime = 7, 4, 30 * time.Second
+	const memberCount, shardCount, registrationTime = 7, 4, 30 * time.Second
 	b.Setenv("GOMAXPROCS", "8")
 	cluster, authority := startCluster(b, testcluster.Options{MemberCount: 1}), testcert.NewAuthority(b)
 	certificate := authority.Issue(b, "server")
@@ -55,15 +55,16 @@ func BenchmarkServices(b *testing.B) {
 	require.NoError(b, err, "%s", output)
 	b.ReportMetric(time.Since(start).Seconds(), "add-users-s")
 
-	start = time.Now()
+	start = time.Now().Add(3 * time.Second).Truncate(time.Second)
 	shards, directory := map[string]*exec.Cmd{}, b.TempDir()
 	for index := range shardCount {
 		path := filepath.Join(directory, strconv.Itoa(index))
 		shards[path] = newBench("services", "--clients", strconv.Itoa(*serviceCount), "--shard", fmt.Sprint(index, "/", shardCount),
-			"--duration", servicesDuration.String(), "--json", path)
+			"--duration", servicesDuration.String(), "--start-time", start.Format(time.RFC3339), "--json", path)
+		shards[path].Stderr = os.Stderr
 		require.NoError(b, shards[path].Start())
 	}
-	time.Sleep(startTime)
+	time.Sleep(time.Until(start) + registrationTime)
 	for _, member := range cluster.Members {
 		member.Stop()
 		member.Restart()
