@@ -84,7 +84,7 @@ func (p *protocol) trackWrites(hasRecords bool) {
 		if w.lastError != nil {
 			cause = w.lastError
 		}
-		p.logger.Error("the object store does not accept this member's log writes", "error", cause,
+		p.logger.Warn("the object store does not accept this member's log writes", "error", cause,
 			"failed_request_count", w.unansweredCount, "duration", p.now-w.unansweredSince)
 	case w.unansweredCount == 0 && w.isFailureLogged:
 		w.isFailureLogged = false
