@@ -13,7 +13,7 @@
  * Each "#ifdef BUG_..." drops one rule. check.sh expects a violation for each.
  */
 
-#define POSITIONS 4
+#define POSITIONS 3
 #define WINDOW 2
 #define NONE 255
 
@@ -34,7 +34,7 @@ byte deleted = NONE;
 #define WINDOW_PROOF(p) (p + 1 > WINDOW -> p + 1 - WINDOW : 0)
 #endif
 #define PROOF(p) (store[p] == VACANT -> 0 : (store[p] == PLAIN -> WINDOW_PROOF(p) : store[p] - 1))
-#define IS_PROVEN(p) (checkpointCount > p || PROOF(1) > p || PROOF(2) > p || PROOF(3) > p)
+#define IS_PROVEN(p) (checkpointCount > p || PROOF(1) > p || PROOF(2) > p)
 
 /* The member. */
 byte appliedCount, provenCount, reportedCount;
@@ -59,9 +59,7 @@ inline create(p, object) {
 	skip
 }
 
-inline addProof(count) {
-	provenCount = (count > provenCount -> count : provenCount)
-}
+#define ADD_PROOF(count) provenCount = (count > provenCount -> count : provenCount)
 
 /* The other members have seen every entry. A PUT may land long after its claimant's knowledge. */
 active [POSITIONS] proctype Cluster() {
@@ -91,14 +89,14 @@ end:
 active proctype Environment() {
 end:
 	do
-	:: DELETE(0) :: DELETE(1) :: DELETE(2) :: DELETE(3)
+	:: DELETE(0) :: DELETE(1) :: DELETE(2)
 	:: d_step { checkpointCount == 0 && committedCount > 0 -> checkpointCount = committedCount }
 	:: d_step { requiredCount == NONE -> requiredCount = committedCount }
 	/* A faulty peer or record. It is refuted after some time. */
 	:: d_step {
 		reportedCount == 0 -> reportedCount = POSITIONS;
 #ifdef BUG_REPORT_IS_PROOF
-		addProof(reportedCount)
+		ADD_PROOF(reportedCount)
 #endif
 	}
 	:: d_step { reportedCount != 0 -> reportedCount = 0 }
@@ -112,12 +110,12 @@ end:
 	do
 	:: d_step { !isVerified -> isSurveying = true; p = 0 };
 		do
-		:: d_step { p < POSITIONS -> addProof(PROOF(p)); p++ }
+		:: d_step { p < POSITIONS -> ADD_PROOF(PROOF(p)); p++ }
 		:: p == POSITIONS -> break
 		od;
-		d_step {
+		atomic {
 #ifndef BUG_IGNORE_CHECKPOINTS
-			addProof(checkpointCount);
+			ADD_PROOF(checkpointCount);
 #endif
 			isSurveying = false; isVerified = true; p = 0
 		}

@@ -21,13 +21,15 @@ import (
 type property string
 
 const (
-	propertyDurability  property = "promise 1 (durability)"
-	propertyAgreement   property = "promise 2 (agreement)"
-	propertyFreshReads  property = "promise 3 (fresh reads)"
-	propertyAtMostOnce  property = "promise 4 (one winner, at most once)"
-	propertyNoGuesses   property = "promise 5 (no answer without the store)"
-	propertyLeaseSafety property = "lease safety"
-	propertyProgress    property = "progress"
+	propertyDurability   property = "promise 1 (durability)"
+	propertyAgreement    property = "promise 2 (agreement)"
+	propertyFreshReads   property = "promise 3 (fresh reads)"
+	propertyAtMostOnce   property = "promise 4 (one winner, at most once)"
+	propertyNoGuesses    property = "promise 5 (no answer without the store)"
+	propertyLeaseSafety  property = "lease safety"
+	propertyNoFalseAlarm property = "no guard fires without a mistake"
+	propertyDetection    property = "a broken store is noticed"
+	propertyProgress     property = "progress"
 )
 
 // requestStart is the state of the world when a member received a request.
@@ -35,6 +37,8 @@ type requestStart struct {
 	time           time.Duration
 	position       uint64
 	totalClockJump time.Duration
+	// committed is the member's own position, for a write.
+	committed uint64
 }
 
 // storeContact is when a request that could reach the store was last sent, and
@@ -223,6 +227,18 @@ func (c *checker) checkWrite(g *generation, start requestStart, proposal command
 		w.failf(propertyAgreement, "%s answered %s with %+v (error %v), expected %+v", g.process.name, name, actual, result.Err, expected)
 	}
 	c.exposedRevision = max(c.exposedRevision, actual.revision)
+}
+
+// checkTimedOutWrite requires a member to report itself unhealthy once a write has
+// timed out with nothing committed. A clock that jumps can end the wait at once.
+func (c *checker) checkTimedOutWrite(g *generation, start requestStart) {
+	if c.world.oracle.reference.getPosition() != start.position || g.GetCommittedPosition() != start.committed || c.leases.totalClockJump != start.totalClockJump {
+		return
+	}
+	c.world.recorder.addCount("answer: write timed out with nothing committed", 1)
+	if g.IsStoreReachable() {
+		c.world.failf(propertyDetection, "%s is healthy, but has committed nothing since its write at %v", g.process.name, start.time)
+	}
 }
 
 // checkBarrier is stricter than the promise: it requires every entry that any

@@ -3,12 +3,14 @@ package simulation
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/auth"
 	"github.com/nilvane/tailrace/internal/command"
@@ -155,7 +157,11 @@ func (c *client) newWrite(proposal command.Command) handler {
 	return func(ctx context.Context, g *generation) bool {
 		w := c.world
 		start := w.checker.startRequest()
+		start.committed = g.GetCommittedPosition()
 		result, err := g.Propose(ctx, proposal)
+		if errors.Is(err, rpctypes.ErrGRPCTimeout) && !g.process.isCrashed.Load() {
+			w.checker.checkTimedOutWrite(g, start)
+		}
 		if !c.recordAnswer(g, "write", proposal.Identity.User, start, err) {
 			return false
 		}

@@ -45,6 +45,7 @@ func listFaults() []fault {
 		{name: "store outage of one member", canOutlastLog: true, inject: injectMemberOutage},
 		{name: "store outage", inject: injectStoreOutage},
 		{name: "store date jump", isExclusive: true, inject: injectDateJump},
+		{name: "store refuses writes", inject: injectWriteOutage},
 		{name: "store latency spike", inject: injectLatencySpike},
 		{name: "peer partition", inject: injectPartition},
 	}
@@ -188,6 +189,19 @@ func injectStoreOutage(w *world, _ *member, wait func()) {
 	w.bucket.Outage = w.drawOutage()
 	wait()
 	w.bucket.Outage = simstore.OutageNone
+}
+
+// injectWriteOutage fails the mutations of target, or of all members, and answers their reads.
+func injectWriteOutage(w *world, target *member, wait func()) {
+	outcome := chooseOne(w.Random, &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}, &simstore.Outcome{DropRequest: true, DropResponse: true})
+	targets := chooseOne(w.Random, w.members, []*member{target})
+	for _, m := range targets {
+		m.writeOutcome = outcome
+	}
+	wait()
+	for _, m := range targets {
+		m.writeOutcome = nil
+	}
 }
 
 // injectDateJump restarts target meanwhile, because only a starting member takes the date unconfirmed.

@@ -19,6 +19,8 @@ type member struct {
 	process    *process
 	startCount int
 	outage     simstore.Outage
+	// writeOutcome, if set, is the outcome of every mutation.
+	writeOutcome *simstore.Outcome
 	// isFaulted is set during a fault that stops, pauses or replaces the process.
 	isFaulted bool
 	// wasDiskDamaged permits storage errors, but no wrong answer.

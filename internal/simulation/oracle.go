@@ -1,6 +1,10 @@
 package simulation
 
 import (
+	"cmp"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/sharedlog"
 	"github.com/nilvane/tailrace/internal/simulation/simstore"
@@ -16,10 +20,18 @@ type oracle struct {
 	reference *referenceMachine
 	// highestRemovedPosition is the highest that was deleted or overwritten.
 	highestRemovedPosition uint64
+	// provenPosition is the highest that an entry shows to be committed.
+	provenPosition uint64
+	// lostPositions were deleted by a mistake.
+	lostPositions map[uint64]bool
+	// storedPositions hold an entry now.
+	storedPositions map[uint64]bool
+	// firstOverwriteTime is when a create-only PUT first replaced an entry, or 0.
+	firstOverwriteTime time.Duration
 }
 
 func newOracle(w *world) *oracle {
-	return &oracle{world: w, entries: map[uint64]state.Entry{}, reference: newReferenceMachine(w)}
+	return &oracle{world: w, entries: map[uint64]state.Entry{}, lostPositions: map[uint64]bool{}, storedPositions: map[uint64]bool{}, reference: newReferenceMachine(w)}
 }
 
 func (o *oracle) observeMutation(mutation simstore.Mutation) {
@@ -38,7 +50,13 @@ func (o *oracle) observeMutation(mutation simstore.Mutation) {
 		o.highestRemovedPosition = max(o.highestRemovedPosition, position)
 	}
 	_, wasOccupied := o.entries[position]
+	wasStored := o.storedPositions[position]
+	o.storedPositions[position] = mutation.Operation == simstore.OperationCreate
 	switch {
+	case mutation.Operation == simstore.OperationCreate && wasStored:
+		o.firstOverwriteTime = cmp.Or(o.firstOverwriteTime, w.Now())
+	case mutation.Operation == simstore.OperationCreate && o.lostPositions[position]:
+		w.failf(propertyDurability, "position %d was committed, then deleted by mistake, and is filled", position)
 	case mutation.Operation != simstore.OperationCreate && position > o.reference.getPosition():
 		w.failf(propertyDurability, "%v of position %d, above the committed prefix %d", mutation.Operation, position, o.reference.getPosition())
 	case mutation.Operation == simstore.OperationDelete:
@@ -63,6 +81,12 @@ func (o *oracle) addEntry(position uint64, object []byte) {
 		return
 	}
 	w.recorder.addCount("bucket: entry", 1)
+	if o.provenPosition = max(o.provenPosition, logEntry.GetProvenPosition()); o.provenPosition > o.reference.getPosition() {
+		w.failf(propertyNoFalseAlarm, "position %d shows position %d as committed, but position %d is vacant", position, o.provenPosition, o.reference.getPosition()+1)
+	}
+	if logEntry.Predecessor.Position != 0 && w.identity.InitialSettings.FeatureVersion < command.FeatureBoundedApply {
+		w.failf(propertyAgreement, "position %d has a format that feature version %d lacks", position, w.identity.InitialSettings.FeatureVersion)
+	}
 	if position > o.reference.getPosition()+1 {
 		w.recorder.addCount("bucket: entry above a vacant position", 1)
 	}

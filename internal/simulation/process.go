@@ -41,11 +41,12 @@ type process struct {
 	// generation is nil unless a replica is open.
 	generation *generation
 
-	stop        context.CancelFunc
-	exited      scheduler.Latch
-	isCrashed   atomic.Bool
-	crashPoint  crashPoint
-	lastContact storeContact
+	stop                  context.CancelFunc
+	exited                scheduler.Latch
+	isCrashed             atomic.Bool
+	crashPoint            crashPoint
+	lastContact           storeContact
+	hasFoundContradiction bool
 }
 
 // generation is one open replica.
@@ -92,7 +93,7 @@ func startProcess(m *member) *process {
 	group.Go(func() error { return p.registry.Run(ctx) })
 	group.Go(func() error { return p.runGenerations(ctx) })
 	w.processes.Go(func() error {
-		if err := group.Wait(); !errors.Is(err, context.Canceled) && !p.isCrashed.Load() {
+		if err := group.Wait(); !errors.Is(err, context.Canceled) && !p.isCrashed.Load() && !p.hasFoundContradiction {
 			w.failf(propertyProgress, "%s exited: %v", p.name, err)
 		}
 		p.exited.Open()
@@ -126,6 +127,9 @@ func (p *process) interceptRequest(operation simstore.Operation, key string) *si
 	if outage != simstore.OutageNone {
 		return nil
 	}
+	if p.member.writeOutcome != nil && operation != simstore.OperationGet && operation != simstore.OperationList {
+		return p.member.writeOutcome
+	}
 	return w.drawTruncationFault(operation, key)
 }
 
@@ -154,10 +158,13 @@ func (p *process) updatePeers() {
 func (p *process) runGenerations(ctx context.Context) error {
 	for {
 		err := p.runGeneration(ctx)
+		isContradiction := p.world.observeContradiction(p, err)
 		if !errors.Is(err, replica.ErrRestoreRequired) || p.isCrashed.Load() {
 			return err
 		}
 		switch {
+		case isContradiction:
+			p.logger.Info("restoring after a gap in the log", "error", err)
 		case errors.Is(err, sharedlog.ErrTruncated):
 			p.logger.Info("restoring after a truncation", "error", err)
 		case p.member.wasDiskDamaged:

@@ -67,6 +67,7 @@ func (h logHandler) WithGroup(string) slog.Handler            { return h }
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	recorder := h.process.world.recorder
 	recorder.addCount("log: "+record.Message, 1)
+	h.process.world.checkLogMessage(h.process, record.Message)
 	if recorder.trace != nil {
 		var attributes []slog.Attr
 		record.Attrs(func(attribute slog.Attr) bool {

@@ -44,6 +44,8 @@ type world struct {
 
 	truncationFaultRate float64
 	lastOperationID     int64
+	// Only a mistake sets these.
+	mayGuardsFire, mayMembersStop, mayAnswersBeWrong bool
 }
 
 // RunSeed runs one simulation. If trace is not nil, it receives every event.
@@ -76,6 +78,7 @@ func newWorld(simulation *simscheduler.Simulation, trace io.Writer) *world {
 	w.identity = cluster.Identity{ClusterID: simulation.Uint64() | 1, SegmentSize: w.scenario.SegmentSize, InitialSettings: command.DefaultSettings()}
 	w.identity.InitialSettings.DeferredDeletionKeys = 2
 	w.bucket.Set(cluster.IdentityKey, fmt.Appendf(nil, `{"cluster_id":"%d"}`, w.identity.ClusterID))
+	w.identity.InitialSettings.FeatureVersion = w.scenario.FeatureVersion
 	w.processes, _ = scheduler.NewGroup(context.Background(), simulation)
 	w.checker = newChecker(w)
 	w.oracle = newOracle(w)
@@ -101,7 +104,11 @@ func (w *world) runPhases(ctx context.Context) {
 		w.cutPeerLinks(chooseOne(w.Random, w.members...))
 	}
 	w.checkProgress(ctx)
-	w.checkDurability(ctx)
+	if w.scenario.Mistake.run != nil {
+		w.runMistake(ctx)
+	} else {
+		w.checkDurability(ctx)
+	}
 
 	for _, m := range w.members {
 		m.process.crash()
@@ -124,5 +131,8 @@ func (w *world) runWorkloadWithFaults(ctx context.Context) {
 }
 
 func (w *world) failf(violated property, format string, arguments ...any) {
+	if w.mayAnswersBeWrong && violated != propertyDetection {
+		return
+	}
 	w.Fail(fmt.Errorf("violation of %s: %s", violated, fmt.Sprintf(format, arguments...)))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/checkpoint"
+	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/sharedlog"
 	"github.com/nilvane/tailrace/internal/simulation/simnetwork"
 	"github.com/nilvane/tailrace/internal/simulation/simstore"
@@ -15,12 +16,13 @@ import (
 // scenario is the configuration that a seed draws. Each seed enables only a
 // subset of the faults, because some faults hide the effects of others.
 type scenario struct {
-	MemberCount  int
-	HasPeers     bool
-	SegmentSize  uint64
-	Tuning       sharedlog.Tuning
-	Checkpoints  checkpoint.Policy
-	LogRetention time.Duration
+	MemberCount    int
+	FeatureVersion uint64
+	HasPeers       bool
+	SegmentSize    uint64
+	Tuning         sharedlog.Tuning
+	Checkpoints    checkpoint.Policy
+	LogRetention   time.Duration
 
 	// Store latency is lognormal. A LatencySigma of 0 makes it constant.
 	MedianLatency time.Duration
@@ -43,6 +45,8 @@ type scenario struct {
 	Faults                 []fault
 	MaxFaultInterval       time.Duration
 	MaxFaultDuration       time.Duration
+	// Mistake, if set, follows the faults.
+	Mistake mistake
 }
 
 func chooseOne[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
@@ -100,7 +104,14 @@ func drawScenario(random *rand.Rand) scenario {
 	}
 	if random.IntN(5) == 0 {
 		s.focusOnTruncation(random)
+	} else if random.IntN(4) == 0 {
+		s.Mistake = chooseOne(random, listMistakes()...)
+		if random.IntN(3) != 0 {
+			// Frequent checkpoints would let most members skip the damage.
+			s.Checkpoints.Interval, s.Checkpoints.LogEntries, s.LogRetention = time.Minute, 0, time.Minute
+		}
 	}
+	s.FeatureVersion = chooseOne[uint64](random, command.FeatureDeferredDeletion, command.FeatureVersion, command.FeatureVersion, command.FeatureVersion)
 	return s
 }
 

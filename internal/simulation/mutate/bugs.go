@@ -17,6 +17,8 @@ type bug struct {
 // barrier, or waits forever for an object that its peers have announced.
 const falseLog = "promise [123]|progress"
 
+const falseAlarm = "no guard fires"
+
 var bugs = []bug{
 	// Claims.
 	{"412-counts-as-success", "promise [12]", []substitution{{"sharedlog/claim.go",
@@ -57,6 +59,45 @@ var bugs = []bug{
 		"func (r *Replica) Barrier(ctx context.Context) error {\n\tif r.isReady.Load() && !r.IsStoreReachable() {\n\t\treturn nil\n\t}"}}},
 	{"serve-before-catching-up", "promise 2", []substitution{{"replica/request.go",
 		"for !r.isReady.Load() {", "for !r.isReady.Load() && false {"}}},
+
+	// Guards that fail to fire.
+	{"claim-before-survey", "promise 1", []substitution{{"sharedlog/claim.go",
+		" && p.tail.isVerified {", " {"}}},
+	{"probe-before-survey", "promise [23]", []substitution{{"sharedlog/fetch.go",
+		"isVacant && result.isTailVerified && ", "isVacant && "}}},
+	{"missing-entry-counts-as-tail", "promise [23]", []substitution{{"sharedlog/fetch.go",
+		" && !result.isExpected {", " {"}}},
+	{"trust-tail-after-pause", "promise [13]", []substitution{{"sharedlog/log.go",
+		"p.expireTailCheck()", ""}}},
+	{"ignore-later-entries", "promise [123]", []substitution{{"sharedlog/entry.go",
+		"if e.IsStray() {\n\t\treturn 0", "if true {\n\t\treturn 0"}}},
+	{"ignore-member-records", "promise [123]", []substitution{{"sharedlog/witness.go",
+		"witness.IsProof || p.isStarting()", "witness.IsProof"}}},
+	{"skip-periodic-self-test", "a broken store", []substitution{{"sharedlog/audit.go",
+		"return p.now + time.Duration(", "return distantFuture + time.Duration("}}},
+	{"ignore-second-winner", "a broken store", []substitution{
+		{"sharedlog/conflict.go", "case known == 0 || known == checksum:", "case true:"},
+		{"sharedlog/conflict.go", "if known == 0 || named.Checksum == 0 ||", "if true ||"},
+		{"sharedlog/conflict.go", "suspectConflict(position uint64) {", "suspectConflict(position uint64) {\n\tif true {\n\t\treturn\n\t}"},
+	}},
+	{"healthy-while-writes-stall", "a broken store", []substitution{{"replica/replica.go",
+		" && r.GetWriteStall() < unreachableTimeout", ""}}},
+
+	// Guards that fire falsely.
+	{"later-entry-counts-as-proof", falseAlarm, []substitution{{"sharedlog/survey.go",
+		"Position: entry.GetProvenPosition()", "Position: entry.Position"}}},
+	{"proof-after-request-counts", falseAlarm, []substitution{
+		{"sharedlog/fetch.go", "case isVacant && result.isExpected:", "case isVacant && s.position <= p.occupiedThrough:"},
+		{"sharedlog/missing.go", "|| request.isProven", "|| s.position <= p.tail.proof.Position"},
+	}},
+	{"name-uncommitted-predecessor", falseAlarm, []substitution{{"sharedlog/claim.go",
+		"Predecessor{Position: p.committed, Checksum: p.checksums.get(p.committed)}", "Predecessor{Position: s.position - 1}"}}},
+	{"self-test-error-counts-as-evidence", falseAlarm, []substitution{{"objectstore/selftest.go",
+		"[]byte(\"second\")); {\n\tcase err == nil:", "[]byte(\"second\")); {\n\tcase !errors.Is(err, ErrExists):"}}},
+	{"audit-ignores-truncation", falseAlarm, []substitution{{"sharedlog/audit.go",
+		"case isRetired:", "case isRetired && false:"}}},
+	{"name-predecessor-before-upgrade", "promise 2", []substitution{{"replica/guards.go",
+		">= command.FeatureBoundedApply", ">= command.FeatureDeferredDeletion"}}},
 
 	// Truncation and checkpoints.
 	{"skip-retirement-check-after-pin", falseLog, []substitution{
