@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/scheduler"
@@ -21,6 +23,7 @@ const (
 	lagDuration = 4 * time.Second
 	// maxSelfTestInterval applies once for each member of a group.
 	maxSelfTestInterval = 38 * time.Second
+	maxIdentityAge      = 2 * time.Second
 	maxConflictDelay    = 5 * time.Second
 )
 
@@ -38,6 +41,7 @@ func listMistakes() []mistake {
 		{"deleted entry", func(w *world, ctx context.Context) { w.deleteEntries(ctx, false) }},
 		{"expired entries", func(w *world, ctx context.Context) { w.deleteEntries(ctx, true) }},
 		{"incomplete copy", (*world).deleteNewestEntries},
+		{"deleted prefix", (*world).deletePrefix},
 		{"wrong member record", (*world).storeWrongRecord},
 		{"ignored create-only PUTs", (*world).ignoreCreateOnly},
 	}
@@ -48,6 +52,9 @@ var guardMessages = []string{
 	"ignoring a report of a committed log position",
 	"members know different entries",
 	"a log object of another cluster",
+	"a log object that this member has applied",
+	"replacing an incomplete checkpoint",
+	"not serving until a running member",
 }
 
 func (w *world) checkLogMessage(p *process, message string) {
@@ -71,6 +78,10 @@ func (w *world) observeContradiction(p *process, err error) bool {
 }
 
 func (w *world) runMistake(ctx context.Context) {
+	for _, m := range w.members[1:] {
+		m.start() // checkDurability has left them stopped.
+	}
+	w.checkProgress(ctx)
 	// A PUT that lands after a deletion would fill the position, which no member can prevent.
 	_ = w.Sleep(ctx, w.scenario.StoreFaults.MaxDelay) // The context never ends.
 	w.recorder.tracef("mistake: %s", w.scenario.Mistake.name)
@@ -141,7 +152,7 @@ func (w *world) deleteNewestEntries(ctx context.Context) {
 		stopCleanly(m)
 	}
 	_ = w.Sleep(ctx, lagDuration) // The context never ends.
-	// One record survives. Its position is that of a member which stopped last.
+	// Only the record of a member that had applied the whole log survives.
 	lastPosition := w.oracle.reference.getPosition()
 	for _, key := range w.bucket.ListKeys("members/") {
 		w.bucket.Remove(key)
@@ -155,6 +166,35 @@ func (w *world) deleteNewestEntries(ctx context.Context) {
 	w.runClients(ctx, 3*lagDuration)
 }
 
+// deletePrefix deletes every object, and may initialise another cluster. Every
+// member must stop, and none may acknowledge a write after maxIdentityAge.
+func (w *world) deletePrefix(ctx context.Context) {
+	w.runClients(ctx, time.Second)
+	w.mayGuardsFire, w.mayMembersStop, w.mayAnswersBeWrong = true, true, true
+	w.recorder.addCount("mistake: "+w.scenario.Mistake.name, 1)
+	for _, key := range w.bucket.ListKeys("") {
+		w.bucket.Remove(key)
+	}
+	if w.DrawChance(0.5) {
+		w.bucket.Set(cluster.IdentityKey, fmt.Appendf(nil, `{"cluster_id":"%d"}`, w.identity.ClusterID+1))
+	}
+	w.runClients(ctx, maxIdentityAge*time.Duration(w.Random.IntN(2)))
+	_ = w.Sleep(ctx, maxIdentityAge) // The context never ends.
+	c := newClient(w, -1)
+	for _, m := range w.members {
+		proposal := command.Command{Put: c.newPut([]byte("key-0"))}
+		c.nameOperation(&proposal)
+		if m.process.call(ctx, c.newWrite(proposal)) {
+			w.failf(propertyDetection, "%s acknowledged a write to a deleted prefix", m.process.name)
+		}
+	}
+	w.waitUntil(ctx, propertyDetection, "all members stopped", func(context.Context) bool { return w.countRunningMembers() == 0 })
+}
+
+func (w *world) countRunningMembers() int {
+	return len(slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return m.process.hasFoundContradiction }))
+}
+
 func (w *world) storeRecord(position uint64) {
 	const memberID = 1
 	record := registry.Record{
@@ -166,7 +206,7 @@ func (w *world) storeRecord(position uint64) {
 	if err != nil {
 		w.Fail(err)
 	}
-	w.bucket.Set(fmt.Sprintf("members/%016x", memberID), body)
+	w.bucket.Set(registry.FormatKey(memberID), body)
 }
 
 // storeWrongRecord requires the members to ignore one witness that the log does not confirm.
@@ -183,21 +223,18 @@ func (w *world) storeWrongRecord(ctx context.Context) {
 func (w *world) ignoreCreateOnly(ctx context.Context) {
 	w.mayGuardsFire, w.mayMembersStop, w.mayAnswersBeWrong, w.bucket.IgnoresCreateOnly = true, true, true, true
 	w.recorder.addCount("mistake: "+w.scenario.Mistake.name, 1)
-	countRunning := func() int {
-		return len(slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return m.process.hasFoundContradiction }))
-	}
 	isLinked := w.scenario.HasPeers && !w.scenario.HasPermanentPeerFaults
-	// The interval of a member's self-test was drawn for the group that it had then, at a clock that may have been slow.
+	// The interval of a member's self-test was drawn for the group that it had then.
 	deadline := w.Now() + time.Duration(len(w.members))*maxSelfTestInterval + maxConflictDelay
-	for clientsEndAt := w.Now() + chooseOne(w.Random, 0, lagDuration); countRunning() > 0; {
+	for clientsEndAt := w.Now() + chooseOne(w.Random, 0, lagDuration); w.countRunningMembers() > 0; {
 		if w.Now() < clientsEndAt {
 			w.runClients(ctx, time.Second)
 		} else {
 			_ = w.Sleep(ctx, time.Second) // The context never ends.
 		}
 		overwrittenAt := w.oracle.firstOverwriteTime
-		if w.Now() > deadline || isLinked && overwrittenAt != 0 && w.Now() > overwrittenAt+maxConflictDelay && countRunning() == len(w.members) {
-			w.failf(propertyDetection, "%d members run on a store that ignores create-only PUTs, and first overwrote an entry at %v", countRunning(), overwrittenAt)
+		if w.Now() > deadline || isLinked && overwrittenAt != 0 && w.Now() > overwrittenAt+maxConflictDelay && w.countRunningMembers() == len(w.members) {
+			w.failf(propertyDetection, "%d members run on a store that ignores create-only PUTs, and first overwrote an entry at %v", w.countRunningMembers(), overwrittenAt)
 			return
 		}
 	}

@@ -104,10 +104,9 @@ func (w *world) runPhases(ctx context.Context) {
 		w.cutPeerLinks(chooseOne(w.Random, w.members...))
 	}
 	w.checkProgress(ctx)
+	w.checkDurability(ctx)
 	if w.scenario.Mistake.run != nil {
 		w.runMistake(ctx)
-	} else {
-		w.checkDurability(ctx)
 	}
 
 	for _, m := range w.members {

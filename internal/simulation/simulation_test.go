@@ -33,6 +33,10 @@ var expectedEvents = []string{
 	"bucket: tombstone",
 	"claim: hole",
 	"claim: unknown outcome",
+	"guard: deleted prefix",
+	"guard: expired entries",
+	"guard: ignored create-only PUTs",
+	"guard: incomplete copy",
 	"log: restored a checkpoint",
 	"log: restoring after a truncation",
 }
