@@ -23,10 +23,10 @@ const retirementReadTimeout = 2 * time.Second
 // from its first position, but has no state and serves no client. It passes the
 // log to use, and returns when either fails. Only the test bed calls it.
 func RunLogOnly(ctx context.Context, config Config, store *objectstore.S3, logger *slog.Logger, use func(context.Context, *sharedlog.Log) error) error {
-	if err := config.validate(); err != nil {
+	m := &member{config: config, logger: logger, store: store}
+	if err := m.divideResources(); err != nil {
 		return err
 	}
-	m := &member{config: config, logger: logger, store: store}
 	m.followLog = func(ctx context.Context) error {
 		pins, err := retention.OpenPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, FS: vfs.NewMem(), Directory: "pins", Logger: logger})
 		if err != nil {
@@ -34,7 +34,7 @@ func RunLogOnly(ctx context.Context, config Config, store *objectstore.S3, logge
 		}
 		log := sharedlog.New(sharedlog.Config{
 			Scheduler: scheduler.System{}, Store: store, Pins: pins, Transport: m.peers.transport, Logger: logger,
-			ClusterID: m.identity.ClusterID, SegmentSize: m.identity.SegmentSize, MemberID: m.id, Zone: config.Zone, Tuning: config.Tuning,
+			ClusterID: m.identity.ClusterID, SegmentSize: m.identity.SegmentSize, MemberID: m.id, Zone: config.Zone, Tuning: m.config.Tuning,
 			Apply: m.discardDelivery,
 			IsRetired: func(ctx context.Context, segment uint64) (bool, error) {
 				return retention.IsRetired(ctx, retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: logger, Timeout: retirementReadTimeout}, segment)
