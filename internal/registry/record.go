@@ -175,12 +175,14 @@ func readRecordAt(ctx context.Context, store retry.Store, key string) (Record, e
 	return record, nil
 }
 
-// ReadRecords returns every decodable record in the bucket, in order of member ID.
+// ReadRecords returns all recent records and the newest maxSilentRecordCount others, in order of member ID.
 func ReadRecords(ctx context.Context, store retry.Store) ([]Record, error) {
 	objects, err := store.List(ctx, keyPrefix, 0)
 	if err != nil {
 		return nil, err
 	}
+	objects, _ = selectObjects(objects, store.Store.EstimateTime())
+	slices.SortFunc(objects, func(left, right objectstore.ObjectInfo) int { return cmp.Compare(left.Key, right.Key) })
 	records := make([]Record, len(objects))
 	err = scheduler.ForEach(ctx, store.Scheduler, len(objects), readConcurrency, func(ctx context.Context, index int) (err error) {
 		records[index], err = readRecordAt(ctx, store, objects[index].Key)

@@ -32,6 +32,9 @@ func TestRequestCountIsIndependentOfDeadMemberCount(t *testing.T) {
 			}
 			require.NoError(t, f.Sleep(ctx, 2*livenessTimeout))
 			first, _ := f.startMember(ctx, "first"), f.startMember(ctx, "second")
+			records, err := ReadRecords(ctx, first.store)
+			require.NoError(t, err)
+			assert.LessOrEqual(t, len(records), 2+maxSilentRecordCount)
 			require.NoError(t, f.Sleep(ctx, 15*time.Minute))
 			assert.Len(t, first.GetLiveMembers(), 2)
 			assert.Len(t, f.bucket.ListKeys(keyPrefix), 2+min(deadCount, maxSilentRecordCount))
@@ -39,7 +42,7 @@ func TestRequestCountIsIndependentOfDeadMemberCount(t *testing.T) {
 		})
 		return getCount
 	}
-	assert.InDelta(t, countGets(0)+2*maxSilentRecordCount, countGets(10_000), 4)
+	assert.InDelta(t, countGets(0)+3*maxSilentRecordCount, countGets(10_000), 6)
 }
 
 func TestRestartOfStoppedMemberIsSeenDespiteCache(t *testing.T) {
