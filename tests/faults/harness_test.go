@@ -46,16 +46,18 @@ type fixture struct {
 	segmentSize uint64
 }
 
-// startFixture needs a segmentSize that takes longer to fill than the four store
-// round trips in which the collector removes a segment.
 func startFixture(t *testing.T, memberCount, requestRate int, segmentSize uint64, workloads ...history.Workload) *fixture {
 	settings := command.DefaultSettings()
 	settings.DeferredDeletionKeys = deferredDeletionKeys
-	cluster := testcluster.Start(t, testcluster.Options{
-		MemberCount: memberCount, SegmentSize: segmentSize, ProxyPeerLinks: true, Settings: settings,
-		Faults:     &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01},
-		ServeFlags: []string{"--checkpoint-interval", "500ms", "--log-retention", "1s"},
-	})
+	return startFixtureWith(t, testcluster.Options{MemberCount: memberCount, SegmentSize: segmentSize, Settings: settings}, requestRate, workloads...)
+}
+
+// startFixtureWith adds the store's faults, the peer proxies and the short intervals to options.
+func startFixtureWith(t *testing.T, options testcluster.Options, requestRate int, workloads ...history.Workload) *fixture {
+	options.ProxyPeerLinks = true
+	options.Faults = &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01}
+	options.ServeFlags = []string{"--checkpoint-interval", "500ms", "--log-retention", "1s"}
+	cluster := testcluster.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	config := Config{
@@ -69,7 +71,7 @@ func startFixture(t *testing.T, memberCount, requestRate int, segmentSize uint64
 	require.NoError(t, err)
 	t.Cleanup(recorder.Close)
 	return &fixture{
-		Cluster: cluster, t: t, recorder: recorder, segmentSize: segmentSize,
+		Cluster: cluster, t: t, recorder: recorder, segmentSize: options.SegmentSize,
 		store: devstore.ControlClient{Endpoint: cluster.Store.Endpoint}, bucket: cluster.Store.Open(t, devcluster.StoreURL),
 	}
 }

@@ -1,0 +1,53 @@
+package faults
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/testtool"
+)
+
+// TestRollingUpgrade replaces the members of the previous release one at a time, and
+// then raises the feature version, while a recorded workload runs and the log is truncated.
+func TestRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: 16, UsePreviousRelease: true}, 250, history.Keys, history.Locks)
+	defer f.checkHistory()
+	raiseFeatureVersion := func() ([]byte, error) {
+		return testcluster.NewCommand(t, waitTimeout, "settings", "--endpoints", f.Members[0].Endpoint(), "--feature-version", "3").CombinedOutput()
+	}
+	// Each restore may read a checkpoint and a log that the other release wrote.
+	wipeAndRestore := func(target *member) {
+		target.Wipe()
+		f.startMembers(target)
+		f.waitForWrites(f.Members...)
+	}
+	f.waitForTruncation()
+	for index, target := range f.Members {
+		target.Stop()
+		target.Executable = testtool.BuildTailrace(t)
+		f.startMembers(target)
+		f.waitForWrites(f.Members...)
+		if index == 1 {
+			remaining := f.Members[2]
+			output, err := raiseFeatureVersion()
+			require.Error(t, err)
+			require.Contains(t, string(output), remaining.Name)
+			f.waitForTruncation()
+			wipeAndRestore(remaining)
+			wipeAndRestore(target)
+		}
+	}
+	output, err := raiseFeatureVersion()
+	require.NoError(t, err, "%s", output)
+	f.waitForTruncation()
+	f.runFault(selectFaults(t, "wipe all members")[0])
+	for _, target := range f.Members {
+		assert.NotContains(t, target.ReadLog(), "refusing a peer", target.Name)
+		assert.NotContains(t, target.ReadLog(), "same --name", target.Name)
+	}
+}
