@@ -9,6 +9,10 @@
  * that the position was never occupied. A member announces only what it
  * trusts, so the receiver of an announcement needs no pin.
  *
+ * A process may start at any time on a copy of a member's data directory, and
+ * cannot tell whether that member still runs. Markers are written concurrently,
+ * so a later segment may have one while this segment has none.
+ *
  * Each "#ifdef BUG_..." drops one rule. check.sh expects a violation for each.
  */
 
@@ -26,7 +30,9 @@
 byte store[POSITIONS];
 byte firstObject[POSITIONS]; /* Ghost variable. */
 byte pins;                   /* A set of pin IDs. */
-bool isRetired;
+bool isRetired;              /* This segment has its marker. */
+bool hasLaterMarker;
+byte startedPins;            /* Ghost variable: the pin IDs that a data directory could hold. */
 
 /* Requests that timed out and may still land. */
 byte latePinPuts, latePinDeletes;
@@ -66,6 +72,9 @@ proctype Member(byte m) {
 	byte attempt, p;
 
 acquire:
+#ifdef BUG_RELEASE_RECORDED_PINS
+	startedPins = startedPins | PIN;
+#endif
 	if
 	:: atomic { attempt < PIN_ATTEMPTS -> pins = pins | PIN }
 	:: atomic {
@@ -129,6 +138,10 @@ end:
 #endif
 	do
 	:: isRetired = true; break
+	:: hasLaterMarker = true
+#ifdef BUG_LATER_MARKER_PERMITS_CLEARING
+	:: hasLaterMarker -> break
+#endif
 	:: lateRetirement = true;
 #ifdef BUG_UNCONFIRMED_RETIREMENT
 		break
@@ -151,6 +164,13 @@ end:
 	isRetired = false
 #endif
 }
+
+/* A process on a copied directory takes pins of its own, like any other Member, and deletes no others. */
+#ifdef BUG_RELEASE_RECORDED_PINS
+active proctype Clone() {
+	latePinDeletes = latePinDeletes | startedPins
+}
+#endif
 
 #define LAND_PIN_PUT(pin) d_step { latePinPuts & pin -> latePinPuts = latePinPuts & ~pin; pins = pins | pin }
 #define LAND_PIN_DELETE(pin) d_step { latePinDeletes & pin -> latePinDeletes = latePinDeletes & ~pin; pins = pins & ~pin }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/nilvane/tailrace/internal/checkpoint"
 	"github.com/nilvane/tailrace/internal/checkpoint/catalog"
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/retention"
 )
@@ -34,6 +36,7 @@ type collection struct {
 	// reconciled is the last catalog whose checkpoints are known to be listed.
 	reconciled    catalog.Catalog
 	nextSweepTime time.Duration
+	isSweeping    bool
 }
 
 func newCollection(m *Manager, log catalogLog) *collection {
@@ -46,10 +49,14 @@ func newCollection(m *Manager, log catalogLog) *collection {
 
 func (c *collection) run(ctx context.Context) error {
 	for {
-		if err := c.collectGarbage(ctx); errors.Is(err, checkpoint.ErrDamaged) {
+		hasMoreWork, err := c.collectGarbage(ctx)
+		if errors.Is(err, checkpoint.ErrDamaged) {
 			c.config.Logger.Warn("cannot read a checkpoint's manifest", "error", err)
 		} else if err != nil {
 			return err
+		}
+		if hasMoreWork {
+			continue
 		}
 		if err := c.collectorWakeup.Wait(ctx, c.config.Checkpoints.GetPollInterval()); err != nil {
 			return err
@@ -65,38 +72,53 @@ func (c *collection) isResponsible() bool {
 	})
 }
 
-func (c *collection) collectGarbage(ctx context.Context) error {
+// collectGarbage takes one bounded step of each kind of work, so that none delays the others for long.
+func (c *collection) collectGarbage(ctx context.Context) (hasMoreWork bool, err error) {
 	if err := c.hashes.updateFrom(c.log.GetCatalog(), c.history); err != nil {
 		c.config.Logger.Warn("cannot save the hashes of checkpoints", "error", err)
 	}
+	if c.config.Identity.InitialSettings.FeatureVersion >= command.FeatureBoundedApply {
+		c.collector.AllowMarkerGapsAbove(0)
+	} else if c.machine.Settings().FeatureVersion >= command.FeatureBoundedApply {
+		c.collector.AllowMarkerGapsAbove(c.machine.Position())
+	}
 	if err := c.proposeAll(ctx, c.findDamageReports()); err != nil || !c.isResponsible() {
-		return err
+		return false, err
 	}
 	if len(c.findDrops()) > 0 || c.collector.IsDue(c.computeFloor()) {
 		if err := c.config.Registry.Refresh(ctx); err != nil { // A member may have begun a restore.
-			return err
+			return false, err
 		}
 		if err := c.proposeAll(ctx, c.findDrops()); err != nil {
-			return err
+			return false, err
 		}
 	}
-	current, isSweepDue := c.log.GetCatalog(), c.config.Scheduler.Now() >= c.nextSweepTime
+	current, isSweepDue := c.log.GetCatalog(), !c.isSweeping && c.config.Scheduler.Now() >= c.nextSweepTime
 	if isSweepDue || !slices.Equal(current.Verified, c.reconciled.Verified) || countFinished(current) != countFinished(c.reconciled) {
 		if err := c.repository.Reconcile(ctx, c.log, current); err != nil {
-			return err
+			return false, err
 		}
 		c.reconciled = current
 	}
-	if floor := c.computeFloor(); c.collector.IsDue(floor) {
+	floor := c.computeFloor()
+	if c.collector.IsDue(floor) {
 		if err := c.collector.Collect(ctx, floor); err != nil {
-			return err
+			return false, err
 		}
 	}
-	if !isSweepDue {
-		return nil
+	if isSweepDue || c.isSweeping {
+		err = c.continueSweep(ctx, current.GetNewest().Position)
+	}
+	return c.isSweeping || c.collector.IsDue(floor), err
+}
+
+func (c *collection) continueSweep(ctx context.Context, floor uint64) error {
+	isFinished, err := c.collector.Sweep(ctx, floor)
+	if c.isSweeping = !isFinished; !isFinished {
+		return err
 	}
 	c.nextSweepTime = c.config.Scheduler.Now() + min(max(sweepRetentionFactor*c.config.LogRetention, minimumSweepInterval), maximumSweepInterval)
-	return c.collector.Sweep(ctx, current.GetNewest().Position)
+	return cluster.DeleteAbandonedProofs(ctx, c.store)
 }
 
 // countFinished returns the number of checkpoints that were verified or cancelled.

@@ -18,7 +18,7 @@ const (
 	lockName     = "lock"
 	markerName   = "restore-required"
 	stateName    = "state"
-	pinsName     = "pins"
+	pinsName     = "pins" // Only releases up to 0.1.2 write it.
 	snapshotName = "snapshot"
 	replayName   = "replay"
 	incomingName = "incoming"
@@ -57,7 +57,7 @@ func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
 	if directory.lock, err = fs.Lock(directory.getPath(lockName)); err != nil {
 		return nil, fmt.Errorf("lock data directory %s (stop the member that uses it, or choose another --data-dir): %w", path, err)
 	}
-	err = errors.Join(localfs.SyncDirectory(fs, path), directory.removeAll(snapshotName, replayName, incomingName))
+	err = errors.Join(localfs.SyncDirectory(fs, path), directory.removeAll(pinsName, snapshotName, replayName, incomingName))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("prepare data directory: %w", err), directory.lock.Close())
 	}

@@ -119,13 +119,8 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	if m.applied, err = loadAppliedEntries(directory.fs, directory.getPath(appliedName), config.Identity.ClusterID); err != nil {
 		config.Logger.Warn("cannot read the checksums of applied entries", "error", err)
 	}
-	m.pins, err = retention.OpenPins(retention.PinsConfig{
-		Scheduler: config.Scheduler, Store: config.Store, FS: directory.fs, Directory: directory.getPath(pinsName), Logger: config.Logger,
-	})
-	if err == nil {
-		err = m.openState(ctx)
-	}
-	if err != nil {
+	m.pins = retention.NewPins(retention.PinsConfig{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger})
+	if err := m.openState(ctx); err != nil {
 		if stop := m.classifyContradiction(err); stop != nil && stop.kind != stopForGap {
 			err = errors.Join(stop, directory.saveStop(stop))
 		}
@@ -323,7 +318,7 @@ func (m *Manager) Close() error {
 	defer cancel()
 	if m.guard.getFailure() == nil {
 		if err := m.pins.ReleaseAll(ctx); err != nil {
-			m.config.Logger.Warn("pins remain until the next start", "error", err)
+			m.config.Logger.Warn("pins remain in the bucket", "error", err)
 		}
 	}
 	if err := m.applied.close(); err != nil {

@@ -71,7 +71,11 @@ func TestStuckMemberStopsHoldingBackLog(t *testing.T) {
 		f.writeUntilTruncated(writer)
 		delayReads(stuck, sharedlog.KeyPrefix, time.Hour)
 		segment := int(writer.replica.State().Position() / identity.SegmentSize)
-		f.writeUntil(writer, "the stuck member's segment is retired", func() bool { return f.countRetired() > segment+2 })
+		// Until the tombstones follow the markers, the member can still read the segments that it has pinned.
+		f.writeUntil(writer, "the stuck member's segment is retired and cleared", func() bool {
+			next, _ := f.bucket.Lookup(sharedlog.FormatKey(stuck.replica.State().Position() + 1))
+			return f.countRetired() > segment+2 && len(next) == 0
+		})
 		stuck.client.Intercept = nil
 		f.writeUntil(writer, "the member restores", func() bool { return stuck.log.countMessages(restoredMessage) > 0 })
 		f.requireWrites(stuck)

@@ -9,21 +9,16 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/nilvane/tailrace/internal/localfs"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/retry"
 	"github.com/nilvane/tailrace/internal/scheduler"
 )
 
 const (
-	pinPrefix     = "pins/"
-	retiredPrefix = "retired/"
+	pinPrefix = "pins/"
 	// pinTimeout is short, because the log waits once it reaches the segment.
 	pinTimeout = time.Second
 	// maxLatePutDelay is how long the key of a failed PUT is deleted again with
@@ -31,27 +26,12 @@ const (
 	maxLatePutDelay = 10 * time.Minute
 )
 
-func formatRetiredKey(segment uint64) string { return fmt.Sprintf("%s%020d", retiredPrefix, segment) }
-func formatPinPrefix(segment uint64) string  { return fmt.Sprintf("%s%020d/", pinPrefix, segment) }
-
-// IsRetired reports whether the collector has retired segment. Without a pin,
-// false may be out of date at once.
-func IsRetired(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
-	_, err := store.Get(ctx, formatRetiredKey(segment))
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return false, nil
-	}
-	return err == nil, err
-}
+func formatPinPrefix(segment uint64) string { return fmt.Sprintf("%s%020d/", pinPrefix, segment) }
 
 // PinsConfig configures Pins.
 type PinsConfig struct {
 	Scheduler scheduler.Scheduler
 	Store     objectstore.Store
-	FS        vfs.FS
-	// Directory holds one empty file for each pin. No other running process
-	// may use it, because OpenPins releases the pins that it finds there.
-	Directory string
 	Logger    *slog.Logger
 }
 
@@ -61,13 +41,19 @@ type PinsConfig struct {
 // confirms the retirement and then lists the pins. The store is strongly
 // consistent, so a collector sees every valid pin until its owner removes it.
 // Each attempt has a fresh key, which no earlier DELETE can remove.
+//
+// Only the process that created a pin deletes it, and its key is stored nowhere else.
+// A later process cannot know that the owner has ended: its data directory may be a
+// copy, on a clone of the whole machine. So a crash leaves pins, and their tombstones.
 type Pins struct {
 	config   PinsConfig
 	store    retry.Store
 	released scheduler.Signal
 
-	mutex        sync.Mutex
-	heldKeys     map[uint64][]string
+	mutex    sync.Mutex
+	heldKeys map[uint64][]string
+	// validKeys holds the one of each segment's heldKeys that protects it.
+	validKeys    map[uint64]string
 	releasedKeys []string
 	// failureTimes holds the keys whose PUT may yet take effect.
 	failureTimes map[string]time.Duration
@@ -75,40 +61,38 @@ type Pins struct {
 	repeatedKeys []string
 }
 
-// OpenPins queues the pins that an earlier process recorded, for Run to delete.
-func OpenPins(config PinsConfig) (*Pins, error) {
-	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
-		return nil, fmt.Errorf("create pin directory: %w", err)
-	}
-	names, err := config.FS.List(config.Directory)
-	if err != nil {
-		return nil, fmt.Errorf("list recorded pins: %w", err)
-	}
-	slices.Sort(names)
-	pins := &Pins{
+// NewPins returns an empty set of pins.
+func NewPins(config PinsConfig) *Pins {
+	return &Pins{
 		config:       config,
 		store:        retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: pinTimeout},
 		released:     config.Scheduler.NewSignal(),
 		heldKeys:     map[uint64][]string{},
+		validKeys:    map[uint64]string{},
 		failureTimes: map[string]time.Duration{},
 	}
-	for _, name := range names {
-		if segment, id, isPin := strings.Cut(name, "-"); isPin {
-			pins.releasedKeys = append(pins.releasedKeys, pinPrefix+segment+"/"+id)
-		}
-	}
-	return pins, nil
 }
 
 // Acquire pins segment, and returns false if it is retired.
 func (p *Pins) Acquire(ctx context.Context, segment uint64) (bool, error) {
-	var key string
-	err := p.store.Do(ctx, formatPinPrefix(segment), func(ctx context.Context) error {
+	key, isRetired, err := p.createPin(ctx, segment)
+	if err != nil {
+		return false, err
+	}
+	if isRetired {
+		p.Release(segment)
+		return false, nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.validKeys[segment] = key
+	return true, nil
+}
+
+// createPin returns the key of a confirmed pin, which is valid unless isRetired.
+func (p *Pins) createPin(ctx context.Context, segment uint64) (key string, isRetired bool, err error) {
+	err = p.store.Do(ctx, formatPinPrefix(segment), func(ctx context.Context) error {
 		key = fmt.Sprintf("%s%016x%016x", formatPinPrefix(segment), p.config.Scheduler.Uint64(), p.config.Scheduler.Uint64())
-		if err := localfs.CreateMarker(p.config.FS, p.getRecordPath(key)); err != nil {
-			// An unrecorded pin costs only tombstones, and only after a crash.
-			p.config.Logger.Warn("cannot record a pin in the data directory", "key", key, "error", err)
-		}
 		err := p.config.Store.Put(ctx, key, nil)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -118,17 +102,58 @@ func (p *Pins) Acquire(ctx context.Context, segment uint64) (bool, error) {
 		}
 		return err
 	})
-	if err != nil {
-		return false, err
+	if err == nil {
+		isRetired, err = hasMarker(ctx, p.store, segment)
 	}
-	isRetired, err := IsRetired(ctx, p.store, segment)
-	if err != nil {
-		return false, err
+	return key, isRetired, err
+}
+
+// Verify checks that the valid pins still exist, with one GET each. A lifecycle rule can
+// delete one, and so can another process that was restored from a snapshot of this one's
+// memory. A lost pin is replaced, unless its segment was retired meanwhile: the member may
+// then have trusted deleted positions, and Verify returns an *objectstore.ContradictionError.
+func (p *Pins) Verify(ctx context.Context) error {
+	p.mutex.Lock()
+	validKeys := maps.Clone(p.validKeys)
+	p.mutex.Unlock()
+	for _, segment := range slices.Sorted(maps.Keys(validKeys)) {
+		_, err := p.store.Get(ctx, validKeys[segment])
+		if errors.Is(err, objectstore.ErrNotFound) {
+			err = p.replacePin(ctx, segment, validKeys[segment])
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if isRetired {
+	return nil
+}
+
+func (p *Pins) replacePin(ctx context.Context, segment uint64, lostKey string) error {
+	// Release may run at any time, and makes the key's absence normal.
+	replaceIfHeld := func(key string) bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		isHeld := p.validKeys[segment] == lostKey
+		if isHeld {
+			p.validKeys[segment] = key
+		}
+		return isHeld
+	}
+	if !replaceIfHeld(lostKey) {
+		return nil
+	}
+	key, isRetired, err := p.createPin(ctx, segment)
+	switch {
+	case err != nil:
+		return err
+	case !replaceIfHeld(key):
 		p.Release(segment)
+	case isRetired:
+		return &objectstore.ContradictionError{Key: lostKey, Evidence: "was deleted while this member held it, and its segment is retired"}
+	default:
+		p.config.Logger.Warn("replaced a pin that was deleted (check the bucket's lifecycle rules)", "key", lostKey)
 	}
-	return !isRetired, nil
+	return nil
 }
 
 // Release queues the pins on segment for deletion.
@@ -136,6 +161,7 @@ func (p *Pins) Release(segment uint64) {
 	p.mutex.Lock()
 	p.releasedKeys = append(p.releasedKeys, p.heldKeys[segment]...)
 	delete(p.heldKeys, segment)
+	delete(p.validKeys, segment)
 	p.mutex.Unlock()
 	p.released.Notify()
 }
@@ -153,7 +179,7 @@ func (p *Pins) Run(ctx context.Context) error {
 }
 
 // ReleaseAll deletes every pin. Call it after Run and the log have stopped.
-// Pins that remain when ctx ends are released by the next OpenPins.
+// Pins that remain when ctx ends stay forever.
 func (p *Pins) ReleaseAll(ctx context.Context) error {
 	p.mutex.Lock()
 	segments := slices.Sorted(maps.Keys(p.heldKeys))
@@ -171,24 +197,15 @@ func (p *Pins) deleteReleased(ctx context.Context) error {
 	if err := p.store.Delete(ctx, keys...); err != nil {
 		return err
 	}
-	var finishedKeys []string
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.releasedKeys, p.repeatedKeys = p.releasedKeys[releasedCount:], nil
 	for _, key := range keys {
 		if failureTime, hasFailed := p.failureTimes[key]; hasFailed && p.config.Scheduler.Now()-failureTime < maxLatePutDelay {
 			p.repeatedKeys = append(p.repeatedKeys, key)
 		} else {
 			delete(p.failureTimes, key)
-			finishedKeys = append(finishedKeys, key)
 		}
 	}
-	p.mutex.Unlock()
-	for _, key := range finishedKeys {
-		_ = p.config.FS.Remove(p.getRecordPath(key)) // A remaining record only repeats the DELETE.
-	}
 	return nil
-}
-
-func (p *Pins) getRecordPath(key string) string {
-	return p.config.FS.PathJoin(p.config.Directory, strings.Replace(strings.TrimPrefix(key, pinPrefix), "/", "-", 1))
 }

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/sharedlog"
 	"github.com/nilvane/tailrace/internal/simulation/simscheduler"
 	"github.com/nilvane/tailrace/internal/simulation/simstore"
@@ -48,10 +48,17 @@ func (f fixture) sleepFor(ctx context.Context, duration time.Duration) {
 	require.NoError(f.t, f.simulation.Sleep(ctx, duration))
 }
 
-func (f fixture) openPins(fs vfs.FS) *Pins {
-	pins, err := OpenPins(PinsConfig{Scheduler: f.simulation, Store: f.client, FS: fs, Directory: "pins", Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(f.t, err)
-	return pins
+func (f fixture) newPins() *Pins {
+	return NewPins(PinsConfig{Scheduler: f.simulation, Store: f.client, Logger: slog.New(slog.DiscardHandler)})
+}
+
+// runSweep runs one whole sweep.
+func (f fixture) runSweep(ctx context.Context, collector *Collector, floor uint64) {
+	for isFinished := false; !isFinished; {
+		var err error
+		isFinished, err = collector.Sweep(ctx, floor)
+		require.NoError(f.t, err)
+	}
 }
 
 func (f fixture) acquirePin(ctx context.Context, pins *Pins, segment uint64) bool {
@@ -83,7 +90,7 @@ func TestCollectDeletesWholeSegmentsBelowFloor(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		require.NoError(t, f.newCollector().Collect(ctx, 14))
 		assert.Equal(t, "-----------eeeeeeeee", f.describeLog())
-		pins := f.openPins(vfs.NewMem())
+		pins := f.newPins()
 		assert.False(t, f.acquirePin(ctx, pins, 2))
 		assert.True(t, f.acquirePin(ctx, pins, 3))
 	})
@@ -103,24 +110,53 @@ func TestCollectKeepsEntriesForRetention(t *testing.T) {
 	})
 }
 
-func TestPinnedSegmentHasTombstonesUntilRestartReleasesIt(t *testing.T) {
+func TestPinnedSegmentHasTombstonesUntilItsOwnerReleasesIt(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		fs := vfs.NewMem()
-		require.True(t, f.acquirePin(ctx, f.openPins(fs), 1))
+		pins := f.newPins()
+		require.True(t, f.acquirePin(ctx, pins, 1))
 		require.NoError(t, f.newCollector().Collect(ctx, 12))
 		f.bucket.Set(sharedlog.FormatKey(2), []byte("late PUT"))
-		require.NoError(t, f.newCollector().Sweep(ctx, 12))
+		f.runSweep(ctx, f.newCollector(), 12)
 		assert.Equal(t, "---tttt----eeeeeeeee", f.describeLog())
 
-		restarted := f.openPins(fs)
-		f.simulation.Go(func() { _ = restarted.Run(ctx) })
-		f.sleepFor(ctx, time.Second)
-		require.NoError(t, f.newCollector().Sweep(ctx, 12))
+		require.NoError(t, pins.ReleaseAll(ctx))
+		f.runSweep(ctx, f.newCollector(), 12)
 		assert.Equal(t, "-----------eeeeeeeee", f.describeLog())
-		names, err := fs.List("pins")
-		require.NoError(t, err)
-		assert.Empty(t, names)
 	})
+}
+
+func TestVerifyReplacesLostPinUnlessSegmentIsRetired(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		pins := f.newPins()
+		require.True(t, f.acquirePin(ctx, pins, 1))
+		require.NoError(t, f.client.Delete(ctx, f.bucket.ListKeys(pinPrefix)...))
+		require.NoError(t, pins.Verify(ctx))
+		require.NoError(t, f.newCollector().Collect(ctx, 8))
+		assert.Equal(t, "---tttteeeeeeeeeeeee", f.describeLog())
+		require.NoError(t, pins.Verify(ctx))
+
+		lostKeys := f.bucket.ListKeys(pinPrefix)
+		require.NoError(t, f.client.Delete(ctx, lostKeys...))
+		var contradiction *objectstore.ContradictionError
+		require.ErrorAs(t, pins.Verify(ctx), &contradiction)
+		assert.Equal(t, lostKeys, []string{contradiction.Key})
+	})
+}
+
+func TestVerifyToleratesConcurrentRelease(t *testing.T) {
+	for seed := range uint64(100) {
+		runFixture(t, seed, func(ctx context.Context, f fixture) {
+			f.bucket.Faults = simstore.Faults{SlowRequest: 0.3, MaxDelay: 900 * time.Millisecond}
+			pins := f.newPins()
+			require.True(t, f.acquirePin(ctx, pins, 1))
+			require.NoError(t, f.newCollector().Collect(ctx, 8))
+			f.simulation.Go(func() { _ = pins.Run(ctx) })
+			f.simulation.AfterFunc(f.simulation.DrawDuration(0, 50*time.Millisecond), func() { pins.Release(1) })
+			require.NoError(t, pins.Verify(ctx), "seed %d", seed)
+			f.sleepFor(ctx, 10*time.Second)
+			require.Empty(t, f.bucket.ListKeys(pinPrefix), "seed %d", seed)
+		})
+	}
 }
 
 func TestReleaseAllDeletesFailedAttemptsToo(t *testing.T) {
@@ -129,7 +165,7 @@ func TestReleaseAllDeletesFailedAttemptsToo(t *testing.T) {
 			f.client.Intercept = nil
 			return &simstore.Outcome{Err: simstore.ErrConnectionReset}
 		}
-		pins := f.openPins(vfs.NewMem())
+		pins := f.newPins()
 		require.True(t, f.acquirePin(ctx, pins, 1))
 		assert.Len(t, f.bucket.ListKeys(pinPrefix), 2, "each attempt has its own key")
 		require.NoError(t, pins.ReleaseAll(ctx))
@@ -143,7 +179,7 @@ func TestPinThatLandsAfterItsReleaseIsDeletedAgain(t *testing.T) {
 			f.client.Intercept = nil
 			return &simstore.Outcome{Err: simstore.ErrConnectionReset, CommitDelay: time.Minute}
 		}
-		pins := f.openPins(vfs.NewMem())
+		pins := f.newPins()
 		f.simulation.Go(func() { _ = pins.Run(ctx) })
 		for segment, expectedCount := range []int{1, 0} {
 			require.True(t, f.acquirePin(ctx, pins, uint64(segment)))
@@ -160,9 +196,10 @@ func TestNewCollectorSkipsRetiredSegmentsInFewRequests(t *testing.T) {
 		for segment := range uint64(segmentCount) {
 			f.bucket.Set(formatRetiredKey(segment), nil)
 		}
-		require.NoError(t, f.newCollector().Sweep(ctx, segmentCount*testSegmentSize))
+		f.runSweep(ctx, f.newCollector(), segmentCount*testSegmentSize)
 		assert.Empty(t, f.bucket.ListKeys(sharedlog.KeyPrefix))
-		assert.LessOrEqual(t, f.client.RequestCounts[simstore.OperationGet], 14)
+		// The bisection takes 15, and the sweep itself 3.
+		assert.LessOrEqual(t, f.client.RequestCounts[simstore.OperationGet]+f.client.RequestCounts[simstore.OperationList], 18)
 	})
 }
 
@@ -173,9 +210,14 @@ func TestValidPinNeverSeesVacancy(t *testing.T) {
 			f.bucket.SplitLatency = true
 			f.bucket.Faults = simstore.Faults{LostRequest: 0.05, ErrorAfterCommit: 0.05, LateCommit: 0.2, SlowRequest: 0.1, MaxDelay: 4 * time.Second}
 			for range 2 {
-				f.simulation.Go(func() { _ = f.newCollector().Collect(ctx, 8) })
+				collector := f.newCollector()
+				collector.AllowMarkerGapsAbove(seed % 2 * testTail)
+				f.simulation.Go(func() {
+					_ = collector.Collect(ctx, 16)
+					_, _ = collector.Sweep(ctx, 16)
+				})
 			}
-			pins := f.openPins(vfs.NewMem())
+			pins := f.newPins()
 			f.simulation.Go(func() { _ = pins.Run(ctx) })
 			for f.acquirePin(ctx, pins, 1) {
 				validCount++

@@ -39,6 +39,7 @@ func listFaults() []fault {
 		{name: "pause", isExclusive: true, canOutlastLog: true, inject: injectPause},
 		{name: "pause during a start", isExclusive: true, canOutlastLog: true, inject: injectPauseDuringStart},
 		{name: "replacement of a paused member", isExclusive: true, canOutlastLog: true, inject: injectReplacement},
+		{name: "clone of a running member", isExclusive: true, canOutlastLog: true, inject: injectClone},
 		{name: "wipe of all members", inject: injectTotalWipe},
 		{name: "clock rate", inject: injectClockRate},
 		{name: "clock jump", inject: injectClockJump},
@@ -145,7 +146,7 @@ func injectReplacement(_ *world, target *member, wait func()) {
 	replaced := target.process
 	replaced.Pause()
 	target.replaceDisk()
-	target.start()
+	target.startDuplicate()
 	wait()
 	replaced.Resume()
 	wait()

@@ -38,6 +38,8 @@ type process struct {
 	registry *registry.Registry
 	// senderIDs are the members that have connected, which are peers even before the registry lists them.
 	senderIDs map[uint64]bool
+	// hasDuplicate is set if another process of the member has run beside this one.
+	hasDuplicate bool
 	// generation is nil unless a replica is open.
 	generation *generation
 
@@ -83,7 +85,8 @@ func startProcess(m *member) *process {
 	}
 	p.registry = registry.New(registry.Config{
 		Scheduler: p, Store: p.store, Logger: p.logger, Member: m.record, LogRetention: w.scenario.LogRetention,
-		OnChange: func([]registry.Member) { p.updatePeers() },
+		OnChange:    func([]registry.Member) { p.updatePeers() },
+		OnDuplicate: p.checkDuplicate,
 	})
 
 	var ctx context.Context

@@ -218,7 +218,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func runRandomFaults(t *testing.T, workloads []history.Workload) {
-	f := startFixture(t, 7, 600, 256, workloads...)
+	f := startFixture(t, 7, 600, 16, workloads...)
 	defer f.checkHistory()
 	for deadline := time.Now().Add(*randomDuration); time.Now().Before(deadline); f.HealPeerLinks() {
 		for range drawElement([]int{0, 0, 4, 20}) {

@@ -35,7 +35,7 @@ func TestMemberPausedAcrossTruncationRestores(t *testing.T) {
 	_, err := fmt.Sscanf(pins[len(pins)-1].Key, "pins/%d/", &lastPinnedSegment)
 	require.NoError(t, err)
 	testassert.WaitUntil(f.t, "the log above the pins is deleted", func() bool { return uint64(len(f.listObjects("retired/"))) > lastPinnedSegment+2 })
-	require.True(t, slices.ContainsFunc(f.listObjects(sharedlog.KeyPrefix), isTombstone))
+	testassert.WaitUntil(f.t, "the pinned segments have tombstones", func() bool { return slices.ContainsFunc(f.listObjects(sharedlog.KeyPrefix), isTombstone) })
 
 	// Without peers, only the store can tell the member what it has missed.
 	for _, member := range f.Members[1:] {

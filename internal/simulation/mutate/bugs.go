@@ -19,6 +19,20 @@ const falseLog = "promise [123]|progress"
 
 const falseAlarm = "no guard fires"
 
+// recordPins keeps one file for each pin in the data directory, as release 0.1.2 did.
+const recordPins = `recorded, _ := directory.fs.List(directory.path)
+	recorded = slices.DeleteFunc(slices.Sorted(slices.Values(recorded)), func(name string) bool { return !strings.HasPrefix(name, "pins-") })
+	for index, name := range recorded {
+		_ = directory.fs.Remove(directory.getPath(name))
+		recorded[index] = strings.ReplaceAll(name, "-", "/")
+	}
+	record := func(key string) {
+		if file, err := directory.fs.Create(directory.getPath(strings.ReplaceAll(key, "/", "-")), ""); err == nil {
+			_ = file.Close()
+		}
+	}
+	`
+
 var bugs = []bug{
 	// Claims.
 	{"412-counts-as-success", "promise [12]", []substitution{{"sharedlog/claim.go",
@@ -101,12 +115,19 @@ var bugs = []bug{
 
 	// Truncation and checkpoints.
 	{"skip-retirement-check-after-pin", falseLog, []substitution{
-		{"retention/pins.go", "if isRetired {", "if isRetired = false; isRetired {"},
+		{"retention/pins.go", "\tif isRetired {", "\tif isRetired = false; isRetired {"},
 	}},
 	{"use-unconfirmed-pin", falseLog, []substitution{{"retention/pins.go",
 		"err := p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\tvar err error"}}},
 	{"delete-pinned-segment", falseLog, []substitution{{"retention/collector.go",
-		"if len(pins) == 0 {", "if len(pins) >= 0 {"}}},
+		"; !isPinned {", "; !isPinned || true {"}}},
+	{"release-pins-recorded-in-data-directory", falseLog, []substitution{
+		{"retention/pins.go", "type PinsConfig struct {", "type PinsConfig struct {\n\tRecord func(string)\n\tRecorded []string"},
+		{"retention/pins.go", "return &Pins{", "return &Pins{releasedKeys: config.Recorded,"},
+		{"retention/pins.go", "p.validKeys[segment] = key\n\treturn true", "p.validKeys[segment] = key\n\tp.config.Record(key)\n\treturn true"},
+		{"recovery/manager.go", "\"sync\"", "\"slices\"\n\t\"strings\"\n\t\"sync\""},
+		{"recovery/manager.go", "m.pins = retention.NewPins(retention.PinsConfig{", recordPins + "m.pins = retention.NewPins(retention.PinsConfig{Record: record, Recorded: recorded, "},
+	}},
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"sharedlog/fetch.go",
 		"case len(result.body) == 0:", "case len(result.body) == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
 	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"recovery/collection.go",
