@@ -24,10 +24,10 @@ func TestCloneThatResumesRunningUploadDamagesNoCheckpoint(t *testing.T) {
 			original := cluster.members[0]
 			clone := &testMember{id: original.id, files: maps.Clone(original.files), snapshots: map[uint64]map[string][]byte{}}
 			cluster.members = append(cluster.members, clone)
+			cluster.startMember(ctx, clone)
 			if seed%2 == 0 {
 				cluster.addFile() // The two databases diverge under the same file names.
 			}
-			cluster.startMember(ctx, clone)
 			cluster.sleepFor(ctx, 30*time.Second)
 			// The clone takes another member ID.
 			clone.process.Kill()
