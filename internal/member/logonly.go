@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/command"
@@ -28,10 +27,7 @@ func RunLogOnly(ctx context.Context, config Config, store *objectstore.S3, logge
 		return err
 	}
 	m.followLog = func(ctx context.Context) error {
-		pins, err := retention.OpenPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, FS: vfs.NewMem(), Directory: "pins", Logger: logger})
-		if err != nil {
-			return err
-		}
+		pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, Logger: logger})
 		log := sharedlog.New(sharedlog.Config{
 			Scheduler: scheduler.System{}, Store: store, Pins: pins, Transport: m.peers.transport, Logger: logger,
 			ClusterID: m.identity.ClusterID, SegmentSize: m.identity.SegmentSize, MemberID: m.id, Zone: config.Zone, Tuning: m.config.Tuning,
