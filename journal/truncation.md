@@ -19,22 +19,68 @@ for a deleted position, or take a 404 for the tail.
 - **A failed pin attempt is deleted again with every release for 10 minutes**, in the same request. The
   first version deleted it once, so a PUT that landed after that DELETE left a pin with no owner. A PUT
   that is later still costs one segment of tombstones, never safety.
-- **A pin that cannot be recorded on the local disk is taken anyway.** The record only saves tombstones.
-- **The data directory is locked before recorded pins are read**, or a second process on the same
-  directory would release the pins of the first.
 - **The collector finds its starting point by bisection over `retired/`.** Listing that prefix costs a
-  page for every 1,000 segments, or 3,000 pages after a year at full rate. Collectors retire in order, so
-  14 GETs suffice for 10,000 segments (`TestNewCollectorSkipsRetiredSegmentsInFewRequests`).
+  page for every 1,000 segments, or 3,000 pages after a year at full rate.
+  15 requests suffice for 10,000 segments (`TestNewCollectorSkipsRetiredSegmentsInFewRequests`).
 - **Collecting and sweeping are separate.** One algorithm that lists `log/` from its start on each pass
   is shorter, but it re-reads the tombstones of every member ever destroyed, every 10 s. Collection
   computes the keys instead, and the listing runs once in five retention periods.
-- **An entry's age is the `LastModified` of its segment's last object**, one LIST for each segment. The
-  collector remembers when that retention ends, so waiting costs no request.
+- **An entry's age is the `LastModified` of its segment's last object.** The collector remembers when that retention
+  ends, so waiting costs no request. A store clock that was ahead would stop it until that date, so a segment is also at
+  least as old as the collector's first sight of a floor above it.
 - **Holdback uses the durable position**, from which a member would restart, and ends when its record has
   shown no change for `--log-retention`. A heartbeat alone would let a stuck member hold the log forever.
 - **One member collects at a time**, the newest checkpoint's author. That only saves requests.
 - **An empty object outside a retired segment is damage.** Taking it for a tombstone would make a member
   restore in a loop.
+
+## Pins of a crashed process
+
+Up to 0.1.2 a member recorded its pins in its data directory, and the next start released them. A start on a copy of the directory
+thus released the pins of a running member. Paused past a truncation, that member took a deleted position for the tail, and forked.
+
+| Evidence that the owner has ended | Verdict |
+|---|---|
+| The directory's lock is free | It is free on a copy. |
+| Also the same host name, boot ID and inode | A clone of the machine has all of them. |
+| The owner's record is silent, or its port does not answer | A paused or partitioned process looks the same, and a clock would decide safety. |
+| The successor takes over the pin and keeps it | Equal to never releasing it. |
+| None: only the creating process releases a pin | Chosen. |
+
+The price is that a crash with an intact disk now costs what a wipe did: about two segments of tombstones, 2,048 PUTs or one cent.
+Of the rest of the directory, only a resumed checkpoint upload involves the bucket. Its objects are create-only and reused by checksum, so
+two processes that resume one upload can cancel it but not mix their files (`TestCloneThatResumesRunningUploadDamagesNoCheckpoint`).
+
+## The collector's pace
+
+The collector of 0.1.2 spent four round trips on each segment. Positions a second in simulated time, with segments of 4 and a 50 ms store,
+where the default PUT budget lets the log grow by up to 125:
+
+| Collector | Positions a second | Requests for 20,000 positions |
+|---|---|---|
+| 0.1.2 | 20 | 20,013 |
+| One LIST of ages, one of pins and one DELETE for each 1,000 positions; markers in order | 79 | 5,080 |
+| The same with 32 markers at once | 1,667 | 5,080 |
+
+Concurrent markers can leave gaps after a crash, and both the bisection and a member's test for truncation assumed that there are none.
+"Retired" now means that a marker exists at or above the segment, which one LIST answers. A pin is still checked by a GET of its own segment's
+marker, so the sweep writes that marker before it clears a segment (`BUG_LATER_MARKER_PERMITS_CLEARING` in the model). A collector of 0.1.2 would not, so markers
+are written in order up to the position at which feature version 3 was seen. One marker for a whole step would save the PUTs, but a member of 0.1.2 on an
+old disk would then pin a deleted segment.
+
+## The sweep
+
+It listed all of `log/` in one call, and the pins of each tombstoned segment in another. Simulated time and requests of one sweep, in the same setting:
+
+| Dead members | 0.1.2 | Now |
+|---|---|---|
+| 300 | 31 s, 617 | 1.0 s, 20 |
+| 3,000 | 303 s, 6,063 | 3.6 s, 72 |
+| 10,000 | 1,009 s, 20,184 | 3.7 s, 73 |
+
+A sweep now reads at most 16 pages of a rotation through the retired log, and 16 of its newest part, one page between two steps of collection.
+Jumping over pinned segments would save only two of three pages for each death, and would miss the entries that a crashed collector left in them.
+The price is that old garbage waits for the rotation: with 10,000 deaths and the default settings, about 45 days (computed).
 
 ## Registry cost
 
