@@ -47,7 +47,15 @@ type logObject struct {
 // listLog returns the objects of the segments that are not retired, in order.
 // A retired segment may hold tombstones and late PUTs, which are not entries.
 func (b *Bucket) listLog(ctx context.Context) ([]logObject, error) {
-	listed, err := b.store.List(ctx, sharedlog.KeyPrefix, 0)
+	retiredCount, err := retention.CountRetired(ctx, b.store)
+	if err != nil {
+		return nil, err
+	}
+	var listed []objectstore.ObjectInfo
+	err = b.store.Do(ctx, sharedlog.KeyPrefix, func(ctx context.Context) (err error) {
+		listed, err = b.store.Store.ListAfter(ctx, sharedlog.KeyPrefix, sharedlog.FormatKey(max(retiredCount*b.identity.SegmentSize, 1)-1), 0)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +65,7 @@ func (b *Bucket) listLog(ctx context.Context) ([]logObject, error) {
 			objects = append(objects, logObject{object, position})
 		}
 	}
-	// The retired segments are a prefix of the log.
+	// More may have been retired during the listing. The retired segments are a prefix of the log.
 	first := sort.Search(len(objects), func(index int) bool {
 		isRetired := false
 		if err == nil {

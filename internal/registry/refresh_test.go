@@ -38,7 +38,7 @@ func TestRequestCountIsIndependentOfDeadMemberCount(t *testing.T) {
 			require.NoError(t, f.Sleep(ctx, 15*time.Minute))
 			assert.Len(t, first.GetLiveMembers(), 2)
 			assert.Len(t, f.bucket.ListKeys(keyPrefix), 2+min(deadCount, maxSilentRecordCount))
-			getCount = int(f.bucket.RequestCounts[simstore.OperationGet])
+			getCount = f.bucket.RequestCounts[simstore.OperationGet]
 		})
 		return getCount
 	}

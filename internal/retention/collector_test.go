@@ -94,6 +94,17 @@ func TestSegmentInMarkerGapIsMarkedBeforeItIsCleared(t *testing.T) {
 	})
 }
 
+func TestCountRetiredFindsHighestMarker(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		for expected := range uint64(70) {
+			count, err := CountRetired(ctx, f.newPins().store)
+			require.NoError(t, err)
+			require.Equal(t, expected, count)
+			f.bucket.Set(formatRetiredKey(expected), nil)
+		}
+	})
+}
+
 func TestPinBehindManyOthersIsFound(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		for index := range 5 * pageSize {

@@ -29,6 +29,27 @@ func IsRetired(ctx context.Context, store retry.Store, segment uint64) (bool, er
 	return len(markers) > 0, err
 }
 
+// CountRetired returns the number of retired segments, in a logarithmic number of requests.
+// A listing of the log that starts after them skips the tombstones of dead members.
+func CountRetired(ctx context.Context, store retry.Store) (uint64, error) {
+	var count uint64
+	for step, isGrowing := uint64(1), true; step > 0; {
+		isRetired, err := IsRetired(ctx, store, count+step-1)
+		if err != nil {
+			return 0, err
+		}
+		if isRetired {
+			count += step
+		}
+		if isGrowing = isGrowing && isRetired; isGrowing {
+			step *= 2
+		} else {
+			step /= 2
+		}
+	}
+	return count, nil
+}
+
 // hasMarker is the check that validates a pin. No object of a segment is removed before it has its own marker.
 func hasMarker(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
 	_, err := store.Get(ctx, formatRetiredKey(segment))
