@@ -32,6 +32,10 @@ type generation struct {
 func (g *generation) Members() []*pb.Member {
 	var members []*pb.Member
 	for _, live := range g.registry.GetLiveMembers() {
+		// A copy of a prefix has the original's records, and clients must not follow them there.
+		if len(live.PeerURLs) > 0 && g.transport.IsOnOtherPrefix(peer.Member{ID: live.ID, Zone: live.Zone, URL: live.PeerURLs[0]}) {
+			continue
+		}
 		members = append(members, &pb.Member{ID: live.ID, Name: live.Name, ClientURLs: live.ClientURLs, PeerURLs: live.PeerURLs})
 	}
 	return members

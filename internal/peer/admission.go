@@ -30,7 +30,10 @@ type inbound struct {
 func (t *Transport) admitPeer(ctx context.Context, s stream, member Member) error {
 	if !s.isLegacy {
 		err := t.prover.provePrefix(ctx, s)
-		if errors.Is(err, errOtherPrefix) {
+		if err == nil {
+			t.foreignMembers.Delete(member)
+		} else if errors.Is(err, errOtherPrefix) {
+			t.foreignMembers.Store(member, true)
 			t.config.Logger.Warn("refusing a peer that uses a copy or replica of this prefix, or its original (check --store and --s3-endpoint of both)",
 				"peer", member, "error", err)
 		}
@@ -44,6 +47,12 @@ func (t *Transport) admitPeer(ctx context.Context, s stream, member Member) erro
 		return errUnproven
 	}
 	return nil
+}
+
+// IsOnOtherPrefix reports whether the last proof of member showed that it uses another prefix.
+func (t *Transport) IsOnOtherPrefix(member Member) bool {
+	_, isForeign := t.foreignMembers.Load(member)
+	return isForeign
 }
 
 // warnOfLegacyPeer warns once for each member, which dials twice a second.

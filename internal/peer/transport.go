@@ -83,7 +83,8 @@ type Transport struct {
 	links    map[uint64]*link
 	inbounds map[uint64][]*inbound // By member ID, the newest last.
 
-	warnedLegacyIDs sync.Map
+	// These are sets, of member IDs and of Members.
+	warnedLegacyIDs, foreignMembers sync.Map
 }
 
 // New starts to accept connections.

@@ -17,6 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/devcluster"
 	"github.com/nilvane/tailrace/internal/devstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testassert"
 	"github.com/nilvane/tailrace/internal/testcluster"
 	"github.com/nilvane/tailrace/internal/teststore"
 	"github.com/nilvane/tailrace/internal/testtool"
@@ -120,6 +121,11 @@ func TestCopyOfPrefixStaysSeparate(t *testing.T) {
 			if !test.isProductionOld {
 				waitForLogLine(t, staging, refusalMessage)
 				waitForLogLine(t, production[0], refusalMessage)
+				client := staging.NewClient()
+				testassert.WaitUntil(t, "the copy lists only its own member", func() bool {
+					response, err := client.MemberList(t.Context())
+					return err == nil && len(response.Members) == 1
+				})
 			}
 		})
 	}
