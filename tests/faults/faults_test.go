@@ -169,7 +169,7 @@ func TestEachFault(t *testing.T) {
 	for name, faults := range map[string][]fault{"process": processFaults, "truncation": truncationFaults, "network": networkFaults} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, 4, 250, 16, history.Keys, history.Locks)
+			f := startFixture(t, 4, 250, history.Keys, history.Locks)
 			defer f.checkHistory()
 			testassert.WaitUntil(f.t, "the workload has run", func() bool { return f.recorder.highestRevision.Load() > 200 })
 			for _, fault := range faults {
@@ -188,7 +188,7 @@ func selectFaults(t *testing.T, names ...string) []fault {
 
 // TestRangeDeletions begins each fault just after a large deletion, while members may still be working on it.
 func TestRangeDeletions(t *testing.T) {
-	f := startFixture(t, 3, 150, 16, history.Keys, history.RangeDeletions)
+	f := startFixture(t, 3, 150, history.Keys, history.RangeDeletions)
 	defer f.checkHistory()
 	for _, fault := range selectFaults(t, "kill all members", "wipe a zone", "pause all members but one", "wipe all members") {
 		f.waitForMore("operations", 250, func(h *history.History) int { return len(h.Operations) })
@@ -198,7 +198,7 @@ func TestRangeDeletions(t *testing.T) {
 }
 
 func TestRevocations(t *testing.T) {
-	f := startFixture(t, 3, 200, 16, history.Access)
+	f := startFixture(t, 3, 200, history.Access)
 	defer f.checkHistory()
 	for _, fault := range selectFaults(t, "pause all members but one", "kill all members", "wipe all members",
 		"restart a member on a disk from before a truncation", "cut all peer links", "cut a member off from its peers and the store") {
@@ -218,7 +218,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func runRandomFaults(t *testing.T, workloads []history.Workload) {
-	f := startFixture(t, 7, 600, 16, workloads...)
+	f := startFixture(t, 7, 600, workloads...)
 	defer f.checkHistory()
 	for deadline := time.Now().Add(*randomDuration); time.Now().Before(deadline); f.HealPeerLinks() {
 		for range drawElement([]int{0, 0, 4, 20}) {

@@ -24,6 +24,7 @@ import (
 )
 
 const (
+	segmentSize = 16
 	waitTimeout = 2 * time.Minute
 	// progressWriteCount is how many writes a member acknowledges to count as serving.
 	progressWriteCount = 3
@@ -42,11 +43,9 @@ type fixture struct {
 	recorder *Recorder
 	store    devstore.ControlClient
 	bucket   objectstore.Store
-
-	segmentSize uint64
 }
 
-func startFixture(t *testing.T, memberCount, requestRate int, segmentSize uint64, workloads ...history.Workload) *fixture {
+func startFixture(t *testing.T, memberCount, requestRate int, workloads ...history.Workload) *fixture {
 	settings := command.DefaultSettings()
 	settings.DeferredDeletionKeys = deferredDeletionKeys
 	return startFixtureWith(t, testcluster.Options{MemberCount: memberCount, SegmentSize: segmentSize, Settings: settings}, requestRate, workloads...)
@@ -71,7 +70,7 @@ func startFixtureWith(t *testing.T, options testcluster.Options, requestRate int
 	require.NoError(t, err)
 	t.Cleanup(recorder.Close)
 	return &fixture{
-		Cluster: cluster, t: t, recorder: recorder, segmentSize: options.SegmentSize,
+		Cluster: cluster, t: t, recorder: recorder,
 		store: devstore.ControlClient{Endpoint: cluster.Store.Endpoint}, bucket: cluster.Store.Open(t, devcluster.StoreURL),
 	}
 }
@@ -167,7 +166,7 @@ func (f *fixture) getLastNumber(prefix string) int {
 func (f *fixture) waitForTruncation() {
 	f.t.Helper()
 	segment := f.getLastNumber("pins/") + 3
-	for tail := 0; tail < (segment+1)*int(f.segmentSize); {
+	for tail := 0; tail < (segment+1)*segmentSize; {
 		previousTail := tail
 		testassert.WaitUntil(f.t, "the log grows", func() bool {
 			tail = f.getLastNumber("log/")

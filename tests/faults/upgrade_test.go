@@ -15,7 +15,7 @@ import (
 // then raises the feature version, while a recorded workload runs and the log is truncated.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: 16, UsePreviousRelease: true}, 250, history.Keys, history.Locks)
+	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, UsePreviousRelease: true}, 250, history.Keys, history.Locks)
 	defer f.checkHistory()
 	raiseFeatureVersion := func() ([]byte, error) {
 		return testcluster.NewCommand(t, waitTimeout, "settings", "--endpoints", f.Members[0].Endpoint(), "--feature-version", "3").CombinedOutput()

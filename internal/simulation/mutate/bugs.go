@@ -21,13 +21,13 @@ const falseAlarm = "no guard fires"
 
 // recordPins keeps one file for each pin in the data directory, as release 0.1.2 did.
 const recordPins = `recorded, _ := directory.fs.List(directory.path)
-	recorded = slices.DeleteFunc(slices.Sorted(slices.Values(recorded)), func(name string) bool { return !strings.HasPrefix(name, "pins-") })
+	recorded = pinslices.DeleteFunc(pinslices.Sorted(pinslices.Values(recorded)), func(name string) bool { return !pinstrings.HasPrefix(name, "pins-") })
 	for index, name := range recorded {
 		_ = directory.fs.Remove(directory.getPath(name))
-		recorded[index] = strings.ReplaceAll(name, "-", "/")
+		recorded[index] = pinstrings.ReplaceAll(name, "-", "/")
 	}
 	record := func(key string) {
-		if file, err := directory.fs.Create(directory.getPath(strings.ReplaceAll(key, "/", "-")), ""); err == nil {
+		if file, err := directory.fs.Create(directory.getPath(pinstrings.ReplaceAll(key, "/", "-")), ""); err == nil {
 			_ = file.Close()
 		}
 	}
@@ -125,7 +125,7 @@ var bugs = []bug{
 		{"retention/pins.go", "type PinsConfig struct {", "type PinsConfig struct {\n\tRecord func(string)\n\tRecorded []string"},
 		{"retention/pins.go", "return &Pins{", "return &Pins{releasedKeys: config.Recorded,"},
 		{"retention/pins.go", "p.validKeys[segment] = key\n\treturn true", "p.validKeys[segment] = key\n\tp.config.Record(key)\n\treturn true"},
-		{"recovery/manager.go", "\"sync\"", "\"slices\"\n\t\"strings\"\n\t\"sync\""},
+		{"recovery/manager.go", "\"sync\"", "pinslices \"slices\"\n\tpinstrings \"strings\"\n\t\"sync\""},
 		{"recovery/manager.go", "m.pins = retention.NewPins(retention.PinsConfig{", recordPins + "m.pins = retention.NewPins(retention.PinsConfig{Record: record, Recorded: recorded, "},
 	}},
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"sharedlog/fetch.go",
