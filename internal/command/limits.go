@@ -32,7 +32,7 @@ func (l WorkLimits) WithDefaults() WorkLimits {
 // GetMinWorkLimits returns the floors. They admit any put, any deletion, and the
 // keys of any transaction that is not nested.
 func GetMinWorkLimits() WorkLimits {
-	return WorkLimits{CommandKeys: 32 << 10, CommandBytes: 4 << 20, EntryKeys: 8 << 10, EntryBytes: 1 << 20}
+	return WorkLimits{CommandKeys: 80 << 10, CommandBytes: 4 << 20, EntryKeys: 8 << 10, EntryBytes: 1 << 20}
 }
 
 // Validate checks the range of each limit, and names it as its flag does.

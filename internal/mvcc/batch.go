@@ -54,6 +54,7 @@ type writeBuffers struct {
 	lastEvent      eventID
 	rowKey         []byte
 	previousBuffer ReadBuffer
+	work           WriterWork
 }
 
 type keyVersion struct {
@@ -152,6 +153,7 @@ func (b *Batch) writeVersion(key []byte, current, previous version) error {
 	if err := b.rows.Set(b.rowKey, current.value, nil); err != nil {
 		return err
 	}
+	b.countWork(1, len(key)+len(current.value))
 	headerEnd := len(b.rowKey)
 	if previous.isLive() {
 		b.rowKey = appendHeader(b.rowKey, &previous)
@@ -283,11 +285,13 @@ func (b *Batch) Compact(revision int64) error {
 
 // SetMetadata writes a record of the layer above. It copies key and value.
 func (b *Batch) SetMetadata(key, value []byte) {
+	b.countWork(1, len(key)+len(value))
 	b.finishMetadataWrite(b.metadata.Set(formatMetadataKey(key), value, nil))
 }
 
 // DeleteMetadata deletes a record of the layer above, if it exists.
 func (b *Batch) DeleteMetadata(key []byte) {
+	b.countWork(1, len(key))
 	b.finishMetadataWrite(b.metadata.Delete(formatMetadataKey(key), nil))
 }
 

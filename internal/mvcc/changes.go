@@ -11,6 +11,7 @@ func (r *reader) ScanPutKeys(revision int64, visit func(key []byte) bool) error 
 		return r.store.fail(err)
 	}
 	return r.store.fail(scanLog(r.source, revision+1, r.stats.Revision, func(entry *logEntry) (bool, error) {
+		r.countWork(1, len(entry.key))
 		return !entry.current.isLive() || visit(entry.key), nil
 	}))
 }

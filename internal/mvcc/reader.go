@@ -67,6 +67,7 @@ func (r *reader) prepareScan() error {
 // valueBuffer is as in Store.loadHead.
 func (r *reader) getVersion(key []byte, revision int64, keysOnly bool, valueBuffer []byte) (version, error) {
 	if r.batch != nil {
+		r.countWork(1, len(key))
 		if pending, found := r.batch.findPending(key); found && pending.revision <= revision {
 			return pending, nil
 		} else if found {
@@ -81,6 +82,7 @@ func (r *reader) getVersion(key []byte, revision int64, keysOnly bool, valueBuff
 	if err == nil && (newest.validFrom > revision || (!keysOnly && !newest.hasValue())) {
 		stored, err = r.store.findVersion(r.source, key, revision, keysOnly)
 	}
+	r.countWork(0, len(stored.value))
 	return r.deletions.resolveVersion(key, stored, revision), err
 }
 
@@ -116,6 +118,7 @@ func (r *reader) scanLiveAfter(keys keyRange, through eventID, visit func(*index
 		proceed = false
 		deletedRun := 0
 		err := scanHeadsAfter(r.source, keyRange{start, keys.end}, through, func(cursor *indexCursor) (bool, error) {
+			r.countWork(1, len(cursor.prefix))
 			if deletions.isRowLiveAfter(cursor, through) {
 				deletedRun = 0
 				return visit(cursor)
@@ -173,6 +176,7 @@ func (r *reader) newVersionVisitor(keysOnly bool, visit func(key []byte, v versi
 		if err != nil {
 			return false, err
 		}
+		r.countWork(0, len(found.value))
 		return visit(key, found)
 	}
 }
@@ -238,15 +242,21 @@ func formatMetadataKey(key []byte) []byte {
 // GetMetadata implements Reader.
 func (r *reader) GetMetadata(key []byte) (value []byte, found bool, err error) {
 	value, found, err = readRow(r.metadataSource, formatMetadataKey(key))
+	r.countWork(1, len(key)+len(value))
 	return value, found, r.store.fail(err)
 }
 
 // ScanMetadata implements Reader.
 func (r *reader) ScanMetadata(start, end []byte, visit func(key, value []byte) bool) error {
-	return r.store.fail(r.scanMetadata(keyRange{start, end}, visit))
+	return r.store.fail(r.scanMetadata(keyRange{start, end}, false, visit))
 }
 
-func (r *reader) scanMetadata(keys keyRange, visit func(key, value []byte) bool) (err error) {
+// ScanMetadataKeys is ScanMetadata, except that it reads no values.
+func (r *reader) ScanMetadataKeys(start, end []byte, visit func(key []byte) bool) error {
+	return r.store.fail(r.scanMetadata(keyRange{start, end}, true, func(key, _ []byte) bool { return visit(key) }))
+}
+
+func (r *reader) scanMetadata(keys keyRange, keysOnly bool, visit func(key, value []byte) bool) (err error) {
 	if keys.isEmpty() {
 		return nil
 	}
@@ -261,7 +271,11 @@ func (r *reader) scanMetadata(keys keyRange, visit func(key, value []byte) bool)
 	}
 	defer r.releaseMetadataIterator(iterator, source, &err)
 	for valid := iterator.First(); valid; valid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
+		var value []byte
+		if !keysOnly {
+			value, err = iterator.ValueAndErr()
+		}
+		r.countWork(1, len(iterator.Key())+len(value))
 		if err != nil || !visit(iterator.Key()[1:], value) {
 			return err
 		}

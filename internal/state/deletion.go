@@ -41,22 +41,20 @@ func (a *applier) checkDeleteRange(request *pb.DeleteRangeRequest) error {
 	if len(request.RangeEnd) == 0 {
 		return a.meter.reserve(work{keys: writeCost})
 	}
-	if err := a.meter.reserve(work{keys: rangeDeletionCost}); err != nil {
+	if err := a.meter.reserve(work{keys: tinyDeletionCost}); err != nil || !a.meter.isEnabled {
 		return err
 	}
-	if !a.meter.isThrottled() {
-		return a.checkDeletionBacklog(request)
-	}
-	// The command waits for its turn, because range tombstones for few keys would accumulate.
 	var scanned work
-	err := a.batch.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
+	if err := a.batch.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
 		scanned = scanned.plus(getScanWork(keyValue))
 		return !scanned.exceeds(tinyDeletion)
-	})
-	if err == nil && scanned.exceeds(tinyDeletion) {
-		return ErrDeferred
+	}); err != nil || !scanned.exceeds(tinyDeletion) {
+		return err
 	}
-	return err
+	if err := a.meter.reserve(work{keys: rangeDeletionCost - tinyDeletionCost}); err != nil {
+		return err
+	}
+	return a.checkDeletionBacklog(request)
 }
 
 func (a *applier) hasDeletionBacklog() bool {
@@ -132,7 +130,7 @@ func (a *applier) reserveImmediateDeletion(request *pb.DeleteRangeRequest, keyLi
 	isReserved = true
 	err = a.batch.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
 		scanned = scanned.plus(getScanWork(keyValue))
-		// rangeDeletionCost covers a few keys, which are not worth a range tombstone.
+		// checkDeleteRange has paid for a few keys, which are not worth a range tombstone.
 		isReserved = scanned.keys < keyLimit && (!scanned.exceeds(tinyDeletion) || a.meter.hasRoom(getCost()))
 		return isReserved
 	})

@@ -15,8 +15,11 @@ const (
 	lookupCost  = 4
 	writeCost   = 8
 	seekCost    = 48
-	// rangeDeletionCost covers the scans and the count tree update of a range tombstone.
-	rangeDeletionCost = 128
+	// countCost covers the two partial buckets that a count scans.
+	countCost = 256
+	// tinyDeletionCost covers a tinyDeletion, and rangeDeletionCost the scans of a range tombstone.
+	tinyDeletionCost  = 128
+	rangeDeletionCost = 512
 
 	// repaymentMillis is the log time in which the debt falls by one entry limit.
 	repaymentMillis = 50
@@ -108,6 +111,13 @@ func (m *workMeter) add(done work) {
 
 // addToEntry records work for which the command is not to blame.
 func (m *workMeter) addToEntry(done work) { m.entry = m.entry.plus(done) }
+
+// addStoredResponse bounds the rate at which small requests can write large responses to disk.
+func (m *workMeter) addStoredResponse(size int64) {
+	if m.isEnabled && size > trivialWork.bytes {
+		m.debt.bytes += size
+	}
+}
 
 // isThrottled reports whether the current command may use less than its limit.
 func (m *workMeter) isThrottled() bool { return m.isEnabled && m.allowance != m.commandLimit }

@@ -44,12 +44,16 @@ func TestCostlyCommandIsRefusedBeforeAnyEffect(t *testing.T) {
 	h.updateSettings(func(s *command.Settings) { s.WorkLimits = command.GetMinWorkLimits() })
 	h.putIndexedKeys(5, strings.Repeat("v", 1<<20))
 	var branches []any
-	for outer := range 64 {
-		var puts []any
-		for inner := range 64 {
-			puts = append(puts, newPut(fmt.Sprint(outer, "/", inner), "", 0))
+	for outer := range 22 {
+		var nested []any
+		for middle := range 22 {
+			var puts []any
+			for inner := range 22 {
+				puts = append(puts, newPut(fmt.Sprint(outer, "/", middle, "/", inner), "", 0))
+			}
+			nested = append(nested, newTxn(puts...))
 		}
-		branches = append(branches, newTxn(puts...))
+		branches = append(branches, newTxn(nested...))
 	}
 	for setting, request := range map[string]*pb.TxnRequest{"--max-command-size": newTouchTxn(5), "--max-command-keys": newTxn(branches...)} {
 		h.advanceTime(time.Second)
@@ -62,7 +66,22 @@ func TestCostlyCommandIsRefusedBeforeAnyEffect(t *testing.T) {
 
 	h.updateSettings(func(s *command.Settings) { s.WorkLimits = command.WorkLimits{} })
 	h.advanceTime(time.Second)
-	h.requireApplied(command.Command{Txn: newTxn(branches...)}, command.Command{Txn: newTouchTxn(5)})
+	h.requireApplied(command.Command{Txn: newTouchTxn(5)})
+	h.advanceTime(time.Second)
+	h.requireApplied(command.Command{Txn: newTxn(branches...)})
+}
+
+func TestEvictionAfterAnIdlePeriodIsSpreadOverEntries(t *testing.T) {
+	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
+	var commands []command.Command
+	for index := range int64(maxEvictedChunks + 100) {
+		commands = append(commands, command.Command{RequestID: commandtest.FormatUUIDv7(h.now+index*bucketMillis, 0), Put: newPut("k", "", 0)})
+	}
+	h.requireApplied(commands...)
+	h.advanceTime(time.Hour)
+	require.EqualValues(t, 100, h.applier.chunkCount)
+	require.ErrorIs(t, h.applyCommand(commands[len(commands)-1]).Err, ErrRequestIDTooOld)
+	require.Zero(t, h.applier.chunkCount)
 }
 
 func TestEntryOverBudgetDefersOnlyCostlyCommands(t *testing.T) {

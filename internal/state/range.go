@@ -68,7 +68,9 @@ func (q *query) executeRange(request *pb.RangeRequest) (*pb.RangeResponse, error
 	switch {
 	case !q.budget.examine(getReadCost(keys.End)):
 	case request.CountOnly:
-		response.Count, err = q.reader.Count(keys)
+		if len(keys.End) == 0 || q.budget.examine(countCost) {
+			response.Count, err = q.reader.Count(keys)
+		}
 	case !command.IsKeyOrdered(request) || command.HasRevisionFilter(request):
 		err = q.collectSorted(request, response)
 	case len(keys.End) == 0 && keys.Revision <= 0:
@@ -111,7 +113,9 @@ func (q *query) collectInKeyOrder(keys mvcc.Query, limit int64, response *pb.Ran
 	}
 	if limit > 0 && len(keys.End) > 0 {
 		response.Count, err = q.reader.ScanAndCount(keys, collect)
-		response.More = response.Count > limit
+		if response.More = response.Count > limit; response.More || q.budget.isExceeded() {
+			q.budget.examine(countCost)
+		}
 		return err
 	}
 	err = q.reader.Scan(keys, collect)

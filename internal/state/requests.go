@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	// maxEntryResponseBytes bounds the keys and values that one entry's small
 	// requests can copy into stored responses.
 	maxEntryResponseBytes = 32 << 20
+	// maxEvictedChunks spreads over several entries the eviction that follows an idle period.
+	maxEvictedChunks = 4096
 )
 
 // Errors about request IDs. The request that receives one had no effect.
@@ -198,6 +201,7 @@ func (a *applier) recordResponse(c *command.Command, id requestID, response prot
 	case !budget.isExceeded():
 		record.response = responseWhole
 		a.entryResponseBytes += budget.peak
+		a.meter.addStoredResponse(budget.peak)
 	case !a.meter.isEnabled:
 		return nil
 	default:
@@ -296,7 +300,12 @@ func (a *applier) evictResponses() error {
 	if a.chunkCount == 0 {
 		return nil
 	}
-	buckets, err := a.responses.evict(a.batch, previousFloor, floor)
+	chunkLimit := math.MaxInt
+	if isTracked {
+		chunkLimit = maxEvictedChunks
+	}
+	buckets, reachedFloor, err := a.responses.evict(a.batch, previousFloor, floor, chunkLimit)
+	a.requestFloor = reachedFloor
 	a.chunkCount -= int64(len(buckets))
 	if isTracked && len(buckets) > 0 {
 		for _, number := range slices.Compact(buckets) {

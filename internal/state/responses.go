@@ -159,13 +159,18 @@ func (s *responseStore) dropIndex(number int64) {
 }
 
 // evict deletes the records between two floors, and returns the bucket of each of their chunks.
-func (s *responseStore) evict(batch *mvcc.Batch, previousFloor, floor int64) (buckets []int64, err error) {
-	err = batch.ScanMetadata(formatChunkKey(previousFloor/bucketMillis, 0), formatChunkKey(floor/bucketMillis, 0), func(key, _ []byte) bool {
+// After chunkLimit chunks it stops at the end of a bucket, and returns the floor that it reached.
+func (s *responseStore) evict(batch *mvcc.Batch, previousFloor, floor int64, chunkLimit int) (buckets []int64, reachedFloor int64, err error) {
+	err = batch.ScanMetadataKeys(formatChunkKey(previousFloor/bucketMillis, 0), formatChunkKey(floor/bucketMillis, 0), func(key []byte) bool {
 		number := int64(binary.BigEndian.Uint64(key[1:]))
+		if len(buckets) >= chunkLimit && number != buckets[len(buckets)-1] {
+			floor = number * bucketMillis
+			return false
+		}
 		s.dropIndex(number)
 		batch.DeleteMetadata(key)
 		buckets = append(buckets, number)
 		return true
 	})
-	return buckets, err
+	return buckets, floor, err
 }

@@ -37,8 +37,12 @@ func (a *applier) newStoredBudget() responseBudget {
 	if !a.meter.isEnabled {
 		return responseBudget{limit: min(maxStoredResponseBytes, maxEntryResponseBytes-a.entryResponseBytes), keyLimit: noKeyLimit}
 	}
+	limit := int64(maxStoredResponseBytes)
+	if a.meter.isThrottled() {
+		limit = trivialWork.bytes
+	}
 	return responseBudget{
-		limit:    max(min(maxStoredResponseBytes, maxBoundedEntryResponseBytes-a.entryResponseBytes), 0),
+		limit:    max(min(limit, maxBoundedEntryResponseBytes-a.entryResponseBytes), 0),
 		keyLimit: max(min(maxInlineKeys, maxEntryInlineKeys-a.entryResponseKeyCount), 0),
 	}
 }
