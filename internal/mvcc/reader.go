@@ -248,15 +248,19 @@ func (r *reader) GetMetadata(key []byte) (value []byte, found bool, err error) {
 
 // ScanMetadata implements Reader.
 func (r *reader) ScanMetadata(start, end []byte, visit func(key, value []byte) bool) error {
-	return r.store.fail(r.scanMetadata(keyRange{start, end}, false, visit))
+	return r.store.fail(r.scanMetadata(keyRange{start, end}, visit))
 }
 
 // ScanMetadataKeys is ScanMetadata, except that it reads no values.
 func (r *reader) ScanMetadataKeys(start, end []byte, visit func(key []byte) bool) error {
-	return r.store.fail(r.scanMetadata(keyRange{start, end}, true, func(key, _ []byte) bool { return visit(key) }))
+	return r.store.fail(r.scanMetadataRows(keyRange{start, end}, true, func(key, _ []byte) bool { return visit(key) }))
 }
 
-func (r *reader) scanMetadata(keys keyRange, keysOnly bool, visit func(key, value []byte) bool) (err error) {
+func (r *reader) scanMetadata(keys keyRange, visit func(key, value []byte) bool) error {
+	return r.scanMetadataRows(keys, false, visit)
+}
+
+func (r *reader) scanMetadataRows(keys keyRange, keysOnly bool, visit func(key, value []byte) bool) (err error) {
 	if keys.isEmpty() {
 		return nil
 	}

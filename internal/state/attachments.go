@@ -56,7 +56,7 @@ func (a *applier) measureAttachedKeys(id int64) (attachedKeys, error) {
 	byteLimit := min(maxImmediateKeyBytes, a.meter.commandLimit.bytes/2)
 	count, keyBytes, err := a.batch.MeasureAttachments(id, countLimit, byteLimit)
 	if count >= countLimit || keyBytes >= byteLimit {
-		return attachedKeys{isDeferred: true, cost: work{keys: 2*count + rangeDeletionCost, bytes: min(keyBytes, byteLimit)}}, err
+		return attachedKeys{isDeferred: true, cost: work{keys: 2*count + leaseTombstoneCost, bytes: min(keyBytes, byteLimit)}}, err
 	}
 	return attachedKeys{cost: work{keys: writeCost + count*keyCost, bytes: keyBytes}}, err
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -16,6 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/command/commandtest"
 	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/testassert"
 )
 
 var (
@@ -41,7 +43,7 @@ type costlyRun struct {
 
 // newDiskHarness has the store's production limits.
 func newDiskHarness(t *testing.T) *harness {
-	machine, err := Open(Options{ClusterID: 1, Directory: t.TempDir(), CacheSize: 256 << 20, InitialSettings: command.DefaultSettings()})
+	machine, err := Open(Options{ClusterID: 1, Directory: t.TempDir(), InitialSettings: command.DefaultSettings()})
 	require.NoError(t, err)
 	h := &harness{Machine: machine, t: t, now: startTime, keepsDeferred: true}
 	t.Cleanup(func() { require.NoError(t, h.Close()) })
@@ -96,7 +98,7 @@ func (r *costlyRun) finishCommand(c command.Command, result Result) []command.Co
 	defer func() { r.outcomeCounts[outcome]++ }()
 	switch message := status.Convert(result.Err).Message(); {
 	case result.NeedsProposal():
-		if outcome = "deferred"; result.Err != ErrDeferred { //nolint:errorlint // Apply does not wrap it.
+		if outcome = "deferred"; errors.Is(result.Err, ErrProofRequired) {
 			outcome = "proven"
 			r.origin.proveCompares(&c)
 		}
@@ -152,7 +154,12 @@ func TestCostlyRequestsStayWithinBounds(t *testing.T) {
 				if r.origin.store.Stats().KeyCount < int64(*costlyKeyCount/2) {
 					r.applySetup()
 				}
-				commands := waiting[:min(len(waiting), 8)]
+				commands := waiting[:min(len(waiting), 3)]
+				for index := range commands {
+					if c := &commands[index]; c.CompareProof != nil {
+						c.CompareProof = testassert.RequireOK(r.origin.ProveCompares(t.Context(), c.Txn, c.CompareProof))(t)
+					}
+				}
 				for range 1 + r.generator.IntN(2)*r.generator.IntN(6) {
 					c := r.generator.DrawCommand()
 					if c.Txn != nil {

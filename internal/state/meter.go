@@ -20,6 +20,8 @@ const (
 	// tinyDeletionCost covers a tinyDeletion, and rangeDeletionCost the scans of a range tombstone.
 	tinyDeletionCost  = 128
 	rangeDeletionCost = 512
+	// leaseTombstoneCost is lower, because the tombstone of a lease scans no buckets.
+	leaseTombstoneCost = 128
 
 	// repaymentMillis is the log time in which the debt falls by one entry limit.
 	repaymentMillis = 50

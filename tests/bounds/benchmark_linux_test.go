@@ -1,0 +1,247 @@
+package bounds_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/auth"
+	"github.com/nilvane/tailrace/internal/backup"
+	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testassert"
+	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/teststore"
+	"github.com/nilvane/tailrace/internal/workload"
+)
+
+var (
+	benchmarkKeyCount = flag.Int("keys", 1_000_000, "number of keys in BenchmarkProbeBesideCostlyRequests")
+	disturbanceTime   = flag.Duration("disturbance", 5*time.Second, "time for which BenchmarkProbeBesideCostlyRequests sends each kind of request")
+)
+
+// generatedContents has keyCount keys with values of 16 bytes.
+type generatedContents struct{ keyCount int }
+
+func (c generatedContents) GetSummary() state.Summary {
+	return state.Summary{Revision: int64(c.keyCount) + 1, KeyCount: int64(c.keyCount), Settings: command.DefaultSettings(), Auth: auth.NewState()}
+}
+
+func (generatedContents) ScanRequestIDs(func(id, record []byte) error) error { return nil }
+
+func (c generatedContents) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
+	for index := range c.keyCount {
+		key, revision := []byte(formatKey(keyPrefix, index)), int64(index)+2
+		if err := visit(&mvccpb.KeyValue{Key: key, Value: key, CreateRevision: revision, ModRevision: revision, Version: 1}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func restoreGeneratedStore(b *testing.B) *teststore.Server {
+	file := testassert.RequireOK(os.Create(filepath.Join(b.TempDir(), "backup")))(b)
+	require.NoError(b, backup.Write(file, generatedContents{*benchmarkKeyCount}))
+	require.NoError(b, file.Close())
+	store := teststore.Start(b, teststore.Devstore)
+	output, err := testcluster.NewCommand(b, time.Hour,
+		"restore", file.Name(), "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint, "--work-dir", b.TempDir()).CombinedOutput()
+	require.NoError(b, err, "%s", output)
+	return store
+}
+
+// probeDuring returns the highest latency, in milliseconds, and the errors that a probe of every member saw during disturb.
+func (f *fixture) probeDuring(disturb func()) (maxLatency float64, errorCount uint64) {
+	t, reportPath := f.t, filepath.Join(f.t.TempDir(), "probe.json")
+	probe := testcluster.NewCommand(t, time.Hour, "bench", "probe", "--endpoints", strings.Join(f.Endpoints(), ","), "--duration", "1h", "--json", reportPath)
+	progress := bufio.NewScanner(testassert.RequireOK(probe.StderrPipe())(t))
+	require.NoError(t, probe.Start())
+	for progress.Scan() && !strings.Contains(progress.Text(), "warm-up") {
+		continue
+	}
+	time.Sleep(workload.NewProbeConfig().WarmUp + time.Second)
+	disturb()
+	time.Sleep(2 * time.Second)
+	require.NoError(t, probe.Process.Signal(os.Interrupt))
+	for progress.Scan() {
+		continue
+	}
+	_ = probe.Wait() // The report says what failed.
+	var report struct{ Summary workload.Summary }
+	require.NoError(t, json.Unmarshal(testassert.RequireOK(os.ReadFile(reportPath))(t), &report))
+	require.NotEmpty(t, report.Summary.Classes)
+	for _, name := range []string{"write", "read", "stale-read"} {
+		figures := report.Summary.Classes[name]
+		maxLatency = max(maxLatency, figures.Max)
+		for _, count := range figures.ErrorCounts {
+			errorCount += count
+		}
+	}
+	return maxLatency, errorCount
+}
+
+// sendRepeatedly sends requests from senderCount goroutines for the duration, and counts their status codes.
+// With no duration, each sends one.
+func (f *fixture) sendRepeatedly(senderCount int, duration time.Duration, send func(context.Context) error) map[string]int {
+	ctx, outcomes := f.ctx, make(chan error)
+	if duration > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, duration)
+		defer cancel()
+	}
+	var senders errgroup.Group
+	for range senderCount {
+		senders.Go(func() error {
+			for {
+				err := send(ctx)
+				if ctx.Err() == nil {
+					outcomes <- err
+				}
+				if duration == 0 || ctx.Err() != nil {
+					return nil
+				}
+			}
+		})
+	}
+	go func() {
+		_ = senders.Wait() // The senders return no error.
+		close(outcomes)
+	}()
+	counts := map[string]int{}
+	for err := range outcomes {
+		counts[status.Code(err).String()]++
+	}
+	return counts
+}
+
+func (f *fixture) newTxnSender(compares []clientv3.Cmp, operations ...clientv3.Op) func(context.Context) error {
+	return func(ctx context.Context) error {
+		_, err := f.client.Txn(ctx).If(compares...).Then(operations...).Commit()
+		return err
+	}
+}
+
+// nestOperations returns width transactions of width operations.
+func nestOperations(width int, newOperation func(index int) clientv3.Op) (txns []clientv3.Op) {
+	for outer := range width {
+		var operations []clientv3.Op
+		for inner := range width {
+			operations = append(operations, newOperation(outer*width+inner))
+		}
+		txns = append(txns, clientv3.OpTxn(nil, operations, nil))
+	}
+	return txns
+}
+
+// BenchmarkProbeBesideCostlyRequests runs on three members and the store of the reference load. Use -benchtime 1x.
+func BenchmarkProbeBesideCostlyRequests(b *testing.B) {
+	f := newFixture(b, testcluster.Options{InitializedStore: restoreGeneratedStore(b)}, 2*time.Hour)
+	f.putKeys(valuePrefix, 100, largeValue)
+	f.Store.UpdateFaults(b, func(faults *devstore.Faults) { *faults = *testcluster.NewReferenceFaults(b) })
+	put, newest := clientv3.OpPut("result", ""), clientv3.OpGet(keyPrefix, clientv3.WithLastRev()...)
+	compares := listUnchangedCompares(command.MaxTxnOperations, 1<<62)
+	keysPerRange := *benchmarkKeyCount / 1000
+	var rangeDeletions []clientv3.Op
+	for index := range command.MaxTxnOperations {
+		rangeDeletions = append(rangeDeletions,
+			clientv3.OpDelete(formatKey(keyPrefix, index*keysPerRange), clientv3.WithRange(formatKey(keyPrefix, (index+1)*keysPerRange))))
+	}
+	for _, disturbance := range []struct {
+		name        string
+		senderCount int
+		duration    time.Duration
+		send        func(context.Context) error
+	}{
+		{"nothing", 0, 0, nil},
+		{"128 range comparisons", 1, 0, f.newTxnSender(compares, put)},
+		{"128 range comparisons, 100 at once", 100, *disturbanceTime, f.newTxnSender(compares, put)},
+		{"sorted range in a write", 20, *disturbanceTime, f.newTxnSender(nil, put, newest)},
+		{"read-only, 128 sorted ranges", 100, *disturbanceTime, f.newTxnSender(compares[:1], slices.Repeat([]clientv3.Op{newest}, 128)...)},
+		{"100 ignore_value puts of 1 MiB", 300, *disturbanceTime, f.newTxnSender(nil, listTouches(100)...)},
+		{"15 ignore_value puts of 1 MiB", 300, *disturbanceTime, f.newTxnSender(nil, listTouches(15)...)},
+		{"4,096 nested puts", 100, *disturbanceTime, f.newTxnSender(nil, nestOperations(64, func(index int) clientv3.Op { return clientv3.OpPut(strconv.Itoa(index), "") })...)},
+		{"4,096 nested counts", 20, *disturbanceTime, f.newTxnSender(nil, nestOperations(64, func(index int) clientv3.Op {
+			return clientv3.OpGet(formatKey(keyPrefix, index*100), clientv3.WithRange(formatKey(keyPrefix, index*200+1000)), clientv3.WithCountOnly())
+		})...)},
+		{"128 range deletions", 1, 0, f.newTxnSender(nil, rangeDeletions...)},
+		{"deletion of all with prev_kv", 1, 0, func(ctx context.Context) error {
+			_, err := f.client.Delete(withRequestID(ctx, "deletion"), keyPrefix, clientv3.WithPrefix(), clientv3.WithPrevKV())
+			return err
+		}},
+	} {
+		var outcomes map[string]int
+		var elapsed time.Duration
+		maxLatency, errorCount := f.probeDuring(func() {
+			start := time.Now()
+			outcomes, elapsed = f.sendRepeatedly(disturbance.senderCount, disturbance.duration, disturbance.send), time.Since(start)
+		})
+		fmt.Printf("%-36s probe max %4.0f ms, %d errors; %.1f s %v\n", disturbance.name, maxLatency, errorCount, elapsed.Seconds(), outcomes)
+	}
+}
+
+// waitUntilApplied returns once the first member has applied all that it has accepted.
+func (f *fixture) waitUntilApplied() {
+	for {
+		_, err := f.client.Get(f.ctx, "none")
+		if require.NoError(f.t, f.ctx.Err()); err == nil {
+			return
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func (f *fixture) readPeakMiB() float64 {
+	processStatus := testassert.RequireOK(os.ReadFile(fmt.Sprintf("/proc/%d/status", f.Members[0].PID())))(f.t)
+	return testassert.RequireOK(strconv.ParseFloat(string(regexp.MustCompile(`VmHWM:\s+(\d+)`).FindSubmatch(processStatus)[1]), 64))(f.t) / 1024
+}
+
+// BenchmarkMemoryAtFeatureVersion2 writes logs that no limit applies to, and replays
+// them after a wipe. Use -benchtime 1x, under a memory limit of 4 GiB.
+func BenchmarkMemoryAtFeatureVersion2(b *testing.B) {
+	for name, write := range map[string]func(*fixture){
+		"5000 compressible puts": func(f *fixture) { f.putKeys(valuePrefix, 5000, largeValue) },
+		"prev_kv deletion of 10000 values": func(f *fixture) {
+			f.putKeys(valuePrefix, 10_000, largeValue)
+			_, err := f.client.Delete(withRequestID(f.ctx, "deletion"), valuePrefix, clientv3.WithPrefix(), clientv3.WithPrevKV())
+			require.ErrorContains(f.t, err, "its response is too large")
+		},
+		"300 Txns of 100 ignore_value puts": func(f *fixture) {
+			f.putKeys(valuePrefix, 100, largeValue)
+			f.sendRepeatedly(300, 0, f.newTxnSender(nil, listTouches(100)...))
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			f := newFixture(b, testcluster.Options{MemberCount: 1, Settings: newSettings(command.FeatureDeferredDeletion)}, time.Hour)
+			// Without a checkpoint, the wiped member must replay the whole log.
+			f.Members[0].ServeFlags = []string{"--checkpoint-interval", "24h"}
+			f.Members[0].Restart()
+			write(f)
+			f.waitUntilApplied()
+			b.ReportMetric(f.readPeakMiB(), "peak-MiB")
+			f.Members[0].Wipe()
+			f.Members[0].Start()
+			start := time.Now()
+			f.waitUntilApplied()
+			b.ReportMetric(time.Since(start).Seconds(), "replay-s")
+			b.ReportMetric(f.readPeakMiB(), "replay-peak-MiB")
+		})
+	}
+}
