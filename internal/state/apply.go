@@ -104,6 +104,9 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	}
 	writeRecord(batch, []byte{prefixProgress}, a.encodeProgress)
 	writeRecord(batch, []byte{prefixBatches}, a.batches.encode)
+	if a.meter.isEnabled {
+		writeRecord(batch, []byte{prefixDebt}, a.meter.encodeDebt)
+	}
 	a.retainHistory()
 	m.newestAuth.Store(a.auth)
 	events, err := batch.Commit()
@@ -162,7 +165,9 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if err := a.advanceDeletions(); err != nil {
 		return err
 	}
-	a.storeDebt()
+	if a.meter.debt != (work{}) {
+		a.updateHash(a.meter.debt.keys, a.meter.debt.bytes)
+	}
 	a.chunkCount += a.responses.finishEntry(a.batch)
 	stats := a.batch.Stats()
 	a.updateHash(int64(a.position), a.logTime, stats.CompactedRevision, stats.KeyCount, a.getUsedBytes(stats), a.chunkCount)
@@ -194,7 +199,7 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 		a.query.budget, a.repeated = a.newLocalBudget(a.needsResult), nil
 		a.meter.startCommand()
 		response, err := a.applyCommand(&commands[i])
-		a.meter.finishCommand()
+		a.meter.finishCommand(err != nil)
 		if err != nil && !isClientError(err) {
 			return Outcome{}, err
 		}

@@ -9,7 +9,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -31,6 +30,12 @@ var maxCompareScan = work{keys: 2048, bytes: 2 << 20}
 // ErrProofRequired reports a transaction that had no effect because its range comparisons are too
 // costly for apply. The member that proposed it proposes it again with the result of ProveCompares.
 var ErrProofRequired = status.Error(codes.Unavailable, "tailrace: range comparisons were not evaluated; send the request again")
+
+// maxCounterexampleBytes keeps a transaction with its proof within the size of a log record.
+const maxCounterexampleBytes = 2 * command.MaxRequestBytes
+
+var errProofTooLarge = status.Errorf(codes.InvalidArgument,
+	"tailrace: the keys that fail the range comparisons have more than %d bytes, which is the limit; use fewer comparisons", maxCounterexampleBytes)
 
 // comparer holds what the current transaction knows of its range comparisons.
 type comparer struct {
@@ -252,8 +257,8 @@ func (m *Machine) buildProof(ctx context.Context, find func(*query, *mvcc.View) 
 	for _, key := range proof.Counterexamples {
 		size += len(key)
 	}
-	if size > 2*command.MaxRequestBytes {
-		return nil, rpctypes.ErrGRPCRequestTooLarge
+	if size > maxCounterexampleBytes {
+		return nil, errProofTooLarge
 	}
 	return proof, nil
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/command/commandtest"
 	"github.com/nilvane/tailrace/internal/mvcc"
-	"github.com/nilvane/tailrace/internal/testassert"
 )
 
 var (
@@ -100,7 +99,12 @@ func (r *costlyRun) finishCommand(c command.Command, result Result) []command.Co
 	case result.NeedsProposal():
 		if outcome = "deferred"; errors.Is(result.Err, ErrProofRequired) {
 			outcome = "proven"
-			r.origin.proveCompares(&c)
+			var err error
+			if c.CompareProof, err = r.origin.ProveCompares(t.Context(), c.Txn, nil); err != nil {
+				outcome = "refused"
+				require.ErrorIs(t, err, errProofTooLarge)
+				return nil
+			}
 		}
 		return []command.Command{c}
 	case strings.Contains(message, "which is the limit"):
@@ -157,7 +161,8 @@ func TestCostlyRequestsStayWithinBounds(t *testing.T) {
 				commands := waiting[:min(len(waiting), 3)]
 				for index := range commands {
 					if c := &commands[index]; c.CompareProof != nil {
-						c.CompareProof = testassert.RequireOK(r.origin.ProveCompares(t.Context(), c.Txn, c.CompareProof))(t)
+						// Without a proof, apply asks for one again, and finishCommand sees the error.
+						c.CompareProof, _ = r.origin.ProveCompares(t.Context(), c.Txn, c.CompareProof)
 					}
 				}
 				for range 1 + r.generator.IntN(2)*r.generator.IntN(6) {
@@ -167,7 +172,7 @@ func TestCostlyRequestsStayWithinBounds(t *testing.T) {
 					}
 					commands = append(commands, c)
 				}
-				results := r.applyEntry(slices.Concat(commands, r.listInnocentCommands()), r.generator.Int64N(400))
+				results := r.applyEntry(slices.Concat(commands, r.listInnocentCommands()), r.generator.Int64N(2)*r.generator.Int64N(4*idleMillis))
 				waiting = nil
 				for index, result := range results {
 					if index < len(commands) {

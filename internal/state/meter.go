@@ -25,8 +25,14 @@ const (
 
 	// repaymentMillis is the log time in which the debt falls by one entry limit.
 	repaymentMillis = 50
-	// minRepaymentMillis is what an entry repays even if log time stands still.
+	// On a busy log, log time stands still for up to a second and then jumps. So each entry
+	// uses only 1/smoothingEntries of the time that is unused, of which maxUnusedMillis are kept.
+	smoothingEntries = 64
+	maxUnusedMillis  = 1500
+	// minRepaymentMillis is what an entry repays even if no time is unused.
 	minRepaymentMillis = 1
+	// idleMillis between two entries repays any debt.
+	idleMillis = 2000
 	// exhaustionFactor times the entry limit is the work after which an entry runs only trivial commands.
 	exhaustionFactor = 2
 )
@@ -62,13 +68,15 @@ type workMeter struct {
 	command, entry work
 	// allowance is the cost above which the current command is deferred.
 	allowance work
+	// copyBytes is the part of command that is spent only if the command takes effect.
+	copyBytes int64
 	// exempted is the part of command that others caused. It counts toward the debt alone.
 	exempted work
 	// debt is the work of costly commands that log time has yet to repay. It keeps
 	// consecutive entries, each within its limit, from building a backlog.
 	debt work
-	// storedDebt is the value of the debt's record.
-	storedDebt work
+	// unusedMillis is the log time that has passed and has yet to repay debt.
+	unusedMillis int64
 }
 
 func (m *workMeter) configure(settings *command.Settings) {
@@ -79,14 +87,21 @@ func (m *workMeter) configure(settings *command.Settings) {
 
 // startEntry repays debt for the log time since the previous entry.
 func (m *workMeter) startEntry(elapsedMillis int64) {
-	const maxElapsedMillis = 1 << 20 // It keeps the products below from overflowing.
-	repaid := m.entryLimit.times(min(max(elapsedMillis, minRepaymentMillis), maxElapsedMillis))
+	if m.entry = (work{}); !m.isEnabled {
+		return
+	}
+	if elapsedMillis >= idleMillis {
+		m.debt = work{}
+	}
+	m.unusedMillis = min(m.unusedMillis+elapsedMillis, maxUnusedMillis)
+	usedMillis := m.unusedMillis / smoothingEntries
+	m.unusedMillis -= usedMillis
+	repaid := m.entryLimit.times(max(usedMillis, minRepaymentMillis))
 	m.debt = work{max(m.debt.keys-repaid.keys/repaymentMillis, 0), max(m.debt.bytes-repaid.bytes/repaymentMillis, 0)}
-	m.entry = work{}
 }
 
 func (m *workMeter) startCommand() {
-	m.command, m.exempted = work{}, work{}
+	m.command, m.exempted, m.copyBytes = work{}, work{}, 0
 	switch {
 	case m.isEntryExhausted():
 		m.allowance = trivialWork
@@ -97,7 +112,10 @@ func (m *workMeter) startCommand() {
 	}
 }
 
-func (m *workMeter) finishCommand() {
+func (m *workMeter) finishCommand(hasFailed bool) {
+	if hasFailed {
+		m.add(work{bytes: -m.copyBytes})
+	}
 	if total := m.command.plus(m.exempted); m.isEnabled && total.exceeds(smallWork) {
 		m.debt = m.debt.plus(total)
 	}
@@ -145,6 +163,15 @@ func (m *workMeter) reserve(needed work) error {
 	return ErrDeferred
 }
 
+// reserveCopy is reserve for a write that copies stored bytes.
+func (m *workMeter) reserveCopy(needed work) error {
+	err := m.reserve(needed)
+	if err == nil {
+		m.copyBytes += needed.bytes
+	}
+	return err
+}
+
 // newLimitError uses the code of etcd's limits on a request, which clients do not retry.
 func newLimitError(format string, limit int64, setting string) error {
 	return status.Errorf(codes.InvalidArgument,
@@ -159,17 +186,9 @@ func (m *workMeter) isEntryExhausted() bool {
 func (m *workMeter) encodeDebt(w *codec.Writer) {
 	w.WriteInt(m.debt.keys)
 	w.WriteInt(m.debt.bytes)
+	w.WriteInt(m.unusedMillis)
 }
 
 func (m *workMeter) decodeDebt(r *codec.Reader) {
-	m.debt = work{keys: r.ReadInt(), bytes: r.ReadInt()}
-	m.storedDebt = m.debt
-}
-
-// storeDebt runs after each entry.
-func (a *applier) storeDebt() {
-	if m := &a.meter; m.debt != m.storedDebt {
-		m.storedDebt = m.debt
-		a.writeHashedRecord([]byte{prefixDebt}, m.encodeDebt)
-	}
+	m.debt, m.unusedMillis = work{keys: r.ReadInt(), bytes: r.ReadInt()}, r.ReadInt()
 }

@@ -31,6 +31,8 @@ func newTouchTxn(keyCount int) *pb.TxnRequest {
 	return newTxn(puts...)
 }
 
+func (h *harness) repayDebt() { h.advanceTime(idleMillis * time.Millisecond) }
+
 func (h *harness) proveCompares(c *command.Command) {
 	var err error
 	c.CompareProof, err = h.ProveCompares(h.t.Context(), c.Txn, nil)
@@ -56,18 +58,19 @@ func TestCostlyCommandIsRefusedBeforeAnyEffect(t *testing.T) {
 		branches = append(branches, newTxn(nested...))
 	}
 	for setting, request := range map[string]*pb.TxnRequest{"--max-command-size": newTouchTxn(5), "--max-command-keys": newTxn(branches...)} {
-		h.advanceTime(time.Second)
+		h.repayDebt()
 		revision := h.Revision()
 		err := h.applyCommand(command.Command{Txn: request}).Err
 		require.Equal(t, codes.InvalidArgument, status.Code(err))
 		require.ErrorContains(t, err, setting)
 		require.Equal(t, revision, h.Revision())
+		require.Zero(t, h.applier.meter.debt.bytes, "a refused copy delays nobody")
 	}
 
 	h.updateSettings(func(s *command.Settings) { s.WorkLimits = command.WorkLimits{} })
-	h.advanceTime(time.Second)
+	h.repayDebt()
 	h.requireApplied(command.Command{Txn: newTouchTxn(5)})
-	h.advanceTime(time.Second)
+	h.repayDebt()
 	h.requireApplied(command.Command{Txn: newTxn(branches...)})
 }
 
@@ -99,7 +102,7 @@ func TestEntryOverBudgetDefersOnlyCostlyCommands(t *testing.T) {
 
 	h.restart()
 	require.ErrorIs(t, h.applyCommand(identified).Err, ErrDeferred, "the debt outlasts the entry and the process")
-	h.advanceTime(repaymentMillis * time.Millisecond)
+	h.repayDebt()
 	revision := h.Revision()
 	h.requireApplied(identified, identified)
 	require.Equal(t, revision+1, h.Revision())
@@ -116,7 +119,7 @@ func TestFloorsAdmitAnyFlatTransactionOfKeys(t *testing.T) {
 		c.Txn.Success = append(c.Txn.Success, commandtest.NewOperations(newDelete(formatIndexedKey(index*keysPerRange), formatIndexedKey((index+1)*keysPerRange)))...)
 	}
 	require.ErrorIs(t, h.applyCommand(c).Err, ErrProofRequired)
-	h.advanceTime(time.Second)
+	h.repayDebt()
 	h.proveCompares(&c)
 	h.requireApplied(c)
 	require.Empty(t, h.listKeys())
@@ -168,7 +171,7 @@ func TestProvenComparesMatchScans(t *testing.T) {
 			c, waiting = waiting[0], waiting[1:]
 			readOnly, err := proving.Txn(anonymous, &pb.TxnRequest{Compare: c.Txn.GetCompare()}, 0)
 			require.NoError(t, err)
-			proving.now += time.Second.Milliseconds()
+			proving.now += idleMillis
 			scanning.now = proving.now
 			expected, actual := scanning.applyCommand(c), proving.applyCommand(c)
 			require.Equal(t, fmt.Sprint(expected), fmt.Sprint(actual))
@@ -177,4 +180,27 @@ func TestProvenComparesMatchScans(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCostlyWorkKeepsItsRateWhenLogTimeMovesInSteps(t *testing.T) {
+	const entriesPerSecond, seconds = 50, 10
+	settings := command.DefaultSettings()
+	var meter workMeter
+	meter.configure(&settings)
+	var totalKeys, maxEntryKeys int64
+	for entry := range int64(entriesPerSecond * seconds) {
+		if entry%entriesPerSecond == 0 {
+			meter.startEntry(1000)
+		} else {
+			meter.startEntry(0)
+		}
+		for meter.startCommand(); meter.reserve(work{keys: 1000}) == nil; meter.startCommand() {
+			meter.finishCommand(false)
+		}
+		if totalKeys += meter.entry.keys; entry > 0 {
+			maxEntryKeys = max(maxEntryKeys, meter.entry.keys)
+		}
+	}
+	require.InEpsilon(t, meter.entryLimit.keys*seconds*1000/repaymentMillis, totalKeys, 0.3)
+	require.Less(t, maxEntryKeys, meter.entryLimit.keys)
 }

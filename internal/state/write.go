@@ -26,7 +26,7 @@ func (a *applier) checkPut(request *pb.PutRequest) error {
 			return err
 		}
 	}
-	return a.meter.reserve(cost)
+	return a.meter.reserveCopy(cost)
 }
 
 func (a *applier) executePut(request *pb.PutRequest) (*pb.PutResponse, error) {
