@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/auth"
-	"github.com/nilvane/tailrace/internal/budget"
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
@@ -140,7 +139,7 @@ func (r *asyncRead) resume(_ []state.Result, err error) {
 // answer reads one small value on the calling goroutine. Any other read may
 // take long or wait for memory.
 func (r *asyncRead) answer(identity auth.Identity) {
-	if r.isSingleKey() && budget.GetClient(r.Context).Responses.IsWithinShare() {
+	if r.isSingleKey() && r.server.canReadWithoutReservation(r.Context, r.rangeRequest.Key) {
 		var buffer *state.RangeBuffer
 		if r.transport != nil { // It encodes the response before finish returns.
 			buffer = rangeBufferPool.Get().(*state.RangeBuffer)

@@ -128,7 +128,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	endLeadership := s.renewLeaderContext()
 	s.tasks.Go(func() { s.monitorStore(endLeadership) })
 	s.tasks.Go(func() { s.tokens.runEviction(s.drainCtx) })
-	s.tasks.Go(func() { s.prefetches.runLoads(s.drainCtx, s.state.Store().PrefetchValue) })
+	s.tasks.Go(func() { s.prefetches.runLoads(s.drainCtx, s.prefetchSmallValue) })
 	s.tasks.Go(func() { probe.run(s.drainCtx, s.observeDelays) })
 	if err := s.grpc.Start(l.clients.NewGRPCListener()); err != nil {
 		s.drain()

@@ -36,3 +36,10 @@ func (s *Store) selectMemtableLimits() memtableLimits {
 	size = max(size, minMemtableSize)
 	return memtableLimits{size: size, backlogBytes: maxMemtableCount * size}
 }
+
+// IsValueLarge reports whether the head cache knows that key's newest value
+// exceeds maxBytes. It loads nothing, so a reader can reserve memory first.
+func (s *Store) IsValueLarge(key []byte, maxBytes int64) bool {
+	newest, found := s.heads.lookup(s.heads.computeFingerprint(key), false, nil)
+	return found && int64(newest.valueSize) > maxBytes
+}
