@@ -27,13 +27,18 @@ func (e *eventReader) skipEvent(key []byte, subrevision uint32, isDeletion bool)
 	return true
 }
 
-// skipInDeletion returns the part of d after query.After, and whether there is any.
-func (e *eventReader) skipInDeletion(d deletion) (rest deletion, hasRest bool) {
-	after := e.query.After
+// skipInDeletion returns the part of the first unread deletion after query.After,
+// and whether there is any. next is the stored event that follows.
+func (e *eventReader) skipInDeletion(next eventID) (rest deletion, hasRest bool) {
+	d, after := e.unread[0], e.query.After
 	if after == nil {
 		return d, true
 	}
-	if !after.isDeletion || !d.keys.contains(after.key) {
+	if len(e.unread) > 1 && e.unread[1].compare(next) < 0 {
+		next = e.unread[1].eventID
+	}
+	isBeforeCursor := next.compare(eventID{d.revision, after.minSubrevision}) <= 0
+	if isBeforeCursor || !after.isDeletion || !d.keys.contains(after.key) {
 		return d, false
 	}
 	e.query.After = nil

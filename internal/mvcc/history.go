@@ -84,7 +84,7 @@ func (e *eventReader) readEvents() (err error) {
 // next. It returns false if one belongs to the next page.
 func (e *eventReader) appendDeletionsBefore(next eventID) (proceed bool, err error) {
 	for proceed = true; proceed && err == nil && len(e.unread) > 0 && e.unread[0].compare(next) < 0; e.unread = e.unread[1:] {
-		rest, hasRest := e.skipInDeletion(e.unread[0])
+		rest, hasRest := e.skipInDeletion(next)
 		if !hasRest {
 			continue
 		}

@@ -25,6 +25,7 @@ type Loader struct {
 // Load creates a store at revision in the vacant options.Directory, with what
 // fill adds, and closes it. After an error the directory is unusable.
 func Load(options Options, revision int64, fill func(*Loader) error) (err error) {
+	options.CacheSize = max(options.CacheSize, loadCacheSize)
 	store, err := Open(options)
 	if err != nil {
 		return err

@@ -406,6 +406,7 @@ func checkEvents(t *rapid.T, store *Store, expected *model) {
 			expectedLines = append(expectedLines, formatEvent(event.Type, event.Kv, previous))
 		}
 	}
+	require.Equal(t, expectedLines, readSplitEvents(t, store, query))
 	for query.FromRevision <= query.ToRevision {
 		result, err := store.ReadEvents(query)
 		require.NoError(t, err)

@@ -7,6 +7,8 @@ const (
 	maxMemtableCount = 8
 	// memtablesPerDisk keeps a flush of all memtables from filling a small disk.
 	memtablesPerDisk = 128
+	// loadCacheSize gives Load memtables of maxMemtableSize, and so few files. It reads nothing into the caches.
+	loadCacheSize = 2 << 30
 )
 
 type memtableLimits struct{ size, backlogBytes int64 }

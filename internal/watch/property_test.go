@@ -237,10 +237,18 @@ func (m *model) receiveAvailable(t *rapid.T) {
 }
 
 // The client reads only when the test draws that action, so it is arbitrarily slow.
-func TestEventsAreOrderedWithoutGapOrDuplicate(t *testing.T) {
+func TestEventsAreOrderedWithoutGapOrDuplicate(t *testing.T) { checkEventOrder(t, 0) }
+
+// A compaction during a large revision ends the stream, so TestCompactionEndsStreamWithinLargeRevision covers it.
+func TestEventsOfLargeRevisionsAreOrdered(t *testing.T) {
+	checkEventOrder(t, 4)
+	checkEventOrder(t, 1200)
+}
+
+func checkEventOrder(t *testing.T, maxWholeBytes int) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t, Options{
-			MaxWholeBytes: rapid.SampledFrom([]int{4, 1200, 0}).Draw(t, "MaxWholeBytes"),
+			MaxWholeBytes: maxWholeBytes,
 			WindowBytes:   rapid.SampledFrom([]int{1, 10_000, 100_000, 1 << 30}).Draw(t, "windowBytes"),
 			ResponseBytes: rapid.SampledFrom([]int{1, 300, 1 << 20}).Draw(t, "responseBytes"),
 		})
@@ -255,7 +263,7 @@ func TestEventsAreOrderedWithoutGapOrDuplicate(t *testing.T) {
 			"progress": func(*rapid.T) { c.requestProgress() },
 			"cancel":   func(t *rapid.T) { c.requestCancel(rapid.Int64Range(1, 20).Draw(t, "id")) },
 			"compact": func(t *rapid.T) {
-				if revision := rapid.Int64Range(1, m.revision).Draw(t, "revision"); revision > f.store.CompactedRevision() {
+				if revision := rapid.Int64Range(1, m.revision).Draw(t, "revision"); revision > f.store.CompactedRevision() && maxWholeBytes == 0 {
 					f.compact(revision)
 				}
 			},
