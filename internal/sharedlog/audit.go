@@ -114,6 +114,13 @@ func (p *protocol) scheduleAudits() {
 	}
 }
 
+// postponeSelfTest follows a refused claim, which shows the same. A busy group thus sends no self-test.
+func (p *protocol) postponeSelfTest() {
+	if p.auditor.selfTestAt > p.now {
+		p.auditor.selfTestAt = p.drawSelfTestTime()
+	}
+}
+
 func (p *protocol) drawSelfTestTime() time.Duration {
 	return p.now + time.Duration(float64(selfTestInterval)*float64(len(p.members))*(0.75+p.random.Float64()/2))
 }

@@ -179,6 +179,8 @@ func (p *protocol) handleClaimResult(result claimResult) {
 		p.compareResponse(result.entry.Position, result.entry.Checksum, "accepted this member's create-only PUT")
 	case !isAnswer:
 		p.counters.UnknownOutcomeCount++
+	default:
+		p.postponeSelfTest()
 	}
 	s := p.slots[result.entry.Position]
 	if s == nil || s.entry != nil || !p.pins.isPinned(s.position) {

@@ -49,6 +49,22 @@ func TestSelfTestStopsIdleGroup(t *testing.T) {
 	require.Empty(t, c.bucket.ListKeys(""))
 }
 
+func TestBusyGroupSendsNoRequestForItsChecks(t *testing.T) {
+	c := newTestCluster(t, 7)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 3)
+		c.runLoad(ctx, time.Second, 30, 10)
+		for _, member := range c.members {
+			member.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+				position, _ := ParseKey(key)
+				require.Greater(t, position, member.Status().Committed, "%v of %s", operation, key)
+				return nil
+			}
+		}
+		c.runLoad(ctx, 4*selfTestInterval, 30, 10)
+	})
+}
+
 func TestSelfTestErrorsAreNoEvidence(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.run(func(ctx context.Context) {
