@@ -3,6 +3,7 @@ package objectstore
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,10 @@ type Clock struct {
 	// stepStartTime is when an unconfirmed step was first seen, if hasStep.
 	hasStep       bool
 	stepStartTime time.Duration
+	// jumpOrigin is the sample that jumpCount counted last, at jumpTime.
+	jumpOrigin time.Time
+	jumpTime   time.Duration
+	jumpCount  atomic.Uint64
 }
 
 // Observe records a response date, received at monotonic time now and at localTime on the wall clock.
@@ -36,7 +41,14 @@ func (c *Clock) Observe(date, localTime time.Time, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// A date is truncated to whole seconds, so it is half a second early on average.
-	c.origins[c.sampleCount%clockSampleCount] = date.Add(time.Second/2 - now)
+	sample := date.Add(time.Second/2 - now)
+	// One server with a wrong clock among many must not count again and again.
+	isCounted := now-c.jumpTime < clockStepTimeout && sample.Sub(c.jumpOrigin).Abs() <= MaxClockStep
+	if c.sampleCount > 0 && sample.Sub(c.origin) > MaxClockStep && !isCounted {
+		c.jumpOrigin, c.jumpTime = sample, now
+		c.jumpCount.Add(1)
+	}
+	c.origins[c.sampleCount%clockSampleCount] = sample
 	c.sampleCount++
 	origins := c.origins
 	sorted := origins[:min(c.sampleCount, clockSampleCount)]
@@ -51,6 +63,9 @@ func (c *Clock) Observe(date, localTime time.Time, now time.Duration) {
 		c.origin = median
 	}
 }
+
+// CountJumps counts the samples that were more than MaxClockStep ahead of the estimate.
+func (c *Clock) CountJumps() uint64 { return c.jumpCount.Load() }
 
 // Estimate returns the store's time at monotonic time now, or the zero time
 // before the first sample.

@@ -56,6 +56,9 @@ func (s *S3) CountRequests() RequestCounts {
 // EstimateTime implements Store.
 func (s *S3) EstimateTime() time.Time { return s.transport.estimateTime() }
 
+// CountDateJumps implements Store.
+func (s *S3) CountDateJumps() uint64 { return s.transport.clock.CountJumps() }
+
 // observe runs one request, records it and classifies its error.
 func (s *S3) observe(operation, key string, request func() error) error {
 	switch operation {

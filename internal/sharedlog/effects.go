@@ -37,6 +37,9 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 		l.pinReleases[segment]()
 		delete(l.pinReleases, segment)
 	}
+	if check := effects.pinCheck; check != nil {
+		group.Go(func() error { return l.runPinCheck(ctx, *check) })
+	}
 	if request := effects.survey; request != nil {
 		group.Go(func() error { return l.runSurvey(ctx, *request) })
 	}
@@ -90,6 +93,14 @@ func (l *Log) sendFetch(ctx context.Context, request fetchRequest) error {
 	}
 	l.post(func(p *protocol) { p.handleFetchResult(result) })
 	return nil
+}
+
+func (l *Log) runPinCheck(ctx context.Context, check pinCheck) error {
+	isRetired, err := l.config.IsRetired(ctx, check.segment)
+	if err == nil {
+		l.post(func(p *protocol) { p.handlePinCheckResult(check, isRetired) })
+	}
+	return err
 }
 
 // holdPin pins segment until ctx ends, which also ends an attempt that is still

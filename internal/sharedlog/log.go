@@ -121,6 +121,8 @@ func (l *Log) post(input func(*protocol)) {
 func (l *Log) Run(ctx context.Context) error {
 	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
 	p := newProtocol(l.config, l.config.Scheduler, &l.intake, l.config.Scheduler.Uint64())
+	p.pins.dateJumpCount = l.config.Store.CountDateJumps()
+	p.pins.checkedJumpCount = p.pins.dateJumpCount
 	group.Go(func() error { return l.runProtocol(ctx, group, p) })
 	group.Go(func() error { return l.runDeliveries(ctx) })
 	err := group.Wait()
@@ -151,6 +153,7 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 		if l.config.GetLogTime != nil {
 			p.consumerTime = l.config.GetLogTime(p.storeTime)
 		}
+		p.observeDateJumps(l.config.Store.CountDateJumps())
 		p.expireTailCheck()
 		for _, input := range inputs {
 			input(p)

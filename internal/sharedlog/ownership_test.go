@@ -1,8 +1,10 @@
 package sharedlog
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -80,4 +82,28 @@ func TestFingerprintDistinguishesCopiesOfProcess(t *testing.T) {
 	}
 	assert.NotNil(t, original.slots[1].entry)
 	assert.Nil(t, restored.slots[1].entry)
+}
+
+// The pause is a snapshot: the process's clock hardly advances, and its pins are gone.
+func TestRestoredProcessChecksItsPins(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		restored := c.members[0]
+		restored.writeEntries(ctx, 3)
+		restored.writeLatencies = nil
+		restored.process.Pause()
+		restored.process.SetClockRate(0.01)
+		c.sleep(ctx, time.Minute)
+		c.retiredSegmentCount = 2
+		c.removeEntries(1, 3)
+		restored.process.SetClockRate(1)
+		restored.process.Resume()
+		restored.startRead()
+		restored.startWrite()
+		c.sleep(ctx, 5*time.Second)
+	})
+	assert.ErrorIs(t, c.members[0].runErr, ErrTruncated)
+	assert.Empty(t, c.members[0].readLatencies)
+	assert.Empty(t, c.members[0].writeLatencies)
 }

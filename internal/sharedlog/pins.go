@@ -13,6 +13,8 @@ type pinSet struct {
 	// Segments in [first, next) have been requested, and those in isValid granted.
 	first, next uint64
 	isValid     map[uint64]bool
+	// Pins count only while the check for the latest of dateJumpCount jumps has passed.
+	dateJumpCount, checkedJumpCount uint64
 }
 
 func newPinSet(segmentSize, firstPosition uint64) pinSet {
@@ -21,7 +23,7 @@ func newPinSet(segmentSize, firstPosition uint64) pinSet {
 }
 
 func (s *pinSet) isPinned(position uint64) bool {
-	return s.isValid[position/s.segmentSize]
+	return s.isValid[position/s.segmentSize] && s.checkedJumpCount == s.dateJumpCount
 }
 
 // advance returns the segments to acquire and to release, so that the pins
@@ -43,4 +45,32 @@ func (s *pinSet) advance(committed uint64) (acquired, released []uint64) {
 // isNeeded reports whether the committed prefix has yet to pass segment.
 func (s *pinSet) isNeeded(segment uint64) bool {
 	return segment >= s.first
+}
+
+// pinCheck asks whether segment, the first pinned one, is retired.
+type pinCheck struct {
+	segment, dateJumpCount uint64
+}
+
+// observeDateJumps runs before the inputs of a step. A process that was restored from a
+// memory snapshot believes in pins that the original has released since. Its own clock
+// may show no gap, but the date of the first response does.
+func (p *protocol) observeDateJumps(count uint64) {
+	if count != p.pins.dateJumpCount {
+		p.pins.dateJumpCount = count
+		p.effects.pinCheck = &pinCheck{segment: p.pins.first, dateJumpCount: count}
+		p.tail.expire(p.now)
+	}
+}
+
+func (p *protocol) handlePinCheckResult(check pinCheck, isRetired bool) {
+	switch {
+	case isRetired && p.pins.isNeeded(check.segment):
+		p.failure = ErrTruncated
+	case isRetired:
+		// Peers have taken the committed prefix past that segment.
+		p.effects.pinCheck = &pinCheck{segment: p.pins.first, dateJumpCount: p.pins.dateJumpCount}
+	default:
+		p.pins.checkedJumpCount = max(p.pins.checkedJumpCount, check.dateJumpCount)
+	}
 }

@@ -89,8 +89,12 @@ func (p *protocol) addWitness(witness Witness) {
 // expireTailCheck runs before the inputs of a step, which may predate a pause of the process.
 func (p *protocol) expireTailCheck() {
 	if t := &p.tail; t.isVerified && p.now-t.seenAt > tailTimeout {
-		t.isVerified, t.expiredAt, t.surveyAt = false, p.now, p.now
+		t.expire(p.now)
 	}
+}
+
+func (t *tailCheck) expire(now time.Duration) {
+	t.isVerified, t.expiredAt, t.surveyAt = false, now, now
 }
 
 func (p *protocol) handleReportedPosition(position uint64) {

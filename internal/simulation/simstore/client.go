@@ -123,6 +123,9 @@ func (c *Client) Delete(ctx context.Context, keys ...string) error {
 // EstimateTime implements objectstore.Store.
 func (c *Client) EstimateTime() time.Time { return c.clock.Estimate(c.scheduler.Now()) }
 
+// CountDateJumps implements objectstore.Store.
+func (c *Client) CountDateJumps() uint64 { return c.clock.CountJumps() }
+
 func (c *Client) getSharedBody(ctx context.Context, key string) ([]byte, error) {
 	var body []byte
 	err := c.sendRequest(ctx, OperationGet, key, func(Outcome) error {
