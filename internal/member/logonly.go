@@ -9,7 +9,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/registry"
 	"github.com/nilvane/tailrace/internal/retention"
 	"github.com/nilvane/tailrace/internal/retry"
 	"github.com/nilvane/tailrace/internal/scheduler"
@@ -31,7 +30,9 @@ func RunLogOnly(ctx context.Context, config Config, store *objectstore.S3, logge
 		log := sharedlog.New(sharedlog.Config{
 			Scheduler: scheduler.System{}, Store: store, Pins: pins, Transport: m.peers.transport, Logger: logger,
 			ClusterID: m.identity.ClusterID, SegmentSize: m.identity.SegmentSize, MemberID: m.id, Zone: config.Zone, Tuning: m.config.Tuning,
-			Apply: m.discardDelivery,
+			// The member reports neither readiness nor progress. Otherwise its peers would leave
+			// checkpoints to it, and truncate nothing until it reported a matching hash.
+			Apply: func(context.Context, sharedlog.Delivery) error { return nil },
 			IsRetired: func(ctx context.Context, segment uint64) (bool, error) {
 				return retention.IsRetired(ctx, retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: logger, Timeout: retirementReadTimeout}, segment)
 			},
@@ -48,13 +49,4 @@ func RunLogOnly(ctx context.Context, config Config, store *objectstore.S3, logge
 		return group.Wait()
 	}
 	return m.run(ctx)
-}
-
-// discardDelivery lets truncation pass the entries. The member never reports itself
-// ready, so no peer compares hashes with it or leaves a checkpoint to it.
-func (m *member) discardDelivery(_ context.Context, delivery sharedlog.Delivery) error {
-	if count := len(delivery.Entries); count > 0 {
-		m.registry.SetProgress(registry.Progress{DurablePosition: delivery.Entries[count-1].Position})
-	}
-	return nil
 }

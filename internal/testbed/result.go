@@ -44,6 +44,7 @@ type result struct {
 	ResidentBytes float64    `json:"resident_bytes"`
 	DiskReadRate  float64    `json:"disk_read_bytes_per_second"`
 	DiskWriteRate float64    `json:"disk_write_bytes_per_second"`
+	StoredBytes   int64      `json:"store_stored_bytes"`
 	// Backlog is in log positions, at the start and at the end.
 	Backlog [2]float64 `json:"backlog"`
 	PutRate float64    `json:"store_puts_per_second"`
@@ -75,6 +76,7 @@ func (b *bed) newResult(scale float64, first, last sample, probe, load *workload
 		ResidentBytes: last.metrics["process_resident_memory_bytes"],
 		DiskReadRate:  getRate(func(s sample) float64 { return s.io["read_bytes"] }),
 		DiskWriteRate: getRate(func(s sample) float64 { return s.io["write_bytes"] }),
+		StoredBytes:   last.store.StoredBytes,
 		Backlog:       [2]float64{first.metrics.getBacklog(), last.metrics.getBacklog()},
 		PutRate:       getRate(func(s sample) float64 { return float64(s.store.CountRequests("put", "create")) }),
 		GetRate:       getRate(func(s sample) float64 { return float64(s.store.CountRequests("get")) }),
@@ -132,6 +134,6 @@ func (r *result) format() string {
 		fmt.Sprintf("  per second: reads %v, writes %v, log-only writes %v, events %v; store %.0f PUT, %.0f GET\n", r.Reads, r.Writes, r.LogOnlyWrites, r.Events, r.PutRate, r.GetRate) +
 		fmt.Sprintf("  member: %.2f cores, %.2f stolen; %.1f GB resident; disk %.0f MB/s read, %.0f written; backlog %.0f, then %.0f\n",
 			r.Cores.Member, r.Cores.Stolen, r.ResidentBytes/1e9, r.DiskReadRate/1e6, r.DiskWriteRate/1e6, r.Backlog[0], r.Backlog[1]) +
-		fmt.Sprintf("  generator: %.2f cores, lag p99 %.1f ms, %d wrong answers; log-only members %.2f cores; store %.2f cores\n",
-			r.Cores.Generator, r.SchedulingLagP99, r.WrongAnswerCount, r.Cores.LogOnly, r.Cores.Store)
+		fmt.Sprintf("  generator: %.2f cores, lag p99 %.1f ms, %d wrong answers; log-only members %.2f cores; store %.2f cores, %.1f GB\n",
+			r.Cores.Generator, r.SchedulingLagP99, r.WrongAnswerCount, r.Cores.LogOnly, r.Cores.Store, float64(r.StoredBytes)/1e9)
 }
