@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"context"
 	"errors"
-	"runtime"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -33,19 +32,10 @@ const (
 var errNoStreamMemory = status.Error(codes.Unavailable,
 	"tailrace: this connection has used its share of the member's memory for streams and watches; use more members, or raise --memory-mib")
 
-// responseBudget runs reads within their connection's share of the memory for responses.
-type responseBudget struct {
-	// largeSlots leaves processors to small reads, the log and apply.
-	largeSlots chan struct{}
-}
-
-func newResponseBudget() *responseBudget {
-	return &responseBudget{largeSlots: make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/4), 2))}
-}
-
-// runRead calls read with a rising maxBytes until the response fits, because
-// its size is unknown until the read has run. It waits for the memory of each attempt.
-func (b *responseBudget) runRead(ctx context.Context, read func(maxBytes int64) error) error {
+// runRead calls read with a rising maxBytes until the response fits, because its size is
+// unknown until the read has run. Each attempt waits for its connection's share of the memory
+// for responses. The state shares the processors between long reads.
+func runRead(ctx context.Context, read func(maxBytes int64) error) error {
 	account, copyCount := &budget.GetClient(ctx).Responses, int64(grpcCopyCount)
 	if ctx.Value(connectionKey{}) != nil {
 		copyCount = jsonCopyCount
@@ -57,7 +47,7 @@ func (b *responseBudget) runRead(ctx context.Context, read func(maxBytes int64) 
 			return err
 		}
 		release := func() { account.Release(reservedBytes) }
-		err := b.runAttempt(ctx, maxBytes, read)
+		err := read(maxBytes)
 		// The reservation lasts until the transport has charged the encoded response.
 		// A long call, such as Lock, reads only single keys and would hold it while it waits.
 		if err != nil || ctx.Value(longCallKey{}) != nil {
@@ -73,18 +63,6 @@ func (b *responseBudget) runRead(ctx context.Context, read func(maxBytes int64) 
 
 // longCallKey marks the context of a call without a natural end.
 type longCallKey struct{}
-
-func (b *responseBudget) runAttempt(ctx context.Context, maxBytes int64, read func(maxBytes int64) error) error {
-	if maxBytes > mediumResponseBytes {
-		select {
-		case b.largeSlots <- struct{}{}:
-			defer func() { <-b.largeSlots }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return read(maxBytes)
-}
 
 // canReadWithoutReservation reports whether a read of key is likely to be small, and its client is reading.
 func (s *Server) canReadWithoutReservation(ctx context.Context, key []byte) bool {

@@ -38,7 +38,7 @@ func TestReadAboveTheBudgetIsRefusedAndHoldsNothing(t *testing.T) {
 	clients := budget.NewClients(limits)
 	ctx := budget.WithClient(t.Context(), clients.Admit(netip.Addr{}, func() {}))
 	var attempts []int64
-	err := newResponseBudget().runRead(ctx, func(maxBytes int64) error {
+	err := runRead(ctx, func(maxBytes int64) error {
 		require.Greater(t, clients.GetStatistics().ResponseBytes, maxBytes)
 		attempts = append(attempts, maxBytes)
 		return state.ErrResponseTooLarge

@@ -42,7 +42,7 @@ func (s *Server) completeResult(ctx context.Context, proposal command.Command, r
 	}
 	defer deferred.Release()
 	result = state.Result{}
-	err = s.responses.runRead(ctx, func(maxBytes int64) (err error) {
+	err = runRead(ctx, func(maxBytes int64) (err error) {
 		result.Response, err = s.state.ReadResponse(ctx, deferred, maxBytes)
 		return err
 	})

@@ -75,7 +75,7 @@ func executeRead[Request any, Response response](ctx context.Context, s *Server,
 	read readFunction[Request, Response],
 ) (none Response, err error) {
 	var result Response
-	err = s.responses.runRead(ctx, func(maxBytes int64) (err error) {
+	err = runRead(ctx, func(maxBytes int64) (err error) {
 		result, err = read(s.state, ctx, identity, request, maxBytes)
 		return err
 	})

@@ -56,7 +56,7 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTim
 		return nil, err
 	}
 	var response *pb.LeaseTimeToLiveResponse
-	if err := s.responses.runRead(ctx, func(maxBytes int64) (err error) {
+	if err := runRead(ctx, func(maxBytes int64) (err error) {
 		response, err = s.state.LeaseTimeToLive(identity, request, maxBytes)
 		return err
 	}); err != nil {
@@ -73,7 +73,7 @@ func (s *leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest
 		return nil, err
 	}
 	var response *pb.LeaseLeasesResponse
-	if err := s.responses.runRead(ctx, func(maxBytes int64) (err error) {
+	if err := runRead(ctx, func(maxBytes int64) (err error) {
 		response, err = s.state.LeaseLeases(identity, maxBytes)
 		return err
 	}); err != nil {

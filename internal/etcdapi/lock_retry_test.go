@@ -29,7 +29,7 @@ func (f lockFixture) abandonLock(leaseID int64, beforeRemoval func()) {
 	s := f.server
 	slowMember := &Server{
 		listener: s.listener, backend: delayingBackend{s.backend, beforeRemoval},
-		state: s.state, hub: s.hub, responses: s.responses, abortCtx: s.abortCtx, drainCtx: s.drainCtx,
+		state: s.state, hub: s.hub, abortCtx: s.abortCtx, drainCtx: s.drainCtx,
 	}
 	cancelled, cancel := context.WithCancel(f.t.Context())
 	cancel()

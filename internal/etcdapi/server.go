@@ -76,12 +76,11 @@ type Server struct {
 	clusterID uint64
 	memberID  uint64
 
-	grpc      *grpcserver.Server
-	gateway   *gateway.Gateway
-	health    *health.Server
-	responses *responseBudget
-	tokens    *tokenCache
-	waiting   waitingCalls
+	grpc    *grpcserver.Server
+	gateway *gateway.Gateway
+	health  *health.Server
+	tokens  *tokenCache
+	waiting waitingCalls
 
 	admission  *admission
 	prefetches prefetchQueue
@@ -103,7 +102,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID,
-		health: health.NewServer(), responses: newResponseBudget(), admission: newAdmission(l.config.MaxInflightRequests),
+		health: health.NewServer(), admission: newAdmission(l.config.MaxInflightRequests),
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second}, prefetches: make(prefetchQueue, prefetchQueueLength),
 	}
 	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {

@@ -99,6 +99,9 @@ func scanChunks(source rowSource, start, end []byte, visit func(key []byte, even
 		if err = errors.Join(err, events.entries.err); err != nil || !proceed {
 			return err
 		}
+		if err := paceScan(source); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -41,8 +41,8 @@ func (s *Store) Err() error {
 
 // fail records err, unless it is nil, and returns the store's first failure.
 func (s *Store) fail(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, ErrInterrupted) {
+		return err
 	}
 	failure := fmt.Errorf("%w: %w", ErrStorage, err)
 	if !errors.Is(err, ErrStorage) && s.failure.CompareAndSwap(nil, &failure) {

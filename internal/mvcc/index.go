@@ -68,9 +68,12 @@ func scanRows(source rowSource, keys keyRange, step func(*indexCursor) (bool, er
 		return err
 	}
 	defer closeIterator(cursor.iterator, &err)
-	for valid := cursor.iterator.First(); valid && err == nil; {
+	for valid, stepCount := cursor.iterator.First(), 1; valid && err == nil; stepCount++ {
 		if err = cursor.parseRow(); err == nil {
 			valid, err = step(&cursor)
+		}
+		if err == nil && stepCount%pacedRows == 0 {
+			err = paceScan(source)
 		}
 	}
 	return err

@@ -95,6 +95,12 @@ func (p *readPacer) advance(count int64) bool {
 	return p.err == nil
 }
 
+// advanceScan accounts for the rows that the store stepped over, which are cheaper than visited keys.
+func (p *readPacer) advanceScan() bool {
+	const keysPerCall = 64
+	return p.advance(keysPerCall)
+}
+
 func (p *readPacer) releaseSlot() {
 	if p.hasSlot {
 		p.hasSlot = false

@@ -116,9 +116,10 @@ func (m *Machine) ReadResponse(ctx context.Context, d *DeferredResponse, maxByte
 	if err != nil {
 		return nil, newLostResponseError(d.revision, "the history that its response needs was compacted")
 	}
-	changes := &overlay{Reader: history, baseRevision: d.baseRevision}
 	maxBytes = min(cmp.Or(maxBytes, maxDeferredResponseBytes), maxDeferredResponseBytes)
-	q := m.newReadQuery(ctx, changes, maxBytes)
+	q := m.newReadQuery(ctx, history, maxBytes)
+	changes := &overlay{Reader: q.reader, baseRevision: d.baseRevision}
+	q.reader = changes
 	response := proto.Clone(d.outline)
 	err = q.finishRead(visitOperations(d.operation, response, func(operation *pb.RequestOp, response proto.Message) error {
 		if !q.budget.examine(lookupCost) {
@@ -167,7 +168,7 @@ func (q *query) readDeletedKeys(request *pb.DeleteRangeRequest) (previous []*mvc
 	}
 	err = q.reader.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd}, func(keyValue *mvccpb.KeyValue) bool {
 		previous = append(previous, keyValue)
-		return q.budget.charge(keyValue) && q.budget.examine(1)
+		return q.budget.charge(keyValue) && q.budget.examineKeyValue(keyValue)
 	})
 	return previous, err
 }

@@ -196,7 +196,11 @@ func TestLongReadsAreCancellable(t *testing.T) {
 		_, err = h.TxnContext(ctx, anonymous, request, 0)
 		require.ErrorIs(t, err, context.Canceled)
 	}
+	// A count at an old revision visits no key, but reads every change since.
+	_, err = h.RangeContext(ctx, anonymous, &pb.RangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0"), CountOnly: true, Revision: 2}, 0)
+	require.ErrorIs(t, err, context.Canceled)
 	require.Empty(t, h.scanSlots)
+	require.Len(t, h.listKeys(), 2*sliceKeys)
 }
 
 func TestShortReadsDoNotWaitForLongOnes(t *testing.T) {

@@ -109,7 +109,7 @@ func trimKeyValues(request *pb.RangeRequest, keyValues []*mvccpb.KeyValue) {
 func (q *query) collectInKeyOrder(keys mvcc.Query, limit int64, response *pb.RangeResponse) (err error) {
 	collect := func(keyValue *mvccpb.KeyValue) bool {
 		response.Kvs = append(response.Kvs, keyValue)
-		return q.budget.charge(keyValue) && q.budget.examine(1) && int64(len(response.Kvs)) != limit
+		return q.budget.charge(keyValue) && q.budget.examineKeyValue(keyValue) && int64(len(response.Kvs)) != limit
 	}
 	if limit > 0 && len(keys.End) > 0 {
 		response.Count, err = q.reader.ScanAndCount(keys, collect)

@@ -58,7 +58,7 @@ type readMeter struct {
 func (m *Machine) newReadQuery(ctx context.Context, reader mvcc.Reader, maxBytes int64) query {
 	owned := &readMeter{pacer: readPacer{ctx: ctx, slots: m.scanSlots}}
 	budget := responseBudget{limit: cmp.Or(maxBytes, math.MaxInt64), keyLimit: noKeyLimit, pacer: &owned.pacer}
-	return query{reader: reader, budget: budget, meter: &owned.meter}
+	return query{reader: mvcc.WithPacing(reader, owned.pacer.advanceScan), budget: budget, meter: &owned.meter}
 }
 
 // finishRead returns the outcome of a read whose last step returned err.
