@@ -29,13 +29,19 @@ type leaseChecker struct {
 	promises map[int64]leasePromise
 	endTimes map[int64]time.Duration
 	outages  []interval
+	// commitTimes holds when each position joined the committed prefix.
+	commitTimes map[uint64]time.Duration
+	// interruptions are the times of the scenario's LeaseFault, each with its recoveryAllowance.
+	interruptions []interval
 
 	maxClockRate   float64
 	totalClockJump time.Duration
 }
 
 func newLeaseChecker(w *world) *leaseChecker {
-	return &leaseChecker{world: w, promises: map[int64]leasePromise{}, endTimes: map[int64]time.Duration{}, maxClockRate: 1}
+	return &leaseChecker{
+		world: w, promises: map[int64]leasePromise{}, endTimes: map[int64]time.Duration{}, commitTimes: map[uint64]time.Duration{}, maxClockRate: 1,
+	}
 }
 
 // observeStoreSilence records a time in which no member got a response.
