@@ -259,3 +259,25 @@ func TestMassExpirySparesRenewedLeases(t *testing.T) {
 	assert.Zero(t, held.countClosed())
 	assert.Equal(t, heldCount, countKeys(ctx, t, clients[0]))
 }
+
+// The upgraded member's probes must be no-ops for the previous release, whose lease records have no date.
+func TestLeasesDuringAnUpgrade(t *testing.T) {
+	const ttl = time.Hour
+	ctx := startTest(t)
+	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true})
+	previous, start := cluster.Members[0].NewClient(), time.Now()
+	id := testassert.RequireOK(grantWithKey(ctx, previous, ttl))(t)
+	testassert.RequireOK(previous.Put(ctx, "later", ""))(t)
+	time.Sleep(2 * time.Second)
+	cluster.Members[1].Upgrade()
+	upgraded := cluster.Members[1].NewClient()
+	remaining := time.Duration(testassert.RequireOK(upgraded.TimeToLive(ctx, id))(t).TTL) * time.Second
+	assert.Less(t, remaining, ttl-time.Since(start))
+	assert.Greater(t, remaining, ttl*9/10)
+
+	expiries := watchExpiries(ctx, previous)
+	testassert.RequireOK(grantWithKey(ctx, upgraded, 4*time.Second))(t)
+	<-expiries
+	assert.Equal(t, 1, countKeys(ctx, t, previous))
+	assert.Equal(t, 1, countKeys(ctx, t, upgraded))
+}
