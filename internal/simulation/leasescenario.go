@@ -48,13 +48,17 @@ func (s *scenario) focusOnLeases(random *rand.Rand) {
 	s.LeaseFault = chooseOne(random, leaseFaultStalls, leaseFaultRefusedWrites)
 	s.Faults, s.StoreFaults, s.NetworkFaults, s.TruncationFaultRate = nil, simstore.Faults{}, simnetwork.Faults{}, 0
 	s.Tuning, s.Checkpoints, s.SegmentSize = sharedlog.Tuning{}, checkpoint.Policy{}, 64
-	s.MedianLatency, s.LatencySigma = 30*time.Millisecond, 0.3
+	s.MedianLatency, s.LatencySigma, s.HasPeers = 30*time.Millisecond, 0.3, random.IntN(2) == 0
 	s.ClientCount, s.MaxThinkTime, s.Duration = chooseOne(random, 0, 0, 1), time.Second, time.Minute
 }
 
-// startLeaseChecks starts the clients, and the LeaseFault, that only the lease properties need.
-func (w *world) startLeaseChecks(ctx context.Context, group *scheduler.Group) {
-	c := newClient(w, w.scenario.ClientCount+1)
+// startLeaseClients also starts the scenario's LeaseFault.
+func (w *world) startLeaseClients(ctx context.Context, group *scheduler.Group) {
+	c := newClient(w, w.scenario.ClientCount)
+	// Without other clients, some members have no write that would show them a fault.
+	if w.scenario.ClientCount > 0 {
+		group.Go(func() error { return c.runLeaseOperations(ctx) })
+	}
 	group.Go(func() error { return c.runTimeToLiveReads(ctx) })
 	if w.scenario.LeaseFault != "" {
 		group.Go(func() error { return c.holdLease(ctx) })
@@ -103,11 +107,11 @@ func (c *client) grantLease(ctx context.Context, ttl time.Duration) int64 {
 	return 0
 }
 
-// holdLease renews one lease as clientv3 does, except that it never gives up.
+// holdLease renews one lease through one member as clientv3 does, except that it never gives up.
 func (c *client) holdLease(ctx context.Context) error {
 	w := c.world
 	ttl := chooseOne[time.Duration](w.Random, 2, 3, 5, 10) * time.Second
-	id := c.grantLease(ctx, ttl)
+	id, target := c.grantLease(ctx, ttl), chooseOne(w.Random, w.members...)
 	for ctx.Err() == nil {
 		if w.oracle.reference.leases[id] == 0 {
 			w.failf(propertyLeaseSafety, "lease %d with TTL %v expired at %v while it was being renewed", id, ttl, w.checker.leases.endTimes[id])
@@ -116,7 +120,7 @@ func (c *client) holdLease(ctx context.Context) error {
 		renewal, nextAt := command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: id}}, w.Now()+keepAliveRetryInterval
 		c.nameOperation(&renewal)
 		callCtx, cancel := w.WithTimeout(ctx, keepAliveRetryInterval)
-		if chooseOne(w.Random, w.members...).process.call(callCtx, c.newWrite(renewal)) {
+		if target.process.call(callCtx, c.newWrite(renewal)) {
 			nextAt = w.Now() + ttl/3 + w.DrawDuration(0, keepAliveRetryInterval)
 		}
 		cancel()

@@ -104,6 +104,7 @@ func (r *referenceMachine) applyEntry(entry state.Entry) {
 		}
 	}
 	r.revisions = append(r.revisions, r.getRevision())
+	r.world.checker.leases.commitTimes[entry.Position] = r.world.Now()
 }
 
 func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {

@@ -123,7 +123,7 @@ func (w *world) runWorkloadWithFaults(ctx context.Context) {
 	for index := range w.scenario.ClientCount {
 		group.Go(func() error { return newClient(w, index).runKeyOperations(ctx) })
 	}
-	group.Go(func() error { return newClient(w, w.scenario.ClientCount).runLeaseOperations(ctx) })
+	w.startLeaseClients(ctx, group)
 	group.Go(func() error { return w.injectFaults(ctx, group) })
 	_ = group.Wait() // The tasks return only the error of ctx.
 	w.bucket.Faults, w.network.Faults, w.truncationFaultRate = simstore.Faults{}, simnetwork.Faults{}, 0

@@ -34,6 +34,9 @@ type scenario struct {
 	KeyCount     int
 	MaxThinkTime time.Duration
 
+	// LeaseFault, if set, replaces all other faults.
+	LeaseFault leaseFault
+
 	IsTruncationFocused bool
 	Duration            time.Duration
 	StoreFaults         simstore.Faults
@@ -112,6 +115,9 @@ func drawScenario(random *rand.Rand) scenario {
 		}
 	}
 	s.FeatureVersion = chooseOne[uint64](random, command.FeatureDeferredDeletion, command.FeatureVersion, command.FeatureVersion, command.FeatureVersion)
+	if !s.IsTruncationFocused && s.Mistake.run == nil && random.IntN(8) == 0 {
+		s.focusOnLeases(random)
+	}
 	return s
 }
 

@@ -11,13 +11,14 @@ import (
 )
 
 const (
-	fixedSeedCount  = 150
+	fixedSeedCount  = 165
 	replaySeedCount = 20
 )
 
 // expectedEvents are the rare branches that the fixed seeds must reach. If one
 // is missing, the faults have stopped exercising that part of the protocol.
 var expectedEvents = []string{
+	"answer: checked time to live",
 	"answer: failed comparison",
 	"answer: failed read",
 	"answer: failed write",
@@ -37,6 +38,8 @@ var expectedEvents = []string{
 	"guard: expired entries",
 	"guard: ignored create-only PUTs",
 	"guard: incomplete copy",
+	"fault: refused writes",
+	"fault: short stalls",
 	"log: restored a checkpoint",
 	"log: restoring after a truncation",
 }

@@ -154,4 +154,12 @@ var bugs = []bug{
 		"c.isServing = c.isServing && now-c.servedAt <= c.getStallLimit()", "c.isServing = c.advancedAt != 0"}}},
 	{"report-full-ttl-after-slow-renewal", "lease safety", []substitution{{"lease/remaining.go",
 		"ttl-int64(lostSeconds)", "ttl-0*int64(lostSeconds)"}}},
+	{"count-reported-ttl-from-apply", "lease safety", []substitution{{"lease/timers.go",
+		"change, boundCommitTime(change.Lease)", "change, s.serving.advancedAt"}}},
+	{"ignore-vacancies", "lease expiry", []substitution{{"lease/remaining.go",
+		"candidate.At > b.reached.At {", "b.reached.At == unknownTime {"}, {"lease/remaining.go", "if now-bound <= maxVacancyAge+responseMargin ||", "if true ||"}}},
+	{"restart-grace-period-after-each-stall", "lease expiry", []substitution{{"lease/serving.go",
+		"min(grace.start, end)+min(grace.length, ttl)", "grace.start+min(maxGracePeriod, ttl)"}}},
+	{"probe-store-with-reads-alone", "lease safety", []substitution{{"lease/expirer.go",
+		"case e.propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{}}):", "case e.callStore(ctx, e.config.Barrier):"}}},
 }
