@@ -80,9 +80,27 @@ across the new one.
 - `bench delete-prefix --check-hashes` reported a mismatch beside other load. It hashed revision 0, which is each
   member's latest. The background load's check at a fixed revision agreed in every run.
 
-## Still linear in apply
+## Leases (feature version 3)
 
-- Revoking a lease, and its expiry. Its keys are not a range, so the count tree needs an update for each. Revocation
-  also steps over the attachments that an unfinished deletion has left.
-- A deletion with `prev_kv`, or beyond 32 unfinished ones.
-- A count at a revision before the deletion, inside a writing transaction. It replays the deletion's events, as before.
+Revoking a lease with a million keys stalled apply for 5 s. Its keys are not a range, so two things were missing: a way to find
+them, and their number in each bucket of the count tree.
+
+| Option | Why not |
+|---|---|
+| Delete the keys in steps, each with its own revision | Not atomic: a lock could be free while the other keys of its session remain. |
+| Leave the count tree too high until the steps arrive | Every count and scan on the range would be linear for minutes, and a range deletion, a split and the saved tree each need a correction. |
+| Find the keys by a filtered scan of the index | A step for a sparse lease examines 625,000 rows for 256 keys. |
+| **Count each large lease's keys by bucket, in memory** | |
+
+A member tracks a lease from 4,096 attachments, and rebuilds that at Open from the attachments. The revocation subtracts one number
+for each bucket, so the tree stays exact and no reader changes. The tombstone names the lease. Steps, history and `HashKV` find
+its keys through the attachments; a live watch filters the index, because the attachments may be gone by then.
+The ID can be granted again at once, so an attachment stays for as long as a tombstone needs it.
+
+The costs: Open scans all attachments, and a tracked lease takes about 50 bytes for each bucket that it touches.
+
+A tombstone now covers the rows before its event ID instead of before its revision, which removes the fallback for a transaction
+that has already changed the range. The first version of that hid its own keys, since the writer holds a wider copy of the
+tombstone than the step does; the model test found it at once. The limit of 32 tombstones is gone too. Beyond it, steps are eight
+times as large, and a small range waits for room instead of getting a tombstone. Large ones can still pile up, one for 8,192 keys,
+and a point read checks each.

@@ -1,0 +1,31 @@
+# A process restored from a memory snapshot
+
+## Problem
+
+The restored process has the incarnation, the next batch sequence, the random generator, the monotonic clock and the pins of
+the original, which went on after the snapshot. In 0.1.2:
+
+- The decoder's cache was keyed by batch ID, so the process applied its own copy in place of the stored batch. A peer could too.
+- Results went to the callers of that sequence, whose write had not been applied.
+- An entry with the original's barrier token proved a read that arrived much later.
+- The first 75 bytes of the original's entry could match the restored process's candidate.
+- A position that truncation had deleted looked pinned, and so like the tail.
+
+## Options for batches
+
+| Option | Result |
+|---|---|
+| A random incarnation for each batch | The set of applied batches loses its runs: 10,000 records, rewritten at each commit. |
+| Compare payload and expiry time | Equal for a token or a repeated renewal, if both processes cut it in the same millisecond. They are paced alike, so that is likely. |
+| Stop at an unknown batch of the own incarnation | An old duplicate looks the same, so it could fire falsely. |
+| **Random bytes in every batch** | Chosen. A payload ends with a skippable zstd frame of 8 random bytes, which 0.1.2 ignores, and a token has a random sequence. |
+
+A batch is the member's own only if the bytes are equal. A candidate now always starts with a token, which costs about 28 bytes for each
+member and position. Random numbers come from the operating system, because the Go runtime's generator is part of the snapshot.
+After the first foreign batch of its incarnation the process takes a new one; a write that had already taken the same ID times out.
+
+## Pins
+
+No request can show at no cost that a pin still exists, and a virtual machine's monotonic clock shows no gap. The `Date` of the
+first response does. A date more than 10 s ahead of the estimate suspends the pins until a GET has shown that the first pinned
+segment is not retired. The clock only prompts that check. With a `--log-retention` below 10 s it may not.
