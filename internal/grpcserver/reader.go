@@ -264,7 +264,7 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 	}
 	if err := c.chargeOverhead(call, headers.metadataBytes); err != nil {
 		c.endStream(call, call.encodeTrailers(err))
-		return nil, nil //nolint:nilerr // The call has ended, and the connection is intact.
+		return nil, nil
 	}
 	if call.method.stream != nil {
 		call.stream = newServerStream(call)

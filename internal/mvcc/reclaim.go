@@ -14,7 +14,7 @@ func (s *Store) ReclaimSpace(ctx context.Context) error {
 	if err := s.flushMemtables(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx) //nolint:forbidigo // The simulation does not call it.
 	defer cancel()
 	go func() { // Pebble would wait forever for a flush that has failed.
 		select {
