@@ -189,11 +189,15 @@ func updateCounterexamples(reader putScanner, compares []*pb.Compare, proof *com
 	return counterexamples, cmp.Or(err, checkErr)
 }
 
+func isReadable(stats mvcc.Stats, revision int64) bool {
+	return revision >= max(stats.CompactedRevision, 1) && revision <= stats.Revision
+}
+
 // loadProof prepares the comparisons of c. It ignores a proof that is too old to check.
 func (a *applier) loadProof(c *command.Command) error {
 	a.query.comparer = comparer{}
 	proof := c.CompareProof
-	if proof == nil || !a.meter.isEnabled || a.position-proof.Position > maxProofAge || proof.Revision <= 0 || a.batch.CheckRevision(proof.Revision) != nil {
+	if proof == nil || !a.meter.isEnabled || a.position-proof.Position > maxProofAge || !isReadable(a.batch.Stats(), proof.Revision) {
 		return nil
 	}
 	compares := command.ListRangeCompares(c.Txn)

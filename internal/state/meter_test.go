@@ -23,9 +23,10 @@ func newUnchangedCompare(revision int64) *pb.Compare {
 	return compare
 }
 
-func newTouchTxn(keyCount int) *pb.TxnRequest {
+// newTouchTxn copies the values of five keys.
+func newTouchTxn() *pb.TxnRequest {
 	var puts []any
-	for index := range keyCount {
+	for index := range 5 {
 		puts = append(puts, &pb.PutRequest{Key: []byte(formatIndexedKey(index)), IgnoreValue: true})
 	}
 	return newTxn(puts...)
@@ -57,7 +58,7 @@ func TestCostlyCommandIsRefusedBeforeAnyEffect(t *testing.T) {
 		}
 		branches = append(branches, newTxn(nested...))
 	}
-	for setting, request := range map[string]*pb.TxnRequest{"--max-command-size": newTouchTxn(5), "--max-command-keys": newTxn(branches...)} {
+	for setting, request := range map[string]*pb.TxnRequest{"--max-command-size": newTouchTxn(), "--max-command-keys": newTxn(branches...)} {
 		h.repayDebt()
 		revision := h.Revision()
 		err := h.applyCommand(command.Command{Txn: request}).Err
@@ -69,7 +70,7 @@ func TestCostlyCommandIsRefusedBeforeAnyEffect(t *testing.T) {
 
 	h.updateSettings(func(s *command.Settings) { s.WorkLimits = command.WorkLimits{} })
 	h.repayDebt()
-	h.requireApplied(command.Command{Txn: newTouchTxn(5)})
+	h.requireApplied(command.Command{Txn: newTouchTxn()})
 	h.repayDebt()
 	h.requireApplied(command.Command{Txn: newTxn(branches...)})
 }
@@ -90,8 +91,8 @@ func TestEvictionAfterAnIdlePeriodIsSpreadOverEntries(t *testing.T) {
 func TestEntryOverBudgetDefersOnlyCostlyCommands(t *testing.T) {
 	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
 	h.putIndexedKeys(5, strings.Repeat("v", 1<<20))
-	costly, settings := command.Command{Txn: newTouchTxn(5)}, h.Settings()
-	identified := command.Command{RequestID: "id", Txn: newTouchTxn(5)}
+	costly, settings := command.Command{Txn: newTouchTxn()}, h.Settings()
+	identified := command.Command{RequestID: "id", Txn: newTouchTxn()}
 	swap := &pb.TxnRequest{Compare: []*pb.Compare{commandtest.NewModCompare("swap", 0)}, Success: commandtest.NewOperations(newPut("swap", "", 0))}
 	results := h.applyCommands(costly, identified, newPutCommand("k", "", 0), command.Command{Txn: swap}, newGrantCommand(1),
 		command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: 1}}, command.Command{Settings: &settings})

@@ -12,13 +12,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/auth"
@@ -107,22 +107,22 @@ func (f *fixture) sendRepeatedly(senderCount int, duration time.Duration, send f
 		ctx, cancel = context.WithTimeout(ctx, duration)
 		defer cancel()
 	}
-	var senders errgroup.Group
+	var senders sync.WaitGroup
 	for range senderCount {
-		senders.Go(func() error {
+		senders.Go(func() {
 			for {
 				err := send(ctx)
 				if ctx.Err() == nil {
 					outcomes <- err
 				}
 				if duration == 0 || ctx.Err() != nil {
-					return nil
+					return
 				}
 			}
 		})
 	}
 	go func() {
-		_ = senders.Wait() // The senders return no error.
+		senders.Wait()
 		close(outcomes)
 	}()
 	counts := map[string]int{}
