@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"io"
 	"testing"
 	"time"
@@ -91,4 +92,33 @@ func TestServicesSurviveKillAndCountLostLease(t *testing.T) {
 	assert.GreaterOrEqual(t, summary.Classes["login"].Count, uint64(3*serviceCount))
 	assert.Contains(t, summary.FormatTable(), "services: 4 of 4 registered")
 	assert.False(t, summary.IsSustained)
+}
+
+func TestWritesInFlightSurviveGracefulStop(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 2, Faults: testcluster.NewReferenceFaults(t)})
+	config := newTestConfig(cluster.Endpoints())
+	config.Duration, config.CheckHashes = time.Hour, false
+	stopRun := startRun(t, config)
+	survivor := cluster.Members[1].NewClient()
+	waitForWrites := func(writeCount int64) {
+		var firstRevision int64
+		require.Eventually(t, func() bool {
+			response, err := survivor.Get(t.Context(), "absent")
+			if err != nil {
+				return false
+			}
+			firstRevision = cmp.Or(firstRevision, response.Header.Revision)
+			return response.Header.Revision >= firstRevision+writeCount
+		}, time.Minute, 50*time.Millisecond)
+	}
+	waitForWrites(100)
+	cluster.Members[0].Stop()
+	waitForWrites(100)
+
+	summary := stopRun()
+	assert.Empty(t, summary.Violations.Examples)
+	assert.Positive(t, summary.DisconnectCount)
+	assert.Empty(t, summary.Classes[nameWrite].ErrorCounts)
+	assert.Empty(t, summary.Classes[nameRead].ErrorCounts)
 }
