@@ -62,6 +62,7 @@ func TestOnlyDivergentMemberRestores(t *testing.T) {
 				f.writeUntil(correct, "the wrong member restores", func() bool { return wrong.log.countMessages(restoredMessage) > 0 })
 				f.requireWrites(wrong)
 				assert.Zero(f.t, correct.log.countMessages(restoredMessage))
+				assert.True(f.t, wrong.hasFile("diverged"))
 				assert.Zero(f.t, wrong.log.countMessages(confirmedMessage))
 			})
 		})

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -148,31 +149,75 @@ func TestKilledMemberNoticesLossOfUnflushedEntries(t *testing.T) {
 	})
 }
 
-// Two members that started on a rewritten log outnumber the one that applied the original.
+// replaceEntry writes 20 keys through the only member, which then crashes. It replaces the first of
+// the entries with one that another member wrote after a rollback, and returns its key.
+func (f *fixture) replaceEntry(isFlushed bool) string {
+	member, rollBack := f.members[0], f.copyBucket()
+	f.writeKeys(member, 20)
+	crashed := member.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: f.Random})
+	if member.stop(); !isFlushed {
+		member.fs = crashed
+	}
+	writeCount, repair := f.writeCount, f.copyBucket()
+	rollBack()
+	other := f.addMember()
+	f.writeKeys(other, 1)
+	other.stop()
+	key := sharedlog.FormatKey(101)
+	replacement, _ := f.bucket.Lookup(key)
+	repair()
+	f.bucket.Set(key, replacement)
+	f.writeCount = writeCount
+	return key
+}
+
+// writeRestoreMarker leaves the marker of a member that has found its state damaged or, with a checkpoint ID, wrong.
+func (f *fixture) writeRestoreMarker(member *testMember, content string) {
+	file, err := member.fs.Create(dataDirectory+"/restore-required", vfs.WriteCategoryUnspecified)
+	require.NoError(f.t, err)
+	_, err = file.Write([]byte(content))
+	require.NoError(f.t, errors.Join(err, file.Close()))
+}
+
 func TestHashMismatchAfterReplacedEntryKeepsLocalState(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
-		member, rollBack := f.members[0], f.copyBucket()
-		f.writeKeys(member, 20)
-		member.stop()
-		storedCount, repair := f.writeCount, f.copyBucket()
-		rollBack()
-		other := f.addMember()
-		f.writeKeys(other, 1)
-		other.stop()
-		key := sharedlog.FormatKey(101)
-		replacement, _ := f.bucket.Lookup(key)
-		repair()
-		f.bucket.Set(key, replacement)
-
-		// The marker is that of a member that has lost the comparison of hashes.
-		file, err := member.fs.Create(dataDirectory+"/restore-required", vfs.WriteCategoryUnspecified)
-		require.NoError(f.t, err)
-		_, err = file.Write([]byte("0\n"))
-		require.NoError(f.t, err)
-		require.NoError(f.t, file.Close())
+		member, key := f.members[0], f.replaceEntry(true)
+		f.writeRestoreMarker(member, "0\n")
 		f.startMember(member)
 		assert.Equal(f.t, key, f.requireStop(member))
-		f.requireStopsInLoop(member, storedCount)
+		f.requireStopsInLoop(member, f.writeCount)
+		assert.False(f.t, member.hasFile("replaced"), "no restore may begin")
+	})
+}
+
+func TestReplayAfterCrashNoticesReplacedEntry(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		member, key := f.members[0], f.replaceEntry(false)
+		f.startMember(member)
+		assert.Equal(f.t, key, f.requireStop(member))
+	})
+}
+
+func TestRestoreKeepsPreviousStateIfLogHasGap(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		member := f.members[0]
+		member.stop()
+		f.writeRestoreMarker(member, "")
+		// Only the data directory shows that the position was committed.
+		f.removeObjects("members/", sharedlog.FormatKey(90))
+		f.startMember(member)
+		assert.Equal(f.t, sharedlog.FormatKey(90), f.requireStop(member))
+		f.requireStopsInLoop(member, f.writeCount)
+	})
+}
+
+func TestIdleMemberDeletesNothingInPrefixOfNewCluster(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		f.setClusterID(identity.ClusterID + 1)
+		f.sleepFor(1500 * time.Millisecond)
+		expected := f.bucket.ListKeys("pins/")
+		f.members[0].stop() // A clean stop deletes the pins.
+		assert.Equal(f.t, expected, f.bucket.ListKeys("pins/"))
 	})
 }
 

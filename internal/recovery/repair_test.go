@@ -57,6 +57,17 @@ func TestSurveyRepairsUnreportedDamage(t *testing.T) {
 	})
 }
 
+func TestBusyMemberRepairsRollback(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		member, rollBack := f.members[0], f.copyBucket()
+		f.writeFor(member, 10*time.Second)
+		rollBack()
+		f.writeFor(member, 30*time.Second)
+		assert.Len(f.t, f.bucket.ListKeys("checkpoints/verified/"), 2)
+		f.requireStart(f.addMember())
+	})
+}
+
 func TestGapWithoutRunningMemberStopsUntilOneRepairsIt(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		intact := f.members[0]
