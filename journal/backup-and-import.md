@@ -42,7 +42,7 @@ The token key is left out, so that a backup cannot be used to forge tokens for t
 The backup does not know how far the old cluster went. etcd asks the operator for a bump, and suggests 10⁹, which
 lasts three hours at 100,000 writes/s. A fixed bump also gives two restores of one backup the same revisions.
 The store's time in microseconds has neither problem, needs no flag, and stays below 2⁵³ for JavaScript clients
-until the year 2255.
+until the year 2255. That was too high for clients with 14 digits: see `restore-revision.md`.
 
 ## Request IDs: a wrong guess
 
