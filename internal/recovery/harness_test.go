@@ -62,6 +62,8 @@ type testMember struct {
 	uploadRate int64
 	// hasRoomForOneDatabase fails a download while the member has a state.
 	hasRoomForOneDatabase bool
+	// fillingName, if set, names the entry of the data directory that leaves the state no space.
+	fillingName string
 	client                *simstore.Client
 	process               *simscheduler.Process
 	log                   messageLog
@@ -150,7 +152,8 @@ func (f *fixture) startMember(member *testMember) {
 		Identity: identity, MemberID: registry.DeriveMemberID(member.name), Deterministic: true,
 		Checkpoints: checkpoint.Policy{Interval: f.checkpointInterval, ChunkSize: 256, UploadRate: member.uploadRate}, LogRetention: f.logRetention,
 		FS: errorfs.Wrap(member.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if member.isDiskFull.Load() && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+			isFilled := member.fillingName != "" && member.hasFile(member.fillingName) && strings.Contains(operation.Path, "state/")
+			if (isFilled || member.isDiskFull.Load()) && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
 				return syscall.ENOSPC
 			}
 			if member.hasRoomForOneDatabase && operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "incoming") && member.hasFile("state") {

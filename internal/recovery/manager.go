@@ -284,6 +284,9 @@ func (m *Manager) ClassifyFailure(cause error) error {
 	case mvcc.IsShortage(cmp.Or(m.machine.Store().Err(), cause)):
 		// The database is intact, so the next Open uses it.
 		cause = cmp.Or(m.machine.Store().Err(), cause)
+		ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
+		defer cancel()
+		m.freeKeptStates(ctx, cause)
 	case m.machine.Store().Err() != nil, errors.Is(cause, checkpoint.ErrLocalDamage):
 		if err := m.directory.requireRestore(); err != nil {
 			return errors.Join(cause, err)

@@ -175,6 +175,19 @@ func TestStateBehindTruncationSurvivesUntilCheckpointIsUsable(t *testing.T) {
 	}
 }
 
+func TestKeptStateDoesNotKeepDiskFull(t *testing.T) {
+	runFixture(t, 2, func(f *fixture) {
+		writer, behind := f.members[0], f.members[1]
+		f.writeKeys(writer, 20)
+		behind.stop()
+		f.writeUntilTruncated(writer)
+		f.writeUntilTruncated(writer)
+		behind.fillingName = "replaced"
+		f.startMember(behind)
+		f.requireStart(behind)
+	})
+}
+
 func TestMemberReplaysIfFasterRestoreFails(t *testing.T) {
 	runFixture(t, 0, func(f *fixture) {
 		f.checkpointInterval, f.logRetention = 30*time.Second, time.Hour

@@ -64,6 +64,7 @@ func (m *Manager) openState(ctx context.Context) error {
 		case errors.Is(err, state.ErrWrongCluster), errors.Is(err, mvcc.ErrUnknownFormat):
 			return err
 		case mvcc.IsShortage(err):
+			m.freeKeptStates(ctx, err)
 			return fmt.Errorf("%w: %w", ErrRestoreRequired, err) // The next Open finds the database as it is.
 		case err != nil:
 			m.config.Logger.Warn("discarding a local state that does not open", "error", err)
@@ -222,6 +223,7 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 		return err
 	}
 	if m.machine, err = m.openMachine(stateName, m.config.State.CacheSize); err != nil {
+		m.freeKeptStates(ctx, err)
 		return err
 	}
 	if manifest.ID != 0 {
@@ -276,6 +278,28 @@ func (m *Manager) deleteReplaceableStates(ctx context.Context, manifest checkpoi
 	}
 	m.closeState()
 	return m.directory.deleteStates()
+}
+
+// freeKeptStates deletes the earlier databases if cause is a full disk, which they could
+// keep full for ever. The replaced one goes only if the log reaches the last applied entry.
+func (m *Manager) freeKeptStates(ctx context.Context, cause error) {
+	if !isDiskFull(cause) {
+		return
+	}
+	err := m.directory.removeAll(divergedName)
+	if err == nil && m.directory.contains(replacedName) {
+		var witness sharedlog.Witness
+		var missingPosition uint64
+		if witness, err = m.findCheckpointWitness(ctx); err == nil {
+			missingPosition, err = m.findMissingPosition(ctx, witness.Position, m.applied.getLastPosition())
+		}
+		if err == nil && missingPosition == 0 {
+			err = m.directory.removeAll(replacedName)
+		}
+	}
+	if err != nil {
+		m.config.Logger.Warn("cannot free the space of an earlier database", "error", err)
+	}
 }
 
 // checkLogContinues returns errSuperseded if the log above position is truncated.
