@@ -51,7 +51,7 @@ A deleted prefix accepts every claim, so only another request can show the delet
 | Read `cluster.json` after each claim | 250 a second, and a round trip for each write | None |
 | Read it together with each claim | 250 a second, and each write waits for the slower of two requests | One round trip |
 | Poll every second | 7 a second, also when idle: $7 a month | 1 s, or any time after a pause of the process |
-| **Read it with a claim if the last read is 1 s old, and wait if it is 1.5 s old** | At most 7 a second, none when idle | 1.5 s |
+| **Read it with a claim if the last read is 1 s old, and wait if it is 1.5 s old** | At most 7 a second, and 0.7 when idle | 1.5 s |
 
 A failed read does not hold a claim back, because it is no evidence. It does hold back a DELETE.
 
@@ -59,6 +59,8 @@ The old member's entries in the new log cannot be deleted: a late DELETE would r
 
 ## Failures on the way
 
+- The check of `cluster.json` first covered only claims. In simulation seed 977 a member whose batch another had carried read the entry
+  by GET, and acknowledged it. Entries that are read now wait for the check too.
 - With the marker of segment 9 expired and that of segment 15 present, a member at segment 9 was told to restore by its pin on 15,
   found its own segment not retired, and looped. A marker now retires every lower segment too.
 - The survey warned of incomplete checkpoints in 56 of 1,500 simulation seeds. All had been dropped while they were read.

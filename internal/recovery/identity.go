@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// identityCheckInterval is the age at which a mutation repeats the check.
+	// identityCheckInterval is the age at which an entry repeats the check.
 	identityCheckInterval = time.Second
-	// identityCheckLifetime is the age at which a claim also waits for the result.
+	// identityCheckLifetime is the age at which an entry also waits for the result.
 	// A busy member never reaches it. journal/contradictions.md has the alternatives.
 	identityCheckLifetime = 1500 * time.Millisecond
 	identityCheckTimeout  = time.Second
@@ -102,7 +102,7 @@ func (g *identityGuard) confirmIdentity(ctx context.Context) error {
 	return g.getFailure()
 }
 
-// startCheck starts a check if one is due, and returns its latch if a claim must wait for it.
+// startCheck starts a check if one is due, and returns its latch if an entry must wait for it.
 func (g *identityGuard) startCheck() scheduler.Latch {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -123,28 +123,11 @@ func (g *identityGuard) startCheck() scheduler.Latch {
 	return g.finished
 }
 
-// Create sends a claim together with the check, so that the first write after a
-// pause takes one round trip. The entry may thus become a stray in another cluster's log.
 func (g *identityGuard) Create(ctx context.Context, key string, body []byte) error {
-	if !strings.HasPrefix(key, sharedlog.KeyPrefix) {
-		if err := g.confirmIdentity(ctx); err != nil {
-			return err
-		}
-		return g.Store.Create(ctx, key, body)
-	}
-	if err := g.getFailure(); err != nil {
+	if err := g.confirmIdentity(ctx); err != nil {
 		return err
 	}
-	finished := g.startCheck()
-	if err := g.Store.Create(ctx, key, body); err != nil {
-		return err
-	}
-	if finished != nil {
-		if err := finished.Wait(ctx); err != nil {
-			return err
-		}
-	}
-	return g.getFailure()
+	return g.Store.Create(ctx, key, body)
 }
 
 func (g *identityGuard) Put(ctx context.Context, key string, body []byte) error {
@@ -159,6 +142,52 @@ func (g *identityGuard) Delete(ctx context.Context, keys ...string) error {
 		return err
 	}
 	return g.Store.Delete(ctx, keys...)
+}
+
+// logStore is the store of the log. It confirms an entry, whether won or read, only
+// after a recent check. Peers pass on only entries that they have confirmed in this way.
+type logStore struct{ *identityGuard }
+
+// Create sends a claim together with the check, so that the first write after a
+// pause takes one round trip. The entry may thus become a stray in another cluster's log.
+func (s logStore) Create(ctx context.Context, key string, body []byte) error {
+	if !strings.HasPrefix(key, sharedlog.KeyPrefix) {
+		return s.identityGuard.Create(ctx, key, body)
+	}
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	finished := s.startCheck()
+	if err := s.Store.Create(ctx, key, body); err != nil {
+		return err
+	}
+	return s.waitForCheck(ctx, finished)
+}
+
+func (s logStore) Get(ctx context.Context, key string) ([]byte, error) {
+	object, err := s.Store.Get(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return object, s.waitForCheck(ctx, s.startCheck())
+}
+
+func (s logStore) GetPrefix(ctx context.Context, key string, maxBytes int) ([]byte, error) {
+	prefix, err := s.Store.GetPrefix(ctx, key, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	return prefix, s.waitForCheck(ctx, s.startCheck())
+}
+
+// waitForCheck takes the result of startCheck.
+func (s logStore) waitForCheck(ctx context.Context, finished scheduler.Latch) error {
+	if finished != nil {
+		if err := finished.Wait(ctx); err != nil {
+			return err
+		}
+	}
+	return s.getFailure()
 }
 
 // CheckIdentity returns a contradiction if the prefix no longer belongs to this cluster.

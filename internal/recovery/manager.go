@@ -141,8 +141,8 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 // Machine returns the state. The Manager closes it.
 func (m *Manager) Machine() *state.Machine { return m.machine }
 
-// Store returns the store for the log. Its mutations fail once the prefix is no longer this cluster's.
-func (m *Manager) Store() objectstore.Store { return m.guard }
+// Store returns the store for the log. It confirms no entry once the prefix is no longer this cluster's.
+func (m *Manager) Store() objectstore.Store { return logStore{m.guard} }
 
 // Pins returns the pins for the log.
 func (m *Manager) Pins() *retention.Pins { return m.pins }
