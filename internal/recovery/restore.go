@@ -222,8 +222,11 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	if err := m.directory.installIncoming(); err != nil {
 		return err
 	}
-	if m.machine, err = m.openMachine(stateName, m.config.State.CacheSize); err != nil {
+	if m.machine, err = m.openMachine(stateName, m.config.State.CacheSize); isDiskFull(err) {
 		m.freeKeptStates(ctx, err)
+		m.machine, err = m.openMachine(stateName, m.config.State.CacheSize)
+	}
+	if err != nil {
 		return err
 	}
 	if manifest.ID != 0 {
