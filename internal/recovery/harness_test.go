@@ -32,6 +32,7 @@ import (
 const (
 	dataDirectory = "data"
 	logRetention  = 4 * time.Second
+	restoreDelay  = 200 * time.Millisecond
 )
 
 var (
@@ -174,9 +175,11 @@ func (f *fixture) startMember(member *testMember) {
 	}
 	member.process.Go(func() { _ = config.Registry.Run(ctx) })
 	member.process.Go(func() {
-		err := replica.ErrRestoreRequired
+		err := member.runGeneration(ctx, config)
 		for errors.Is(err, replica.ErrRestoreRequired) {
-			err = member.runGeneration(ctx, config)
+			if err = member.process.Sleep(ctx, restoreDelay); err == nil {
+				err = member.runGeneration(ctx, config)
+			}
 		}
 		if !member.mayStop || !errors.As(err, &member.stopError) {
 			require.ErrorIs(f.t, err, context.Canceled)
