@@ -73,12 +73,15 @@ func (b *Batch) DetachKey(lease int64, key []byte) {
 
 // MeasureAttachments returns the number of records of lease and the bytes of their
 // keys. It stops once either reaches its limit.
-func (b *Batch) MeasureAttachments(lease, countLimit, byteLimit int64) (count, keyBytes int64, err error) {
+func (b *Batch) MeasureAttachments(lease, countLimit, byteLimit int64) (count, keyBytes int64, firstKey []byte, err error) {
 	err = b.scanAttachments(lease, keyRange{}, func(key []byte) (bool, error) {
+		if count == 0 {
+			firstKey = slices.Clone(key)
+		}
 		count, keyBytes = count+1, keyBytes+int64(len(key))
 		return count < countLimit && keyBytes < byteLimit, nil
 	})
-	return count, keyBytes, b.store.fail(err)
+	return count, keyBytes, firstKey, b.store.fail(err)
 }
 
 // scanLeaseDeletion visits the attachments in the keys of a lease's tombstone, in key

@@ -43,6 +43,8 @@ type attachedKeys struct {
 	// isDeferred selects a tombstone. cost is the work of the chosen way.
 	isDeferred bool
 	cost       work
+	// onlyKey is set if the lease has exactly one, as most do. It saves a second scan.
+	onlyKey []byte
 }
 
 // measureAttachedKeys chooses a tombstone if deleting the keys of a lease one by one
@@ -54,11 +56,15 @@ func (a *applier) measureAttachedKeys(id int64) (attachedKeys, error) {
 	const keyCost = lookupCost + writeCost
 	countLimit := min(int64(a.getDeferredDeletionKeys()), a.meter.commandLimit.keys/keyCost/2)
 	byteLimit := min(maxImmediateKeyBytes, a.meter.commandLimit.bytes/2)
-	count, keyBytes, err := a.batch.MeasureAttachments(id, countLimit, byteLimit)
+	count, keyBytes, firstKey, err := a.batch.MeasureAttachments(id, countLimit, byteLimit)
 	if count >= countLimit || keyBytes >= byteLimit {
 		return attachedKeys{isDeferred: true, cost: work{keys: 2*count + leaseTombstoneCost, bytes: min(keyBytes, byteLimit)}}, err
 	}
-	return attachedKeys{cost: work{keys: writeCost + count*keyCost, bytes: keyBytes}}, err
+	keys := attachedKeys{cost: work{keys: writeCost + count*keyCost, bytes: keyBytes}}
+	if count == 1 && !a.batch.IsDeletionPending(firstKey) {
+		keys.onlyKey = firstKey
+	}
+	return keys, err
 }
 
 // deleteAttachedKeys deletes the keys of a lease in one revision, in key order.
@@ -66,6 +72,10 @@ func (a *applier) deleteAttachedKeys(id int64, keys attachedKeys) error {
 	if keys.isDeferred {
 		deletedCount, err := a.batch.DeleteLeaseDeferred(id)
 		a.updateHash(deletedCount)
+		return err
+	}
+	if keys.onlyKey != nil {
+		_, err := a.batch.DeleteRange(keys.onlyKey, nil, false, a.recordDeletion)
 		return err
 	}
 	return scanAttachedKeys(a.batch, getAttachmentRange(id), func(key []byte) error {
