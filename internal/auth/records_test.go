@@ -144,8 +144,8 @@ func TestPermissionsOfOneKeyStayInOrderOfGranting(t *testing.T) {
 	require.Equal(t, []string{"c", "z", "", "e"}, ends)
 }
 
-func newKeyGrant(roleName string, index int) Operation {
-	return Operation{Kind: RoleGrantPermission, Role: roleName, Permission: Permission{Range: keyrange.Range{Key: fmt.Appendf(nil, "key-%d", index)}}}
+func newSharedGrant(index int) Operation {
+	return Operation{Kind: RoleGrantPermission, Role: "shared", Permission: Permission{Range: keyrange.Range{Key: fmt.Appendf(nil, "key-%d", index)}}}
 }
 
 // newLargeStore has size users and roles, and the role "shared", which has size permissions and is held by all users.
@@ -155,19 +155,19 @@ func newLargeStore(t testing.TB, size int) *recordStore {
 	for index := range size {
 		name := fmt.Sprint("name-", index)
 		s.requireApplied(t, Operation{Kind: UserAdd, User: name}, Operation{Kind: RoleAdd, Role: name},
-			Operation{Kind: UserGrantRole, User: name, Role: "shared"}, newKeyGrant("shared", index))
+			Operation{Kind: UserGrantRole, User: name, Role: "shared"}, newSharedGrant(index))
 	}
 	return s
 }
 
 func TestWorkOfChangeDoesNotGrowWithState(t *testing.T) {
 	s := newLargeStore(t, 10_000)
-	revocation := newKeyGrant("shared", 7)
+	revocation := newSharedGrant(7)
 	revocation.Kind = RoleRevokePermission
 	for _, operation := range []Operation{
 		{Kind: UserAdd, User: "new"}, {Kind: UserDelete, User: "name-7"}, {Kind: UserChangePassword, User: "name-7"},
 		{Kind: UserGrantRole, User: "name-7", Role: "name-8"}, {Kind: UserRevokeRole, User: "name-7", Role: "shared"},
-		{Kind: RoleAdd, Role: "new"}, {Kind: RoleDelete, Role: "shared"}, newKeyGrant("shared", -1), revocation,
+		{Kind: RoleAdd, Role: "new"}, {Kind: RoleDelete, Role: "shared"}, newSharedGrant(-1), revocation,
 	} {
 		// A copy of any table, or of the role's permissions, takes thousands of allocations.
 		require.Less(t, testing.AllocsPerRun(1, func() {
@@ -233,7 +233,7 @@ func FuzzLoadRecords(f *testing.F) {
 func BenchmarkGrantToRoleOfAllUsers(b *testing.B) {
 	for _, size := range []int{300, 3000, 30_000} {
 		b.Run(fmt.Sprint("users=", size), func(b *testing.B) {
-			s, grant := newLargeStore(b, size), newKeyGrant("shared", -1)
+			s, grant := newLargeStore(b, size), newSharedGrant(-1)
 			for b.Loop() {
 				if _, _, err := s.ApplyToRecords(&grant); err != nil {
 					b.Fatal(err)

@@ -91,7 +91,7 @@ func (s *electionService) startLeaderReads(ctx context.Context, name []byte) (*c
 // readLeader reads at revision, which must have changed a candidate, or at the
 // current one if that is 0. The response has no Kv if there is no leader.
 func (s *electionService) readLeader(ctx context.Context, tracker *candidateTracker, revision int64) (*concurrencypb.LeaderResponse, error) {
-	leader, _, err := tracker.findOwner(ctx, revision)
+	leader, err := tracker.findOwner(ctx, revision)
 	if err != nil {
 		return nil, err
 	}

@@ -24,8 +24,8 @@ func (b delayingBackend) Propose(ctx context.Context, proposal command.Command) 
 	return b.Backend.Propose(ctx, proposal)
 }
 
-// abandonLock runs a cancelled Lock call, and beforeRemoval between its failure and its cleanup.
-func (f lockFixture) abandonLock(leaseID int64, beforeRemoval func()) {
+// abandonLock runs a cancelled Lock call with lease 2, and beforeRemoval between its failure and its cleanup.
+func (f lockFixture) abandonLock(beforeRemoval func()) {
 	s := f.server
 	slowMember := &Server{
 		listener: s.listener, backend: delayingBackend{s.backend, beforeRemoval},
@@ -33,7 +33,7 @@ func (f lockFixture) abandonLock(leaseID int64, beforeRemoval func()) {
 	}
 	cancelled, cancel := context.WithCancel(f.t.Context())
 	cancel()
-	_, _, err := slowMember.acquireOwnership(cancelled, []byte("lock"), leaseID, nil)
+	_, _, err := slowMember.acquireOwnership(cancelled, []byte("lock"), 2, nil)
 	require.ErrorIs(f.t, err, context.Canceled)
 	slowMember.tasks.Wait()
 }
@@ -46,7 +46,7 @@ func TestLateLockCallKeepsKeyOfRetryThatBecameOwner(t *testing.T) {
 	f := startLockFixture(t)
 	retry := f.startLock(t.Context(), 2)
 	f.waitForRevision(3)
-	f.abandonLock(2, func() {
+	f.abandonLock(func() {
 		f.unlockKey("lock/1")
 		require.NoError(t, <-retry)
 	})
@@ -67,6 +67,6 @@ func TestLockCallDoesNotAdoptKeyThatAnotherCallCreated(t *testing.T) {
 func TestLastCancelledLockCallRemovesWaitingCandidate(t *testing.T) {
 	f := startLockFixture(t)
 	f.backend.commitElsewhere(newPutCommand("lock/2", ""))
-	f.abandonLock(2, func() {})
+	f.abandonLock(func() {})
 	require.Zero(t, f.countKeys("lock/2"))
 }

@@ -23,8 +23,8 @@ func startWithdrawalFixture(t *testing.T) lockFixture {
 // Each abandonLock runs on a member of its own.
 func TestKeyGoesOnceAllItsCallsHaveFailed(t *testing.T) {
 	f := startWithdrawalFixture(t)
-	f.abandonLock(2, func() {
-		f.abandonLock(2, func() { f.unlockKey("lock/1") })
+	f.abandonLock(func() {
+		f.abandonLock(func() { f.unlockKey("lock/1") })
 		require.EqualValues(t, 1, f.countKeys("lock/2"), "the first call may still return the key")
 	})
 	require.Zero(t, f.countKeys("lock/2"))
@@ -35,10 +35,10 @@ func TestFailedCallKeepsKeyThatAnotherCallReturnsOrMayReturn(t *testing.T) {
 	revision := f.backend.machine.Revision()
 	waiting := f.startLock(t.Context(), 2)
 	f.waitForRevision(revision + 1)
-	f.abandonLock(2, func() {})
+	f.abandonLock(func() {})
 	f.unlockKey("lock/1")
 	require.NoError(t, <-waiting)
-	f.abandonLock(2, func() {})
+	f.abandonLock(func() {})
 	require.EqualValues(t, 1, f.countKeys("lock/2"))
 }
 

@@ -259,7 +259,7 @@ func (t *candidateTracker) countCandidates() int {
 
 // waitForTurn returns nil once own has no older candidate, or has been deleted.
 func (t *candidateTracker) waitForTurn(ctx context.Context, own candidate) error {
-	if _, _, err := t.findOwner(ctx, own.createRevision); err != nil {
+	if _, err := t.findOwner(ctx, own.createRevision); err != nil {
 		return err
 	}
 	t.mutex.Lock()
@@ -290,9 +290,9 @@ func (t *candidateTracker) waitForTurn(ctx context.Context, own candidate) error
 }
 
 // findOwner returns the oldest candidate at revision, which must have changed
-// a candidate, or the latest known one if revision is 0. It fails for a
-// revision that is older than all successions.
-func (t *candidateTracker) findOwner(ctx context.Context, revision int64) (owner candidate, isKnown bool, err error) {
+// a candidate, or the latest known one if revision is 0. It returns no candidate
+// for a revision that is older than all successions.
+func (t *candidateTracker) findOwner(ctx context.Context, revision int64) (candidate, error) {
 	t.mutex.Lock()
 	for t.err == nil && t.revision < max(revision, 1) {
 		advanced := t.advanced
@@ -300,14 +300,14 @@ func (t *candidateTracker) findOwner(ctx context.Context, revision int64) (owner
 		select {
 		case <-advanced:
 		case <-ctx.Done():
-			return candidate{}, false, ctx.Err()
+			return candidate{}, ctx.Err()
 		}
 		t.mutex.Lock()
 	}
 	defer t.mutex.Unlock()
 	count := sort.Search(len(t.successions), func(index int) bool { return revision != 0 && t.successions[index].revision > revision })
 	if t.err != nil || count == 0 {
-		return candidate{}, false, t.err
+		return candidate{}, t.err
 	}
-	return t.successions[count-1].owner, true, nil
+	return t.successions[count-1].owner, nil
 }

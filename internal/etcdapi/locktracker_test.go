@@ -33,6 +33,8 @@ func TestWorkOfHandOffDoesNotGrowWithWaitersOrHistory(t *testing.T) {
 	}
 	require.NoError(t, f.backend.Barrier(ctx))
 	revision, elections := f.backend.machine.Revision(), concurrencypb.NewElectionClient(f.dial())
+	// Otherwise the first winner may end its tracker before the next call has begun.
+	defer f.server.releaseTracker(f.server.acquireTracker(getCandidateRange(name)))
 	winners := make(chan *concurrencypb.LeaderKey, waiterCount)
 	for index := range int64(waiterCount) {
 		go func() {

@@ -70,7 +70,8 @@ func getRemoteHost(ctx context.Context) string {
 }
 
 func (s *authService) newLoginResponse(authState *auth.State, identity auth.Identity, password string) *pb.AuthenticateResponse {
-	claims := auth.NewClaims(identity, time.Now().Add(s.tokens.ttl))
+	// A user gets one token each second, so logins without a hash cannot fill the tokenCache.
+	claims := auth.NewClaims(identity, time.Now().Add(s.tokens.ttl+time.Second).Truncate(time.Second))
 	if s.state.Settings().FeatureVersion >= command.FeatureBoundedApply {
 		claims.TagPassword(s.listener.tagKey.getKey(), password)
 	}

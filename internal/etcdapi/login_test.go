@@ -76,6 +76,16 @@ func TestRepeatedLoginNeedsNoHashOnAnyMember(t *testing.T) {
 	require.False(t, first.listener.tagKey.ReceiveMessage([]byte(tagKeyMessagePrefix)))
 }
 
+func TestRepeatedLoginsShareFewTokens(t *testing.T) {
+	f := startLoginFixture(t, append(newAuthCommands(t), newFeatureCommand(command.FeatureBoundedApply)))
+	first, tokens, start := f.requireLogin("alice", "", 1), map[string]bool{}, time.Now()
+	for range 20 {
+		tokens[f.requireLogin("alice", first, 0)] = true
+		time.Sleep(time.Millisecond)
+	}
+	require.LessOrEqual(t, len(tokens), 2+int(time.Since(start).Seconds()))
+}
+
 func TestTokenHasNoTagWhileOlderMembersMayRun(t *testing.T) {
 	f := startLoginFixture(t, append(newAuthCommands(t), newFeatureCommand(command.FeatureDeferredDeletion)))
 	claims := testassert.RequireOK(f.server.state.Auth().ReadClaims(f.requireLogin("alice", "", 1)))(t)
