@@ -1,0 +1,41 @@
+# Logins
+
+## Problem
+
+`clientv3` calls `Authenticate` before each new stream (`retry_interceptor.go`), and 0.1.2 computed a bcrypt hash for each, in one queue.
+Stopping one of two members with 600 clients expired all 600 leases. Waiting logins filled the in-flight limit, and with a
+5 s dial timeout most hashes were for callers that left before the end. A login for an unknown user skipped the hash, which showed who exists.
+
+The target is 4,000 distinct users on seven 8-core members. At 26 hashes a second on two cores, 28 hashing cores give about 360 a second.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A lower hash cost | Excluded: guessing gets cheaper. |
+| A cache of verified passwords on each member | A prototype lost leases with distinct users, because a client's next login goes to another member. |
+| Priority for a caller with a token of the same user | A prototype lost none of 1,500 leases. By calculation it misses the target: a start is 12,000 hashes (33 s), and the loss of three members is 3,400 hashes on 16 cores (16 s) where a lease has 10 s left. Kept for the logins that still need a hash. |
+| A MAC of the password in the token, under the replicated token key | No hash for repeated logins. Rejected: the bucket and one leaked token would allow offline guesses at the speed of HMAC. |
+| The same MAC under a key that exists only in memory, shared over peer links | Chosen. |
+
+Only the chosen design was built and measured; the figures of the third row are arithmetic.
+
+## Details that matter
+
+- An expired token must count. A client that only holds streams has a token that every other member considers expired after 5 minutes.
+  The prototype used `identifyCaller`, and would have failed for such a client. The token never replaces the password.
+- A quick answer for a right password is an oracle: the holder of a stolen token could send a guess and cancel it if no answer comes at once.
+  So one mismatch suspends tags for that user on that member until a hash has matched. Each guess without a hash then needs a hashed login with the right password.
+  A cache of passwords would have needed the same guard, and would have offered the oracle to callers without a token.
+- Members adopt the oldest key that they hear. If peer links are cut, or all members restart, tags do not match, and logins fall back to the priority queue.
+  0.1.2 refuses a tagged token, so tags start at feature version 3.
+- Cheap logins could fill the token cache, which bcrypt had prevented by accident. Expiry is now rounded to a second, so a user has one token a second.
+- A caller whose deadline is nearer than 1.5 hash times gets no hash. It is failed at its deadline and not before, because `clientv3` repeats an early
+  timeout up to 100 times. For the same reason a full queue answers `Unavailable`: any other code ends a watch for good.
+
+## Results
+
+`BenchmarkServices`, three runs on one 32-core machine: all 4,000 registered after 19.7, 17.2 and 16.0 s, with no lost lease and no refusal through
+a rolling restart and the loss of three members. The hashes alone would take about 11 s. The machine also made 28,000 TLS handshakes at both ends, and writes had a p99 of
+205-401 ms in one generator's interval at 15 s. The reference load did not run beside it. The gain of each part was not measured by itself;
+`TestRollingRestartCostsNoHashAndNoLease` shows that a restart costs no hash, and `TestOverloadedHashQueueWastesNoHash` that the queue wastes none.
