@@ -27,7 +27,7 @@ const (
 	// The ballast file is deleted after the disk has filled. Pebble must write a
 	// manifest before it deletes the output of the flush or compaction that failed.
 	ballastName     = "ballast"
-	maxBallastBytes = 32 << 20
+	minBallastBytes = 4 << 20
 )
 
 var (
@@ -75,7 +75,7 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		m.registry.SetDiskShort(isShort)
 		if isShort {
 			m.logger.Warn("the disk is short of space", "data_dir", m.config.DataDirectory, "available_bytes", availableBytes, "reserve_bytes", reserveBytes)
-			m.createBallast(min(availableBytes/8, maxBallastBytes))
+			m.createBallast(databaseBytes)
 		} else {
 			m.logger.Info("the disk has enough space again", "available_bytes", availableBytes)
 			m.releaseBallast()
@@ -84,7 +84,14 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (m *member) createBallast(byteCount int64) {
+// createBallast does nothing unless the disk is short. It also follows each
+// open, because the replay may fill the disk again.
+func (m *member) createBallast(databaseBytes int64) {
+	usage, err := vfs.Default.GetDiskUsage(m.config.DataDirectory)
+	if err != nil || !m.disk.isShort.Load() {
+		return
+	}
+	byteCount := min(minBallastBytes+databaseBytes/1024, int64(usage.AvailBytes))
 	file, err := vfs.Default.Create(filepath.Join(m.config.DataDirectory, ballastName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = errors.Join(file.Preallocate(0, byteCount), file.Close())

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -30,24 +31,37 @@ func TuneGarbageCollector(ctx context.Context, memory budget.Memory) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
 	ticker := time.NewTicker(heapSampleInterval)
 	defer ticker.Stop()
 	for limit := int64(0); ctx.Err() == nil; <-ticker.C {
 		metrics.Read(samples)
-		next := selectHeapLimit(memory, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()))
-		if next > limit+limit/64 || next < limit-limit/8 { // Each change stops the world.
+		liveBytes, goBytes := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64()-samples[3].Value.Uint64()
+		next := selectHeapLimit(memory, int64(liveBytes), readAnonymousBytes()-int64(goBytes))
+		if next > limit+limit/32 || next < limit-limit/32 { // Each change stops the world.
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}
 	}
 }
 
+// readAnonymousBytes returns the resident memory that is not backed by files, or 0 where /proc does not tell.
+func readAnonymousBytes() int64 {
+	var totalPages, residentPages, sharedPages int64
+	text, _ := os.ReadFile("/proc/self/statm")
+	_, _ = fmt.Sscan(string(text), &totalPages, &residentPages, &sharedPages)
+	return (residentPages - sharedPages) * int64(os.Getpagesize())
+}
+
 // selectHeapLimit allows garbage in proportion to the caches, so that small
-// caches make a small process. Above that the limit follows liveBytes, up to the budget.
-func selectHeapLimit(memory budget.Memory, liveBytes int64) int64 {
+// caches make a small process. Above that the limit follows liveBytes, up to what
+// the budget leaves beside foreignBytes, the memory of the C allocator.
+func selectHeapLimit(memory budget.Memory, liveBytes, foreignBytes int64) int64 {
 	heapCacheBytes := mvcc.GetHeapCacheSize(memory.CacheBytes)
-	// The C allocator takes about a quarter more than it hands out.
-	maxBytes := memory.ProcessBytes - (memory.CacheBytes-heapCacheBytes)*5/4
+	// The limit is soft: the heap passes it while a collection lacks CPU time.
+	maxBytes := max(memory.ProcessBytes-memory.ProcessBytes/16-max(memory.CacheBytes-heapCacheBytes, foreignBytes), heapCacheBytes+runtimeBytes/2)
 	return min(max(heapCacheBytes+memory.CacheBytes*11/20, liveBytes*3/2+runtimeBytes), maxBytes)
 }

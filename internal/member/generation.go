@@ -71,6 +71,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 			m.logger.Warn("closing the local state failed; the next start replays more of the log", "error", closeErr)
 		}
 	}()
+	m.createBallast(g.State().Store().DiskBytes())
 	g.hub = watch.NewHub(g.State().Store(), watch.Options{WindowBytes: int(m.memory.WatchWindowBytes)})
 	defer g.hub.Close()
 	m.current.Store(g)

@@ -26,8 +26,8 @@ func TestHeapLimitStaysBetweenTheCachesAndTheBudget(t *testing.T) {
 		budget.DivideMemory(256<<20, 0), budget.DivideMemory(2<<30, 0), budget.DivideMemory(2<<30, 4<<30), budget.DivideMemory(64<<30, 32<<30),
 	} {
 		heapCacheBytes := mvcc.GetHeapCacheSize(memory.CacheBytes)
-		require.Greater(t, selectHeapLimit(memory, 0), heapCacheBytes)
-		require.LessOrEqual(t, selectHeapLimit(memory, 1<<40)+memory.CacheBytes-heapCacheBytes, memory.ProcessBytes)
+		require.Greater(t, selectHeapLimit(memory, 0, 0), heapCacheBytes)
+		require.LessOrEqual(t, selectHeapLimit(memory, 1<<40, 0)+memory.CacheBytes-heapCacheBytes, memory.ProcessBytes)
 	}
 }
 

@@ -153,6 +153,7 @@ func TestFullDiskCostsOnlyTime(t *testing.T) {
 		full.isDiskFull.Store(true)
 		f.writeUntil(writer, "the database fails to open", func() bool { return full.log.countMessages("local storage failed") > 5 })
 		assert.Nil(f.t, full.replica)
+		assert.True(f.t, full.hasFile("state") && !full.hasFile("restore-required"), "the database must be kept")
 		full.stop()
 		full.fs = vfs.NewCrashableMem()
 		f.startMember(full)
