@@ -65,9 +65,9 @@ type testMember struct {
 	hasRoomForOneDatabase bool
 	// fillingName, if set, names the entry of the data directory that leaves the state no space.
 	fillingName string
-	client                *simstore.Client
-	process               *simscheduler.Process
-	log                   messageLog
+	client      *simstore.Client
+	process     *simscheduler.Process
+	log         messageLog
 	// replica is nil unless the member serves.
 	replica *replica.Replica
 	stop    func()
