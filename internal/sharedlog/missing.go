@@ -21,8 +21,9 @@ const (
 // the entry, and surveys the bucket. If no peer supplies the entry:
 //
 //   - With a proof from the bucket, or the statements of two peers, the member stops.
-//   - With a member record, a starting member stops, unless a serving peer contradicts the record.
-//   - Otherwise the one witness is refuted and the position is vacant, so
+//   - With a member record, a starting member stops. Config.ListWitnesses omits
+//     a record that serving members contradict, and a serving member ignores all records.
+//   - Otherwise the one peer is refuted and the position is vacant, so
 //     that the fault of one member does not stop the others.
 type missingEntry struct {
 	foundAt, checkRequestedAt time.Duration
@@ -61,12 +62,10 @@ func (p *protocol) resolveMissingEntry() {
 		missing.checkRequestedAt = p.now
 		p.broadcast(checkRequest{position: s.position})
 	}
-	witnessCount, hasServingDissenter := 0, false
+	witnessCount := 0
 	for _, peer := range p.members[1:] {
 		if peer.committed >= s.position {
 			witnessCount++
-		} else if peer.canClaim {
-			hasServingDissenter = true
 		}
 	}
 	switch {
@@ -76,13 +75,11 @@ func (p *protocol) resolveMissingEntry() {
 		}
 	case s.position <= t.proof.Position:
 		// The next GET follows the proof, and decides.
-	case s.position <= t.record.Position && (witnessCount > 0 || !hasServingDissenter):
+	case s.position <= t.record.Position:
 		if p.isDue(missing.foundAt + startingStopDelay) {
 			p.failOnMissingEntry(s, fmt.Sprintf("%s says that its member applied position %d (delete that record to accept the loss)", t.record.Key, t.record.Position))
 		}
 	case t.surveyedAt < missing.foundAt:
-	case s.position <= t.record.Position:
-		p.refuteWitnesses(s)
 	case !p.isDue(missing.foundAt + refutationDelay):
 	case witnessCount > 1:
 		p.failOnMissingEntry(s, fmt.Sprintf("%d running members have committed it", witnessCount))
@@ -100,13 +97,13 @@ func (p *protocol) failOnMissingEntry(s *slot, evidence string) {
 // position whose entry is unknown, is occupied. A true one costs a 412 to learn again.
 func (p *protocol) refuteWitnesses(s *slot) {
 	p.logger.Error("ignoring a report of a committed log position, because nothing in the store confirms it",
-		"key", FormatKey(s.position), "reported_position", p.occupiedThrough, "record_key", p.tail.record.Key)
+		"key", FormatKey(s.position), "reported_position", p.occupiedThrough)
 	for _, peer := range p.group.peers {
 		if peer.committed >= s.position {
 			peer.isRefuted, peer.heardAt = true, distantPast
 		}
 	}
-	p.tail.record, p.occupiedThrough, p.frontier = Witness{}, p.committed, p.committed
+	p.occupiedThrough, p.frontier = p.committed, p.committed
 	for position, other := range p.slots {
 		if other.entry == nil {
 			other.isOccupied, other.announcement, other.hasObjectPrefix, other.missing = false, nil, false, nil

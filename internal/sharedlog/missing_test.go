@@ -259,7 +259,7 @@ func TestTwoPeersProveMissingEntry(t *testing.T) {
 	c.members[0].requireStoppedAtGap(1)
 }
 
-func TestWrongRecordStopsNeitherServingNorJoiningMembers(t *testing.T) {
+func TestWrongRecordDoesNotStopServingMembers(t *testing.T) {
 	c := newTestCluster(t, 10)
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 2)
@@ -270,12 +270,26 @@ func TestWrongRecordStopsNeitherServingNorJoiningMembers(t *testing.T) {
 		c.sleep(ctx, 2*tailTimeout)
 		c.bucket.Outage = simstore.OutageNone
 		c.sleep(ctx, time.Second)
-		c.startMembers(ctx, 1)
-		c.sleep(ctx, 2*time.Second)
 		c.runLoad(ctx, 10*time.Second, 20, 20)
 		c.sleep(ctx, time.Second)
 	})
 	requireAllCompleted(t, c.members)
+}
+
+func TestDelayedHeartbeatDoesNotOverruleARecord(t *testing.T) {
+	c := newTestCluster(t, 12)
+	c.storeLog(10)
+	c.removeEntries(8, 10)
+	c.witnesses = []Witness{{Position: 10}}
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 2)
+		c.members[0].startRead()
+		for range 500 {
+			c.members[0].Receive(2, encodeMessage(heartbeat{committed: 7, canClaim: true, heardIDs: []uint64{1}}))
+			c.sleep(ctx, 10*time.Millisecond)
+		}
+	})
+	c.members[0].requireStoppedAtGap(8)
 }
 
 func TestStrayEntryCountsAsEmptyOnlyInTheOwnPrefix(t *testing.T) {

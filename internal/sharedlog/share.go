@@ -23,7 +23,7 @@ func (p *protocol) updateGroup() {
 	if p.now >= p.nextHeartbeatAt {
 		p.updateStragglerStatus()
 	}
-	canClaim := !p.isStraggler && p.canReachStore() && p.isTailKnown() && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
+	canClaim := !p.isStraggler && p.canReachStore() && p.tail.isVerified && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
 	if canClaim != p.group.self.canClaim || p.isDue(p.nextHeartbeatAt) {
 		p.group.self.canClaim, p.group.self.idealRacerCount = canClaim, p.computeIdealRacerCount()
 		p.broadcast(heartbeat{

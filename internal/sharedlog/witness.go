@@ -68,12 +68,6 @@ func newTailCheck() tailCheck {
 // isStarting reports whether the log has yet to release its first read.
 func (p *protocol) isStarting() bool { return p.barriers.releasedEpoch == 0 }
 
-// isTailKnown is false while a member record is ahead, so that two starting
-// members do not take each other for serving members that contradict the record.
-func (p *protocol) isTailKnown() bool {
-	return p.tail.isVerified && p.committed >= p.tail.record.Position
-}
-
 // addWitness makes the positions up to the witness's count as occupied.
 func (p *protocol) addWitness(witness Witness) {
 	highest := &p.tail.record

@@ -215,6 +215,11 @@ func (w *world) storeWrongRecord(ctx context.Context) {
 	w.recorder.addCount("mistake: "+w.scenario.Mistake.name, 1)
 	w.storeRecord(w.oracle.reference.getPosition() + chooseOne[uint64](w.Random, 1000, 1<<40))
 	injectStoreOutage(w, nil, func() { w.runClients(ctx, lagDuration) })
+	if len(w.members) > 1 {
+		// A member must also start beside serving ones.
+		w.checkProgress(ctx)
+		injectRestart((*member).wipe)(w, w.members[0], func() {})
+	}
 	w.runClients(ctx, 3*lagDuration)
 	w.checkProgress(ctx)
 }
