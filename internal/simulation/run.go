@@ -57,6 +57,13 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	return Result{Err: err, Digest: w.recorder.digest.Sum64(), Counts: w.recorder.copyCounts(), SimulatedTime: simulation.Now()}
 }
 
+// GetMistakeName returns the name of the operator's mistake that ends seed, or "", without running it.
+func GetMistakeName(seed uint64) string {
+	simulation := simscheduler.New(seed)
+	defer simulation.Close()
+	return drawScenario(simulation.Random).Mistake.name
+}
+
 // RunSeedTwice also fails if a second run, with tracing, differs from the first.
 func RunSeedTwice(seed uint64) Result {
 	first, second := RunSeed(seed, nil), RunSeed(seed, io.Discard)

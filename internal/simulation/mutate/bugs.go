@@ -33,6 +33,18 @@ const recordPins = `recorded, _ := directory.fs.List(directory.path)
 	}
 	`
 
+// requiredMistakes selects the seeds for the bugs that only an operator's mistake reveals.
+var requiredMistakes = map[string]string{
+	"claim-before-survey":          "entr",
+	"probe-before-survey":          "entr",
+	"missing-entry-counts-as-tail": "copy",
+	"trust-tail-after-pause":       "expired entries",
+	"ignore-later-entries":         "entr",
+	"ignore-member-records":        "copy",
+	"skip-periodic-self-test":      "create-only",
+	"ignore-second-winner":         "create-only",
+}
+
 var bugs = []bug{
 	// Claims.
 	{"412-counts-as-success", "promise [12]", []substitution{{"sharedlog/claim.go",

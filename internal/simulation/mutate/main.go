@@ -65,22 +65,22 @@ func detectBug(injected bug, seedCount, workerCount int) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	violation, err := findViolation(overlayPath, injected.expectedProperties, seedCount, workerCount, 1)
+	violation, err := findViolation(overlayPath, injected, seedCount, workerCount, 1)
 	if errors.Is(err, errOtherProperty) {
 		// A seed ends at its first violation, so another checker can precede the expected one.
-		return findViolation(overlayPath, injected.expectedProperties, seedCount, workerCount, maxFailedSeeds)
+		return findViolation(overlayPath, injected, seedCount, workerCount, maxFailedSeeds)
 	}
 	return violation, err
 }
 
-// findViolation runs seeds until maxFailures have failed, and requires one of them to violate expectedProperties.
-func findViolation(overlayPath, expectedProperties string, seedCount, workerCount, maxFailures int) (string, error) {
-	output, err := exec.Command("go", "run", "-overlay", overlayPath, simulatePackage,
+// findViolation runs seeds until maxFailures have failed, and requires one of them to violate the expected properties.
+func findViolation(overlayPath string, injected bug, seedCount, workerCount, maxFailures int) (string, error) {
+	output, err := exec.Command("go", "run", "-overlay", overlayPath, simulatePackage, "-mistake="+requiredMistakes[injected.name],
 		fmt.Sprint("-max-failures=", maxFailures), fmt.Sprint("-seeds=", seedCount), fmt.Sprint("-workers=", workerCount)).CombinedOutput()
 	if err == nil {
 		return "", fmt.Errorf("%d seeds passed", seedCount)
 	}
-	expected := regexp.MustCompile("violation of (" + expectedProperties + ")")
+	expected := regexp.MustCompile("violation of (" + injected.expectedProperties + ")")
 	failures := failurePattern.FindAllSubmatch(output, -1)
 	for _, failure := range failures {
 		if expected.Match(failure[1]) {
@@ -88,7 +88,7 @@ func findViolation(overlayPath, expectedProperties string, seedCount, workerCoun
 		}
 	}
 	if len(failures) > 0 {
-		return "", fmt.Errorf("%w: expected %s, got %s", errOtherProperty, expectedProperties, failures[0][1])
+		return "", fmt.Errorf("%w: expected %s, got %s", errOtherProperty, injected.expectedProperties, failures[0][1])
 	}
 	return "", fmt.Errorf("%w\n%s", err, output)
 }

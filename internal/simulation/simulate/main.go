@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ type summary struct {
 	mutex                   sync.Mutex
 	seedCount, failureCount int
 	simulatedTime           time.Duration
+	mistakeFilter           string
 	counts, seedCounts      map[string]int
 }
 
@@ -36,6 +38,7 @@ func main() {
 	maxFailures := flag.Int("max-failures", 10, "stop after this many failed seeds")
 	isTracing := flag.Bool("trace", false, "run only the first seed, and print every event")
 	isReplaying := flag.Bool("check-replay", false, "run each seed twice, and require the same events")
+	mistakeFilter := flag.String("mistake", "", "skip the seeds without an operator's mistake whose name contains this text")
 	flag.Parse()
 	if flag.NArg() > 0 || *workerCount < 1 || *maxFailures < 1 || *seedCount < 1 {
 		fmt.Fprintln(os.Stderr, "simulate takes only flags, and -seeds, -workers and -max-failures must be positive")
@@ -46,7 +49,7 @@ func main() {
 	if *isReplaying {
 		runSeed = simulation.RunSeedTwice
 	}
-	total := &summary{counts: map[string]int{}, seedCounts: map[string]int{}}
+	total := &summary{mistakeFilter: *mistakeFilter, counts: map[string]int{}, seedCounts: map[string]int{}}
 	startTime := time.Now()
 	if *isTracing {
 		trace := bufio.NewWriter(os.Stdout)
@@ -72,6 +75,9 @@ func (s *summary) runSeeds(runSeed func(uint64) simulation.Result, firstSeed, se
 	for range workerCount {
 		workers.Go(func() {
 			for index := startedCount.Add(1) - 1; index < seedCount; index = startedCount.Add(1) - 1 {
+				if !strings.Contains(simulation.GetMistakeName(firstSeed+index), s.mistakeFilter) {
+					continue
+				}
 				if s.addResult(runSeed(firstSeed+index)) >= maxFailures {
 					return
 				}
