@@ -144,7 +144,8 @@ func rollBackOrWipeDisk(m *member) {
 	}
 }
 
-// deleteNewestEntries starts empty members on a bucket whose log ends below what a member record says.
+// deleteNewestEntries starts empty members on a bucket that lacks some of the newest entries.
+// The only witness is a later entry, or the record of one member.
 func (w *world) deleteNewestEntries(ctx context.Context) {
 	w.runClients(ctx, time.Second)
 	_ = w.Sleep(ctx, lagDuration) // The context never ends.
@@ -152,13 +153,16 @@ func (w *world) deleteNewestEntries(ctx context.Context) {
 		stopCleanly(m)
 	}
 	_ = w.Sleep(ctx, lagDuration) // The context never ends.
-	// Only the record of a member that had applied the whole log survives.
 	lastPosition := w.oracle.reference.getPosition()
 	for _, key := range w.bucket.ListKeys("members/") {
 		w.bucket.Remove(key)
 	}
-	w.storeRecord(lastPosition)
-	w.removeEntries(lastPosition-w.Random.Uint64N(min(lastPosition, 3)), lastPosition)
+	if provenPosition := w.oracle.provenPosition; provenPosition > 0 && w.DrawChance(0.5) {
+		w.removeEntries(provenPosition, provenPosition)
+	} else {
+		w.storeRecord(lastPosition)
+		w.removeEntries(lastPosition-w.Random.Uint64N(min(lastPosition, 3)), lastPosition)
+	}
 	for _, m := range w.members {
 		m.wipe()
 		m.start()

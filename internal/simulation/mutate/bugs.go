@@ -39,7 +39,7 @@ var requiredMistakes = map[string]string{
 	"probe-before-survey":          "entr",
 	"missing-entry-counts-as-tail": "copy",
 	"trust-tail-after-pause":       "expired entries",
-	"ignore-later-entries":         "entr",
+	"ignore-later-entries":         "copy",
 	"ignore-member-records":        "copy",
 	"skip-periodic-self-test":      "create-only",
 	"ignore-second-winner":         "create-only",
