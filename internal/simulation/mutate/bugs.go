@@ -95,8 +95,10 @@ var bugs = []bug{
 		" && !result.isExpected {", " {"}}},
 	{"trust-tail-after-pause", "promise [13]", []substitution{{"sharedlog/log.go",
 		"p.expireTailCheck()", ""}}},
-	{"ignore-later-entries", "promise [123]", []substitution{{"sharedlog/entry.go",
-		"if e.IsStray() {\n\t\treturn 0", "if true {\n\t\treturn 0"}}},
+	{"ignore-later-entries", "promise [123]", []substitution{
+		{"sharedlog/survey.go", "Position: entry.GetProvenPosition()", "Position: 0"},
+		{"sharedlog/protocol.go", "position := entry.GetProvenPosition();", "position := uint64(0);"},
+	}},
 	{"ignore-member-records", "promise [123]", []substitution{{"sharedlog/witness.go",
 		"witness.IsProof || p.isStarting()", "witness.IsProof"}}},
 	{"skip-periodic-self-test", "a broken store", []substitution{{"sharedlog/audit.go",
