@@ -292,6 +292,26 @@ func TestDelayedHeartbeatDoesNotOverruleARecord(t *testing.T) {
 	c.members[0].requireStoppedAtGap(8)
 }
 
+// expiredMarkers are the pins of a bucket that has lost the retirement marker of segment 0.
+type expiredMarkers struct{}
+
+func (expiredMarkers) Acquire(_ context.Context, segment uint64) (bool, error) {
+	return segment != 1, nil
+}
+func (expiredMarkers) Release(uint64) {}
+
+func TestRetiredSegmentAheadDoesNotHideMissingEntry(t *testing.T) {
+	c := newTestCluster(t, 13)
+	c.adjustConfig = func(config *Config) { config.Pins, config.SegmentSize = expiredMarkers{}, 8 }
+	c.storeLog(20)
+	c.removeEntries(1, 15)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.sleep(ctx, 5*time.Second)
+	})
+	c.members[0].requireStoppedAtGap(1)
+}
+
 func TestStrayEntryCountsAsEmptyOnlyInTheOwnPrefix(t *testing.T) {
 	replaced := &objectstore.ContradictionError{Key: "cluster.json"}
 	for _, identityErr := range []error{nil, replaced} {

@@ -10,7 +10,7 @@ package sharedlog
 // cover the whole interval.
 type pinSet struct {
 	segmentSize uint64
-	// Segments in [first, next) have been requested, and those in isValid granted.
+	// Segments in [first, next) have been requested, and those in isValid granted (true) or found retired (false).
 	first, next uint64
 	isValid     map[uint64]bool
 	// Pins count only while the check for the latest of dateJumpCount jumps has passed.

@@ -178,6 +178,7 @@ func (p *protocol) step() effects {
 	p.resolveMissingEntry()
 	p.scheduleAudits()
 	p.effects.acquiredSegments, p.effects.releasedSegments = p.pins.advance(p.committed)
+	p.checkRetirement()
 	p.updateGroup()
 
 	hasRecords, requestedEpoch := p.intake.getDemand(p.now)
@@ -317,11 +318,16 @@ func (p *protocol) commitPrefix() {
 }
 
 func (p *protocol) handlePinResult(segment uint64, isValid bool) {
-	switch {
-	case !p.pins.isNeeded(segment):
-	case isValid:
-		p.pins.isValid[segment] = true
-	default:
+	if p.pins.isNeeded(segment) {
+		p.pins.isValid[segment] = isValid
+	}
+}
+
+// checkRetirement stops the log only once it has reached a retired segment. If a
+// lifecycle rule has removed the markers of earlier ones, the member must get as
+// far as the missing entry, or it would start again at the same position forever.
+func (p *protocol) checkRetirement() {
+	if isValid, isKnown := p.pins.isValid[p.pins.first]; isKnown && !isValid {
 		p.failure = ErrTruncated
 	}
 }
