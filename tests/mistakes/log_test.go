@@ -199,7 +199,8 @@ func TestMembersStopWhenTheStoreIgnoresCreateOnly(t *testing.T) {
 
 func getEndpoint(t *testing.T, member *testcluster.Member, path string) (statusCode int, body string) {
 	request := testassert.RequireOK(http.NewRequestWithContext(t.Context(), http.MethodGet, member.Endpoint()+path, nil))(t)
-	response := testassert.RequireOK(http.DefaultClient.Do(request))(t)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	return response.StatusCode, string(testassert.RequireOK(io.ReadAll(response.Body))(t))
 }
