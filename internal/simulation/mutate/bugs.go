@@ -62,7 +62,7 @@ var bugs = []bug{
 		"p.broadcast(notice)", "p.broadcast(notice)\n\tp.announce(request.entry)"}}},
 	{"assemble-entry-with-missing-batches", "promise 2", []substitution{
 		{"sharedlog/share.go", "if !isComplete {", "if !isComplete && false {"},
-		{"sharedlog/share.go", "== m.checksum {", "== m.checksum || !isComplete {"},
+		{"sharedlog/share.go", "== m.checksum {", "== m.checksum || !isComplete {\n\t\tentry.Checksum = m.checksum"},
 	}},
 	{"any-candidate-matches", "promise [12]", []substitution{{"sharedlog/candidate.go",
 		"bytes.HasPrefix(s.objectPrefix, fingerprint)", "bytes.HasPrefix(s.objectPrefix, fingerprint[:0])"}}},
