@@ -185,6 +185,7 @@ func (m *Manager) Observe(entries []sharedlog.Entry, decoded []state.Entry, hash
 func (m *Manager) Run(ctx context.Context, replica Replica) error {
 	group, ctx := scheduler.NewGroup(ctx, m.config.Scheduler)
 	group.Go(func() error { return m.pins.Run(ctx) })
+	group.Go(func() error { return m.runPinChecks(ctx) })
 	group.Go(func() error { return m.runFlushes(ctx) })
 	group.Go(func() error { return m.guard.run(ctx) })
 	group.Go(func() error { return m.runAppliedEntrySaves(ctx) })
