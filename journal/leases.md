@@ -167,3 +167,13 @@ leases on a slow store, so it doubles as streams wait. Counting a stream's own r
 
 The meter repays its debt by log time, which advanced in steps of a second under load, so most of each step was lost.
 What remains is cache misses: the attachment's seek, the key's head, and two maps of leases.
+
+A revocation measured a lease's keys and then scanned them again to delete them. Keeping the key of a lease that has
+only one removes the second scan, which was 18% of apply in a profile.
+
+### The first renewal
+
+With the machine at a load average of 117 on 32 cores, the outage benchmark lost 851 leases. All had also expired by
+its end, so their clients had given up before the outage. `clientv3` waits only 5 s for a lease's first response,
+whatever the TTL, and the window let a 60 s lease wait 2 s for each doubling. A lease younger than 5 s, or not yet
+applied, is now as urgent as one with 5 s left. That the window was the cause, and not a starved client, is a guess.

@@ -25,6 +25,8 @@ const (
 	// The allowed delay is a part of the time that the lease has left, and at most maxRenewalDelay.
 	renewalDelayDivisor = 16
 	maxRenewalDelay     = 2 * time.Second
+	// firstResponseTimeout is how long clientv3 waits for the first renewal of a lease, whatever its TTL.
+	firstResponseTimeout = 5 * time.Second
 )
 
 var errBypassed = status.Error(codes.Unavailable, "tailrace: this member cannot write to the store, but another member can")
@@ -120,12 +122,21 @@ func (s *renewalStream) close() {
 	s.isClosed, s.newest, s.ready = true, nil, nil
 }
 
+// computeAllowedDelay takes the times of lease.Expirer.GetTimer. A missing lease may be one that was just granted.
+func computeAllowedDelay(age, remaining time.Duration) time.Duration {
+	switch {
+	case age == 0 && remaining == 0:
+		remaining = firstResponseTimeout
+	case age < firstResponseTimeout:
+		remaining = min(remaining, firstResponseTimeout)
+	}
+	return min(max(remaining, time.Second)/renewalDelayDivisor, maxRenewalDelay)
+}
+
 // requestRenewal returns a renewal of the lease that is proposed after the call began.
 func (s *renewalStream) requestRenewal(id int64, identity auth.Identity) *renewal {
-	q, allowedDelay := s.queue, maxRenewalDelay
-	if remaining, found := q.server.backend.Leases().GetTimeUntilExpiry(id); found {
-		allowedDelay = min(max(remaining, time.Second)/renewalDelayDivisor, maxRenewalDelay)
-	}
+	q := s.queue
+	allowedDelay := computeAllowedDelay(q.server.backend.Leases().GetTimer(id))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	previous := s.newest[id]

@@ -112,16 +112,33 @@ func TestRepeatedKeepAlivesShareOneLaterCommand(t *testing.T) {
 	require.EqualValues(t, 2*leaseCount+1, f.backend.machine.Position()-position)
 }
 
+func TestAllowedDelayFollowsTheClientsDeadline(t *testing.T) {
+	require.Equal(t, maxRenewalDelay, computeAllowedDelay(20*time.Second, 40*time.Second))
+	require.Equal(t, 500*time.Millisecond, computeAllowedDelay(52*time.Second, 8*time.Second))
+	require.Positive(t, computeAllowedDelay(time.Minute, 0))
+	firstDelay := firstResponseTimeout / renewalDelayDivisor
+	require.Equal(t, firstDelay, computeAllowedDelay(time.Second, time.Hour), "a new lease")
+	require.Equal(t, firstDelay, computeAllowedDelay(0, 0), "a lease that this member has yet to apply")
+}
+
 func TestUrgentRenewalOvertakesABurst(t *testing.T) {
 	f := startFixture(t)
 	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(-1, 2))))
 	queue := newLeaseService(f.server).renewals
 	openGate := f.backend.closeGate(t)
 	openStream := func() *renewalStream { return queue.openStream(func(error) {}) }
-	var last *renewal
-	for id := range int64(2 * renewalWindow) {
-		last = openStream().requestRenewal(id, auth.Identity{})
+	for id := range int64(renewalWindow) {
+		openStream().requestRenewal(id, auth.Identity{})
 	}
+	// The renewal of a long lease, for which the window does not grow during the test.
+	last := &renewal{stream: openStream(), allowedDelay: time.Hour}
+	queue.mutex.Lock()
+	last.stream.newest = map[int64]*renewal{last.id: last}
+	queue.markReady(last, time.Now())
+	queue.proposeReady()
+	isWaiting := last.proposedAt.IsZero()
+	queue.mutex.Unlock()
+	require.True(t, isWaiting)
 	first := openStream().requestRenewal(-1, auth.Identity{})
 	openGate()
 	waitUntil(t, func() bool { return first.isDone.Load() && last.isDone.Load() })

@@ -232,8 +232,7 @@ func TestReplacingMembersOneByOneResetsNoTTL(t *testing.T) {
 			c.sleep(25 * time.Second)
 			c.replaceMember(rank)
 		}
-		remaining, found := c.members[2].GetTimeUntilExpiry(1)
-		require.True(t, found)
+		_, remaining := c.members[2].GetTimer(1)
 		assert.InDelta(t, 30, remaining.Seconds(), 6)
 		c.requireExpiryBetween(25*time.Second, 37*time.Second)
 	})

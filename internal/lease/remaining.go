@@ -100,15 +100,17 @@ func (s *timerSet) boundAgeByClock(t *timer) time.Duration {
 	return clockAge + tickCount*tickDelay + 2*tickSpacing
 }
 
-// GetTimeUntilExpiry returns how long this member would wait for a renewal, without any grace period.
-func (e *Expirer) GetTimeUntilExpiry(id int64) (remaining time.Duration, found bool) {
+// GetTimer returns how much of a lease's TTL this member has counted, and how much
+// remains without any grace period. Both are 0 if the lease is missing.
+func (e *Expirer) GetTimer(id int64) (age, remaining time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	t, found := e.timers.timers[id]
 	if !found {
-		return 0, false
+		return 0, 0
 	}
-	return max(t.end-e.timers.serving.now, 0), true
+	remaining = max(t.end-e.timers.serving.now, 0)
+	return t.getTTL() - remaining, remaining
 }
 
 // AdjustTTL returns the TTL to report for a grant or renewal that took elapsed.

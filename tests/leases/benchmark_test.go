@@ -91,6 +91,7 @@ func BenchmarkOutage(b *testing.B) {
 		stopProbe := startProbe(b, cluster)
 		time.Sleep(benchmarkTTL / 3)
 		reportWrites(b, "before", stopProbe())
+		b.ReportMetric(float64(held.countClosed()), "before-given-up")
 
 		stopProbe = startProbe(b, cluster)
 		cluster.CutFromStore(devstore.FailureTimeout)
