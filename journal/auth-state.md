@@ -27,4 +27,4 @@ For the same reason a metered check never stops at the first role that permits i
 `BenchmarkGrantToRoleOfAllUsers`, where the role also has one permission for each user: 52, 63 and 82 allocations with 300, 3,000 and 30,000 users, and two records each time.
 Adding 4,000 users with their role took 13-15 s on seven members (`BenchmarkServices`), most of which the 4,000 hashes explain.
 
-Still unbounded: the attachments of keys whose deferred deletion is unfinished are skipped one by one, if they lie outside the user's ranges.
+Still unbounded: during a deferred deletion, a lease check outside the user's ranges seeks once for each live key that lies between the deleted ones.

@@ -3,8 +3,10 @@ package state
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/nilvane/tailrace/internal/auth"
 	"github.com/nilvane/tailrace/internal/command"
@@ -89,33 +91,62 @@ func (a *applier) authorizeLease(id int64) error {
 	return err
 }
 
-// authorizeLeaseWrite seeks past each range that identity may write, so its work
-// is bounded by the number of those ranges and not by the number of keys.
+// authorizeLeaseWrite seeks past each range that identity may write, and past the
+// keys of a deferred deletion, so its work does not grow with the number of keys.
 func authorizeLeaseWrite(permissions *auth.State, identity auth.Identity, reader mvcc.Reader, id int64) error {
 	if permissions.CheckAdmin(identity) == nil {
 		return nil
 	}
 	for attachments := getAttachmentRange(id); ; {
-		var writableEnd []byte
+		var writableEnd, deletedKey []byte
 		var skippedCount int
-		err := scanAttachedKeys(reader, attachments, func(key []byte) (err error) {
-			if bytes.Compare(key, writableEnd) >= 0 {
-				writableEnd, err = permissions.FindWritableEnd(identity, key)
-				skippedCount = 0
+		err := scanRecords(reader, attachments.Key, attachments.End, func(record, _ []byte) (err error) {
+			if key := record[leaseKeySize:]; bytes.Compare(key, writableEnd) >= 0 {
+				var denial error
+				if writableEnd, denial = permissions.FindWritableEnd(identity, key); denial == nil {
+					deletedKey, skippedCount = nil, 0
+				} else if deletedKey, err = bytes.Clone(key), checkDetached(reader, id, key, denial); err != nil {
+					return err
+				}
 			}
-			if skippedCount++; err == nil && (writableEnd == nil || skippedCount > maxSkippedAttachments) {
+			if skippedCount++; skippedCount > maxSkippedAttachments || writableEnd == nil && deletedKey == nil {
 				return errScanEnded
 			}
-			return err
+			return nil
 		})
 		if !errors.Is(err, errScanEnded) {
 			return err
 		}
-		if writableEnd == nil {
-			return nil
+		next, err := writableEnd, error(nil)
+		if deletedKey != nil {
+			next, err = findNextLiveKey(reader, deletedKey)
 		}
-		attachments.Key = formatLeaseKey(prefixAttachment, id, writableEnd)
+		if next == nil || err != nil {
+			return err
+		}
+		attachments.Key = formatLeaseKey(prefixAttachment, id, next)
 	}
+}
+
+// checkDetached returns denial, unless a deferred deletion has yet to remove the attachment of key.
+func checkDetached(reader mvcc.Reader, id int64, key []byte, denial error) error {
+	if !reader.IsDeletionPending(key) {
+		return denial
+	}
+	current, err := reader.Get(key, true)
+	if err == nil && current.GetLease() == id {
+		return denial
+	}
+	return err
+}
+
+// findNextLiveKey returns nil if no key follows key.
+func findNextLiveKey(reader mvcc.Reader, key []byte) (next []byte, err error) {
+	err = reader.Scan(mvcc.Query{Key: slices.Concat(key, []byte{0}), End: []byte{0}, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
+		next = bytes.Clone(keyValue.Key)
+		return false
+	})
+	return next, err
 }
 
 func authorizeAttachedKeys(

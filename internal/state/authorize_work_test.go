@@ -62,6 +62,38 @@ func TestLeaseAuthorizationSkipsWritableRanges(t *testing.T) {
 	require.Len(t, outcomes, 2)
 }
 
+func TestLeaseAuthorizationSkipsDeferredDeletion(t *testing.T) {
+	const keyCount = 5000
+	h, identity := newHarness(t), auth.Identity{User: "service"}
+	h.updateSettings(func(settings *command.Settings) {
+		settings.FeatureVersion, settings.DeferredDeletionKeys = command.FeatureDeferredDeletion, 64
+	})
+	commands := []command.Command{newGrantCommand(1), newPutCommand("c", "", 1)}
+	for index := range keyCount {
+		commands = append(commands, newPutCommand(fmt.Sprintf("b%05d", index), "", 1))
+	}
+	h.requireApplied(commands...)
+	h.requireApplied(command.Command{DeleteRange: &pb.DeleteRangeRequest{Key: []byte("b"), RangeEnd: []byte("c")}})
+	isPermitted := func(key, end string) bool {
+		view := testassert.RequireOK(h.Store().NewView())(t)
+		defer view.Close()
+		require.True(t, h.Store().HasPendingDeletions())
+		role := &authpb.Role{Name: []byte("role"), KeyPermission: []*authpb.Permission{{PermType: authpb.Permission_WRITE, Key: []byte(key), RangeEnd: []byte(end)}}}
+		permissions := auth.Import(true, 1, []*authpb.User{{Name: []byte(identity.User), Roles: []string{"role"}}}, []*authpb.Role{role})
+		reader := &countingReader{Reader: view}
+		err := authorizeLeaseWrite(permissions, identity, reader, 1)
+		require.Equal(t, authorizeAttachedKeys(permissions, identity, view, getAttachmentRange(1), permissions.CheckWrite), err)
+		require.LessOrEqual(t, reader.visitedCount, 2*(maxSkippedAttachments+1))
+		return err == nil
+	}
+	require.True(t, isPermitted("c", ""))
+	require.True(t, isPermitted("b", "d"))
+	require.False(t, isPermitted("b", "c"))
+	h.requireApplied(newPutCommand("b04000", "", 1))
+	require.False(t, isPermitted("c", ""))
+	require.True(t, isPermitted("b04000", "d"))
+}
+
 func TestCostlyPermissionChecksAreMetered(t *testing.T) {
 	const roleCount = 1000
 	h := newHarness(t)
