@@ -17,6 +17,7 @@ const (
 	// runtimeBytes is the memory of the runtime beside the heap and the stacks.
 	runtimeBytes       = 64 << 20
 	heapSampleInterval = 100 * time.Millisecond
+	trimInterval       = 2 * time.Second
 )
 
 // TuneGarbageCollector keeps the whole process within memory until ctx ends. It
@@ -25,6 +26,7 @@ const (
 //
 // Collections are rare, because each one slows every request for longer than a PUT takes.
 func TuneGarbageCollector(ctx context.Context, memory budget.Memory) {
+	configureAllocator()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
@@ -35,12 +37,19 @@ func TuneGarbageCollector(ctx context.Context, memory budget.Memory) {
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
+	maxForeignBytes := (memory.CacheBytes-mvcc.GetHeapCacheSize(memory.CacheBytes))*5/4 + runtimeBytes/2
+	var trimmedAt time.Time
 	ticker := time.NewTicker(heapSampleInterval)
 	defer ticker.Stop()
 	for limit := int64(0); ctx.Err() == nil; <-ticker.C {
 		metrics.Read(samples)
 		liveBytes, goBytes := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64()-samples[3].Value.Uint64()
-		next := selectHeapLimit(memory, int64(liveBytes), readAnonymousBytes()-int64(goBytes))
+		foreignBytes := readAnonymousBytes() - int64(goBytes)
+		if foreignBytes > maxForeignBytes && time.Since(trimmedAt) >= trimInterval {
+			trimAllocator()
+			trimmedAt = time.Now()
+		}
+		next := selectHeapLimit(memory, int64(liveBytes), foreignBytes)
 		if next > limit+limit/32 || next < limit-limit/32 { // Each change stops the world.
 			limit = next
 			debug.SetMemoryLimit(limit)

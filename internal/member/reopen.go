@@ -8,6 +8,7 @@ import (
 	"github.com/nilvane/tailrace/internal/mvcc"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 const (
@@ -35,7 +36,9 @@ func (b *reopenBackoff) getNextDelay(now time.Time) time.Duration {
 
 // waitToReopen returns nil once the next generation may start, or cause if a new one would not help.
 func (m *member) waitToReopen(ctx context.Context, backoff *reopenBackoff, cause error) error {
-	isShortage := mvcc.IsShortage(cause)
+	// A contradiction stops the member, also if the disk had no room to record it.
+	_, isContradiction := errors.AsType[*objectstore.ContradictionError](cause)
+	isShortage := mvcc.IsShortage(cause) && !isContradiction
 	if !isShortage && !errors.Is(cause, replica.ErrRestoreRequired) {
 		return cause
 	}

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"syscall"
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/budget"
 	"github.com/nilvane/tailrace/internal/mvcc"
 	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 func TestReopenDelayDoublesUntilAGenerationIsStable(t *testing.T) {
@@ -19,6 +22,11 @@ func TestReopenDelayDoublesUntilAGenerationIsStable(t *testing.T) {
 		now = backoff.reopenedAt.Add(10 * time.Second)
 	}
 	require.Equal(t, minReopenDelay, backoff.getNextDelay(now.Add(stableDuration)))
+}
+
+func TestContradictionOnFullDiskStopsTheMember(t *testing.T) {
+	cause := errors.Join(&objectstore.ContradictionError{Key: "log/1"}, syscall.ENOSPC)
+	require.Equal(t, cause, new(member).waitToReopen(t.Context(), new(reopenBackoff), cause))
 }
 
 func TestHeapLimitStaysBetweenTheCachesAndTheBudget(t *testing.T) {

@@ -1,0 +1,7 @@
+//go:build !cgo
+
+package member
+
+func configureAllocator() {}
+
+func trimAllocator() {}
