@@ -14,8 +14,8 @@ type bug struct {
 }
 
 // A member that trusts a deleted position applies a false entry, passes a false
-// barrier, or waits forever for an object that its peers have announced.
-const falseLog = "promise [123]|progress"
+// barrier, waits forever for an announced object, or reports it as missing.
+const falseLog = "promise [123]|progress|" + falseAlarm
 
 const falseAlarm = "no guard fires"
 
