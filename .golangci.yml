@@ -21,133 +21,95 @@ linters:
   settings:
     depguard:
       rules:
-        # One rule for each row of the package table in docs/architecture.md: only the rows
-        # above it, cmd and tests import its packages. A new package starts in the last row.
-        layer-1:
-          files:
-            - &internal "**/internal/**"
-            - "!$test"
-            - &not-harness "!**/internal/{history,simulation,test*,command/commandtest}/**"
+        # One rule for each row of the directory table in docs/architecture.md, which imports only the rows below it.
+        member-layer:
+          files: ["**/internal/member/**", "!$test"]
           deny:
-            - pkg: github.com/nilvane/tailrace/internal/member$
-            - pkg: github.com/nilvane/tailrace/internal/devcluster$
-            - pkg: github.com/nilvane/tailrace/internal/inspect$
-            - pkg: github.com/nilvane/tailrace/internal/migrate$
-            - pkg: github.com/nilvane/tailrace/internal/etcdsnapshot$
-            - pkg: github.com/nilvane/tailrace/internal/workload$
-        layer-2:
-          files:
-            - *internal
-            - "!$test"
-            - *not-harness
-            - &not-layer-1 "!**/internal/{member,devcluster,inspect,migrate,etcdsnapshot,workload}/*.go"
+            - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/ops
+        ops-layer:
+          files: ["**/internal/ops/**", "!$test"]
           deny:
-            - pkg: github.com/nilvane/tailrace/internal/etcdapi$
-            - pkg: github.com/nilvane/tailrace/internal/peer$
-            - pkg: github.com/nilvane/tailrace/internal/devstore$
-        layer-3:
-          files:
-            - *internal
-            - "!$test"
-            - *not-harness
-            - *not-layer-1
-            - &not-layer-2 "!**/internal/{etcdapi,peer,devstore}/*.go"
+            - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/member
+        api-layer:
+          files: ["**/internal/api/**", "!$test"]
           deny:
-            - pkg: github.com/nilvane/tailrace/internal/replica$
-            - pkg: github.com/nilvane/tailrace/internal/watch$
-            - pkg: github.com/nilvane/tailrace/internal/backup$
-            - pkg: github.com/nilvane/tailrace/internal/grpcserver$
-            - pkg: github.com/nilvane/tailrace/internal/etcdapi/
-        layer-4:
-          files:
-            - *internal
-            - "!$test"
-            - *not-harness
-            - *not-layer-1
-            - *not-layer-2
-            - &not-layer-3 "!**/internal/{replica,watch,backup,grpcserver,etcdapi/*}/*.go"
+            - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/member
+            - pkg: github.com/nilvane/tailrace/internal/ops
+        replica-layer:
+          files: ["**/internal/replica/**", "!$test"]
           deny:
-            - pkg: github.com/nilvane/tailrace/internal/recovery$
-            - pkg: github.com/nilvane/tailrace/internal/lease$
-        layer-5:
-          files:
-            - *internal
-            - "!$test"
-            - *not-harness
-            - *not-layer-1
-            - *not-layer-2
-            - *not-layer-3
-            - &not-layer-4 "!**/internal/{recovery,lease}/*.go"
+            - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/member
+            - pkg: github.com/nilvane/tailrace/internal/ops
+            - pkg: github.com/nilvane/tailrace/internal/api
+        log-layer:
+          files: ["**/internal/log/**", "!$test"]
           deny:
-            - pkg: github.com/nilvane/tailrace/internal/state$
-            - pkg: github.com/nilvane/tailrace/internal/checkpoint$
-            - pkg: github.com/nilvane/tailrace/internal/retention$
-            - pkg: github.com/nilvane/tailrace/internal/registry$
-            - pkg: github.com/nilvane/tailrace/internal/cluster$
-        layer-6:
-          files:
-            - *internal
-            - "!$test"
-            - *not-harness
-            - *not-layer-1
-            - *not-layer-2
-            - *not-layer-3
-            - *not-layer-4
-            - &not-layer-5 "!**/internal/{state,checkpoint,retention,registry,cluster}/*.go"
+            - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/member
+            - pkg: github.com/nilvane/tailrace/internal/ops
+            - pkg: github.com/nilvane/tailrace/internal/api
+            - pkg: github.com/nilvane/tailrace/internal/replica
+        cluster-layer:
+          files: ["**/internal/cluster/**", "!$test"]
           deny:
-            - pkg: github.com/nilvane/tailrace/internal/sharedlog$
-            - pkg: github.com/nilvane/tailrace/internal/command$
-            - pkg: github.com/nilvane/tailrace/internal/mvcc$
-        layer-7:
-          files:
-            - *internal
-            - "!$test"
-            - *not-harness
-            - *not-layer-1
-            - *not-layer-2
-            - *not-layer-3
-            - *not-layer-4
-            - *not-layer-5
-            - &not-layer-6 "!**/internal/{sharedlog,command,mvcc}/*.go"
+            - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/member
+            - pkg: github.com/nilvane/tailrace/internal/ops
+            - pkg: github.com/nilvane/tailrace/internal/api
+            - pkg: github.com/nilvane/tailrace/internal/replica
+            - pkg: github.com/nilvane/tailrace/internal/log
+        state-layer:
+          files: ["**/internal/state/**", "!$test"]
           deny:
-            - pkg: github.com/nilvane/tailrace/internal/auth$
-            - pkg: github.com/nilvane/tailrace/internal/checkpoint/catalog$
-            - pkg: github.com/nilvane/tailrace/internal/retry$
-        layer-8:
-          files:
-            - *internal
-            - "!$test"
-            - *not-harness
-            - *not-layer-1
-            - *not-layer-2
-            - *not-layer-3
-            - *not-layer-4
-            - *not-layer-5
-            - *not-layer-6
-            - "!**/internal/{auth,checkpoint/catalog,retry}/*.go"
+            - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/member
+            - pkg: github.com/nilvane/tailrace/internal/ops
+            - pkg: github.com/nilvane/tailrace/internal/api
+            - pkg: github.com/nilvane/tailrace/internal/replica
+            - pkg: github.com/nilvane/tailrace/internal/log
+            - pkg: github.com/nilvane/tailrace/internal/cluster
+        objectstore-layer:
+          files: ["**/internal/objectstore/**", "!$test"]
           deny:
-            - pkg: github.com/nilvane/tailrace/internal/objectstore$
-            - pkg: github.com/nilvane/tailrace/internal/scheduler$
-            - pkg: github.com/nilvane/tailrace/internal/codec$
-            - pkg: github.com/nilvane/tailrace/internal/keyrange$
-            - pkg: github.com/nilvane/tailrace/internal/latency$
-            - pkg: github.com/nilvane/tailrace/internal/localfs$
-            - pkg: github.com/nilvane/tailrace/internal/netpoll$
+            - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/member
+            - pkg: github.com/nilvane/tailrace/internal/ops
+            - pkg: github.com/nilvane/tailrace/internal/api
+            - pkg: github.com/nilvane/tailrace/internal/replica
+            - pkg: github.com/nilvane/tailrace/internal/log
+            - pkg: github.com/nilvane/tailrace/internal/cluster
+            - pkg: github.com/nilvane/tailrace/internal/state
+        base-layer:
+          files: ["**/internal/base/**", "!$test"]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/member
+            - pkg: github.com/nilvane/tailrace/internal/ops
+            - pkg: github.com/nilvane/tailrace/internal/api
+            - pkg: github.com/nilvane/tailrace/internal/replica
+            - pkg: github.com/nilvane/tailrace/internal/log
+            - pkg: github.com/nilvane/tailrace/internal/cluster
+            - pkg: github.com/nilvane/tailrace/internal/state
+            - pkg: github.com/nilvane/tailrace/internal/objectstore
         log-is-opaque:
-          files: ["**/internal/sharedlog/**"]
+          files: ["**/internal/log/**"]
           deny:
             - pkg: go.etcd.io/
               desc: the log orders opaque records
             - pkg: github.com/nilvane/tailrace/internal/state$
               desc: replica joins the log to the state
         state-is-pure:
-          files: ["**/internal/{state,command,auth,mvcc,checkpoint/catalog}/**"]
+          files: ["**/internal/state/**"]
           deny:
-            - pkg: github.com/nilvane/tailrace/internal/sharedlog$
+            - pkg: github.com/nilvane/tailrace/internal/log$
               desc: replica joins the log to the state
             - pkg: github.com/nilvane/tailrace/internal/objectstore$
               desc: apply is a pure function of the log
-            - pkg: github.com/nilvane/tailrace/internal/scheduler$
+            - pkg: github.com/nilvane/tailrace/internal/base/scheduler$
               desc: apply is a pure function of the log
         public-client:
           files: ["**/client/*.go", "!$test"]
@@ -155,14 +117,12 @@ linters:
             - pkg: github.com/nilvane/tailrace/
               desc: programs that use the client do not link the server
         product:
-          files: [*internal, "**/cmd/tailrace/*.go", "**/client/*.go", "!$test", *not-harness]
+          files: ["**/internal/**", "**/cmd/tailrace/*.go", "**/client/*.go", "!$test", "!**/internal/{testing,state/command/commandtest}/**"]
           deny:
             - pkg: go.etcd.io/etcd/server/
             - pkg: go.etcd.io/raft/
-            - pkg: github.com/nilvane/tailrace/internal/command/commandtest
-            - pkg: github.com/nilvane/tailrace/internal/history
-            - pkg: github.com/nilvane/tailrace/internal/simulation
-            - pkg: github.com/nilvane/tailrace/internal/test
+            - pkg: github.com/nilvane/tailrace/internal/state/command/commandtest
+            - pkg: github.com/nilvane/tailrace/internal/testing
             - pkg: github.com/nilvane/tailrace/tests/
             - pkg: github.com/anishathalye/porcupine
             - pkg: github.com/stretchr/testify
@@ -185,9 +145,9 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(auth|checkpoint|codec|command|keyrange|lease|localfs|mvcc|recovery|registry|replica|retention|retry|sharedlog|simulation|state)/
+        path-except: ^internal/(base/(codec|keyrange|localfs)|log/(retention/)?[^/]+$|objectstore/retry/|replica|state|testing/simulation)
       - linters: [forbidigo]
-        path: _test\.go$|^internal/simulation/(mutate|simulate)/
+        path: _test\.go$|^internal/testing/simulation/(mutate|simulate)/
 
 formatters:
   enable:

@@ -9,7 +9,7 @@ commit needs a leader and waits for two PUTs.
 All figures here are simulated time with the production protocol, seven members in three zones,
 uniform 20-80 ms, 1 lost PUT in 1,000, 60 s per row:
 
-    go test ./internal/sharedlog -run '^$' -bench SimulatedLatency -benchtime 1x
+    go test ./internal/log -run '^$' -bench SimulatedLatency -benchtime 1x
 
 "Before" puts the whole store delay before the commit, "split" puts the commit at a random point of it.
 Figures from real machines are in `docs/performance.md`.
@@ -164,7 +164,7 @@ On the final commit and another set of machines, three alternating runs gave a w
 
 After release 0.1.1. At three times the reference load, a network hop took 7-15 ms at p50, and early GETs saturated the store's link.
 
-    go test ./internal/sharedlog -run '^$' -bench CongestedLinks -benchtime 3x
+    go test ./internal/log -run '^$' -bench CongestedLinks -benchtime 3x
 
 The benchmark sends real byte counts (14 MB/s of payload at 3x) through ordered queues of 130 MB/s for a member and 230 MB/s for the store. Each direction of a member's link adds 1.25-10 ms,
 redrawn every 10-100 ms, so a round trip between members takes 5-40 ms. A slow member's adds 10-20 ms, and "double" doubles both. Release 0.1.1 then behaves much as

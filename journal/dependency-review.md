@@ -48,7 +48,7 @@ in 8 s; none of 1,020 did on etcd in 4 s, and none of 620 in 10 s after the fix.
 **A lock bug that this review missed**, and the fault tests found. The cleanup of an abandoned Lock deleted its key if
 the mod revision was still its own put's. That also holds when its put lands after its retry's, which may have returned
 as the owner. A call that did not create the key now deletes it only while an older candidate exists, and a waiting call
-does not adopt a key that was created again (`internal/etcdapi/lock_retry_test.go`). Deleting only a key of version 1
+does not adopt a key that was created again (`internal/api/lock_retry_test.go`). Deleting only a key of version 1
 would be simpler, but two abandoned calls would then leave a candidate that blocks the lock until its lease ends.
 
 ## Mismatches fixed by the first review

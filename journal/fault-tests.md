@@ -37,7 +37,7 @@ in a log fails the test.
 
 ## The checks can fail
 
-`internal/history` has 41 defective histories, at least one for each check. Five bugs were also put into the product, one
+`internal/testing/historycheck` has 41 defective histories, at least one for each check. Five bugs were also put into the product, one
 at a time, and the short run caught each on its first try:
 
 | Bug | Violations |
@@ -58,7 +58,7 @@ partitions (also one-way), the loss of a zone, wipes of all members, store outag
 |---|---|---|---|---|---|
 | Separate machines, 0.25x, checkpoints every 8 s, retention 10 s | 330 s | 90,974 | 4,621 | 113,741 | 13,436 |
 | Separate machines, 0.3x, default settings, 33 random faults | 500 s | 106,570 | 6,924 | 135,685 | 22,310 |
-| Separate machines, 0.3x, checkpoints every 8 s, retention 10 s, after `internal/grpcserver` replaced the server of grpc-go | 330 s | 74,117 | 4,670 | 92,644 | 10,073 |
+| Separate machines, 0.3x, checkpoints every 8 s, retention 10 s, after `internal/api/transport` replaced the server of grpc-go | 330 s | 74,117 | 4,670 | 92,644 | 10,073 |
 | `TestRandomFaults`, segments of 16 | 344 s | 60,340 | 2,347 | 79,452 | 0 |
 | `TestRandomFaults` | 400 s | 62,088 | 2,981 | 83,485 | 6,442 |
 | `TestRandomFaults` | 401 s | 52,939 | 1,917 | 72,544 | 991 |
@@ -276,7 +276,7 @@ The recorder does not know of partitions, so the one from the store was added to
 calls in outages instead of 13,578. A lease with a TTL of 10 s, whose
 renewals were attempted throughout, survived every fault.
 
-**A second check of the history.** A throwaway script that shares no code with `internal/history` found no default read or write below a revision returned before its call (repeated
+**A second check of the history.** A throwaway script that shares no code with `internal/testing/historycheck` found no default read or write below a revision returned before its call (repeated
 requests aside), no acknowledged put missing from the watches, no value applied twice, and no read or watch that disagreed about a key at a revision.
 
 **A wiped author tried to continue its checkpoint.** The logs have one warning that is not a store retry: `checkpoint failed`, because a file `has other content from before a restart`.

@@ -25,7 +25,7 @@ same time, and figures from different comparisons do not compare.
 
 ## Decision
 
-`internal/grpcserver` replaces `grpc.Server`. It uses x/net's framer and HPACK decoder, and serves
+`internal/api/transport` replaces `grpc.Server`. It uses x/net's framer and HPACK decoder, and serves
 the generated service descriptions. The grpc-go version is the parent of commit 49697ec.
 
 | µs of CPU, three runs | grpc-go | grpcserver | etcd | Ratio to etcd |

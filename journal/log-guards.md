@@ -63,7 +63,7 @@ The first version logged failing PUTs as an error after 300 ms, which every faul
 
 ## Cost
 
-`go test ./internal/sharedlog -run '^$' -bench SimulatedLatency/default/before -benchtime Nx`, on simulated time, seeds 0 to 3:
+`go test ./internal/log -run '^$' -bench SimulatedLatency/default/before -benchtime Nx`, on simulated time, seeds 0 to 3:
 
 | | PUT/s | GET/s | Write p99, ms | Read p99, ms |
 |---|---|---|---|---|

@@ -17,7 +17,7 @@ The TLS server name is `<dialer>.<acceptor>.<cluster>.tailrace`, and each certif
 member. Standard host name verification thus checks member and cluster, and the test proxy can tell who
 is dialling without terminating TLS, which is how tests cut one direction of a link without root.
 
-`go test -run '^$' -bench . -cpu 8 -count 3 ./internal/peer`, both ends in one process on a shared 32-core
+`go test -run '^$' -bench . -cpu 8 -count 3 ./internal/log/peer`, both ends in one process on a shared 32-core
 AMD EPYC virtual machine: a 1 KiB round trip takes 89-99 µs, and one link carries 430-580 MB/s of 16 KiB
 messages. Both are small against a store request and above the network's rate, so tuning stopped there.
 

@@ -1,6 +1,6 @@
 # Storage layout
 
-Every member applies every write on one thread, so the cost of a write in `internal/mvcc` caps the
+Every member applies every write on one thread, so the cost of a write in `internal/state/mvcc` caps the
 cluster. The first trial (values inline, values separated, or a key index apart from a value table)
 applied 59,000-88,000 writes/s at 65-85 µs of CPU each. The goal was well over 100,000 with 20 GB
 live, memory bounded by caches, sublinear counts at old revisions, and a reopen in about a second.
@@ -49,7 +49,7 @@ The tree is saved whole every 262,144 events and `Open` replays the rest. Saving
 
 ## Measurements
 
-`go test ./internal/mvcc -run '^$' -bench Overwrite -benchtime 18x -v -mvcc.keys 4000000 -mvcc.history 2000000`
+`go test ./internal/state/mvcc -run '^$' -bench Overwrite -benchtime 18x -v -mvcc.keys 4000000 -mvcc.history 2000000`
 with `GOMAXPROCS=8`: Zipf 0.99, lognormal values of 1 KB on average, 2:1 compressible, batches of
 1,000, four prefetching goroutines, compaction running. CPU includes prefetching, the generator and
 all background work. The machine was a 32-core AMD EPYC VM **shared with other jobs** (load average
@@ -127,7 +127,7 @@ random memory access costs 400-590 ns on this machine, so every structure that a
 | Events are allocated once per commit | 739 to 528 B allocated per write in `BenchmarkApply` |
 
 The first five depend on each other and **were measured only together**.
-`go test ./internal/mvcc -run '^$' -bench Mix -benchtime 50x -mvcc.keys 20000000 -mvcc.history 2000000`
+`go test ./internal/state/mvcc -run '^$' -bench Mix -benchtime 50x -mvcc.keys 20000000 -mvcc.history 2000000`
 with `GOMAXPROCS=8 GOGC=400 GOMEMLIMIT=5GiB`, on copies of one directory, profiled after the first 2 million
 pairs. CPU µs per pair of one read and one write; the old code ran once (40 iterations), beside the second new run:
 

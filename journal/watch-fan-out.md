@@ -65,7 +65,7 @@ CPU milliseconds in `deliverRound`, three runs of all variants side by side, `-c
 Neither change moves the first column beyond its noise; there almost every event has one watcher,
 and is encoded for it alone.
 
-Final version, `go test -run '^$' -bench . -cpu 8 ./internal/watch`, one run, without gRPC:
+Final version, `go test -run '^$' -bench . -cpu 8 ./internal/api/watch`, one run, without gRPC:
 
 | Benchmark | Result |
 |---|---|
@@ -77,7 +77,7 @@ Final version, `go test -run '^$' -bench . -cpu 8 ./internal/watch`, one run, wi
 | 18,000 watches resume 250,000 revisions back (history, 2 concurrent reads) and close | 1.9 s |
 
 Each batch ends with a progress request on every stream and nothing overlaps, so the rates are not
-the peak. `BenchmarkWatchDelivery` in `internal/etcdapi` adds gRPC on loopback, with 570 clients in
+the peak. `BenchmarkWatchDelivery` in `internal/api` adds gRPC on loopback, with 570 clients in
 the same process on the same 8 cores. From the end of apply to the decoded event, three runs:
 
 | Events in a batch | p50 | p99 |

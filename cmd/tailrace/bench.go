@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nilvane/tailrace/internal/workload"
+	"github.com/nilvane/tailrace/internal/dev/workload"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/nilvane/tailrace/internal/workload"
+	"github.com/nilvane/tailrace/internal/dev/workload"
 )
 
 // benchFlags binds flags to a configuration, whose values are their defaults.

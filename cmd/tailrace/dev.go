@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
 )
 
 const devStoreFlagPrefix = "store-"

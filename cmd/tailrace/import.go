@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nilvane/tailrace/internal/etcdsnapshot"
-	"github.com/nilvane/tailrace/internal/migrate"
+	"github.com/nilvane/tailrace/internal/ops/etcdsnapshot"
+	"github.com/nilvane/tailrace/internal/ops/migrate"
 	"github.com/nilvane/tailrace/internal/state"
 )
 

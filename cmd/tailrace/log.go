@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nilvane/tailrace/internal/inspect"
+	"github.com/nilvane/tailrace/internal/ops/inspect"
 )
 
 func newLogCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (

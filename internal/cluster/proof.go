@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/retry"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/retry"
-	"github.com/nilvane/tailrace/internal/simulation/simscheduler"
-	"github.com/nilvane/tailrace/internal/simulation/simstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
 func TestOnlyAbandonedProofsAreDeleted(t *testing.T) {

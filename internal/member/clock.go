@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/scheduler"
 )
 
 const (

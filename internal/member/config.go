@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/nilvane/tailrace/internal/budget"
-	"github.com/nilvane/tailrace/internal/checkpoint"
-	"github.com/nilvane/tailrace/internal/etcdapi"
-	"github.com/nilvane/tailrace/internal/retention"
-	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/api"
+	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
 
 const (
@@ -33,10 +33,10 @@ type Config struct {
 	AdvertisePeerURL string
 	MemoryMiB        int64
 	CacheMiB         int64
-	Tuning           sharedlog.Tuning
+	Tuning           log.Tuning
 	Checkpoints      checkpoint.Policy
 	LogRetention     time.Duration
-	API              etcdapi.Config
+	API              api.Config
 }
 
 // DefaultConfig returns the defaults of every setting but DataDirectory.
@@ -44,10 +44,10 @@ func DefaultConfig(version string) Config {
 	return Config{
 		Version:       version,
 		ListenPeerURL: "https://127.0.0.1:0",
-		Tuning:        sharedlog.Tuning{PutBudget: sharedlog.DefaultPutBudget},
+		Tuning:        log.Tuning{PutBudget: log.DefaultPutBudget},
 		Checkpoints:   checkpoint.Policy{Interval: checkpoint.DefaultInterval, UploadRate: checkpoint.DefaultUploadRate},
 		LogRetention:  retention.DefaultLogRetention,
-		API:           etcdapi.DefaultConfig(),
+		API:           api.DefaultConfig(),
 	}
 }
 

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/nilvane/tailrace/internal/command"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
@@ -124,7 +124,7 @@ func (g *generation) checkGrowth(proposal *command.Command) error {
 	return nil
 }
 
-// Propose implements etcdapi.Backend.
+// Propose implements api.Backend.
 func (g *generation) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
 	if err := g.checkGrowth(&proposal); err != nil {
 		return state.Result{}, err
@@ -132,7 +132,7 @@ func (g *generation) Propose(ctx context.Context, proposal command.Command) (sta
 	return g.Replica.Propose(ctx, proposal)
 }
 
-// StartProposal implements etcdapi.Backend.
+// StartProposal implements api.Backend.
 func (g *generation) StartProposal(proposal command.Command) (pending replica.Pending, index int, err error) {
 	if err := g.checkGrowth(&proposal); err != nil {
 		return nil, 0, err

@@ -9,13 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/etcdapi"
-	"github.com/nilvane/tailrace/internal/mvcc"
-	"github.com/nilvane/tailrace/internal/peer"
-	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/api"
+	"github.com/nilvane/tailrace/internal/api/watch"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/peer"
 	"github.com/nilvane/tailrace/internal/replica"
-	"github.com/nilvane/tailrace/internal/scheduler"
-	"github.com/nilvane/tailrace/internal/watch"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // generation is a replica and what is built on it. A restore replaces the
@@ -28,7 +28,7 @@ type generation struct {
 	disk      *diskState
 }
 
-// Members implements etcdapi.Backend.
+// Members implements api.Backend.
 func (g *generation) Members() []*pb.Member {
 	var members []*pb.Member
 	for _, live := range g.registry.GetLiveMembers() {
@@ -104,7 +104,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 		return err
 	}
 	defer m.startDiskAlarm(replicaCtx, g)()
-	server, err := m.listener.Serve(etcdapi.Generation{Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id})
+	server, err := m.listener.Serve(api.Generation{Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id})
 	if err != nil {
 		return err
 	}

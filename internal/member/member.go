@@ -17,11 +17,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/nilvane/tailrace/internal/api"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/etcdapi"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/recovery"
-	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
 // shutdownTimeout bounds each step of a graceful stop.
@@ -35,7 +35,7 @@ type member struct {
 	store    *objectstore.S3
 	identity cluster.Identity
 	id       uint64
-	listener *etcdapi.Listener
+	listener *api.Listener
 	registry *registry.Registry
 	peers    peerLinks
 	// followLog is runGenerations, except in a log-only member.
@@ -70,7 +70,7 @@ func (m *member) run(ctx context.Context) error {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), m.store.Collector())
 	var err error
-	m.listener, err = etcdapi.Listen(m.config.API, etcdapi.ListenerOptions{
+	m.listener, err = api.Listen(m.config.API, api.ListenerOptions{
 		Logger: m.logger, Registerer: metrics, MetricsHandler: promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}),
 		Clients: m.clients, Monitors: m.monitors, CheckDisk: m.checkDisk,
 	})

@@ -8,12 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/peer"
-	"github.com/nilvane/tailrace/internal/recovery"
-	"github.com/nilvane/tailrace/internal/registry"
-	"github.com/nilvane/tailrace/internal/retry"
-	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/peer"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (

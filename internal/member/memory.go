@@ -3,7 +3,7 @@ package member
 import (
 	"fmt"
 
-	"github.com/nilvane/tailrace/internal/budget"
+	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
 // DivideMemory returns the budget that the settings select.

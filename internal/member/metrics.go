@@ -8,8 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/nilvane/tailrace/internal/checkpoint/catalog"
-	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
 // statistic is a figure of the process or its generation. It is exported as a metric

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/nilvane/tailrace/internal/budget"
-	"github.com/nilvane/tailrace/internal/etcdapi"
-	"github.com/nilvane/tailrace/internal/peer"
-	"github.com/nilvane/tailrace/internal/registry"
-	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/api"
+	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/peer"
+	"github.com/nilvane/tailrace/internal/replica/registry"
 	"golang.org/x/net/netutil"
 )
 
@@ -42,8 +42,8 @@ func listenForPeers(config Config) (net.Listener, string, error) {
 
 // peerLinks connects the transport, which outlives generations, to the current log.
 type peerLinks struct {
-	log    atomic.Pointer[sharedlog.Log]
-	tagKey *etcdapi.TagKey
+	log    atomic.Pointer[log.Log]
+	tagKey *api.TagKey
 
 	// mutex orders the updates of the log's peers.
 	mutex     sync.Mutex
@@ -82,7 +82,7 @@ func (p *peerLinks) setLiveMembers(live []registry.Member) {
 }
 
 // setLog directs peer messages to log, or drops them if it is nil.
-func (p *peerLinks) setLog(log *sharedlog.Log) {
+func (p *peerLinks) setLog(log *log.Log) {
 	p.log.Store(log)
 	p.publishPeers()
 }
@@ -90,11 +90,11 @@ func (p *peerLinks) setLog(log *sharedlog.Log) {
 func (p *peerLinks) publishPeers() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if log := p.log.Load(); log != nil {
-		var peers []sharedlog.Peer
+	if current := p.log.Load(); current != nil {
+		var peers []log.Peer
 		for _, member := range p.transport.ListPeers() {
-			peers = append(peers, sharedlog.Peer{ID: member.ID, Zone: member.Zone})
+			peers = append(peers, log.Peer{ID: member.ID, Zone: member.Zone})
 		}
-		log.SetPeers(peers)
+		current.SetPeers(peers)
 	}
 }

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/mvcc"
-	"github.com/nilvane/tailrace/internal/replica"
-	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 const (

@@ -1,17 +1,17 @@
 package member
 
 import (
-	"syscall"
 	"errors"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/budget"
-	"github.com/nilvane/tailrace/internal/mvcc"
-	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 func TestReopenDelayDoublesUntilAGenerationIsStable(t *testing.T) {

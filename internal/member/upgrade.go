@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/peer"
-	"github.com/nilvane/tailrace/internal/registry"
+	"github.com/nilvane/tailrace/internal/log/peer"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // legacyRefreshInterval limits the refreshes for a refused peer, which may dial forever.
@@ -44,7 +44,7 @@ func (p *legacyPolicy) IsRunning(other peer.Member) bool {
 	return false
 }
 
-// ListMembersWithout implements etcdapi.Backend.
+// ListMembersWithout implements api.Backend.
 func (g *generation) ListMembersWithout(ctx context.Context, featureVersion uint64) (names []string, err error) {
 	if err := g.registry.Refresh(ctx); err != nil {
 		return nil, err

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/devcluster"
-	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/teststore"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
 // The benchmarks run the client and the development store in one process.

@@ -7,12 +7,12 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/state"
 )
 
 // applyDelivery applies entries, and only then answers the calls that they complete.
-func (r *Replica) applyDelivery(ctx context.Context, delivery sharedlog.Delivery) error {
+func (r *Replica) applyDelivery(ctx context.Context, delivery log.Delivery) error {
 	if err := r.recovery.RecordEntries(delivery.Entries); err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func (r *Replica) applyDelivery(ctx context.Context, delivery sharedlog.Delivery
 	return nil
 }
 
-func (r *Replica) applyEntries(logEntries []sharedlog.Entry) error {
+func (r *Replica) applyEntries(logEntries []log.Entry) error {
 	entries := make([]state.Entry, len(logEntries))
 	for index, logEntry := range logEntries {
 		var err error

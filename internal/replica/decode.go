@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/scheduler"
-	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // The sizes are those of decompressed payloads. Decoded commands take about as much
@@ -30,11 +30,11 @@ const (
 )
 
 // DecodeEntry turns a log entry into the input of the state machine.
-func DecodeEntry(entry sharedlog.Entry) (state.Entry, error) {
+func DecodeEntry(entry log.Entry) (state.Entry, error) {
 	return convertEntry(entry, decodeBatch)
 }
 
-func getDecodedBytes(entry sharedlog.Entry) (size int64) {
+func getDecodedBytes(entry log.Entry) (size int64) {
 	for _, batch := range entry.Batches {
 		size += batch.GetDecodedBytes()
 	}
@@ -42,7 +42,7 @@ func getDecodedBytes(entry sharedlog.Entry) (size int64) {
 }
 
 // convertEntry asks for the results of the batches that this member cut.
-func convertEntry(entry sharedlog.Entry, decode func(sharedlog.Batch) ([]command.Command, error)) (state.Entry, error) {
+func convertEntry(entry log.Entry, decode func(log.Batch) ([]command.Command, error)) (state.Entry, error) {
 	converted := state.Entry{Position: entry.Position, Timestamp: entry.Timestamp, Batches: make([]state.Batch, 0, len(entry.Batches))}
 	var residentBytes int64
 	for _, batch := range entry.Batches {
@@ -51,7 +51,7 @@ func convertEntry(entry sharedlog.Entry, decode func(sharedlog.Batch) ([]command
 		}
 		commands, err := decode(batch)
 		if err != nil {
-			return state.Entry{}, fmt.Errorf("log object %s cannot be decoded (it may need a newer release): %w", sharedlog.FormatKey(entry.Position), err)
+			return state.Entry{}, fmt.Errorf("log object %s cannot be decoded (it may need a newer release): %w", log.FormatKey(entry.Position), err)
 		}
 		converted.Batches = append(converted.Batches, state.Batch{
 			Incarnation: batch.ID.Incarnation, Sequence: batch.ID.Sequence, ExpiresAt: batch.ExpiresAt,
@@ -69,7 +69,7 @@ func convertEntry(entry sharedlog.Entry, decode func(sharedlog.Batch) ([]command
 
 func isCheckpoint(c command.Command) bool { return c.Checkpoint != nil }
 
-func decodeBatch(batch sharedlog.Batch) ([]command.Command, error) {
+func decodeBatch(batch log.Batch) ([]command.Command, error) {
 	records, err := batch.DecodeRecords()
 	if err != nil {
 		return nil, err
@@ -98,17 +98,17 @@ type batchDecoder struct {
 	tasks     *scheduler.Group
 
 	mutex   sync.Mutex
-	batches map[sharedlog.BatchID]prefetchedBatch
+	batches map[log.BatchID]prefetchedBatch
 	// decodedBytes is the size of batches. A batch that would take it above maxBytes is not prefetched.
 	decodedBytes, maxBytes int64
 }
 
 func newBatchDecoder(s scheduler.Scheduler, machine *state.Machine, maxBytes int64) *batchDecoder {
 	tasks, _ := scheduler.NewGroup(context.Background(), s)
-	return &batchDecoder{scheduler: s, machine: machine, tasks: tasks, maxBytes: maxBytes, batches: map[sharedlog.BatchID]prefetchedBatch{}}
+	return &batchDecoder{scheduler: s, machine: machine, tasks: tasks, maxBytes: maxBytes, batches: map[log.BatchID]prefetchedBatch{}}
 }
 
-func (d *batchDecoder) prefetch(batch sharedlog.Batch) {
+func (d *batchDecoder) prefetch(batch log.Batch) {
 	decode := sync.OnceValues(func() ([]command.Command, error) { return decodeBatch(batch) })
 	if !d.admit(batch.ID, prefetchedBatch{receivedAt: d.scheduler.Now(), payload: batch.Payload, decodedBytes: batch.GetDecodedBytes(), decode: decode}) {
 		return
@@ -122,7 +122,7 @@ func (d *batchDecoder) prefetch(batch sharedlog.Batch) {
 	})
 }
 
-func (d *batchDecoder) admit(id sharedlog.BatchID, batch prefetchedBatch) bool {
+func (d *batchDecoder) admit(id log.BatchID, batch prefetchedBatch) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	total := d.decodedBytes + batch.decodedBytes - d.batches[id].decodedBytes
@@ -134,7 +134,7 @@ func (d *batchDecoder) admit(id sharedlog.BatchID, batch prefetchedBatch) bool {
 }
 
 // take returns the commands of a committed batch.
-func (d *batchDecoder) take(batch sharedlog.Batch) ([]command.Command, error) {
+func (d *batchDecoder) take(batch log.Batch) ([]command.Command, error) {
 	d.mutex.Lock()
 	prefetched, isPrefetched := d.batches[batch.ID]
 	delete(d.batches, batch.ID)
@@ -151,7 +151,7 @@ func (d *batchDecoder) take(batch sharedlog.Batch) ([]command.Command, error) {
 func (d *batchDecoder) evictBefore(deadline time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	maps.DeleteFunc(d.batches, func(_ sharedlog.BatchID, batch prefetchedBatch) bool {
+	maps.DeleteFunc(d.batches, func(_ log.BatchID, batch prefetchedBatch) bool {
 		if batch.receivedAt >= deadline {
 			return false
 		}

@@ -7,16 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/codec"
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/scheduler"
-	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const compressibleValueBytes = 1 << 20
 
 // newCompressibleBatches returns batches of about 100 bytes that each hold a put of 1 MiB.
-func newCompressibleBatches(t *testing.T, count int) (batches []sharedlog.Batch) {
+func newCompressibleBatches(t *testing.T, count int) (batches []log.Batch) {
 	var list codec.Writer
 	record := command.Encode(command.Command{Put: &pb.PutRequest{Key: []byte("key"), Value: make([]byte, compressibleValueBytes)}})
 	codec.WriteList(&list, [][]byte{record}, (*codec.Writer).WriteBytes)
@@ -24,13 +24,13 @@ func newCompressibleBatches(t *testing.T, count int) (batches []sharedlog.Batch)
 	require.NoError(t, err)
 	payload := compressor.EncodeAll(list, nil)
 	for sequence := range uint64(count) {
-		batches = append(batches, sharedlog.Batch{ID: sharedlog.BatchID{Sequence: sequence}, Payload: payload})
+		batches = append(batches, log.Batch{ID: log.BatchID{Sequence: sequence}, Payload: payload})
 	}
 	return batches
 }
 
 func TestLargeEntryIsDecodedOneBatchAtATime(t *testing.T) {
-	entry, err := DecodeEntry(sharedlog.Entry{Batches: newCompressibleBatches(t, 40)})
+	entry, err := DecodeEntry(log.Entry{Batches: newCompressibleBatches(t, 40)})
 	require.NoError(t, err)
 	residentBytes := 0
 	for _, batch := range entry.Batches {

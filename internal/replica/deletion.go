@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // logIdleTime is how long the log must stand still before a member proposes a DeletionStep.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/retention"
-	"github.com/nilvane/tailrace/internal/retry"
+	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (

@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/nilvane/tailrace/internal/lease"
+import "github.com/nilvane/tailrace/internal/replica/lease"
 
 func (r *Replica) getLeaseLogStatus() lease.LogStatus {
 	status := r.log.Status()

@@ -13,17 +13,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nilvane/tailrace/internal/checkpoint"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/lease"
-	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/recovery"
-	"github.com/nilvane/tailrace/internal/registry"
-	"github.com/nilvane/tailrace/internal/scheduler"
-	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/lease"
+	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // unreachableTimeout is how long the store may be silent before it counts as
@@ -46,8 +46,8 @@ type Config struct {
 	Zone     string
 	Registry *registry.Registry
 	// Transport may be nil, for a member that coordinates through the store alone.
-	Transport sharedlog.Transport
-	Tuning    sharedlog.Tuning
+	Transport log.Transport
+	Tuning    log.Tuning
 	// Zero values of Checkpoints and LogRetention select the defaults.
 	Checkpoints  checkpoint.Policy
 	LogRetention time.Duration
@@ -69,7 +69,7 @@ type Replica struct {
 	config   Config
 	machine  *state.Machine
 	recovery *recovery.Manager
-	log      *sharedlog.Log
+	log      *log.Log
 	expirer  *lease.Expirer
 	decoder  *batchDecoder
 
@@ -103,7 +103,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	memoryBytes := cmp.Or(config.ApplyMemoryBytes, defaultMemoryBytes)
 	r.machine.SetEventLimit(memoryBytes / eventMemoryDivisor)
 	r.decoder = newBatchDecoder(config.Scheduler, r.machine, memoryBytes/prefetchMemoryDivisor)
-	r.log = sharedlog.New(sharedlog.Config{
+	r.log = log.New(log.Config{
 		Scheduler: config.Scheduler, Store: r.recovery.Store(), Pins: r.recovery.Pins(), Transport: config.Transport, Logger: config.Logger,
 		ClusterID: config.Identity.ClusterID, SegmentSize: config.Identity.SegmentSize,
 		MemberID: config.MemberID, Zone: config.Zone, Tuning: config.Tuning,
@@ -165,7 +165,7 @@ func (r *Replica) GetCommittedPosition() uint64 { return r.log.Status().Committe
 func (r *Replica) Leases() *lease.Expirer { return r.expirer }
 
 // Log returns the shared log, for its peer messages and status.
-func (r *Replica) Log() *sharedlog.Log { return r.log }
+func (r *Replica) Log() *log.Log { return r.log }
 
 // IsStoreReachable reports whether the store has recently confirmed anything
 // to this member, directly or through a peer, and lets its writes commit.

@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
@@ -42,12 +42,12 @@ func (r *Replica) StartProposal(proposal command.Command) (pending Pending, inde
 		return nil, 0, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	record := command.Encode(proposal)
-	var ticket sharedlog.Ticket
+	var ticket log.Ticket
 	pending, err = r.writes.join(func() (sequence uint64, err error) {
 		ticket, err = r.log.Append(record)
 		return ticket.Sequence, err
 	})
-	if errors.Is(err, sharedlog.ErrOverloaded) {
+	if errors.Is(err, log.ErrOverloaded) {
 		err = rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return pending, ticket.Index, err
@@ -113,6 +113,6 @@ func (r *Replica) runTimeouts(ctx context.Context) error {
 		for _, queue := range r.listWaitQueues() {
 			queue.release(func(group *waitGroup) bool { return now-group.createdAt > requestTimeout }, nil, rpctypes.ErrGRPCTimeout)
 		}
-		r.decoder.evictBefore(now - sharedlog.RetryPeriod)
+		r.decoder.evictBefore(now - log.RetryPeriod)
 	}
 }

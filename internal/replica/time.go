@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/nilvane/tailrace/internal/keyrange"
-	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // maxImmediateKeyBytes is the size of a lease's keys from which their deletion is deferred. It is an apply rule.

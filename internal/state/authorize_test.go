@@ -8,10 +8,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/nilvane/tailrace/internal/auth"
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/command/commandtest"
-	"github.com/nilvane/tailrace/internal/keyrange"
+	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 )
 
 var alice = auth.Identity{User: "alice"}

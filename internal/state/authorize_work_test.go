@@ -9,11 +9,11 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/auth"
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/keyrange"
-	"github.com/nilvane/tailrace/internal/mvcc"
-	"github.com/nilvane/tailrace/internal/testassert"
+	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 // countingReader counts the metadata records that its scans visit.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/nilvane/tailrace/internal/codec"
+	"github.com/nilvane/tailrace/internal/base/codec"
 )
 
 // batchRun is a run of consecutive sequences of one incarnation.

@@ -3,8 +3,8 @@ package state
 import (
 	"slices"
 
-	"github.com/nilvane/tailrace/internal/codec"
-	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // Spans are merged if they are close, and the oldest two if there are too many. That only refuses more.

@@ -1,8 +1,8 @@
 package state
 
 import (
-	"github.com/nilvane/tailrace/internal/codec"
-	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // markCount is how many marks divide the retention time, and as many again the

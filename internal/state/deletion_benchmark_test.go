@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // BenchmarkDeleteMillionKeys reports the longest call of Apply in each phase of a deletion.

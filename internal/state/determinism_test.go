@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
-	"github.com/nilvane/tailrace/internal/auth"
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/command/commandtest"
-	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // dumpState returns every key and every metadata record, and checks that the

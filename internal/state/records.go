@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/nilvane/tailrace/internal/codec"
-	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // formatVersion covers every metadata record. It is stored in the progress record.

@@ -8,8 +8,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/nilvane/tailrace/internal/codec"
-	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // The first three are apply rules: changing one needs a new feature version.

@@ -6,9 +6,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"github.com/nilvane/tailrace/internal/checkpoint/catalog"
-	"github.com/nilvane/tailrace/internal/codec"
-	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/state/catalog"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // Seed is the point from which a cluster with given Contents starts.

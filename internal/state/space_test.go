@@ -10,7 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // overwriteEachSecond adds about 1 KiB of history per second.

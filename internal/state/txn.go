@@ -3,7 +3,7 @@ package state
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/mvcc"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // executeTxn decides every comparison, nested ones included, and checks every

@@ -14,7 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nilvane/tailrace/internal/command"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // password belongs to both users of enableAuth.

@@ -15,11 +15,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/devcluster"
-	"github.com/nilvane/tailrace/internal/testcert"
-	"github.com/nilvane/tailrace/internal/testcluster"
-	"github.com/nilvane/tailrace/internal/teststore"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testcert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nilvane/tailrace/internal/devstore"
-	"github.com/nilvane/tailrace/internal/testcluster"
-	"github.com/nilvane/tailrace/internal/teststore"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
 const (

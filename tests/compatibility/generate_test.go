@@ -23,13 +23,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/client"
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/etcdapi/adminpb"
+	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/sharedlog"
 	"github.com/nilvane/tailrace/internal/state"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 var generatedName = flag.String("generate", "", "write the fixture testdata/`NAME`, which must not exist")
@@ -198,7 +198,7 @@ func (g *generator) sendLeaseCommands(prefix string) clientv3.LeaseID {
 func (g *generator) truncateLog(id clientv3.LeaseID) {
 	t, ctx, reader := g.t, g.t.Context(), g.reader
 	listLog := func() []objectstore.ObjectInfo {
-		return testassert.RequireOK(reader.store.List(ctx, sharedlog.KeyPrefix, 0))(t)
+		return testassert.RequireOK(reader.store.List(ctx, log.KeyPrefix, 0))(t)
 	}
 	objects := listLog()
 	testassert.WaitUntil(t, "the log is truncated", func() bool {

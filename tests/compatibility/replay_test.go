@@ -13,17 +13,17 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/checkpoint"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
-	"github.com/nilvane/tailrace/internal/scheduler"
-	"github.com/nilvane/tailrace/internal/sharedlog"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/state"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/teststore"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
 // bucketReader reads a bucket without a member, which would append to its log.
@@ -76,12 +76,12 @@ func (r bucketReader) replayLog(machine *state.Machine) map[command.Kind]bool {
 	kinds := map[command.Kind]bool{}
 	for {
 		position := machine.Position() + 1
-		object, err := r.store.Get(r.t.Context(), sharedlog.FormatKey(position))
+		object, err := r.store.Get(r.t.Context(), log.FormatKey(position))
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return kinds
 		}
 		require.NoError(r.t, err)
-		stored := testassert.RequireOK(sharedlog.DecodeEntry(object, r.identity.ClusterID, position))(r.t)
+		stored := testassert.RequireOK(log.DecodeEntry(object, r.identity.ClusterID, position))(r.t)
 		entry := testassert.RequireOK(replica.DecodeEntry(stored))(r.t)
 		testassert.RequireOK(machine.Apply([]state.Entry{entry}))(r.t)
 		for _, batch := range entry.Batches {

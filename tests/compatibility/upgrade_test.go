@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/etcdapi/adminpb"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 // The deleted range holds keys and lease attachments of both releases.

@@ -11,8 +11,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/etcdapi/concurrencypb"
-	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 const (
@@ -55,7 +55,7 @@ func (r *Recorder) startAbandonments(namePrefix string) {
 func (r *abandonmentRun) runTrial(ctx context.Context) {
 	r.trialCount++
 	contest := lockContest{name: fmt.Sprint(r.namePrefix, r.trialCount)}
-	var blocker history.Tenure
+	var blocker historycheck.Tenure
 	if r.callRandomMember(ctx, time.Second, func(ctx context.Context, member *session) (err error) {
 		for _, lease := range []*clientv3.LeaseID{&r.blockingLease, &r.abandonedLease} {
 			if *lease == clientv3.NoLease {
@@ -112,9 +112,9 @@ func (r *abandonmentRun) recordAbandonments(ctx context.Context) error {
 			break
 		}
 	}
-	r.updateHistory(func(h *history.History) {
+	r.updateHistory(func(h *historycheck.History) {
 		for _, key := range slices.Sorted(maps.Keys(r.trials)) {
-			h.Locks.Abandonments = append(h.Locks.Abandonments, history.Abandonment{Key: key, Revision: remaining.Header.Revision})
+			h.Locks.Abandonments = append(h.Locks.Abandonments, historycheck.Abandonment{Key: key, Revision: remaining.Header.Revision})
 		}
 	})
 	return nil

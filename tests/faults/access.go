@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 
 // account is a user whose role, of the same name, covers one key.
 type account struct {
-	// index is that of its history.Right.
+	// index is that of its historycheck.Right.
 	index           int
 	name, key       string
 	losesCredential bool
@@ -151,7 +151,7 @@ func (r *Recorder) startAccess() error {
 }
 
 func (w *accessWorkload) listAccounts() (accounts []*account) {
-	w.updateHistory(func(*history.History) { accounts = w.accounts })
+	w.updateHistory(func(*historycheck.History) { accounts = w.accounts })
 	return accounts
 }
 
@@ -174,9 +174,9 @@ func (w *accessWorkload) grantAccess(losesCredential bool) (*account, error) {
 	if err != nil {
 		return nil, err
 	}
-	w.updateHistory(func(h *history.History) {
+	w.updateHistory(func(h *historycheck.History) {
 		a.index = len(h.Rights)
-		h.Rights, w.accounts = append(h.Rights, history.Right{User: a.name, GrantTime: w.getTime()}), append(w.accounts, a)
+		h.Rights, w.accounts = append(h.Rights, historycheck.Right{User: a.name, GrantTime: w.getTime()}), append(w.accounts, a)
 	})
 	w.attemptOnEachMember(a)
 	return a, nil
@@ -193,13 +193,13 @@ func (w *accessWorkload) grantThenRevoke(ctx context.Context) {
 	defer close(revokedWriteTime)
 	w.workload.start(func(ctx context.Context) { w.watchAcrossRevocation(ctx, drawElement(w.members), a, revokedWriteTime) })
 	sleep(ctx, rand.N(maxAccessTime))
-	w.updateHistory(func(h *history.History) {
+	w.updateHistory(func(h *historycheck.History) {
 		h.Rights[a.index].Method, h.Rights[a.index].Revocation.Start = method.name, w.getTime()
 	})
 	if w.runAdminSteps(method.newStep(a)) != nil {
 		return
 	}
-	w.updateHistory(func(h *history.History) { h.Rights[a.index].Revocation.End = w.getTime() })
+	w.updateHistory(func(h *historycheck.History) { h.Rights[a.index].Revocation.End = w.getTime() })
 	w.attemptOnEachMember(a)
 	revokedWriteTime <- w.getTime()
 	_ = w.sendAsRoot(func(ctx context.Context, member *session) error {
@@ -221,15 +221,17 @@ func (w *accessWorkload) watchAcrossRevocation(ctx context.Context, member *sess
 		response, err = stream.Recv()
 		for _, event := range response.GetEvents() {
 			if string(event.Kv.Value) == revokedValue {
-				w.recordAttempt(a, history.Attempt{Endpoint: member.name, Action: "watch", Interval: history.Interval{Start: <-revokedWriteTime}, IsAllowed: true})
+				w.recordAttempt(a, historycheck.Attempt{Endpoint: member.name, Action: "watch", Interval: historycheck.Interval{Start: <-revokedWriteTime}, IsAllowed: true})
 			}
 		}
 	}
 }
 
-func (w *accessWorkload) recordAttempt(a *account, attempt history.Attempt) {
+func (w *accessWorkload) recordAttempt(a *account, attempt historycheck.Attempt) {
 	attempt.End = w.getTime()
-	w.updateHistory(func(h *history.History) { h.Rights[a.index].Attempts = append(h.Rights[a.index].Attempts, attempt) })
+	w.updateHistory(func(h *historycheck.History) {
+		h.Rights[a.index].Attempts = append(h.Rights[a.index].Attempts, attempt)
+	})
 }
 
 func (w *accessWorkload) attemptOnEachMember(a *account) {
@@ -264,7 +266,7 @@ func (w *accessWorkload) attemptAll(ctx context.Context) error {
 
 // attemptAccess returns an error if the member neither allowed nor denied the action.
 func (w *accessWorkload) attemptAccess(ctx context.Context, member *session, a *account, action string) error {
-	attempt := history.Attempt{Endpoint: member.name, Action: action, Interval: history.Interval{Start: w.getTime()}}
+	attempt := historycheck.Attempt{Endpoint: member.name, Action: action, Interval: historycheck.Interval{Start: w.getTime()}}
 	err := w.sendAction(ctx, member, a, action)
 	if attempt.IsAllowed = err == nil; err != nil {
 		attempt.Error = err.Error()

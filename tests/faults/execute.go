@@ -12,25 +12,25 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/client"
-	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 // execute sends one request, or several puts as one transaction, and records
 // them. It returns the response to the first.
-func (r *Recorder) execute(ctx context.Context, session *session, requests ...history.Request) (history.Response, error) {
+func (r *Recorder) execute(ctx context.Context, session *session, requests ...historycheck.Request) (historycheck.Response, error) {
 	if requestID := requests[0].RequestID; requestID != "" {
 		ctx = client.WithRequestID(ctx, requestID)
 	}
-	call := history.Interval{Start: r.getTime()}
+	call := historycheck.Interval{Start: r.getTime()}
 	responses, err := sendRequests(ctx, session, requests)
 	call.End = r.getTime()
-	operation := history.Operation{Session: session.name, Interval: call, Outcome: classifyOutcome(err)}
+	operation := historycheck.Operation{Session: session.name, Interval: call, Outcome: classifyOutcome(err)}
 	if err != nil {
-		operation.Error, responses = err.Error(), make([]history.Response, len(requests))
-	} else if requests[0].Kind != history.Get {
+		operation.Error, responses = err.Error(), make([]historycheck.Response, len(requests))
+	} else if requests[0].Kind != historycheck.Get {
 		session.writeCount.Add(1)
 	}
-	r.updateHistory(func(h *history.History) {
+	r.updateHistory(func(h *historycheck.History) {
 		for index, request := range requests {
 			operation.Request, operation.Response = request, responses[index]
 			h.Operations = append(h.Operations, operation)
@@ -42,9 +42,9 @@ func (r *Recorder) execute(ctx context.Context, session *session, requests ...hi
 
 // classifyOutcome follows the documentation: only a timeout, a cancellation or
 // an unavailable member leaves the outcome open.
-func classifyOutcome(err error) history.Outcome {
+func classifyOutcome(err error) historycheck.Outcome {
 	if err == nil {
-		return history.Succeeded
+		return historycheck.Succeeded
 	}
 	code := status.Code(err)
 	if etcdError, ok := errors.AsType[rpctypes.EtcdError](err); ok {
@@ -53,12 +53,12 @@ func classifyOutcome(err error) history.Outcome {
 		code = status.FromContextError(err).Code()
 	}
 	if code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
-		return history.Unknown
+		return historycheck.Unknown
 	}
-	return history.Refused
+	return historycheck.Refused
 }
 
-func sendRequests(ctx context.Context, kv clientv3.KV, requests []history.Request) ([]history.Response, error) {
+func sendRequests(ctx context.Context, kv clientv3.KV, requests []historycheck.Request) ([]historycheck.Response, error) {
 	var operations []clientv3.Op
 	for _, request := range requests {
 		operations = append(operations, buildOperation(request))
@@ -72,29 +72,29 @@ func sendRequests(ctx context.Context, kv clientv3.KV, requests []history.Reques
 	case err != nil:
 		return nil, err
 	case operation.IsGet():
-		return []history.Response{newResponse(result.Get().Header, result.Get().Kvs...)}, nil
+		return []historycheck.Response{newResponse(result.Get().Header, result.Get().Kvs...)}, nil
 	case operation.IsPut():
-		return []history.Response{newResponse(result.Put().Header, result.Put().PrevKv)}, nil
+		return []historycheck.Response{newResponse(result.Put().Header, result.Put().PrevKv)}, nil
 	case operation.IsDelete():
-		return []history.Response{newResponse(result.Del().Header, result.Del().PrevKvs...)}, nil
+		return []historycheck.Response{newResponse(result.Del().Header, result.Del().PrevKvs...)}, nil
 	}
-	var responses []history.Response
+	var responses []historycheck.Response
 	for _, part := range result.Txn().Responses {
 		response := newResponse(result.Txn().Header, append(part.GetResponseRange().GetKvs(), part.GetResponsePut().GetPrevKv())...)
-		response.IsSwapped = requests[0].Kind == history.CompareAndSwap && result.Txn().Succeeded
+		response.IsSwapped = requests[0].Kind == historycheck.CompareAndSwap && result.Txn().Succeeded
 		responses = append(responses, response)
 	}
 	return responses, nil
 }
 
-func buildOperation(request history.Request) clientv3.Op {
+func buildOperation(request historycheck.Request) clientv3.Op {
 	put := clientv3.OpPut(request.Key, request.Value, clientv3.WithPrevKV(), clientv3.WithLease(clientv3.LeaseID(request.Lease)))
 	switch request.Kind {
-	case history.Put:
+	case historycheck.Put:
 		return put
-	case history.Delete:
+	case historycheck.Delete:
 		return clientv3.OpDelete(request.Key, clientv3.WithPrevKV())
-	case history.CompareAndSwap:
+	case historycheck.CompareAndSwap:
 		comparison := clientv3.Compare(clientv3.ModRevision(request.Key), "=", request.ExpectedRevision)
 		return clientv3.OpTxn([]clientv3.Cmp{comparison}, []clientv3.Op{put}, []clientv3.Op{clientv3.OpGet(request.Key)})
 	}
@@ -105,7 +105,7 @@ func buildOperation(request history.Request) clientv3.Op {
 	return clientv3.OpGet(request.Key, options...)
 }
 
-func buildRangeOptions(keyRange history.KeyRange, revision int64) []clientv3.OpOption {
+func buildRangeOptions(keyRange historycheck.KeyRange, revision int64) []clientv3.OpOption {
 	options := []clientv3.OpOption{clientv3.WithRev(revision)}
 	if keyRange.IsPrefix {
 		options = append(options, clientv3.WithPrefix())
@@ -113,8 +113,8 @@ func buildRangeOptions(keyRange history.KeyRange, revision int64) []clientv3.OpO
 	return options
 }
 
-func newResponse(header *pb.ResponseHeader, keyValues ...*mvccpb.KeyValue) history.Response {
-	response := history.Response{Revision: header.Revision}
+func newResponse(header *pb.ResponseHeader, keyValues ...*mvccpb.KeyValue) historycheck.Response {
+	response := historycheck.Response{Revision: header.Revision}
 	for _, keyValue := range keyValues {
 		if keyValue != nil {
 			response.KeyValues = append(response.KeyValues, convertKeyValue(keyValue))
@@ -123,8 +123,8 @@ func newResponse(header *pb.ResponseHeader, keyValues ...*mvccpb.KeyValue) histo
 	return response
 }
 
-func convertKeyValue(keyValue *mvccpb.KeyValue) history.KeyValue {
-	return history.KeyValue{
+func convertKeyValue(keyValue *mvccpb.KeyValue) historycheck.KeyValue {
+	return historycheck.KeyValue{
 		Key: string(keyValue.GetKey()), Value: string(keyValue.GetValue()), Lease: keyValue.GetLease(),
 		CreateRevision: keyValue.GetCreateRevision(), ModRevision: keyValue.GetModRevision(), Version: keyValue.GetVersion(),
 	}

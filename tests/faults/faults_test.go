@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/devstore"
-	"github.com/nilvane/tailrace/internal/history"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 var (
@@ -169,7 +169,7 @@ func TestEachFault(t *testing.T) {
 	for name, faults := range map[string][]fault{"process": processFaults, "truncation": truncationFaults, "network": networkFaults} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, 4, 250, history.Keys, history.Locks)
+			f := startFixture(t, 4, 250, historycheck.Keys, historycheck.Locks)
 			defer f.checkHistory()
 			testassert.WaitUntil(f.t, "the workload has run", func() bool { return f.recorder.highestRevision.Load() > 200 })
 			for _, fault := range faults {
@@ -188,21 +188,21 @@ func selectFaults(t *testing.T, names ...string) []fault {
 
 // TestRangeDeletions begins each fault just after a large deletion, while members may still be working on it.
 func TestRangeDeletions(t *testing.T) {
-	f := startFixture(t, 3, 150, history.Keys, history.RangeDeletions)
+	f := startFixture(t, 3, 150, historycheck.Keys, historycheck.RangeDeletions)
 	defer f.checkHistory()
 	for _, fault := range selectFaults(t, "kill all members", "wipe a zone", "pause all members but one", "wipe all members") {
-		f.waitForMore("operations", 250, func(h *history.History) int { return len(h.Operations) })
-		f.waitForMore("large deletions", 1, func(h *history.History) int { return h.Ranges.CountLargeDeletions() })
+		f.waitForMore("operations", 250, func(h *historycheck.History) int { return len(h.Operations) })
+		f.waitForMore("large deletions", 1, func(h *historycheck.History) int { return h.Ranges.CountLargeDeletions() })
 		f.runFault(fault)
 	}
 }
 
 func TestRevocations(t *testing.T) {
-	f := startFixture(t, 3, 200, history.Access)
+	f := startFixture(t, 3, 200, historycheck.Access)
 	defer f.checkHistory()
 	for _, fault := range selectFaults(t, "pause all members but one", "kill all members", "wipe all members",
 		"restart a member on a disk from before a truncation", "cut all peer links", "cut a member off from its peers and the store") {
-		f.waitForMore("users", administratorCount, func(h *history.History) int { return len(h.Rights) })
+		f.waitForMore("users", administratorCount, func(h *historycheck.History) int { return len(h.Rights) })
 		f.runFault(fault)
 	}
 }
@@ -212,12 +212,12 @@ func TestRandomFaults(t *testing.T) {
 	if *randomDuration == 0 {
 		t.Skip("set -random-faults to a duration")
 	}
-	for _, workloads := range [][]history.Workload{{history.Keys, history.Locks, history.RangeDeletions}, {history.Access}} {
+	for _, workloads := range [][]historycheck.Workload{{historycheck.Keys, historycheck.Locks, historycheck.RangeDeletions}, {historycheck.Access}} {
 		t.Run(string(workloads[0]), func(t *testing.T) { runRandomFaults(t, workloads) })
 	}
 }
 
-func runRandomFaults(t *testing.T, workloads []history.Workload) {
+func runRandomFaults(t *testing.T, workloads []historycheck.Workload) {
 	f := startFixture(t, 7, 600, workloads...)
 	defer f.checkHistory()
 	for deadline := time.Now().Add(*randomDuration); time.Now().Before(deadline); f.HealPeerLinks() {

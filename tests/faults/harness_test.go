@@ -13,14 +13,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/devcluster"
-	"github.com/nilvane/tailrace/internal/devstore"
-	"github.com/nilvane/tailrace/internal/history"
-	"github.com/nilvane/tailrace/internal/latency"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/dev/latency"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 const (
@@ -45,14 +45,14 @@ type fixture struct {
 	bucket   objectstore.Store
 }
 
-func startFixture(t *testing.T, memberCount, requestRate int, workloads ...history.Workload) *fixture {
+func startFixture(t *testing.T, memberCount, requestRate int, workloads ...historycheck.Workload) *fixture {
 	settings := command.DefaultSettings()
 	settings.DeferredDeletionKeys = deferredDeletionKeys
 	return startFixtureWith(t, testcluster.Options{MemberCount: memberCount, SegmentSize: segmentSize, Settings: settings}, requestRate, workloads...)
 }
 
 // startFixtureWith adds the store's faults, the peer proxies and the short intervals to options.
-func startFixtureWith(t *testing.T, options testcluster.Options, requestRate int, workloads ...history.Workload) *fixture {
+func startFixtureWith(t *testing.T, options testcluster.Options, requestRate int, workloads ...historycheck.Workload) *fixture {
 	options.ProxyPeerLinks = true
 	options.Faults = &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01}
 	options.ServeFlags = []string{"--checkpoint-interval", "500ms", "--log-retention", "1s"}
@@ -63,7 +63,7 @@ func startFixtureWith(t *testing.T, options testcluster.Options, requestRate int
 		Endpoints: cluster.Endpoints(), Workloads: workloads, RequestRate: requestRate, KeyCount: 8, RangeKeyCount: *rangeKeyCount,
 		HashInterval: time.Second, CompactionInterval: 5 * time.Second,
 	}
-	if config.hasWorkload(history.Access) {
+	if config.hasWorkload(historycheck.Access) {
 		config.RootPassword = "secret"
 	}
 	recorder, err := StartRecorder(ctx, config)
@@ -99,7 +99,7 @@ func (f *fixture) checkHistory() {
 	defer cancel()
 	recorded, err := f.recorder.Finish(ctx)
 	assert.NoError(f.t, err)
-	report := history.Check(recorded)
+	report := historycheck.Check(recorded)
 	f.t.Logf("\n%s%d restores", report, f.countRestores(f.Members...))
 	assert.NoError(f.t, report.Err())
 	for _, member := range f.Members {
@@ -122,10 +122,10 @@ func (f *fixture) countRestores(members ...*testcluster.Member) (count int) {
 }
 
 // waitForMore waits until the result of count has grown by increment.
-func (f *fixture) waitForMore(name string, increment int, count func(*history.History) int) {
+func (f *fixture) waitForMore(name string, increment int, count func(*historycheck.History) int) {
 	f.t.Helper()
 	getCount := func() (current int) {
-		f.recorder.updateHistory(func(h *history.History) { current = count(h) })
+		f.recorder.updateHistory(func(h *historycheck.History) { current = count(h) })
 		return current
 	}
 	expected := getCount() + increment

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 const (
@@ -39,7 +39,7 @@ func (r *Recorder) startLeases(ctx context.Context) error {
 	}); err != nil {
 		return fmt.Errorf("grant a lease: %w", err)
 	}
-	r.updateHistory(func(h *history.History) { h.Leases[held.index].IsHeld = true })
+	r.updateHistory(func(h *historycheck.History) { h.Leases[held.index].IsHeld = true })
 	renewalCount := 0
 	r.observers.repeat(renewalInterval, func(context.Context) {
 		renewalCount++
@@ -62,11 +62,11 @@ func (r *Recorder) grantLease(ctx context.Context, ttl time.Duration) (leaseHand
 		return leaseHandle{}, err
 	}
 	lease := leaseHandle{id: response.ID}
-	r.updateHistory(func(h *history.History) {
+	r.updateHistory(func(h *historycheck.History) {
 		lease.index = len(h.Leases)
-		h.Leases = append(h.Leases, history.Lease{ID: int64(lease.id), TTL: ttl, Renewals: []history.Interval{{Start: start, End: r.getTime()}}})
+		h.Leases = append(h.Leases, historycheck.Lease{ID: int64(lease.id), TTL: ttl, Renewals: []historycheck.Interval{{Start: start, End: r.getTime()}}})
 	})
-	put := r.newPut(history.KeyRange{Key: fmt.Sprintf("%sl/%x", r.prefix, lease.id)})
+	put := r.newPut(historycheck.KeyRange{Key: fmt.Sprintf("%sl/%x", r.prefix, lease.id)})
 	put.Lease = int64(lease.id)
 	if _, err := r.execute(ctx, drawElement(r.sessions), put); errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		r.recordMissingLease(lease)
@@ -93,14 +93,14 @@ func (r *Recorder) renewLease(ctx context.Context, session *session, lease lease
 	if _, err := session.KeepAliveOnce(ctx, lease.id); errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		r.recordMissingLease(lease)
 	} else if err == nil {
-		r.updateHistory(func(h *history.History) {
-			h.Leases[lease.index].Renewals = append(h.Leases[lease.index].Renewals, history.Interval{Start: start, End: r.getTime()})
+		r.updateHistory(func(h *historycheck.History) {
+			h.Leases[lease.index].Renewals = append(h.Leases[lease.index].Renewals, historycheck.Interval{Start: start, End: r.getTime()})
 		})
 	}
 }
 
 func (r *Recorder) recordMissingLease(lease leaseHandle) {
-	r.updateHistory(func(h *history.History) {
+	r.updateHistory(func(h *historycheck.History) {
 		h.Leases[lease.index].MissingTime = cmp.Or(h.Leases[lease.index].MissingTime, r.getTime())
 	})
 }
@@ -121,7 +121,7 @@ func (r *Recorder) waitForExpiry(ctx context.Context, lease leaseHandle) error {
 
 func (r *Recorder) waitForExpiries(ctx context.Context) (err error) {
 	var abandoned []leaseHandle
-	r.updateHistory(func(h *history.History) {
+	r.updateHistory(func(h *historycheck.History) {
 		for index, lease := range h.Leases {
 			if !lease.IsHeld && lease.MissingTime == 0 {
 				abandoned = append(abandoned, leaseHandle{clientv3.LeaseID(lease.ID), index})

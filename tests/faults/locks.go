@@ -10,8 +10,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/status"
 
-	"github.com/nilvane/tailrace/internal/etcdapi/concurrencypb"
-	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 const (
@@ -27,19 +27,19 @@ const (
 
 // contest is the calls of the Lock or the Election service on one name.
 type contest interface {
-	acquire(ctx context.Context, member *session, lease int64) (history.Tenure, error)
-	writeFenced(ctx context.Context, member *session, lease int64, tenure history.Tenure) (history.FencedWrite, error)
-	release(ctx context.Context, member *session, tenure history.Tenure) error
+	acquire(ctx context.Context, member *session, lease int64) (historycheck.Tenure, error)
+	writeFenced(ctx context.Context, member *session, lease int64, tenure historycheck.Tenure) (historycheck.FencedWrite, error)
+	release(ctx context.Context, member *session, tenure historycheck.Tenure) error
 }
 
 type lockContest struct{ name, resourceKey string }
 
-func (c lockContest) acquire(ctx context.Context, member *session, lease int64) (history.Tenure, error) {
+func (c lockContest) acquire(ctx context.Context, member *session, lease int64) (historycheck.Tenure, error) {
 	response, err := concurrencypb.NewLockClient(member.ActiveConnection()).Lock(ctx, &concurrencypb.LockRequest{Name: []byte(c.name), Lease: lease})
 	if err != nil {
-		return history.Tenure{}, err
+		return historycheck.Tenure{}, err
 	}
-	tenure := history.Tenure{Key: string(response.Key), Revision: response.Header.Revision}
+	tenure := historycheck.Tenure{Key: string(response.Key), Revision: response.Header.Revision}
 	// The response has no token. Without one, the holder makes no writes.
 	if read, err := member.Get(ctx, tenure.Key, clientv3.WithRev(tenure.Revision), clientv3.WithSerializable()); err == nil && len(read.Kvs) > 0 {
 		tenure.Token = read.Kvs[0].CreateRevision
@@ -47,15 +47,15 @@ func (c lockContest) acquire(ctx context.Context, member *session, lease int64) 
 	return tenure, nil
 }
 
-func (c lockContest) writeFenced(ctx context.Context, member *session, _ int64, tenure history.Tenure) (history.FencedWrite, error) {
+func (c lockContest) writeFenced(ctx context.Context, member *session, _ int64, tenure historycheck.Tenure) (historycheck.FencedWrite, error) {
 	response, err := member.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(tenure.Key), "=", tenure.Token)).Then(clientv3.OpPut(c.resourceKey, tenure.Key)).Commit()
 	if err != nil {
-		return history.FencedWrite{}, err
+		return historycheck.FencedWrite{}, err
 	}
-	return history.FencedWrite{IsAccepted: response.Succeeded, Revision: response.Header.Revision}, nil
+	return historycheck.FencedWrite{IsAccepted: response.Succeeded, Revision: response.Header.Revision}, nil
 }
 
-func (lockContest) release(ctx context.Context, member *session, tenure history.Tenure) error {
+func (lockContest) release(ctx context.Context, member *session, tenure historycheck.Tenure) error {
 	_, err := concurrencypb.NewLockClient(member.ActiveConnection()).Unlock(ctx, &concurrencypb.UnlockRequest{Key: []byte(tenure.Key)})
 	return err
 }
@@ -66,28 +66,28 @@ func (s *session) getElectionClient() concurrencypb.ElectionClient {
 	return concurrencypb.NewElectionClient(s.ActiveConnection())
 }
 
-func (c electionContest) acquire(ctx context.Context, member *session, lease int64) (history.Tenure, error) {
+func (c electionContest) acquire(ctx context.Context, member *session, lease int64) (historycheck.Tenure, error) {
 	response, err := member.getElectionClient().Campaign(ctx, &concurrencypb.CampaignRequest{Name: []byte(c.name), Lease: lease, Value: []byte("candidate")})
-	return history.Tenure{Key: string(response.GetLeader().GetKey()), Revision: response.GetHeader().GetRevision(), Token: response.GetLeader().GetRev()}, err
+	return historycheck.Tenure{Key: string(response.GetLeader().GetKey()), Revision: response.GetHeader().GetRevision(), Token: response.GetLeader().GetRev()}, err
 }
 
-func (c electionContest) writeFenced(ctx context.Context, member *session, lease int64, tenure history.Tenure) (history.FencedWrite, error) {
+func (c electionContest) writeFenced(ctx context.Context, member *session, lease int64, tenure historycheck.Tenure) (historycheck.FencedWrite, error) {
 	leader := &concurrencypb.LeaderKey{Name: []byte(c.name), Key: []byte(tenure.Key), Rev: tenure.Token, Lease: lease}
 	response, err := member.getElectionClient().Proclaim(ctx, &concurrencypb.ProclaimRequest{Leader: leader, Value: fmt.Append(nil, rand.Uint32())})
 	if status.Convert(err).Message() == "election: not leader" {
-		return history.FencedWrite{}, nil
+		return historycheck.FencedWrite{}, nil
 	}
-	return history.FencedWrite{IsAccepted: true, Revision: response.GetHeader().GetRevision()}, err
+	return historycheck.FencedWrite{IsAccepted: true, Revision: response.GetHeader().GetRevision()}, err
 }
 
-func (c electionContest) release(ctx context.Context, member *session, tenure history.Tenure) error {
+func (c electionContest) release(ctx context.Context, member *session, tenure historycheck.Tenure) error {
 	_, err := member.getElectionClient().Resign(ctx, &concurrencypb.ResignRequest{Leader: &concurrencypb.LeaderKey{Name: []byte(c.name), Key: []byte(tenure.Key), Rev: tenure.Token}})
 	return err
 }
 
 // startLocks runs contenders for one lock and one election.
 func (r *Recorder) startLocks(startRevision int64) {
-	candidates := history.KeyRange{Key: r.rootPrefix + "candidates/", IsPrefix: true}
+	candidates := historycheck.KeyRange{Key: r.rootPrefix + "candidates/", IsPrefix: true}
 	election := electionContest{candidates.Key + "election"}
 	var watches []*watchProgress
 	for _, member := range r.members[:2] {
@@ -95,7 +95,7 @@ func (r *Recorder) startLocks(startRevision int64) {
 		watches = append(watches, progress)
 		r.observers.start(func(ctx context.Context) {
 			watch := r.runWatch(ctx, member, candidates, startRevision, progress.revision.Store)
-			r.updateHistory(func(h *history.History) { h.Locks.Watches = append(h.Locks.Watches, watch) })
+			r.updateHistory(func(h *historycheck.History) { h.Locks.Watches = append(h.Locks.Watches, watch) })
 		})
 	}
 	for _, contest := range []contest{lockContest{candidates.Key + "lock", r.rootPrefix + "resource"}, election} {
@@ -140,7 +140,7 @@ func (r *Recorder) runCandidate(ctx context.Context, contest contest) {
 	}
 	// writeFenced reports whether the write was refused.
 	writeFenced := func() bool {
-		var write history.FencedWrite
+		var write historycheck.FencedWrite
 		start := r.getTime()
 		if tenure.Token == 0 {
 			return true
@@ -151,7 +151,7 @@ func (r *Recorder) runCandidate(ctx context.Context, contest contest) {
 		}) != nil {
 			return false
 		}
-		write.Interval = history.Interval{Start: start, End: r.getTime()}
+		write.Interval = historycheck.Interval{Start: start, End: r.getTime()}
 		tenure.Writes = append(tenure.Writes, write)
 		return !write.IsAccepted
 	}
@@ -166,11 +166,11 @@ func (r *Recorder) runCandidate(ctx context.Context, contest contest) {
 	if r.callRandomMember(ctx, time.Second, func(ctx context.Context, member *session) error { return contest.release(ctx, member, tenure) }) == nil {
 		writeFenced()
 	}
-	r.updateHistory(func(h *history.History) { h.Locks.Tenures = append(h.Locks.Tenures, tenure) })
+	r.updateHistory(func(h *historycheck.History) { h.Locks.Tenures = append(h.Locks.Tenures, tenure) })
 }
 
 // acquireTenure repeats a call whose outcome is unknown, as a client library does.
-func (r *Recorder) acquireTenure(ctx context.Context, contest contest, lease int64) (tenure history.Tenure, ok bool) {
+func (r *Recorder) acquireTenure(ctx context.Context, contest contest, lease int64) (tenure historycheck.Tenure, ok bool) {
 	for {
 		timeout, start := requestTimeout, r.getTime()
 		if rand.N(earlyRetryPeriod) == 0 {
@@ -180,8 +180,8 @@ func (r *Recorder) acquireTenure(ctx context.Context, contest contest, lease int
 			tenure, err = contest.acquire(ctx, member, lease)
 			return err
 		})
-		if classifyOutcome(err) != history.Unknown || !sleep(ctx, rand.N(retryInterval)/10) {
-			tenure.Acquisition = history.Interval{Start: start, End: r.getTime()}
+		if classifyOutcome(err) != historycheck.Unknown || !sleep(ctx, rand.N(retryInterval)/10) {
+			tenure.Acquisition = historycheck.Interval{Start: start, End: r.getTime()}
 			return tenure, err == nil
 		}
 	}
@@ -221,8 +221,8 @@ func (r *Recorder) startCandidateLease(ctx context.Context) (lease *candidateLea
 	return lease, true
 }
 
-func (r *Recorder) newLeaderRead(name string, start time.Duration, response *concurrencypb.LeaderResponse) history.LeaderRead {
-	return history.LeaderRead{Name: name, Interval: history.Interval{Start: start, End: r.getTime()}, Revision: response.Header.Revision, Leader: convertKeyValue(response.Kv)}
+func (r *Recorder) newLeaderRead(name string, start time.Duration, response *concurrencypb.LeaderResponse) historycheck.LeaderRead {
+	return historycheck.LeaderRead{Name: name, Interval: historycheck.Interval{Start: start, End: r.getTime()}, Revision: response.Header.Revision, Leader: convertKeyValue(response.Kv)}
 }
 
 func (r *Recorder) readLeader(ctx context.Context, name string) {
@@ -232,14 +232,14 @@ func (r *Recorder) readLeader(ctx context.Context, name string) {
 		response, err := member.getElectionClient().Leader(ctx, &concurrencypb.LeaderRequest{Name: []byte(name)})
 		if err == nil {
 			read := r.newLeaderRead(name, start, response)
-			r.updateHistory(func(h *history.History) { h.Locks.LeaderReads = append(h.Locks.LeaderReads, read) })
+			r.updateHistory(func(h *historycheck.History) { h.Locks.LeaderReads = append(h.Locks.LeaderReads, read) })
 		}
 		return err
 	})
 }
 
 func (r *Recorder) observeLeaders(ctx context.Context, name string) {
-	var reads []history.LeaderRead
+	var reads []historycheck.LeaderRead
 	start := r.getTime()
 	// A stream always ends with an error.
 	_ = r.callRandomMember(ctx, rand.N(requestTimeout), func(ctx context.Context, member *session) error {
@@ -252,5 +252,5 @@ func (r *Recorder) observeLeaders(ctx context.Context, name string) {
 		}
 		return err
 	})
-	r.updateHistory(func(h *history.History) { h.Locks.LeaderStreams = append(h.Locks.LeaderStreams, reads) })
+	r.updateHistory(func(h *historycheck.History) { h.Locks.LeaderStreams = append(h.Locks.LeaderStreams, reads) })
 }

@@ -9,7 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 const hashTimeout = time.Minute
@@ -29,7 +29,7 @@ func (r *Recorder) compactHistory(ctx context.Context) {
 	for _, watch := range r.permanentWatches {
 		revision = min(revision, watch.revision.Load())
 	}
-	r.updateHistory(func(h *history.History) { h.CompactedRevision = max(h.CompactedRevision, revision) })
+	r.updateHistory(func(h *historycheck.History) { h.CompactedRevision = max(h.CompactedRevision, revision) })
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	session := drawElement(r.sessions)
@@ -67,8 +67,8 @@ func (r *Recorder) recordHashes(ctx context.Context) error {
 // log position around the call, the running hash of everything that it has applied.
 func (r *Recorder) recordMemberHashes(ctx context.Context, member *session, revision int64) error {
 	recordHash := func(scope string, value uint32) {
-		r.updateHistory(func(h *history.History) {
-			h.Hashes = append(h.Hashes, history.Hash{Endpoint: member.name, Scope: scope, Value: value})
+		r.updateHistory(func(h *historycheck.History) {
+			h.Hashes = append(h.Hashes, historycheck.Hash{Endpoint: member.name, Scope: scope, Value: value})
 		})
 	}
 	ctx, err := r.logInAsRoot(ctx, member)

@@ -14,7 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 const (
@@ -34,15 +34,15 @@ const (
 type rangeWorkload struct {
 	*Recorder
 	keyPrefix string
-	all       history.Span
+	all       historycheck.Span
 	// deletionRevision is the revision of the last large deletion.
 	deletionRevision atomic.Int64
 }
 
 func (r *Recorder) startRangeDeletions(startRevision int64) {
-	w := &rangeWorkload{Recorder: r, keyPrefix: r.rootPrefix + "range/", all: history.Span{Limit: r.config.RangeKeyCount}}
+	w := &rangeWorkload{Recorder: r, keyPrefix: r.rootPrefix + "range/", all: historycheck.Span{Limit: r.config.RangeKeyCount}}
 	w.deletionRevision.Store(startRevision)
-	r.updateHistory(func(h *history.History) { h.Ranges.KeyCount = r.config.RangeKeyCount })
+	r.updateHistory(func(h *historycheck.History) { h.Ranges.KeyCount = r.config.RangeKeyCount })
 	var watches []*watchProgress
 	for _, member := range r.members[:2] {
 		progress := r.addWatchProgress("range on " + member.name)
@@ -58,13 +58,13 @@ func (r *Recorder) startRangeDeletions(startRevision int64) {
 	r.workload.repeat(retryInterval, w.runLease)
 	r.workload.repeat(rangeReadInterval, func(context.Context) { r.workload.start(w.readRandomSpan) })
 	r.finishSteps = append(r.finishSteps, func(ctx context.Context) error {
-		last, err := w.executeWrite(w.newPut(history.Span{Limit: 1}, 0))
+		last, err := w.executeWrite(w.newPut(historycheck.Span{Limit: 1}, 0))
 		if err != nil {
 			return err
 		}
 		for _, member := range r.members {
 			if err := retryUntilSuccess(ctx, func(ctx context.Context) error {
-				return w.executeRead(ctx, member, history.RangeRead{Span: w.all, RowLimit: fillBatchSize, IsCurrent: true})
+				return w.executeRead(ctx, member, historycheck.RangeRead{Span: w.all, RowLimit: fillBatchSize, IsCurrent: true})
 			}); err != nil {
 				return fmt.Errorf("read the range from %s: %w", member.name, err)
 			}
@@ -86,38 +86,38 @@ func (w *rangeWorkload) runLease(ctx context.Context) {
 	for range 1 + rand.N(maxRoundsPerLease) {
 		w.runRound(ctx, lease)
 	}
-	_, _ = w.executeWrite(history.RangeWrite{Kind: history.Revoke, Span: w.all, Lease: lease})
+	_, _ = w.executeWrite(historycheck.RangeWrite{Kind: historycheck.Revoke, Span: w.all, Lease: lease})
 }
 
 func (w *rangeWorkload) runRound(ctx context.Context, lease int64) {
-	var fills []history.RangeWrite
+	var fills []historycheck.RangeWrite
 	for first := 0; first < w.all.Limit; first += fillBatchSize {
-		fills = append(fills, w.newPut(history.Span{First: first, Limit: min(first+fillBatchSize, w.all.Limit)}, drawElement([]int64{0, 0, 0, lease})))
+		fills = append(fills, w.newPut(historycheck.Span{First: first, Limit: min(first+fillBatchSize, w.all.Limit)}, drawElement([]int64{0, 0, 0, lease})))
 	}
 	w.executeWrites(ctx, fills, fillConcurrency)
 	w.readAttachedKeys(ctx, lease)
 
-	drawPuts := func() (puts []history.RangeWrite) {
+	drawPuts := func() (puts []historycheck.RangeWrite) {
 		for range racingPutCount {
 			puts = append(puts, w.newPut(w.drawSpan(fillBatchSize), drawElement([]int64{0, lease})))
 		}
 		return puts
 	}
 	margin := w.all.Limit / 20
-	deletion := history.RangeWrite{Kind: history.Delete, Span: history.Span{First: rand.N(margin), Limit: w.all.Limit - rand.N(margin)}}
+	deletion := historycheck.RangeWrite{Kind: historycheck.Delete, Span: historycheck.Span{First: rand.N(margin), Limit: w.all.Limit - rand.N(margin)}}
 	w.executeWrites(ctx, slices.Insert(drawPuts(), rand.N(racingPutCount), deletion), racingPutCount+1)
 	w.readAttachedKeys(ctx, lease)
-	w.executeWrites(ctx, append(drawPuts(), history.RangeWrite{Kind: history.Delete, Span: w.drawSpan(w.all.Limit)}), racingPutCount+1)
+	w.executeWrites(ctx, append(drawPuts(), historycheck.RangeWrite{Kind: historycheck.Delete, Span: w.drawSpan(w.all.Limit)}), racingPutCount+1)
 	w.readAttachedKeys(ctx, lease)
 }
 
-func (w *rangeWorkload) drawSpan(maxLength int) history.Span {
+func (w *rangeWorkload) drawSpan(maxLength int) historycheck.Span {
 	first := rand.N(w.all.Limit)
-	return history.Span{First: first, Limit: min(first+1+rand.N(maxLength), w.all.Limit)}
+	return historycheck.Span{First: first, Limit: min(first+1+rand.N(maxLength), w.all.Limit)}
 }
 
-func (w *rangeWorkload) newPut(span history.Span, lease int64) history.RangeWrite {
-	return history.RangeWrite{Kind: history.Put, Span: span, Value: w.valueCount.Add(1), Lease: lease}
+func (w *rangeWorkload) newPut(span historycheck.Span, lease int64) historycheck.RangeWrite {
+	return historycheck.RangeWrite{Kind: historycheck.Put, Span: span, Value: w.valueCount.Add(1), Lease: lease}
 }
 
 func (w *rangeWorkload) formatRowKey(index int) string {
@@ -125,37 +125,37 @@ func (w *rangeWorkload) formatRowKey(index int) string {
 }
 
 // parseRow leaves a number that does not parse at 0, which the checks then report.
-func (w *rangeWorkload) parseRow(keyValue *mvccpb.KeyValue) history.Row {
+func (w *rangeWorkload) parseRow(keyValue *mvccpb.KeyValue) historycheck.Row {
 	index, _ := strconv.Atoi(strings.TrimPrefix(string(keyValue.GetKey()), w.keyPrefix))
 	value, _ := strconv.ParseInt(string(keyValue.GetValue()), 10, 64)
-	return history.Row{
+	return historycheck.Row{
 		Index: index, Value: value, Lease: keyValue.GetLease(),
 		CreateRevision: keyValue.GetCreateRevision(), ModRevision: keyValue.GetModRevision(), Version: keyValue.GetVersion(),
 	}
 }
 
 // executeWrites begins no write after ctx ends.
-func (w *rangeWorkload) executeWrites(ctx context.Context, writes []history.RangeWrite, concurrency int) {
-	runConcurrently(writes, concurrency, func(write history.RangeWrite) {
+func (w *rangeWorkload) executeWrites(ctx context.Context, writes []historycheck.RangeWrite, concurrency int) {
+	runConcurrently(writes, concurrency, func(write historycheck.RangeWrite) {
 		if ctx.Err() == nil {
 			_, _ = w.executeWrite(write)
 		}
 	})
 }
 
-func (w *rangeWorkload) executeWrite(write history.RangeWrite) (history.RangeWrite, error) {
+func (w *rangeWorkload) executeWrite(write historycheck.RangeWrite) (historycheck.RangeWrite, error) {
 	// A transaction also counts the keys that its own deletion has left.
-	isTransaction, remainingCount := write.Kind == history.Delete && rand.N(2) == 0, 0
+	isTransaction, remainingCount := write.Kind == historycheck.Delete && rand.N(2) == 0, 0
 	write.Start = w.getTime()
 	err := w.sendUntilAcknowledged(func(ctx context.Context, member *session) error {
 		deletion := clientv3.OpDelete(w.formatRowKey(write.First), clientv3.WithRange(w.formatRowKey(write.Limit)))
 		var operations []clientv3.Op
 		switch {
-		case write.Kind == history.Revoke:
+		case write.Kind == historycheck.Revoke:
 			response, err := pb.NewLeaseClient(member.ActiveConnection()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: write.Lease})
 			write.Revision = response.GetHeader().GetRevision()
 			return err
-		case write.Kind == history.Put:
+		case write.Kind == historycheck.Put:
 			for index := write.First; index < write.Limit; index++ {
 				operations = append(operations, clientv3.OpPut(w.formatRowKey(index), strconv.FormatInt(write.Value, 10), clientv3.WithLease(clientv3.LeaseID(write.Lease))))
 			}
@@ -179,14 +179,14 @@ func (w *rangeWorkload) executeWrite(write history.RangeWrite) (history.RangeWri
 		return write, fmt.Errorf("write %+v: %w", write, err)
 	}
 	write.End = w.getTime()
-	w.updateHistory(func(h *history.History) {
+	w.updateHistory(func(h *historycheck.History) {
 		h.Ranges.Writes = append(h.Ranges.Writes, write)
 		if isTransaction {
-			h.Ranges.Reads = append(h.Ranges.Reads, history.RangeRead{Span: w.all, Interval: write.Interval, Revision: write.Revision, Count: remainingCount})
+			h.Ranges.Reads = append(h.Ranges.Reads, historycheck.RangeRead{Span: w.all, Interval: write.Interval, Revision: write.Revision, Count: remainingCount})
 		}
 	})
 	w.observeRevision(write.Revision)
-	if write.DeletedCount >= history.LargeDeletionKeyCount {
+	if write.DeletedCount >= historycheck.LargeDeletionKeyCount {
 		w.deletionRevision.Store(write.Revision)
 		for range 2 * len(w.members) {
 			w.workload.start(w.readRandomSpan)
@@ -197,7 +197,7 @@ func (w *rangeWorkload) executeWrite(write history.RangeWrite) (history.RangeWri
 
 // readRandomSpan reads one key, a part or all, at present, stale, or around the last large deletion.
 func (w *rangeWorkload) readRandomSpan(ctx context.Context) {
-	read := history.RangeRead{Span: drawElement([]history.Span{w.all, w.drawSpan(w.all.Limit), w.drawSpan(1), w.drawSpan(1)}), RowLimit: rand.N(rangeRowLimit + 1)}
+	read := historycheck.RangeRead{Span: drawElement([]historycheck.Span{w.all, w.drawSpan(w.all.Limit), w.drawSpan(1), w.drawSpan(1)}), RowLimit: rand.N(rangeRowLimit + 1)}
 	switch rand.N(4) {
 	case 0:
 		read.Revision = w.deletionRevision.Load() - rand.Int64N(2)
@@ -208,7 +208,7 @@ func (w *rangeWorkload) readRandomSpan(ctx context.Context) {
 }
 
 // executeRead is stale unless read has IsCurrent or a Revision.
-func (w *rangeWorkload) executeRead(ctx context.Context, member *session, read history.RangeRead) error {
+func (w *rangeWorkload) executeRead(ctx context.Context, member *session, read historycheck.RangeRead) error {
 	options := []clientv3.OpOption{clientv3.WithRev(read.Revision), clientv3.WithLimit(int64(read.RowLimit))}
 	if read.Limit > read.First+1 {
 		options = append(options, clientv3.WithRange(w.formatRowKey(read.Limit)))
@@ -231,34 +231,34 @@ func (w *rangeWorkload) executeRead(ctx context.Context, member *session, read h
 	for _, keyValue := range response.Kvs {
 		read.Rows = append(read.Rows, w.parseRow(keyValue))
 	}
-	w.updateHistory(func(h *history.History) { h.Ranges.Reads = append(h.Ranges.Reads, read) })
+	w.updateHistory(func(h *historycheck.History) { h.Ranges.Reads = append(h.Ranges.Reads, read) })
 	return nil
 }
 
 // readAttachedKeys needs no write to be in flight, so that the last one decides the answer.
 func (w *rangeWorkload) readAttachedKeys(ctx context.Context, lease int64) {
-	read := history.RangeRead{Span: w.all, Lease: lease, Revision: w.highestRevision.Load()}
+	read := historycheck.RangeRead{Span: w.all, Lease: lease, Revision: w.highestRevision.Load()}
 	runConcurrently(w.members, len(w.members), func(member *session) {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		if response, err := member.TimeToLive(ctx, clientv3.LeaseID(lease), clientv3.WithAttachedKeys()); err == nil {
 			read := read
 			read.Endpoint, read.Count = member.name, len(response.Keys)
-			w.updateHistory(func(h *history.History) { h.Ranges.Reads = append(h.Ranges.Reads, read) })
+			w.updateHistory(func(h *historycheck.History) { h.Ranges.Reads = append(h.Ranges.Reads, read) })
 		}
 	})
 }
 
 func (w *rangeWorkload) recordChanges(ctx context.Context, member *session, startRevision int64, onRevision func(int64)) {
-	watch := history.RangeWatch{Name: fmt.Sprintf("%s from %v", member.name, w.getTime()), StartRevision: startRevision}
+	watch := historycheck.RangeWatch{Name: fmt.Sprintf("%s from %v", member.name, w.getTime()), StartRevision: startRevision}
 	for response := range member.Watch(ctx, w.keyPrefix, clientv3.WithPrefix(), clientv3.WithRev(startRevision), clientv3.WithPrevKV()) {
 		for index, event := range response.Events {
 			if index == 0 || event.Kv.ModRevision != response.Events[index-1].Kv.ModRevision {
-				watch.Changes = append(watch.Changes, history.Change{Revision: event.Kv.ModRevision})
+				watch.Changes = append(watch.Changes, historycheck.Change{Revision: event.Kv.ModRevision})
 				onRevision(event.Kv.ModRevision)
 			}
 			watch.Changes[len(watch.Changes)-1].AddEvent(w.parseRow(event.Kv), w.parseRow(event.PrevKv))
 		}
 	}
-	w.updateHistory(func(h *history.History) { h.Ranges.Watches = append(h.Ranges.Watches, watch) })
+	w.updateHistory(func(h *historycheck.History) { h.Ranges.Watches = append(h.Ranges.Watches, watch) })
 }

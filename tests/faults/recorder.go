@@ -18,8 +18,8 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"github.com/nilvane/tailrace/client"
-	"github.com/nilvane/tailrace/internal/history"
-	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 type Config struct {
 	Endpoints []string
 	// Workloads is Access alone, or Keys with any of Locks and RangeDeletions.
-	Workloads []history.Workload
+	Workloads []historycheck.Workload
 	// RangeKeyCount is the number of keys that RangeDeletions fills and deletes.
 	RangeKeyCount int
 	// RootPassword is for the user root, which Access adds before it enables authentication.
@@ -47,30 +47,30 @@ type Config struct {
 	CompactionInterval time.Duration
 }
 
-func (c Config) hasWorkload(workload history.Workload) bool {
+func (c Config) hasWorkload(workload historycheck.Workload) bool {
 	return slices.Contains(c.Workloads, workload)
 }
 
 func (c Config) validate() error {
-	const minRangeKeyCount = 2 * history.LargeDeletionKeyCount
-	isUnknown := func(workload history.Workload) bool {
-		return workload != history.Keys && workload != history.Locks && workload != history.RangeDeletions
+	const minRangeKeyCount = 2 * historycheck.LargeDeletionKeyCount
+	isUnknown := func(workload historycheck.Workload) bool {
+		return workload != historycheck.Keys && workload != historycheck.Locks && workload != historycheck.RangeDeletions
 	}
-	switch isAccess := slices.Equal(c.Workloads, []history.Workload{history.Access}); {
+	switch isAccess := slices.Equal(c.Workloads, []historycheck.Workload{historycheck.Access}); {
 	case len(c.Endpoints) < 2 || c.KeyCount < 2 || c.RequestRate < 1 || c.HashInterval <= 0:
 		return fmt.Errorf("got %d endpoints, %d keys, request rate %d and hash interval %v, expected at least 2 endpoints, 2 keys, and positive others",
 			len(c.Endpoints), c.KeyCount, c.RequestRate, c.HashInterval)
-	case !isAccess && (!c.hasWorkload(history.Keys) || slices.ContainsFunc(c.Workloads, isUnknown)):
+	case !isAccess && (!c.hasWorkload(historycheck.Keys) || slices.ContainsFunc(c.Workloads, isUnknown)):
 		return fmt.Errorf("got the workloads %v, expected access alone, or keys with any of locks and range-deletions", c.Workloads)
 	case isAccess != (c.RootPassword != ""):
 		return errors.New("the workload access, and no other, needs a root password")
-	case c.hasWorkload(history.RangeDeletions) && c.RangeKeyCount < minRangeKeyCount:
+	case c.hasWorkload(historycheck.RangeDeletions) && c.RangeKeyCount < minRangeKeyCount:
 		return fmt.Errorf("got %d range keys, expected at least %d", c.RangeKeyCount, minRangeKeyCount)
 	}
 	return nil
 }
 
-// session is a client, with the name that history.Operation.Session describes.
+// session is a client, with the name that historycheck.Operation.Session describes.
 type session struct {
 	*clientv3.Client
 	name string
@@ -100,7 +100,7 @@ type Recorder struct {
 	workload, observers *taskGroup
 
 	mutex   sync.Mutex
-	history history.History
+	history historycheck.History
 }
 
 // taskGroup is a set of goroutines with one context.
@@ -154,7 +154,7 @@ func StartRecorder(ctx context.Context, config Config) (*Recorder, error) {
 		return nil, err
 	}
 	r := &Recorder{config: config, rootPrefix: "/faults/" + rand.Text()[:8] + "/", startTime: time.Now(), workload: newTaskGroup(), observers: newTaskGroup()}
-	r.prefix, r.history = r.rootPrefix+"keys/", history.History{StartTime: r.startTime, Workloads: config.Workloads}
+	r.prefix, r.history = r.rootPrefix+"keys/", historycheck.History{StartTime: r.startTime, Workloads: config.Workloads}
 	defer context.AfterFunc(ctx, r.observers.cancel)()
 	if err := r.startTasks(ctx); err != nil {
 		r.Close()
@@ -173,7 +173,7 @@ func (r *Recorder) startTasks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.config.hasWorkload(history.Access) {
+	if r.config.hasWorkload(historycheck.Access) {
 		err = r.startAccess()
 	} else {
 		err = r.startKeyWorkloads(ctx)
@@ -190,10 +190,10 @@ func (r *Recorder) startKeyWorkloads(ctx context.Context) error {
 	}
 	startRevision := r.highestRevision.Load() + 1
 	r.finishSteps = append(r.finishSteps, r.waitForExpiries, r.readAllMembers)
-	if r.config.hasWorkload(history.Locks) {
+	if r.config.hasWorkload(historycheck.Locks) {
 		r.startLocks(startRevision)
 	}
-	if r.config.hasWorkload(history.RangeDeletions) {
+	if r.config.hasWorkload(historycheck.RangeDeletions) {
 		r.startRangeDeletions(startRevision)
 	}
 	r.startWatches(startRevision)
@@ -219,20 +219,20 @@ func (r *Recorder) addSession(name string, endpoints []string, options ...grpc.D
 
 func (r *Recorder) getTime() time.Duration { return time.Since(r.startTime) }
 
-func (r *Recorder) updateHistory(update func(*history.History)) {
+func (r *Recorder) updateHistory(update func(*historycheck.History)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	update(&r.history)
 }
 
 func (r *Recorder) observeRevision(revision int64) {
-	r.updateHistory(func(*history.History) { r.highestRevision.Store(max(r.highestRevision.Load(), revision)) })
+	r.updateHistory(func(*historycheck.History) { r.highestRevision.Store(max(r.highestRevision.Load(), revision)) })
 }
 
 // RecordRestart must be called while no process serves endpoint.
 func (r *Recorder) RecordRestart(endpoint string) {
-	restart := history.Restart{Endpoint: endpoint, Time: r.getTime()}
-	r.updateHistory(func(h *history.History) { h.Restarts = append(h.Restarts, restart) })
+	restart := historycheck.Restart{Endpoint: endpoint, Time: r.getTime()}
+	r.updateHistory(func(h *historycheck.History) { h.Restarts = append(h.Restarts, restart) })
 }
 
 // CountWrites returns how many writes endpoint has acknowledged to its own client.
@@ -242,7 +242,7 @@ func (r *Recorder) CountWrites(endpoint string) int64 {
 
 // Finish needs every member to serve again before ctx ends. It returns the
 // history even with an error, which says what did not recover.
-func (r *Recorder) Finish(ctx context.Context) (*history.History, error) {
+func (r *Recorder) Finish(ctx context.Context) (*historycheck.History, error) {
 	defer context.AfterFunc(ctx, r.observers.cancel)()
 	r.workload.stop()
 	var err error
@@ -266,7 +266,7 @@ func (r *Recorder) Close() {
 func (r *Recorder) readAllMembers(ctx context.Context) error {
 	for _, member := range r.members {
 		if err := retryUntilSuccess(ctx, func(ctx context.Context) error {
-			_, err := r.execute(ctx, member, history.Request{Kind: history.Get, KeyRange: history.KeyRange{Key: r.prefix, IsPrefix: true}})
+			_, err := r.execute(ctx, member, historycheck.Request{Kind: historycheck.Get, KeyRange: historycheck.KeyRange{Key: r.prefix, IsPrefix: true}})
 			return err
 		}); err != nil {
 			return fmt.Errorf("read from %s: %w", member.name, err)

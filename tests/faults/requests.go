@@ -9,7 +9,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 const (
@@ -60,13 +60,13 @@ func (r *Recorder) runArrival(ctx context.Context) {
 }
 
 // sendToRandomSession returns the zero Response unless the requests succeed.
-func (r *Recorder) sendToRandomSession(ctx context.Context, requests ...history.Request) history.Response {
+func (r *Recorder) sendToRandomSession(ctx context.Context, requests ...historycheck.Request) historycheck.Response {
 	session := drawElement(r.sessions)
 	select {
 	case session.slots <- struct{}{}:
 		defer func() { <-session.slots }()
 	default:
-		return history.Response{}
+		return historycheck.Response{}
 	}
 	timeout := requestTimeout
 	if rand.N(shortTimeoutPeriod) == 0 {
@@ -78,26 +78,26 @@ func (r *Recorder) sendToRandomSession(ctx context.Context, requests ...history.
 	return response
 }
 
-func (r *Recorder) formatKey(index int) history.KeyRange {
-	return history.KeyRange{Key: fmt.Sprintf("%sk/%04d", r.prefix, index)}
+func (r *Recorder) formatKey(index int) historycheck.KeyRange {
+	return historycheck.KeyRange{Key: fmt.Sprintf("%sk/%04d", r.prefix, index)}
 }
 
-func (r *Recorder) drawKey() history.KeyRange { return r.formatKey(rand.N(r.config.KeyCount)) }
+func (r *Recorder) drawKey() historycheck.KeyRange { return r.formatKey(rand.N(r.config.KeyCount)) }
 
-func (r *Recorder) newPut(key history.KeyRange) history.Request {
-	return history.Request{Kind: history.Put, KeyRange: key, Value: strconv.FormatInt(r.valueCount.Add(1), 10)}
+func (r *Recorder) newPut(key historycheck.KeyRange) historycheck.Request {
+	return historycheck.Request{Kind: historycheck.Put, KeyRange: key, Value: strconv.FormatInt(r.valueCount.Add(1), 10)}
 }
 
-func (r *Recorder) newSwap(key history.KeyRange, expectedRevision int64) history.Request {
+func (r *Recorder) newSwap(key historycheck.KeyRange, expectedRevision int64) historycheck.Request {
 	swap := r.newPut(key)
-	swap.Kind, swap.ExpectedRevision = history.CompareAndSwap, expectedRevision
+	swap.Kind, swap.ExpectedRevision = historycheck.CompareAndSwap, expectedRevision
 	return swap
 }
 
-func (r *Recorder) drawRead() history.Request {
-	read := history.Request{Kind: history.Get, KeyRange: r.drawKey()}
+func (r *Recorder) drawRead() historycheck.Request {
+	read := historycheck.Request{Kind: historycheck.Get, KeyRange: r.drawKey()}
 	if rand.N(20) == 0 {
-		read.KeyRange = history.KeyRange{Key: r.prefix, IsPrefix: true}
+		read.KeyRange = historycheck.KeyRange{Key: r.prefix, IsPrefix: true}
 	}
 	if rand.N(10) == 0 {
 		read.ReadRevision = max(1, r.highestRevision.Load()-rand.Int64N(maxReadAge))
@@ -105,21 +105,21 @@ func (r *Recorder) drawRead() history.Request {
 	return read
 }
 
-func (r *Recorder) drawWrite() []history.Request {
+func (r *Recorder) drawWrite() []historycheck.Request {
 	switch rand.N(6) {
 	case 0:
-		return []history.Request{{Kind: history.Delete, KeyRange: r.drawKey()}}
+		return []historycheck.Request{{Kind: historycheck.Delete, KeyRange: r.drawKey()}}
 	case 1:
-		return []history.Request{r.newSwap(r.drawKey(), 0)}
+		return []historycheck.Request{r.newSwap(r.drawKey(), 0)}
 	case 2:
 		// Ascending keys give the events the order that the checker expects.
 		index := rand.N(r.config.KeyCount - 1)
 		first := r.newPut(r.formatKey(index))
 		second := first
 		second.KeyRange = r.formatKey(index + 1)
-		return []history.Request{first, second}
+		return []historycheck.Request{first, second}
 	default:
-		return []history.Request{r.newPut(r.drawKey())}
+		return []historycheck.Request{r.newPut(r.drawKey())}
 	}
 }
 
@@ -127,7 +127,7 @@ func (r *Recorder) drawWrite() []history.Request {
 func (r *Recorder) runConflict(ctx context.Context) {
 	key := r.drawKey()
 	var expectedRevision int64
-	for _, keyValue := range r.sendToRandomSession(ctx, history.Request{Kind: history.Get, KeyRange: key, IsStale: true}).KeyValues {
+	for _, keyValue := range r.sendToRandomSession(ctx, historycheck.Request{Kind: historycheck.Get, KeyRange: key, IsStale: true}).KeyValues {
 		expectedRevision = keyValue.ModRevision
 	}
 	for range 2 {

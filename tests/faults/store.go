@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/devstore"
-	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 // DrawFailure returns a random way for store requests to fail.
@@ -44,13 +44,13 @@ func (r *Recorder) RunStoreOutage(ctx context.Context, store devstore.ControlCli
 		faults.Outages = map[string]devstore.Failure{devstore.AllClients: DrawFailure()}
 	}
 	return RunWithStoreFaults(ctx, store, cutAll, func() error {
-		outage := history.Interval{Start: r.getTime()}
+		outage := historycheck.Interval{Start: r.getTime()}
 		sleep(ctx, duration)
 		outage.End = r.getTime()
 		// A store that restarted meanwhile has ended the outage at an unknown time.
 		current, err := store.GetFaults(ctx)
 		if current.Outages[devstore.AllClients] != "" {
-			r.updateHistory(func(h *history.History) { h.Outages = append(h.Outages, outage) })
+			r.updateHistory(func(h *historycheck.History) { h.Outages = append(h.Outages, outage) })
 		}
 		return err
 	})

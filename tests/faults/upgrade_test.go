@@ -6,16 +6,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/history"
-	"github.com/nilvane/tailrace/internal/testcluster"
-	"github.com/nilvane/tailrace/internal/testtool"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 // TestRollingUpgrade replaces the members of the previous release one at a time, and
 // then raises the feature version, while a recorded workload runs and the log is truncated.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, UsePreviousRelease: true}, 250, history.Keys, history.Locks)
+	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, UsePreviousRelease: true}, 250, historycheck.Keys, historycheck.Locks)
 	defer f.checkHistory()
 	raiseFeatureVersion := func() ([]byte, error) {
 		return testcluster.NewCommand(t, waitTimeout, "settings", "--endpoints", f.Members[0].Endpoint(), "--feature-version", "3").CombinedOutput()

@@ -9,7 +9,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/history"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 )
 
 const (
@@ -34,7 +34,7 @@ func (r *Recorder) addWatchProgress(name string) *watchProgress {
 // startWatches gives each session a watch for the whole run, which clientv3
 // resumes by itself. Short watches start in the past or the future on any member.
 func (r *Recorder) startWatches(startRevision int64) {
-	allKeys := history.KeyRange{Key: r.prefix, IsPrefix: true}
+	allKeys := historycheck.KeyRange{Key: r.prefix, IsPrefix: true}
 	var watches []*watchProgress
 	for _, session := range r.sessions {
 		progress := r.addWatchProgress("keys on " + session.name)
@@ -52,25 +52,25 @@ func (r *Recorder) startWatches(startRevision int64) {
 			ctx, cancel := context.WithTimeout(ctx, rand.N(maxShortWatchTime))
 			defer cancel()
 			revision := max(startRevision, r.highestRevision.Load()+maxShortWatchDelta/10-rand.Int64N(maxShortWatchDelta))
-			r.recordWatch(ctx, drawElement(r.sessions), drawElement([]history.KeyRange{allKeys, r.drawKey()}), revision, func(int64) {})
+			r.recordWatch(ctx, drawElement(r.sessions), drawElement([]historycheck.KeyRange{allKeys, r.drawKey()}), revision, func(int64) {})
 		})
 	}
 }
 
-func (r *Recorder) recordWatch(ctx context.Context, session *session, keyRange history.KeyRange, startRevision int64, onRevision func(int64)) {
+func (r *Recorder) recordWatch(ctx context.Context, session *session, keyRange historycheck.KeyRange, startRevision int64, onRevision func(int64)) {
 	watch := r.runWatch(ctx, session, keyRange, startRevision, onRevision)
-	r.updateHistory(func(h *history.History) { h.Watches = append(h.Watches, watch) })
+	r.updateHistory(func(h *historycheck.History) { h.Watches = append(h.Watches, watch) })
 }
 
-func (r *Recorder) runWatch(ctx context.Context, session *session, keyRange history.KeyRange, startRevision int64, onRevision func(int64)) history.Watch {
-	watch := history.Watch{Name: fmt.Sprintf("%s from %v", session.name, r.getTime()), KeyRange: keyRange, StartRevision: startRevision}
+func (r *Recorder) runWatch(ctx context.Context, session *session, keyRange historycheck.KeyRange, startRevision int64, onRevision func(int64)) historycheck.Watch {
+	watch := historycheck.Watch{Name: fmt.Sprintf("%s from %v", session.name, r.getTime()), KeyRange: keyRange, StartRevision: startRevision}
 	for response := range session.Watch(ctx, keyRange.Key, append(buildRangeOptions(keyRange, startRevision), clientv3.WithPrevKV())...) {
 		if response.Err() != nil {
 			continue
 		}
-		recorded := history.WatchResponse{Time: r.getTime(), Revision: response.Header.GetRevision()}
+		recorded := historycheck.WatchResponse{Time: r.getTime(), Revision: response.Header.GetRevision()}
 		for _, event := range response.Events {
-			recorded.Events = append(recorded.Events, history.Event{KeyValue: convertKeyValue(event.Kv), Previous: convertKeyValue(event.PrevKv)})
+			recorded.Events = append(recorded.Events, historycheck.Event{KeyValue: convertKeyValue(event.Kv), Previous: convertKeyValue(event.PrevKv)})
 			onRevision(event.Kv.ModRevision)
 		}
 		watch.Responses = append(watch.Responses, recorded)
@@ -80,7 +80,7 @@ func (r *Recorder) runWatch(ctx context.Context, session *session, keyRange hist
 
 // completeEventLog makes a last write, and waits until the watches have passed every recorded revision.
 func (r *Recorder) completeEventLog(ctx context.Context, watches []*watchProgress) error {
-	var last history.Response
+	var last historycheck.Response
 	if err := retryUntilSuccess(ctx, func(ctx context.Context) (err error) {
 		last, err = r.execute(ctx, drawElement(r.members), r.newPut(r.drawKey()))
 		return err

@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/sharedlog"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
-	"github.com/nilvane/tailrace/internal/testtool"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 const smallSegmentSize = 16
@@ -53,8 +53,8 @@ func listObjects(t *testing.T, c *testcluster.Cluster, prefix string) []objectst
 func waitForRemoval(t *testing.T, c *testcluster.Cluster, position float64) {
 	t.Helper()
 	testassert.WaitUntil(t, "the log is truncated", func() bool {
-		return !slices.ContainsFunc(listObjects(t, c, sharedlog.KeyPrefix), func(object objectstore.ObjectInfo) bool {
-			return object.Size > 0 && object.Key <= sharedlog.FormatKey(uint64(position))
+		return !slices.ContainsFunc(listObjects(t, c, log.KeyPrefix), func(object objectstore.ObjectInfo) bool {
+			return object.Size > 0 && object.Key <= log.FormatKey(uint64(position))
 		})
 	})
 }

@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/devstore"
-	"github.com/nilvane/tailrace/internal/latency"
-	"github.com/nilvane/tailrace/internal/sharedlog"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/dev/latency"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 // A segment of four positions fills in less time than one store request takes.
@@ -24,6 +24,6 @@ func TestCollectorCatchesUpWithSmallestSegments(t *testing.T) {
 	}
 	waitForPositions(t, member, 1500)
 	testassert.WaitUntil(t, "most of the log is deleted", func() bool {
-		return float64(len(listObjects(t, c, sharedlog.KeyPrefix))) < readMetric(t, member, "log_committed_position")/2
+		return float64(len(listObjects(t, c, log.KeyPrefix))) < readMetric(t, member, "log_committed_position")/2
 	})
 }

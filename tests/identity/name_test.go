@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/registry"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 const duplicateMessage = "another running member has the same --name"

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 func raiseFeatureVersion(t *testing.T, member *testcluster.Member) (string, error) {

@@ -13,14 +13,14 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/devcluster"
-	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
-	"github.com/nilvane/tailrace/internal/sharedlog"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 func refuseWrites(t *testing.T, cluster *testcluster.Cluster, outages map[string]devstore.Failure) {
@@ -51,12 +51,12 @@ func listCommands(ctx context.Context, t *testing.T, cluster *testcluster.Cluste
 	clusterID := testassert.RequireOK(cluster.NewClient().Get(ctx, "key"))(t).Header.ClusterId
 	store, isListed := cluster.Store.Open(t, devcluster.StoreURL), map[[2]uint64]bool{}
 	for position := uint64(1); ; position++ {
-		object, err := store.Get(ctx, sharedlog.FormatKey(position))
+		object, err := store.Get(ctx, log.FormatKey(position))
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return commands
 		}
 		require.NoError(t, err)
-		entry := testassert.RequireOK(sharedlog.DecodeEntry(object, clusterID, position))(t)
+		entry := testassert.RequireOK(log.DecodeEntry(object, clusterID, position))(t)
 		for _, batch := range testassert.RequireOK(replica.DecodeEntry(entry))(t).Batches {
 			if id := [2]uint64{batch.Incarnation, batch.Sequence}; !isListed[id] {
 				isListed[id], commands = true, append(commands, batch.Commands...)

@@ -14,11 +14,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcert"
-	"github.com/nilvane/tailrace/internal/testcluster"
-	"github.com/nilvane/tailrace/internal/teststore"
-	"github.com/nilvane/tailrace/internal/workload"
+	"github.com/nilvane/tailrace/internal/dev/workload"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
 var (

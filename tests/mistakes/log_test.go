@@ -15,14 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/devcluster"
-	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/sharedlog"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
-	"github.com/nilvane/tailrace/internal/testtool"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 const sequentialKeyCount = 100
@@ -65,17 +65,17 @@ func sendRequests(t *testing.T, member *testcluster.Member) (stop func()) {
 func requireGapIsReported(t *testing.T, store objectstore.Store, member *testcluster.Member, position uint64) {
 	stop := sendRequests(t, member)
 	testassert.WaitUntil(t, member.Name+" names the missing object", func() bool {
-		return strings.Contains(member.ReadLog(), sharedlog.FormatKey(position)+" is missing")
+		return strings.Contains(member.ReadLog(), log.FormatKey(position)+" is missing")
 	})
 	stop()
-	_, err := store.Get(t.Context(), sharedlog.FormatKey(position))
+	_, err := store.Get(t.Context(), log.FormatKey(position))
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
 }
 
 func deletePositions(t *testing.T, store objectstore.Store, firstPosition, lastPosition uint64) {
 	var keys []string
 	for position := firstPosition; position <= lastPosition; position++ {
-		keys = append(keys, sharedlog.FormatKey(position))
+		keys = append(keys, log.FormatKey(position))
 	}
 	require.NoError(t, store.Delete(t.Context(), keys...))
 }
@@ -144,7 +144,7 @@ func TestEmptyMemberBesideRunningOnesNeverTakesGapForTail(t *testing.T) {
 				response := testassert.RequireOK(member.NewClient().Get(t.Context(), "sequential/", clientv3.WithPrefix()))(t)
 				require.Len(t, response.Kvs, sequentialKeyCount, member.Name)
 			}
-			_, err := store.Get(t.Context(), sharedlog.FormatKey(50))
+			_, err := store.Get(t.Context(), log.FormatKey(50))
 			require.ErrorIs(t, err, objectstore.ErrNotFound)
 		})
 	}

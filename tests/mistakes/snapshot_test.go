@@ -11,18 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/codec"
-	"github.com/nilvane/tailrace/internal/command"
-	"github.com/nilvane/tailrace/internal/devcluster"
-	"github.com/nilvane/tailrace/internal/sharedlog"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 // encodeSuccessor returns the entry, in format version 1, that the writer of
 // previous would have stored next for proposal.
-func encodeSuccessor(t *testing.T, previous sharedlog.Entry, clusterID uint64, proposal command.Command) []byte {
+func encodeSuccessor(t *testing.T, previous log.Entry, clusterID uint64, proposal command.Command) []byte {
 	var records codec.Writer
 	codec.WriteList(&records, [][]byte{command.Encode(proposal)}, (*codec.Writer).WriteBytes)
 	batch := previous.Batches[0]
@@ -50,12 +50,12 @@ func TestProcessFromMemorySnapshotAppliesTheStoredBatch(t *testing.T) {
 	restored.Pause()
 
 	clusterID := testassert.RequireOK(cluster.Load(ctx, store))(t).ClusterID
-	objects := testassert.RequireOK(store.List(ctx, sharedlog.KeyPrefix, 0))(t)
+	objects := testassert.RequireOK(store.List(ctx, log.KeyPrefix, 0))(t)
 	tailKey := objects[len(objects)-1].Key
-	tail, _ := sharedlog.ParseKey(tailKey)
-	previous := testassert.RequireOK(sharedlog.DecodeEntry(testassert.RequireOK(store.Get(ctx, tailKey))(t), clusterID, tail))(t)
+	tail, _ := log.ParseKey(tailKey)
+	previous := testassert.RequireOK(log.DecodeEntry(testassert.RequireOK(store.Get(ctx, tailKey))(t), clusterID, tail))(t)
 	successor := encodeSuccessor(t, previous, clusterID, command.Command{Put: &pb.PutRequest{Key: []byte("original")}})
-	testassert.WaitUntil(t, "the original's entry is stored", func() bool { return store.Put(ctx, sharedlog.FormatKey(tail+1), successor) == nil })
+	testassert.WaitUntil(t, "the original's entry is stored", func() bool { return store.Put(ctx, log.FormatKey(tail+1), successor) == nil })
 
 	putResult := make(chan error, 1)
 	go func() {

@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/devcluster"
-	"github.com/nilvane/tailrace/internal/inspect"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/sharedlog"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
-	"github.com/nilvane/tailrace/internal/teststore"
+	"github.com/nilvane/tailrace/internal/ops/inspect"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
 // startDefaultFixture starts members with default flags, which take no checkpoint
@@ -101,7 +101,7 @@ func TestRunningMembersRepairDeletedEntry(t *testing.T) {
 	for name, hasPeerLinks := range map[string]bool{"with peer links": true, "without peer links": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startDefaultFixture(t, testcluster.Options{MemberCount: 2, ProxyPeerLinks: true})
-			key := sharedlog.FormatKey(50)
+			key := log.FormatKey(50)
 			f.deleteObjects(f.listObjects(key))
 			added := f.AddStoppedMember()
 			if !hasPeerLinks {
@@ -125,7 +125,7 @@ func TestLifecycleRuleExpiresObjectsWhileMemberIsStopped(t *testing.T) {
 	stopped.Stop()
 	f.writeUntilTruncated(writer)
 	var expired []objectstore.ObjectInfo
-	for _, prefix := range []string{"retired/", "pins/", "checkpoints/", sharedlog.KeyPrefix} {
+	for _, prefix := range []string{"retired/", "pins/", "checkpoints/", log.KeyPrefix} {
 		expired = append(expired, f.listObjects(prefix)...)
 	}
 	f.putKeys(writer, 1)
@@ -139,7 +139,7 @@ func TestLifecycleRuleExpiresObjectsWhileMemberIsStopped(t *testing.T) {
 
 func TestMemberRefusesIncompleteCopyOfBucket(t *testing.T) {
 	f := startDefaultFixture(t, testcluster.Options{MemberCount: 1})
-	member, key := f.Members[0], sharedlog.FormatKey(50)
+	member, key := f.Members[0], log.FormatKey(50)
 	member.Stop()
 	member.Wipe()
 	// The copy lacks the member records too, so only later entries show the gap.
@@ -163,11 +163,11 @@ func TestRollbackStopsMemberAndKeepsItsState(t *testing.T) {
 	for name, isRunning := range map[string]bool{"running": true, "stopped": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startDefaultFixture(t, testcluster.Options{MemberCount: 1})
-			member, lastKey := f.Members[0], sharedlog.FormatKey(f.getTail())
+			member, lastKey := f.Members[0], log.FormatKey(f.getTail())
 			if !isRunning {
 				member.Stop()
 			}
-			f.deleteObjects(append(f.listObjects(sharedlog.KeyPrefix)[50:], f.listObjects("members/")...))
+			f.deleteObjects(append(f.listObjects(log.KeyPrefix)[50:], f.listObjects("members/")...))
 			if !isRunning {
 				member.Start()
 			}
@@ -179,7 +179,7 @@ func TestRollbackStopsMemberAndKeepsItsState(t *testing.T) {
 
 func TestOldMemberStopsAndNewClusterPassesItsEntries(t *testing.T) {
 	f := startDefaultFixture(t, testcluster.Options{MemberCount: 1})
-	old, strayKey := f.Members[0], sharedlog.FormatKey(f.getTail())
+	old, strayKey := f.Members[0], log.FormatKey(f.getTail())
 	client, stray := old.NewClient(), testassert.RequireOK(f.bucket.Get(t.Context(), strayKey))(t)
 	old.Pause()
 	f.deleteObjects(f.listObjects(""))
@@ -198,7 +198,7 @@ func TestOldMemberStopsAndNewClusterPassesItsEntries(t *testing.T) {
 	first := f.AddMember()
 	first.WaitReady()
 	f.putKeys(first, 120)
-	require.Greater(t, sharedlog.FormatKey(f.getTail()), strayKey)
+	require.Greater(t, log.FormatKey(f.getTail()), strayKey)
 	f.requireWrites(first, f.AddMember())
 	assert.True(t, f.verifyBucket().IsWhole)
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/checkpoint"
-	"github.com/nilvane/tailrace/internal/sharedlog"
-	"github.com/nilvane/tailrace/internal/testassert"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 // findOldestChunk returns the key of the first-uploaded table of a listed checkpoint.
@@ -73,7 +73,7 @@ func TestDamagedLogObjectStopsMember(t *testing.T) {
 	f.waitForWrites(20)
 	stop()
 	member.Wipe()
-	key := sharedlog.FormatKey(3)
+	key := log.FormatKey(3)
 	repair := f.corruptObject(key)
 	requireExit := func() {
 		previousLength := len(member.ReadLog())

@@ -14,12 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/devcluster"
-	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/sharedlog"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 const (
@@ -142,8 +142,8 @@ func (f *fixture) listObjects(prefix string) (objects []objectstore.ObjectInfo) 
 
 // getTail returns the highest occupied position, or 0.
 func (f *fixture) getTail() (position uint64) {
-	if objects := f.listObjects(sharedlog.KeyPrefix); len(objects) > 0 {
-		position, _ = sharedlog.ParseKey(objects[len(objects)-1].Key)
+	if objects := f.listObjects(log.KeyPrefix); len(objects) > 0 {
+		position, _ = log.ParseKey(objects[len(objects)-1].Key)
 	}
 	return position
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/devstore"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/sharedlog"
-	"github.com/nilvane/tailrace/internal/testassert"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 func isTombstone(object objectstore.ObjectInfo) bool { return object.Size == 0 }
@@ -35,7 +35,7 @@ func TestMemberPausedAcrossTruncationRestores(t *testing.T) {
 	_, err := fmt.Sscanf(pins[len(pins)-1].Key, "pins/%d/", &lastPinnedSegment)
 	require.NoError(t, err)
 	testassert.WaitUntil(f.t, "the log above the pins is deleted", func() bool { return uint64(len(f.listObjects("retired/"))) > lastPinnedSegment+2 })
-	testassert.WaitUntil(f.t, "the pinned segments have tombstones", func() bool { return slices.ContainsFunc(f.listObjects(sharedlog.KeyPrefix), isTombstone) })
+	testassert.WaitUntil(f.t, "the pinned segments have tombstones", func() bool { return slices.ContainsFunc(f.listObjects(log.KeyPrefix), isTombstone) })
 
 	// Without peers, only the store can tell the member what it has missed.
 	for _, member := range f.Members[1:] {
@@ -50,7 +50,7 @@ func TestMemberPausedAcrossTruncationRestores(t *testing.T) {
 	f.requireWrites(f.Members...)
 	assert.Contains(t, paused.ReadLog(), restoredMessage)
 	testassert.WaitUntil(f.t, "the start of the log is swept", func() bool {
-		position, _ := sharedlog.ParseKey(f.listObjects(sharedlog.KeyPrefix)[0].Key)
+		position, _ := log.ParseKey(f.listObjects(log.KeyPrefix)[0].Key)
 		return position/segmentSize > lastPinnedSegment
 	})
 }

@@ -14,8 +14,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/nilvane/tailrace/internal/devstore"
-	"github.com/nilvane/tailrace/internal/testcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 // Kubernetes enables progress requests only for certain values of Status.version.

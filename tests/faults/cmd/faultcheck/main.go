@@ -16,9 +16,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nilvane/tailrace/internal/devstore"
-	"github.com/nilvane/tailrace/internal/history"
-	"github.com/nilvane/tailrace/internal/scheduler"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
 	"github.com/nilvane/tailrace/tests/faults"
 )
 
@@ -48,7 +48,7 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "check FILE", Short: "Check a recorded history", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			recorded, err := history.ReadFile(arguments[0])
+			recorded, err := historycheck.ReadFile(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -58,7 +58,7 @@ func newCheckCommand() *cobra.Command {
 				if err != nil {
 					return fmt.Errorf("--restarts %s: %w", restart, err)
 				}
-				recorded.Restarts = append(recorded.Restarts, history.Restart{Endpoint: endpoint, Time: restartTime.Sub(recorded.StartTime)})
+				recorded.Restarts = append(recorded.Restarts, historycheck.Restart{Endpoint: endpoint, Time: restartTime.Sub(recorded.StartTime)})
 			}
 			return checkHistory(recorded)
 		},
@@ -75,7 +75,7 @@ func newRecordCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Endpoints, "endpoints", nil, "comma-separated host:port of each member (at least two)")
-	flags.StringSliceVar(&options.workloads, "workloads", []string{string(history.Keys), string(history.Locks)},
+	flags.StringSliceVar(&options.workloads, "workloads", []string{string(historycheck.Keys), string(historycheck.Locks)},
 		"keys with any of locks and range-deletions; or access alone, which enables authentication for good")
 	flags.IntVar(&options.RangeKeyCount, "range-keys", 50_000, "number of keys that range-deletions fills and deletes")
 	flags.StringVar(&options.RootPassword, "root-password", "", "password of the user root, which access adds")
@@ -94,7 +94,7 @@ func newRecordCommand() *cobra.Command {
 
 func recordHistory(ctx context.Context, options recordOptions) error {
 	for _, workload := range options.workloads {
-		options.Workloads = append(options.Workloads, history.Workload(workload))
+		options.Workloads = append(options.Workloads, historycheck.Workload(workload))
 	}
 	startCtx, cancelStart := context.WithTimeout(ctx, options.recoveryTimeout)
 	defer cancelStart()
@@ -145,8 +145,8 @@ func injectStoreFaults(ctx context.Context, recorder *faults.Recorder, options r
 	}
 }
 
-func checkHistory(recorded *history.History) error {
-	report := history.Check(recorded)
+func checkHistory(recorded *historycheck.History) error {
+	report := historycheck.Check(recorded)
 	fmt.Print(report)
 	return report.Err()
 }

@@ -1,0 +1,45 @@
+// Package adminpb holds the wire types of the calls that etcd does not have.
+package adminpb
+
+import (
+	"time"
+
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+//go:generate go run ../concurrencypb/generate.go admin.proto
+
+// NewSettings returns a message with every field of the feature version present.
+func NewSettings(settings command.Settings) *Settings {
+	message := &Settings{
+		FeatureVersion: &settings.FeatureVersion, AutoCompaction: &settings.AutoCompaction,
+		HistoryRetentionNanoseconds: new(settings.HistoryRetention.Nanoseconds()),
+		HistoryBytes:                &settings.HistoryBytes, QuotaBytes: &settings.QuotaBytes,
+	}
+	if settings.FeatureVersion >= command.FeatureBoundedApply {
+		limits := &settings.WorkLimits
+		message.MaxCommandKeys, message.MaxCommandBytes = &limits.CommandKeys, &limits.CommandBytes
+		message.MaxEntryKeys, message.MaxEntryBytes = &limits.EntryKeys, &limits.EntryBytes
+	}
+	return message
+}
+
+// ApplyTo returns settings with the fields that are present in x replaced.
+func (x *Settings) ApplyTo(settings command.Settings) command.Settings {
+	assignIfPresent(&settings.FeatureVersion, x.FeatureVersion)
+	assignIfPresent(&settings.AutoCompaction, x.AutoCompaction)
+	assignIfPresent(&settings.HistoryRetention, (*time.Duration)(x.HistoryRetentionNanoseconds))
+	assignIfPresent(&settings.HistoryBytes, x.HistoryBytes)
+	assignIfPresent(&settings.QuotaBytes, x.QuotaBytes)
+	assignIfPresent(&settings.WorkLimits.CommandKeys, x.MaxCommandKeys)
+	assignIfPresent(&settings.WorkLimits.CommandBytes, x.MaxCommandBytes)
+	assignIfPresent(&settings.WorkLimits.EntryKeys, x.MaxEntryKeys)
+	assignIfPresent(&settings.WorkLimits.EntryBytes, x.MaxEntryBytes)
+	return settings
+}
+
+func assignIfPresent[T any](target, value *T) {
+	if value != nil {
+		*target = *value
+	}
+}

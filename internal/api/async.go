@@ -1,0 +1,181 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/nilvane/tailrace/internal/api/transport"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const (
+	// callsPerWorker is the number of released calls for which one worker starts at once.
+	callsPerWorker = 128
+	// workerInterval is the time after which a batch that is not finished gets
+	// another worker, because its reads may be waiting for the disk.
+	workerInterval = 2 * time.Millisecond
+	maxWorkerCount = 32
+)
+
+// maxInitialWorkerCount leaves processors to the log and to apply.
+var maxInitialWorkerCount = max(1, runtime.GOMAXPROCS(0)/2)
+
+// asyncCall is a short call that waits for the store without a goroutine.
+type asyncCall struct {
+	context.Context
+	server *Server
+
+	// transport, metrics and startedAt are those of a call from newAsyncHandler.
+	transport *transport.Call
+	metrics   *methodMetrics
+	startedAt time.Time
+	// outcome is that of a call from runAsyncCall.
+	outcome chan<- callOutcome
+}
+
+type callOutcome struct {
+	result response
+	err    error
+}
+
+// startFunction arranges for one call of finish, unless it returns an error.
+type startFunction[Request any] func(asyncCall, *Request) error
+
+// newAsyncHandler admits and measures calls as wrapShortCall and measureUnary do.
+func newAsyncHandler[Request any](s *Server, metrics *methodMetrics, start startFunction[Request]) transport.AsyncHandler {
+	return func(transport *transport.Call) {
+		if !s.admission.enter() {
+			metrics.refused().Inc()
+			transport.Finish(nil, errTooManyRequests)
+			return
+		}
+		call := asyncCall{Context: transport, server: s, transport: transport, metrics: metrics, startedAt: time.Now()}
+		request := new(Request)
+		err := s.checkLeader(transport)
+		if err == nil {
+			err = convertDepthError(transport.Decode(request))
+		}
+		if err == nil {
+			err = start(call, request)
+		}
+		if err != nil {
+			call.finish(nil, err)
+		}
+	}
+}
+
+// runAsyncCall blocks until the call finishes. Its wait for the store ends with
+// the backend's timeout, not with ctx, so no step runs after it returns.
+func runAsyncCall[Response response, Request any](ctx context.Context, s *Server, start startFunction[Request], request *Request) (none Response, err error) {
+	outcomes := make(chan callOutcome, 1)
+	if err := start(asyncCall{Context: ctx, server: s, outcome: outcomes}, request); err != nil {
+		return none, err
+	}
+	outcome := <-outcomes
+	if outcome.err != nil {
+		return none, outcome.err
+	}
+	return outcome.result.(Response), nil
+}
+
+// delaysOtherCalls reports whether other requests wait for the startFunction to return.
+func (c asyncCall) delaysOtherCalls() bool { return c.transport != nil && c.transport.HasMoreInput() }
+
+// finish completes the header of result, which is ignored if err is set.
+func (c asyncCall) finish(result response, err error) {
+	if err == nil {
+		c.server.completeHeader(result.GetHeader())
+	}
+	if c.transport == nil {
+		c.outcome <- callOutcome{result, err}
+		return
+	}
+	err = convertError(err)
+	c.metrics.observeUnary(c.startedAt, err)
+	c.server.admission.leave()
+	c.transport.Finish(result, err)
+}
+
+// finishBlocking moves the rest of the call to its own goroutine.
+func (c asyncCall) finishBlocking(run func(context.Context) (response, error)) {
+	go func() { c.finish(run(c.Context)) }()
+}
+
+// continuation is the part of an asyncCall that follows its wait.
+type continuation interface {
+	// resume gets the outcome of the wait. It must not wait again.
+	resume(results []state.Result, err error)
+}
+
+// waitingCalls holds one batch of calls, and one goroutine, for each Pending.
+type waitingCalls struct {
+	mutex   sync.Mutex
+	batches map[replica.Pending]*callBatch
+	// previousLength sizes the next batch.
+	previousLength int
+}
+
+// resumeAfter resumes next once pending has ended, or the server aborts.
+func (c asyncCall) resumeAfter(pending replica.Pending, next continuation) {
+	w := &c.server.waiting
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	batch := w.batches[pending]
+	if batch == nil {
+		// If pending has already ended, this batch runs at once.
+		batch = &callBatch{calls: make([]continuation, 0, w.previousLength)}
+		w.batches[pending] = batch
+		go w.runBatch(c.server.abortCtx, pending, batch)
+	}
+	batch.calls = append(batch.calls, next)
+}
+
+func (w *waitingCalls) runBatch(ctx context.Context, pending replica.Pending, batch *callBatch) {
+	batch.results, batch.err = pending.Wait(ctx)
+	if errors.Is(batch.err, context.Canceled) {
+		// clientv3 repeats even a write after a cancellation that it did not cause.
+		batch.err = rpctypes.ErrGRPCStopped
+	}
+	w.mutex.Lock()
+	delete(w.batches, pending)
+	w.previousLength = min(len(batch.calls), callsPerWorker)
+	w.mutex.Unlock()
+
+	batch.releasedAt, batch.initialWorkerCount = time.Now(), int64(min(1+len(batch.calls)/callsPerWorker, maxInitialWorkerCount))
+	batch.workerCount.Store(1)
+	batch.runWorker()
+}
+
+// callBatch is the calls that one outcome releases.
+type callBatch struct {
+	calls   []continuation
+	results []state.Result
+	err     error
+
+	releasedAt         time.Time
+	initialWorkerCount int64
+	workerCount        atomic.Int64
+	nextIndex          atomic.Int64
+}
+
+func (b *callBatch) runWorker() {
+	for index := b.nextIndex.Add(1) - 1; index < int64(len(b.calls)); index = b.nextIndex.Add(1) - 1 {
+		b.addWorkerIfNeeded()
+		b.calls[index].resume(b.results, b.err)
+	}
+}
+
+func (b *callBatch) addWorkerIfNeeded() {
+	count := b.workerCount.Load()
+	needed := min(b.initialWorkerCount+int64(time.Since(b.releasedAt)/workerInterval), maxWorkerCount)
+	if count < needed && b.nextIndex.Load() < int64(len(b.calls)) && b.workerCount.CompareAndSwap(count, count+1) {
+		go b.runWorker()
+	}
+}

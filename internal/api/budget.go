@@ -1,0 +1,89 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/api/transport"
+	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const (
+	// smallResponseBytes is the size up to which a read of one key needs no reservation.
+	smallResponseBytes = 64 << 10
+	// mediumResponseBytes fits any one key.
+	mediumResponseBytes = maxMessageBytes
+	// largeResponseBytes leaves room below gRPC's message limit of 2 GiB.
+	largeResponseBytes = 1536 << 20
+	// responseGrowthFactor separates the sizes that a read tries above mediumResponseBytes.
+	responseGrowthFactor = 8
+	// A response exists decoded and encoded. JSON is a third larger, and its encoder copies it.
+	grpcCopyCount = 2
+	jsonCopyCount = 5
+	// chunkBytes covers one chunk of a RangeStream or a snapshot while it is built.
+	chunkBytes = 2 * mediumResponseBytes
+)
+
+// errNoStreamMemory is Unavailable, because clients give up a watch after ResourceExhausted.
+var errNoStreamMemory = status.Error(codes.Unavailable,
+	"tailrace: this connection has used its share of the member's memory for streams and watches; use more members, or raise --memory-mib")
+
+// runRead calls read with a rising maxBytes until the response fits, because its size is
+// unknown until the read has run. Each attempt waits for its connection's share of the memory
+// for responses. The state shares the processors between long reads.
+func runRead(ctx context.Context, read func(maxBytes int64) error) error {
+	account, copyCount := &budget.GetClient(ctx).Responses, int64(grpcCopyCount)
+	if ctx.Value(connectionKey{}) != nil {
+		copyCount = jsonCopyCount
+	}
+	limitBytes := min(account.GetCapacity()/4*3/copyCount, largeResponseBytes)
+	for maxBytes := int64(mediumResponseBytes); ; maxBytes = min(maxBytes*responseGrowthFactor, limitBytes) {
+		reservedBytes := copyCount * maxBytes
+		if err := account.Reserve(ctx, reservedBytes); err != nil {
+			return err
+		}
+		release := func() { account.Release(reservedBytes) }
+		err := read(maxBytes)
+		// The reservation lasts until the transport has charged the encoded response.
+		// A long call, such as Lock, reads only single keys and would hold it while it waits.
+		if err != nil || ctx.Value(longCallKey{}) != nil {
+			release()
+		} else if !transport.AfterEncoding(ctx, release) {
+			context.AfterFunc(ctx, release)
+		}
+		if !errors.Is(err, state.ErrResponseTooLarge) || maxBytes >= limitBytes {
+			return err
+		}
+	}
+}
+
+// longCallKey marks the context of a call without a natural end.
+type longCallKey struct{}
+
+// canReadWithoutReservation reports whether a read of key is likely to be small, and its client is reading.
+func (s *Server) canReadWithoutReservation(ctx context.Context, key []byte) bool {
+	return budget.GetClient(ctx).Responses.IsWithinShare() && !s.state.Store().IsValueLarge(key, smallResponseBytes)
+}
+
+// prefetchSmallValue leaves a large value to its read, which reserves the memory.
+func (s *Server) prefetchSmallValue(key []byte) {
+	if store := s.state.Store(); !store.IsValueLarge(key, smallResponseBytes) {
+		store.PrefetchValue(key)
+	}
+}
+
+// runChunkedCall runs a short call that streams its response.
+func (s *Server) runChunkedCall(ctx context.Context, run func(context.Context) error) error {
+	return s.runShortCall(ctx, func(ctx context.Context) error {
+		account := &budget.GetClient(ctx).Responses
+		if err := account.Reserve(ctx, chunkBytes); err != nil {
+			return err
+		}
+		defer account.Release(chunkBytes)
+		return run(ctx)
+	})
+}

@@ -1,0 +1,179 @@
+// Package clientport accepts client connections and separates gRPC from
+// HTTP/1.1, so that both share one port while gRPC runs on its own transport.
+package clientport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/api/transport/netpoll"
+	"github.com/nilvane/tailrace/internal/base/budget"
+)
+
+const (
+	// classifyTimeout limits the TLS handshake or the wait for the first bytes.
+	classifyTimeout = 10 * time.Second
+	acceptBackoff   = 100 * time.Millisecond
+	protocolHTTP1   = "http/1.1"
+	protocolHTTP2   = "h2"
+	// prefaceStart begins the HTTP/2 preface and no HTTP/1.1 method.
+	prefaceStart = "PRI"
+)
+
+// Router sends each accepted connection to the HTTP queue or the gRPC queue.
+type Router struct {
+	logger  *slog.Logger
+	clients *budget.Clients
+	// routed maps each net.Conn in a queue to its *budget.Client.
+	routed    sync.Map
+	httpQueue *queue
+	grpcQueue atomic.Pointer[queue]
+	ctx       context.Context
+	cancel    context.CancelFunc
+	tasks     sync.WaitGroup
+}
+
+// NewRouter returns a Router without ports. clients limits its connections.
+func NewRouter(logger *slog.Logger, clients *budget.Clients) *Router {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Router{logger: logger, clients: clients, httpQueue: newQueue(), ctx: ctx, cancel: cancel}
+}
+
+// TakeClient returns, once, the budget of a connection from one of the
+// Router's listeners. The caller closes it with the connection.
+func (r *Router) TakeClient(conn net.Conn) *budget.Client {
+	client, _ := r.routed.LoadAndDelete(conn)
+	return client.(*budget.Client)
+}
+
+// HTTPListener yields the HTTP/1.1 connections of all ports.
+func (r *Router) HTTPListener() net.Listener { return r.httpQueue }
+
+// NewGRPCListener yields the gRPC connections of all ports from now on. While
+// no such listener is open they are closed, so that clients' balancers select
+// another member.
+func (r *Router) NewGRPCListener() net.Listener {
+	listener := newQueue()
+	r.grpcQueue.Store(listener)
+	return listener
+}
+
+// Listen opens a port, with TLS unless certificates is nil.
+func (r *Router) Listen(address string, certificates *Certificates) (*net.TCPAddr, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	r.tasks.Go(func() {
+		<-r.ctx.Done()
+		listener.Close()
+	})
+	r.tasks.Go(func() { r.acceptConnections(listener, certificates) })
+	return listener.Addr().(*net.TCPAddr), nil
+}
+
+// Close closes the ports. Connections that were routed stay open.
+func (r *Router) Close() {
+	r.cancel()
+	r.httpQueue.Close()
+	r.tasks.Wait()
+}
+
+func (r *Router) acceptConnections(listener net.Listener, certificates *Certificates) {
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			r.logger.Warn("accepting a client connection failed", "error", err)
+			time.Sleep(acceptBackoff)
+			continue
+		}
+		client := r.clients.Admit(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), func() { conn.Close() })
+		if client == nil {
+			conn.Close()
+			continue
+		}
+		r.tasks.Go(func() {
+			if !r.routeConnection(conn.(*net.TCPConn), client, certificates) {
+				conn.Close()
+				client.Close()
+			}
+		})
+	}
+}
+
+func (r *Router) routeConnection(raw *net.TCPConn, client *budget.Client, certificates *Certificates) (isRouted bool) {
+	defer context.AfterFunc(r.ctx, func() { raw.Close() })()
+	conn, isGRPC, err := classifyConnection(raw, certificates)
+	if err != nil {
+		// A TCP health check connects and closes, which is no failure. Nor is an eviction.
+		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && r.ctx.Err() == nil {
+			r.logger.Warn("rejected a client connection", "remote", raw.RemoteAddr().String(), "error", err)
+		}
+		return false
+	}
+	target := r.httpQueue
+	if isGRPC {
+		target = r.grpcQueue.Load()
+	}
+	r.routed.Store(conn, client)
+	if isRouted = target != nil && target.offer(r.ctx, conn); !isRouted {
+		r.routed.Delete(conn)
+	}
+	return isRouted
+}
+
+func classifyConnection(raw *net.TCPConn, certificates *Certificates) (conn net.Conn, isGRPC bool, err error) {
+	if err := raw.SetDeadline(time.Now().Add(classifyTimeout)); err != nil {
+		return nil, false, err
+	}
+	if certificates == nil {
+		conn = raw
+		isGRPC, err = peekPreface(raw)
+	} else {
+		secured := tls.Server(netpoll.NewTLSTransport(raw), certificates.listenerConfig)
+		err = secured.Handshake()
+		conn, isGRPC = secured, secured.ConnectionState().NegotiatedProtocol == protocolHTTP2
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	return conn, isGRPC, raw.SetDeadline(time.Time{})
+}
+
+// peekPreface leaves the bytes in the socket, because the gRPC server uses the
+// descriptor of a *net.TCPConn directly.
+func peekPreface(conn *net.TCPConn) (bool, error) {
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return false, err
+	}
+	var start [len(prefaceStart)]byte
+	var length int
+	var peekErr error
+	err = socket.Read(func(descriptor uintptr) (done bool) {
+		length, _, peekErr = syscall.Recvfrom(int(descriptor), start[:], syscall.MSG_PEEK)
+		if peekErr != nil {
+			return !errors.Is(peekErr, syscall.EAGAIN)
+		}
+		return length == 0 || length == len(start)
+	})
+	if err := errors.Join(err, peekErr); err != nil {
+		return false, fmt.Errorf("read the first bytes: %w", err)
+	}
+	if length == 0 {
+		return false, io.EOF
+	}
+	return string(start[:]) == prefaceStart, nil
+}

@@ -1,0 +1,132 @@
+package clientport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/testing/testcert"
+)
+
+const preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+func startRouter(t *testing.T, certificates *Certificates) (*Router, string) {
+	router := NewRouter(discardLogger, budget.NewClients(budget.Unlimited))
+	t.Cleanup(router.Close)
+	address, err := router.Listen("127.0.0.1:0", certificates)
+	require.NoError(t, err)
+	return router, address.String()
+}
+
+// sendBytewise writes text one byte at a time, so that the router sees partial prefixes.
+func sendBytewise(t *testing.T, address, text string) net.Conn {
+	conn, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	for index := range len(text) {
+		_, err := conn.Write([]byte{text[index]})
+		require.NoError(t, err)
+	}
+	return conn
+}
+
+func acceptConnection(t *testing.T, listener net.Listener) net.Conn {
+	conn, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func TestPlaintextIsRoutedWithoutLossOfBytes(t *testing.T) {
+	router, address := startRouter(t, nil)
+	sendBytewise(t, address, "") // A silent connection must not block others.
+	for text, listener := range map[string]net.Listener{
+		preface:               router.NewGRPCListener(),
+		"POST / HTTP/1.1\r\n": router.HTTPListener(),
+	} {
+		sendBytewise(t, address, text)
+		conn := acceptConnection(t, listener)
+		require.IsType(t, &net.TCPConn{}, conn)
+		received := make([]byte, len(text))
+		_, err := io.ReadFull(conn, received)
+		require.NoError(t, err)
+		require.Equal(t, text, string(received))
+	}
+}
+
+func TestGRPCIsRefusedWithoutOpenListener(t *testing.T) {
+	router, address := startRouter(t, nil)
+	for range 2 {
+		_, err := sendBytewise(t, address, prefaceStart).Read(make([]byte, 1))
+		require.Error(t, err)
+		require.NoError(t, router.NewGRPCListener().Close())
+	}
+}
+
+func TestTLSIsRoutedByALPN(t *testing.T) {
+	authority := testcert.NewAuthority(t)
+	server := authority.Issue(t, "server")
+	certificates, err := LoadCertificates(TLSOptions{CertificateFile: server.CertificateFile, KeyFile: server.KeyFile}, discardLogger)
+	require.NoError(t, err)
+	router, address := startRouter(t, certificates)
+	for _, test := range []struct {
+		offered  []string
+		listener net.Listener
+	}{
+		{[]string{"h2"}, router.NewGRPCListener()},
+		{[]string{"h2", "http/1.1"}, router.HTTPListener()},
+		{nil, router.HTTPListener()},
+	} {
+		config := authority.NewClientConfig(nil)
+		config.NextProtos = test.offered
+		conn, err := tls.Dial("tcp", address, config)
+		require.NoError(t, err)
+		require.Equal(t, conn.LocalAddr().String(), acceptConnection(t, test.listener).RemoteAddr().String())
+		conn.Close()
+	}
+}
+
+func TestCertificatesAreReloaded(t *testing.T) {
+	authority := testcert.NewAuthority(t)
+	first, second := authority.Issue(t, "first"), authority.Issue(t, "second")
+	certificates, err := LoadCertificates(TLSOptions{CertificateFile: first.CertificateFile, KeyFile: first.KeyFile}, discardLogger)
+	require.NoError(t, err)
+	_, address := startRouter(t, certificates)
+	getServerName := func() string {
+		conn, err := tls.Dial("tcp", address, authority.NewClientConfig(nil))
+		require.NoError(t, err)
+		defer conn.Close()
+		return conn.ConnectionState().PeerCertificates[0].Subject.CommonName
+	}
+	require.Equal(t, "first", getServerName())
+
+	require.NoError(t, os.Rename(second.CertificateFile, first.CertificateFile))
+	require.Equal(t, "first", getServerName(), "the new certificate does not match the old key")
+
+	key, err := os.ReadFile(second.KeyFile)
+	require.NoError(t, err)
+	keyWithBOMAndCRLF := append([]byte("\ufeff"), bytes.ReplaceAll(key, []byte("\n"), []byte("\r\n"))...)
+	require.NoError(t, os.WriteFile(first.KeyFile, keyWithBOMAndCRLF, 0o600))
+	require.Equal(t, "second", getServerName())
+}
+
+func TestInvalidFilesAreRefused(t *testing.T) {
+	server := testcert.NewAuthority(t).Issue(t, "server")
+	for expected, options := range map[string]TLSOptions{
+		"no such file":             {CertificateFile: server.CertificateFile + ".missing", KeyFile: server.KeyFile},
+		"load certificate":         {CertificateFile: server.KeyFile, KeyFile: server.CertificateFile},
+		"holds no PEM certificate": {CertificateFile: server.CertificateFile, KeyFile: server.KeyFile, TrustedCAFile: server.KeyFile},
+	} {
+		_, err := LoadCertificates(options, discardLogger)
+		require.ErrorContains(t, err, expected)
+	}
+}

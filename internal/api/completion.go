@@ -1,0 +1,69 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// A deferred command waits for a random time below a bound that doubles with each attempt.
+const (
+	minDeferralBackoff = 20 * time.Millisecond
+	maxDeferralBackoff = 2 * time.Second
+)
+
+// completeResult does the work that apply left to the proposer, outside the apply
+// path: it proposes a deferred command again, and reads a deferred response.
+func (s *Server) completeResult(ctx context.Context, proposal command.Command, result state.Result) (_ state.Result, err error) {
+	for backoff := minDeferralBackoff; result.NeedsProposal(); backoff = min(2*backoff, maxDeferralBackoff) {
+		if errors.Is(result.Err, state.ErrProofRequired) {
+			proposal.CompareProof, err = s.state.ProveCompares(ctx, proposal.Txn, nil)
+		} else if err = (scheduler.System{}).Sleep(ctx, rand.N(backoff)); err == nil && proposal.CompareProof != nil {
+			proposal.CompareProof, err = s.state.ProveCompares(ctx, proposal.Txn, proposal.CompareProof)
+		}
+		if err == nil {
+			result, err = s.backend.Propose(ctx, proposal)
+		}
+		if err != nil {
+			return state.Result{}, err
+		}
+	}
+	deferred := result.Deferred
+	if deferred == nil {
+		return result, nil
+	}
+	defer deferred.Release()
+	result = state.Result{}
+	err = runRead(ctx, func(maxBytes int64) (err error) {
+		result.Response, err = s.state.ReadResponse(ctx, deferred, maxBytes)
+		return err
+	})
+	// The write has taken effect, so its error must not look like a refusal.
+	if err != nil && ctx.Err() == nil && status.Code(err) == codes.ResourceExhausted {
+		err = deferred.NewTooLargeError()
+	}
+	return result, err
+}
+
+// finishResult answers the call whose command had result.
+func (w *asyncWrite) finishResult(result state.Result) {
+	if result.IsComplete() {
+		w.finish(getResponse[response](result))
+		return
+	}
+	w.finishBlocking(func(ctx context.Context) (response, error) {
+		completed, err := w.server.completeResult(ctx, w.proposal, result)
+		if err != nil {
+			return nil, err
+		}
+		return getResponse[response](completed)
+	})
+}

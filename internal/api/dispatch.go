@@ -1,0 +1,163 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+)
+
+// registrar registers each service with the gRPC server and the gateway. It
+// wraps each handler, which unlike an interceptor needs no allocation or lookup
+// for a call, and can refuse a request before it is decoded.
+type registrar struct{ *Server }
+
+func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
+	wrapped := *description
+	wrapped.Methods, wrapped.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
+	for index, method := range wrapped.Methods {
+		handler := method.Handler
+		switch "/" + description.ServiceName + "/" + method.MethodName {
+		case concurrencypb.Lock_Lock_FullMethodName, concurrencypb.Election_Campaign_FullMethodName:
+			handler = r.wrapLongCall(handler)
+		case pb.Auth_Authenticate_FullMethodName: // Logins have their own bound, so they cause no refusal of other calls.
+			handler = r.wrapLongCall(handler)
+		case grpc_health_v1.Health_Check_FullMethodName: // Overload is no reason to restart a member.
+		case pb.KV_Txn_FullMethodName:
+			handler = r.wrapShortCall(translateDepthError(handler))
+		default:
+			handler = r.wrapShortCall(handler)
+		}
+		wrapped.Methods[index].Handler = measureUnary(handler, r.listener.metrics.resolveUnary(description.ServiceName, method.MethodName))
+	}
+	for index, stream := range wrapped.Streams {
+		handler, run := stream.Handler, r.runLongCall
+		switch "/" + description.ServiceName + "/" + stream.StreamName {
+		case pb.KV_RangeStream_FullMethodName, pb.Maintenance_Snapshot_FullMethodName:
+			run = r.runChunkedCall
+		case pb.Watch_Watch_FullMethodName:
+			handler = r.guardWatch(handler)
+		}
+		wrapped.Streams[index].Handler = wrapStream(handler, run, r.listener.metrics.resolveStream(description.ServiceName, stream))
+	}
+	r.grpc.RegisterService(&wrapped, service)
+	r.gateway.RegisterService(&wrapped, service)
+}
+
+func measureUnary(handler grpc.MethodHandler, metrics *methodMetrics) grpc.MethodHandler {
+	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		start := time.Now()
+		response, err := handler(service, ctx, decode, nil)
+		err = convertError(err)
+		metrics.observeUnary(start, err)
+		return response, err
+	}
+}
+
+// wrapShortCall calls runShortCall directly, so that its closure stays on the stack.
+func (s *Server) wrapShortCall(handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
+		err = s.runShortCall(ctx, func(ctx context.Context) error {
+			response, err = handler(service, ctx, decode, nil)
+			return err
+		})
+		return response, err
+	}
+}
+
+func (s *Server) wrapLongCall(handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
+		err = s.runLongCall(ctx, func(ctx context.Context) error {
+			response, err = handler(service, ctx, decode, nil)
+			return err
+		})
+		return response, err
+	}
+}
+
+func wrapStream(handler grpc.StreamHandler, run func(context.Context, func(context.Context) error) error, metrics *methodMetrics) grpc.StreamHandler {
+	return func(service any, stream grpc.ServerStream) error {
+		err := convertError(run(stream.Context(), func(ctx context.Context) error {
+			return handler(service, streamWithContext{stream, ctx})
+		}))
+		metrics.countResult(err)
+		return err
+	}
+}
+
+// runShortCall runs a call that ends by itself, and bounds the number of those.
+// Long calls are outside the bound, so renewals and watches go on in overload.
+func (s *Server) runShortCall(ctx context.Context, run func(context.Context) error) error {
+	if !s.admission.enter() {
+		return errTooManyRequests
+	}
+	defer s.admission.leave()
+	if err := s.checkLeader(ctx); err != nil {
+		return err
+	}
+	return run(ctx)
+}
+
+// runLongCall runs a call without a natural end. It cancels the call when the
+// server drains or, if the client asked for that, when the store is unreachable.
+func (s *Server) runLongCall(parent context.Context, run func(context.Context) error) error {
+	if err := s.checkLeader(parent); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(context.WithValue(s.pinIdentity(parent), longCallKey{}, true))
+	defer cancel(nil)
+	defer context.AfterFunc(s.drainCtx, func() { cancel(rpctypes.ErrGRPCStopped) })()
+	if requiresLeader(ctx) {
+		defer context.AfterFunc(*s.leaderCtx.Load(), func() { cancel(rpctypes.ErrGRPCNoLeader) })()
+	}
+	err := run(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+type streamWithContext struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s streamWithContext) Context() context.Context { return s.ctx }
+
+// translateDepthError gives a transaction that is too deep to decode the same
+// error as one that is too deep to validate. protobuf exports no value for it.
+func translateDepthError(handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		response, err := handler(service, ctx, decode, nil)
+		return response, convertDepthError(err)
+	}
+}
+
+func convertDepthError(err error) error {
+	if err != nil && strings.HasSuffix(err.Error(), "recursion depth") {
+		return rpctypes.ErrGRPCTooManyOps
+	}
+	return err
+}
+
+// convertError returns a gRPC status error. An error that has no status is a
+// failure of this member, such as of its disk, so another member may succeed.
+func convertError(err error) error {
+	if _, hasStatus := status.FromError(err); hasStatus {
+		return err
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return status.FromContextError(err).Err()
+	}
+	return status.Errorf(codes.Unavailable, "tailrace: %v", err)
+}

@@ -1,0 +1,181 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+)
+
+// The codes and texts are etcd's.
+var (
+	errLeaderKeyMissing  = status.Error(codes.Unknown, `"leader" field must be provided`)
+	errNotElectionLeader = status.Error(codes.Unknown, "election: not leader")
+	errNoElectionLeader  = status.Error(codes.Unknown, "election: no leader")
+)
+
+// electionService is a lock whose key carries a value. See lockService.
+type electionService struct{ *Server }
+
+func (s *electionService) Campaign(ctx context.Context, request *concurrencypb.CampaignRequest) (*concurrencypb.CampaignResponse, error) {
+	owner, header, err := s.acquireOwnership(ctx, request.Name, request.Lease, request.Value)
+	if err != nil {
+		return nil, err
+	}
+	leader := &concurrencypb.LeaderKey{Name: request.Name, Key: owner.Key, Rev: owner.CreateRevision, Lease: owner.Lease}
+	return &concurrencypb.CampaignResponse{Header: header, Leader: leader}, nil
+}
+
+func (s *electionService) Proclaim(ctx context.Context, request *concurrencypb.ProclaimRequest) (*concurrencypb.ProclaimResponse, error) {
+	put := &pb.PutRequest{Key: request.Leader.GetKey(), Value: request.Value, Lease: request.Leader.GetLease()}
+	response, err := s.executeIfLeader(ctx, request.Leader, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+	if err != nil {
+		return nil, err
+	}
+	if !response.Succeeded {
+		return nil, errNotElectionLeader
+	}
+	return &concurrencypb.ProclaimResponse{Header: response.Header}, nil
+}
+
+func (s *electionService) Resign(ctx context.Context, request *concurrencypb.ResignRequest) (*concurrencypb.ResignResponse, error) {
+	response, err := s.executeIfLeader(ctx, request.Leader, newDeleteOperation(request.Leader.GetKey()))
+	if err != nil {
+		return nil, err
+	}
+	return &concurrencypb.ResignResponse{Header: response.Header}, nil
+}
+
+func (s *electionService) executeIfLeader(ctx context.Context, leader *concurrencypb.LeaderKey, operation *pb.RequestOp) (*pb.TxnResponse, error) {
+	if leader == nil {
+		return nil, errLeaderKeyMissing
+	}
+	isLeader := &pb.Compare{Key: leader.Key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: leader.Rev}}
+	return (&kvService{Server: s.Server}).Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{isLeader}, Success: []*pb.RequestOp{operation}})
+}
+
+func (s *electionService) Leader(ctx context.Context, request *concurrencypb.LeaderRequest) (*concurrencypb.LeaderResponse, error) {
+	tracker, err := s.startLeaderReads(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer s.releaseTracker(tracker)
+	response, err := s.readLeader(ctx, tracker, 0)
+	if err == nil && response.Kv == nil {
+		return nil, errNoElectionLeader
+	}
+	return response, err
+}
+
+// startLeaderReads passes a barrier. releaseTracker follows unless it fails.
+func (s *electionService) startLeaderReads(ctx context.Context, name []byte) (*candidateTracker, error) {
+	candidates := getCandidateRange(name)
+	_, err := s.prepareRead(ctx, false)
+	if err == nil {
+		err = s.authorizeCandidates(ctx, candidates)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.acquireTracker(candidates), nil
+}
+
+// readLeader reads at revision, which must have changed a candidate, or at the
+// current one if that is 0. The response has no Kv if there is no leader.
+func (s *electionService) readLeader(ctx context.Context, tracker *candidateTracker, revision int64) (*concurrencypb.LeaderResponse, error) {
+	leader, err := tracker.findOwner(ctx, revision)
+	if err != nil {
+		return nil, err
+	}
+	// The tracker may lag behind the current revision, but a leader remains one while its key exists.
+	var response *pb.RangeResponse
+	if leader != (candidate{}) {
+		if response, err = s.readCandidates(ctx, &pb.RangeRequest{Key: []byte(leader.key), Revision: revision}); err != nil {
+			return nil, err
+		}
+	}
+	if len(response.GetKvs()) == 0 || response.Kvs[0].CreateRevision != leader.createRevision {
+		if response, err = s.readCandidates(ctx, &pb.RangeRequest{
+			Key: tracker.keys.Key, RangeEnd: tracker.keys.End, Revision: revision,
+			SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
+		}); err != nil {
+			return nil, err
+		}
+		s.candidates.examinedCount.Add(response.Count)
+	}
+	result := &concurrencypb.LeaderResponse{Header: s.newHeader(cmp.Or(revision, response.Header.Revision))}
+	if len(response.Kvs) > 0 {
+		result.Kv = response.Kvs[0]
+	}
+	return result, nil
+}
+
+// Observe skips no leader and no proclamation unless that is compacted. It
+// watches only the leader's key, so other candidates cost it nothing.
+func (s *electionService) Observe(request *concurrencypb.LeaderRequest, stream concurrencypb.Election_ObserveServer) error {
+	ctx := stream.Context()
+	tracker, err := s.startLeaderReads(ctx, request.Name)
+	if err != nil {
+		return err
+	}
+	defer s.releaseTracker(tracker)
+	var sent *mvccpb.KeyValue
+	sendLeader := func(response *concurrencypb.LeaderResponse) error {
+		if response.Kv.ModRevision == sent.GetModRevision() && bytes.Equal(response.Kv.Key, sent.Key) {
+			return nil
+		}
+		if err := s.authorizeCandidates(ctx, tracker.keys); err != nil {
+			return err
+		}
+		sent = response.Kv
+		return stream.Send(response)
+	}
+	for revision := int64(0); ; {
+		if revision, err = s.observeTenure(ctx, tracker, revision, sendLeader); errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			revision = 0
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// observeTenure sends the leader at revision and its proclamations, and returns the revision at which the leader changes.
+func (s *electionService) observeTenure(
+	ctx context.Context, tracker *candidateTracker, revision int64, send func(*concurrencypb.LeaderResponse) error,
+) (endRevision int64, err error) {
+	first, err := s.readLeader(ctx, tracker, revision)
+	if err != nil {
+		return 0, err
+	}
+	watch := &pb.WatchCreateRequest{Key: tracker.keys.Key, RangeEnd: tracker.keys.End, StartRevision: first.Header.Revision + 1}
+	if first.Kv != nil {
+		watch.Key, watch.RangeEnd = first.Kv.Key, nil
+		if err := send(first); err != nil {
+			return 0, err
+		}
+	}
+	for {
+		events, err := s.hub.WaitForEvents(ctx, watch)
+		if err != nil {
+			return 0, err
+		}
+		s.candidates.examinedCount.Add(int64(len(events)))
+		for _, event := range events {
+			if first.Kv == nil || event.Type == mvccpb.Event_DELETE {
+				return event.Kv.ModRevision, nil
+			}
+			if err := send(&concurrencypb.LeaderResponse{Header: s.newHeader(event.Kv.ModRevision), Kv: event.Kv}); err != nil {
+				return 0, err
+			}
+			watch.StartRevision = event.Kv.ModRevision + 1
+		}
+	}
+}

@@ -1,0 +1,168 @@
+// Package gateway serves gRPC services as JSON over HTTP/1.1, in the format of
+// etcd's gateway. It calls the method handlers directly, with the metadata and
+// TLS state of the HTTP request, so they see the client's own identity.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/genproto/googleapis/api/annotations"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/nilvane/tailrace/internal/base/budget"
+)
+
+const (
+	metadataHeaderPrefix = "Grpc-Metadata-"
+	// maxMetadataValues limits the values that a call retains.
+	maxMetadataValues = 16
+	bodyTimeout       = 30 * time.Second
+)
+
+// Gateway is a grpc.ServiceRegistrar and an http.Handler.
+type Gateway struct {
+	codec           Codec
+	maxMessageBytes int64
+	metadataKeys    []string
+	routes          map[string]route
+}
+
+// route is one method. Either unary or stream is set.
+type route struct {
+	service      any
+	unary        grpc.MethodHandler
+	stream       grpc.StreamDesc
+	responseType protoreflect.MessageType
+}
+
+// Codec encodes what a handler sends as protobuf.
+type Codec interface {
+	Marshal(message any) (mem.BufferSlice, error)
+}
+
+// New returns a Gateway without services. Responses pass through codec, so a
+// handler may send whatever the gRPC server's codec accepts. maxMessageBytes
+// limits the JSON text of one request message. Handlers see only the metadata
+// with the lowercase metadataKeys.
+func New(codec Codec, maxMessageBytes int64, metadataKeys []string) *Gateway {
+	return &Gateway{codec: codec, maxMessageBytes: maxMessageBytes, metadataKeys: metadataKeys, routes: map[string]route{}}
+}
+
+// RegisterService adds the paths in the google.api.http options of a service.
+func (g *Gateway) RegisterService(description *grpc.ServiceDesc, service any) {
+	for _, method := range description.Methods {
+		g.addRoutes(description.ServiceName+"."+method.MethodName, route{service: service, unary: method.Handler})
+	}
+	for _, stream := range description.Streams {
+		g.addRoutes(description.ServiceName+"."+stream.StreamName, route{service: service, stream: stream})
+	}
+}
+
+func (g *Gateway) addRoutes(methodName string, target route) {
+	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(methodName))
+	if err != nil {
+		panic(err) // Generated code registers every descriptor.
+	}
+	method := descriptor.(protoreflect.MethodDescriptor)
+	if target.responseType, err = protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName()); err != nil {
+		panic(err)
+	}
+	rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
+	for _, binding := range append([]*annotations.HttpRule{rule}, rule.GetAdditionalBindings()...) {
+		if suffix, found := strings.CutPrefix(binding.GetPost(), "/v3/"); found {
+			g.routes["/v3/"+suffix], g.routes["/v3beta/"+suffix] = target, target
+		}
+	}
+}
+
+func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	target, found := g.routes[request.URL.Path]
+	if !found {
+		WriteError(writer, status.Error(codes.NotFound, "Not Found"))
+		return
+	}
+	if request.Method != http.MethodPost {
+		writer.Header().Set("Allow", http.MethodPost)
+		WriteJSON(writer, http.StatusMethodNotAllowed, newErrorBody(status.New(codes.Unimplemented, "Method Not Allowed")))
+		return
+	}
+	ctx, err := g.newCallContext(request)
+	if err != nil {
+		WriteError(writer, err)
+		return
+	}
+	transfer := newTransfer(budget.GetClient(ctx), writer, request.Body)
+	defer transfer.close()
+	if target.unary == nil {
+		g.serveStream(ctx, transfer, target)
+		return
+	}
+	response, err := target.unary(target.service, ctx, func(message any) error { return g.readBody(transfer, message) }, nil)
+	if err == nil {
+		err = g.encodeResponse(response, target.responseType, func(text []byte) error {
+			writer.Header().Set("Content-Type", contentType)
+			_ = transfer.write(text) // An error cannot reach a client that is gone.
+			return nil
+		})
+	}
+	if err != nil {
+		WriteError(writer, err)
+	}
+}
+
+// readBody decodes a body that holds at most one message.
+func (g *Gateway) readBody(transfer *transfer, message any) error {
+	controller := transfer.controller
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+	text, err := io.ReadAll(http.MaxBytesReader(transfer.writer, io.NopCloser(transfer), g.maxMessageBytes))
+	transfer.endMessage()
+	if errors.Is(err, errNoMemory) {
+		return errNoMemory
+	}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return rpctypes.ErrGRPCRequestTooLarge
+	}
+	if err != nil {
+		return status.Errorf(codes.InvalidArgument, "read the request body: %v", err)
+	}
+	_ = controller.SetReadDeadline(time.Time{}) // The call itself may wait, as Lock does.
+	return decodeRequest(text, message)
+}
+
+// newCallContext empties request.Header, which a stream would otherwise retain.
+func (g *Gateway) newCallContext(request *http.Request) (context.Context, error) {
+	incoming, valueCount := metadata.MD{}, 0
+	for name, values := range request.Header {
+		key, found := strings.CutPrefix(name, metadataHeaderPrefix)
+		if key = strings.ToLower(key); (found || name == "Authorization") && slices.Contains(g.metadataKeys, key) {
+			if valueCount += len(values); valueCount > maxMetadataValues {
+				return nil, status.Errorf(codes.ResourceExhausted, "the request has more than %d values for the metadata keys %q", maxMetadataValues, g.metadataKeys)
+			}
+			incoming.Append(key, values...)
+		}
+	}
+	clear(request.Header)
+	client := new(peer.Peer)
+	client.LocalAddr, _ = request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	if request.TLS != nil {
+		client.AuthInfo = credentials.TLSInfo{State: *request.TLS}
+	}
+	return peer.NewContext(metadata.NewIncomingContext(request.Context(), incoming), client), nil
+}

@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/nilvane/tailrace/internal/base/budget"
+)
+
+const (
+	// requestCopyCount is the number of copies of a request: the text, the buffer's
+	// spare capacity, the decoded message and its encoding for the log.
+	requestCopyCount = 3
+	// minWatchedBytes is the size from which a transfer is checked for a stall.
+	minWatchedBytes    = 4 << 10
+	stallCheckInterval = 250 * time.Millisecond
+)
+
+var errNoMemory = rpctypes.ErrGRPCRequestTooManyRequests
+
+// transfer charges the messages of one HTTP exchange to its connection, and
+// interrupts one that stalls while others need the memory. One goroutine may
+// read while another writes.
+type transfer struct {
+	client     *budget.Client
+	writer     http.ResponseWriter
+	controller *http.ResponseController
+	source     io.Reader
+
+	// inputBytes is the charge for requests, and messageBytes what has arrived of the current one.
+	inputBytes, messageBytes int64
+	inputStall               *stallTimer
+}
+
+func newTransfer(client *budget.Client, writer http.ResponseWriter, body io.Reader) *transfer {
+	return &transfer{client: client, writer: writer, controller: http.NewResponseController(writer), source: body}
+}
+
+// Read reads the request body.
+func (t *transfer) Read(buffer []byte) (int, error) {
+	count, err := t.source.Read(buffer)
+	if !t.client.Requests.TryCharge(requestCopyCount * int64(count)) {
+		return 0, errNoMemory
+	}
+	t.inputBytes += requestCopyCount * int64(count)
+	if t.messageBytes += int64(count); t.inputStall != nil {
+		t.inputStall.addBytes(count)
+	} else if t.messageBytes >= minWatchedBytes {
+		t.inputStall = t.startStallTimer(&t.client.Requests, t.controller.SetReadDeadline)
+	}
+	return count, err
+}
+
+// endMessage follows the last Read of a request message.
+func (t *transfer) endMessage() {
+	if t.inputStall != nil {
+		t.inputStall.stop()
+	}
+	t.inputStall, t.messageBytes = nil, 0
+}
+
+func (t *transfer) releaseInput() {
+	t.client.Requests.Release(t.inputBytes)
+	t.inputBytes = 0
+}
+
+func (t *transfer) close() {
+	t.endMessage()
+	t.releaseInput()
+}
+
+// write sends text as one HTTP chunk.
+func (t *transfer) write(text []byte) error {
+	if len(text) >= minWatchedBytes {
+		t.client.Responses.Charge(int64(len(text)))
+		defer t.client.Responses.Release(int64(len(text)))
+		// One write shows no progress, so it gets the time that a fast client needs.
+		const assumedRate = 64 * budget.MinTransferRate
+		timer := t.startStallTimer(&t.client.Responses, t.controller.SetWriteDeadline)
+		timer.addBytes(len(text) / (assumedRate / budget.MinTransferRate))
+		defer timer.stop()
+	}
+	_, err := t.writer.Write(text)
+	return err
+}
+
+// stallTimer interrupts a transfer that falls behind budget.MinTransferRate.
+type stallTimer struct {
+	mutex sync.Mutex
+	// timer is nil after stop.
+	timer *time.Timer
+	// coveredUntil is the time up to which the bytes so far meet the rate.
+	coveredUntil time.Time
+}
+
+func (t *transfer) startStallTimer(account *budget.Account, setDeadline func(time.Time) error) *stallTimer {
+	s := &stallTimer{coveredUntil: time.Now()}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.timer = time.AfterFunc(stallCheckInterval, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		switch timeout := account.GetStallTimeout(); {
+		case s.timer == nil:
+		case timeout > 0 && time.Since(s.coveredUntil) >= timeout:
+			t.client.CountReset()
+			_ = setDeadline(time.Now()) // It fails only on a closed connection.
+		default:
+			s.timer.Reset(stallCheckInterval)
+		}
+	})
+	return s
+}
+
+// addBytes gives no credit for a fast start, which would let a partial request stall for long.
+func (s *stallTimer) addBytes(byteCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now := time.Now(); s.coveredUntil.After(now) {
+		s.coveredUntil = now
+	}
+	s.coveredUntil = s.coveredUntil.Add(time.Duration(byteCount) * (time.Second / budget.MinTransferRate))
+}
+
+func (s *stallTimer) stop() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.timer.Stop()
+	s.timer = nil
+}

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/state/auth"
+)
+
+var errAuthDisabled = status.Error(codes.PermissionDenied, "tailrace: authentication is disabled, so this member serves only loopback clients")
+
+// permissionCheck is a method expression of auth.State, or a function like one.
+type permissionCheck func(*auth.State, auth.Identity) error
+
+// authorize returns the caller's identity if it passes check. This member may
+// lag behind the one that issued the token or granted the permission, so only
+// a refusal after a barrier is final.
+func (s *Server) authorize(ctx context.Context, check permissionCheck) (auth.Identity, error) {
+	if identity, err := s.authorizeLocally(ctx, check); err == nil {
+		return identity, nil
+	}
+	return s.authorizeAfterBarrier(ctx, check)
+}
+
+func (s *Server) authorizeAfterBarrier(ctx context.Context, check permissionCheck) (auth.Identity, error) {
+	if err := s.backend.Barrier(ctx); err != nil {
+		return auth.Identity{}, err
+	}
+	return s.authorizeLocally(ctx, check)
+}
+
+func (s *Server) authorizeLocally(ctx context.Context, check permissionCheck) (auth.Identity, error) {
+	authState := s.state.Auth()
+	if !authState.IsEnabled() {
+		if s.listener.needsAuthEnabled && !isLoopbackCall(ctx) {
+			return auth.Identity{}, errAuthDisabled
+		}
+		return auth.Identity{}, check(authState, auth.Identity{})
+	}
+	identity, err := s.identifyCaller(ctx, authState)
+	if err != nil {
+		return auth.Identity{}, err
+	}
+	return identity, check(authState, identity)
+}
+
+// identifyCaller prefers a token to a client certificate, as etcd does.
+func (s *Server) identifyCaller(ctx context.Context, authState *auth.State) (auth.Identity, error) {
+	if pinned, isPinned := ctx.Value(pinnedIdentityKey{}).(pinnedIdentity); isPinned && authState.HasTokenKeyOf(pinned.authState) {
+		return pinned.identity, nil
+	}
+	if token := getToken(ctx); token != "" {
+		return s.tokens.verifyToken(token, authState, time.Now())
+	}
+	if client, found := peer.FromContext(ctx); found && s.config.ClientCertAuth {
+		if info, ok := client.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
+			return auth.Identity{User: info.State.VerifiedChains[0][0].Subject.CommonName}, nil
+		}
+	}
+	return auth.Identity{}, nil
+}
+
+func getToken(ctx context.Context) string {
+	return strings.TrimPrefix(cmp.Or(getMetadata(ctx, rpctypes.TokenFieldNameGRPC), getMetadata(ctx, rpctypes.TokenFieldNameSwagger)), "Bearer ")
+}
+
+type pinnedIdentityKey struct{}
+
+type pinnedIdentity struct {
+	identity auth.Identity
+	// authState is no newer than the state that verified identity.
+	authState *auth.State
+}
+
+// pinIdentity makes a token that is valid now last as long as a stream, which
+// cannot present another. Changes to permissions, the password and the token key still take effect.
+func (s *Server) pinIdentity(ctx context.Context) context.Context {
+	authState := s.state.Auth()
+	if identity, err := s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated); err == nil && identity.User != "" {
+		return context.WithValue(ctx, pinnedIdentityKey{}, pinnedIdentity{identity, authState})
+	}
+	return ctx
+}
+
+func isLoopbackCall(ctx context.Context) bool {
+	client, found := peer.FromContext(ctx)
+	if !found {
+		return false
+	}
+	address, ok := client.LocalAddr.(*net.TCPAddr)
+	return ok && address.IP.IsLoopback()
+}

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// kvService serves JSON, the lock services and the infrequent gRPC calls. The
+// steps of the frequent calls are in kvasync.go.
+type kvService struct {
+	pb.UnsafeKVServer
+	*Server
+}
+
+func (s *kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return runAsyncCall[*pb.RangeResponse](ctx, s.Server, startRangeCall, request)
+}
+
+func (s *kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	if err := command.ValidateRangeStream(request); err != nil {
+		return err
+	}
+	identity, err := s.prepareRead(stream.Context(), request.Serializable)
+	if err != nil {
+		return err
+	}
+	// Only the first chunk can have a future revision, so a second attempt repeats nothing.
+	return s.confirmFutureRevision(stream.Context(), func() error {
+		return s.state.RangeStream(identity, request, func(chunk *pb.RangeResponse) error {
+			if chunk.Header != nil {
+				s.completeHeader(chunk.Header)
+			}
+			return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
+		})
+	})
+}
+
+func (s *kvService) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
+	return runAsyncCall[*pb.PutResponse](ctx, s.Server, startPutCall, request)
+}
+
+func (s *kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	return runAsyncCall[*pb.DeleteRangeResponse](ctx, s.Server, startDeleteRangeCall, request)
+}
+
+func (s *kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return runAsyncCall[*pb.TxnResponse](ctx, s.Server, startTxnCall, request)
+}
+
+func (s *kvService) Compact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+	return proposeRequest[*pb.CompactionResponse](ctx, s.Server, command.Command{Compact: request})
+}
+
+// readFunction is a method expression of state.Machine.
+type readFunction[Request any, Response response] func(machine *state.Machine, ctx context.Context, identity auth.Identity, request Request, maxBytes int64) (Response, error)
+
+// readState answers a valid read.
+func readState[Request any, Response response](ctx context.Context, s *Server, request Request, allowsStale bool,
+	read readFunction[Request, Response],
+) (none Response, err error) {
+	identity, err := s.prepareRead(ctx, allowsStale)
+	if err != nil {
+		return none, err
+	}
+	return executeRead(ctx, s, identity, request, read)
+}
+
+// executeRead reads the present state within the response budget.
+func executeRead[Request any, Response response](ctx context.Context, s *Server, identity auth.Identity, request Request,
+	read readFunction[Request, Response],
+) (none Response, err error) {
+	var result Response
+	err = runRead(ctx, func(maxBytes int64) (err error) {
+		result, err = read(s.state, ctx, identity, request, maxBytes)
+		return err
+	})
+	if err != nil {
+		return none, err
+	}
+	s.completeHeader(result.GetHeader())
+	return result, nil
+}

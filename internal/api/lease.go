@@ -1,0 +1,84 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/nilvane/tailrace/internal/replica/lease"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// maxRenewalAttempts limits the proposals for one request, each of which succeeded too late to promise a TTL.
+const maxRenewalAttempts = 3
+
+type leaseService struct {
+	pb.UnsafeLeaseServer
+	*Server
+	renewals *renewalQueue
+}
+
+func newLeaseService(s *Server) *leaseService {
+	service := &leaseService{Server: s, renewals: &renewalQueue{server: s, busyStreams: map[*renewalStream]struct{}{}}}
+	s.tasks.Go(func() { service.renewals.runBypassMonitor(s.drainCtx) })
+	return service
+}
+
+func (s *leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	if err := command.ValidateLeaseGrant(request); err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	response, err := proposeRequest[*pb.LeaseGrantResponse](ctx, s.Server, command.Command{LeaseGrant: request})
+	if err != nil {
+		return nil, err
+	}
+	response.TTL = lease.AdjustTTL(response.TTL, time.Since(start))
+	for attempt := 1; response.TTL == 0; attempt++ {
+		start = time.Now()
+		renewed, err := proposeCommand[*pb.LeaseKeepAliveResponse](ctx, s.Server, command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: response.ID}})
+		if response.TTL = lease.AdjustTTL(renewed.GetTTL(), time.Since(start)); err != nil || renewed.TTL == 0 || response.TTL == 0 && attempt == maxRenewalAttempts {
+			return nil, rpctypes.ErrGRPCTimeout // Any other error would deny that the grant applied.
+		}
+	}
+	return response, nil
+}
+
+func (s *leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	return proposeRequest[*pb.LeaseRevokeResponse](ctx, s.Server, command.Command{LeaseRevoke: request})
+}
+
+func (s *leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	identity, err := s.prepareRead(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	var response *pb.LeaseTimeToLiveResponse
+	if err := runRead(ctx, func(maxBytes int64) (err error) {
+		response, err = s.state.LeaseTimeToLive(identity, request, maxBytes)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	response.TTL = min(response.TTL, s.backend.Leases().GetRemainingTTL(request.ID))
+	s.completeHeader(response.Header)
+	return response, nil
+}
+
+func (s *leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	identity, err := s.prepareRead(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	var response *pb.LeaseLeasesResponse
+	if err := runRead(ctx, func(maxBytes int64) (err error) {
+		response, err = s.state.LeaseLeases(identity, maxBytes)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	s.completeHeader(response.Header)
+	return response, nil
+}

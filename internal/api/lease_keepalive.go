@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/nilvane/tailrace/internal/replica/lease"
+	"github.com/nilvane/tailrace/internal/state/auth"
+)
+
+// maxPendingRenewals limits the unanswered requests of one stream. Flow control holds back the rest.
+const maxPendingRenewals = 4096
+
+// keepAliveRequest is a request that waits for its response.
+type keepAliveRequest struct {
+	renewal *renewal
+	// attempt counts from 1.
+	attempt int
+}
+
+// getTTL returns the TTL that a successful renewal can promise from now on.
+func (r *renewal) getTTL() int64 { return lease.AdjustTTL(r.grantedTTL, time.Since(r.proposedAt)) }
+
+// needsRetry reports whether the renewal has succeeded, but so late that it promises nothing:
+// a TTL of 0 would tell the client that its lease is gone. It also reports a renewal that
+// was anonymous, perhaps only because this member had yet to apply AuthEnable.
+func (r *renewal) needsRetry() bool {
+	if !r.isDone.Load() {
+		return false
+	}
+	return r.grantedTTL > 0 && r.getTTL() == 0 || r.identity.User == "" && errors.Is(r.err, rpctypes.ErrGRPCUserEmpty)
+}
+
+// keepAliveCall is the state of one call of LeaseKeepAlive that only its handler uses.
+type keepAliveCall struct {
+	*leaseService
+	stream  *renewalStream
+	pending []keepAliveRequest
+}
+
+// LeaseKeepAlive answers each request once and in order, from a command that was proposed after it arrived.
+func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) error {
+	ctx, cancel := context.WithCancelCause(transport.Context())
+	defer cancel(nil)
+	requests := receiveRequests(ctx, cancel, transport.Recv)
+	call := keepAliveCall{leaseService: s, stream: s.renewals.openStream(cancel)}
+	defer call.stream.close()
+
+	for requests != nil || len(call.pending) > 0 {
+		admitted := requests
+		if len(call.pending) >= maxPendingRenewals {
+			admitted = nil
+		}
+		select {
+		case request, isOpen := <-admitted:
+			if !isOpen {
+				requests = nil
+				continue
+			}
+			identity, err := s.authorize(ctx, (*auth.State).CheckAuthenticated)
+			if err != nil {
+				return err
+			}
+			call.pending = append(call.pending, keepAliveRequest{call.stream.requestRenewal(request.ID, identity), 1})
+		case <-call.stream.hasResults:
+			if err := call.sendResponses(ctx, transport); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// sendResponses answers the oldest requests, up to the first whose renewal is not done.
+func (c *keepAliveCall) sendResponses(ctx context.Context, transport pb.Lease_LeaseKeepAliveServer) error {
+	for len(c.pending) > 0 && c.pending[0].renewal.isDone.Load() {
+		oldest := c.pending[0].renewal
+		ttl := oldest.getTTL()
+		if ttl == 0 && oldest.needsRetry() {
+			return c.retryRenewals(ctx)
+		}
+		if oldest.err != nil {
+			return oldest.err
+		}
+		oldest.response.TTL = ttl
+		c.completeHeader(oldest.response.Header)
+		if err := transport.Send(oldest.response); err != nil {
+			return err
+		}
+		c.pending[0], c.pending = keepAliveRequest{}, c.pending[1:]
+	}
+	return nil
+}
+
+// retryRenewals retries all that need it together, so that they share a store round trip.
+func (c *keepAliveCall) retryRenewals(ctx context.Context) error {
+	identity, err := c.authorize(ctx, (*auth.State).CheckAuthenticated)
+	if err != nil {
+		return err
+	}
+	for index, request := range c.pending {
+		if !request.renewal.needsRetry() {
+			continue
+		}
+		if request.attempt == maxRenewalAttempts {
+			return rpctypes.ErrGRPCTimeout
+		}
+		c.pending[index] = keepAliveRequest{c.stream.requestRenewal(request.renewal.id, identity), request.attempt + 1}
+	}
+	return nil
+}

@@ -1,0 +1,251 @@
+package api
+
+import (
+	"container/heap"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+const (
+	// renewalWindow limits the renewals that a member has in the log at once, so that a burst
+	// of them does not delay other writes. It doubles each time that the most urgent stream
+	// has waited for its allowed delay, so that a slow store loses no lease to it.
+	renewalWindow      = 2048
+	maxWindowDoublings = 5
+	// The allowed delay is a part of the time that the lease has left, and at most maxRenewalDelay.
+	renewalDelayDivisor = 16
+	maxRenewalDelay     = 2 * time.Second
+	// firstResponseTimeout is how long clientv3 waits for the first renewal of a lease, whatever its TTL.
+	firstResponseTimeout = 5 * time.Second
+)
+
+var errBypassed = status.Error(codes.Unavailable, "tailrace: this member cannot write to the store, but another member can")
+
+// renewal is one command, which answers the requests that arrived before it was proposed.
+type renewal struct {
+	stream   *renewalStream
+	id       int64
+	identity auth.Identity
+	// allowedDelay is how long the renewal waits before the window grows for it.
+	allowedDelay time.Duration
+	// proposedAt is zero until the proposal, and index locates the result.
+	proposedAt time.Time
+	index      int
+
+	// The remaining fields are set before isDone. grantedTTL is 0 if the lease is missing.
+	isDone     atomic.Bool
+	response   *pb.LeaseKeepAliveResponse
+	grantedTTL int64
+	err        error
+}
+
+// renewalStream holds the renewals of one stream: for each lease at most one that is proposed
+// and one that waits, however often the client repeats its request. The queue's mutex guards it.
+type renewalStream struct {
+	queue      *renewalQueue
+	hasResults chan struct{}
+	fail       context.CancelCauseFunc
+
+	// newest has the last renewal of each lease, until it is done.
+	newest map[int64]*renewal
+	// ready holds the renewals that wait only for the window. The most urgent
+	// has waited since readyAt, and may do so for allowedDelay.
+	ready         []*renewal
+	readyAt       time.Time
+	allowedDelay  time.Duration
+	heapIndex     int
+	proposedCount int
+	isClosed      bool
+}
+
+func (s *renewalStream) getDueTime() time.Time { return s.readyAt.Add(s.allowedDelay) }
+
+// streamHeap implements heap.Interface, with the most urgent stream first.
+type streamHeap []*renewalStream
+
+func (h *streamHeap) Len() int { return len(*h) }
+
+func (h *streamHeap) Less(i, j int) bool { return (*h)[i].getDueTime().Before((*h)[j].getDueTime()) }
+
+func (h *streamHeap) Swap(i, j int) {
+	streams := *h
+	streams[i], streams[j] = streams[j], streams[i]
+	streams[i].heapIndex, streams[j].heapIndex = i, j
+}
+
+func (h *streamHeap) Push(element any) {
+	stream := element.(*renewalStream)
+	stream.heapIndex, *h = len(*h), append(*h, stream)
+}
+
+func (h *streamHeap) Pop() any {
+	last := len(*h) - 1
+	stream := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return stream
+}
+
+// renewalQueue proposes the renewals of all streams of a member. A renewal holds no goroutine.
+type renewalQueue struct {
+	server *Server
+
+	mutex         sync.Mutex
+	proposedCount int
+	// waiting holds the streams with ready renewals, and busyStreams those with any.
+	waiting     streamHeap
+	busyStreams map[*renewalStream]struct{}
+}
+
+func (q *renewalQueue) openStream(fail context.CancelCauseFunc) *renewalStream {
+	return &renewalStream{queue: q, hasResults: make(chan struct{}, 1), fail: fail}
+}
+
+// close drops the renewals that are not yet proposed.
+func (s *renewalStream) close() {
+	q := s.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(s.ready) > 0 {
+		heap.Remove(&q.waiting, s.heapIndex)
+	}
+	delete(q.busyStreams, s)
+	s.isClosed, s.newest, s.ready = true, nil, nil
+}
+
+// computeAllowedDelay takes the times of lease.Expirer.GetTimer. A missing lease may be one that was just granted.
+func computeAllowedDelay(age, remaining time.Duration) time.Duration {
+	switch {
+	case age == 0 && remaining == 0:
+		remaining = firstResponseTimeout
+	case age < firstResponseTimeout:
+		remaining = min(remaining, firstResponseTimeout)
+	}
+	return min(max(remaining, time.Second)/renewalDelayDivisor, maxRenewalDelay)
+}
+
+// requestRenewal returns a renewal of the lease that is proposed after the call began.
+func (s *renewalStream) requestRenewal(id int64, identity auth.Identity) *renewal {
+	q := s.queue
+	allowedDelay := computeAllowedDelay(q.server.backend.Leases().GetTimer(id))
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	previous := s.newest[id]
+	if previous != nil && previous.proposedAt.IsZero() {
+		previous.identity = identity
+		return previous
+	}
+	if s.newest == nil {
+		s.newest, q.busyStreams[s] = map[int64]*renewal{}, struct{}{}
+	}
+	next := &renewal{stream: s, id: id, identity: identity, allowedDelay: allowedDelay}
+	if s.newest[id] = next; previous == nil {
+		q.markReady(next, time.Now())
+		q.proposeReady()
+	}
+	return next
+}
+
+func (q *renewalQueue) markReady(r *renewal, since time.Time) {
+	s := r.stream
+	switch s.ready = append(s.ready, r); {
+	case len(s.ready) == 1:
+		s.readyAt, s.allowedDelay = since, r.allowedDelay
+		heap.Push(&q.waiting, s)
+	case since.Add(r.allowedDelay).Before(s.getDueTime()):
+		s.readyAt, s.allowedDelay = since, r.allowedDelay
+		heap.Fix(&q.waiting, s.heapIndex)
+	}
+}
+
+// proposeReady fills the window. It takes whole streams, because each answers in order.
+// A stream does not wait for its own renewals, which maxPendingRenewals limits.
+func (q *renewalQueue) proposeReady() {
+	for len(q.waiting) > 0 {
+		s, now := q.waiting[0], time.Now()
+		if q.proposedCount-s.proposedCount >= renewalWindow<<min(now.Sub(s.readyAt)/s.allowedDelay, maxWindowDoublings) {
+			return
+		}
+		heap.Pop(&q.waiting)
+		ready := s.ready
+		s.ready = nil
+		for _, r := range ready {
+			pending, index, err := q.server.backend.StartProposal(command.Command{Identity: r.identity, LeaseRenew: &pb.LeaseKeepAliveRequest{ID: r.id}})
+			if err != nil {
+				s.fail(err)
+				break
+			}
+			r.proposedAt, r.index = now, index
+			q.proposedCount++
+			s.proposedCount++
+			asyncCall{server: q.server}.resumeAfter(pending, r)
+		}
+	}
+}
+
+// resume implements continuation.
+func (r *renewal) resume(results []state.Result, err error) {
+	s, q := r.stream, r.stream.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.proposedCount--
+	s.proposedCount--
+	if err != nil {
+		// The store is failing, so the waiting streams would only time out one window after another.
+		s.fail(err)
+		for len(q.waiting) > 0 {
+			waiting := heap.Pop(&q.waiting).(*renewalStream)
+			waiting.ready = nil
+			waiting.fail(err)
+		}
+		return
+	}
+	r.response, r.err = getResponse[*pb.LeaseKeepAliveResponse](results[r.index])
+	r.grantedTTL = r.response.GetTTL()
+	r.isDone.Store(true)
+	switch next := s.newest[r.id]; {
+	case s.isClosed:
+	case next != r:
+		q.markReady(next, r.proposedAt)
+	case len(s.newest) > 1:
+		delete(s.newest, r.id)
+	default:
+		s.newest = nil
+		delete(q.busyStreams, s)
+	}
+	select {
+	case s.hasResults <- struct{}{}:
+	default:
+	}
+	q.proposeReady()
+}
+
+// runBypassMonitor ends the streams whose renewals cannot commit while other members
+// count their TTLs, so that their clients move to one of those in time.
+func (q *renewalQueue) runBypassMonitor(ctx context.Context) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if q.server.backend.Leases().IsBypassed() {
+			q.mutex.Lock()
+			for s := range q.busyStreams {
+				s.fail(errBypassed)
+			}
+			q.mutex.Unlock()
+		}
+	}
+}

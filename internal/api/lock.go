@@ -1,0 +1,132 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+const (
+	// defaultSessionTTL is the TTL, in seconds, of the lease of a request without one.
+	defaultSessionTTL = 60
+	// responseMargin is the time that a response needs to reach its client. An
+	// owner whose response arrives after the deadline would never unlock.
+	responseMargin = 5 * time.Millisecond
+)
+
+var errSessionExpired = status.Error(codes.Unknown, "mutex: session is expired")
+
+// lockService uses the keys of clientv3's concurrency package, so both exclude
+// each other: a candidate puts "<name>/<lease in hex>", and the candidate with
+// the lowest create revision is the owner.
+type lockService struct{ *Server }
+
+func (s *lockService) Lock(ctx context.Context, request *concurrencypb.LockRequest) (*concurrencypb.LockResponse, error) {
+	owner, header, err := s.acquireOwnership(ctx, request.Name, request.Lease, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &concurrencypb.LockResponse{Header: header, Key: owner.Key}, nil
+}
+
+func (s *lockService) Unlock(ctx context.Context, request *concurrencypb.UnlockRequest) (*concurrencypb.UnlockResponse, error) {
+	response, err := (&kvService{Server: s.Server}).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: request.Key})
+	if err != nil {
+		return nil, err
+	}
+	return &concurrencypb.UnlockResponse{Header: response.Header}, nil
+}
+
+// acquireOwnership adds a candidate and returns its key once it is the owner. See candidacy for a call that fails.
+func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int64, value []byte) (*mvccpb.KeyValue, *pb.ResponseHeader, error) {
+	if leaseID == 0 {
+		granted, err := proposeCommand[*pb.LeaseGrantResponse](ctx, s, command.Command{LeaseGrant: &pb.LeaseGrantRequest{TTL: defaultSessionTTL}})
+		if err != nil {
+			return nil, nil, err
+		}
+		leaseID = granted.ID
+	}
+	put := &pb.PutRequest{Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Value: value, Lease: leaseID, PrevKv: true}
+	if err := command.ValidatePut(put); err != nil {
+		return nil, nil, err
+	}
+	call := s.newCandidacy(ctx, name, put)
+	if err := call.addCandidate(); err != nil {
+		return nil, nil, err
+	}
+	owner, header, err := s.waitForOwnership(ctx, getCandidateRange(name), candidate{call.createRevision, string(put.Key)})
+	if err == nil && call.canWithdrawOwner(owner) {
+		err = checkResponseMargin(ctx)
+	}
+	if err != nil && !errors.Is(err, errSessionExpired) {
+		call.withdrawCandidate()
+	}
+	return owner, header, err
+}
+
+// checkResponseMargin returns the error of ctx, and waits for it if the deadline is within responseMargin.
+func checkResponseMargin(ctx context.Context) error {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < responseMargin {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+// waitForOwnership needs no barrier. Every revision that it reads follows the
+// caller's put, so the caller was the owner at some moment during its call.
+func (s *Server) waitForOwnership(ctx context.Context, candidates keyrange.Range, own candidate) (*mvccpb.KeyValue, *pb.ResponseHeader, error) {
+	if err := s.authorizeCandidates(ctx, candidates); err != nil {
+		return nil, nil, err
+	}
+	tracker := s.acquireTracker(candidates)
+	defer s.releaseTracker(tracker)
+	if err := tracker.waitForTurn(ctx, own); err != nil {
+		return nil, nil, err
+	}
+	if err := s.authorizeCandidates(ctx, candidates); err != nil {
+		return nil, nil, err
+	}
+	// No older candidate can appear later, so the key is the owner for as long as it exists.
+	response, err := s.readCandidates(ctx, &pb.RangeRequest{Key: []byte(own.key)})
+	if err != nil {
+		return nil, nil, err
+	}
+	// A key that was created again belongs to a call that may still remove it.
+	if len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != own.createRevision {
+		return nil, nil, errSessionExpired
+	}
+	return response.Kvs[0], response.Header, nil
+}
+
+// authorizeCandidates precedes each use of a candidateTracker, which reads without an identity.
+func (s *Server) authorizeCandidates(ctx context.Context, candidates keyrange.Range) error {
+	_, err := s.authorize(ctx, func(authState *auth.State, identity auth.Identity) error {
+		return authState.CheckRead(identity, candidates.Key, candidates.End)
+	})
+	return err
+}
+
+// readCandidates reads the local state with the caller's permissions.
+func (s *Server) readCandidates(ctx context.Context, query *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return readState(ctx, s, query, true, (*state.Machine).RangeContext)
+}
+
+func getCandidateRange(name []byte) keyrange.Range {
+	return keyrange.Range{Key: fmt.Appendf(nil, "%s/", name), End: fmt.Appendf(nil, "%s%c", name, '/'+1)}
+}
+
+func newDeleteOperation(key []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}}
+}

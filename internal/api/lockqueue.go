@@ -1,0 +1,68 @@
+package api
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/google/btree"
+)
+
+const (
+	candidateTreeDegree = 16
+	// candidateOverhead approximates the memory of a candidate without its key.
+	candidateOverhead = 96
+)
+
+// candidate is one key under the name of a lock or an election. The zero value is none.
+type candidate struct {
+	createRevision int64
+	key            string
+}
+
+func (c candidate) isOlderThan(other candidate) bool {
+	return cmp.Or(cmp.Compare(c.createRevision, other.createRevision), strings.Compare(c.key, other.key)) < 0
+}
+
+// candidateQueue holds the oldest candidates of one name, within maxBytes,
+// because a caller may name a prefix with any number of keys.
+type candidateQueue struct {
+	maxBytes, usedBytes int
+	ordered             *btree.BTreeG[candidate]
+	byKey               map[string]candidate
+	// firstOmitted, unless zero, is the oldest candidate that did not fit.
+	firstOmitted candidate
+}
+
+func newCandidateQueue(maxBytes int) *candidateQueue {
+	return &candidateQueue{maxBytes: maxBytes, ordered: btree.NewG(candidateTreeDegree, candidate.isOlderThan), byKey: map[string]candidate{}}
+}
+
+func (q *candidateQueue) isComplete() bool { return q.firstOmitted == candidate{} }
+
+// addCandidate does nothing for a candidate that the queue already holds.
+func (q *candidateQueue) addCandidate(added candidate) {
+	if _, found := q.byKey[added.key]; found || !q.isComplete() && !added.isOlderThan(q.firstOmitted) {
+		return
+	}
+	q.ordered.ReplaceOrInsert(added)
+	q.byKey[added.key] = added
+	for q.usedBytes += candidateOverhead + len(added.key); q.usedBytes > q.maxBytes && len(q.byKey) > 1; {
+		q.firstOmitted, _ = q.ordered.Max()
+		q.removeKey(q.firstOmitted.key)
+	}
+}
+
+func (q *candidateQueue) removeKey(key string) (removed candidate, found bool) {
+	if removed, found = q.byKey[key]; found {
+		q.ordered.Delete(removed)
+		delete(q.byKey, key)
+		q.usedBytes -= candidateOverhead + len(key)
+	}
+	return removed, found
+}
+
+// getOldest fails if only omitted candidates may be left.
+func (q *candidateQueue) getOldest() (oldest candidate, isKnown bool) {
+	oldest, found := q.ordered.Min()
+	return oldest, found || q.isComplete()
+}

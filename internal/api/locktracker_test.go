@@ -1,0 +1,146 @@
+package api
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+func newDeleteCommand(key string) command.Command {
+	return command.Command{DeleteRange: &pb.DeleteRangeRequest{Key: []byte(key)}}
+}
+
+func TestWorkOfHandOffDoesNotGrowWithWaitersOrHistory(t *testing.T) {
+	const waiterCount, historyCount, observerCount, handOffCount = 5000, 20_000, 20, 50
+	f, ctx, name := startFixture(t), t.Context(), []byte("name")
+	f.backend.commitElsewhere(newFeatureCommand(command.FeatureBoundedApply))
+	for index := range historyCount {
+		key := fmt.Sprintf("name/%xf", index)
+		f.backend.commitElsewhere(newPutCommand(key, ""), newDeleteCommand(key))
+	}
+	for index := range int64(waiterCount) {
+		f.backend.commitElsewhere(newGrantCommand(index+1, 1000))
+	}
+	require.NoError(t, f.backend.Barrier(ctx))
+	revision, elections := f.backend.machine.Revision(), concurrencypb.NewElectionClient(f.dial())
+	// Otherwise the first winner may end its tracker before the next call has begun.
+	defer f.server.releaseTracker(f.server.acquireTracker(getCandidateRange(name)))
+	winners := make(chan *concurrencypb.LeaderKey, waiterCount)
+	for index := range int64(waiterCount) {
+		go func() {
+			response, _ := elections.Campaign(ctx, &concurrencypb.CampaignRequest{Name: name, Lease: index + 1})
+			winners <- response.GetLeader()
+		}()
+	}
+	f.waitForRevision(revision + waiterCount)
+	query := &concurrencypb.LeaderRequest{Name: name}
+	var observers []concurrencypb.Election_ObserveClient
+	for range observerCount {
+		observers = append(observers, testassert.RequireOK(elections.Observe(ctx, query))(t))
+	}
+	for index := range int64(handOffCount) {
+		leader := <-winners
+		require.Equal(t, revision+index+1, leader.GetRev())
+		for _, observer := range observers {
+			require.Equal(t, leader.Key, testassert.RequireOK(observer.Recv())(t).Kv.Key)
+		}
+		require.Equal(t, leader.Key, testassert.RequireOK(elections.Leader(ctx, query))(t).Kv.Key)
+		require.Empty(t, winners)
+		require.NoError(t, getError(elections.Resign(ctx, &concurrencypb.ResignRequest{Leader: leader})))
+	}
+	// Each change is examined once by the tracker, and a leader's once by each observer.
+	require.LessOrEqual(t, f.server.candidates.examinedCount.Load(), int64(waiterCount+handOffCount*(1+observerCount)))
+}
+
+// One entry holds more changes of the leader than a tracker remembers.
+func TestLaggingObserverSkipsNoLeader(t *testing.T) {
+	const leaderCount = 2 * maxSuccessionCount
+	f := startFixture(t)
+	formatKey := func(index int) string { return fmt.Sprint("name/", leaderCount-index) }
+	f.backend.commitElsewhere(newPutCommand(formatKey(0), ""))
+	observer := testassert.RequireOK(concurrencypb.NewElectionClient(f.dial()).Observe(t.Context(), &concurrencypb.LeaderRequest{Name: []byte("name")}))(t)
+	testassert.RequireOK(observer.Recv())(t)
+	for index := range leaderCount {
+		changes := []command.Command{newPutCommand(formatKey(index+1), ""), newDeleteCommand(formatKey(index))}
+		if index%3 == 0 {
+			slices.Reverse(changes) // There is no leader in between.
+		}
+		f.backend.commitElsewhere(changes...)
+	}
+	require.NoError(t, f.backend.Barrier(t.Context()))
+	for index := range leaderCount {
+		require.Equal(t, formatKey(index+1), string(testassert.RequireOK(observer.Recv())(t).Kv.Key))
+	}
+}
+
+func TestLockWaitsForCandidatesThatExceedQueue(t *testing.T) {
+	const keyBytes, keyCount = maxQueueBytes / 4, 10
+	f := startLockFixture(t)
+	formatKey := func(index int) string { return fmt.Sprint("lock/", index, strings.Repeat("x", keyBytes)) }
+	for index := range keyCount {
+		f.backend.commitElsewhere(newPutCommand(formatKey(index), ""))
+	}
+	waiting := f.startLock(t.Context(), 2)
+	f.waitForRevision(2 + keyCount + 1)
+	f.unlockKey("lock/1")
+	for index := range keyCount {
+		leader := testassert.RequireOK(concurrencypb.NewElectionClient(f.dial()).Leader(t.Context(), &concurrencypb.LeaderRequest{Name: []byte("lock")}))(t)
+		require.Equal(t, formatKey(index), string(leader.Kv.Key))
+		require.Empty(t, waiting)
+		f.unlockKey(formatKey(index))
+	}
+	require.NoError(t, <-waiting)
+}
+
+func TestCandidateQueueKnowsOldestOrSaysSo(t *testing.T) {
+	const maxBytes = 4 * candidateOverhead
+	random, queue, model := rand.New(rand.NewPCG(1, 0)), newCandidateQueue(maxBytes), map[string]candidate{}
+	for revision := range int64(5000) {
+		key := fmt.Sprint(random.IntN(12))
+		if _, found := model[key]; found {
+			delete(model, key)
+			queue.removeKey(key)
+		} else {
+			model[key] = candidate{1 + revision/3, key}
+			queue.addCandidate(model[key])
+		}
+		if _, isKnown := queue.getOldest(); !isKnown {
+			queue = newCandidateQueue(maxBytes)
+			for _, key := range slices.Sorted(maps.Keys(model)) {
+				queue.addCandidate(model[key])
+			}
+		}
+		var expected candidate
+		for _, other := range model {
+			if expected == (candidate{}) || other.isOlderThan(expected) {
+				expected = other
+			}
+		}
+		oldest, _ := queue.getOldest()
+		require.Equal(t, expected, oldest)
+		require.LessOrEqual(t, queue.usedBytes, maxBytes)
+	}
+}
+
+func TestWaiterLearnsAtOnceThatItsLeaseEnded(t *testing.T) {
+	f := startLockFixture(t)
+	waiting := f.startLock(t.Context(), 2)
+	f.waitForRevision(3)
+	require.NoError(t, getError(f.client.Revoke(t.Context(), 2)))
+	require.ErrorIs(t, <-waiting, errSessionExpired)
+	waitUntil(t, func() bool {
+		f.server.candidates.mutex.Lock()
+		defer f.server.candidates.mutex.Unlock()
+		return len(f.server.candidates.byPrefix) == 0
+	})
+}

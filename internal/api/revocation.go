@@ -1,0 +1,75 @@
+package api
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/state/auth"
+)
+
+// errAccessReduced is Unavailable so that clients create their watches again,
+// which checks each of them.
+var errAccessReduced = status.Error(codes.Unavailable, "tailrace: the permissions of this watch stream were reduced; create its watches again")
+
+// guardedStream ends a watch stream instead of sending a response once its
+// caller has lost any read access. The auth state changes before later events
+// are published, so no event that follows a revocation is delivered.
+//
+// One goroutine authorizes the stream's watches and sends its responses.
+type guardedStream struct {
+	grpc.ServerStream
+	ctx    context.Context
+	server *Server
+	// checked permits all watches so far to identity. It is nil before the first.
+	checked  *auth.State
+	identity auth.Identity
+	err      error
+}
+
+type guardKey struct{}
+
+func (s *Server) guardWatch(handler grpc.StreamHandler) grpc.StreamHandler {
+	return func(service any, stream grpc.ServerStream) error {
+		guarded := &guardedStream{ServerStream: stream, server: s}
+		guarded.ctx = context.WithValue(stream.Context(), guardKey{}, guarded)
+		return handler(service, guarded)
+	}
+}
+
+// authorizeRead checks a new watch on [key, end). ctx belongs to a guardedStream.
+func (s *Server) authorizeRead(ctx context.Context, key, end []byte) error {
+	var permitting *auth.State
+	identity, err := s.authorize(ctx, func(state *auth.State, identity auth.Identity) error {
+		permitting = state
+		return state.CheckRead(identity, key, end)
+	})
+	if err != nil {
+		return err
+	}
+	guarded := ctx.Value(guardKey{}).(*guardedStream)
+	guarded.recheckAccess(permitting)
+	guarded.checked, guarded.identity = permitting, identity
+	return nil
+}
+
+func (g *guardedStream) recheckAccess(current *auth.State) {
+	if g.checked == nil || g.checked == current {
+		return
+	}
+	if !current.RetainsReadAccess(g.checked, g.identity) {
+		g.err = errAccessReduced
+	}
+	g.checked = current
+}
+
+func (g *guardedStream) Context() context.Context { return g.ctx }
+
+func (g *guardedStream) SendMsg(message any) error {
+	if g.recheckAccess(g.server.state.Auth()); g.err != nil {
+		return g.err
+	}
+	return g.ServerStream.SendMsg(message)
+}

@@ -1,0 +1,226 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/api/gateway"
+	"github.com/nilvane/tailrace/internal/api/transport"
+	"github.com/nilvane/tailrace/internal/api/watch"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/replica/lease"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+const (
+	// maxMessageBytes exceeds the request limit, so that a request just above
+	// that limit gets etcd's error instead of gRPC's.
+	maxMessageBytes = command.MaxRequestBytes + 512<<10
+	// maxJSONMessageBytes allows for base64.
+	maxJSONMessageBytes = 2 * maxMessageBytes
+	// maxStreamsPerConnection is far above what a client needs. It waits for a free one.
+	maxStreamsPerConnection = 20_000
+	monitorInterval         = 100 * time.Millisecond
+)
+
+// Backend is the replica that a Server serves. Its blocking methods time out by
+// themselves if ctx has no deadline.
+type Backend interface {
+	// Propose returns once State has applied the command.
+	Propose(ctx context.Context, proposal command.Command) (state.Result, error)
+	// Barrier returns once State includes every write acknowledged before the call.
+	Barrier(ctx context.Context) error
+	// StartProposal and StartBarrier are Propose and Barrier without the wait.
+	StartProposal(proposal command.Command) (pending replica.Pending, index int, err error)
+	StartBarrier() (replica.Pending, error)
+	// WaitRevision returns once State has reached revision.
+	WaitRevision(ctx context.Context, revision int64) error
+	// GetCommittedPosition returns the log position up to which State will apply.
+	GetCommittedPosition() uint64
+	State() *state.Machine
+	Leases() *lease.Expirer
+	IsStoreReachable() bool
+	// Members returns the live members, this one included. The result is read-only.
+	Members() []*pb.Member
+	// ListMembersWithout returns the names of the live members that lack featureVersion.
+	ListMembersWithout(ctx context.Context, featureVersion uint64) ([]string, error)
+}
+
+// Generation is a replica that has caught up, from its start or restore until its stop.
+type Generation struct {
+	Backend   Backend
+	Hub       *watch.Hub
+	ClusterID uint64
+	MemberID  uint64
+}
+
+// Server serves one Generation on the ports of a Listener.
+type Server struct {
+	listener  *Listener
+	config    *Config
+	backend   Backend
+	state     *state.Machine
+	hub       *watch.Hub
+	clusterID uint64
+	memberID  uint64
+
+	grpc    *transport.Server
+	gateway *gateway.Gateway
+	health  *health.Server
+	tokens  *tokenCache
+	waiting waitingCalls
+
+	admission  *admission
+	prefetches prefetchQueue
+	httpCalls  sync.WaitGroup
+	tasks      sync.WaitGroup
+
+	candidates     candidateTrackers
+	writeLatencies writeLatencies
+
+	// drainCtx ends when Stop begins, and abortCtx when Stop stops waiting.
+	drainCtx, abortCtx context.Context
+	drain, abort       context.CancelFunc
+	// leaderCtx ends when the store becomes unreachable, and is then replaced.
+	leaderCtx atomic.Pointer[context.Context]
+}
+
+// Serve starts to serve generation. The previous Server must have stopped.
+func (l *Listener) Serve(generation Generation) (*Server, error) {
+	s := &Server{
+		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
+		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID,
+		health: health.NewServer(), admission: newAdmission(l.config.MaxInflightRequests),
+		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second}, prefetches: make(prefetchQueue, prefetchQueueLength),
+	}
+	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {
+		return nil, errors.New("--listen-client-urls has an address beyond loopback, but clients are not authenticated: " +
+			"set --trusted-ca-file, enable authentication through a loopback listener first, or set --allow-insecure")
+	}
+	probe, err := newDelayProbe()
+	if err != nil {
+		return nil, err
+	}
+	s.drainCtx, s.drain = context.WithCancel(context.Background())
+	s.abortCtx, s.abort = context.WithCancel(context.Background())
+	s.gateway = gateway.New(codec{}, maxJSONMessageBytes, metadataKeys)
+	s.grpc = transport.New(transport.Config{
+		TakeClient: l.clients.TakeClient, RequestRefusal: errTooManyRequests, StreamRefusal: errNoStreamMemory, MetadataKeys: metadataKeys,
+		Codec: codec{}, MaxMessageBytes: maxMessageBytes, MaxStreams: maxStreamsPerConnection, HandshakeTimeout: httpHeaderTimeout,
+		MinPingInterval: l.config.KeepaliveMinTime, KeepaliveInterval: l.config.KeepaliveInterval, KeepaliveTimeout: l.config.KeepaliveTimeout,
+	})
+	s.registerServices(registrar{s})
+	s.registerAsyncMethods()
+
+	endLeadership := s.renewLeaderContext()
+	s.tasks.Go(func() { s.monitorStore(endLeadership) })
+	s.tasks.Go(func() { s.tokens.runEviction(s.drainCtx) })
+	s.tasks.Go(func() { s.prefetches.runLoads(s.drainCtx, s.prefetchSmallValue) })
+	s.tasks.Go(func() { probe.run(s.drainCtx, s.observeDelays) })
+	if err := s.grpc.Start(l.clients.NewGRPCListener()); err != nil {
+		s.drain()
+		s.tasks.Wait()
+		return nil, err
+	}
+	l.setServer(s)
+	return s, nil
+}
+
+func (s *Server) registerServices(registrar grpc.ServiceRegistrar) {
+	pb.RegisterKVServer(registrar, &kvService{Server: s})
+	pb.RegisterWatchServer(registrar, newWatchService(s))
+	pb.RegisterLeaseServer(registrar, newLeaseService(s))
+	pb.RegisterClusterServer(registrar, &clusterService{Server: s})
+	pb.RegisterMaintenanceServer(registrar, &maintenanceService{Server: s})
+	pb.RegisterAuthServer(registrar, newAuthService(s))
+	concurrencypb.RegisterLockServer(registrar, &lockService{s})
+	concurrencypb.RegisterElectionServer(registrar, &electionService{s})
+	adminpb.RegisterAdminServer(registrar, &adminService{s})
+	grpc_health_v1.RegisterHealthServer(registrar, s.health)
+}
+
+// Stop tells clients to move, ends their streams with Unavailable, and lets the
+// calls in flight finish until ctx ends. No handler runs after it returns.
+func (s *Server) Stop(ctx context.Context) {
+	s.listener.setServer(nil)
+	s.health.Shutdown()
+	defer s.abort()
+	defer context.AfterFunc(ctx, func() {
+		s.abort()
+		s.grpc.Abort()
+	})()
+	s.grpc.Drain() // First, so that a client opens its next stream elsewhere.
+	s.drain()
+	s.grpc.Wait()
+	s.httpCalls.Wait()
+	s.tasks.Wait()
+}
+
+// monitorStore presents an unreachable store as the loss of etcd's leader.
+func (s *Server) monitorStore(endLeadership context.CancelFunc) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.drainCtx.Done():
+			return
+		case <-ticker.C:
+		}
+		if s.backend.IsStoreReachable() {
+			servingStatus := grpc_health_v1.HealthCheckResponse_SERVING
+			if s.listener.checkDisk() != nil {
+				servingStatus = grpc_health_v1.HealthCheckResponse_NOT_SERVING
+			}
+			s.health.SetServingStatus("", servingStatus)
+			continue
+		}
+		s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+		endPrevious := endLeadership
+		endLeadership = s.renewLeaderContext()
+		endPrevious()
+	}
+}
+
+func (s *Server) renewLeaderContext() context.CancelFunc {
+	ctx, cancel := context.WithCancel(context.Background())
+	s.leaderCtx.Store(&ctx)
+	return cancel
+}
+
+// newHeader returns the header of a response at revision.
+func (s *Server) newHeader(revision int64) *pb.ResponseHeader {
+	header := &pb.ResponseHeader{Revision: revision}
+	s.completeHeader(header)
+	return header
+}
+
+func (s *Server) newCurrentHeader() *pb.ResponseHeader { return s.newHeader(s.state.Revision()) }
+
+// completeHeader fills the fields that the state machine leaves empty.
+func (s *Server) completeHeader(header *pb.ResponseHeader) {
+	header.ClusterId, header.MemberId, header.RaftTerm = s.clusterID, s.memberID, s.getTerm()
+}
+
+// getTerm rises with the applied log time, in seconds, because Patroni detects
+// a lagging member by a term below one that it has seen.
+func (s *Server) getTerm() uint64 { return uint64(max(1, s.state.LogTime()/1000)) }
+
+// checkLeader implements the metadata key "hasleader" at the start of a call.
+func (s *Server) checkLeader(ctx context.Context) error {
+	if !s.backend.IsStoreReachable() && requiresLeader(ctx) {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return nil
+}

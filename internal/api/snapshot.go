@@ -1,0 +1,42 @@
+package api
+
+import (
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/backup"
+)
+
+// maxSnapshotBlobBytes is below the 4 MiB that gRPC clients accept by default.
+const maxSnapshotBlobBytes = 256 << 10
+
+// Snapshot streams a backup that includes every write acknowledged before the
+// call. Its size is unknown in advance, so RemainingBytes stays 0.
+func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	identity, err := s.authorizeAfterBarrier(stream.Context(), (*auth.State).CheckAdmin)
+	if err != nil {
+		return err
+	}
+	contents, err := s.state.Export(identity)
+	if err != nil {
+		return err
+	}
+	defer contents.Close()
+	return backup.Write(snapshotWriter{stream, s.newHeader(contents.GetSummary().Revision)}, contents)
+}
+
+type snapshotWriter struct {
+	stream pb.Maintenance_SnapshotServer
+	header *pb.ResponseHeader
+}
+
+func (w snapshotWriter) Write(data []byte) (int, error) {
+	for blob := range slices.Chunk(data, maxSnapshotBlobBytes) {
+		if err := w.stream.Send(&pb.SnapshotResponse{Header: w.header, Blob: blob, Version: etcdClusterVersion}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}

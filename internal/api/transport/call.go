@@ -1,0 +1,203 @@
+package transport
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// Call is one RPC and its context. The context ends at the client's deadline,
+// and when the call is canceled or its response is sent. It carries the peer
+// for peer.FromContext, and the metadata for GetMetadata.
+type Call struct {
+	conn     *connection
+	method   *method
+	stream   *serverStream // nil for a unary call
+	metadata []metadataField
+	deadline time.Time
+	// request is the message of a unary call, with its prefix.
+	request      []byte
+	id           uint32
+	usesGzip     bool
+	hasMoreInput bool
+
+	// conn.mutex guards the remaining fields; the atomic ones only for writing.
+	isInputEnded   bool
+	hasSentHeaders bool
+	isRunning      bool
+	isClosed       atomic.Bool
+	lazyContext    atomic.Pointer[cancelableContext]
+	input          []byte
+	receiveWindow  int
+	sendWindow     int64
+	backlog        *backlog
+	memory         callMemory
+}
+
+type cancelableContext struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+type callKey struct{}
+
+// GetMetadata returns the values of a lowercase key in the request of ctx. A
+// context from another server may carry them as grpc-go's incoming metadata.
+func GetMetadata(ctx context.Context, key string) (values []string) {
+	call, found := ctx.Value(callKey{}).(*Call)
+	if !found {
+		return metadata.ValueFromIncomingContext(ctx, key)
+	}
+	for _, field := range call.metadata {
+		if field.key == key {
+			values = append(values, field.value)
+		}
+	}
+	return values
+}
+
+// Deadline implements context.Context.
+func (c *Call) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
+
+// Done implements context.Context. Its first use creates the channel and the timer.
+func (c *Call) Done() <-chan struct{} { return c.getCancelable().Done() }
+
+// Err implements context.Context.
+func (c *Call) Err() error {
+	if c.lazyContext.Load() == nil && !c.isClosed.Load() && (c.deadline.IsZero() || time.Until(c.deadline) > 0) {
+		return nil
+	}
+	return c.getCancelable().Err()
+}
+
+// Value implements context.Context.
+func (c *Call) Value(key any) any {
+	if _, ok := key.(callKey); ok {
+		return c
+	}
+	if lazy := c.lazyContext.Load(); lazy != nil {
+		return lazy.Value(key) // Derived contexts attach to it without a goroutine.
+	}
+	return c.conn.ctx.Value(key)
+}
+
+func (c *Call) getCancelable() context.Context {
+	if lazy := c.lazyContext.Load(); lazy != nil {
+		return lazy.Context
+	}
+	c.conn.mutex.Lock()
+	defer c.conn.mutex.Unlock()
+	if c.lazyContext.Load() == nil {
+		lazy := new(cancelableContext)
+		if c.deadline.IsZero() {
+			lazy.Context, lazy.cancel = context.WithCancel(c.conn.ctx)
+		} else {
+			lazy.Context, lazy.cancel = context.WithDeadline(c.conn.ctx, c.deadline)
+		}
+		if c.isClosed.Load() {
+			lazy.cancel()
+		}
+		c.lazyContext.Store(lazy)
+	}
+	return c.lazyContext.Load().Context
+}
+
+// Decode decodes the request of a unary call. It is called at most once, and
+// before an AsyncHandler returns.
+func (c *Call) Decode(message any) error {
+	request := c.request
+	c.request = nil
+	return c.decodeMessage(request, message)
+}
+
+// HasMoreInput reports whether other frames wait for the AsyncHandler to return.
+func (c *Call) HasMoreInput() bool { return c.hasMoreInput }
+
+// Finish ends the call with err or, if that is nil, with response. It is called
+// once, from any goroutine, and never waits for the client.
+func (c *Call) Finish(response any, err error) {
+	conn := c.conn
+	if c.method.async != nil {
+		conn.server.asyncCallCount.Add(-1)
+	}
+	var message outgoingMessage
+	if err == nil && c.stream == nil && !c.isClosed.Load() {
+		message, err = encodeMessage(conn.server.config.Codec, response)
+	}
+	conn.mutex.Lock()
+	defer conn.unlockAndScheduleFlush()
+	if message.head != nil {
+		conn.writeMessage(c, message)
+	}
+	c.isRunning = false
+	conn.chargeInput(c, 0)
+	for _, action := range c.memory.afterEncoding {
+		action()
+	}
+	if c.isClosed.Load() {
+		conn.releaseCall(c)
+	} else {
+		conn.endStream(c, c.encodeTrailers(err))
+	}
+}
+
+func (c *Call) startHandler() {
+	switch method := c.method; {
+	case method.async != nil:
+		c.conn.server.asyncCallCount.Add(1)
+		method.async(c)
+	case method.unary != nil:
+		go func() { c.Finish(method.unary(method.service, c, c.Decode, nil)) }()
+	default:
+		go c.stream.run()
+	}
+}
+
+func (c *Call) getBacklogBytes() int {
+	if c.backlog == nil {
+		return 0
+	}
+	return c.backlog.byteCount
+}
+
+func (c *Call) getResponseHeaders() []byte {
+	if c.stream == nil || c.stream.headers == nil {
+		return responseHeaders
+	}
+	return slices.Concat(responseHeaders, c.stream.headers)
+}
+
+// encodeTrailers includes the headers if the response has no message.
+func (c *Call) encodeTrailers(err error) (block []byte) {
+	if err == nil && c.hasSentHeaders && c.stream == nil {
+		return successTrailers
+	}
+	if encoded, ok := err.(*encodedError); ok && !c.hasSentHeaders && c.stream == nil { //nolint:errorlint // Wrapping changes the message.
+		return encoded.block
+	}
+	block = make([]byte, 0, 128)
+	if !c.hasSentHeaders {
+		block = append(block, c.getResponseHeaders()...)
+	}
+	if block = appendStatus(block, err); c.stream != nil {
+		block = append(block, c.stream.trailers...)
+	}
+	return block
+}
+
+// encodedError is a status error with the whole response of a unary call.
+type encodedError struct {
+	error
+	block []byte
+}
+
+// PrepareError returns an error with the status of err that is cheaper to send.
+func PrepareError(err error) error {
+	return &encodedError{err, appendStatus(slices.Clone(responseHeaders), err)}
+}
+
+func (e *encodedError) GRPCStatus() *status.Status { return status.Convert(e.error) }

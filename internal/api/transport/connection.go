@@ -1,0 +1,225 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	"github.com/nilvane/tailrace/internal/api/transport/netpoll"
+	"github.com/nilvane/tailrace/internal/base/budget"
+)
+
+const (
+	frameHeaderBytes = 9
+	// maxFrameBytes and defaultWindowBytes are the initial values in HTTP/2.
+	maxFrameBytes      = 16 << 10
+	defaultWindowBytes = 65535
+	maxWindowBytes     = math.MaxInt32
+
+	streamWindowBytes     = 256 << 10
+	connectionWindowBytes = 4 << 20
+
+	// drainPingTimeout limits the wait between the two GOAWAY frames of a drain.
+	drainPingTimeout = 2 * time.Second
+	// lingerTimeout limits the wait for the client to close. Closing first, with
+	// input unread, would reset the connection and discard the last responses.
+	lingerTimeout = time.Second
+)
+
+// phase only advances.
+type phase uint8
+
+const (
+	phaseOpen phase = iota
+	// phaseAnnounced follows the first GOAWAY, and still accepts the calls that were under way.
+	phaseAnnounced
+	// phaseDraining follows the second GOAWAY, which names the last call that is served.
+	phaseDraining
+	// phaseClosing discards input, and sends what output is left.
+	phaseClosing
+	phaseClosed
+)
+
+// connection is one HTTP/2 connection. Unless a method locks mutex itself, its
+// caller holds it. Nothing blocks or runs a handler under mutex.
+type connection struct {
+	server *Server
+	socket *netpoll.Socket
+	client *budget.Client
+	// ctx carries the peer and client.
+	ctx    context.Context
+	reader frameReader
+
+	mutex sync.Mutex
+	// changed wakes the reader when it waits for output to be sent or calls to finish.
+	changed sync.Cond
+	phase   phase
+	// phaseDeadline, unless zero, ends the handshake or the phase.
+	phaseDeadline time.Time
+	hasSettings   bool
+
+	// streams holds the calls whose stream is open. callCount also includes
+	// those that have only a running handler left.
+	streams      map[uint32]*Call
+	callCount    int
+	lastStreamID uint32
+
+	// waitingCallCount is the number of calls that waited for the client at the last sweep.
+	waitingCallCount int
+	// consumedWindow is the part of the connection's receive window that is yet to be returned.
+	consumedWindow int
+
+	writer
+	pings pingState
+}
+
+func newConnection(server *Server, conn net.Conn, client *budget.Client) (*connection, error) {
+	socket, err := server.poller.Add(conn)
+	if err != nil {
+		return nil, err
+	}
+	socket.Control(func(descriptor int) { setAcknowledgementTimeout(descriptor, server.config.KeepaliveTimeout) })
+	remote := &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()}
+	if secured, ok := conn.(*tls.Conn); ok {
+		remote.AuthInfo = credentials.TLSInfo{State: secured.ConnectionState()}
+	}
+	now := time.Now()
+	c := &connection{
+		server: server, socket: socket, client: client, ctx: peer.NewContext(budget.WithClient(context.Background(), client), remote),
+		phaseDeadline: now.Add(server.config.HandshakeTimeout), streams: map[uint32]*Call{},
+		writer: writer{sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes},
+		pings:  pingState{lastInputAt: now},
+	}
+	c.changed.L = &c.mutex
+	c.reader.initialize()
+	c.reader.headers.metadataKeys = server.config.MetadataKeys
+	c.writeSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(server.config.MaxStreams)},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListBytes},
+	)
+	c.writeWindowUpdate(0, connectionWindowBytes-defaultWindowBytes)
+	return c, nil
+}
+
+// serve returns once the connection has closed and its calls have finished.
+func (c *connection) serve() {
+	evict := func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.close()
+	}
+	if !c.client.SetCloser(evict) {
+		evict()
+	}
+	c.mutex.Lock()
+	c.unlockAndFlush()
+	c.socket.ReadAll(c.consumeInput)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.close()
+	for c.callCount > 0 {
+		c.changed.Wait()
+	}
+}
+
+// startDrain sends the first GOAWAY. The answer to its ping proves that the
+// client starts no more calls, so the second GOAWAY refuses none.
+func (c *connection) startDrain() {
+	if c.phase == phaseOpen {
+		c.writeGoAway(math.MaxInt32, http2.ErrCodeNo, "")
+		c.writeFrame(http2.FramePing, 0, 0, drainPing[:])
+		c.phase, c.phaseDeadline = phaseAnnounced, time.Now().Add(drainPingTimeout)
+	}
+}
+
+func (c *connection) refuseNewCalls() {
+	c.writeGoAway(c.lastStreamID, http2.ErrCodeNo, "")
+	c.phase, c.phaseDeadline = phaseDraining, time.Time{}
+	c.closeIfDrained()
+}
+
+func (c *connection) closeIfDrained() {
+	if c.phase == phaseDraining && len(c.streams) == 0 {
+		c.phase = phaseClosing
+	}
+}
+
+// fail reports a connection error to the client and cancels all calls.
+func (c *connection) fail(code http2.ErrCode, reason string) {
+	if c.phase < phaseClosing {
+		c.writeGoAway(c.lastStreamID, code, reason)
+		c.phase, c.phaseDeadline = phaseClosing, time.Now().Add(lingerTimeout)
+		c.closeStreams()
+	}
+}
+
+func (c *connection) close() {
+	if c.phase != phaseClosed {
+		c.phase = phaseClosed
+		c.closeStreams()
+		c.changed.Broadcast()
+		go c.socket.Close() // It may wait for the reader, which may need mutex.
+	}
+}
+
+func (c *connection) closeStreams() {
+	for _, call := range c.streams {
+		c.closeStream(call)
+	}
+}
+
+// closeStream drops what call has buffered, and cancels its context.
+func (c *connection) closeStream(call *Call) {
+	call.isClosed.Store(true)
+	delete(c.streams, call.id)
+	call.input = nil
+	if call.backlog != nil {
+		call.backlog.discard()
+	}
+	if lazy := call.lazyContext.Load(); lazy != nil {
+		lazy.cancel()
+	}
+	if !call.isRunning {
+		c.releaseCall(call)
+	}
+	c.closeIfDrained()
+}
+
+func (c *connection) releaseCall(call *Call) {
+	c.releaseMemory(call)
+	c.callCount--
+	if c.client.SetCallCount(c.callCount); c.callCount == 0 && c.phase == phaseClosed {
+		c.changed.Broadcast()
+	}
+}
+
+// resetStream reports a stream error. The stream need not be open.
+func (c *connection) resetStream(id uint32, code http2.ErrCode) {
+	c.writeUint32Frame(http2.FrameRSTStream, id, uint32(code))
+	if call := c.streams[id]; call != nil {
+		c.closeStream(call)
+	}
+}
+
+func (c *connection) checkTimeouts(now time.Time) {
+	if !c.phaseDeadline.IsZero() && now.After(c.phaseDeadline) {
+		if c.phase == phaseAnnounced {
+			c.refuseNewCalls()
+		} else {
+			c.close()
+		}
+	}
+	if !c.pings.hasInput {
+		c.socket.ReleaseInput()
+	}
+	c.resetStalledCalls(now)
+	c.checkKeepalive(now)
+}

@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/nilvane/tailrace/internal/base/budget"
+)
+
+// The memory of a call apart from its messages and metadata.
+const (
+	asyncCallBytes = 512
+	// unaryCallBytes and streamCallBytes are mostly goroutine stacks.
+	unaryCallBytes  = 4 << 10
+	streamCallBytes = 8 << 10
+	// freeInputBytes is the part of a stream's input that streamCallBytes covers,
+	// so that a lease renewal does not depend on the budget for requests.
+	freeInputBytes = 2 << 10
+)
+
+// callMemory is what a call holds of its connection's budget. The backlog accounts for itself.
+type callMemory struct {
+	overheadBytes, inputBytes int64
+	// waitingSince is the start of the period in which movedBytes were sent or
+	// received. It is zero unless the call waits for its client.
+	waitingSince time.Time
+	movedBytes   int
+	// afterEncoding holds the functions of AfterEncoding.
+	afterEncoding []func()
+}
+
+// AfterEncoding arranges for action to run once the response of ctx's unary call
+// is encoded and charged. It reports false if ctx belongs to no such call.
+func AfterEncoding(ctx context.Context, action func()) bool {
+	call, found := ctx.Value(callKey{}).(*Call)
+	if !found || call.stream != nil {
+		return false
+	}
+	call.conn.mutex.Lock()
+	defer call.conn.mutex.Unlock()
+	call.memory.afterEncoding = append(call.memory.afterEncoding, action)
+	return true
+}
+
+func (c *connection) getOverheadAccount(call *Call) *budget.Account {
+	if call.method.stream != nil {
+		return &c.client.Streams
+	}
+	return &c.client.Requests
+}
+
+// chargeOverhead returns an error if the connection has no memory for a new call.
+func (c *connection) chargeOverhead(call *Call, metadataBytes int) error {
+	byteCount, refusal := int64(asyncCallBytes), c.server.config.RequestRefusal
+	if call.method.stream != nil {
+		byteCount, refusal = streamCallBytes, c.server.config.StreamRefusal
+	} else if call.method.unary != nil {
+		byteCount = unaryCallBytes
+	}
+	if byteCount += int64(metadataBytes); !c.getOverheadAccount(call).TryCharge(byteCount) {
+		return refusal
+	}
+	call.memory.overheadBytes = byteCount
+	return nil
+}
+
+// chargeInput sets the size of what call holds of its requests, and reports whether it fits.
+func (c *connection) chargeInput(call *Call, byteCount int) bool {
+	if call.stream != nil {
+		byteCount = max(byteCount-freeInputBytes, 0)
+	}
+	change := int64(byteCount) - call.memory.inputBytes
+	if change < 0 {
+		c.client.Requests.Release(-change)
+	} else if change > 0 && !c.client.Requests.TryCharge(change) {
+		return false
+	}
+	call.memory.inputBytes = int64(byteCount)
+	return true
+}
+
+// chargeRequest accounts for a whole unary request until its handler finishes.
+// The handler holds it twice: decoded, and encoded again for the log.
+func (c *connection) chargeRequest(call *Call, length int) bool { return c.chargeInput(call, 2*length) }
+
+func (c *connection) releaseMemory(call *Call) {
+	c.chargeInput(call, 0)
+	if call.memory.overheadBytes > 0 {
+		c.getOverheadAccount(call).Release(call.memory.overheadBytes)
+	}
+}
+
+// getStallTimeout returns zero unless call waits for its client, with memory that another call may need.
+func (c *connection) getStallTimeout(call *Call, inputTimeout, outputTimeout time.Duration) time.Duration {
+	switch {
+	case outputTimeout > 0 && call.getBacklogBytes() > 0 && (call.sendWindow <= 0 || c.sendWindow <= 0 || c.isSocketFull.Load()):
+		return outputTimeout
+	case call.memory.inputBytes > 0 && len(call.input) > 0:
+		return inputTimeout
+	}
+	return 0
+}
+
+// resetStalledCalls reclaims the memory of calls whose client sends or reads
+// too slowly. The calls of a connection share budget.MinTransferRate.
+func (c *connection) resetStalledCalls(now time.Time) {
+	inputTimeout, outputTimeout := c.client.Requests.GetStallTimeout(), c.client.Responses.GetStallTimeout()
+	if inputTimeout == 0 && outputTimeout == 0 && c.waitingCallCount == 0 {
+		return
+	}
+	minRate := budget.MinTransferRate / max(c.waitingCallCount, 1)
+	c.waitingCallCount = 0
+	for _, call := range c.streams {
+		timeout, memory := c.getStallTimeout(call, inputTimeout, outputTimeout), &call.memory
+		if timeout == 0 {
+			memory.waitingSince = time.Time{}
+			continue
+		}
+		c.waitingCallCount++
+		switch {
+		case memory.waitingSince.IsZero() || float64(memory.movedBytes) > float64(minRate)*timeout.Seconds():
+			memory.waitingSince, memory.movedBytes = now, 0
+		case now.Sub(memory.waitingSince) >= timeout:
+			c.reclaimCall(call)
+		}
+	}
+}
+
+// reclaimCall ends a call whose response may be partly sent. After
+// INTERNAL_ERROR, etcd's clients resume a watch and do not repeat a write.
+func (c *connection) reclaimCall(call *Call) {
+	c.client.CountReset()
+	c.resetStream(call.id, http2.ErrCodeInternal)
+}

@@ -1,0 +1,360 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const headerTableBytes = 4096
+
+var (
+	errProtocol    = http2.ConnectionError(http2.ErrCodeProtocol)
+	errFlowControl = http2.ConnectionError(http2.ErrCodeFlowControl)
+	errCompression = http2.ConnectionError(http2.ErrCodeCompression)
+)
+
+// frameReader is the state that only consumeInput uses.
+type frameReader struct {
+	// partial holds the start of a frame, and is nil between frames.
+	partial       []byte
+	prefaceLength int
+	// framer reads from frame, which holds one whole frame, so it never waits.
+	frame   bytes.Reader
+	framer  *http2.Framer
+	decoder *hpack.Decoder
+	headers requestHeaders
+}
+
+func (r *frameReader) initialize() {
+	r.framer = http2.NewFramer(nil, &r.frame)
+	r.framer.SetReuseFrames()
+	r.decoder = hpack.NewDecoder(headerTableBytes, r.headers.addField)
+	r.decoder.SetMaxStringLength(maxHeaderListBytes)
+}
+
+// consumeInput handles the frames that data completes, and then sends all
+// replies in one write. It does not retain data.
+func (c *connection) consumeInput(data []byte) (isOpen bool) {
+	r := &c.reader
+	c.mutex.Lock()
+	c.isReading = true
+	c.pings.hasInput = true
+	if expected := http2.ClientPreface[r.prefaceLength:]; expected != "" {
+		length := min(len(expected), len(data))
+		if !strings.HasPrefix(expected, string(data[:length])) {
+			c.fail(http2.ErrCodeProtocol, "invalid connection preface")
+		}
+		r.prefaceLength, data = r.prefaceLength+length, data[length:]
+	}
+	if r.partial != nil {
+		data = append(r.partial, data...)
+	}
+	dataLength := len(data)
+	for len(data) >= frameHeaderBytes && c.phase < phaseClosing {
+		length := frameHeaderBytes + (int(data[0])<<16 | int(data[1])<<8 | int(data[2]))
+		if length > frameHeaderBytes+maxFrameBytes {
+			c.fail(http2.ErrCodeFrameSize, "frame exceeds SETTINGS_MAX_FRAME_SIZE")
+		}
+		if length > len(data) || c.phase >= phaseClosing {
+			break
+		}
+		c.consumeFrame(data[:length], length < len(data))
+		data = data[length:]
+	}
+	switch {
+	case len(data) == 0 || c.phase >= phaseClosing:
+		r.partial = nil
+	case r.partial != nil && len(data) == dataLength:
+		r.partial = data
+	default:
+		r.partial = slices.Clone(data)
+	}
+	r.frame.Reset(nil)
+	c.isReading = false
+	isOpen, isCongested := c.phase != phaseClosed, c.getOutputLength() > maxOutputBytes
+	c.unlockAndFlush()
+	if isCongested {
+		c.waitForOutput()
+	}
+	return isOpen
+}
+
+// waitForOutput stops reading from a client that does not read, which bounds
+// the replies that flow control does not cover.
+func (c *connection) waitForOutput() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.getOutputLength() > maxOutputBytes && c.phase != phaseClosed {
+		c.changed.Wait()
+	}
+}
+
+// consumeFrame releases mutex while it starts a handler.
+func (c *connection) consumeFrame(encoded []byte, hasMoreInput bool) {
+	c.reader.frame.Reset(encoded)
+	frame, err := c.reader.framer.ReadFrame()
+	var ready *Call
+	if err == nil {
+		ready, err = c.handleFrame(frame)
+	}
+	if err != nil {
+		// A header block that is skipped would corrupt the decoder's table.
+		if failure, ok := errors.AsType[http2.StreamError](err); ok && (frame != nil || http2.FrameType(encoded[3]) != http2.FrameHeaders) {
+			c.resetStream(failure.StreamID, failure.Code)
+		} else if code, ok := errors.AsType[http2.ConnectionError](err); ok {
+			c.fail(http2.ErrCode(code), "")
+		} else {
+			c.fail(http2.ErrCodeProtocol, "")
+		}
+	}
+	if ready != nil {
+		ready.isRunning, ready.hasMoreInput = true, hasMoreInput
+		c.mutex.Unlock()
+		ready.startHandler()
+		c.mutex.Lock()
+	}
+}
+
+// handleFrame returns the call, if any, whose handler can start.
+func (c *connection) handleFrame(frame http2.Frame) (ready *Call, err error) {
+	if settings, ok := frame.(*http2.SettingsFrame); ok {
+		return nil, c.handleSettings(settings)
+	}
+	if !c.hasSettings {
+		return nil, errProtocol
+	}
+	switch frame := frame.(type) {
+	case *http2.HeadersFrame:
+		c.reader.headers.reset(frame)
+		return c.handleHeaderFragment(frame.HeaderBlockFragment(), frame.HeadersEnded())
+	case *http2.ContinuationFrame:
+		return c.handleHeaderFragment(frame.HeaderBlockFragment(), frame.HeadersEnded())
+	case *http2.DataFrame:
+		return c.handleData(frame)
+	case *http2.WindowUpdateFrame:
+		return nil, c.handleWindowUpdate(frame)
+	case *http2.PingFrame:
+		c.handlePing(frame)
+	case *http2.RSTStreamFrame:
+		// HTTP/2 forbids the reset of an idle stream, but gRPC's C core sends one for
+		// a call that is canceled before its headers are written. grpc-go ignores it.
+		if call := c.streams[frame.StreamID]; call != nil {
+			c.closeStream(call)
+		}
+	case *http2.PriorityFrame:
+		if frame.StreamDep == frame.StreamID {
+			return nil, errProtocol
+		}
+	case *http2.PushPromiseFrame:
+		return nil, errProtocol
+	}
+	return nil, nil
+}
+
+// findStream returns nil for a closed stream, whose frames may still be under way.
+func (c *connection) findStream(id uint32) (*Call, error) {
+	if id > c.lastStreamID || id%2 == 0 {
+		return nil, errProtocol
+	}
+	return c.streams[id], nil
+}
+
+func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
+	if frame.IsAck() {
+		return nil
+	}
+	window := c.initialSendWindow
+	if err := frame.ForeachSetting(func(setting http2.Setting) error {
+		switch setting.ID {
+		case http2.SettingInitialWindowSize:
+			window = int64(setting.Val)
+		case http2.SettingHeaderTableSize:
+			c.needsTableSizeUpdate = true
+		}
+		return setting.Valid()
+	}); err != nil {
+		return err
+	}
+	if increment := window - c.initialSendWindow; increment != 0 {
+		c.initialSendWindow = window
+		for _, call := range c.streams {
+			if !c.growSendWindow(call, increment) {
+				return errFlowControl
+			}
+		}
+	}
+	if !c.hasSettings && c.phase == phaseOpen {
+		c.phaseDeadline = time.Time{}
+	}
+	c.hasSettings = true
+	c.writeFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+	return nil
+}
+
+func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {
+	if frame.StreamID == 0 {
+		if c.sendWindow += int64(frame.Increment); c.sendWindow > maxWindowBytes {
+			return errFlowControl
+		}
+		return nil
+	}
+	call, err := c.findStream(frame.StreamID)
+	if call != nil && !c.growSendWindow(call, int64(frame.Increment)) {
+		return http2.StreamError{StreamID: call.id, Code: http2.ErrCodeFlowControl}
+	}
+	return err
+}
+
+func (c *connection) handleHeaderFragment(fragment []byte, isLast bool) (ready *Call, err error) {
+	r := &c.reader
+	// The frame header counts, so that empty CONTINUATION frames reach the limit too.
+	if r.headers.encodedBytes += frameHeaderBytes + len(fragment); r.headers.encodedBytes > 2*maxHeaderListBytes {
+		return nil, http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	if _, err := r.decoder.Write(fragment); err != nil {
+		return nil, errCompression
+	}
+	if !isLast {
+		return nil, nil
+	}
+	if r.decoder.Close() != nil {
+		return nil, errCompression
+	}
+	return c.openStream(&r.headers)
+}
+
+func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error) {
+	id := headers.streamID
+	if call := c.streams[id]; call != nil {
+		if call.isInputEnded {
+			return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeStreamClosed}
+		}
+		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol} // gRPC requests have no trailers.
+	}
+	if id <= c.lastStreamID || id%2 == 0 {
+		return nil, errProtocol
+	}
+	c.lastStreamID = id
+	if !headers.isWellFormed() {
+		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
+	}
+	if c.phase == phaseDraining || c.callCount >= c.server.config.MaxStreams {
+		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
+	}
+	call := &Call{
+		conn: c, id: id, method: c.server.methods[headers.path], metadata: headers.metadata,
+		deadline: headers.deadline, usesGzip: headers.encoding == encodingGzip,
+		isInputEnded: headers.endsStream, receiveWindow: streamWindowBytes, sendWindow: c.initialSendWindow,
+	}
+	c.streams[id] = call
+	c.callCount++
+	c.client.SetCallCount(c.callCount)
+	c.countCall(headers.userAgent)
+	if refusal := headers.encodeRefusal(call.method != nil); refusal != nil {
+		c.endStream(call, refusal)
+		return nil, nil
+	}
+	if err := c.chargeOverhead(call, headers.metadataBytes); err != nil {
+		c.endStream(call, call.encodeTrailers(err))
+		return nil, nil
+	}
+	if call.method.stream != nil {
+		call.stream = newServerStream(call)
+		return call, nil
+	}
+	return c.receiveUnary(call, nil), nil
+}
+
+func (c *connection) handleData(frame *http2.DataFrame) (ready *Call, err error) {
+	// The connection's window is returned on receipt, so that one stream that is
+	// not being read stalls no other. The budget bounds the memory instead.
+	if c.consumedWindow += int(frame.Length); c.consumedWindow >= connectionWindowBytes/4 {
+		c.writeWindowUpdate(0, c.consumedWindow)
+		c.consumedWindow = 0
+	}
+	call, err := c.findStream(frame.StreamID)
+	if call == nil {
+		return nil, err
+	}
+	if call.isInputEnded {
+		return nil, http2.StreamError{StreamID: call.id, Code: http2.ErrCodeStreamClosed}
+	}
+	if call.receiveWindow -= int(frame.Length); call.receiveWindow < 0 {
+		return nil, http2.StreamError{StreamID: call.id, Code: http2.ErrCodeFlowControl}
+	}
+	call.isInputEnded = frame.StreamEnded()
+	data := frame.Data()
+	call.memory.movedBytes += len(data)
+	if call.stream == nil {
+		return c.receiveUnary(call, data), nil
+	}
+	if !c.bufferInput(call, data) {
+		c.reclaimCall(call)
+	}
+	notify(call.stream.readable)
+	return nil, nil
+}
+
+// bufferInput reports false if the budget has no memory for data.
+func (c *connection) bufferInput(call *Call, data []byte) bool {
+	if length := len(call.input) + len(data); length > cap(call.input) {
+		capacity := len(call.input) + length // append would copy a large message five times.
+		if messageLength, _ := getMessageLength(call.input, c.server.config.MaxMessageBytes); length <= messageLength {
+			capacity = min(capacity, messageLength)
+		}
+		if !c.chargeInput(call, capacity) {
+			return false
+		}
+		call.input = append(make([]byte, 0, capacity), call.input...)
+	}
+	call.input = append(call.input, data...)
+	return true
+}
+
+// receiveUnary returns call once its request is complete.
+func (c *connection) receiveUnary(call *Call, data []byte) (ready *Call) {
+	// An AsyncHandler returns before the framer's buffer is reused.
+	if len(call.input) > 0 || !call.isInputEnded || call.method.async == nil {
+		if !c.bufferInput(call, data) {
+			c.endStream(call, call.encodeTrailers(c.server.config.RequestRefusal))
+			return nil
+		}
+		data = call.input
+	}
+	length, err := getMessageLength(data, c.server.config.MaxMessageBytes)
+	if err == nil && (len(data) > length || len(data) < length && call.isInputEnded) {
+		err = status.Error(codes.Internal, "grpc: a unary call needs exactly one request message")
+	}
+	if err == nil && call.isInputEnded && !c.chargeRequest(call, length) {
+		err = c.server.config.RequestRefusal
+	}
+	switch {
+	case err != nil:
+		c.endStream(call, call.encodeTrailers(err))
+	case call.isInputEnded:
+		call.request, call.input = data, nil
+		return call
+	default:
+		c.extendReceiveWindow(call, length)
+	}
+	return nil
+}
+
+// extendReceiveWindow lets the client send up to streamWindowBytes ahead of the
+// handler, or the whole of a larger message of messageLength bytes.
+func (c *connection) extendReceiveWindow(call *Call, messageLength int) {
+	allowed := len(call.input) + call.receiveWindow
+	increment := max(streamWindowBytes, messageLength) - allowed
+	if !call.isInputEnded && (increment >= streamWindowBytes/4 || allowed < messageLength) {
+		call.receiveWindow += increment
+		c.writeWindowUpdate(call.id, increment)
+	}
+}

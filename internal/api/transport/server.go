@@ -1,0 +1,217 @@
+// Package transport is a gRPC server transport for many connections with small
+// calls. It serves generated service descriptions, as grpc.Server does, but a
+// connection has one goroutine, and a call needs no goroutine, timer, channel or
+// map unless its handler does. See journal/grpc-cost.md for what that gains.
+package transport
+
+import (
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+
+	"github.com/nilvane/tailrace/internal/api/transport/netpoll"
+	"github.com/nilvane/tailrace/internal/base/budget"
+)
+
+const (
+	// sweepInterval is the precision of the timeouts of connections.
+	sweepInterval = 250 * time.Millisecond
+	// busyCallCount is the number of unfinished asynchronous calls from which input
+	// is read in batches. Only calls that wait for much longer than a batch reach it.
+	busyCallCount = 128
+)
+
+// Codec converts messages. It is used concurrently.
+type Codec interface {
+	// Decode must not retain data.
+	Decode(data []byte, message any) error
+	// AppendSmall appends the encoding of message if it fits in the capacity of
+	// buffer. Otherwise the server calls Marshal.
+	AppendSmall(buffer []byte, message any) (extended []byte, fits bool)
+	// Marshal returns buffers that the server frees once they are sent or dropped.
+	Marshal(message any) (mem.BufferSlice, error)
+}
+
+// Config holds the settings of a Server. All are required.
+type Config struct {
+	Codec Codec
+	// TakeClient returns the budget of a connection from the listener. The server closes it.
+	TakeClient func(net.Conn) *budget.Client
+	// RequestRefusal and StreamRefusal end a call for which that budget has no memory.
+	RequestRefusal, StreamRefusal error
+	// MetadataKeys are the keys for GetMetadata. The server drops all others.
+	MetadataKeys []string
+	// MaxMessageBytes limits a request, both before and after decompression.
+	MaxMessageBytes int
+	// MaxStreams limits the calls of one connection. A call that the client has
+	// canceled counts until its handler has finished.
+	MaxStreams int
+	// HandshakeTimeout limits the wait for the client's preface and settings.
+	HandshakeTimeout time.Duration
+	// MinPingInterval is the shortest time between a client's pings while the
+	// server sends no responses.
+	MinPingInterval time.Duration
+	// KeepaliveInterval is the idle time after which the server pings a client.
+	KeepaliveInterval time.Duration
+	// KeepaliveTimeout limits the wait for the answer, and for any TCP acknowledgement.
+	KeepaliveTimeout time.Duration
+}
+
+// AsyncHandler starts a unary call. It runs on a goroutine that may read many
+// connections, so it must not wait. It arranges for one call of Finish.
+type AsyncHandler func(*Call)
+
+// method has exactly one handler.
+type method struct {
+	service any
+	async   AsyncHandler
+	unary   grpc.MethodHandler
+	stream  grpc.StreamHandler
+}
+
+// Server serves gRPC on TCP and TLS connections.
+type Server struct {
+	config  Config
+	methods map[string]*method
+	poller  *netpoll.Poller
+	flushes flushQueue
+	bulk    bulkSlots
+	link    linkMonitor
+	// batchInterval is a time.Duration.
+	batchInterval  atomic.Int64
+	asyncCallCount atomic.Int64
+	tasks          sync.WaitGroup
+
+	mutex       sync.Mutex
+	listener    net.Listener
+	connections map[*connection]struct{}
+	isStopping  bool
+}
+
+// New returns a Server without services.
+func New(config Config) *Server {
+	return &Server{
+		config: config, methods: map[string]*method{}, connections: map[*connection]struct{}{},
+		bulk: bulkSlots{held: make(chan struct{}, bulkSlotCount)},
+	}
+}
+
+// RegisterService implements grpc.ServiceRegistrar. It must precede Start. Each
+// call of these methods runs on its own goroutine.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
+	prefix := "/" + description.ServiceName + "/"
+	for _, unary := range description.Methods {
+		s.methods[prefix+unary.MethodName] = &method{service: service, unary: unary.Handler}
+	}
+	for _, stream := range description.Streams {
+		s.methods[prefix+stream.StreamName] = &method{service: service, stream: stream.Handler}
+	}
+}
+
+// RegisterAsync sets or replaces the handler of a unary method, such as
+// "/package.Service/Method". It must precede Start.
+func (s *Server) RegisterAsync(path string, handler AsyncHandler) {
+	s.methods[path] = &method{async: handler}
+}
+
+// Start serves the connections of listener until Accept fails. They must suit
+// netpoll.Poller.Add. Start is called once, and must succeed before Drain or Abort.
+func (s *Server) Start(listener net.Listener) (err error) {
+	if s.poller, err = netpoll.NewPoller(func() bool { return s.asyncCallCount.Load() >= busyCallCount }); err != nil {
+		listener.Close()
+		return err
+	}
+	s.listener = listener
+	s.tasks.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			s.addConnection(conn)
+		}
+	})
+	go s.runSweeps()
+	return nil
+}
+
+// Drain closes the listener and tells clients to move. Each connection closes
+// once its calls have ended.
+func (s *Server) Drain() { s.stop((*connection).startDrain) }
+
+// Abort closes the listener and the connections, which cancels all calls.
+func (s *Server) Abort() { s.stop((*connection).close) }
+
+// Wait returns after Drain or Abort, once all connections have closed and all
+// calls have finished.
+func (s *Server) Wait() { s.tasks.Wait() }
+
+// MeasureLinkDelay returns how long output waits in a queue that most clients
+// share. One goroutine calls it at intervals, which are its precision.
+func (s *Server) MeasureLinkDelay() time.Duration { return s.link.measureDelay(time.Now()) }
+
+func (s *Server) stop(action func(*connection)) {
+	s.mutex.Lock()
+	s.isStopping = true
+	s.mutex.Unlock()
+	s.listener.Close()
+	s.visitConnections(action)
+}
+
+func (s *Server) addConnection(conn net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	client := s.config.TakeClient(conn)
+	var c *connection
+	if !s.isStopping {
+		c, _ = newConnection(s, conn, client) // The client connects again.
+	}
+	if c == nil {
+		conn.Close()
+		client.Close()
+		return
+	}
+	s.connections[c] = struct{}{}
+	s.tasks.Go(func() {
+		defer s.link.addSocket(conn.RemoteAddr(), c)()
+		defer client.Close()
+		c.serve()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c)
+	})
+}
+
+// visitConnections calls action on each connection, under its lock. It reports
+// whether the server has stopped and has none left.
+func (s *Server) visitConnections(action func(*connection)) (isStopped bool) {
+	s.mutex.Lock()
+	connections := slices.AppendSeq(make([]*connection, 0, len(s.connections)), maps.Keys(s.connections))
+	isStopped = s.isStopping && len(connections) == 0
+	s.mutex.Unlock()
+	for _, c := range connections {
+		c.mutex.Lock()
+		action(c)
+		c.unlockAndScheduleFlush()
+	}
+	return isStopped
+}
+
+// runSweeps replaces a timer for each connection, which every read would reset.
+func (s *Server) runSweeps() {
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	defer s.poller.Close()
+	for now := range ticker.C {
+		s.flushes.measureRate()
+		if s.visitConnections(func(c *connection) { c.checkTimeouts(now) }) {
+			return
+		}
+	}
+}

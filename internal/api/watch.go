@@ -1,0 +1,48 @@
+package api
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/api/watch"
+)
+
+// watchService connects gRPC streams to the watch hub.
+type watchService struct {
+	pb.UnimplementedWatchServer
+	server *Server
+}
+
+// watchMessage is a WatchResponse whose events are already encoded.
+type watchMessage struct {
+	header   pb.ResponseHeader
+	response *watch.Response
+}
+
+// GetMessageLength implements transport.MessagePart.
+func (m *watchMessage) GetMessageLength() int { return m.response.GetMessageLength(&m.header) }
+
+// IsLastPart implements gateway.MessagePart.
+func (m *watchMessage) IsLastPart() bool { return m.response.IsLastPart() }
+
+func newWatchService(server *Server) pb.WatchServer {
+	return &watchService{server: server}
+}
+
+func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	message := new(watchMessage) // SendMsg does not retain it.
+	return s.server.hub.Serve(ctx, watch.Connection{
+		Requests: receiveRequests(ctx, cancel, stream.Recv),
+		Send: func(response *watch.Response) error {
+			message.response, message.header.Revision = response, response.Revision
+			s.server.completeHeader(&message.header)
+			return stream.SendMsg(message)
+		},
+		Authorize:        func(key, rangeEnd []byte) error { return s.server.authorizeRead(ctx, key, rangeEnd) },
+		ProgressInterval: s.server.config.WatchProgressNotifyInterval,
+		FragmentBytes:    maxMessageBytes,
+	})
+}

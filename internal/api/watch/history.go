@@ -1,0 +1,54 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
+)
+
+// reserveRead waits until the connection of ctx has memory for one read of the
+// store, and then for a slot. The transport charges what the read returns.
+func (h *Hub) reserveRead(ctx context.Context) (release func(), err error) {
+	account, byteCount := &budget.GetClient(ctx).Responses, int64(h.options.MaxWholeBytes)
+	if err := account.Reserve(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	select {
+	case h.historyReadSlots <- struct{}{}:
+		return func() {
+			<-h.historyReadSlots
+			account.Release(byteCount)
+		}, nil
+	case <-ctx.Done():
+		account.Release(byteCount)
+		return nil, context.Cause(ctx)
+	}
+}
+
+// readHistory completes query with keys and options, and encodes the events that options selects.
+func (h *Hub) readHistory(query mvcc.EventQuery, keys keyRange, options watcherOptions) (result mvcc.EventResult, events mem.BufferSlice, err error) {
+	h.historyReadCount.Add(1)
+	query.Key, query.End, query.WithPrevious = []byte(keys.start), []byte(keys.end), options.withPrevKV
+	if result, err = h.store.ReadEvents(query); err != nil {
+		return result, nil, fmt.Errorf("read events from revision %d: %w", query.FromRevision, err)
+	}
+	for _, message := range result.Events {
+		isIncomplete := result.Cursor != nil && query.ByteLimit > 0 && message.Kv.ModRevision == result.NextRevision
+		if options.excludes(message.Type) || isIncomplete {
+			continue
+		}
+		if !options.includesPrevKV(message.Kv.ModRevision) {
+			message.PrevKv = nil
+		}
+		encoded, err := encodeEvent(message)
+		if err != nil {
+			return result, nil, err
+		}
+		events = append(events, encoded)
+	}
+	return result, events, nil
+}

@@ -1,0 +1,242 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/base/budget"
+)
+
+// The cancel reasons are etcd's.
+const (
+	reasonEmptyRange  = "mvcc: watcher range is empty"
+	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
+)
+
+// watcherBytes is the memory of a watcher and its group, apart from their keys.
+const watcherBytes = 384
+
+// errNoMemory is Unavailable, because clients resume the watches of a failed stream, on any member.
+var errNoMemory = status.Error(codes.Unavailable,
+	"tailrace: this connection has used its share of the member's memory for watches; use more members, or raise --memory-mib")
+
+// Connection is the client's side of a stream. Serve calls its functions from its own goroutine.
+type Connection struct {
+	// Requests carries the client's requests. Events continue after it is closed.
+	Requests <-chan *pb.WatchRequest
+	// Send writes one response. It may block for as long as the client does not read.
+	Send func(*Response) error
+	// Authorize, unless nil, is called for each create request. The text of its error is the cancel
+	// reason, but Unavailable or a cancellation ends the stream.
+	Authorize func(key, rangeEnd []byte) error
+	// ProgressInterval is the period of progress notifications. Zero disables them.
+	ProgressInterval time.Duration
+	// FragmentBytes is the size at which the responses of watchers with the fragment option are split.
+	FragmentBytes int
+}
+
+// stream is the set of watchers of one Connection. One goroutine handles its requests and sends all
+// of its responses, which orders each watcher's events after `created` and before `canceled`.
+type stream struct {
+	hub        *Hub
+	connection Connection
+	client     *budget.Client
+
+	mutex sync.Mutex
+	// ready lists the watchers whose pending span is not empty, each once.
+	ready []*watcher
+
+	wakeup chan struct{}
+	// wakeupRevision is the last batch for which the dispatcher, its only user, woke the stream.
+	wakeupRevision int64
+
+	watchers map[int64]*watcher
+	nextID   int64
+	progress progressState
+	// The remaining fields are buffers that each round of delivery reuses.
+	deliveries []delivery
+	collector  collector
+	response   Response
+}
+
+// Serve runs one stream until ctx ends, connection.Send or the store fails, or the Hub closes.
+// It returns the cause.
+func (h *Hub) Serve(ctx context.Context, connection Connection) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// A select on the Hub's channel would make all streams contend for its lock at every wakeup.
+	defer context.AfterFunc(h.lifetime, func() { cancel(rpctypes.ErrGRPCStopped) })()
+
+	s := &stream{
+		hub:        h,
+		connection: connection,
+		client:     budget.GetClient(ctx),
+		wakeup:     make(chan struct{}, 1),
+		watchers:   make(map[int64]*watcher),
+		collector:  collector{hub: h},
+	}
+	h.streamCount.Add(1)
+	defer s.close()
+	return s.run(ctx)
+}
+
+func (s *stream) run(ctx context.Context) error {
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case request, isOpen := <-s.connection.Requests:
+			if !isOpen {
+				s.connection.Requests = nil
+			}
+			err = s.handleRequest(request)
+		case <-s.wakeup:
+		case <-s.progress.nextWindow:
+		case <-s.progress.ticks:
+			s.progress.isPeriodElapsed = true
+		}
+		if err == nil {
+			err = s.deliverRound(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *stream) close() {
+	for _, w := range s.watchers {
+		s.stopWatcher(w)
+		s.client.Streams.Release(int64(w.chargedBytes))
+	}
+	s.hub.streamCount.Add(-1)
+}
+
+// handleRequest ignores an unknown request and the cancellation of an unknown ID, as etcd does.
+func (s *stream) handleRequest(request *pb.WatchRequest) error {
+	switch {
+	case request.GetCreateRequest() != nil:
+		return s.createWatcher(request.GetCreateRequest())
+	case request.GetCancelRequest() != nil:
+		return s.cancelWatcher(request.GetCancelRequest().WatchId)
+	case request.GetProgressRequest() != nil && len(s.watchers) > 0:
+		s.progress.requestCount++
+		s.progress.minRevision = s.hub.store.Revision()
+	}
+	return nil
+}
+
+// createWatcher starts a watch without a start revision after the revision in its `created`
+// response. That is the store's revision, not the dispatcher's, which may be lower: the watch
+// replays nothing that this member has acknowledged, and any write that it misses is visible to a
+// read at that revision.
+func (s *stream) createWatcher(request *pb.WatchCreateRequest) error {
+	keys := newKeyRange(request.Key, request.RangeEnd)
+	if request.StartRevision < 0 {
+		return s.refuse(rpctypes.ErrCompacted.Error())
+	}
+	if s.connection.Authorize != nil {
+		switch err := s.connection.Authorize([]byte(keys.start), request.RangeEnd); {
+		case status.Code(err) == codes.Unavailable, errors.Is(err, context.Canceled):
+			return err // Clients resume the watches of a failed stream, but never a refused one.
+		case err != nil:
+			return s.refuse(err.Error())
+		}
+	}
+	if keys.isEmpty() {
+		return s.refuse(reasonEmptyRange)
+	}
+	id := request.WatchId
+	if id == 0 {
+		id = s.allocateID()
+	} else if s.watchers[id] != nil {
+		return s.refuse(reasonDuplicateID)
+	}
+
+	compactedRevision := s.hub.store.CompactedRevision()
+	revision := s.hub.store.Revision()
+	w := &watcher{id: id, stream: s, startRevision: request.StartRevision, options: parseWatcherOptions(request, compactedRevision)}
+	if !w.options.hasExplicitStart {
+		w.startRevision = revision + 1
+	}
+	if w.chargedBytes = int32(watcherBytes + len(keys.start) + len(keys.end)); !s.client.Streams.TryCharge(int64(w.chargedBytes)) {
+		return errNoMemory
+	}
+	s.watchers[id] = w
+	s.hub.addWatcher(w, keys)
+	s.progress.minRevision = revision
+	s.progress.maxStartRevision = max(s.progress.maxStartRevision, request.StartRevision)
+	if w.options.progressNotify && s.progress.ticks == nil && s.connection.ProgressInterval > 0 {
+		// The jitter spreads out the notifications of streams that were opened together.
+		s.progress.ticks = time.Tick(s.connection.ProgressInterval + rand.N(s.connection.ProgressInterval/10+1))
+	}
+
+	if err := s.send(Response{Revision: revision, watchID: id, created: true}); err != nil {
+		return err
+	}
+	// The window may still hold compacted revisions, but the outcome must not depend on that.
+	if w.startRevision < compactedRevision {
+		return s.stopCompactedWatcher(w)
+	}
+	return nil
+}
+
+func (s *stream) allocateID() int64 {
+	for s.watchers[s.nextID] != nil {
+		s.nextID++
+	}
+	s.nextID++
+	return s.nextID - 1
+}
+
+func (s *stream) refuse(reason string) error {
+	return s.send(Response{
+		Revision:     s.hub.store.Revision(),
+		watchID:      invalidWatchID,
+		created:      true,
+		canceled:     true,
+		cancelReason: strings.ToValidUTF8(reason, "?"),
+	})
+}
+
+func (s *stream) cancelWatcher(id int64) error {
+	w := s.watchers[id]
+	if w == nil {
+		return nil
+	}
+	s.stopWatcher(w)
+	delete(s.watchers, id)
+	s.client.Streams.Release(int64(w.chargedBytes))
+	return s.send(Response{Revision: s.hub.store.Revision(), watchID: id, canceled: true})
+}
+
+// stopCompactedWatcher keeps the ID in use until the client cancels it, and leaves the header's
+// revision at 0, both as in etcd.
+func (s *stream) stopCompactedWatcher(w *watcher) error {
+	s.stopWatcher(w)
+	return s.send(Response{watchID: w.id, canceled: true, compactRevision: s.hub.store.CompactedRevision()})
+}
+
+func (s *stream) stopWatcher(w *watcher) {
+	if !w.isStopped {
+		w.isStopped = true
+		s.hub.removeWatcher(w)
+	}
+}
+
+func (s *stream) send(response Response) error {
+	s.response = response
+	err := s.connection.Send(&s.response)
+	s.response = Response{}
+	return err
+}

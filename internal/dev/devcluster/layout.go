@@ -1,0 +1,84 @@
+package devcluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// The location and the credentials of a local cluster.
+const (
+	Bucket   = "tailrace"
+	StoreURL = "s3://" + Bucket + "/dev"
+	// AccessKey and SecretKey are the credentials of local stores. Members use
+	// their names as access keys, so that outages can single them out.
+	AccessKey = "tailrace"
+	SecretKey = "development"
+
+	zoneCount = 3
+)
+
+// Layout names the members of a local cluster and their files.
+type Layout struct {
+	Executable    string
+	Directory     string
+	StoreEndpoint string
+}
+
+// FormatMemberName returns the name of member index, from 0.
+func FormatMemberName(index int) string { return fmt.Sprintf("member-%d", index) }
+
+// FormatZone returns the zone of member index.
+func FormatZone(index int) string { return fmt.Sprintf("zone-%c", 'a'+index%zoneCount) }
+
+// GetDataDirectory returns the data directory of the named process.
+func (l Layout) GetDataDirectory(name string) string { return filepath.Join(l.Directory, name) }
+
+// GetLogPath returns the log file of the named process.
+func (l Layout) GetLogPath(name string) string {
+	return filepath.Join(l.Directory, "logs", name+".log")
+}
+
+// NewMemberSpec returns the `tailrace serve` process of member index.
+func (l Layout) NewMemberSpec(index int, clientAddress string, extraFlags []string) ProcessSpec {
+	name := FormatMemberName(index)
+	return ProcessSpec{
+		Name:       name,
+		Executable: l.Executable,
+		Arguments: append([]string{
+			"serve", "--store", StoreURL, "--s3-endpoint", l.StoreEndpoint, "--data-dir", l.GetDataDirectory(name),
+			"--name", name, "--zone", FormatZone(index), "--listen-client-urls", "http://" + clientAddress,
+		}, extraFlags...),
+		AccessKey: name,
+		LogPath:   l.GetLogPath(name),
+		ReadyURL:  "http://" + clientAddress + "/readyz",
+	}
+}
+
+// OpenStore returns a client of a local store.
+func OpenStore(ctx context.Context, endpoint, storeURL, accessKey string) (*objectstore.S3, error) {
+	return objectstore.OpenS3(ctx, objectstore.S3Options{
+		URL: storeURL, Endpoint: endpoint, Credentials: credentials.NewStaticCredentialsProvider(accessKey, SecretKey, ""),
+	})
+}
+
+// InitializeStore is `tailrace init` for the store at endpoint.
+func InitializeStore(ctx context.Context, endpoint string, segmentSize uint64, settings command.Settings) error {
+	store, err := OpenStore(ctx, endpoint, StoreURL, AccessKey)
+	if err != nil {
+		return err
+	}
+	identity, err := cluster.NewIdentity(segmentSize)
+	if err != nil {
+		return err
+	}
+	identity.InitialSettings = cmp.Or(settings, identity.InitialSettings)
+	return cluster.Initialize(ctx, store, identity)
+}

@@ -1,0 +1,171 @@
+package devstore
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/dev/latency"
+)
+
+// Placement says where a request's latency falls relative to its effect.
+type Placement string
+
+// The placements. PlacementSplit, the default, puts the effect at a uniformly
+// random moment of the request.
+const (
+	PlacementSplit  Placement = "split"
+	PlacementBefore Placement = "before"
+	PlacementAfter  Placement = "after"
+)
+
+// Failure is how a request fails, as its client sees it.
+type Failure string
+
+// The failures.
+const (
+	// FailureTimeout sends no response.
+	FailureTimeout Failure = "timeout"
+	// FailureReset closes the connection.
+	FailureReset Failure = "reset"
+	// FailureError responds with status 500.
+	FailureError Failure = "error"
+)
+
+// UnknownOutcome is a way to hide from a client whether its mutation took effect.
+type UnknownOutcome string
+
+// A mutation that fails "before" the commit has no effect; one that fails
+// "after" has. A late one is reset and takes effect up to Faults.MaxLateDelay later.
+const (
+	TimeoutBeforeCommit UnknownOutcome = "timeout-before"
+	TimeoutAfterCommit  UnknownOutcome = "timeout-after"
+	ResetBeforeCommit   UnknownOutcome = "reset-before"
+	ResetAfterCommit    UnknownOutcome = "reset-after"
+	ErrorBeforeCommit   UnknownOutcome = "error-before"
+	ErrorAfterCommit    UnknownOutcome = "error-after"
+	LateCommit          UnknownOutcome = "late"
+)
+
+// UnknownOutcomes lists every UnknownOutcome.
+var UnknownOutcomes = []UnknownOutcome{
+	TimeoutBeforeCommit, TimeoutAfterCommit, ResetBeforeCommit, ResetAfterCommit, ErrorBeforeCommit, ErrorAfterCommit, LateCommit,
+}
+
+const (
+	// AllClients is the key of Faults.Outages that matches every access key.
+	AllClients = "*"
+	// DefaultMaxLateDelay applies when Faults.MaxLateDelay is 0.
+	DefaultMaxLateDelay = 5 * time.Second
+)
+
+// Faults configures injection. The zero value injects nothing.
+type Faults struct {
+	Latency   latency.Distribution `json:"latency"`
+	Placement Placement            `json:"latency_placement,omitempty"`
+	// UnknownRate is the probability that a PUT or DELETE has an unknown
+	// outcome, drawn evenly from UnknownOutcomes (empty: from all).
+	UnknownRate     float64          `json:"unknown_rate"`
+	UnknownOutcomes []UnknownOutcome `json:"unknown_outcomes,omitempty"`
+	MaxLateDelay    time.Duration    `json:"max_late_delay_ns,omitempty"`
+	// IgnoresCreateOnly lets a create-only PUT overwrite an object, as Ceph 16 does in a versioned bucket.
+	IgnoresCreateOnly bool `json:"ignore_create_only,omitempty"`
+	// WriteOutages is Outages for PUT and DELETE requests alone.
+	WriteOutages map[string]Failure `json:"write_outages,omitempty"`
+	// ConflictRate is the probability of status 409 for a create-only PUT.
+	ConflictRate float64 `json:"conflict_rate"`
+	// ThrottleRate is the probability of status 503 for any request.
+	ThrottleRate float64 `json:"throttle_rate"`
+	// DateOffset shifts the Date of responses, and the modification time of new objects.
+	DateOffset time.Duration `json:"date_offset_ns,omitempty"`
+	// Outages fails all requests of an access key, including those in flight.
+	Outages map[string]Failure `json:"outages,omitempty"`
+}
+
+// Validate reports the first invalid field.
+func (f *Faults) Validate() error {
+	if !slices.Contains([]Placement{"", PlacementSplit, PlacementBefore, PlacementAfter}, f.Placement) {
+		return fmt.Errorf("latency placement %q must be split, before or after", f.Placement)
+	}
+	for name, rate := range map[string]float64{"unknown": f.UnknownRate, "conflict": f.ConflictRate, "throttle": f.ThrottleRate} {
+		if isProbability := rate >= 0 && rate <= 1; !isProbability {
+			return fmt.Errorf("%s rate %v must be from 0 to 1", name, rate)
+		}
+	}
+	for _, outcome := range f.UnknownOutcomes {
+		if !slices.Contains(UnknownOutcomes, outcome) {
+			return fmt.Errorf("unknown outcome %q must be one of %v", outcome, UnknownOutcomes)
+		}
+	}
+	if f.MaxLateDelay < 0 {
+		return fmt.Errorf("maximum late delay %s must not be negative", f.MaxLateDelay)
+	}
+	for _, outages := range []map[string]Failure{f.Outages, f.WriteOutages} {
+		for accessKey, failure := range outages {
+			if !slices.Contains([]Failure{FailureTimeout, FailureReset, FailureError}, failure) {
+				return fmt.Errorf("outage %q of client %q must be timeout, reset or error", failure, accessKey)
+			}
+		}
+	}
+	return nil
+}
+
+func (f *Faults) getOutage(request s3Request) Failure {
+	outage := cmp.Or(f.Outages[request.accessKey], f.Outages[AllClients])
+	if request.operation.isMutation() {
+		return cmp.Or(outage, f.WriteOutages[request.accessKey], f.WriteOutages[AllClients])
+	}
+	return outage
+}
+
+// plan is the sampled course of one request. Delays count from its arrival.
+type plan struct {
+	commitDelay   time.Duration
+	responseDelay time.Duration
+	isDiscarded   bool     // The request has no effect.
+	failure       Failure  // Replaces the response.
+	rejection     *s3Error // Replaces the response.
+}
+
+func (f *Faults) samplePlan(operation operation, source rand.Source) plan {
+	random := rand.New(source)
+	sampled := plan{responseDelay: f.Latency.Sample(source)}
+	switch f.Placement {
+	case PlacementBefore:
+		sampled.commitDelay = sampled.responseDelay
+	case PlacementAfter:
+	default:
+		sampled.commitDelay = time.Duration(random.Float64() * float64(sampled.responseDelay))
+	}
+	switch {
+	case random.Float64() < f.ThrottleRate:
+		sampled.isDiscarded, sampled.rejection = true, errSlowDown
+	case operation == operationCreate && random.Float64() < f.ConflictRate:
+		sampled.isDiscarded, sampled.rejection = true, errConflict
+	case operation.isMutation() && random.Float64() < f.UnknownRate:
+		outcomes := f.UnknownOutcomes
+		if len(outcomes) == 0 {
+			outcomes = UnknownOutcomes
+		}
+		outcome := outcomes[random.IntN(len(outcomes))]
+		sampled.failure, sampled.isDiscarded = outcome.getFailure()
+		if outcome == LateCommit {
+			maxDelay := cmp.Or(f.MaxLateDelay, DefaultMaxLateDelay)
+			sampled.commitDelay = sampled.responseDelay + maxDelay - time.Duration(random.Int64N(int64(maxDelay))*9/10)
+		}
+	}
+	return sampled
+}
+
+func (o UnknownOutcome) getFailure() (failure Failure, isDiscarded bool) {
+	switch o {
+	case TimeoutBeforeCommit, TimeoutAfterCommit:
+		return FailureTimeout, o == TimeoutBeforeCommit
+	case ErrorBeforeCommit, ErrorAfterCommit:
+		return FailureError, o == ErrorBeforeCommit
+	default:
+		return FailureReset, o == ResetBeforeCommit
+	}
+}

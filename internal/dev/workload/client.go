@@ -1,0 +1,250 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/dev/workload/transport"
+)
+
+const (
+	retryDelay = 20 * time.Millisecond
+	// rebalanceWindow spreads the return of clients to a recovered endpoint.
+	rebalanceWindow = 10 * time.Second
+	requestIDHeader = "tailrace-request-id"
+)
+
+// client is one connection with its leases and watches. It uses its primary
+// endpoint whenever that is up.
+type client struct {
+	run     *run
+	index   int
+	primary *endpoint
+	cohort  *cohort
+	account *account
+
+	session   atomic.Pointer[session] // nil while disconnected
+	reconnect chan struct{}           // nil unless the client takes part in the mass reconnect
+	isReady   atomic.Bool             // every watch has been created once
+
+	leases        []lease
+	watchGroups   []keyGroup
+	watches       []watch
+	watchProgress watermark
+}
+
+// session is one connection to one endpoint.
+type session struct {
+	connection *transport.Conn
+	endpoint   *endpoint
+	failover   <-chan struct{}
+	// staleRevision is the highest revision of a stale read on this connection.
+	staleRevision watermark
+}
+
+func (c *client) getRecorder(class class) *recorder { return &c.cohort.recorders[class] }
+
+// connect returns a session, or nil once ctx is done.
+func (c *client) connect(ctx context.Context) *session {
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		endpoints := c.run.endpoints
+		sequence := c.index/len(endpoints) + attempt
+		preferred := c.primary
+		if attempt > 0 {
+			preferred = endpoints[sequence%len(endpoints)]
+		}
+		if session := c.openSession(ctx, c.run.chooseEndpoint(preferred, sequence)); session != nil {
+			return session
+		}
+		sleepFor(ctx, time.Duration(min(attempt, 10))*retryDelay)
+	}
+	return nil
+}
+
+// openSession returns nil if e does not accept a connection.
+func (c *client) openSession(ctx context.Context, e *endpoint) *session {
+	failover := *e.failover.Load()
+	ctx, cancel := context.WithTimeout(ctx, c.run.config.HangTimeout)
+	defer cancel()
+	connection, err := transport.Dial(ctx, e.address, c.run.config.TLS)
+	if err != nil {
+		return nil
+	}
+	return &session{connection: connection, endpoint: e, failover: failover}
+}
+
+// logIn gets the first token. It retries, because members check few passwords a second.
+func (c *client) logIn(ctx context.Context, initial *session) error {
+	for c.account.password != "" {
+		if err := c.replaceToken(ctx, initial, time.Now().Add(setupTimeout), ""); !isTransient(err) || isDisconnection(err) || !sleepFor(ctx, 10*retryDelay) {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyToken sends a read, which replaces an expired token. A stream cannot do so by itself.
+func (c *client) verifyToken(ctx context.Context) bool {
+	if c.account.password == "" {
+		return true
+	}
+	request := &pb.RangeRequest{Key: []byte(c.run.config.Prefix), Serializable: true}
+	_, err := c.invoke(ctx, pb.KV_Range_FullMethodName, request, &pb.RangeResponse{})
+	return err == nil || isRefusal(err)
+}
+
+// maintainSession keeps the client connected until ctx is done, starting with current.
+func (c *client) maintainSession(ctx context.Context, current *session) {
+	onResumed := func() { c.isReady.Store(true) }
+	for current != nil {
+		c.session.Store(current)
+		next := c.serveSession(ctx, current, sync.OnceFunc(onResumed))
+		disconnectTime := c.run.clock.getTime()
+		onResumed = func() {
+			c.isReady.Store(true)
+			c.getRecorder(classReconnect).recordResult(disconnectTime, nil)
+		}
+		if next == nil {
+			next = c.connect(ctx)
+		}
+		current = next
+	}
+}
+
+// serveSession runs the streams of current until it ends, and closes it. It
+// returns the next session if the client moved back to its primary endpoint.
+func (c *client) serveSession(ctx context.Context, current *session, onResumed func()) (next *session) {
+	streamContext, cancel := context.WithCancel(ctx)
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	defer cancel()
+	keepOpen := func(serveStream func()) {
+		streams.Go(func() {
+			for isOpen := true; isOpen; isOpen = sleepFor(streamContext, 5*retryDelay) {
+				if c.verifyToken(streamContext) {
+					serveStream()
+				}
+			}
+		})
+	}
+	if len(c.leases) > 0 {
+		keepOpen(func() { c.streamRenewals(streamContext, current) })
+	}
+	if len(c.watches) > 0 {
+		keepOpen(func() { c.streamWatches(streamContext, current, onResumed) })
+	} else {
+		onResumed()
+	}
+
+	next = c.waitForSessionEnd(streamContext, current)
+	c.session.Store(next)
+	if ctx.Err() == nil && c.run.clock.measurementStart.Load() != 0 {
+		c.cohort.disconnectCount.Add(1)
+	}
+	if next == nil && !current.connection.IsDraining() {
+		current.connection.Close()
+		return nil
+	}
+	c.run.background.Go(func() { // Requests in flight complete on the old connection.
+		sleepFor(ctx, c.run.config.RequestTimeout)
+		current.connection.Close()
+	})
+	return next
+}
+
+func (c *client) waitForSessionEnd(ctx context.Context, current *session) (next *session) {
+	for next == nil {
+		var rebalance <-chan time.Time
+		if current.endpoint != c.primary {
+			rebalance = time.After(rebalanceWindow/2 + rand.N(rebalanceWindow))
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-current.connection.Done():
+			return nil
+		case <-current.failover:
+			return nil
+		case <-c.reconnect:
+			return nil
+		case <-rebalance:
+			if !c.primary.isDown.Load() {
+				next = c.openSession(ctx, c.primary)
+			}
+		}
+	}
+	return next
+}
+
+// replaceToken logs in on current.
+func (c *client) replaceToken(ctx context.Context, current *session, deadline time.Time, rejectedToken string) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return c.account.replaceToken(ctx, rejectedToken, func(request, response proto.Message) error {
+		return current.connection.Call(ctx, pb.Auth_Authenticate_FullMethodName, deadline, request, response)
+	})
+}
+
+func newTokenHeader(token string) transport.Header {
+	return transport.Header{Name: rpctypes.TokenFieldNameGRPC, Value: token}
+}
+
+func (c *client) openStream(ctx context.Context, current *session, method string) (*transport.Stream, error) {
+	return current.connection.OpenStream(ctx, method, time.Now().Add(c.run.config.RequestTimeout), newTokenHeader(c.account.getToken()))
+}
+
+// invoke sends an idempotent request within the request timeout, and returns
+// the session that answered. After a disconnection it sends it again.
+func (c *client) invoke(ctx context.Context, method string, request, response proto.Message) (*session, error) {
+	return c.invokeWithID(ctx, method, request, response, true, "")
+}
+
+// invokeWrite sends a write, which only a request ID makes safe to retry.
+func (c *client) invokeWrite(ctx context.Context, method string, request, response proto.Message) error {
+	var requestID string
+	if c.run.config.UseRequestIDs {
+		requestID = uuid.Must(uuid.NewV7()).String()
+	}
+	_, err := c.invokeWithID(ctx, method, request, response, requestID != "", requestID)
+	return err
+}
+
+func (c *client) invokeWithID(ctx context.Context, method string, request, response proto.Message, isIdempotent bool, requestID string) (*session, error) {
+	for deadline := time.Now().Add(c.run.config.RequestTimeout); ; {
+		if current := c.session.Load(); current != nil {
+			token := c.account.getToken()
+			err := current.connection.Call(ctx, method, deadline, request, response, newTokenHeader(token), transport.Header{Name: requestIDHeader, Value: requestID})
+			canRepeat := isIdempotent || errors.Is(err, transport.ErrNotProcessed)
+			if c.account.needsLogin(err) {
+				if err, canRepeat = c.replaceToken(ctx, current, deadline, token), true; err == nil {
+					continue
+				}
+			}
+			if !canRepeat || !isDisconnection(err) {
+				return current, err
+			}
+		}
+		if !sleepFor(ctx, retryDelay) {
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+		if time.Now().After(deadline) {
+			return nil, status.FromContextError(context.DeadlineExceeded).Err()
+		}
+	}
+}
+
+// sleepFor reports false if ctx is done first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	return scheduler.System{}.Sleep(ctx, duration) == nil
+}

@@ -1,0 +1,212 @@
+package log
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	// targetEntryBytes is the size beyond which an entry takes no further batch.
+	targetEntryBytes = 8 << 20
+	// maxGatherDelay is the longest that a racer waits for its peers' proposals.
+	maxGatherDelay = 10 * time.Millisecond
+	// takeoverDelay separates the members that step in for racers who sent no claim notice.
+	takeoverDelay = 20 * time.Millisecond
+	// loadedNoticeDelay is how much longer a claim notice may take on loaded links.
+	loadedNoticeDelay = 30 * time.Millisecond
+)
+
+// resolvePositions drives every position up to the frontier toward a known
+// entry. The outcome of a failed PUT needs no handling of its own: the position
+// is claimed until it is occupied, and then fetched.
+func (p *protocol) resolvePositions() {
+	isFailing := p.health.isFailing(p.now)
+	fetchLimit := p.computeFetchLimit()
+	for position := p.committed + 1; position <= min(p.frontier, max(fetchLimit, p.committed+claimWindow)); position++ {
+		s := p.getSlot(position)
+		if s.entry != nil || !p.pins.isPinned(position) {
+			continue
+		}
+		if position <= p.occupiedThrough && !s.isOccupied {
+			p.markOccupied(s, p.getAnnouncementDelay(s))
+		}
+		if position < p.frontier && !s.isPassed {
+			s.isPassed, s.passedAt = true, p.now
+		}
+		if !s.isOccupied && position <= p.committed+claimWindow && p.tail.isVerified {
+			p.claimIfDue(s)
+		}
+		if position <= fetchLimit && p.isDue(p.computeFetchTime(s)) {
+			isPrefixOnly := s.isUnidentified() && len(s.candidates) > 0 && p.prefersFingerprints()
+			p.fetch(s, isPrefixOnly)
+			if isPrefixOnly {
+				p.chargeProbeBudget()
+			}
+		}
+		if isFailing {
+			// One position is enough to notice the end of an outage.
+			return
+		}
+	}
+}
+
+func (p *protocol) claimIfDue(s *slot) {
+	if !s.isOpen {
+		// The group skipped this position. It is a hole if it was still vacant after that.
+		if !s.isPassed || !s.wasVacant || s.vacantAt < s.passedAt {
+			return
+		}
+		p.markOpen(s)
+		s.isHole = true
+		p.counters.HoleCount++
+	}
+	if p.isDue(p.computeClaimTime(s)) {
+		p.claim(s)
+	}
+}
+
+// getResolveDelay returns how long a claim of s may take before it is presumed lost.
+func (p *protocol) getResolveDelay(s *slot) time.Duration {
+	return p.health.putLatency.getHedgeDelay() + estimateTransferTime(s.claimedBytes)
+}
+
+// computeClaimTime returns when this member should next claim the open slot s.
+func (p *protocol) computeClaimTime(s *slot) time.Duration {
+	backupRank := time.Duration(s.rank - p.countRacers())
+	switch {
+	case s.claims.count == 1 && s.claims.inFlightCount == 0 && p.health.slowdown == 1:
+		return p.now // The first attempt failed outright.
+	case s.claims.count > 0:
+		return s.claims.lastSentAt + computeBackoff(p.getResolveDelay(s), s.claims.count)
+	case backupRank < 0 && p.hasGathered(s.position):
+		return p.now
+	case backupRank < 0:
+		return s.openedAt + min(p.computeInterval()/2, maxGatherDelay)
+	case len(s.claimedBatchIDs) == 0 && p.growth.isFast():
+		return s.openedAt + loadedNoticeDelay + (backupRank+1)*takeoverDelay
+	case len(s.claimedBatchIDs) == 0:
+		return s.openedAt + (backupRank+1)*takeoverDelay
+	default:
+		// Racers that are alive retry first, and their notices postpone this.
+		return s.lastClaimAt + p.getResolveDelay(s) + (backupRank+1)*takeoverDelay
+	}
+}
+
+// hasGathered reports whether every member that keeps up has proposed for position.
+func (p *protocol) hasGathered(position uint64) bool {
+	for _, member := range p.members {
+		if member.canClaim && member.proposedThrough < position {
+			return false
+		}
+	}
+	return true
+}
+
+// claim sends a create-only PUT with the batches that target s, and carries
+// forward those that missed their own targets.
+func (p *protocol) claim(s *slot) {
+	entry := Entry{Position: s.position, Timestamp: p.storeTime, ClaimantID: p.group.self.ID}
+	if p.namesPredecessors {
+		entry.Predecessor = Predecessor{Position: p.committed, Checksum: p.checksums.get(p.committed)}
+	}
+	byteCount := 0
+	for _, batch := range p.pool.batches {
+		if byteCount < targetEntryBytes && (batch.target == s.position && batch.isPending(p.now) || p.isStranded(batch)) {
+			entry.Batches = append(entry.Batches, batch.Batch)
+			byteCount += len(batch.Payload)
+		}
+	}
+	isCandidate := p.prepareCandidate(s, &entry)
+	request := claimRequest{entry: entry, object: objectBuffers.Get().(*[]byte)}
+	*request.object = appendEntry((*request.object)[:0], entry, p.clusterID)
+	request.entry.Checksum = ReadChecksum(*request.object)
+	notice := claimNotice{position: s.position, batchIDs: listBatchIDs(entry.Batches)}
+	p.recordClaim(s, notice.batchIDs)
+	p.broadcast(notice)
+	if isCandidate {
+		own := candidate(describeEntry(request.entry))
+		s.candidates = append(s.candidates, own)
+		p.broadcast(own)
+	}
+	s.claims.observeRequest(p.now)
+	p.health.observeRequest(p.now)
+	p.writes.observeClaim(p.now)
+	p.counters.ClaimCount++
+	p.effects.claims = append(p.effects.claims, request)
+}
+
+// recordClaim notes a claim of s by any member of the group.
+func (p *protocol) recordClaim(s *slot, ids []BatchID) {
+	byteCount := 0
+	for _, id := range ids {
+		if batch := p.pool.byID[id]; batch != nil {
+			if p.isStranded(batch) {
+				batch.target = s.position
+			}
+			batch.claimCount++
+			byteCount += len(batch.Payload)
+		}
+	}
+	s.claimedBatchIDs = append(s.claimedBatchIDs, ids)
+	s.lastClaimAt, s.claimedBytes = p.now, max(s.claimedBytes, byteCount)
+}
+
+// claimRequest is a create-only PUT of an entry, which is encoded as object.
+type claimRequest struct {
+	entry Entry
+	// object returns to objectBuffers after the PUT.
+	object *[]byte
+}
+
+var objectBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// claimResult is the response to a create-only PUT.
+type claimResult struct {
+	entry   Entry
+	latency time.Duration
+	err     error
+}
+
+func (p *protocol) handleClaimResult(result claimResult) {
+	isAnswer := p.health.observeResponse(&p.health.putLatency, result.latency, result.err)
+	p.writes.observeClaimResult(isAnswer, result.err)
+	switch {
+	case result.err == nil:
+		p.counters.WinCount++
+		p.compareResponse(result.entry.Position, result.entry.Checksum, "accepted this member's create-only PUT")
+	case !isAnswer:
+		p.counters.UnknownOutcomeCount++
+	default:
+		p.postponeSelfTest()
+	}
+	s := p.slots[result.entry.Position]
+	if s == nil || s.entry != nil || !p.pins.isPinned(s.position) {
+		return
+	}
+	s.claims.inFlightCount--
+	switch {
+	case result.err == nil:
+		p.decide(s, result.entry)
+		p.announce(result.entry)
+	case errors.Is(result.err, objectstore.ErrExists):
+		// The object may be this member's own, from an attempt with an unknown outcome.
+		p.markOccupied(s, 0)
+		if len(s.claimedBatchIDs) == 1 {
+			p.markLost(s)
+		}
+	}
+}
+
+// markLost strands the batches that target s, so that they move to another position.
+func (p *protocol) markLost(s *slot) {
+	if s.isOpen && !s.isLost {
+		s.isLost = true
+		if !s.isHole {
+			p.contention.observeLoss(s.usedLead)
+			p.opener.pacedUntil = p.now
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package log
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+// DefaultPutBudget is the default of Tuning.PutBudget.
+const DefaultPutBudget = 250
+
+// Pins protects segments of the log from deletion.
+type Pins interface {
+	// Acquire pins a segment, retrying until it knows whether the pin is valid
+	// (true) or the segment is retired (false). Calls for different segments overlap.
+	Acquire(ctx context.Context, segment uint64) (valid bool, err error)
+	// Release follows each Acquire, whatever its result. It does not block.
+	Release(segment uint64)
+}
+
+// Transport sends messages to peers.
+type Transport interface {
+	// Send never blocks, may drop the message, and does not modify it.
+	Send(memberID uint64, message []byte)
+}
+
+// Peer is another member of the cluster.
+type Peer struct {
+	ID   uint64
+	Zone string
+}
+
+// Tuning affects latency and cost, never correctness. Members may differ in it.
+// A zero field selects the default.
+type Tuning struct {
+	// PutBudget is the rate of PUT requests per second that the whole cluster
+	// aims to stay under. Probes get probeBudgetFactor times as many GET requests.
+	PutBudget int
+	// BufferBytes, unless zero, lowers the bounds on entries that are fetched ahead or wait for the consumer.
+	BufferBytes int
+	// RacerCount fixes the number of members that claim each position at once,
+	// which otherwise follows the store's latency. It serves only for the
+	// comparison in journal/append-strategy.md.
+	RacerCount int
+	// FastGrowthRate is the log's growth, in bytes per second, from which links
+	// count as loaded. From a sixteenth of it, probes read only fingerprints.
+	// Tests lower it to reach those modes with small entries.
+	FastGrowthRate int
+	// IsSerial opens a position only after the previous one has committed. It
+	// sends a fifth of the requests but adds up to one PUT of latency, and a lower
+	// PutBudget makes the same trade better, so it serves only as the
+	// comparison in journal/append-strategy.md.
+	IsSerial bool
+	// DisableBarrierTokens confirms reads by probes alone. It saves a few
+	// bytes per entry and raises read p99 by half, so it serves only as the
+	// comparison in journal/read-barrier.md.
+	DisableBarrierTokens bool
+}
+
+// Delivery is the next part of the log.
+type Delivery struct {
+	// Entries continue the previous delivery with no gap.
+	Entries []Entry
+	// BarrierEpoch is the highest epoch from RequestBarrier whose reads may be
+	// served once Entries are applied.
+	BarrierEpoch uint64
+}
+
+// Config is the environment of a Log.
+type Config struct {
+	Scheduler scheduler.Scheduler
+	Store     objectstore.Store
+	Pins      Pins
+	// Transport may be nil, for a member that coordinates through the store alone.
+	Transport Transport
+	Logger    *slog.Logger
+
+	ClusterID   uint64
+	SegmentSize uint64
+	MemberID    uint64
+	Zone        string
+	Tuning      Tuning
+
+	// Position is that of the last entry that the consumer has applied.
+	Position uint64
+	// GetLogTime, if set, converts a timestamp to the consumer's log time, in which batches expire.
+	GetLogTime func(timestamp int64) int64
+
+	// ListWitnesses, if set, reads the objects outside the log that name a
+	// committed position. It retries until ctx ends. See tailCheck for when it is called.
+	ListWitnesses func(ctx context.Context) ([]Witness, error)
+	// IsRetired reports whether the collector has retired segment. It retries until ctx ends.
+	IsRetired func(ctx context.Context, segment uint64) (bool, error)
+	// CheckIdentity returns nil if a fresh read shows that the prefix still belongs to
+	// ClusterID. It retries until ctx ends. Without it, a stray entry stops the log.
+	CheckIdentity func(ctx context.Context) error
+	// OnDamage, if set, is told that an entry which this member has passed is
+	// missing or undecodable in the store. The log continues, and may report the
+	// position again. It does not block.
+	OnDamage func(position uint64, cause *objectstore.ContradictionError)
+
+	// Apply consumes deliveries, one at a time. An error stops the log.
+	Apply func(ctx context.Context, delivery Delivery) error
+	// Prefetch, if set, is told of batches that are likely to be delivered soon.
+	// It does not block.
+	Prefetch func(batch Batch)
+}

@@ -1,0 +1,152 @@
+package log
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+func (m *testMember) requireStoppedByConflict(evidence string) {
+	var contradiction *objectstore.ContradictionError
+	require.ErrorAs(m.cluster.t, m.runErr, &contradiction)
+	require.False(m.cluster.t, contradiction.IsUnreadable)
+	require.Contains(m.cluster.t, contradiction.Evidence, evidence)
+}
+
+func TestRacersStopAtOnceWhenEveryClaimWins(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newTestCluster(t, seed)
+		c.namesPredecessors = seed%2 == 0
+		c.run(func(ctx context.Context) {
+			c.startMembers(ctx, 5)
+			c.runLoad(ctx, time.Second, 20, 20)
+			c.bucket.IgnoresCreateOnly, c.isBucketDamaged = true, true
+			c.runLoad(ctx, time.Second, 20, 0)
+		})
+		for _, member := range c.members {
+			member.requireStoppedByConflict("")
+		}
+	}
+}
+
+func TestSelfTestStopsIdleGroup(t *testing.T) {
+	const memberCount = 3
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, memberCount)
+		c.sleep(ctx, 10*time.Minute)
+		c.bucket.IgnoresCreateOnly = true
+		c.sleep(ctx, memberCount*selfTestInterval*5/4+time.Second)
+	})
+	for _, member := range c.members {
+		member.requireStoppedByConflict("overwritten by a create-only PUT")
+	}
+	require.Empty(t, c.bucket.ListKeys(""))
+}
+
+func TestBusyGroupSendsNoRequestForItsChecks(t *testing.T) {
+	c := newTestCluster(t, 7)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 3)
+		c.runLoad(ctx, time.Second, 30, 10)
+		for _, member := range c.members {
+			member.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+				position, _ := ParseKey(key)
+				require.Greater(t, position, member.Status().Committed, "%v of %s", operation, key)
+				return nil
+			}
+		}
+		c.runLoad(ctx, 4*selfTestInterval, 30, 10)
+	})
+}
+
+func TestSelfTestErrorsAreNoEvidence(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.bucket.Faults = simstore.Faults{
+			LostRequest: 0.1, LostResponse: 0.1, ErrorBeforeCommit: 0.1, ErrorAfterCommit: 0.1, LateCommit: 0.1, Conflict: 0.1, MaxDelay: time.Minute,
+		}
+		c.sleep(ctx, time.Hour/2)
+	})
+	requireAllCompleted(t, c.members)
+}
+
+func TestOwnSuccessAfterAnotherWinnerStopsTheMember(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.isBucketDamaged = true
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.sleep(ctx, time.Second)
+		c.members[0].store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+			if operation != simstore.OperationCreate || key != FormatKey(1) {
+				return nil
+			}
+			c.bucket.Set(key, encodeEntry(Entry{Position: 1, ClaimantID: 99}, testClusterID))
+			c.bucket.IgnoresCreateOnly = true
+			return &simstore.Outcome{CommitDelay: time.Second}
+		}
+		c.members[0].startWrite()
+		c.sleep(ctx, 2*time.Second)
+	})
+	c.members[0].requireStoppedByConflict("accepted this member's create-only PUT")
+}
+
+func TestReplayStopsAtEntryThatFollowsAnotherHistory(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.storeLog(10)
+	c.bucket.Set(FormatKey(5), encodeEntry(Entry{Position: 5, ClaimantID: 98}, testClusterID))
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.members[0].startRead()
+		c.sleep(ctx, 5*time.Second)
+	})
+	c.members[0].requireStoppedByConflict("was written twice")
+	require.ErrorContains(t, c.members[0].runErr, FormatKey(5))
+	require.Empty(t, c.members[0].readLatencies)
+}
+
+func TestIdleMemberStopsWhenItsLastEntryIsReplaced(t *testing.T) {
+	c := newTestCluster(t, 5)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.members[0].writeEntries(ctx, 1)
+		c.sleep(ctx, 2*auditInterval)
+		c.bucket.Set(FormatKey(1), encodeEntry(Entry{Position: 1, ClaimantID: 99}, testClusterID))
+		c.sleep(ctx, auditInterval+time.Second)
+	})
+	c.members[0].requireStoppedByConflict("when this member read it")
+}
+
+func TestConflictingAnnouncementStopsOnlyIfTheStoreConfirmsIt(t *testing.T) {
+	for _, isStored := range []bool{false, true} {
+		c := newTestCluster(t, 6)
+		c.run(func(ctx context.Context) {
+			c.startMembers(ctx, 2)
+			c.members[0].writeEntries(ctx, 1)
+			c.sleep(ctx, time.Second)
+			other := Entry{Position: 1, ClaimantID: 2}
+			object := encodeEntry(other, testClusterID)
+			if other.Checksum = ReadChecksum(object); isStored {
+				c.bucket.Set(FormatKey(1), object)
+			}
+			c.resetMeasurements()
+			c.members[0].Receive(2, encodeMessage(describeEntry(other)))
+			c.members[0].startRead()
+			c.sleep(ctx, time.Second)
+		})
+		if !isStored {
+			requireAllCompleted(t, c.members)
+			continue
+		}
+		for _, member := range c.members {
+			member.requireStoppedByConflict("when this member read it")
+		}
+		require.Empty(t, c.members[0].readLatencies)
+	}
+}

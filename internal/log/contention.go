@@ -1,0 +1,47 @@
+package log
+
+import (
+	"maps"
+	"time"
+)
+
+const (
+	foreignClaimantTimeout = 3 * time.Second
+	maxLead                = claimWindow * 3 / 4
+)
+
+// contention adapts a group to foreign claimants, which it sees only through the store.
+//
+// What a member knows of foreign claims is one GET old, so if it always claimed
+// the position after the last one it knows, it would lose every race against a
+// busy group. It claims further ahead by a lead that grows with each loss, and
+// shrinks with each win and with each hole that the lead has left.
+type contention struct {
+	lead float64
+	// seenAt is when each foreign claimant's last entry was learnt.
+	seenAt     map[uint64]time.Duration
+	lastSeenAt time.Duration
+}
+
+func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
+	c.seenAt[claimantID], c.lastSeenAt = now, now
+}
+
+func (c *contention) countForeignClaimants(now time.Duration) int {
+	maps.DeleteFunc(c.seenAt, func(_ uint64, seenAt time.Duration) bool { return now-seenAt > foreignClaimantTimeout })
+	return len(c.seenAt)
+}
+
+// observeLoss starts from the lead of the lost claim, so that several
+// pipelined losses count as one.
+func (c *contention) observeLoss(usedLead float64) {
+	c.lead = min(max(c.lead, usedLead*1.2+1), maxLead)
+}
+
+func (c *contention) observeWin() {
+	c.lead *= 0.9
+}
+
+func (c *contention) observeHole() {
+	c.lead *= 0.5
+}

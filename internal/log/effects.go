@@ -1,0 +1,119 @@
+package log
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+)
+
+// perform carries out the effects of one step without blocking.
+func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effects, peers []*peerState) {
+	for _, request := range effects.claims {
+		group.Go(func() error { l.sendClaim(ctx, request); return nil })
+	}
+	l.broadcast(effects.broadcasts, peers)
+	for _, u := range effects.unicasts {
+		l.config.Transport.Send(u.receiverID, encodeMessage(u.message))
+	}
+	if l.config.Prefetch != nil {
+		for _, batch := range effects.prefetches {
+			l.config.Prefetch(batch)
+		}
+	}
+	if len(effects.delivery.Entries) > 0 || effects.delivery.BarrierEpoch != 0 {
+		l.deliveries.push(effects.delivery)
+		l.hasDelivery.Notify()
+	}
+	for _, request := range effects.fetches {
+		group.Go(func() error { return l.sendFetch(ctx, request) })
+	}
+	for _, segment := range effects.acquiredSegments {
+		pinCtx, release := l.config.Scheduler.WithCancel(ctx)
+		l.pinReleases[segment] = release
+		group.Go(func() error { return l.holdPin(pinCtx, segment) })
+	}
+	for _, segment := range effects.releasedSegments {
+		l.pinReleases[segment]()
+		delete(l.pinReleases, segment)
+	}
+	if check := effects.pinCheck; check != nil {
+		group.Go(func() error { return l.runPinCheck(ctx, *check) })
+	}
+	if request := effects.survey; request != nil {
+		group.Go(func() error { return l.runSurvey(ctx, *request) })
+	}
+	if request := effects.audit; request != nil {
+		group.Go(func() error { return l.runAudit(ctx, *request) })
+	}
+	if effects.startsSelfTest {
+		group.Go(func() error { l.runSelfTest(ctx); return nil })
+	}
+}
+
+func (l *Log) broadcast(messages []message, peers []*peerState) {
+	for _, m := range messages {
+		data := encodeMessage(m)
+		for _, peer := range peers {
+			l.config.Transport.Send(peer.ID, data)
+		}
+	}
+}
+
+func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
+	defer objectBuffers.Put(request.object)
+	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	sentAt := l.config.Scheduler.Now()
+	err := l.config.Store.Create(ctx, FormatKey(request.entry.Position), *request.object)
+	result := claimResult{entry: request.entry, latency: l.config.Scheduler.Now() - sentAt, err: err}
+	l.post(func(p *protocol) { p.handleClaimResult(result) })
+}
+
+func (l *Log) sendFetch(ctx context.Context, request fetchRequest) error {
+	requestContext, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	result := fetchResult{fetchRequest: request}
+	if request.isPrefixOnly {
+		result.body, result.err = l.config.Store.GetPrefix(requestContext, FormatKey(request.position), maxFingerprintBytes)
+	} else {
+		result.body, result.err = l.config.Store.Get(requestContext, FormatKey(request.position))
+	}
+	result.latency = l.config.Scheduler.Now() - request.sentAt
+	if result.err == nil && !request.isPrefixOnly {
+		result.entry, result.decodeError = DecodeEntry(result.body, l.config.ClusterID, request.position)
+	}
+	// The entries of a cluster that has replaced this one look like strays too.
+	if result.entry.IsStray() {
+		if l.config.CheckIdentity == nil {
+			result.decodeError = errors.New("entry has the cluster ID of another cluster")
+		} else if err := l.config.CheckIdentity(ctx); err != nil {
+			return err
+		}
+	}
+	l.post(func(p *protocol) { p.handleFetchResult(result) })
+	return nil
+}
+
+func (l *Log) runPinCheck(ctx context.Context, check pinCheck) error {
+	isRetired, err := l.config.IsRetired(ctx, check.segment)
+	if err == nil {
+		l.post(func(p *protocol) { p.handlePinCheckResult(check, isRetired) })
+	}
+	return err
+}
+
+// holdPin pins segment until ctx ends, which also ends an attempt that is still
+// retrying. The protocol has dropped the segment or is stopping by then.
+func (l *Log) holdPin(ctx context.Context, segment uint64) error {
+	defer l.config.Pins.Release(segment)
+	isValid, err := l.config.Pins.Acquire(ctx, segment)
+	if err == nil {
+		l.post(func(p *protocol) { p.handlePinResult(segment, isValid) })
+		err = l.config.Scheduler.NewLatch().Wait(ctx)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}

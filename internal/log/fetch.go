@@ -1,0 +1,224 @@
+package log
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	// idlePollInterval is how often a member that learns nothing else reads the tail.
+	idlePollInterval = time.Second
+	// fetchBudgetBytes bounds the expected size of the entries fetched ahead.
+	fetchBudgetBytes = 64 << 20
+	// assumedEntryBytes is the part of Tuning.BufferBytes that each concurrent fetch needs.
+	assumedEntryBytes = 1 << 20
+	// maxDecodeFailures allows for an object that was damaged only in transit.
+	maxDecodeFailures = 3
+)
+
+// fetchRequest is a GET of a position.
+type fetchRequest struct {
+	position uint64
+	sentAt   time.Duration
+	// barrierEpoch was sealed before the request was sent.
+	barrierEpoch uint64
+	// isBeyondFrontier means that nothing was known of the position at the time.
+	isBeyondFrontier bool
+	// isPrefixOnly limits the response to the bytes that identify a candidate.
+	isPrefixOnly bool
+	// The remaining fields say what a 404 means, by what was known before the request was sent.
+	// If isProven, the entry was committed. If isExpected, something said that the position is occupied.
+	isProven, isExpected bool
+	// isTailVerified is tailCheck.isVerified.
+	isTailVerified bool
+}
+
+// fetchResult is the response to a GET.
+type fetchResult struct {
+	fetchRequest
+	latency time.Duration
+	err     error
+	body    []byte
+	// The body of a whole object decoded to entry or decodeError.
+	entry       Entry
+	decodeError error
+}
+
+// follower finds entries that no peer announces, during replay and when
+// claimants are foreign.
+type follower struct {
+	// readAhead is how many positions beyond the frontier are polled. It grows
+	// with each entry found there and shrinks with each 404.
+	readAhead      uint64
+	lastPollAt     time.Duration
+	meanEntryBytes int
+}
+
+// computeFetchLimit returns the highest position that may be fetched now.
+func (p *protocol) computeFetchLimit() uint64 {
+	budgetBytes := min(fetchBudgetBytes, cmp.Or(p.tuning.BufferBytes, fetchBudgetBytes))
+	// An entry's size is unknown until it has arrived, so with little memory the mean is not trusted.
+	window := min(cmp.Or(p.tuning.BufferBytes/assumedEntryBytes, fetchWindow), fetchWindow)
+	return p.committed + uint64(max(min(budgetBytes/(p.follower.meanEntryBytes+1), window), 8))
+}
+
+// computeFetchTime returns when this member should next fetch s, at or below the frontier.
+func (p *protocol) computeFetchTime(s *slot) time.Duration {
+	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.follower.meanEntryBytes))
+	switch {
+	case s.isOccupied && s.fetches.lastSentAt < s.fetchAt, s.isOccupied && s.fetches.count == 0:
+		return s.fetchAt
+	case s.isOccupied:
+		// Parallel downloads share the link, so only the one that blocks the prefix is hedged early.
+		if s.position > p.committed+1 {
+			hedgeDelay *= 4
+		}
+		return s.fetches.lastSentAt + computeBackoff(hedgeDelay, s.fetches.count)
+	case s.isOpen && s.fetches.count == 0 && len(s.candidates) > 0 && p.canFetchEarly():
+		return s.openedAt + maxGatherDelay
+	case s.isOpen:
+		// The winner's announcement is overdue.
+		overdueAt := s.openedAt + p.getResolveDelay(s) + maxGatherDelay
+		if s.fetches.count == 0 {
+			return overdueAt
+		}
+		return max(overdueAt, s.fetches.lastSentAt+computeBackoff(hedgeDelay, s.fetches.count))
+	case s.fetches.count == 0:
+		return p.now
+	case s.fetches.inFlightCount == 0 && s.wasVacant && s.vacantAt == s.fetches.lastSentAt:
+		return s.vacantAt + hedgeDelay/2
+	default:
+		return s.fetches.lastSentAt + computeBackoff(hedgeDelay, s.fetches.count)
+	}
+}
+
+// followTail polls the positions beyond the frontier.
+func (p *protocol) followTail() {
+	isFailing := p.health.isFailing(p.now)
+	// Polling slows down as the last foreign entry ages.
+	interval := min(max((p.now-p.contention.lastSeenAt)/4, p.health.getLatency.getHedgeDelay()/2), idlePollInterval)
+	pollAt := p.follower.lastPollAt + interval
+	switch {
+	case isFailing:
+		pollAt = p.follower.lastPollAt + idlePollInterval/4
+	case interval == idlePollInterval:
+		pollAt = max(pollAt, p.confirmedAt+interval)
+	}
+	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) {
+		p.fetch(s, false)
+		p.follower.lastPollAt = p.now
+		p.scheduleStep(p.now + min(interval, idlePollInterval/4))
+	}
+	for offset := uint64(1); offset <= p.follower.readAhead && !isFailing; offset++ {
+		s := p.getTailSlot(offset)
+		if s == nil {
+			return
+		}
+		if s.entry == nil && (s.fetches.count == 0 || s.fetches.inFlightCount == 0 && p.isDue(s.fetches.lastSentAt+interval)) {
+			p.fetch(s, false)
+		}
+	}
+}
+
+// getTailSlot returns the slot at offset beyond the frontier, if it may be fetched.
+func (p *protocol) getTailSlot(offset uint64) *slot {
+	position := p.frontier + offset
+	if position > p.computeFetchLimit() || !p.pins.isPinned(position) {
+		return nil
+	}
+	return p.getSlot(position)
+}
+
+// fetch sends a GET. If the position may be vacant, it doubles as a barrier probe.
+func (p *protocol) fetch(s *slot, isPrefixOnly bool) {
+	request := fetchRequest{position: s.position, sentAt: p.now, isBeyondFrontier: s.position > p.frontier, isPrefixOnly: isPrefixOnly}
+	request.isProven, request.isExpected = s.position <= p.tail.proof.Position, s.isOccupied || s.position <= p.occupiedThrough
+	request.isTailVerified = p.tail.isVerified
+	if request.isBeyondFrontier {
+		request.barrierEpoch = p.sealEpoch()
+	} else {
+		request.barrierEpoch = p.barriers.sealedEpoch
+	}
+	s.fetches.observeRequest(p.now)
+	p.health.observeRequest(p.now)
+	p.counters.FetchCount++
+	p.effects.fetches = append(p.effects.fetches, request)
+}
+
+func (p *protocol) handleFetchResult(result fetchResult) {
+	p.health.observeResponse(&p.health.getLatency, result.latency, result.err)
+	if result.err == nil && !result.isPrefixOnly && result.decodeError == nil {
+		p.compareResponse(result.position, result.entry.Checksum, "returned an entry")
+	}
+	if !p.pins.isPinned(result.position) {
+		return
+	}
+	isVacant := errors.Is(result.err, objectstore.ErrNotFound)
+	if isVacant && result.isTailVerified && !result.isExpected {
+		// Nothing at or above a vacant position has been acknowledged.
+		p.barriers.addProof(result.barrierEpoch, result.position-1)
+		p.observeVacancy(result.position, result.sentAt)
+		p.confirmedAt, p.tail.seenAt = p.now, p.now
+	}
+	if isVacant || result.err == nil && result.isPrefixOnly {
+		p.health.roundTrip.observe(min(result.latency, 2*p.health.getLatency.getHedgeDelay()))
+	}
+	if result.isBeyondFrontier {
+		p.adaptReadAhead(result, isVacant)
+	}
+	s := p.slots[result.position]
+	if s == nil || s.entry != nil {
+		return
+	}
+	s.fetches.inFlightCount--
+	switch {
+	case isVacant && result.isExpected:
+		p.markMissing(s, result.fetchRequest)
+	case isVacant:
+		if !s.wasVacant || result.sentAt > s.vacantAt {
+			s.wasVacant, s.vacantAt = true, result.sentAt
+		}
+	case result.err != nil:
+	case result.isPrefixOnly:
+		p.handleObjectPrefix(s, result.body)
+	case len(result.body) == 0:
+		p.failure = &TombstoneError{Position: s.position}
+	case result.decodeError != nil:
+		p.markOccupied(s, 0)
+		if s.decodeFailureCount++; s.decodeFailureCount >= maxDecodeFailures {
+			p.failure = describeUndecodableObject(s.position, result.decodeError)
+		}
+	default:
+		p.follower.meanEntryBytes += (len(result.body) - p.follower.meanEntryBytes) / 8
+		p.decide(s, result.entry)
+		if s.claims.count > 0 || s.isOpen && p.growth.isFast() {
+			// The winner may be dead or foreign, or may not know yet that it won.
+			p.announce(result.entry)
+		}
+	}
+}
+
+func describeUndecodableObject(position uint64, cause error) error {
+	if errors.Is(cause, ErrUnknownFormat) {
+		return fmt.Errorf("log object %s is damaged, or needs a newer release: %w", FormatKey(position), cause)
+	}
+	return &objectstore.ContradictionError{Key: FormatKey(position), Evidence: "is damaged: " + cause.Error(), IsUnreadable: true}
+}
+
+func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {
+	switch {
+	case isVacant && p.follower.readAhead > 0:
+		p.follower.readAhead--
+	case result.err != nil:
+	case p.slots[result.position] != nil && !p.slots[result.position].isOpen:
+		p.follower.readAhead = min(p.follower.readAhead+1, fetchWindow)
+	}
+	if result.err == nil && result.barrierEpoch == p.barriers.sealedEpoch && p.barriers.tokenEpoch < result.barrierEpoch {
+		// The probe found an entry, so it proves nothing and must be repeated.
+		p.barriers.lastEvidenceAt = distantPast
+	}
+}

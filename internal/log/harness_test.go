@@ -1,0 +1,231 @@
+package log
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+const testClusterID = 7
+
+// testCluster runs Logs on simulated time and checks what they deliver.
+type testCluster struct {
+	t          testing.TB
+	simulation *simscheduler.Simulation
+	bucket     *simstore.Bucket
+	network    *simnetwork.Network
+	tuning     Tuning
+	members    []*testMember
+	// acknowledgedPosition is the highest position at which a write was acknowledged.
+	acknowledgedPosition uint64
+	// retiredSegmentCount segments refuse new pins.
+	retiredSegmentCount uint64
+	// paddingBytes incompressible bytes follow the ID in each record.
+	paddingBytes int
+	adjustConfig func(*Config)
+	// namesPredecessors selects the entry format of the members that start next.
+	namesPredecessors bool
+	// witnesses are the checkpoints and member records in the bucket.
+	witnesses []Witness
+	// isBucketDamaged permits a delivered entry to differ from the stored object.
+	isBucketDamaged bool
+}
+
+type testRead struct {
+	epoch            uint64
+	startedAt        time.Duration
+	requiredPosition uint64
+}
+
+type testMember struct {
+	*Log
+	cluster          *testCluster
+	process          *simscheduler.Process
+	store            *simstore.Client
+	runErr           error
+	damagedPositions []uint64
+
+	position       uint64
+	pinnedSegments map[uint64]bool
+	writeStartedAt map[uint64]time.Duration
+	lastWriteID    uint64
+	reads          []testRead
+	writeLatencies []time.Duration
+	readLatencies  []time.Duration
+}
+
+func newTestCluster(t testing.TB, seed uint64) *testCluster {
+	simulation := simscheduler.New(seed)
+	t.Cleanup(simulation.Close)
+	return &testCluster{t: t, simulation: simulation, bucket: simstore.NewBucket(simulation), network: simnetwork.New(simulation), namesPredecessors: true}
+}
+
+func (c *testCluster) run(main func(ctx context.Context)) {
+	require.NoError(c.t, c.simulation.Run(main))
+}
+
+func (c *testCluster) sleep(ctx context.Context, duration time.Duration) {
+	require.NoError(c.t, c.simulation.Sleep(ctx, duration))
+}
+
+func (c *testCluster) startMembers(ctx context.Context, count int) {
+	for range count {
+		index := len(c.members)
+		process := c.simulation.NewProcess(fmt.Sprint("member-", index))
+		member := &testMember{
+			cluster: c, process: process, store: c.bucket.NewClient(process),
+			pinnedSegments: map[uint64]bool{}, writeStartedAt: map[uint64]time.Duration{},
+		}
+		endpoint := c.network.Attach(process, uint64(index+1))
+		config := Config{
+			Scheduler: process, Store: member.store, Pins: member, Transport: endpoint, Logger: slog.New(slog.DiscardHandler),
+			ClusterID: testClusterID, SegmentSize: 1024, MemberID: uint64(index + 1), Zone: fmt.Sprint(index % 3),
+			Tuning: c.tuning, Apply: member.apply,
+			ListWitnesses: func(context.Context) ([]Witness, error) { return c.witnesses, nil },
+			OnDamage: func(position uint64, _ *objectstore.ContradictionError) {
+				member.damagedPositions = append(member.damagedPositions, position)
+			},
+			IsRetired: func(_ context.Context, segment uint64) (bool, error) { return segment < c.retiredSegmentCount, nil },
+		}
+		if c.adjustConfig != nil {
+			c.adjustConfig(&config)
+		}
+		member.Log = New(config)
+		if c.namesPredecessors {
+			member.EnablePredecessors()
+		}
+		endpoint.Receive = member.Receive
+		process.Go(func() { member.runErr = member.Run(ctx) })
+		c.members = append(c.members, member)
+	}
+	var peers []Peer
+	for _, member := range c.members {
+		peers = append(peers, Peer{ID: member.config.MemberID, Zone: member.config.Zone})
+	}
+	for _, member := range c.members {
+		member.SetPeers(peers)
+	}
+}
+
+func (c *testCluster) resetMeasurements() {
+	for _, member := range c.members {
+		member.writeLatencies, member.readLatencies = nil, nil
+	}
+	c.bucket.RequestCounts = simstore.RequestCounts{}
+}
+
+// cutPeerLinks separates the first count members from every other member.
+func (c *testCluster) cutPeerLinks(count int) {
+	for first := range uint64(count) {
+		for second := range uint64(len(c.members)) {
+			c.network.CutLink(first+1, second+1)
+			c.network.CutLink(second+1, first+1)
+		}
+	}
+}
+
+// runLoad starts writes and reads on each member, at rates per second and member.
+func (c *testCluster) runLoad(ctx context.Context, duration time.Duration, writeRate, readRate float64) {
+	end := c.simulation.Now() + duration
+	for _, member := range c.members {
+		member.process.Go(func() {
+			for c.simulation.Now() < end {
+				if c.simulation.DrawChance(writeRate / (writeRate + readRate)) {
+					member.startWrite()
+				} else {
+					member.startRead()
+				}
+				_ = member.process.Sleep(ctx, time.Duration(c.simulation.Random.ExpFloat64()/(writeRate+readRate)*float64(time.Second)))
+			}
+		})
+	}
+	c.sleep(ctx, duration)
+}
+
+func (m *testMember) Acquire(ctx context.Context, segment uint64) (bool, error) {
+	m.pinnedSegments[segment] = true
+	err := m.process.Sleep(ctx, 100*time.Millisecond)
+	for err == nil && m.store.Outage != simstore.OutageNone {
+		err = m.process.Sleep(ctx, 100*time.Millisecond)
+	}
+	return err == nil && segment >= m.cluster.retiredSegmentCount, err
+}
+
+func (m *testMember) Release(segment uint64) {
+	require.True(m.cluster.t, m.pinnedSegments[segment], "segment %d is released but not pinned", segment)
+	delete(m.pinnedSegments, segment)
+}
+
+func (m *testMember) startWrite() {
+	m.lastWriteID++
+	m.writeStartedAt[m.lastWriteID] = m.process.Now()
+	record := binary.BigEndian.AppendUint64(nil, m.lastWriteID)
+	for range m.cluster.paddingBytes / 8 {
+		record = binary.BigEndian.AppendUint64(record, m.process.Uint64())
+	}
+	_, err := m.Append(record)
+	require.NoError(m.cluster.t, err)
+}
+
+func (m *testMember) startRead() {
+	m.reads = append(m.reads, testRead{epoch: m.RequestBarrier(), startedAt: m.process.Now(), requiredPosition: m.cluster.acknowledgedPosition})
+}
+
+func (m *testMember) apply(_ context.Context, delivery Delivery) error {
+	for _, entry := range delivery.Entries {
+		if m.position++; entry.Position != m.position {
+			return fmt.Errorf("position %d is delivered, expected %d", entry.Position, m.position)
+		}
+		if object, _ := m.cluster.bucket.Lookup(FormatKey(entry.Position)); !slices.Equal(object, encodeEntry(entry, testClusterID)) && !m.cluster.isBucketDamaged {
+			return fmt.Errorf("the entry delivered for position %d differs from the stored object", entry.Position)
+		}
+		for _, batch := range entry.Batches {
+			if batch.IsOwn {
+				m.acknowledge(batch)
+			}
+		}
+	}
+	for ; len(m.reads) > 0 && m.reads[0].epoch <= delivery.BarrierEpoch; m.reads = m.reads[1:] {
+		if m.position < m.reads[0].requiredPosition {
+			return fmt.Errorf("a read is served at position %d, but %d was acknowledged before it", m.position, m.reads[0].requiredPosition)
+		}
+		m.readLatencies = append(m.readLatencies, m.process.Now()-m.reads[0].startedAt)
+	}
+	return nil
+}
+
+func (m *testMember) acknowledge(batch Batch) {
+	records, err := batch.DecodeRecords()
+	require.NoError(m.cluster.t, err)
+	for _, record := range records {
+		id := binary.BigEndian.Uint64(record)
+		if startedAt, isPending := m.writeStartedAt[id]; isPending {
+			delete(m.writeStartedAt, id)
+			m.writeLatencies = append(m.writeLatencies, m.process.Now()-startedAt)
+			m.cluster.acknowledgedPosition = max(m.cluster.acknowledgedPosition, m.position)
+		}
+	}
+}
+
+// requireAllCompleted checks that the members run and have nothing outstanding.
+func requireAllCompleted(t testing.TB, members []*testMember) {
+	for index, member := range members {
+		require.NoError(t, member.runErr, "member %d", index)
+		require.Empty(t, member.writeStartedAt, "writes of member %d", index)
+		require.Empty(t, member.reads, "reads of member %d", index)
+		if !member.cluster.isBucketDamaged {
+			require.Empty(t, member.damagedPositions, "damage reported by member %d", index)
+		}
+	}
+}

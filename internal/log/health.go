@@ -1,0 +1,108 @@
+package log
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	latencySampleCount = 128
+	initialLatency     = 100 * time.Millisecond
+	// schedulingMargin keeps ordinary jitter on a fast store from looking like a lost request.
+	schedulingMargin = 5 * time.Millisecond
+	// slowTransferRate, in bytes per second, extends the timeouts of large objects.
+	slowTransferRate = 20 << 20
+	maxRetryDelay    = time.Second
+	maxSlowdown      = 32
+)
+
+// latencyEstimator tracks the 5th and 95th percentiles of recent request latencies.
+type latencyEstimator struct {
+	samples     [latencySampleCount]time.Duration
+	sampleCount int
+	p5, p95     time.Duration
+}
+
+func (e *latencyEstimator) observe(latency time.Duration) {
+	e.samples[e.sampleCount%latencySampleCount] = latency
+	e.sampleCount++
+	if e.sampleCount%8 == 0 {
+		samples := e.samples
+		sorted := samples[:min(e.sampleCount, latencySampleCount)]
+		slices.Sort(sorted)
+		e.p5, e.p95 = sorted[len(sorted)*5/100], sorted[len(sorted)*95/100]
+	}
+}
+
+// getHedgeDelay returns how long to wait for a request before sending another.
+func (e *latencyEstimator) getHedgeDelay() time.Duration {
+	if e.sampleCount < 8 {
+		return initialLatency
+	}
+	return min(e.p95+e.p95/16+schedulingMargin, 2*time.Second)
+}
+
+// getSpread returns how much latencies differ, which is what a hedge can gain.
+func (e *latencyEstimator) getSpread() time.Duration {
+	if e.sampleCount < 32 {
+		return initialLatency
+	}
+	return e.p95 - e.p5
+}
+
+// computeBackoff doubles delay for each attempt after the second.
+func computeBackoff(delay time.Duration, attemptCount int) time.Duration {
+	return max(delay, min(delay<<min(max(attemptCount-2, 0), 10), maxRetryDelay))
+}
+
+func estimateTransferTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * time.Second / slowTransferRate
+}
+
+// storeHealth summarises how the store has been answering this member.
+type storeHealth struct {
+	putLatency, getLatency latencyEstimator
+	roundTrip              roundTripMeter
+	// slowdown stretches all pacing intervals after a 503. It is at least 1.
+	slowdown float64
+	unansweredRequests
+}
+
+// unansweredRequests counts the requests sent since the last answer, the first at unansweredSince.
+type unansweredRequests struct {
+	unansweredCount int
+	unansweredSince time.Duration
+}
+
+func (r *unansweredRequests) observeRequest(now time.Duration) {
+	if r.unansweredCount == 0 {
+		r.unansweredSince = now
+	}
+	r.unansweredCount++
+}
+
+// observeResponse reports whether err is a definite answer.
+func (h *storeHealth) observeResponse(estimator *latencyEstimator, latency time.Duration, err error) bool {
+	switch {
+	case err == nil, errors.Is(err, objectstore.ErrExists), errors.Is(err, objectstore.ErrNotFound):
+		estimator.observe(latency)
+		h.unansweredCount = 0
+		h.slowdown = max(1, h.slowdown*0.97)
+		return true
+	case errors.Is(err, objectstore.ErrThrottled):
+		h.slowdown = min(h.slowdown*1.25, maxSlowdown)
+	}
+	return false
+}
+
+func (h *storeHealth) isFailing(now time.Duration) bool {
+	return h.isOverdue(h.unansweredRequests, now)
+}
+
+// isOverdue reports whether requests are too many and too old to be isolated losses.
+func (h *storeHealth) isOverdue(requests unansweredRequests, now time.Duration) bool {
+	return requests.unansweredCount >= 3 && now-requests.unansweredSince > 3*max(h.putLatency.getHedgeDelay(), initialLatency)
+}

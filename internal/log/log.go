@@ -1,0 +1,196 @@
+package log
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+)
+
+// requestTimeout only frees the connection: a slow request is hedged much earlier.
+const requestTimeout = 15 * time.Second
+
+// Log is one member's access to the shared log. Its methods are safe for concurrent use.
+type Log struct {
+	config            Config
+	intake            intake
+	deliveries        deliveryQueue
+	hasInput          scheduler.Signal
+	hasDelivery       scheduler.Signal
+	namesPredecessors atomic.Bool
+	// pinReleases belongs to the protocol's task.
+	pinReleases map[uint64]context.CancelFunc
+
+	mutex     sync.Mutex
+	inputs    []func(*protocol)
+	status    Status
+	isStopped bool
+}
+
+// New returns a Log that starts after config.Position once Run is called.
+func New(config Config) *Log {
+	return &Log{
+		config:      config,
+		hasInput:    config.Scheduler.NewSignal(),
+		hasDelivery: config.Scheduler.NewSignal(),
+		pinReleases: map[uint64]context.CancelFunc{},
+		status: Status{
+			Committed: config.Position, Frontier: config.Position, GroupSize: 1,
+			ConfirmedAt: distantPast, WriteCommittedAt: distantPast, WriteWaitingSince: distantFuture,
+		},
+	}
+}
+
+// Append takes ownership of record, and proposes it until it commits or
+// RetryPeriod has passed. The record's batch appears in a Delivery if it commits.
+func (l *Log) Append(record []byte) (Ticket, error) {
+	ticket, isFirst, err := l.intake.addRecord(record, l.config.Scheduler.Now())
+	if isFirst {
+		l.hasInput.Notify()
+	}
+	return ticket, err
+}
+
+// RequestBarrier returns an epoch. Once a Delivery with that or a higher
+// BarrierEpoch is applied, so is every write acknowledged before this call.
+func (l *Log) RequestBarrier() uint64 {
+	epoch, isFirst := l.intake.addReader()
+	if isFirst {
+		l.hasInput.Notify()
+	}
+	return epoch
+}
+
+// SetPeers replaces the members that this one exchanges messages with.
+func (l *Log) SetPeers(peers []Peer) {
+	if l.config.Transport != nil {
+		peers = slices.Clone(peers)
+		l.post(func(p *protocol) { p.group.setPeers(peers) })
+	}
+}
+
+// EnablePredecessors makes this member's entries name their Predecessor from
+// now on. Call it only once every member can decode them.
+func (l *Log) EnablePredecessors() { l.namesPredecessors.Store(true) }
+
+// ReportWitness makes the log check the store, unless it soon reaches position by itself.
+func (l *Log) ReportWitness(position uint64) {
+	l.post(func(p *protocol) { p.handleReportedPosition(position) })
+}
+
+// CheckEntry makes the log compare the store with a position that it has
+// committed. A missing or undecodable entry is passed to Config.OnDamage.
+func (l *Log) CheckEntry(position uint64) {
+	l.post(func(p *protocol) { p.handleCheckRequest(checkRequest{position: position}) })
+}
+
+// Receive handles a message from a peer, and takes ownership of its bytes.
+func (l *Log) Receive(memberID uint64, data []byte) {
+	decoded, err := decodeMessage(data)
+	if err != nil {
+		// A peer that is never understood is foreign, and the store still connects the two.
+		l.config.Logger.Debug("ignoring peer message", "member_id", memberID, "error", err)
+		return
+	}
+	l.post(func(p *protocol) { p.handleMessage(memberID, decoded) })
+}
+
+// Status returns a snapshot of the log's progress.
+func (l *Log) Status() Status {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.status
+}
+
+// post queues an input for the protocol.
+func (l *Log) post(input func(*protocol)) {
+	l.mutex.Lock()
+	if !l.isStopped {
+		l.inputs = append(l.inputs, input)
+	}
+	l.mutex.Unlock()
+	l.hasInput.Notify()
+}
+
+// Run drives the log until ctx ends, Apply fails, a log object is damaged, the log is
+// truncated (ErrTruncated), or the store contradicts itself (*objectstore.ContradictionError).
+// It releases its pins before it returns.
+func (l *Log) Run(ctx context.Context) error {
+	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
+	p := newProtocol(l.config, l.config.Scheduler, &l.intake, l.config.Scheduler.Uint64())
+	p.pins.dateJumpCount = l.config.Store.CountDateJumps()
+	p.pins.checkedJumpCount = p.pins.dateJumpCount
+	group.Go(func() error { return l.runProtocol(ctx, group, p) })
+	group.Go(func() error { return l.runDeliveries(ctx) })
+	err := group.Wait()
+	l.mutex.Lock()
+	l.isStopped, l.inputs = true, nil
+	l.mutex.Unlock()
+	return err
+}
+
+func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protocol) error {
+	var inputs []func(*protocol)
+	for {
+		clear(inputs)
+		l.mutex.Lock()
+		inputs, l.inputs = l.inputs, inputs[:0]
+		l.mutex.Unlock()
+		// Stopping releases the pins, so only responses from before it may be used.
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+
+		p.environment = environment{
+			now:               l.config.Scheduler.Now(),
+			storeTime:         max(l.config.Store.EstimateTime().UnixMilli(), 0),
+			isConsumerFull:    l.deliveries.isFull(l.config.Tuning.BufferBytes),
+			namesPredecessors: l.namesPredecessors.Load(),
+		}
+		if l.config.GetLogTime != nil {
+			p.consumerTime = l.config.GetLogTime(p.storeTime)
+		}
+		p.observeDateJumps(l.config.Store.CountDateJumps())
+		p.expireTailCheck()
+		for _, input := range inputs {
+			input(p)
+		}
+		var effects effects
+		if p.failure == nil {
+			effects = p.step()
+		}
+		if p.failure != nil {
+			l.broadcast(p.finalMessages, p.group.peers)
+			return p.failure
+		}
+		l.mutex.Lock()
+		l.status = p.getStatus()
+		l.mutex.Unlock()
+		l.perform(ctx, group, effects, p.group.peers)
+
+		if err := l.hasInput.Wait(ctx, max(effects.wakeAt-l.config.Scheduler.Now(), 0)); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *Log) runDeliveries(ctx context.Context) error {
+	for ctx.Err() == nil {
+		wasFull := l.deliveries.isFull(l.config.Tuning.BufferBytes)
+		delivery, ok := l.deliveries.pop()
+		if !ok {
+			_ = l.hasDelivery.Wait(ctx, scheduler.NoTimeout) // The loop condition checks ctx.
+			continue
+		}
+		if wasFull {
+			l.hasInput.Notify()
+		}
+		if err := l.config.Apply(ctx, delivery); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,201 @@
+package log
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/codec"
+)
+
+const (
+	messageVersion = 1
+
+	kindHeartbeat    = 1
+	kindProposal     = 2
+	kindClaimNotice  = 3
+	kindAnnouncement = 4
+	// Releases up to 0.1.1 ignore the kinds below.
+	kindCandidate       = 5
+	kindRoundTripReport = 6
+	kindEntryRequest    = 7
+	kindEntryResponse   = 8
+	// Releases up to 0.1.2 ignore the kinds below.
+	kindLinkedAnnouncement = 9
+	kindLinkedCandidate    = 10
+	kindCheckRequest       = 11
+)
+
+// message is what members send each other. Any message may be lost, delayed or duplicated.
+type message interface {
+	writeTo(w *codec.Writer)
+}
+
+// heartbeat tells peers how the sender can take part in races.
+type heartbeat struct {
+	committed       uint64
+	canClaim        bool
+	slowdownPercent uint64
+	idealRacerCount uint64
+	heardIDs        []uint64
+}
+
+// proposal opens position target, or joins it. The sender has nothing further
+// for any position up to target.
+type proposal struct {
+	target  uint64
+	batches []Batch
+}
+
+// claimNotice lists the batches in a PUT that the sender is starting.
+type claimNotice struct {
+	position uint64
+	batchIDs []BatchID
+}
+
+// announcement describes an entry that the sender knows to occupy position.
+// It omits the payloads, which proposals have already delivered.
+type announcement struct {
+	position   uint64
+	timestamp  int64
+	claimantID uint64
+	checksum   uint32
+	batchIDs   []BatchID
+	// predecessor, if set, makes the message one of the linked kinds.
+	predecessor Predecessor
+}
+
+// checkRequest asks peers to compare the store with what they know of position.
+type checkRequest struct {
+	position uint64
+	// isConflict means that the sender has seen two winners, rather than a missing entry.
+	isConflict bool
+}
+
+func (m checkRequest) writeTo(w *codec.Writer) {
+	w.WriteUint(kindCheckRequest)
+	w.WriteUint(m.position)
+	w.WriteBool(m.isConflict)
+}
+
+// roundTripReport is the state of the sender's roundTripMeter.
+type roundTripReport struct {
+	mean time.Duration
+}
+
+// entryRequest asks one peer for entries that it has committed.
+type entryRequest struct {
+	positions []uint64
+}
+
+// entryResponse holds the object of a position that the sender has committed.
+type entryResponse struct {
+	position uint64
+	object   []byte
+}
+
+func (m entryRequest) writeTo(w *codec.Writer) {
+	w.WriteUint(kindEntryRequest)
+	codec.WriteList(w, m.positions, (*codec.Writer).WriteUint)
+}
+
+func (m entryResponse) writeTo(w *codec.Writer) {
+	w.WriteUint(kindEntryResponse)
+	w.WriteUint(m.position)
+	w.WriteBytes(m.object)
+}
+
+func (m roundTripReport) writeTo(w *codec.Writer) {
+	w.WriteUint(kindRoundTripReport)
+	w.WriteInt(int64(m.mean))
+}
+
+func (m heartbeat) writeTo(w *codec.Writer) {
+	w.WriteUint(kindHeartbeat)
+	w.WriteUint(m.committed)
+	w.WriteBool(m.canClaim)
+	w.WriteUint(m.slowdownPercent)
+	w.WriteUint(m.idealRacerCount)
+	codec.WriteList(w, m.heardIDs, (*codec.Writer).WriteUint)
+}
+
+func (m proposal) writeTo(w *codec.Writer) {
+	w.WriteUint(kindProposal)
+	w.WriteUint(m.target)
+	codec.WriteList(w, m.batches, writeBatch)
+}
+
+func (m claimNotice) writeTo(w *codec.Writer) {
+	w.WriteUint(kindClaimNotice)
+	w.WriteUint(m.position)
+	codec.WriteList(w, m.batchIDs, writeBatchID)
+}
+
+func (m announcement) writeTo(w *codec.Writer) {
+	m.writeAs(w, kindAnnouncement, kindLinkedAnnouncement)
+}
+
+func (m candidate) writeTo(w *codec.Writer) {
+	announcement(m).writeAs(w, kindCandidate, kindLinkedCandidate)
+}
+
+func readAnnouncement(r *codec.Reader, isLinked bool) announcement {
+	m := announcement{r.ReadUint(), r.ReadInt(), r.ReadUint(), uint32(r.ReadUint()), readBatchIDs(r), Predecessor{}}
+	if isLinked {
+		m.predecessor = readPredecessor(r, m.position)
+	}
+	return m
+}
+
+func (m announcement) writeAs(w *codec.Writer, kind, linkedKind uint64) {
+	isLinked := m.predecessor.Position != 0
+	if isLinked {
+		kind = linkedKind
+	}
+	w.WriteUint(kind)
+	w.WriteUint(m.position)
+	w.WriteInt(m.timestamp)
+	w.WriteUint(m.claimantID)
+	w.WriteUint(uint64(m.checksum))
+	codec.WriteList(w, m.batchIDs, writeBatchID)
+	if isLinked {
+		writePredecessor(w, m.predecessor)
+	}
+}
+
+func encodeMessage(m message) []byte {
+	w := make(codec.Writer, 0, 256)
+	w.WriteUint(messageVersion)
+	m.writeTo(&w)
+	return w
+}
+
+func decodeMessage(data []byte) (message, error) {
+	r := codec.NewReader(data)
+	if version := r.ReadUint(); version != messageVersion {
+		return nil, fmt.Errorf("peer message has version %d, expected %d", version, messageVersion)
+	}
+	var decoded message
+	switch kind := r.ReadUint(); kind {
+	case kindHeartbeat:
+		decoded = heartbeat{r.ReadUint(), r.ReadBool(), r.ReadUint(), r.ReadUint(), codec.ReadList(r, r.ReadUint)}
+	case kindProposal:
+		decoded = proposal{r.ReadUint(), readBatches(r)}
+	case kindClaimNotice:
+		decoded = claimNotice{r.ReadUint(), readBatchIDs(r)}
+	case kindAnnouncement, kindLinkedAnnouncement:
+		decoded = readAnnouncement(r, kind == kindLinkedAnnouncement)
+	case kindCandidate, kindLinkedCandidate:
+		decoded = candidate(readAnnouncement(r, kind == kindLinkedCandidate))
+	case kindCheckRequest:
+		decoded = checkRequest{r.ReadUint(), r.ReadBool()}
+	case kindRoundTripReport:
+		decoded = roundTripReport{time.Duration(r.ReadInt())}
+	case kindEntryRequest:
+		decoded = entryRequest{codec.ReadList(r, r.ReadUint)}
+	case kindEntryResponse:
+		decoded = entryResponse{r.ReadUint(), r.ReadBytes()}
+	default:
+		return nil, fmt.Errorf("peer message has unknown kind %d", kind)
+	}
+	return decoded, r.Finish()
+}

@@ -1,0 +1,130 @@
+package log
+
+import (
+	"time"
+)
+
+// batchLifetime is the distance in log time from a batch's creation to its expiry.
+const batchLifetime = 30 * time.Second
+
+// maxSpeculativeClaims claims may hold a batch before it waits for the outcome at
+// its target. Without a limit, delay makes entries larger, which adds to the delay.
+const maxSpeculativeClaims = 8
+
+// opener paces the opening of positions. Whichever member of a group first has
+// something to write opens the next position, and its proposal makes the others
+// cut their batches for the same position, so the group needs no common clock.
+type opener struct {
+	lastOpenAt time.Duration
+	pacedUntil time.Duration
+	// highestOpen is the highest position that the group has opened.
+	highestOpen uint64
+}
+
+// markOpen records that the group races for s.
+func (p *protocol) markOpen(s *slot) {
+	if !s.isOpen {
+		s.isOpen, s.openedAt = true, p.now
+		s.rank, s.usedLead = computeRank(p.members, s.position), p.contention.lead
+	}
+}
+
+// observeOpening records that a member of the group has proposed for position.
+func (p *protocol) observeOpening(position uint64) {
+	if s := p.getSlot(position); s != nil {
+		p.markOpen(s)
+	}
+	p.frontier = max(p.frontier, position)
+	if position > p.opener.highestOpen {
+		p.opener.highestOpen, p.opener.lastOpenAt = position, p.now
+		p.opener.pacedUntil = max(p.opener.pacedUntil, p.now+p.computeInterval())
+	}
+}
+
+// openPosition joins a position that a peer has opened, or opens the next one
+// if this member has something to write.
+func (p *protocol) openPosition(hasRecords bool, requestedEpoch uint64) {
+	limit := p.committed + claimWindow
+	if target := p.opener.highestOpen; target > max(p.group.self.proposedThrough, p.committed) {
+		if target <= limit {
+			p.propose(target, requestedEpoch)
+		}
+		return
+	}
+	if p.tuning.IsSerial {
+		limit = p.committed + 1
+	}
+	if p.frontier >= limit || !hasRecords && !p.hasStrandedBatch() || !p.isDue(p.opener.pacedUntil) {
+		return
+	}
+	// A random part of the lead keeps foreign groups from choosing the same positions.
+	lead := uint64(p.contention.lead * (0.75 + p.random.Float64()/2))
+	target := min(p.skipOccupied(max(p.frontier, p.occupiedThrough+lead))+1, limit)
+	p.observeOpening(target)
+	p.propose(target, requestedEpoch)
+}
+
+// isStranded reports whether a batch needs another position.
+func (p *protocol) isStranded(batch *pooledBatch) bool {
+	if !batch.isPending(p.now) {
+		return false
+	}
+	s := p.slots[batch.target]
+	if batch.claimCount >= maxSpeculativeClaims && s.isUndecided() && s.announcement == nil {
+		return false
+	}
+	return !s.willCommit(batch.ID)
+}
+
+// hasStrandedBatch ignores barrier tokens, because a probe is cheaper than a position.
+func (p *protocol) hasStrandedBatch() bool {
+	for _, batch := range p.pool.batches {
+		if batch.isOwn && len(batch.Payload) > 0 && p.isStranded(batch) {
+			return true
+		}
+	}
+	return false
+}
+
+// propose cuts this member's batch for target and broadcasts it.
+func (p *protocol) propose(target, requestedEpoch uint64) {
+	var batches []Batch
+	// Racers carry a late batch forward by themselves, so it is sent again only
+	// once it has been stranded for so long that they probably never received it.
+	for _, batch := range p.pool.batches {
+		if batch.isOwn && p.now-batch.sentAt > p.health.putLatency.getHedgeDelay() && p.isStranded(batch) &&
+			estimateEncodedBytes(batches) < targetEntryBytes {
+			batch.target, batch.sentAt = target, p.now
+			batches = append(batches, batch.Batch)
+		}
+	}
+	waiting := p.intake.takeBatches(p.now)
+	// A candidate needs a token of this member's own.
+	if p.prefersFingerprints() || len(waiting) == 0 && !p.tuning.DisableBarrierTokens && p.barriers.needsToken(requestedEpoch) {
+		waiting = append(waiting, p.createToken())
+	}
+	for _, open := range waiting {
+		batches = append(batches, p.cutBatch(open, target).Batch)
+	}
+	p.group.self.proposedThrough = target
+	p.broadcast(proposal{target: target, batches: batches})
+}
+
+// cutBatch pools open, which is also a barrier token for the reads that wait.
+func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
+	batch := &pooledBatch{target: target, createdAt: open.createdAt, isOwn: true, sentAt: p.now}
+	if !p.tuning.DisableBarrierTokens {
+		batch.barrierEpoch = p.sealEpoch()
+		p.barriers.tokenEpoch = batch.barrierEpoch
+	}
+	batch.Batch = Batch{
+		ID:        BatchID{Incarnation: p.incarnation, Sequence: open.sequence},
+		ExpiresAt: max(p.logTime, p.storeTime, p.consumerTime) + (batchLifetime - (p.now - open.createdAt)).Milliseconds(),
+		Payload:   p.payloadEncoder.encodePayload(open.records, p.random.Uint64()),
+	}
+	if len(open.records) > 0 {
+		p.lastCutSequence = open.sequence
+	}
+	p.addToPool(batch)
+	return batch
+}

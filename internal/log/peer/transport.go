@@ -1,0 +1,237 @@
+// Package peer carries best-effort messages between members over mutual TLS.
+//
+// Each direction has its own connection: the dialer sends and the acceptor
+// receives. Messages on one connection arrive in order; any may be lost. A member
+// trusts what its peers say about the log, so no message passes before both ends
+// have proved that they use the same live bucket prefix.
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	defaultIdleTimeout   = 3 * time.Second
+	heartbeatsPerTimeout = 6
+	streamBufferSize     = 64 << 10
+	acceptRetryDelay     = 50 * time.Millisecond
+)
+
+// Member identifies one end of a link.
+type Member struct {
+	ID   uint64 `json:"id,string"`
+	Zone string `json:"zone"`
+	// URL is the advertised https://HOST:PORT.
+	URL string `json:"url"`
+}
+
+// LogValue implements slog.LogValuer.
+func (m Member) LogValue() slog.Value {
+	return slog.GroupValue(slog.String("id", strconv.FormatUint(m.ID, 16)), slog.String("url", m.URL))
+}
+
+// Config configures a Transport. The callbacks run concurrently, one goroutine
+// per inbound connection, from before New returns until Close returns.
+type Config struct {
+	Identity cluster.Identity
+	Self     Member
+	// Store is the prefix that peers must prove to use.
+	Store  objectstore.Store
+	Legacy LegacyPolicy
+	// Listener is a plain TCP listener. Close closes it.
+	Listener net.Listener
+	// OnMessage receives and owns each message.
+	OnMessage func(memberID uint64, message []byte)
+	// OnPeer reports a member that connected, before its first message. Send
+	// already reaches that member.
+	OnPeer func(Member)
+	// IdleTimeout ends a connection on which nothing arrives. 0 selects 3 s.
+	IdleTimeout time.Duration
+	Logger      *slog.Logger
+}
+
+// Stats holds counters since New.
+type Stats struct {
+	SentByteCount, ReceivedByteCount, DroppedMessageCount uint64
+}
+
+// Transport implements log.Transport.
+type Transport struct {
+	config     Config
+	handshaker *handshaker
+	prover     *prover
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	sentByteCount, receivedByteCount, droppedMessageCount atomic.Uint64
+
+	mutex    sync.RWMutex
+	links    map[uint64]*link
+	inbounds map[uint64][]*inbound // By member ID, the newest last.
+
+	// These are sets, of member IDs and of Members.
+	warnedLegacyIDs, foreignMembers sync.Map
+}
+
+// New starts to accept connections.
+func New(config Config) (*Transport, error) {
+	if _, err := ParseURL(config.Self.URL); err != nil {
+		return nil, err
+	}
+	handshaker, err := newHandshaker(config.Identity, config.Self)
+	if err != nil {
+		return nil, err
+	}
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	t := &Transport{config: config, handshaker: handshaker, links: map[uint64]*link{}, inbounds: map[uint64][]*inbound{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.prover = newProver(t.ctx, &t.goroutines, config.Store, config.IdleTimeout)
+	t.goroutines.Go(t.acceptConnections)
+	return t, nil
+}
+
+// Close ends all connections and waits for running callbacks.
+func (t *Transport) Close() error {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	err := t.config.Listener.Close()
+	t.goroutines.Wait()
+	return err
+}
+
+// Send queues message without copying it, so the caller must not modify it
+// afterwards. It never blocks: it drops a message that is too large, or whose
+// peer is unknown or has a full queue.
+func (t *Transport) Send(memberID uint64, message []byte) {
+	t.mutex.RLock()
+	link := t.links[memberID]
+	t.mutex.RUnlock()
+	if link == nil || len(message) > maxMessageSize || !link.enqueue(message) {
+		t.droppedMessageCount.Add(1)
+	}
+}
+
+// Stats returns the current counters.
+func (t *Transport) Stats() Stats {
+	return Stats{t.sentByteCount.Load(), t.receivedByteCount.Load(), t.droppedMessageCount.Load()}
+}
+
+// SetPeers replaces the set of members to dial. A member with an open inbound
+// connection stays, with the URL from its hello, which is newer than any listing.
+func (t *Transport) SetPeers(members []Member) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isListed := make(map[uint64]bool, len(members))
+	for _, member := range members {
+		isListed[member.ID] = true
+		if len(t.inbounds[member.ID]) == 0 {
+			t.ensureLink(member)
+		}
+	}
+	for id, link := range t.links {
+		if !isListed[id] && len(t.inbounds[id]) == 0 {
+			link.cancel()
+			delete(t.links, id)
+		}
+	}
+}
+
+// ensureLink requires t.mutex.
+func (t *Transport) ensureLink(member Member) {
+	if member.ID == t.config.Self.ID || t.ctx.Err() != nil {
+		return
+	}
+	if existing := t.links[member.ID]; existing != nil {
+		if existing.member.URL == member.URL {
+			notify(existing.reconnect)
+			return
+		}
+		existing.cancel()
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	created := &link{member: member, cancel: cancel, wake: make(chan struct{}, 1), reconnect: make(chan struct{}, 1)}
+	t.links[member.ID] = created
+	t.goroutines.Go(func() { t.runLink(ctx, created) })
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		socket, err := t.config.Listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			t.config.Logger.Warn("cannot accept a peer connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		default:
+			t.goroutines.Go(func() { t.serveConnection(socket) })
+		}
+	}
+}
+
+func (t *Transport) serveConnection(socket net.Conn) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+
+	// The idle timeout alone would let an unauthenticated client send single bytes forever.
+	handshakeTimer := time.AfterFunc(2*t.config.IdleTimeout, cancel)
+	stream, dialer, err := t.handshaker.acceptStream(idleTimeoutConn{socket, t.config.IdleTimeout})
+	handshakeTimer.Stop()
+	if err == nil {
+		err = t.admitPeer(ctx, stream, dialer)
+	}
+	if err != nil {
+		t.config.Logger.Debug("refused a peer connection", "address", socket.RemoteAddr().String(), "error", err)
+		return
+	}
+	connection := &inbound{Member: dialer, isLegacy: stream.isLegacy}
+	t.addInbound(connection)
+	defer t.removeInbound(connection)
+	t.goroutines.Go(func() {
+		_ = t.writeMessages(ctx, stream, nil) // The read below reports the failure.
+		cancel()
+	})
+	t.config.Logger.Info("peer connected", "peer", dialer)
+	t.config.OnPeer(dialer)
+	for {
+		message, err := readMessage(stream.reader, maxMessageSize)
+		if err == nil && stream.isLegacy && t.config.Legacy.IsProofRequired() {
+			err = errUnproven
+		}
+		if err != nil {
+			if t.ctx.Err() == nil {
+				t.config.Logger.Info("peer disconnected", "peer", dialer, "error", err)
+			}
+			return
+		}
+		t.receivedByteCount.Add(uint64(len(message)))
+		t.config.OnMessage(dialer.ID, message)
+	}
+}
+
+// ListPeers returns the members that Send reaches, in order of ID.
+func (t *Transport) ListPeers() []Member {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	var members []Member
+	for _, id := range slices.Sorted(maps.Keys(t.links)) {
+		members = append(members, t.links[id].member)
+	}
+	return members
+}

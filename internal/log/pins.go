@@ -1,0 +1,76 @@
+package log
+
+// pinSet tracks the segments in which store responses can be trusted.
+//
+// Deletion makes a position vacant again, so a 200 to a PUT is a commit, and a
+// 404 is the tail, only if the position's segment was pinned from before the
+// request until the response. The protocol sends a request only if isPinned,
+// and ignores the response unless isPinned still holds. Segments are pinned
+// and released in ascending order and never pinned again, so the two checks
+// cover the whole interval.
+type pinSet struct {
+	segmentSize uint64
+	// Segments in [first, next) have been requested, and those in isValid granted (true) or found retired (false).
+	first, next uint64
+	isValid     map[uint64]bool
+	// Pins count only while the check for the latest of dateJumpCount jumps has passed.
+	dateJumpCount, checkedJumpCount uint64
+}
+
+func newPinSet(segmentSize, firstPosition uint64) pinSet {
+	segment := firstPosition / segmentSize
+	return pinSet{segmentSize: segmentSize, first: segment, next: segment, isValid: map[uint64]bool{}}
+}
+
+func (s *pinSet) isPinned(position uint64) bool {
+	return s.isValid[position/s.segmentSize] && s.checkedJumpCount == s.dateJumpCount
+}
+
+// advance returns the segments to acquire and to release, so that the pins
+// run one segment ahead of the committed prefix and stay off the request path.
+func (s *pinSet) advance(committed uint64) (acquired, released []uint64) {
+	// Peers can take the prefix past a segment whose pin is still pending.
+	for ; s.first < (committed+1)/s.segmentSize; s.first++ {
+		delete(s.isValid, s.first)
+		if s.first < s.next {
+			released = append(released, s.first)
+		}
+	}
+	for s.next = max(s.next, s.first); s.next <= (committed+max(s.segmentSize, claimWindow))/s.segmentSize; s.next++ {
+		acquired = append(acquired, s.next)
+	}
+	return acquired, released
+}
+
+// isNeeded reports whether the committed prefix has yet to pass segment.
+func (s *pinSet) isNeeded(segment uint64) bool {
+	return segment >= s.first
+}
+
+// pinCheck asks whether segment, the first pinned one, is retired.
+type pinCheck struct {
+	segment, dateJumpCount uint64
+}
+
+// observeDateJumps runs before the inputs of a step. A process that was restored from a
+// memory snapshot believes in pins that the original has released since. Its own clock
+// may show no gap, but the date of the first response does.
+func (p *protocol) observeDateJumps(count uint64) {
+	if count != p.pins.dateJumpCount {
+		p.pins.dateJumpCount = count
+		p.effects.pinCheck = &pinCheck{segment: p.pins.first, dateJumpCount: count}
+		p.tail.expire(p.now)
+	}
+}
+
+func (p *protocol) handlePinCheckResult(check pinCheck, isRetired bool) {
+	switch {
+	case isRetired && p.pins.isNeeded(check.segment):
+		p.failure = ErrTruncated
+	case isRetired:
+		// Peers have taken the committed prefix past that segment.
+		p.effects.pinCheck = &pinCheck{segment: p.pins.first, dateJumpCount: p.pins.dateJumpCount}
+	default:
+		p.pins.checkedJumpCount = max(p.pins.checkedJumpCount, check.dateJumpCount)
+	}
+}

@@ -1,0 +1,66 @@
+package log
+
+import (
+	"slices"
+	"time"
+)
+
+// pooledBatch is a batch that this member has cut or received.
+type pooledBatch struct {
+	Batch
+	// target is the position at which the batch is expected to commit.
+	target    uint64
+	createdAt time.Duration
+	// isDecided means that some known entry holds the batch. It stays in the
+	// pool for a while, because a later entry may hold it too.
+	isDecided bool
+	// claimCount counts the known claims that hold the batch.
+	claimCount int
+
+	// The remaining fields are set only for this member's own batches.
+	isOwn        bool
+	sentAt       time.Duration
+	barrierEpoch uint64
+}
+
+// isPending reports whether the batch should still be brought into the log.
+func (b *pooledBatch) isPending(now time.Duration) bool {
+	return !b.isDecided && now-b.createdAt < RetryPeriod
+}
+
+// batchPool holds recent batches in arrival order.
+type batchPool struct {
+	batches []*pooledBatch
+	byID    map[BatchID]*pooledBatch
+}
+
+func (pool *batchPool) add(batch *pooledBatch) {
+	pool.batches = append(pool.batches, batch)
+	pool.byID[batch.ID] = batch
+}
+
+// prune drops the batches that the committed prefix has left a window behind,
+// except those that this member must still propose.
+func (pool *batchPool) prune(committed uint64, now time.Duration) {
+	pool.batches = slices.DeleteFunc(pool.batches, func(batch *pooledBatch) bool {
+		isRecent := batch.target+claimWindow > committed && now-batch.createdAt < RetryPeriod
+		if isRecent || batch.isOwn && batch.isPending(now) {
+			return false
+		}
+		delete(pool.byID, batch.ID)
+		return true
+	})
+}
+
+// lookUp returns the batches with the given IDs, if all are present.
+func (pool *batchPool) lookUp(ids []BatchID) ([]Batch, bool) {
+	batches := make([]Batch, len(ids))
+	for index, id := range ids {
+		pooled := pool.byID[id]
+		if pooled == nil {
+			return nil, false
+		}
+		batches[index] = pooled.Batch
+	}
+	return batches, true
+}

@@ -1,0 +1,107 @@
+package log
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// writeProbeInterval is how often a stalled member with nothing to write opens an empty position.
+	writeProbeInterval = time.Second
+	// putRetryInterval is how long a member whose PUTs fail leaves the races to its peers.
+	putRetryInterval = 5 * time.Second
+	putLogInterval   = 10 * time.Second
+)
+
+// writeProgress tracks whether this member can get writes committed, and
+// whether its own PUTs are answered. storeHealth shows neither while GETs succeed.
+type writeProgress struct {
+	// committedAt and waitingSince are Status.WriteCommittedAt and Status.WriteWaitingSince.
+	committedAt, waitingSince time.Duration
+	// hasRecords means that the member waits for its own records, and not only for a claim.
+	hasRecords bool
+
+	unansweredRequests
+	lastClaimAt time.Duration
+	lastError   error
+	// isFailureLogged lasts from the first message about failing PUTs until they succeed.
+	isFailureLogged bool
+	loggedAt        time.Duration
+}
+
+func newWriteProgress() writeProgress {
+	return writeProgress{committedAt: distantPast, waitingSince: distantFuture, lastClaimAt: distantPast, loggedAt: distantPast}
+}
+
+func (w *writeProgress) startWaiting(now time.Duration) {
+	w.waitingSince = min(w.waitingSince, now)
+}
+
+func (w *writeProgress) observeClaim(now time.Duration) {
+	w.observeRequest(now)
+	w.startWaiting(now)
+	w.lastClaimAt = now
+}
+
+func (w *writeProgress) observeClaimResult(isAnswer bool, err error) {
+	if !isAnswer {
+		w.lastError = err
+		return
+	}
+	w.unansweredCount, w.lastError = 0, nil
+	if !w.hasRecords {
+		w.waitingSince = distantFuture
+	}
+}
+
+// observeCommit ignores the entries of foreign claimants, which say nothing of this member's writes.
+func (p *protocol) observeCommit(s *slot) {
+	isOwn := func(batch Batch) bool { return batch.ID.Incarnation == p.incarnation }
+	if (!s.isOpen || p.group.isForeign(s.entry.ClaimantID, p.now)) && !slices.ContainsFunc(s.entry.Batches, isOwn) {
+		return
+	}
+	w := &p.writes
+	w.committedAt, w.waitingSince = p.now, distantFuture
+	w.hasRecords = slices.ContainsFunc(p.pool.batches, func(batch *pooledBatch) bool {
+		return batch.isOwn && len(batch.Payload) > 0 && (batch.isPending(p.now) || batch.isDecided && batch.target > p.committed)
+	})
+	if w.hasRecords {
+		w.startWaiting(p.now)
+	}
+}
+
+// trackWrites starts the wait for new records, and logs failing PUTs.
+func (p *protocol) trackWrites(hasRecords bool) {
+	w := &p.writes
+	if hasRecords {
+		w.hasRecords = true
+		w.startWaiting(p.now)
+	}
+	switch isFailing := p.isPutFailing(); {
+	case isFailing && p.now >= w.loggedAt+putLogInterval && w.lastClaimAt > w.loggedAt:
+		w.isFailureLogged, w.loggedAt = true, p.now
+		var cause any = "no response"
+		if w.lastError != nil {
+			cause = w.lastError
+		}
+		p.logger.Warn("the object store does not accept this member's log writes", "error", cause,
+			"failed_request_count", w.unansweredCount, "duration", p.now-w.unansweredSince)
+	case w.unansweredCount == 0 && w.isFailureLogged:
+		w.isFailureLogged = false
+		p.logger.Info("the object store accepts this member's log writes again")
+	}
+}
+
+// needsWriteProbe reports whether only an empty entry can show that a stall has ended.
+func (p *protocol) needsWriteProbe() bool {
+	return p.frontier == p.committed && p.isDue(max(p.writes.waitingSince, p.opener.lastOpenAt)+writeProbeInterval)
+}
+
+func (p *protocol) isPutFailing() bool {
+	return p.health.isOverdue(p.writes.unansweredRequests, p.now)
+}
+
+// canReachStore reports whether a claim by this member is likely to be answered.
+func (p *protocol) canReachStore() bool {
+	return !p.health.isFailing(p.now) && (!p.isPutFailing() || p.now > p.writes.lastClaimAt+putRetryInterval)
+}

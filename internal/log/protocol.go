@@ -1,0 +1,333 @@
+package log
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// claimWindow bounds how far above the committed prefix a position is claimed.
+	claimWindow = 64
+	// fetchWindow bounds how far above the committed prefix a position is fetched.
+	fetchWindow = 256
+	// peerWindow bounds how far above the committed prefix peer messages are kept.
+	peerWindow = 1024
+
+	distantPast   = time.Duration(math.MinInt64 / 4)
+	distantFuture = time.Duration(math.MaxInt64 / 4)
+)
+
+// ErrTruncated reports that positions this member needs have been collected.
+// It must restore from a checkpoint.
+var ErrTruncated = errors.New("the log has been truncated past this member's position")
+
+// TombstoneError is ErrTruncated for a position that holds an empty object.
+type TombstoneError struct{ Position uint64 }
+
+func (e *TombstoneError) Error() string {
+	return fmt.Sprintf("%v: %s is a tombstone", ErrTruncated, FormatKey(e.Position))
+}
+
+func (e *TombstoneError) Unwrap() error { return ErrTruncated }
+
+// effects is the work that the protocol hands to its caller.
+type effects struct {
+	claims           []claimRequest
+	fetches          []fetchRequest
+	broadcasts       []message
+	unicasts         []unicast
+	acquiredSegments []uint64
+	releasedSegments []uint64
+	pinCheck         *pinCheck
+	prefetches       []Batch
+	// At most one survey, one audit and one self-test are in flight.
+	survey         *surveyRequest
+	audit          *auditRequest
+	startsSelfTest bool
+	delivery       Delivery
+	// wakeAt is when step must run again, if no input comes first.
+	wakeAt time.Duration
+}
+
+type unicast struct {
+	receiverID uint64
+	message    message
+}
+
+// environment is what the protocol may know of the outside when it runs.
+type environment struct {
+	now time.Duration
+	// storeTime is the estimate of the store's time, in Unix milliseconds.
+	storeTime int64
+	// consumerTime is storeTime as the consumer's log time.
+	consumerTime int64
+	// isConsumerFull stops the committed prefix until the consumer catches up.
+	isConsumerFull bool
+	// namesPredecessors selects linkedFormatVersion for this member's claims.
+	namesPredecessors bool
+}
+
+// protocol decides which requests and messages to send. It does no I/O, and
+// only one task uses it. That task sets environment, passes inputs to the
+// handle methods, and calls step.
+type protocol struct {
+	environment
+	clusterID uint64
+	tuning    Tuning
+	logger    *slog.Logger
+	random    *rand.Rand
+	intake    *intake
+	// incarnation distinguishes this Log's batches from all others.
+	incarnation uint64
+	// lastCutSequence belongs to the newest batch with a payload.
+	lastCutSequence uint64
+
+	// committed <= occupiedThrough <= frontier.
+	// Every entry up to committed has been delivered.
+	committed uint64
+	// Every position up to occupiedThrough is occupied.
+	occupiedThrough uint64
+	// frontier is the highest position that the group must resolve. A foreign
+	// entry further ahead does not move it, so the group leaves no holes below one.
+	frontier uint64
+	logTime  int64
+	slots    map[uint64]*slot
+	// confirmedAt is when this member last learnt something from the store, directly or through a peer.
+	confirmedAt time.Duration
+	// vacantPosition and vacantAt are those of Status.
+	vacantPosition uint64
+	vacantAt       time.Duration
+
+	pins       pinSet
+	pool       batchPool
+	group      group
+	health     storeHealth
+	contention contention
+	growth     growthMeter
+	opener     opener
+	follower   follower
+	barriers   barriers
+	relay      relay
+	tail       tailCheck
+	auditor    auditor
+	writes     writeProgress
+	checksums  checksumHistory
+
+	// members is the group as of this step.
+	members         []*peerState
+	nextHeartbeatAt time.Duration
+	isStraggler     bool
+	assemblyBuffer  []byte
+	payloadEncoder  payloadEncoder
+
+	counters Counters
+	effects  effects
+	// failure stops the log.
+	failure error
+	// finalMessages are broadcast after a failure.
+	finalMessages []message
+}
+
+func newProtocol(config Config, source rand.Source, intake *intake, incarnation uint64) *protocol {
+	tuning := config.Tuning
+	tuning.PutBudget = cmp.Or(tuning.PutBudget, DefaultPutBudget)
+	p := &protocol{
+		clusterID:       config.ClusterID,
+		tuning:          tuning,
+		random:          rand.New(source),
+		intake:          intake,
+		incarnation:     incarnation,
+		committed:       config.Position,
+		occupiedThrough: config.Position,
+		frontier:        config.Position,
+		slots:           map[uint64]*slot{},
+		confirmedAt:     distantPast,
+		pins:            newPinSet(config.SegmentSize, config.Position+1),
+		pool:            batchPool{byID: map[BatchID]*pooledBatch{}},
+		group:           group{self: peerState{Peer: Peer{ID: config.MemberID, Zone: config.Zone}}},
+		health:          storeHealth{slowdown: 1},
+		contention:      contention{seenAt: map[uint64]time.Duration{}, lastSeenAt: distantPast},
+		opener:          opener{lastOpenAt: distantPast, pacedUntil: distantPast},
+		follower:        follower{lastPollAt: distantPast},
+		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
+		growth:          growthMeter{measuredAt: distantPast, fastRate: cmp.Or(tuning.FastGrowthRate, defaultFastGrowthRate)},
+		relay:           relay{lastRequestAt: distantPast},
+		nextHeartbeatAt: distantPast,
+		logger:          config.Logger,
+		tail:            newTailCheck(),
+		auditor:         newAuditor(config.Position),
+		writes:          newWriteProgress(),
+	}
+	p.members = p.group.listMembers(nil, 0)
+	p.group.self.idealRacerCount = p.computeIdealRacerCount()
+	return p
+}
+
+// step acts on all inputs since the previous step.
+func (p *protocol) step() effects {
+	p.effects.wakeAt = distantFuture
+	p.commitPrefix()
+	p.growth.update(p.now)
+	p.releaseBarriers()
+	p.checkTail()
+	p.resolveMissingEntry()
+	p.scheduleAudits()
+	p.effects.acquiredSegments, p.effects.releasedSegments = p.pins.advance(p.committed)
+	p.checkRetirement()
+	p.updateGroup()
+
+	hasRecords, requestedEpoch := p.intake.getDemand(p.now)
+	p.trackWrites(hasRecords)
+	p.openPosition(hasRecords || p.needsWriteProbe(), requestedEpoch)
+	p.resolvePositions()
+	p.followTail()
+	p.probeTail(requestedEpoch)
+
+	result := p.effects
+	p.effects = effects{}
+	return result
+}
+
+// isDue reports whether deadline has come, and otherwise arranges a step for it.
+func (p *protocol) isDue(deadline time.Duration) bool {
+	if deadline <= p.now {
+		return true
+	}
+	p.scheduleStep(deadline)
+	return false
+}
+
+// scheduleStep arranges a step at deadline, if that lies in the future.
+func (p *protocol) scheduleStep(deadline time.Duration) {
+	if deadline > p.now {
+		p.effects.wakeAt = min(p.effects.wakeAt, deadline)
+	}
+}
+
+// getSlot returns the slot of a position, or nil if the position is committed
+// or too far ahead to track.
+func (p *protocol) getSlot(position uint64) *slot {
+	if position <= p.committed || position > p.committed+peerWindow {
+		return nil
+	}
+	s := p.slots[position]
+	if s == nil {
+		s = &slot{position: position}
+		p.slots[position] = s
+	}
+	return s
+}
+
+// markOccupied records that s holds an object, to be fetched after fetchDelay
+// unless its entry becomes known.
+func (p *protocol) markOccupied(s *slot, fetchDelay time.Duration) {
+	if !s.isOccupied || p.now+fetchDelay < s.fetchAt {
+		s.isOccupied, s.fetchAt = true, p.now+fetchDelay
+	}
+}
+
+// skipOccupied returns the last position of the occupied run that follows position.
+func (p *protocol) skipOccupied(position uint64) uint64 {
+	for s := p.slots[position+1]; s != nil && s.isOccupied; s = p.slots[position+1] {
+		position++
+	}
+	return position
+}
+
+// decide records the entry of s. The caller has it from the store under a pin,
+// or from a peer that has; a position is written once, so all members agree.
+func (p *protocol) decide(s *slot, entry Entry) {
+	if s.announcement != nil && s.announcement.checksum != entry.Checksum {
+		p.suspectConflict(s.position)
+	}
+	s.entry, s.announcement = &entry, nil
+	if entry.IsStray() {
+		p.logger.Warn("a log object of another cluster counts as an empty entry", "key", FormatKey(s.position))
+	}
+	if position := entry.GetProvenPosition(); position > max(p.committed, p.tail.proof.Position) {
+		p.addWitness(Witness{Position: position, Key: FormatKey(entry.Position), IsProof: true})
+	}
+	if s.isOpen {
+		p.tail.seenAt = p.now
+	}
+	if s.missing != nil {
+		p.requestAudit(s.position)
+	}
+	p.markOccupied(s, 0)
+	p.confirmedAt = p.now
+	for index, batch := range entry.Batches {
+		pooled := p.pool.byID[batch.ID]
+		if pooled == nil {
+			pooled = &pooledBatch{Batch: batch, createdAt: p.now}
+			p.addToPool(pooled)
+		}
+		entry.Batches[index].IsOwn = p.checkOwnership(batch, pooled)
+		if entry.Batches[index].IsOwn {
+			// The batch was cut after its epoch was sealed, so the position was vacant then.
+			p.barriers.addProof(pooled.barrierEpoch, s.position-1)
+			p.observeVacancy(s.position, pooled.createdAt)
+		}
+		pooled.isDecided, pooled.target = true, max(pooled.target, s.position)
+	}
+	switch {
+	case p.group.isForeign(entry.ClaimantID, p.now):
+		p.contention.observeForeignEntry(entry.ClaimantID, p.now)
+		p.markLost(s)
+	case s.isHole:
+		p.contention.observeHole()
+	case s.isOpen:
+		p.contention.observeWin()
+	}
+}
+
+func (p *protocol) addToPool(batch *pooledBatch) {
+	p.pool.add(batch)
+	if len(batch.Payload) > 0 {
+		p.effects.prefetches = append(p.effects.prefetches, batch.Batch)
+	}
+}
+
+// commitPrefix delivers decided entries in order. An entry above a vacant
+// position waits, so nothing is applied or acknowledged ahead of a hole.
+func (p *protocol) commitPrefix() {
+	previous := p.committed
+	for !p.isConsumerFull && !p.isSuspended() {
+		s := p.slots[p.committed+1]
+		if s == nil || s.entry == nil || !p.checkPredecessor(s.entry) {
+			break
+		}
+		delete(p.slots, s.position)
+		p.committed = s.position
+		p.checksums.add(s.position, s.entry.Checksum)
+		p.observeCommit(s)
+		p.logTime = max(p.logTime, s.entry.Timestamp)
+		p.growth.byteCount += estimateEncodedBytes(s.entry.Batches)
+		p.relay.addEntry(*s.entry)
+		p.effects.delivery.Entries = append(p.effects.delivery.Entries, *s.entry)
+	}
+	p.occupiedThrough = p.skipOccupied(max(p.occupiedThrough, p.committed))
+	p.frontier = p.skipOccupied(max(p.frontier, p.occupiedThrough))
+	if p.committed > previous || p.now >= p.nextHeartbeatAt {
+		p.pool.prune(p.committed, p.now)
+	}
+}
+
+func (p *protocol) handlePinResult(segment uint64, isValid bool) {
+	if p.pins.isNeeded(segment) {
+		p.pins.isValid[segment] = isValid
+	}
+}
+
+// checkRetirement stops the log only once it has reached a retired segment. If a
+// lifecycle rule has removed the markers of earlier ones, the member must get as
+// far as the missing entry, or it would start again at the same position forever.
+func (p *protocol) checkRetirement() {
+	if isValid, isKnown := p.pins.isValid[p.pins.first]; isKnown && !isValid {
+		p.failure = ErrTruncated
+	}
+}

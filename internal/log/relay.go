@@ -1,0 +1,66 @@
+package log
+
+import "time"
+
+const (
+	// maxRelayBytes and fetchWindow bound the committed entries that are kept for peers.
+	maxRelayBytes = 16 << 20
+	// relayRequestInterval and targetBatchBytes bound the rate at which a member is sent entries.
+	relayRequestInterval = heartbeatInterval / 2
+)
+
+// relay passes entries to a member that the store does not answer, or answers with 404. It cannot
+// fetch those whose batches it never received, such as a foreign claimant's.
+type relay struct {
+	// entries end at the committed position, with no gap.
+	entries   []Entry
+	byteCount int
+	// lastRequestAt is when this member last asked for entries.
+	lastRequestAt time.Duration
+}
+
+func (r *relay) addEntry(entry Entry) {
+	r.entries = append(r.entries, entry)
+	r.byteCount += estimateEncodedBytes(entry.Batches)
+	for len(r.entries) > fetchWindow || r.byteCount > maxRelayBytes {
+		r.byteCount -= estimateEncodedBytes(r.entries[0].Batches)
+		r.entries[0] = Entry{}
+		r.entries = r.entries[1:]
+	}
+}
+
+// requestEntries asks a peer for the entries up to peerCommitted that this member lacks.
+func (p *protocol) requestEntries(peerID, peerCommitted uint64) {
+	if !p.health.isFailing(p.now) && p.getMissingSlot() == nil || p.now < p.relay.lastRequestAt+relayRequestInterval {
+		return
+	}
+	var request entryRequest
+	for position := p.committed + 1; position <= min(peerCommitted, p.committed+fetchWindow); position++ {
+		if s := p.slots[position]; s == nil || s.entry == nil {
+			request.positions = append(request.positions, position)
+		}
+	}
+	if len(request.positions) > 0 {
+		p.relay.lastRequestAt = p.now
+		p.effects.unicasts = append(p.effects.unicasts, unicast{peerID, request})
+	}
+}
+
+func (p *protocol) handleEntryRequest(senderID uint64, m entryRequest) {
+	entries, byteCount := p.relay.entries, 0
+	for _, position := range m.positions {
+		if position <= p.committed && p.committed-position < uint64(len(entries)) && byteCount < targetBatchBytes {
+			object := encodeEntry(entries[position-entries[0].Position], p.clusterID)
+			byteCount += len(object)
+			p.effects.unicasts = append(p.effects.unicasts, unicast{senderID, entryResponse{position, object}})
+		}
+	}
+}
+
+func (p *protocol) handleEntryResponse(m entryResponse) {
+	if s := p.getSlot(m.position); s != nil && s.entry == nil {
+		if entry, err := DecodeEntry(m.object, p.clusterID, m.position); err == nil {
+			p.decide(s, entry)
+		}
+	}
+}

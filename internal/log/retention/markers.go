@@ -1,0 +1,69 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+)
+
+const (
+	retiredPrefix = "retired/"
+	// markerPrefix excludes foreign objects under retiredPrefix. The first of a segment's 20 digits is always 0.
+	markerPrefix = retiredPrefix + "0"
+)
+
+func formatRetiredKey(segment uint64) string { return fmt.Sprintf("%s%020d", retiredPrefix, segment) }
+
+// IsRetired reports whether segment or a later one has a retirement marker, so the
+// retired segments are always a prefix of the log. Markers are written concurrently,
+// and may have gaps. Without a pin, false may be out of date at once.
+func IsRetired(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
+	afterKey := ""
+	if segment > 0 {
+		afterKey = formatRetiredKey(segment - 1)
+	}
+	markers, err := listPage(ctx, store, markerPrefix, afterKey, 1)
+	return len(markers) > 0, err
+}
+
+// CountRetired returns the number of retired segments, in a logarithmic number of requests.
+// A listing of the log that starts after them skips the tombstones of dead members.
+func CountRetired(ctx context.Context, store retry.Store) (uint64, error) {
+	var count uint64
+	for step, isGrowing := uint64(1), true; step > 0; {
+		isRetired, err := IsRetired(ctx, store, count+step-1)
+		if err != nil {
+			return 0, err
+		}
+		if isRetired {
+			count += step
+		}
+		if isGrowing = isGrowing && isRetired; isGrowing {
+			step *= 2
+		} else {
+			step /= 2
+		}
+	}
+	return count, nil
+}
+
+// hasMarker is the check that validates a pin. No object of a segment is removed before it has its own marker.
+func hasMarker(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
+	_, err := store.Get(ctx, formatRetiredKey(segment))
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// listPage returns the first limit objects under prefix whose keys are above afterKey.
+func listPage(ctx context.Context, store retry.Store, prefix, afterKey string, limit int) (objects []objectstore.ObjectInfo, err error) {
+	err = store.Do(ctx, prefix, func(ctx context.Context) error {
+		objects, err = store.Store.ListAfter(ctx, prefix, afterKey, limit)
+		return err
+	})
+	return objects, err
+}

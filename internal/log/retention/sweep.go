@@ -1,0 +1,119 @@
+package retention
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nilvane/tailrace/internal/log"
+)
+
+// pagesPerPass bounds each of a sweep's two passes over the listing of the log.
+const pagesPerPass = 16
+
+// sweep is the search for what remains in retired segments: objects that late PUTs
+// recreated, tombstones whose pins are gone, and the work of collectors that crashed.
+//
+// The tombstones of dead members stay forever, so a sweep does not list everything.
+// Its first pass continues a rotation through the whole retired log, which one request
+// completes unless members have died. If it does not complete, a second pass covers
+// the newest retired positions, where nearly all garbage appears.
+type sweep struct {
+	// position is the last one that the current pass has covered.
+	position           uint64
+	remainingPageCount int
+	isRecentPass       bool
+	// rotationPosition is where the next first pass starts.
+	rotationPosition uint64
+	hasRotated       bool
+}
+
+// Sweep takes one step of a sweep below position floor, and reports whether that was
+// the last. The next call then begins another sweep. It fails only when ctx ends.
+func (c *Collector) Sweep(ctx context.Context, floor uint64) (isFinished bool, err error) {
+	if len(c.tombstoneKeys) > 0 {
+		return false, c.writeTombstones(ctx)
+	}
+	s := &c.sweep
+	if s.remainingPageCount == 0 {
+		if err := c.skipRetired(ctx, floor); err != nil || c.nextSegment == 0 {
+			return err == nil, err
+		}
+		s.position, s.remainingPageCount, s.isRecentPass = s.rotationPosition, pagesPerPass, false
+	}
+	hasReachedEnd, err := c.sweepPage(ctx)
+	if err != nil {
+		return false, err
+	}
+	if s.remainingPageCount--; !hasReachedEnd && s.remainingPageCount > 0 {
+		return false, nil
+	}
+	return c.endPass(hasReachedEnd), nil
+}
+
+// endPass begins the second pass if it is needed, and reports whether the sweep has finished.
+func (c *Collector) endPass(hasReachedEnd bool) bool {
+	s, end := &c.sweep, c.nextSegment*c.config.SegmentSize
+	s.remainingPageCount = 0
+	if s.isRecentPass {
+		return true
+	}
+	hasCoveredAll := hasReachedEnd && s.rotationPosition == 0
+	switch {
+	case hasReachedEnd:
+		s.rotationPosition = 0
+	case s.hasRotated:
+		s.rotationPosition = s.position
+	default:
+		// Otherwise members that restart often would all cover only the start of the log.
+		s.rotationPosition, s.hasRotated = s.position+c.config.Scheduler.Uint64()%(end-s.position), true
+	}
+	if !hasCoveredAll {
+		s.position, s.remainingPageCount, s.isRecentPass = end-min(end, pagesPerPass*pageSize), pagesPerPass, true
+	}
+	return hasCoveredAll
+}
+
+// sweepPage clears the retired part of the next page, and reports whether no retired object lies beyond it.
+func (c *Collector) sweepPage(ctx context.Context) (hasReachedEnd bool, err error) {
+	objects, err := listPage(ctx, c.store, log.KeyPrefix, log.FormatKey(c.sweep.position), pageSize)
+	if err != nil {
+		return false, err
+	}
+	hasReachedEnd = len(objects) < pageSize
+	var segments []segmentObjects
+	for _, object := range objects {
+		position, isEntry := log.ParseKey(object.Key)
+		if !isEntry {
+			continue
+		}
+		segment := position / c.config.SegmentSize
+		if segment >= c.nextSegment {
+			hasReachedEnd = true
+			break
+		}
+		if len(segments) == 0 || segments[len(segments)-1].segment != segment {
+			segments = append(segments, segmentObjects{segment: segment})
+		}
+		last := &segments[len(segments)-1]
+		if last.keys = append(last.keys, object.Key); object.Size > 0 {
+			last.entryKeys = append(last.entryKeys, object.Key)
+		}
+		c.sweep.position = position
+	}
+	// This listing only saves work. The one that permits a deletion follows the retirement.
+	pinKeys, err := c.findPins(ctx, segments)
+	if err != nil {
+		return false, err
+	}
+	segments = slices.DeleteFunc(segments, func(current segmentObjects) bool {
+		return pinKeys[current.segment] != "" && len(current.entryKeys) == 0
+	})
+	if len(segments) == 0 {
+		return hasReachedEnd, nil
+	}
+	// A collector that crashed may have left one of the segments without a marker.
+	if err := c.clearSegments(ctx, segments); err != nil {
+		return false, err
+	}
+	return hasReachedEnd, c.writeTombstones(ctx)
+}

@@ -1,0 +1,170 @@
+package log
+
+import (
+	"slices"
+	"time"
+)
+
+// announcementDelay is how long a message that another message implies may take to arrive.
+const announcementDelay = 10 * time.Millisecond
+
+func (p *protocol) broadcast(m message) {
+	if len(p.group.peers) > 0 {
+		p.effects.broadcasts = append(p.effects.broadcasts, m)
+	}
+}
+
+// updateGroup refreshes the view of the group and sends heartbeats.
+func (p *protocol) updateGroup() {
+	p.members = p.group.listMembers(p.members[:0], p.now)
+	for _, peer := range p.members[1:] {
+		peer.canClaim = peer.canClaim && p.now-peer.heardAt < racerTimeout
+	}
+	if p.now >= p.nextHeartbeatAt {
+		p.updateStragglerStatus()
+	}
+	canClaim := !p.isStraggler && p.canReachStore() && p.tail.isVerified && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
+	if canClaim != p.group.self.canClaim || p.isDue(p.nextHeartbeatAt) {
+		p.group.self.canClaim, p.group.self.idealRacerCount = canClaim, p.computeIdealRacerCount()
+		p.broadcast(heartbeat{
+			committed:       p.committed,
+			canClaim:        canClaim,
+			slowdownPercent: uint64(p.health.slowdown * 100),
+			idealRacerCount: uint64(p.group.self.idealRacerCount),
+			heardIDs:        p.group.listHeardIDs(p.now),
+		})
+		p.nextHeartbeatAt = p.now + heartbeatInterval
+		p.scheduleStep(p.nextHeartbeatAt)
+	}
+}
+
+func (p *protocol) handleMessage(senderID uint64, received message) {
+	sender := p.group.findPeer(senderID)
+	if sender == nil {
+		return
+	}
+	if m, isHeartbeat := received.(heartbeat); sender.isRefuted && (!isHeartbeat || m.committed > p.committed || m.committed == sender.committed) {
+		return
+	}
+	sender.isRefuted = false
+	if !sender.isHeard(p.now) {
+		// Answer at once, so that the two members form a group without delay.
+		p.nextHeartbeatAt = p.now
+	}
+	sender.heardAt = p.now
+	switch m := received.(type) {
+	case heartbeat:
+		p.handleHeartbeat(sender, m)
+	case roundTripReport:
+		sender.roundTrip, sender.roundTripExpiresAt = m.mean, p.now+silenceTimeout
+	case proposal:
+		p.handleProposal(sender, m)
+	case claimNotice:
+		if s := p.getSlot(m.position); s != nil && sender.hearsUs {
+			p.markOpen(s)
+			p.frontier = max(p.frontier, m.position)
+			p.recordClaim(s, m.batchIDs)
+		}
+	case checkRequest:
+		p.handleCheckRequest(m)
+	case announcement:
+		p.handleAnnouncement(m)
+	case entryRequest:
+		p.handleEntryRequest(senderID, m)
+	case entryResponse:
+		p.handleEntryResponse(m)
+	case candidate:
+		if s := p.getSlot(m.position); s != nil && len(m.batchIDs) > 0 {
+			s.candidates = append(s.candidates, m)
+			p.matchFingerprint(s)
+		}
+	}
+}
+
+func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
+	sender.hearsUs = slices.Contains(m.heardIDs, p.group.self.ID)
+	sender.canClaim = m.canClaim
+	sender.committed = m.committed
+	sender.slowdown = min(float64(m.slowdownPercent)/100, maxSlowdown)
+	sender.idealRacerCount = int(min(max(m.idealRacerCount, 1), claimWindow))
+	p.occupiedThrough = max(p.occupiedThrough, m.committed)
+	if sender.hearsUs {
+		p.requestEntries(sender.ID, m.committed)
+	}
+}
+
+// getAnnouncementDelay returns how long to wait for the announcement of a
+// position that a peer has committed.
+func (p *protocol) getAnnouncementDelay(s *slot) time.Duration {
+	if s.isOpen {
+		return announcementDelay
+	}
+	return 0
+}
+
+func (p *protocol) handleProposal(sender *peerState, m proposal) {
+	sender.proposedThrough = max(sender.proposedThrough, m.target)
+	if sender.hearsUs {
+		p.observeOpening(m.target)
+	}
+	if m.target > p.committed+peerWindow {
+		return
+	}
+	for _, batch := range m.batches {
+		switch pooled := p.pool.byID[batch.ID]; {
+		case pooled == nil:
+			p.addToPool(&pooledBatch{Batch: batch, target: m.target, createdAt: p.now})
+		case p.isStranded(pooled):
+			pooled.target = m.target
+		}
+	}
+	for position := p.committed + 1; position <= min(p.frontier, p.committed+claimWindow); position++ {
+		if s := p.slots[position]; s != nil && s.announcement != nil {
+			p.assembleEntry(s)
+		}
+	}
+}
+
+func (p *protocol) announce(entry Entry) {
+	p.broadcast(describeEntry(entry))
+}
+
+func describeEntry(entry Entry) announcement {
+	return announcement{
+		position:    entry.Position,
+		timestamp:   entry.Timestamp,
+		claimantID:  entry.ClaimantID,
+		checksum:    entry.Checksum,
+		batchIDs:    listBatchIDs(entry.Batches),
+		predecessor: entry.Predecessor,
+	}
+}
+
+func (m announcement) buildEntry(batches []Batch) Entry {
+	return Entry{Position: m.position, Timestamp: m.timestamp, ClaimantID: m.claimantID, Batches: batches, Predecessor: m.predecessor}
+}
+
+func (p *protocol) handleAnnouncement(m announcement) {
+	p.compareAnnouncement(m)
+	if s := p.getSlot(m.position); s != nil && s.entry == nil {
+		s.announcement = &m
+		p.frontier = max(p.frontier, m.position)
+		p.markOccupied(s, announcementDelay)
+		p.assembleEntry(s)
+	}
+}
+
+// assembleEntry rebuilds an announced entry from pooled batches. If one stays
+// missing or the checksum differs, the entry is fetched instead.
+func (p *protocol) assembleEntry(s *slot) {
+	m := s.announcement
+	batches, isComplete := p.pool.lookUp(m.batchIDs)
+	if !isComplete {
+		return
+	}
+	entry := m.buildEntry(batches)
+	p.assemblyBuffer = appendEntry(p.assemblyBuffer[:0], entry, p.clusterID)
+	if entry.Checksum = ReadChecksum(p.assemblyBuffer); entry.Checksum == m.checksum {
+		p.decide(s, entry)
+	}
+}

@@ -1,0 +1,90 @@
+package log
+
+import (
+	"slices"
+	"time"
+)
+
+// attempts records this member's requests of one kind for one position.
+type attempts struct {
+	count         int
+	inFlightCount int
+	lastSentAt    time.Duration
+}
+
+func (a *attempts) observeRequest(now time.Duration) {
+	a.count++
+	a.inFlightCount++
+	a.lastSentAt = now
+}
+
+// slot is what this member knows of one position above the committed prefix.
+type slot struct {
+	position uint64
+	// entry is the position's content, once known. It never changes.
+	entry *Entry
+	// announcement is kept while some of its batches are missing.
+	announcement *announcement
+	// isOccupied means that the position holds an object, whether or not entry is known.
+	isOccupied bool
+	// fetchAt is when the entry of an occupied position should first be fetched.
+	fetchAt time.Duration
+
+	// isOpen means that the group is racing for the position, since openedAt.
+	isOpen   bool
+	openedAt time.Duration
+	rank     int
+	usedLead float64
+	// isHole means that the position was opened only to fill it.
+	isHole bool
+	// isLost means that a foreign claimant has taken the open position.
+	isLost bool
+	// claimedBatchIDs has one element for each claim by a member of the group.
+	claimedBatchIDs [][]BatchID
+	lastClaimAt     time.Duration
+	claimedBytes    int
+	candidates      []candidate
+	// firstClaimTimestamp is the entry timestamp of this member's first claim.
+	firstClaimTimestamp int64
+	// objectPrefix is the start of the stored object, if hasObjectPrefix.
+	hasObjectPrefix bool
+	objectPrefix    []byte
+
+	// passedAt is when a higher position was first known to be in use, if isPassed.
+	isPassed bool
+	passedAt time.Duration
+
+	claims, fetches attempts
+	// vacantAt is the send time of the last GET that returned 404, if wasVacant.
+	wasVacant          bool
+	vacantAt           time.Duration
+	decodeFailureCount int
+	// missing is set by a 404 to a GET that was sent after the position was known to be occupied.
+	missing *missingEntry
+}
+
+// isUndecided reports whether the group may still win s, which is nil once committed.
+func (s *slot) isUndecided() bool {
+	return s != nil && s.entry == nil && !s.isLost
+}
+
+// isUnidentified reports whether nothing shows yet which claim won an undecided position.
+func (s *slot) isUnidentified() bool {
+	return s.announcement == nil && !s.hasObjectPrefix
+}
+
+// willCommit reports whether the batch commits here if the group wins the position.
+func (s *slot) willCommit(id BatchID) bool {
+	if !s.isUndecided() {
+		return false
+	}
+	if s.announcement != nil {
+		return slices.Contains(s.announcement.batchIDs, id)
+	}
+	for _, ids := range s.claimedBatchIDs {
+		if !slices.Contains(ids, id) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,61 @@
+package log
+
+import "time"
+
+// Counters count a Log's activity since it started.
+type Counters struct {
+	// ClaimCount create-only PUTs were sent. WinCount of them succeeded, and
+	// UnknownOutcomeCount failed without a definite answer.
+	ClaimCount          uint64
+	WinCount            uint64
+	UnknownOutcomeCount uint64
+	// HoleCount skipped positions were found vacant and opened for filling.
+	HoleCount uint64
+	// FetchCount GETs were sent, probes included.
+	FetchCount uint64
+}
+
+// Status is a snapshot of a Log.
+type Status struct {
+	Counters
+	// Committed is the end of the gapless prefix, and Frontier the highest position known to be in use.
+	Committed uint64
+	Frontier  uint64
+	// GroupSize counts this member and the peers that it exchanges messages with.
+	GroupSize int
+	// ConfirmedAt is the scheduler time at which the store last confirmed an
+	// entry or the tail, to this member or to a peer that passed it on.
+	ConfirmedAt time.Duration
+	// VacantPosition was still vacant at the scheduler time VacantAt, or later.
+	// It is the most recent such pair, and 0 before the first.
+	VacantPosition uint64
+	VacantAt       time.Duration
+	// WriteCommittedAt is the scheduler time of the last commit of an entry that
+	// holds a batch of this member, or that its group raced for and won.
+	WriteCommittedAt time.Duration
+	// WriteWaitingSince is since when this member has waited for the next such
+	// commit. It lies in the future while the member has nothing to write.
+	WriteWaitingSince time.Duration
+	// IsPutFailing means that the store does not answer this member's own
+	// claims. Its writes may still commit through its peers.
+	IsPutFailing bool
+}
+
+// GetWriteStall returns how long this member has been unable to get a write committed.
+func (s Status) GetWriteStall(now time.Duration) time.Duration {
+	return max(now-s.WriteWaitingSince, 0)
+}
+
+func (p *protocol) observeVacancy(position uint64, vacantAt time.Duration) {
+	if p.vacantPosition == 0 || vacantAt > p.vacantAt {
+		p.vacantPosition, p.vacantAt = position, vacantAt
+	}
+}
+
+func (p *protocol) getStatus() Status {
+	return Status{
+		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, GroupSize: len(p.members), ConfirmedAt: p.confirmedAt,
+		VacantPosition: p.vacantPosition, VacantAt: p.vacantAt,
+		WriteCommittedAt: p.writes.committedAt, WriteWaitingSince: p.writes.waitingSince, IsPutFailing: p.isPutFailing(),
+	}
+}

@@ -1,0 +1,54 @@
+package log
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// stragglerMargin is how far above the group's median a round trip makes a
+	// member a straggler. It remains one until the excess has halved.
+	stragglerMargin = 12 * time.Millisecond
+	// roundTripSmoothing is the inverse weight of one sample in the mean.
+	roundTripSmoothing = 16
+)
+
+// roundTripMeter averages the latency of GETs with little or no body. Members
+// share the store, so they differ by the delay in their links and processes.
+type roundTripMeter struct {
+	mean time.Duration
+	// sampleCount counts the samples since the last report.
+	sampleCount int
+}
+
+func (m *roundTripMeter) observe(latency time.Duration) {
+	m.mean += (latency - m.mean) / roundTripSmoothing
+	m.sampleCount++
+}
+
+// updateStragglerStatus runs with each heartbeat. A straggler leaves the races
+// to others: it would seldom win, and its claims lack batches that all other
+// claims hold, which has those batches stored twice.
+func (p *protocol) updateStragglerStatus() {
+	self, meter := &p.group.self, &p.health.roundTrip
+	if meter.sampleCount > 0 && p.growth.hasLargeEntries() {
+		self.roundTrip, self.roundTripExpiresAt, meter.sampleCount = meter.mean, p.now+silenceTimeout, 0
+		p.broadcast(roundTripReport{meter.mean})
+	}
+	var roundTrips []time.Duration
+	for _, member := range p.members {
+		if member.hasRoundTrip(p.now) {
+			roundTrips = append(roundTrips, member.roundTrip)
+		}
+	}
+	slices.Sort(roundTrips)
+	margin := stragglerMargin
+	if p.isStraggler {
+		margin /= 2
+	}
+	p.isStraggler = self.hasRoundTrip(p.now) && self.roundTrip > roundTrips[len(roundTrips)/2]+margin
+}
+
+func (s *peerState) hasRoundTrip(now time.Duration) bool {
+	return s.roundTrip > 0 && now < s.roundTripExpiresAt
+}

@@ -1,0 +1,137 @@
+package log
+
+import (
+	"time"
+)
+
+const (
+	// tailTimeout is how long a member may go without seeing the tail before it
+	// surveys the log again. An idle member reads the tail every idlePollInterval.
+	tailTimeout = 3 * time.Second
+	// reportDelay lets a member that merely lags reach a reported position without a survey.
+	reportDelay = 2 * time.Second
+	// A starting member waits gapDelay at a gap that nothing proves to be damage, so
+	// that it hears its peers before it fills the gap.
+	gapDelay = 1500 * time.Millisecond
+	// Entries of plainFormatVersion prove little, but a crash seldom leaves
+	// suspectEntryCount of them above a hole. The member then waits until every
+	// running member has written its record again, and surveys every suspectSurveyInterval.
+	suspectEntryCount     = 16
+	suspectGapDelay       = 35 * time.Second
+	suspectSurveyInterval = 5 * time.Second
+)
+
+// Witness is an object in the bucket which says that the log is committed up to Position.
+type Witness struct {
+	Position uint64
+	Key      string
+	// IsProof is true of log entries and verified checkpoints. It is false of a
+	// member record, which is the unconfirmed statement of one member.
+	IsProof bool
+}
+
+// tailCheck keeps a member from taking a deleted entry for the tail.
+//
+// A 404 does not tell the two apart. So a member that starts, or that has not
+// seen the tail for tailTimeout, first surveys the bucket for witnesses. Until
+// then it claims nothing, and no 404 releases a read. Positions that a witness
+// covers count as occupied, so they are fetched and never claimed. See
+// missingEntry for what follows if one of them is vacant.
+type tailCheck struct {
+	isVerified bool
+	// seenAt is when the member last saw a vacant position, or the end of a race.
+	seenAt time.Duration
+	// proof is the highest witness with IsProof. record is the highest other one
+	// that was found before the member served its first read.
+	proof, record Witness
+
+	isSurveying bool
+	// surveyAt is when the next survey is due.
+	surveyAt time.Duration
+	// A survey verifies the tail only if it started at or after expiredAt.
+	expiredAt time.Duration
+	// surveyedAt is when the last finished survey started.
+	surveyedAt time.Duration
+	// Verification waits until gap is committed, or until gapDeadline.
+	gap         uint64
+	gapDeadline time.Duration
+
+	// reportedPosition causes a survey unless it is committed by reportDeadline.
+	reportedPosition uint64
+	reportDeadline   time.Duration
+}
+
+func newTailCheck() tailCheck {
+	return tailCheck{surveyAt: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture}
+}
+
+// isStarting reports whether the log has yet to release its first read.
+func (p *protocol) isStarting() bool { return p.barriers.releasedEpoch == 0 }
+
+// addWitness makes the positions up to the witness's count as occupied.
+func (p *protocol) addWitness(witness Witness) {
+	highest := &p.tail.record
+	if witness.IsProof {
+		highest = &p.tail.proof
+	}
+	if witness.Position > highest.Position {
+		*highest = witness
+		p.occupiedThrough = max(p.occupiedThrough, witness.Position)
+	}
+}
+
+// expireTailCheck runs before the inputs of a step, which may predate a pause of the process.
+func (p *protocol) expireTailCheck() {
+	if t := &p.tail; t.isVerified && p.now-t.seenAt > tailTimeout {
+		t.expire(p.now)
+	}
+}
+
+func (t *tailCheck) expire(now time.Duration) {
+	t.isVerified, t.expiredAt, t.surveyAt = false, now, now
+}
+
+func (p *protocol) handleReportedPosition(position uint64) {
+	if t := &p.tail; position > p.committed && t.reportedPosition <= p.committed {
+		t.reportedPosition, t.reportDeadline = position, p.now+reportDelay
+	}
+}
+
+// checkTail starts the surveys that are due, and verifies the tail after one.
+func (p *protocol) checkTail() {
+	t := &p.tail
+	if t.reportedPosition > p.committed && p.isDue(t.reportDeadline) {
+		t.reportedPosition, t.surveyAt = 0, p.now
+	}
+	if !t.isVerified && t.surveyedAt >= t.expiredAt && (t.gap <= max(p.committed, t.proof.Position, t.record.Position) || p.isDue(t.gapDeadline)) {
+		t.isVerified, t.seenAt, t.gap = true, p.now, 0
+		// The probes so far prove nothing, and must be repeated.
+		p.barriers.lastEvidenceAt, p.follower.lastPollAt = distantPast, distantPast
+	}
+	// Far below the proof, a survey would tell nothing new.
+	if !t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !p.health.isFailing(p.now) && p.isDue(t.surveyAt) {
+		t.isSurveying, t.surveyAt = true, distantFuture
+		p.effects.survey = &surveyRequest{committed: p.committed, startedAt: p.now}
+	}
+}
+
+func (p *protocol) handleSurveyResult(result surveyResult) {
+	t := &p.tail
+	t.isSurveying, t.surveyedAt, t.gap = false, result.startedAt, 0
+	for _, witness := range result.witnesses {
+		if witness.IsProof || p.isStarting() {
+			p.addWitness(witness)
+		}
+	}
+	if t.isVerified || !p.isStarting() || result.gap == 0 {
+		return
+	}
+	t.gap = result.gap
+	delay := gapDelay
+	if result.plainEntryCount >= suspectEntryCount && result.gap > max(p.committed, t.proof.Position, t.record.Position) {
+		p.logger.Warn("waiting for other members to report whether a missing log object was committed",
+			"key", FormatKey(result.gap), "later_entry_count", result.plainEntryCount)
+		delay, t.surveyAt = suspectGapDelay, min(t.surveyAt, p.now+suspectSurveyInterval)
+	}
+	t.gapDeadline = min(t.gapDeadline, p.now+delay)
+}

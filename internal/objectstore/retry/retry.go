@@ -1,0 +1,106 @@
+// Package retry repeats the store requests of background work until they succeed.
+package retry
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	initialBackoff = 50 * time.Millisecond
+	maximumBackoff = 2 * time.Second
+	// maximumTimeoutFactor bounds the growth of the timeout, which lets a large
+	// object or listing complete on a slow link.
+	maximumTimeoutFactor = 16
+	// probeKey names no object. A GET of it costs the link and the store least.
+	probeKey     = "probe"
+	probeTimeout = 4 * time.Second
+	// warningPeriod is the number of failed attempts for each warning.
+	warningPeriod = 10
+)
+
+// Store sends idempotent requests. Its methods return only nil,
+// objectstore.ErrNotFound or the context's error.
+type Store struct {
+	Scheduler scheduler.Scheduler
+	Store     objectstore.Store
+	Logger    *slog.Logger
+	// Timeout limits the first attempt, and doubles whenever it expires while the
+	// store answers other requests. If it grew during an outage too, an attempt
+	// lost just before the outage ends would delay recovery by the grown timeout.
+	Timeout time.Duration
+}
+
+// Do calls attempt until it returns nil or objectstore.ErrNotFound. The key
+// only labels warnings.
+func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
+	timeout, backoff := s.Timeout, initialBackoff
+	for attemptCount := 1; ; attemptCount++ {
+		attemptContext, cancel := s.Scheduler.WithTimeout(ctx, timeout)
+		err := attempt(attemptContext)
+		hasTimedOut := attemptContext.Err() != nil
+		cancel()
+		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
+			return err
+		}
+		if hasTimedOut && ctx.Err() == nil && s.probeStore(ctx) {
+			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
+		}
+		if attemptCount%warningPeriod == 3 {
+			s.Logger.Warn("retrying a store request", "key", key, "attempt_count", attemptCount, "error", err)
+		}
+		if err := s.Scheduler.Sleep(ctx, backoff); err != nil {
+			return err
+		}
+		backoff = min(2*backoff, maximumBackoff)
+	}
+}
+
+// probeStore reports whether the store answers a minimal request.
+func (s Store) probeStore(ctx context.Context) bool {
+	ctx, cancel := s.Scheduler.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := s.Store.Get(ctx, probeKey)
+	return err == nil || errors.Is(err, objectstore.ErrNotFound)
+}
+
+// Get returns the whole object.
+func (s Store) Get(ctx context.Context, key string) (body []byte, err error) {
+	err = s.Do(ctx, key, func(ctx context.Context) error {
+		body, err = s.Store.Get(ctx, key)
+		return err
+	})
+	return body, err
+}
+
+// Put creates or overwrites the object.
+func (s Store) Put(ctx context.Context, key string, body []byte) error {
+	return s.Do(ctx, key, func(ctx context.Context) error { return s.Store.Put(ctx, key, body) })
+}
+
+// List returns the first limit objects under prefix, or all if limit is 0.
+func (s Store) List(ctx context.Context, prefix string, limit int) (objects []objectstore.ObjectInfo, err error) {
+	err = s.Do(ctx, prefix, func(ctx context.Context) error {
+		objects, err = s.Store.List(ctx, prefix, limit)
+		return err
+	})
+	return objects, err
+}
+
+// Delete removes the keys, in requests that each have their own timeout.
+func (s Store) Delete(ctx context.Context, keys ...string) error {
+	const keysPerRequest = 1000
+	for len(keys) > 0 {
+		count := min(len(keys), keysPerRequest)
+		if err := s.Do(ctx, keys[0], func(ctx context.Context) error { return s.Store.Delete(ctx, keys[:count]...) }); err != nil {
+			return err
+		}
+		keys = keys[count:]
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+// Package etcdsnapshot reads the bbolt file that `etcdctl snapshot save` gets from etcd.
+package etcdsnapshot
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/backup"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// In the key bucket, etcd files each change under its revision, '_' and its
+// subrevision, big-endian. One more byte marks a deletion.
+const (
+	keyBucket     = "key"
+	changeIDSize  = 8 + 1 + 8
+	tombstoneMark = 't'
+)
+
+// head locates the newest change of a live key.
+type head struct {
+	key      string
+	changeID [changeIDSize]byte
+}
+
+// Snapshot implements state.Contents. Like etcd, it holds all keys, without
+// their values, in memory.
+type Snapshot struct {
+	database *bbolt.DB
+	summary  state.Summary
+	// heads is in key order.
+	heads []head
+}
+
+// Open verifies the checksum of the file and indexes it.
+func Open(path string) (*Snapshot, error) {
+	if err := verifyFile(path); err != nil {
+		return nil, err
+	}
+	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true})
+	if err != nil {
+		return nil, fmt.Errorf("file is not an etcd snapshot: %w", err)
+	}
+	s := &Snapshot{database: database, summary: state.Summary{Revision: 1, Settings: command.DefaultSettings(), LeaseTTLs: map[int64]int64{}}}
+	if err := database.View(func(tx *bbolt.Tx) error { return cmp.Or(s.indexKeys(tx), s.readLeases(tx), s.readAuth(tx)) }); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return s, nil
+}
+
+func verifyFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if backup.HasMagic(file) {
+		return errors.New("file is a Tailrace backup (`tailrace restore` reads those)")
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return backup.VerifyChecksum(io.NewSectionReader(file, 0, info.Size()))
+}
+
+// Close releases the file.
+func (s *Snapshot) Close() error { return s.database.Close() }
+
+// scanBucket treats a missing bucket as an empty one, as etcd does.
+func scanBucket(tx *bbolt.Tx, name string, visit func(key, value []byte) error) error {
+	bucket := tx.Bucket([]byte(name))
+	if bucket == nil {
+		return nil
+	}
+	if err := bucket.ForEach(visit); err != nil {
+		return fmt.Errorf("read etcd's bucket %q: %w", name, err)
+	}
+	return nil
+}
+
+func (s *Snapshot) indexKeys(tx *bbolt.Tx) error {
+	if tx.Bucket([]byte(keyBucket)) == nil {
+		return fmt.Errorf("file is not an etcd snapshot: it has no bucket %q", keyBucket)
+	}
+	changeIDs := map[string][changeIDSize]byte{}
+	var keyValue mvccpb.KeyValue
+	if err := scanBucket(tx, keyBucket, func(changeID, value []byte) error {
+		isTombstone := len(changeID) == changeIDSize+1 && changeID[changeIDSize] == tombstoneMark
+		if len(changeID) != changeIDSize && !isTombstone {
+			return fmt.Errorf("malformed revision %x", changeID)
+		}
+		if err := proto.Unmarshal(value, &keyValue); err != nil {
+			return err
+		}
+		s.summary.Revision = int64(binary.BigEndian.Uint64(changeID))
+		// `etcdutl snapshot restore --bump-revision` leaves a change without a key.
+		if isTombstone || len(keyValue.Key) == 0 {
+			delete(changeIDs, string(keyValue.Key))
+		} else {
+			changeIDs[string(keyValue.Key)] = [changeIDSize]byte(changeID)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	s.heads, s.summary.KeyCount = make([]head, 0, len(changeIDs)), int64(len(changeIDs))
+	for key, changeID := range changeIDs {
+		s.heads = append(s.heads, head{key, changeID})
+	}
+	slices.SortFunc(s.heads, func(a, b head) int { return cmp.Compare(a.key, b.key) })
+	// A compaction may have removed the last change, if it was a deletion.
+	return scanBucket(tx, "meta", func(name, value []byte) error {
+		if (string(name) == "scheduledCompactRev" || string(name) == "finishedCompactRev") && len(value) >= changeIDSize {
+			s.summary.Revision = max(s.summary.Revision, int64(binary.BigEndian.Uint64(value)))
+		}
+		return nil
+	})
+}
+
+func (s *Snapshot) readLeases(tx *bbolt.Tx) error {
+	return scanBucket(tx, "lease", func(_, value []byte) error {
+		// etcd's API module lacks the stored message, whose ID and TTL are fields 1 and 2, as here.
+		var lease pb.LeaseCheckpoint
+		err := proto.Unmarshal(value, &lease)
+		s.summary.LeaseTTLs[lease.ID] = max(lease.Remaining_TTL, command.MinLeaseTTL)
+		return err
+	})
+}
+
+func (s *Snapshot) readAuth(tx *bbolt.Tx) error {
+	var isEnabled bool
+	var revision uint64
+	var users []*authpb.User
+	var roles []*authpb.Role
+	err := cmp.Or(
+		scanBucket(tx, "auth", func(name, value []byte) error {
+			if string(name) == "authEnabled" {
+				isEnabled = bytes.Equal(value, []byte{1})
+			} else if string(name) == "authRevision" && len(value) == 8 {
+				revision = binary.BigEndian.Uint64(value)
+			}
+			return nil
+		}),
+		scanBucket(tx, "authUsers", func(_, value []byte) error {
+			users = append(users, &authpb.User{})
+			return proto.Unmarshal(value, users[len(users)-1])
+		}),
+		scanBucket(tx, "authRoles", func(_, value []byte) error {
+			roles = append(roles, &authpb.Role{})
+			return proto.Unmarshal(value, roles[len(roles)-1])
+		}))
+	s.summary.Auth = auth.Import(isEnabled, revision, users, roles)
+	return err
+}
+
+// GetSummary implements state.Contents.
+func (s *Snapshot) GetSummary() state.Summary { return s.summary }
+
+// ScanRequestIDs implements state.Contents. etcd has no request IDs.
+func (s *Snapshot) ScanRequestIDs(func(id, record []byte) error) error { return nil }
+
+// ScanKeys implements state.Contents.
+func (s *Snapshot) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
+	return s.database.View(func(tx *bbolt.Tx) error {
+		changes := tx.Bucket([]byte(keyBucket))
+		var keyValue mvccpb.KeyValue
+		for index := range s.heads {
+			if err := proto.Unmarshal(changes.Get(s.heads[index].changeID[:]), &keyValue); err != nil {
+				return err
+			}
+			if err := visit(&keyValue); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

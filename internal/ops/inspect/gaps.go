@@ -1,0 +1,181 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+)
+
+// Problem is an object that is missing or damaged.
+type Problem struct {
+	Key string `json:"key"`
+	// Description completes the sentence that starts with the key.
+	Description string `json:"description"`
+	// Position is that of a log object.
+	Position uint64 `json:"position,omitempty"`
+	// IsSuperseded is set if newer checkpoints have made the object unnecessary.
+	IsSuperseded bool `json:"superseded"`
+}
+
+func (p Problem) String() string {
+	if p.IsSuperseded {
+		return p.Key + " " + p.Description + " (no restore needs it)"
+	}
+	return p.Key + " " + p.Description
+}
+
+// restorePoints are the positions of the two newest usable checkpoints. Without
+// a second checkpoint they are equal, and without any they are 0.
+type restorePoints struct {
+	newest, fallback checkpoint.Description
+}
+
+func findRestorePoints(descriptions []checkpoint.Description) (points restorePoints) {
+	for _, described := range descriptions {
+		if !described.IsDamaged {
+			points = restorePoints{newest: described, fallback: cmp.Or(points.newest, described)}
+		}
+	}
+	return points
+}
+
+// gap is a run of positions without an entry.
+type gap struct{ first, last uint64 }
+
+// listGaps returns the runs from first through last that objects lack. An empty object is no entry.
+func listGaps(objects []logObject, first, last uint64) (gaps []gap) {
+	for _, object := range objects {
+		if object.Size == 0 || object.position < first || object.position > last {
+			continue
+		}
+		if object.position > first {
+			gaps = append(gaps, gap{first, object.position - 1})
+		}
+		first = object.position + 1
+	}
+	if first <= last {
+		gaps = append(gaps, gap{first, last})
+	}
+	return gaps
+}
+
+// readOwnEntry returns the entry at position, if it is intact and of this cluster.
+func (b *Bucket) readOwnEntry(ctx context.Context, position uint64) (entry log.Entry, isValid bool) {
+	object, err := b.store.Get(ctx, log.FormatKey(position))
+	if err == nil {
+		entry, err = log.DecodeEntry(object, b.identity.ClusterID, position)
+	}
+	return entry, err == nil && !entry.IsStray()
+}
+
+// findWitness returns the highest position that checkpoints, member records or the last entry show as committed.
+func (b *Bucket) findWitness(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logObject) log.Witness {
+	witnesses := []log.Witness{{}}
+	for _, object := range slices.Backward(objects) {
+		if entry, isValid := b.readOwnEntry(ctx, object.position); isValid {
+			witnesses[0] = log.Witness{Position: entry.GetProvenPosition(), Key: object.Key}
+			break
+		}
+	}
+	for _, described := range descriptions {
+		witnesses = append(witnesses, log.Witness{Position: described.Position, Key: checkpoint.FormatVerifiedKey(described.ID)})
+	}
+	witnesses = append(witnesses, recovery.FindRecordWitness(records, b.identity.ClusterID, b.store.Store.EstimateTime(), func(position uint64) bool {
+		_, isValid := b.readOwnEntry(ctx, position)
+		return isValid
+	}))
+	return slices.MaxFunc(witnesses, func(a, b log.Witness) int { return cmp.Compare(a.Position, b.Position) })
+}
+
+// errCollected reports that the collector has removed what a check was reading.
+var errCollected = errors.New("the cluster replaced its checkpoints and truncated its log during the check")
+
+// findGaps returns the committed entries that the log lacks, or errCollected.
+//
+// A hole in a listing is normal, because positions are claimed in parallel. It is a gap
+// only if it remains in a listing that began after a witness covered it, and if its
+// segment is not retired after that.
+func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logObject) ([]Problem, error) {
+	points, witness := findRestorePoints(descriptions), b.findWitness(ctx, descriptions, records, objects)
+	first := points.fallback.Position + 1
+	if len(objects) > 0 {
+		first = min(first, objects[0].position)
+	}
+	if isTruncated, err := b.isRetired(ctx, points.newest.Position+1); err != nil {
+		return nil, err
+	} else if isTruncated {
+		return b.reportTruncation(ctx, descriptions, points.newest.Position+1)
+	}
+	problems := []Problem{}
+	if len(listGaps(objects, first, witness.Position)) == 0 {
+		return problems, ctx.Err()
+	}
+	objects, err := b.listLog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, missing := range listGaps(objects, first, witness.Position) {
+		if missing.first, err = b.skipRetired(ctx, missing); err != nil {
+			return nil, err
+		} else if missing.first > missing.last {
+			continue
+		}
+		description := "is missing or empty"
+		if missing.last > missing.first {
+			description = fmt.Sprintf("and the next %d entries are missing or empty", missing.last-missing.first)
+		}
+		problems = append(problems, Problem{
+			Key: log.FormatKey(missing.first), Position: missing.first, IsSuperseded: missing.last <= points.fallback.Position,
+			Description: fmt.Sprintf("%s, but %s shows that position %d is committed", description, witness.Key, witness.Position),
+		})
+	}
+	return problems, nil
+}
+
+// skipRetired returns the first position of missing that is not retired, or the one after it.
+func (b *Bucket) skipRetired(ctx context.Context, missing gap) (uint64, error) {
+	low, high := missing.first, missing.last+1
+	for low < high {
+		middle := low + (high-low)/2
+		isRetired, err := b.isRetired(ctx, middle)
+		switch {
+		case err != nil:
+			return 0, err
+		case isRetired:
+			low = middle + 1
+		default:
+			high = middle
+		}
+	}
+	return low, nil
+}
+
+// reportTruncation is for a retired position that no usable checkpoint in descriptions covers.
+func (b *Bucket) reportTruncation(ctx context.Context, descriptions []checkpoint.Description, position uint64) ([]Problem, error) {
+	ids, err := b.repository.ListVerified(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) > 0 && (len(descriptions) == 0 || ids[0] > descriptions[len(descriptions)-1].ID) {
+		return nil, errCollected
+	}
+	return []Problem{{Key: log.FormatKey(position), Position: position, Description: "is truncated, and no usable checkpoint replaces it"}}, nil
+}
+
+// repeatWhileCollected calls check until the collector has left it enough time.
+func repeatWhileCollected[T any](check func() (T, error)) (result T, err error) {
+	const maxAttemptCount = 10
+	for range maxAttemptCount {
+		if result, err = check(); !errors.Is(err, errCollected) {
+			return result, err
+		}
+	}
+	return result, fmt.Errorf("%w, %d times (raise the members' --log-retention)", err, maxAttemptCount)
+}

@@ -1,0 +1,177 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+)
+
+const secondsPerMonth = 30 * 24 * 60 * 60
+
+// Prices are in dollars for 1,000 requests. A LIST costs as much as a PUT.
+type Prices struct{ Put, Get float64 }
+
+// Status is the state of a cluster at Time, on the store's clock.
+type Status struct {
+	ClusterID   string                   `json:"cluster_id"`
+	Time        time.Time                `json:"time"`
+	Members     []MemberStatus           `json:"members"`
+	Log         LogStatus                `json:"log"`
+	Checkpoints []checkpoint.Description `json:"checkpoints"`
+	Requests    RequestStatus            `json:"requests"`
+	// ServingByZone counts the serving members of each zone.
+	ServingByZone map[string]int `json:"serving_by_zone"`
+}
+
+// MemberStatus is a member's last report.
+type MemberStatus struct {
+	Name       string   `json:"name"`
+	Zone       string   `json:"zone"`
+	Version    string   `json:"version"`
+	ClientURLs []string `json:"client_urls"`
+	// State is serving, starting, restoring, blocked, stopped or silent.
+	State           string    `json:"state"`
+	ReportedAt      time.Time `json:"reported_at"`
+	AppliedPosition uint64    `json:"applied_position"`
+	Revision        int64     `json:"revision"`
+	// Lag is the number of positions by which the member was behind when it
+	// reported or, if it is stopped or silent, by which it is behind now.
+	Lag        uint64 `json:"lag"`
+	ClaimCount uint64 `json:"claims"`
+	WinCount   uint64 `json:"wins"`
+	// WinRate is WinCount / ClaimCount, or 0 without claims.
+	WinRate float64 `json:"win_rate"`
+}
+
+// LogStatus describes the retained log.
+type LogStatus struct {
+	// Tail is the highest occupied position.
+	Tail          uint64    `json:"tail"`
+	FirstPosition uint64    `json:"first_position"`
+	EntryCount    int       `json:"entries"`
+	Bytes         int64     `json:"bytes"`
+	OldestAt      time.Time `json:"oldest_at,omitzero"`
+	// Gaps are the committed entries that the listing lacks.
+	Gaps []Problem `json:"gaps"`
+}
+
+// RequestStatus sums the recent request rates of the live members.
+type RequestStatus struct {
+	PutsPerSecond   float64 `json:"puts_per_second"`
+	GetsPerSecond   float64 `json:"gets_per_second"`
+	DollarsPerMonth float64 `json:"dollars_per_month"`
+}
+
+// ReadStatus works whether or not any member runs.
+func (b *Bucket) ReadStatus(ctx context.Context, prices Prices) (Status, error) {
+	return repeatWhileCollected(func() (Status, error) { return b.readStatusOnce(ctx, prices) })
+}
+
+func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Status, err error) {
+	status = Status{
+		ClusterID: fmt.Sprintf("%x", b.identity.ClusterID), Time: b.store.Store.EstimateTime(),
+		Members: []MemberStatus{}, ServingByZone: map[string]int{},
+	}
+	var records []registry.Record
+	var objects []logObject
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		records, err = registry.ReadRecords(groupContext, b.store)
+		return err
+	})
+	group.Go(func() (err error) {
+		objects, err = b.listLog(groupContext)
+		return err
+	})
+	group.Go(func() (err error) {
+		status.Checkpoints, err = b.repository.DescribeVerified(groupContext)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return Status{}, err
+	}
+	// A record of another cluster is left from one that had the same prefix.
+	records = slices.DeleteFunc(records, func(record registry.Record) bool {
+		return record.ClusterID != 0 && record.ClusterID != b.identity.ClusterID
+	})
+	if status.Log.Gaps, err = b.findGaps(ctx, status.Checkpoints, records, objects); err != nil {
+		return Status{}, err
+	}
+	status.summarizeLog(objects)
+	for _, record := range records {
+		status.addMember(record, objects)
+	}
+	slices.SortFunc(status.Members, func(a, b MemberStatus) int { return cmp.Compare(a.Name, b.Name) })
+	requests := &status.Requests
+	requests.DollarsPerMonth = (requests.PutsPerSecond*prices.Put + requests.GetsPerSecond*prices.Get) / 1000 * secondsPerMonth
+	return status, nil
+}
+
+func (s *Status) summarizeLog(objects []logObject) {
+	// A restored cluster has a checkpoint before it has an entry.
+	for _, described := range s.Checkpoints {
+		s.Log.Tail = max(s.Log.Tail, described.Position)
+	}
+	for _, object := range objects {
+		s.Log.Tail = max(s.Log.Tail, object.position)
+		s.Log.Bytes += object.Size
+	}
+	if s.Log.EntryCount = len(objects); len(objects) > 0 {
+		s.Log.FirstPosition, s.Log.OldestAt = objects[0].position, objects[0].LastModified
+	}
+}
+
+func (s *Status) addMember(record registry.Record, objects []logObject) {
+	member := MemberStatus{
+		Name: record.Name, Zone: record.Zone, Version: record.Version, ClientURLs: record.ClientURLs,
+		State: classifyMember(record, s.Time), ReportedAt: record.WrittenAt, AppliedPosition: record.AppliedPosition,
+		Revision:   int64(record.Statistics["revision"]),
+		ClaimCount: uint64(record.Statistics["log_claims_total"]), WinCount: uint64(record.Statistics["log_wins_total"]),
+	}
+	member.WinRate = float64(member.WinCount) / float64(max(member.ClaimCount, 1))
+	tail := s.Log.Tail
+	if record.IsLive(s.Time) {
+		tail = findTailAt(objects, record.WrittenAt)
+		s.Requests.PutsPerSecond += record.Statistics[registry.PutRateStatistic]
+		s.Requests.GetsPerSecond += record.Statistics[registry.GetRateStatistic]
+	}
+	member.Lag = tail - min(tail, record.AppliedPosition)
+	if member.State == "serving" {
+		s.ServingByZone[member.Zone]++
+	}
+	s.Members = append(s.Members, member)
+}
+
+func classifyMember(record registry.Record, now time.Time) string {
+	switch {
+	case record.IsStopped:
+		return "stopped"
+	case !record.IsLive(now):
+		return "silent"
+	case record.IsReady:
+		return "serving"
+	case record.RestoringCheckpointID != 0:
+		return "restoring"
+	case record.DamagedPosition != 0:
+		return "blocked"
+	}
+	return "starting"
+}
+
+// findTailAt returns the highest position that was certainly occupied at instant.
+func findTailAt(objects []logObject, instant time.Time) uint64 {
+	for _, object := range slices.Backward(objects) {
+		// LastModified is rounded down to a second.
+		if object.LastModified.Add(time.Second).Before(instant) {
+			return object.position
+		}
+	}
+	return 0
+}

@@ -1,0 +1,263 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const (
+	readConcurrency = 32
+	replayCacheSize = 256 << 20
+)
+
+// Verification is the result of Bucket.Verify.
+type Verification struct {
+	ClusterID string `json:"cluster_id"`
+	// IsWhole is set if every problem is superseded.
+	IsWhole bool `json:"whole"`
+	// Position and Revision are as far as a member with an empty disk gets. Both are 0 if it cannot start.
+	Position uint64 `json:"position"`
+	Revision int64  `json:"revision"`
+	// EntryCount entries were read, and every chunk of Checkpoints.
+	EntryCount  int                      `json:"entries"`
+	Checkpoints []checkpoint.Description `json:"checkpoints"`
+	Problems    []Problem                `json:"problems"`
+}
+
+// verifier is one attempt to verify a bucket.
+type verifier struct {
+	*Bucket
+	Verification
+	directory string
+	// machine is restored from the newest usable checkpoint, or empty.
+	machine *state.Machine
+}
+
+// Verify reads every checkpoint and the log that a restore may need. To find the
+// revision, it restores the newest usable checkpoint to directory and replays the log.
+// Members may run meanwhile.
+func (b *Bucket) Verify(ctx context.Context, directory string) (Verification, error) {
+	return repeatWhileCollected(func() (Verification, error) {
+		v := &verifier{Bucket: b, directory: directory, Verification: Verification{ClusterID: fmt.Sprintf("%x", b.identity.ClusterID), Problems: []Problem{}}}
+		err := v.run(ctx)
+		if v.machine != nil {
+			err = errors.Join(err, v.machine.Close())
+		}
+		return v.Verification, errors.Join(err, os.RemoveAll(directory))
+	})
+}
+
+func (v *verifier) run(ctx context.Context) error {
+	if err := v.verifyCheckpoints(ctx); err != nil {
+		return err
+	}
+	records, err := registry.ReadRecords(ctx, v.store)
+	if err != nil {
+		return err
+	}
+	objects, err := v.listLog(ctx)
+	if err != nil {
+		return err
+	}
+	gaps, err := v.findGaps(ctx, v.Checkpoints, records, objects)
+	if err != nil {
+		return err
+	}
+	v.Problems = append(v.Problems, gaps...)
+	if err := v.verifyEntries(ctx, objects); err != nil {
+		return err
+	}
+	if err := v.replayLog(ctx, objects); err != nil {
+		return err
+	}
+	slices.SortStableFunc(v.Problems, func(a, b Problem) int { return cmp.Compare(a.Key, b.Key) })
+	v.IsWhole = !slices.ContainsFunc(v.Problems, func(problem Problem) bool { return !problem.IsSuperseded })
+	return nil
+}
+
+// verifyCheckpoints sets Checkpoints and machine.
+func (v *verifier) verifyCheckpoints(ctx context.Context) (err error) {
+	if v.Checkpoints, err = v.repository.DescribeVerified(ctx); err != nil {
+		return err
+	}
+	usableCount := 0
+	for index, described := range slices.Backward(v.Checkpoints) {
+		v.store.Logger.Info("reading a checkpoint", "checkpoint_id", described.ID, "total_bytes", described.Bytes)
+		damage := v.verifyCheckpoint(ctx, described.ID)
+		if v.Checkpoints[index].IsDamaged = damage != nil; damage == nil {
+			usableCount++
+			continue
+		} else if !errors.Is(damage, checkpoint.ErrDamaged) {
+			return damage
+		}
+		// A checkpoint that was dropped meanwhile has missing objects too.
+		switch ids, err := v.repository.ListVerified(ctx); {
+		case err != nil:
+			return err
+		case slices.Contains(ids, described.ID):
+			v.Problems = append(v.Problems, Problem{
+				Key: checkpoint.FormatVerifiedKey(described.ID), Description: "cannot be restored: " + damage.Error(), IsSuperseded: usableCount >= 2,
+			})
+		case usableCount == 0:
+			return errCollected
+		default:
+			v.Checkpoints = slices.Delete(v.Checkpoints, index, index+1)
+		}
+	}
+	if v.machine == nil {
+		err = v.restoreCheckpoint(ctx, checkpoint.Manifest{})
+	}
+	return err
+}
+
+func (v *verifier) verifyCheckpoint(ctx context.Context, id uint64) error {
+	manifest, err := v.repository.ReadManifest(ctx, id)
+	switch {
+	case err != nil:
+		return err
+	case v.machine == nil:
+		return v.restoreCheckpoint(ctx, manifest)
+	}
+	return v.repository.Verify(ctx, manifest, new(atomic.Int64))
+}
+
+func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Manifest) error {
+	if err := os.RemoveAll(v.directory); err != nil {
+		return err
+	}
+	if err := v.repository.Download(ctx, manifest, vfs.Default, v.directory, new(atomic.Int64)); err != nil {
+		return err
+	}
+	machine, err := state.Open(state.Options{
+		ClusterID: v.identity.ClusterID, InitialSettings: v.identity.InitialSettings, Directory: v.directory, CacheSize: replayCacheSize,
+	})
+	if err != nil {
+		return fmt.Errorf("open checkpoint %d: %w", manifest.ID, err)
+	}
+	if err := manifest.CheckState(machine.Position(), machine.Hash()); err != nil {
+		return errors.Join(err, machine.Close())
+	}
+	v.machine = machine
+	return nil
+}
+
+// readEntry reads a listed entry. It returns errCollected, or damage for an object that cannot be decoded.
+func (v *verifier) readEntry(ctx context.Context, position uint64) (entry log.Entry, damage, err error) {
+	object, err := v.store.Get(ctx, log.FormatKey(position))
+	if errors.Is(err, objectstore.ErrNotFound) || err == nil && len(object) == 0 {
+		return entry, nil, errCollected
+	} else if err != nil {
+		return entry, nil, err
+	}
+	entry, damage = log.DecodeEntry(object, v.identity.ClusterID, position)
+	return entry, damage, nil
+}
+
+// verifyEntries decodes the entries above the older checkpoint, and compares each
+// checksum with those that later entries give for it.
+func (v *verifier) verifyEntries(ctx context.Context, objects []logObject) error {
+	points := findRestorePoints(v.Checkpoints)
+	objects = slices.DeleteFunc(slices.Clone(objects), func(object logObject) bool { return object.position <= points.fallback.Position || object.Size == 0 })
+	v.store.Logger.Info("reading the log", "entry_count", len(objects))
+	entries, damages := make([]log.Entry, len(objects)), make([]error, len(objects))
+	err := scheduler.ForEach(ctx, v.store.Scheduler, len(objects), readConcurrency, func(ctx context.Context, index int) (err error) {
+		entry, damage, err := v.readEntry(ctx, objects[index].position)
+		if errors.Is(err, errCollected) && objects[index].position <= points.newest.Position {
+			return nil
+		} else if err == nil && damage == nil {
+			_, damage = replica.DecodeEntry(entry)
+		}
+		entries[index], damages[index] = log.Entry{Checksum: entry.Checksum, Predecessor: entry.Predecessor}, damage
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	checksums := map[uint64]uint32{}
+	for index, object := range objects {
+		if damages[index] != nil {
+			v.Problems = append(v.Problems, Problem{Key: object.Key, Position: object.position, Description: "cannot be decoded: " + damages[index].Error()})
+			continue
+		}
+		predecessor := entries[index].Predecessor
+		if actual := checksums[predecessor.Position]; actual != 0 && predecessor.Checksum != 0 && actual != predecessor.Checksum {
+			delete(checksums, predecessor.Position)
+			v.Problems = append(v.Problems, Problem{
+				Key: log.FormatKey(predecessor.Position), Position: predecessor.Position,
+				Description: fmt.Sprintf("has checksum %08x, but %s follows an entry with checksum %08x", actual, object.Key, predecessor.Checksum),
+			})
+		}
+		checksums[object.position] = entries[index].Checksum
+	}
+	v.EntryCount = len(objects)
+	return nil
+}
+
+// replayLog applies the listed entries up to the first hole or problem, and sets Position and Revision.
+func (v *verifier) replayLog(ctx context.Context, objects []logObject) error {
+	first := v.machine.Position() + 1
+	last := first - 1
+	for _, object := range objects {
+		if object.position == last+1 && object.Size > 0 && !slices.ContainsFunc(v.Problems, func(problem Problem) bool { return problem.Position == last+1 }) {
+			last++
+		}
+	}
+	for position := first; position <= last; position += readConcurrency {
+		entries := make([]state.Entry, min(last-position+1, readConcurrency))
+		if err := scheduler.ForEach(ctx, v.store.Scheduler, len(entries), len(entries), func(ctx context.Context, index int) error {
+			entry, damage, err := v.readEntry(ctx, position+uint64(index))
+			if err = cmp.Or(err, damage); err == nil {
+				entries[index], err = replica.DecodeEntry(entry)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+		if _, err := v.machine.Apply(entries); err != nil {
+			return fmt.Errorf("apply the log from position %d: %w", position, err)
+		}
+	}
+	// Without a pin, the entries are the original ones only if they are still not retired.
+	if last >= first {
+		if isRetired, err := v.isRetired(ctx, first); err != nil || isRetired {
+			return cmp.Or(err, errCollected)
+		}
+	}
+	if v.Position = v.machine.Position(); v.Position != 0 || len(v.Problems) == 0 {
+		v.Revision = v.machine.Revision()
+	}
+	return nil
+}
+
+// WriteText prints the result for a terminal.
+func (v Verification) WriteText(output io.Writer) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Read %d checkpoints and %d log entries of cluster %s\n", len(v.Checkpoints), v.EntryCount, v.ClusterID)
+	for _, problem := range v.Problems {
+		fmt.Fprintf(&text, "  %s\n", escapeText(problem.String()))
+	}
+	if v.Revision == 0 {
+		text.WriteString("No revision can be restored from the bucket\n")
+	} else {
+		fmt.Fprintf(&text, "The data is whole up to revision %d (log position %d)\n", v.Revision, v.Position)
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}

@@ -1,0 +1,81 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/nilvane/tailrace/internal/state/catalog"
+)
+
+// Reconcile makes the bucket match current, which may be out of date: it lists
+// each usable checkpoint for restores, and deletes every object that
+// catalog.Catalog proves unreferenced, including those that late PUTs recreated.
+//
+// If it finds a manifest damaged or a chunk missing, it reports that through log, deletes nothing
+// and returns ErrDamaged. After nil, current's usable checkpoints were listed.
+func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Catalog) error {
+	listedIDs, err := r.ListVerified(ctx)
+	if err != nil {
+		return err
+	}
+	objects, err := r.store.List(ctx, dataPrefix, 0)
+	if err != nil {
+		return err
+	}
+	referencedKeys, objectSizes := map[string]bool{}, indexSizes(objects)
+	for _, checkpoint := range current.Verified {
+		manifest, err := r.ReadManifest(ctx, checkpoint.ID)
+		if err == nil && !checkpoint.IsDamaged {
+			err = objectSizes.checkFiles(manifest.Files...)
+		}
+		switch {
+		case errors.Is(err, ErrDamaged) && checkpoint.IsDamaged:
+			continue // Nothing can restore it or reuse its objects.
+		case errors.Is(err, ErrDamaged):
+			// This has no effect if the objects are missing because of a Drop.
+			return errors.Join(err, log.ProposeOperation(ctx, catalog.Operation{Kind: catalog.MarkDamaged, ID: checkpoint.ID}))
+		case err != nil:
+			return err
+		}
+		if !checkpoint.IsDamaged && !slices.Contains(listedIDs, checkpoint.ID) {
+			if err := r.writeManifest(ctx, r.putObject, FormatVerifiedKey(checkpoint.ID), manifest); err != nil {
+				return err
+			}
+		}
+		referencedKeys[formatManifestKey(checkpoint.ID)] = true
+		for _, file := range manifest.Files {
+			for index := range file.countChunks() {
+				referencedKeys[file.formatChunkKey(index)] = true
+			}
+		}
+	}
+
+	if len(current.Verified) > 0 && current.GetNewest().ID == 0 {
+		return nil // A bucket that was rolled back has older checkpoints, which are now its only ones.
+	}
+
+	isFinished := func(id uint64) bool { return id <= current.LastID && id != current.Pending.ID }
+	var garbageKeys []string
+	for _, id := range listedIDs {
+		if isFinished(id) && !current.Contains(id) {
+			garbageKeys = append(garbageKeys, FormatVerifiedKey(id))
+		}
+	}
+	for _, object := range objects {
+		if id, isValid := parseOwnerID(object.Key, dataPrefix); isValid && isFinished(id) && !referencedKeys[object.Key] {
+			garbageKeys = append(garbageKeys, object.Key)
+		}
+	}
+	return r.store.Delete(ctx, garbageKeys...)
+}
+
+// Withdraw hides checkpoint id from restores, and has it replaced. It is for a
+// checkpoint with intact objects but a wrong state, which a download would accept.
+func (r *Repository) Withdraw(ctx context.Context, log Log, id uint64) error {
+	// The mark comes first, because Reconcile lists every checkpoint without one.
+	if err := log.ProposeOperation(ctx, catalog.Operation{Kind: catalog.MarkDamaged, ID: id}); err != nil {
+		return err
+	}
+	return r.store.Delete(ctx, FormatVerifiedKey(id))
+}

@@ -1,0 +1,157 @@
+// Package checkpoint copies a member's database to the bucket and back, and
+// deletes what the replicated catalog no longer references.
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+)
+
+const (
+	dataPrefix     = "checkpoints/data/"
+	verifiedPrefix = "checkpoints/verified/"
+	requestTimeout = 5 * time.Second
+)
+
+// ErrDamaged reports that an object of a checkpoint is missing or has the wrong
+// content. It is also the result for a checkpoint that was dropped meanwhile.
+var ErrDamaged = errors.New("checkpoint is damaged")
+
+func formatDataPrefix(id uint64) string  { return fmt.Sprintf("%s%020d/", dataPrefix, id) }
+func formatManifestKey(id uint64) string { return formatDataPrefix(id) + "manifest.json" }
+
+// FormatVerifiedKey returns the key that lists checkpoint id for restores.
+func FormatVerifiedKey(id uint64) string { return fmt.Sprintf("%s%020d", verifiedPrefix, id) }
+
+func (f File) formatChunkKey(index int) string {
+	return fmt.Sprintf("%s%s.%d", formatDataPrefix(f.OwnerID), f.Name, index)
+}
+
+// parseOwnerID returns the checkpoint ID that follows prefix in key.
+func parseOwnerID(key, prefix string) (uint64, bool) {
+	text, _, _ := strings.Cut(strings.TrimPrefix(key, prefix), "/")
+	id, err := strconv.ParseUint(text, 10, 64)
+	return id, err == nil
+}
+
+// Repository is the checkpoint part of a bucket. Its requests are retried until
+// their context ends.
+type Repository struct {
+	store     retry.Store
+	clusterID uint64
+	buffers   sync.Pool
+}
+
+// NewRepository returns the repository of cluster clusterID.
+func NewRepository(scheduler scheduler.Scheduler, store objectstore.Store, clusterID uint64, logger *slog.Logger) *Repository {
+	return &Repository{
+		store:     retry.Store{Scheduler: scheduler, Store: store, Logger: logger, Timeout: requestTimeout},
+		clusterID: clusterID,
+		buffers:   sync.Pool{New: func() any { return new([]byte) }},
+	}
+}
+
+// ListVerified returns the IDs of the verified checkpoints, newest first.
+func (r *Repository) ListVerified(ctx context.Context) ([]uint64, error) {
+	objects, err := r.store.List(ctx, verifiedPrefix, 0)
+	var ids []uint64
+	for _, object := range slices.Backward(objects) {
+		if id, isValid := parseOwnerID(object.Key, verifiedPrefix); isValid {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// ReadManifest returns the first intact copy of the manifest of checkpoint id.
+func (r *Repository) ReadManifest(ctx context.Context, id uint64) (Manifest, error) {
+	damage := ErrDamaged
+	for _, key := range []string{formatManifestKey(id), FormatVerifiedKey(id)} {
+		manifest, err := r.readManifestCopy(ctx, key, id)
+		if err == nil || ctx.Err() != nil {
+			return manifest, err
+		}
+		damage = fmt.Errorf("%w: %s: %w", damage, key, err)
+	}
+	return Manifest{}, damage
+}
+
+func (r *Repository) readManifestCopy(ctx context.Context, key string, id uint64) (Manifest, error) {
+	object, err := r.store.Get(ctx, key)
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest, err := decodeManifest(object)
+	if err == nil && (manifest.ClusterID != r.clusterID || manifest.ID != id) {
+		err = fmt.Errorf("manifest describes checkpoint %d of cluster %x", manifest.ID, manifest.ClusterID)
+	}
+	return manifest, err
+}
+
+// objectWriter is Repository.putObject or Repository.createObject. Unless it returns
+// isBodyReusable, a request that was cancelled or refused may still read body.
+type objectWriter func(ctx context.Context, key string, body []byte) (isBodyReusable bool, err error)
+
+func (r *Repository) putObject(ctx context.Context, key string, body []byte) (bool, error) {
+	return false, r.store.Put(ctx, key, body)
+}
+
+// writeManifest stores manifest at key and reads it back.
+func (r *Repository) writeManifest(ctx context.Context, writeObject objectWriter, key string, manifest Manifest) error {
+	object, err := encodeManifest(manifest)
+	if err != nil {
+		return err
+	}
+	if _, err := writeObject(ctx, key, object); err != nil {
+		return err
+	}
+	if _, err = r.readManifestCopy(ctx, key, manifest.ID); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: read back %s: %w", ErrDamaged, key, err)
+	}
+	return err
+}
+
+// readChunk checks a chunk's checksum and passes its bytes to consume, if set,
+// which must not keep them.
+func (r *Repository) readChunk(ctx context.Context, file File, index int, consume func(chunk []byte) error) error {
+	key := file.formatChunkKey(index)
+	_, length := file.getChunkBounds(index)
+	buffer := r.buffers.Get().(*[]byte)
+	defer r.buffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], int(length))[:length]
+
+	chunk, isFirstAttempt := *buffer, true
+	err := r.store.Do(ctx, key, func(ctx context.Context) (err error) {
+		if isFirstAttempt {
+			isFirstAttempt = false
+			return r.store.Store.GetRange(ctx, key, 0, chunk)
+		}
+		// A ranged read cannot tell a truncated object from a broken connection.
+		chunk, err = r.store.Store.Get(ctx, key)
+		return err
+	})
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return fmt.Errorf("%w: %s is missing", ErrDamaged, key)
+	case err != nil:
+		return err
+	case xxhash.Sum64(chunk) != file.Checksums[index]:
+		return fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, key)
+	case consume == nil:
+		return nil
+	}
+	return consume(chunk)
+}

@@ -1,0 +1,262 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/state/catalog"
+)
+
+const (
+	uploadConcurrency = 8
+	// localReadFactor is how much faster than uploads local checksums may run.
+	localReadFactor = 8
+	// scrubPeriod is the mean number of checkpoints of a lineage between two
+	// reads of a reused file. It bounds how long damage stays unnoticed.
+	scrubPeriod = 64
+)
+
+// ErrLocalDamage reports that a file of the member's own database is corrupt.
+var ErrLocalDamage = errors.New("local database file is damaged")
+
+// rateLimiter spaces transfers evenly. It allows no burst, because a burst is
+// what delays the log's requests on the same link.
+type rateLimiter struct {
+	scheduler      scheduler.Scheduler
+	bytesPerSecond int64
+
+	mutex    sync.Mutex
+	nextTime time.Duration
+}
+
+func (l *rateLimiter) waitFor(ctx context.Context, byteCount int64) error {
+	l.mutex.Lock()
+	now := l.scheduler.Now()
+	delay := max(l.nextTime-now, 0)
+	l.nextTime = now + delay + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond)
+	l.mutex.Unlock()
+	return l.scheduler.Sleep(ctx, delay)
+}
+
+// upload copies one snapshot directory to the bucket.
+type upload struct {
+	config  *Config
+	limiter *rateLimiter
+	// localFiles holds, by name, files of the open database whose checksums are known.
+	localFiles map[string]File
+	// storedFiles holds, by name, the files of the parent and of progress whose objects all exist.
+	storedFiles map[string]File
+	progress    *progressRecord
+	writeObject objectWriter
+
+	processedBytes, uploadedBytes atomic.Int64
+}
+
+func indexFiles(files []File) map[string]File {
+	filesByName := make(map[string]File, len(files))
+	for _, file := range files {
+		filesByName[file.Name] = file
+	}
+	return filesByName
+}
+
+// isImmutable reports whether an open database never changes or reuses name.
+func isImmutable(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")
+}
+
+// run snapshots the database, uploads it and reads back all that it uploaded.
+func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest, error) {
+	fs, directory := u.config.FS, u.config.Directory
+	objects, err := u.loadStoredFiles(ctx, pending.ParentID)
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest := Manifest{ClusterID: u.config.Repository.clusterID, ID: pending.ID}
+	if manifest.Position, manifest.Hash, err = u.config.WriteSnapshot(directory); err != nil {
+		return Manifest{}, fmt.Errorf("write snapshot: %w", err)
+	}
+	names, err := fs.List(directory)
+	if err != nil {
+		return Manifest{}, err
+	}
+	slices.Sort(names)
+	if err := u.checkResumedSize(pending.ID, objects, names); err != nil {
+		return Manifest{}, err
+	}
+	manifest.Files = make([]File, len(names))
+	err = scheduler.ForEach(ctx, u.config.Scheduler, len(names), uploadConcurrency, func(ctx context.Context, index int) (err error) {
+		path := fs.PathJoin(directory, names[index])
+		if manifest.Files[index], err = u.storeFile(ctx, path, pending.ID); err != nil {
+			return err
+		}
+		return fs.Remove(path) // The hard link would keep a compacted file on the disk.
+	})
+	if err != nil {
+		return Manifest{}, err
+	}
+	return manifest, u.config.Repository.writeManifest(ctx, u.writeObject, formatManifestKey(pending.ID), manifest)
+}
+
+// loadStoredFiles sets storedFiles. It returns the objects of all checkpoints,
+// unless there is no file to reuse.
+func (u *upload) loadStoredFiles(ctx context.Context, parentID uint64) ([]objectstore.ObjectInfo, error) {
+	files := u.progress.listFiles()
+	if parentID != 0 {
+		parent, err := u.config.Repository.ReadManifest(ctx, parentID)
+		if err == nil {
+			files = append(parent.Files, files...)
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	if len(files) == 0 {
+		return nil, nil
+	}
+	objects, err := u.config.Repository.store.List(ctx, dataPrefix, 0)
+	if err != nil {
+		return nil, err
+	}
+	sizes := indexSizes(objects)
+	u.storedFiles = indexFiles(slices.DeleteFunc(files, func(file File) bool { return sizes.checkFiles(file) != nil }))
+	return objects, nil
+}
+
+func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64) (File, error) {
+	input, err := u.config.FS.Open(path)
+	if err != nil {
+		return File{}, err
+	}
+	defer input.Close()
+	info, err := input.Stat()
+	if err != nil {
+		return File{}, err
+	}
+	file := File{Name: u.config.FS.PathBase(path), Size: info.Size(), OwnerID: checkpointID, ChunkSize: u.config.ChunkSize}
+	if isImmutable(file.Name) {
+		if isReusable, err := u.isReusable(ctx, input, file); err != nil || isReusable {
+			return u.storedFiles[file.Name], err
+		}
+	}
+	if file.Size == 0 {
+		return file, u.validateFile(path)
+	}
+	err = u.readChunks(input, &file, func(index int, chunk []byte) error {
+		// By now the paced reads have put the file in the page cache, and no progress record has it complete.
+		if index == file.countChunks()-1 {
+			if err := u.validateFile(path); err != nil {
+				return err
+			}
+		}
+		if u.isChunkStored(file, index) {
+			return u.limiter.waitFor(ctx, int64(len(chunk))/localReadFactor)
+		}
+		if err := u.limiter.waitFor(ctx, int64(len(chunk))); err != nil {
+			return err
+		}
+		if err := u.writeChunk(ctx, file.formatChunkKey(index), chunk); err != nil {
+			return err
+		}
+		u.uploadedBytes.Add(int64(len(chunk)))
+		if err := u.config.Repository.readChunk(ctx, file, index, nil); err != nil {
+			return err
+		}
+		u.progress.addChunk(file, index)
+		return nil
+	})
+	return file, err
+}
+
+// validateFile keeps the chunk checksums from certifying bytes that the disk has damaged.
+func (u *upload) validateFile(path string) error {
+	if !isImmutable(path) {
+		return nil
+	}
+	if err := u.config.ValidateFile(path); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrLocalDamage, u.config.FS.PathBase(path), err)
+	}
+	return nil
+}
+
+// writeChunk stores a copy of chunk, because a request may outlive the call.
+func (u *upload) writeChunk(ctx context.Context, key string, chunk []byte) error {
+	buffers := &u.config.Repository.buffers
+	body := buffers.Get().(*[]byte)
+	*body = append((*body)[:0], chunk...)
+	isBodyReusable, err := u.writeObject(ctx, key, *body)
+	if isBodyReusable {
+		buffers.Put(body)
+	}
+	return err
+}
+
+// isReusable reports whether storedFiles has the same content under the same
+// name. The name alone proves nothing: each database numbers its own files.
+func (u *upload) isReusable(ctx context.Context, input vfs.File, file File) (bool, error) {
+	stored, exists := u.storedFiles[file.Name]
+	if !exists || stored.Size != file.Size || stored.ChunkSize != file.ChunkSize {
+		return false, nil
+	}
+	if known := u.localFiles[file.Name]; known.Size == file.Size && known.ChunkSize == file.ChunkSize {
+		file.Checksums = known.Checksums
+	} else if err := u.readChunks(input, &file, func(_ int, chunk []byte) error {
+		return u.limiter.waitFor(ctx, int64(len(chunk))/localReadFactor)
+	}); err != nil {
+		return false, err
+	}
+	if !slices.Equal(file.Checksums, stored.Checksums) {
+		return false, nil
+	}
+	if u.config.Scheduler.Uint64()%scrubPeriod != 0 {
+		return true, nil
+	}
+	err := u.scrubFile(ctx, stored)
+	if errors.Is(err, ErrDamaged) {
+		u.config.Logger.Warn("replacing a damaged checkpoint file", "error", err)
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (u *upload) scrubFile(ctx context.Context, file File) error {
+	for index := range file.countChunks() {
+		_, length := file.getChunkBounds(index)
+		if err := u.limiter.waitFor(ctx, length); err != nil {
+			return err
+		}
+		if err := u.config.Repository.readChunk(ctx, file, index, nil); err != nil {
+			return err
+		}
+		u.processedBytes.Add(length)
+	}
+	return nil
+}
+
+// readChunks appends each chunk's checksum to file and then calls visit.
+func (u *upload) readChunks(input vfs.File, file *File, visit func(index int, chunk []byte) error) error {
+	buffer := make([]byte, min(file.ChunkSize, file.Size))
+	for index := range file.countChunks() {
+		offset, length := file.getChunkBounds(index)
+		chunk := buffer[:length]
+		if count, err := input.ReadAt(chunk, offset); count < len(chunk) {
+			return fmt.Errorf("%w: read %s at offset %d: %w", ErrLocalDamage, file.Name, offset, err)
+		}
+		file.Checksums = append(file.Checksums, xxhash.Sum64(chunk))
+		if err := visit(index, chunk); err != nil {
+			return err
+		}
+		u.processedBytes.Add(length)
+	}
+	return nil
+}

@@ -1,0 +1,261 @@
+// Package lease decides, on each member's monotonic clock, when to propose that
+// a lease expires. The state machine decides whether the proposal takes effect.
+package lease
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+const (
+	pollInterval = 200 * time.Millisecond
+	// probeWindow is how long before a deadline each poll requires evidence that renewals can
+	// commit. IsStoreReachable notices an outage too late, and one of writes only if it has any.
+	probeWindow = 3 * time.Second
+	// writeProbeInterval is how long the log may stand still in the probeWindow before
+	// the first member writes. Each further rank waits writeProbeRankDelay longer.
+	writeProbeInterval  = 300 * time.Millisecond
+	writeProbeRankDelay = 100 * time.Millisecond
+	requestTimeout      = 5 * time.Second
+	// rankDelay lets a member see the proposal of the member before it commit.
+	rankDelay = 400 * time.Millisecond
+	maxRank   = 4
+
+	// maxExpiriesPerCommand bounds how long one command delays other writes.
+	maxExpiriesPerCommand = 1000
+	// A mass expiry keeps maxPendingExpiries commands in flight. They start
+	// expirySpacing apart, so that they are in different entries.
+	maxPendingExpiries = 5
+	expirySpacing      = 15 * time.Millisecond
+
+	// A member is bypassed once its writes have stalled for minBypassedStall,
+	// of which bypassDelay has passed since it applied another member's entry.
+	minBypassedStall = time.Second
+	bypassDelay      = 500 * time.Millisecond
+)
+
+// Config connects an Expirer to its member.
+type Config struct {
+	Scheduler scheduler.Scheduler
+	Logger    *slog.Logger
+	// Propose returns once the command is applied, and its changes observed.
+	Propose func(context.Context, command.Command) error
+	// Barrier returns once everything committed before the call is observed.
+	Barrier          func(context.Context) error
+	IsStoreReachable func() bool
+	// GetRank returns the index of this member among the live ones. Members
+	// need not agree: equal ranks cost only duplicate proposals.
+	GetRank func() int
+	// GetLogStatus does not block.
+	GetLogStatus func() LogStatus
+}
+
+// LogStatus is what an Expirer needs to know of its member's log.
+type LogStatus struct {
+	// Vacancy is the newest one that the log has seen, or zero.
+	Vacancy Vacancy
+	// StoreTime is an estimate in Unix milliseconds.
+	StoreTime int64
+	// WriteStall is how long this member's writes have waited without a commit.
+	WriteStall time.Duration
+}
+
+// Expirer proposes lease expiries and ticks of the lease clock.
+type Expirer struct {
+	config Config
+
+	mutex  sync.Mutex
+	timers timerSet
+	bounds commitBounds
+	// The remaining fields are scheduler times at which this member applied any entry, the first
+	// entry of a stall of its own writes, and as many removals as a mass expiry causes.
+	appliedAt, bypassedAt, massRemovalAt time.Duration
+}
+
+// NewExpirer returns an Expirer for the leases of state.Machine.SnapshotLeases.
+func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
+	now := config.Scheduler.Now()
+	e := &Expirer{
+		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
+		timers: timerSet{serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock},
+	}
+	storeTime := config.GetLogStatus().StoreTime
+	e.timers.update(leases, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, storeTime) })
+	return e
+}
+
+// Observe takes the lease changes of each call of Apply, in order.
+func (e *Expirer) Observe(changes state.LeaseChanges) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	// In this order, a pause between the two calls makes a lease look older, not younger.
+	now, status, previousCount := e.config.Scheduler.Now(), e.config.GetLogStatus(), len(e.timers.timers)
+	e.timers.serving.advance(now)
+	e.bounds.observeVacancy(status.Vacancy, e.timers.position)
+	e.timers.update(changes, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, status.StoreTime) })
+	e.appliedAt = now
+	if e.bypassedAt < now-status.WriteStall && status.WriteStall > writeProbeInterval {
+		e.bypassedAt = now
+	}
+	if previousCount-len(e.timers.timers) >= maxExpiriesPerCommand/2 {
+		e.massRemovalAt = now
+	}
+}
+
+// IsBypassed reports whether other members commit entries while this one cannot.
+// They then expire the leases of this member's clients, unless those move.
+func (e *Expirer) IsBypassed() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now, stall := e.config.Scheduler.Now(), e.config.GetLogStatus().WriteStall
+	return stall >= minBypassedStall && e.bypassedAt >= now-stall && now-e.bypassedAt >= bypassDelay
+}
+
+// Run proposes until ctx ends, and returns its error.
+func (e *Expirer) Run(ctx context.Context) error {
+	for {
+		rank := time.Duration(max(min(e.config.GetRank(), maxRank), 0))
+		switch probe := e.selectProbe(rank); {
+		case !e.config.IsStoreReachable():
+			e.observePoll(false)
+		case probe == probeNone:
+			e.observePoll(true)
+		case probe == probeBarrier:
+			e.callStore(ctx, e.config.Barrier)
+		// An expiry directly follows a write. Otherwise it could wait out an outage
+		// that began before the deadline, and be the first command to commit after it.
+		case e.propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{}}):
+			e.expireLeases(ctx, rank)
+		}
+		if tick := e.newTickIfDue(rank); tick != nil {
+			e.propose(ctx, command.Command{LeaseTick: tick})
+		}
+		if err := e.config.Scheduler.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// probeKind is the store call that a poll needs.
+type probeKind uint8
+
+const (
+	probeNone probeKind = iota
+	probeBarrier
+	// probeWrite is an expiry of no lease. A barrier also passes while the store refuses writes.
+	probeWrite
+)
+
+func (e *Expirer) selectProbe(rank time.Duration) probeKind {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.timers.adoptLeaseClock(func() {
+		e.mutex.Unlock()
+		e.mutex.Lock() // Observe runs in between, so that apply does not wait for all timers.
+	})
+	now := e.config.Scheduler.Now()
+	e.timers.serving.advance(now)
+	e.bounds.observeVacancy(e.config.GetLogStatus().Vacancy, e.timers.position)
+	_, remaining := e.timers.findEarliest()
+	needsVacancy := e.appliedAt > e.bounds.reached.At && now-e.bounds.reached.At > maxVacancyAge
+	switch isNearDeadline := remaining <= probeWindow; {
+	case e.isExpiryDue(rank), isNearDeadline && now-e.appliedAt >= writeProbeInterval+rank*writeProbeRankDelay:
+		return probeWrite
+	case isNearDeadline, remaining != never && (needsVacancy || e.timers.serving.isStoreSlow()):
+		return probeBarrier
+	}
+	return probeNone
+}
+
+// isExpiryDue leaves a mass expiry to the member that is advancing it. The caller holds the mutex.
+func (e *Expirer) isExpiryDue(rank time.Duration) bool {
+	_, remaining := e.timers.findEarliest()
+	return remaining <= -rank*rankDelay && e.config.Scheduler.Now()-e.massRemovalAt >= rank*rankDelay
+}
+
+func (e *Expirer) observePoll(isAnswering bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.timers.serving.observePoll(e.config.Scheduler.Now(), isAnswering)
+}
+
+// callStore runs a barrier or a proposal as a poll, and reports whether it succeeded.
+func (e *Expirer) callStore(ctx context.Context, call func(context.Context) error) bool {
+	ctx, cancel := e.config.Scheduler.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	startedAt := e.config.Scheduler.Now()
+	err := call(ctx)
+	e.observePoll(err == nil)
+	if err != nil {
+		e.config.Logger.Debug("store call of the lease timers failed", "error", err)
+		return false
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.timers.serving.observeLatency(e.config.Scheduler.Now() - startedAt)
+	e.bounds.observeVacancy(Vacancy{Position: e.timers.position + 1, At: startedAt}, e.timers.position)
+	return true
+}
+
+func (e *Expirer) propose(ctx context.Context, proposal command.Command) bool {
+	return e.callStore(ctx, func(ctx context.Context) error { return e.config.Propose(ctx, proposal) })
+}
+
+// expireLeases proposes expiries until none is due. It directly follows a successful proposal.
+func (e *Expirer) expireLeases(ctx context.Context, rank time.Duration) {
+	e.mutex.Lock()
+	isDue := e.isExpiryDue(rank)
+	e.mutex.Unlock()
+	group, ctx := scheduler.NewGroup(ctx, e.config.Scheduler)
+	for pendingCount := 0; isDue && pendingCount < maxPendingExpiries; pendingCount++ {
+		first := e.takeExpiry(rank)
+		group.Go(func() error {
+			for expiry := first; len(expiry.IDs) > 0 && e.proposeExpiry(ctx, expiry); {
+				expiry = e.takeExpiry(rank)
+			}
+			return nil
+		})
+		isDue = len(first.IDs) == maxExpiriesPerCommand && e.config.Scheduler.Sleep(ctx, expirySpacing) == nil
+	}
+	_ = group.Wait() // No task fails.
+}
+
+// takeExpiry returns an expiry of the leases that are due, which may be none.
+func (e *Expirer) takeExpiry(rank time.Duration) *command.LeaseExpire {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	expiry := &command.LeaseExpire{Position: e.timers.position, LogTime: e.timers.logTime}
+	if e.timers.serving.advance(e.config.Scheduler.Now()); e.timers.serving.isServing {
+		expiry.IDs = e.timers.takeExpired(rank*rankDelay, maxExpiriesPerCommand)
+		slices.Sort(expiry.IDs)
+	}
+	return expiry
+}
+
+// proposeExpiry reports whether expiry had an effect and may have left due leases, so that the next should follow at once.
+func (e *Expirer) proposeExpiry(ctx context.Context, expiry *command.LeaseExpire) bool {
+	isApplied := e.propose(ctx, command.Command{LeaseExpire: expiry})
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	remainingCount := e.timers.requeue(expiry.IDs)
+	return isApplied && remainingCount < len(expiry.IDs) && (remainingCount > 0 || len(expiry.IDs) == maxExpiriesPerCommand)
+}
+
+// newTickIfDue returns nil if no tick is due.
+func (e *Expirer) newTickIfDue(rank time.Duration) *command.LeaseTick {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	elapsed := e.timers.serving.now - e.timers.tickedAt
+	if !e.timers.serving.isServing || elapsed-rank*rankDelay < e.timers.getTickInterval() {
+		return nil
+	}
+	return &command.LeaseTick{Sequence: e.timers.clock.TickCount, ElapsedMillis: uint32(min(elapsed.Milliseconds(), math.MaxUint32))}
+}

@@ -1,0 +1,225 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+// This file compares the log with what the member has applied. It reads without
+// pins: an object that differs is evidence only if its segment is not retired afterwards.
+
+const (
+	// auditInterval bounds how long a busy member overlooks the loss of the newest entries.
+	auditInterval = 5 * time.Second
+	// listingTimeout allows for a log of 100 pages in one attempt.
+	listingTimeout = 30 * time.Second
+)
+
+// entryCondition is what the store holds at a committed position.
+type entryCondition int
+
+const (
+	entryIntact entryCondition = iota
+	entryRetired
+	entryMissing
+	entryDamaged
+	// entryReplaced is another entry than the one that the member applied.
+	entryReplaced
+)
+
+// examineEntry reads the object at a committed position.
+func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondition, error) {
+	condition := entryMissing
+	object, err := m.store.Get(ctx, log.FormatKey(position))
+	if err == nil {
+		switch entry, err := log.DecodeEntry(object, m.config.Identity.ClusterID, position); {
+		case err != nil:
+			condition = entryDamaged
+		case m.applied.isReplacedBy(entry):
+			condition = entryReplaced
+		default:
+			return entryIntact, nil
+		}
+	} else if !errors.Is(err, objectstore.ErrNotFound) {
+		return 0, err
+	}
+	if isRetired, err := m.isTruncatedAbove(ctx, position-1); err != nil || isRetired {
+		return entryRetired, err
+	}
+	return condition, nil
+}
+
+// listPositions returns the positions above basePosition that hold an object other than an empty one, in order.
+func (m *Manager) listPositions(ctx context.Context, basePosition uint64) (positions []uint64, err error) {
+	var objects []objectstore.ObjectInfo
+	store := m.store
+	store.Timeout = listingTimeout
+	err = store.Do(ctx, log.KeyPrefix, func(ctx context.Context) (err error) {
+		objects, err = m.config.Store.ListAfter(ctx, log.KeyPrefix, log.FormatKey(basePosition), 0)
+		return err
+	})
+	for _, object := range objects {
+		if position, isEntry := log.ParseKey(object.Key); isEntry && object.Size > 0 {
+			positions = append(positions, position)
+		}
+	}
+	return positions, err
+}
+
+// hasDataFrom reports whether a checkpoint or an entry of this cluster is at or above position.
+func (m *Manager) hasDataFrom(ctx context.Context, position uint64) (bool, error) {
+	positions, err := m.listPositions(ctx, position-1)
+	if err != nil || slices.ContainsFunc(positions, func(listed uint64) bool { return m.isEntryOfCluster(ctx, listed) }) {
+		return true, err
+	}
+	// This comes second, so that it covers the entries that were collected meanwhile.
+	witness, err := m.findCheckpointWitness(ctx)
+	return witness.Position >= position, err
+}
+
+func (m *Manager) newReplacedStop(position uint64) error {
+	return m.directory.newStop(stopUntilRepaired, log.FormatKey(position), "holds another entry than the one that this member applied")
+}
+
+// checkAppliedEntry returns a stop if the store has lost its log from position on,
+// or holds another entry there. An entry that is only unreadable needs a checkpoint above it.
+func (m *Manager) checkAppliedEntry(ctx context.Context, position uint64) (isUnreadable bool, err error) {
+	condition, err := m.examineEntry(ctx, position)
+	if err != nil || condition == entryIntact || condition == entryRetired {
+		return false, err
+	}
+	if err := m.CheckIdentity(ctx); err != nil {
+		return false, err
+	}
+	if condition == entryReplaced {
+		return false, m.newReplacedStop(position)
+	}
+	if condition == entryMissing {
+		// Other members may have acknowledged later entries, so no checkpoint can repair this.
+		if hasData, err := m.hasDataFrom(ctx, position); err != nil {
+			return false, err
+		} else if !hasData {
+			return false, m.directory.newStop(stopUntilRepaired, log.FormatKey(position), "is missing with all later entries, but this member has applied it")
+		}
+	}
+	return true, nil
+}
+
+// checkLocalState precedes every use or replacement of the local state, which is at statePosition.
+func (m *Manager) checkLocalState(ctx context.Context, statePosition uint64) error {
+	lastPosition := m.applied.getLastPosition()
+	if lastPosition != 0 {
+		if _, err := m.checkAppliedEntry(ctx, lastPosition); err != nil {
+			return err
+		}
+	}
+	if statePosition <= lastPosition {
+		return nil
+	}
+	// No checksum is known, so a listing tells as much as the object.
+	if objects, err := m.store.List(ctx, log.FormatKey(statePosition), 1); err != nil || len(objects) > 0 {
+		return err
+	}
+	_, err := m.checkAppliedEntry(ctx, statePosition)
+	return err
+}
+
+// checkAppliedEntries returns a stop if any retained entry differs from the one that was applied.
+func (m *Manager) checkAppliedEntries(ctx context.Context) error {
+	positions, err := m.listPositions(ctx, 0)
+	if err != nil {
+		return err
+	}
+	positions = slices.DeleteFunc(positions, func(position uint64) bool {
+		_, isKnown := m.applied.getChecksum(position)
+		return !isKnown
+	})
+	return scheduler.ForEach(ctx, m.config.Scheduler, len(positions), replayWindow, func(ctx context.Context, index int) error {
+		condition, err := m.examineEntry(ctx, positions[index])
+		if condition == entryReplaced {
+			return m.newReplacedStop(positions[index])
+		}
+		return err
+	})
+}
+
+// checkRepaired returns stop unless the store again holds what the member has read.
+// A truncated log proves nothing, so it does not end the stop.
+func (m *Manager) checkRepaired(ctx context.Context, stop *StopError) error {
+	if stop.kind != stopUntilRepaired {
+		return stop
+	}
+	faultPosition, _ := log.ParseKey(stop.Cause.Key)
+	for _, position := range []uint64{faultPosition, m.applied.getLastPosition()} {
+		if position == 0 {
+			continue
+		}
+		condition, err := m.examineEntry(ctx, position)
+		if err != nil {
+			return err
+		}
+		// An intact object in a retired segment may be one that this member wrote there.
+		if isRetired, err := m.isTruncatedAbove(ctx, position-1); err != nil {
+			return err
+		} else if isRetired || condition != entryIntact {
+			return stop
+		}
+	}
+	if err := m.checkAppliedEntries(ctx); err != nil {
+		return err
+	}
+	m.config.Logger.Info("the store again holds what this member has read", "key", stop.Cause.Key)
+	return m.directory.clearStop()
+}
+
+// ReportDamage implements log.Config.OnDamage.
+func (m *Manager) ReportDamage(position uint64, _ *objectstore.ContradictionError) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.suspectPosition = max(m.suspectPosition, position)
+	m.auditRequested.Notify()
+}
+
+// runAudits checks the entries that the log reports. The log rereads only the last
+// entry of an idle member, but a busy one writes new entries above those that were
+// deleted. So this also checks the entry that was the last one an interval ago.
+func (m *Manager) runAudits(ctx context.Context) error {
+	for {
+		previousPosition := m.applied.getLastPosition()
+		if err := m.auditRequested.Wait(ctx, auditInterval); err != nil {
+			return err
+		}
+		m.mutex.Lock()
+		position := m.suspectPosition
+		m.suspectPosition = 0
+		m.mutex.Unlock()
+		if position == 0 && m.applied.getLastPosition() != previousPosition {
+			position = previousPosition
+		}
+		if position == 0 {
+			continue
+		}
+		if err := m.repairEntry(ctx, position); err != nil {
+			return err
+		}
+	}
+}
+
+// RecordEntries precedes the apply of entries. It returns a stop if one differs
+// from an entry that was applied before a crash or restore.
+func (m *Manager) RecordEntries(entries []log.Entry) error {
+	for _, entry := range entries {
+		if m.applied.isReplacedBy(entry) {
+			return m.newReplacedStop(entry.Position)
+		}
+		m.applied.add(entry)
+		m.entryApplied.Notify()
+	}
+	return nil
+}

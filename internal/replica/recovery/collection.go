@@ -1,0 +1,183 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/state/catalog"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// The sweep for objects that late PUTs recreated runs once in this many
+// retention periods, within the limits below.
+const (
+	sweepRetentionFactor = 5
+	minimumSweepInterval = 5 * time.Second
+	maximumSweepInterval = time.Hour
+)
+
+// restoreReportDelay allows for the time until a downloaded chunk shows in a
+// record: it is sampled, and then waits for a heartbeat and its PUT.
+const restoreReportDelay = 5 * time.Second
+
+// collection deletes old checkpoints and log. It is safe on any number of
+// members at once, with any old catalog.
+type collection struct {
+	*Manager
+	log       catalogLog
+	collector *retention.Collector
+	hashes    *checkpointHashes
+	// reconciled is the last catalog whose checkpoints are known to be listed.
+	reconciled    catalog.Catalog
+	nextSweepTime time.Duration
+	isSweeping    bool
+}
+
+func newCollection(m *Manager, log catalogLog) *collection {
+	collector := retention.NewCollector(retention.CollectorConfig{
+		Scheduler: m.config.Scheduler, Store: m.config.Store, Logger: m.config.Logger,
+		SegmentSize: m.config.Identity.SegmentSize, LogRetention: m.config.LogRetention,
+	})
+	return &collection{Manager: m, log: log, collector: collector, hashes: loadCheckpointHashes(m.directory), nextSweepTime: m.config.Scheduler.Now()}
+}
+
+func (c *collection) run(ctx context.Context) error {
+	for {
+		hasMoreWork, err := c.collectGarbage(ctx)
+		if errors.Is(err, checkpoint.ErrDamaged) {
+			c.config.Logger.Warn("cannot read a checkpoint's manifest", "error", err)
+		} else if err != nil {
+			return err
+		}
+		if hasMoreWork {
+			continue
+		}
+		if err := c.collectorWakeup.Wait(ctx, c.config.Checkpoints.GetPollInterval()); err != nil {
+			return err
+		}
+	}
+}
+
+// isResponsible selects the newest checkpoint's author, or else the lowest ID.
+func (c *collection) isResponsible() bool {
+	authorID := c.log.GetCatalog().GetNewest().AuthorID
+	return authorID == c.config.MemberID || !slices.ContainsFunc(c.getServingPeers(), func(peer registry.Record) bool {
+		return peer.ID == authorID || peer.ID < c.config.MemberID
+	})
+}
+
+// collectGarbage takes one bounded step of each kind of work, so that none delays the others for long.
+func (c *collection) collectGarbage(ctx context.Context) (hasMoreWork bool, err error) {
+	if err := c.hashes.updateFrom(c.log.GetCatalog(), c.history); err != nil {
+		c.config.Logger.Warn("cannot save the hashes of checkpoints", "error", err)
+	}
+	if c.config.Identity.InitialSettings.FeatureVersion >= command.FeatureBoundedApply {
+		c.collector.AllowMarkerGapsAbove(0)
+	} else if c.machine.Settings().FeatureVersion >= command.FeatureBoundedApply {
+		c.collector.AllowMarkerGapsAbove(c.machine.Position())
+	}
+	if err := c.proposeAll(ctx, c.findDamageReports()); err != nil || !c.isResponsible() {
+		return false, err
+	}
+	if len(c.findDrops()) > 0 || c.collector.IsDue(c.computeFloor()) {
+		if err := c.config.Registry.Refresh(ctx); err != nil { // A member may have begun a restore.
+			return false, err
+		}
+		if err := c.proposeAll(ctx, c.findDrops()); err != nil {
+			return false, err
+		}
+	}
+	current, isSweepDue := c.log.GetCatalog(), !c.isSweeping && c.config.Scheduler.Now() >= c.nextSweepTime
+	if isSweepDue || !slices.Equal(current.Verified, c.reconciled.Verified) || countFinished(current) != countFinished(c.reconciled) {
+		if err := c.repository.Reconcile(ctx, c.log, current); err != nil {
+			return false, err
+		}
+		c.reconciled = current
+	}
+	floor := c.computeFloor()
+	if c.collector.IsDue(floor) {
+		if err := c.collector.Collect(ctx, floor); err != nil {
+			return false, err
+		}
+	}
+	if isSweepDue || c.isSweeping {
+		err = c.continueSweep(ctx, current.GetNewest().Position)
+	}
+	return c.isSweeping || c.collector.IsDue(floor), err
+}
+
+func (c *collection) continueSweep(ctx context.Context, floor uint64) error {
+	isFinished, err := c.collector.Sweep(ctx, floor)
+	if c.isSweeping = !isFinished; !isFinished {
+		return err
+	}
+	c.nextSweepTime = c.config.Scheduler.Now() + min(max(sweepRetentionFactor*c.config.LogRetention, minimumSweepInterval), maximumSweepInterval)
+	return cluster.DeleteAbandonedProofs(ctx, c.store)
+}
+
+// countFinished returns the number of checkpoints that were verified or cancelled.
+func countFinished(current catalog.Catalog) uint64 {
+	return current.LastID - min(current.Pending.ID, 1)
+}
+
+func (c *collection) proposeAll(ctx context.Context, operations []catalog.Operation) error {
+	for _, operation := range operations {
+		if err := c.log.ProposeOperation(ctx, operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findDamageReports relays what restoring members found. They cannot propose
+// until they have restored, which may need the replacement.
+func (c *collection) findDamageReports() (operations []catalog.Operation) {
+	for _, verified := range c.log.GetCatalog().Verified {
+		if !verified.IsDamaged && slices.ContainsFunc(c.config.Registry.GetRecords(), func(record registry.Record) bool {
+			return slices.Contains(record.DamagedCheckpointIDs[:], verified.ID)
+		}) {
+			operations = append(operations, catalog.Operation{Kind: catalog.MarkDamaged, ID: verified.ID})
+		}
+	}
+	return operations
+}
+
+// isProgressing reports whether the member of record still holds anything back.
+func (m *Manager) isProgressing(record registry.Record) bool {
+	timeout := m.config.LogRetention
+	if record.RestoringCheckpointID != 0 {
+		timeout += restoreReportDelay
+	}
+	return record.IsProgressing(m.config.Store.EstimateTime(), timeout)
+}
+
+// findDrops lists the newest first, so that no checkpoint between the old anchor
+// and the new one is ever the oldest.
+func (c *collection) findDrops() (operations []catalog.Operation) {
+	current := c.log.GetCatalog()
+	agreedID := c.findAgreedCheckpoint(current).ID
+	for _, verified := range slices.Backward(current.Verified) {
+		if verified.ID < agreedID && current.IsDroppable(verified.ID) {
+			operations = append(operations, catalog.Operation{Kind: catalog.Drop, ID: verified.ID})
+		}
+	}
+	return operations
+}
+
+// computeFloor returns the position below which neither of two listed
+// checkpoints, nor the anchor, nor any progressing member needs the log.
+func (c *collection) computeFloor() uint64 {
+	floor := c.findAgreedCheckpoint(c.reconciled).Position
+	for _, record := range c.config.Registry.GetRecords() {
+		if c.isProgressing(record) {
+			floor = min(floor, record.DurablePosition)
+		}
+	}
+	return floor
+}

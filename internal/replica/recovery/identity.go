@@ -1,0 +1,205 @@
+package recovery
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const (
+	// identityCheckInterval is the age at which an entry repeats the check.
+	identityCheckInterval = time.Second
+	// identityCheckLifetime is the age at which an entry also waits for the result.
+	// A busy member never reaches it. journal/contradictions.md has the alternatives.
+	identityCheckLifetime = 1500 * time.Millisecond
+	identityCheckTimeout  = time.Second
+)
+
+// identityGuard is a store that stops mutations once the prefix no longer belongs
+// to the member's cluster. A deleted prefix accepts every claim, and in a prefix
+// that was initialised again, the collector would delete another cluster's objects.
+type identityGuard struct {
+	objectstore.Store
+	scheduler scheduler.Scheduler
+	clusterID uint64
+	// failed is notified once failure is set.
+	failed scheduler.Signal
+
+	mutex sync.Mutex
+	// confirmedAt is when the last successful check was sent, and startedAt the last background one.
+	confirmedAt, startedAt time.Duration
+	// finished opens when the last background check has ended.
+	finished scheduler.Latch
+	failure  error
+}
+
+func newIdentityGuard(config Config) *identityGuard {
+	expiredTime := config.Scheduler.Now() - identityCheckLifetime
+	return &identityGuard{
+		Store: config.Store, scheduler: config.Scheduler, clusterID: config.Identity.ClusterID,
+		failed: config.Scheduler.NewSignal(), confirmedAt: expiredTime, startedAt: expiredTime,
+	}
+}
+
+// checkIdentity makes one attempt. It returns nil if the store has answered,
+// after which getFailure has the result.
+func (g *identityGuard) checkIdentity(ctx context.Context) error {
+	sentAt, evidence := g.scheduler.Now(), ""
+	var stored struct {
+		ClusterID uint64 `json:"cluster_id,string"`
+	}
+	switch object, err := g.Get(ctx, cluster.IdentityKey); {
+	case errors.Is(err, objectstore.ErrNotFound):
+		evidence = fmt.Sprintf("is missing, so the prefix of cluster %x was deleted or has expired", g.clusterID)
+	case err != nil:
+		return err
+	case json.Unmarshal(object, &stored) == nil && stored.ClusterID != g.clusterID:
+		evidence = fmt.Sprintf("names cluster %x instead of %x, so the prefix was initialised again", stored.ClusterID, g.clusterID)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.confirmedAt = max(g.confirmedAt, sentAt); evidence != "" && g.failure == nil {
+		g.failure = &objectstore.ContradictionError{Key: cluster.IdentityKey, Evidence: evidence}
+		g.failed.Notify()
+	}
+	return nil
+}
+
+func (g *identityGuard) getFailure() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.failure
+}
+
+// run returns the failure that a mutation finds.
+func (g *identityGuard) run(ctx context.Context) error {
+	if err := g.failed.Wait(ctx, scheduler.NoTimeout); err != nil {
+		return err
+	}
+	return g.getFailure()
+}
+
+// confirmIdentity precedes a mutation of background work.
+func (g *identityGuard) confirmIdentity(ctx context.Context) error {
+	g.mutex.Lock()
+	isDue := g.scheduler.Now()-g.confirmedAt >= identityCheckLifetime
+	g.mutex.Unlock()
+	if isDue {
+		if err := g.checkIdentity(ctx); err != nil {
+			return err
+		}
+	}
+	return g.getFailure()
+}
+
+// startCheck starts a check if one is due, and returns its latch if an entry must wait for it.
+func (g *identityGuard) startCheck() scheduler.Latch {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := g.scheduler.Now()
+	if now-max(g.confirmedAt, g.startedAt) >= identityCheckInterval {
+		finished := g.scheduler.NewLatch()
+		g.startedAt, g.finished = now, finished
+		g.scheduler.Go(func() {
+			defer finished.Open()
+			ctx, cancel := g.scheduler.WithTimeout(context.Background(), identityCheckTimeout)
+			defer cancel()
+			_ = g.checkIdentity(ctx) // An error is no evidence, and must not stop writes.
+		})
+	}
+	if now-g.confirmedAt < identityCheckLifetime {
+		return nil
+	}
+	return g.finished
+}
+
+func (g *identityGuard) Create(ctx context.Context, key string, body []byte) error {
+	if err := g.confirmIdentity(ctx); err != nil {
+		return err
+	}
+	return g.Store.Create(ctx, key, body)
+}
+
+func (g *identityGuard) Put(ctx context.Context, key string, body []byte) error {
+	if err := g.confirmIdentity(ctx); err != nil {
+		return err
+	}
+	return g.Store.Put(ctx, key, body)
+}
+
+func (g *identityGuard) Delete(ctx context.Context, keys ...string) error {
+	if err := g.confirmIdentity(ctx); err != nil {
+		return err
+	}
+	return g.Store.Delete(ctx, keys...)
+}
+
+// logStore is the store of the log. It confirms an entry, whether won or read, only
+// after a recent check. Peers pass on only entries that they have confirmed in this way.
+type logStore struct{ *identityGuard }
+
+// Create sends a claim together with the check, so that the first write after a
+// pause takes one round trip. The entry may thus become a stray in another cluster's log.
+func (s logStore) Create(ctx context.Context, key string, body []byte) error {
+	if !strings.HasPrefix(key, log.KeyPrefix) {
+		return s.identityGuard.Create(ctx, key, body)
+	}
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	finished := s.startCheck()
+	if err := s.Store.Create(ctx, key, body); err != nil {
+		return err
+	}
+	return s.waitForCheck(ctx, finished)
+}
+
+func (s logStore) Get(ctx context.Context, key string) ([]byte, error) {
+	object, err := s.Store.Get(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return object, s.waitForCheck(ctx, s.startCheck())
+}
+
+func (s logStore) GetPrefix(ctx context.Context, key string, maxBytes int) ([]byte, error) {
+	prefix, err := s.Store.GetPrefix(ctx, key, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	return prefix, s.waitForCheck(ctx, s.startCheck())
+}
+
+// waitForCheck takes the result of startCheck.
+func (s logStore) waitForCheck(ctx context.Context, finished scheduler.Latch) error {
+	if finished != nil {
+		if err := finished.Wait(ctx); err != nil {
+			return err
+		}
+	}
+	return s.getFailure()
+}
+
+// CheckIdentity returns a contradiction if the prefix no longer belongs to this cluster.
+func (m *Manager) CheckIdentity(ctx context.Context) error {
+	if err := m.store.Do(ctx, cluster.IdentityKey, m.guard.checkIdentity); err != nil {
+		return err
+	}
+	return m.guard.getFailure()
+}
+
+// IsPrefixLost reports whether err says that the prefix no longer belongs to the member's cluster.
+func IsPrefixLost(err error) bool {
+	contradiction, isContradiction := errors.AsType[*objectstore.ContradictionError](err)
+	return isContradiction && contradiction.Key == cluster.IdentityKey || errors.Is(err, state.ErrWrongCluster)
+}

@@ -1,0 +1,52 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+const ownerFormatVersion = 1
+
+// ownerRecord names the cluster of a data directory. It holds the part of
+// cluster.json that a rebuild needs after that object is lost.
+type ownerRecord struct {
+	FormatVersion   int              `json:"format_version"`
+	ClusterID       uint64           `json:"cluster_id,string"`
+	InitialSettings command.Settings `json:"initial_settings,omitzero"`
+}
+
+// loadOwner returns the zero value if the directory has no record, as one of release 0.1.
+func (d *dataDirectory) loadOwner() (owner ownerRecord, err error) {
+	switch err := d.readJSON(ownerName, &owner); {
+	case errors.Is(err, os.ErrNotExist), errors.Is(err, errMalformed):
+		return ownerRecord{}, nil
+	case err == nil && owner.FormatVersion != ownerFormatVersion:
+		return ownerRecord{}, fmt.Errorf("%s has format version %d, expected %d", d.getPath(ownerName), owner.FormatVersion, ownerFormatVersion)
+	default:
+		return owner, err
+	}
+}
+
+// checkOwner keeps a restore from replacing another cluster's database, even one that does not open.
+func (d *dataDirectory) checkOwner(identity cluster.Identity) error {
+	owner, err := d.loadOwner()
+	if err != nil || owner.ClusterID == 0 || owner.ClusterID == identity.ClusterID || !d.contains(stateName) && !d.contains(replacedName) {
+		return err
+	}
+	return fmt.Errorf("%w: it has cluster ID %x, and %s has %x (correct --store or choose an empty --data-dir; "+
+		"if the old cluster's prefix is lost, `tailrace restore --from-data-dir %s --store NEW-URL` recovers its data)",
+		state.ErrWrongCluster, owner.ClusterID, cluster.IdentityKey, identity.ClusterID, d.path)
+}
+
+func (d *dataDirectory) saveOwner(identity cluster.Identity) error {
+	owner := ownerRecord{ownerFormatVersion, identity.ClusterID, identity.InitialSettings}
+	if stored, err := d.loadOwner(); err != nil || stored == owner {
+		return err
+	}
+	return d.writeJSON(ownerName, owner)
+}

@@ -1,0 +1,126 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/base/localfs"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const stopFormatVersion = 1
+
+// stopKind says what ends a stop.
+type stopKind string
+
+const (
+	// stopForGap is a log entry that the member needs and cannot read. The member's
+	// state is correct, and a checkpoint above the entry ends the stop.
+	stopForGap stopKind = "gap"
+	// stopUntilRepaired ends when the store again holds all that the member has read.
+	stopUntilRepaired stopKind = "until_repaired"
+	// stopPermanent has evidence that a later start could not check again.
+	stopPermanent stopKind = "permanent"
+)
+
+// StopError reports that the member has stopped because the store contradicts
+// itself. The data directory is intact.
+type StopError struct {
+	Cause     *objectstore.ContradictionError
+	directory string
+	kind      stopKind
+}
+
+func (e *StopError) Unwrap() error { return e.Cause }
+
+func (e *StopError) Error() string {
+	var repair string
+	switch e.kind {
+	case stopForGap:
+		repair = "Start a member whose data directory is past this entry, so that it writes a checkpoint above it, or put the object back."
+	case stopUntilRepaired:
+		repair = "Put the original objects back and start the member again, or give it an empty directory if other members still serve."
+	default:
+		repair = "Give it an empty directory if other members still serve."
+	}
+	return fmt.Sprintf("%v. This member has stopped and has kept %s, which may be the last correct copy of the data. Run `tailrace verify`. %s "+
+		"Otherwise create a new cluster from the most advanced member: `tailrace restore --from-data-dir %[2]s --store NEW-URL`", e.Cause, e.directory, repair)
+}
+
+// stopRecord keeps a stop in force across restarts, even if its evidence disappears.
+type stopRecord struct {
+	FormatVersion int      `json:"format_version"`
+	Kind          stopKind `json:"kind"`
+	Key           string   `json:"key"`
+	Evidence      string   `json:"evidence"`
+}
+
+func (d *dataDirectory) newStop(kind stopKind, key, evidence string) *StopError {
+	return &StopError{Cause: &objectstore.ContradictionError{Key: key, Evidence: evidence}, directory: d.path, kind: kind}
+}
+
+// classifyContradiction returns the stop that cause requires, or nil.
+func (m *Manager) classifyContradiction(cause error) *StopError {
+	if stop, isStop := errors.AsType[*StopError](cause); isStop {
+		return stop
+	}
+	contradiction, isContradiction := errors.AsType[*objectstore.ContradictionError](cause)
+	if !isContradiction {
+		return nil
+	}
+	stop := &StopError{Cause: contradiction, directory: m.directory.path, kind: stopUntilRepaired}
+	switch position, isEntry := log.ParseKey(contradiction.Key); {
+	case isEntry && !contradiction.IsUnreadable:
+		stop.kind = stopPermanent
+	case isEntry && m.machine != nil && position > m.machine.Position():
+		stop.kind = stopForGap
+	}
+	return stop
+}
+
+// saveStop records stop for the next Open. It replaces no record but that of a gap.
+func (d *dataDirectory) saveStop(stop *StopError) error {
+	if previous, _ := d.loadStop(); previous != nil && previous.kind != stopForGap { // An unreadable record is replaced.
+		return nil
+	}
+	err := d.writeJSON(stopName, stopRecord{stopFormatVersion, stop.kind, stop.Cause.Key, stop.Cause.Evidence})
+	if err != nil && stop.kind != stopForGap {
+		// An empty record needs no free space, and counts as a permanent stop.
+		err = localfs.CreateMarker(d.fs, d.getPath(stopName))
+	}
+	if err != nil {
+		return fmt.Errorf("record the stop in %s: %w", d.getPath(stopName), err)
+	}
+	return nil
+}
+
+// loadStop returns the recorded stop, or nil.
+func (d *dataDirectory) loadStop() (*StopError, error) {
+	var record stopRecord
+	switch err := d.readJSON(stopName, &record); {
+	case errors.Is(err, os.ErrNotExist):
+		return nil, nil
+	case errors.Is(err, errMalformed), err == nil && record.FormatVersion != stopFormatVersion:
+		return d.newStop(stopPermanent, "an object", "was named in this member's log, but "+stopName+" is empty, damaged or of another format version"), nil
+	case err != nil:
+		return nil, err
+	}
+	return d.newStop(record.Kind, record.Key, record.Evidence), nil
+}
+
+func (d *dataDirectory) clearStop() error {
+	return errors.Join(d.fs.Remove(d.getPath(stopName)), localfs.SyncDirectory(d.fs, d.path))
+}
+
+// ReadStop returns the *StopError that the data directory at path records, or nil.
+func ReadStop(fs vfs.FS, path string) error {
+	stop, err := (&dataDirectory{fs: fs, path: path}).loadStop()
+	if stop != nil {
+		return stop
+	}
+	return err
+}

@@ -1,0 +1,95 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+)
+
+// FindRecordWitness returns the highest position that the records of cluster
+// clusterID show as committed. A record counts only as far as each member that serves
+// now, or has served since, has reported. So a wrong record does not keep a member
+// from starting beside a serving one, or after the clean stop of one.
+//
+// A record of release 0.1 has no cluster ID, and may be left from a deleted cluster
+// under the same prefix. It counts only if hasEntry confirms its position.
+func FindRecordWitness(records []registry.Record, clusterID uint64, now time.Time, hasEntry func(position uint64) bool) (witness log.Witness) {
+	records = slices.DeleteFunc(slices.Clone(records), func(record registry.Record) bool { return cmp.Or(record.ClusterID, clusterID) != clusterID })
+	slices.SortStableFunc(records, func(a, b registry.Record) int { return cmp.Compare(getReportedPosition(b), getReportedPosition(a)) })
+	for _, record := range records {
+		position := getReportedPosition(record)
+		if position <= witness.Position {
+			break
+		}
+		if hasEntry(position) {
+			return log.Witness{Position: position, Key: registry.FormatKey(record.ID)}
+		}
+		for _, other := range records {
+			hasServed := other.IsReady || other.IsStopped && other.DamagedPosition == 0 && other.AppliedPosition != 0
+			if other.ID != record.ID && (hasServed && other.WrittenAt.After(record.WrittenAt) || other.IsReady && other.IsLive(now)) {
+				position = min(position, other.AppliedPosition)
+			}
+		}
+		if position > witness.Position && record.ClusterID != 0 {
+			witness = log.Witness{Position: position, Key: registry.FormatKey(record.ID)}
+		}
+	}
+	return witness
+}
+
+func getReportedPosition(record registry.Record) uint64 {
+	return max(record.AppliedPosition, record.CommittedPosition)
+}
+
+// findCheckpointWitness returns the newest checkpoint with an intact manifest, or the zero value.
+func (m *Manager) findCheckpointWitness(ctx context.Context) (log.Witness, error) {
+	for previousIDs := []uint64(nil); ; {
+		// Checkpoints that cannot be read may have been dropped since they were listed.
+		ids, err := m.repository.ListVerified(ctx)
+		if err != nil || slices.Equal(ids, previousIDs) {
+			return log.Witness{}, err
+		}
+		for _, id := range ids {
+			if manifest, err := m.repository.ReadManifest(ctx, id); !errors.Is(err, checkpoint.ErrDamaged) {
+				return log.Witness{Position: manifest.Position, Key: checkpoint.FormatVerifiedKey(id), IsProof: true}, err
+			}
+		}
+		previousIDs = ids
+	}
+}
+
+// isEntryOfCluster reports whether position holds an object that is not known to be another cluster's.
+func (m *Manager) isEntryOfCluster(ctx context.Context, position uint64) bool {
+	object, err := m.store.Get(ctx, log.FormatKey(position))
+	if err != nil {
+		return false
+	}
+	entry, err := log.DecodeEntry(object, m.config.Identity.ClusterID, position)
+	return err != nil || !entry.IsStray()
+}
+
+// ListWitnesses implements log.Config.ListWitnesses.
+func (m *Manager) ListWitnesses(ctx context.Context) ([]log.Witness, error) {
+	witnesses := []log.Witness{{}, {}, {Position: m.applied.getLastPosition(), Key: m.applied.path, IsProof: true}}
+	group, ctx := scheduler.NewGroup(ctx, m.config.Scheduler)
+	group.Go(func() (err error) {
+		witnesses[0], err = m.findCheckpointWitness(ctx)
+		return err
+	})
+	group.Go(func() error {
+		records, err := registry.ReadRecords(ctx, m.store)
+		witnesses[1] = FindRecordWitness(records, m.config.Identity.ClusterID, m.config.Store.EstimateTime(), func(position uint64) bool {
+			return position <= m.machine.Position() || m.isEntryOfCluster(ctx, position)
+		})
+		return cmp.Or(err, ctx.Err())
+	})
+	err := group.Wait()
+	return witnesses, err
+}

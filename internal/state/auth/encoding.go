@@ -1,0 +1,111 @@
+package auth
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+
+	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/base/keyrange"
+)
+
+// The formats in this file are versioned by the command and the state that contain them.
+
+// Encode appends the operation to w.
+func (o *Operation) Encode(w *codec.Writer) {
+	w.WriteUint(uint64(o.Kind))
+	w.WriteString(o.User)
+	w.WriteString(o.Role)
+	writePermission(w, o.Permission)
+	w.WriteBool(o.NoPassword)
+	w.WriteBytes(o.Secret)
+}
+
+// DecodeOperation reads what Operation.Encode wrote.
+func DecodeOperation(r *codec.Reader) *Operation {
+	kind := r.ReadUint()
+	if kind < uint64(Enable) || kind > uint64(RoleRevokePermission) {
+		r.Fail(fmt.Errorf("unknown auth operation kind %d", kind))
+	}
+	return &Operation{
+		Kind:       OperationKind(kind),
+		User:       r.ReadString(),
+		Role:       r.ReadString(),
+		Permission: readPermission(r),
+		NoPassword: r.ReadBool(),
+		Secret:     r.ReadBytes(),
+	}
+}
+
+// Encode appends the whole state to w. Equal states have equal encodings.
+func (s *State) Encode(w *codec.Writer) {
+	w.WriteUint(s.revision)
+	w.WriteBytes(s.tokenKey)
+	codec.WriteList(w, s.listDefinedRoles(), func(w *codec.Writer, name string) {
+		w.WriteString(name)
+		codec.WriteList(w, s.rolesByName.get(name).permissions.listPermissions(), func(w *codec.Writer, granted grantedPermission) {
+			writePermission(w, granted.Permission)
+		})
+	})
+	w.WriteCount(s.users.countRows())
+	for name, account := range s.users.iterateRows() {
+		w.WriteString(name)
+		account.encodeCredentials(w)
+		codec.WriteList(w, s.listRoleNames(account), (*codec.Writer).WriteString)
+	}
+}
+
+// DecodeState reads what State.Encode wrote. The state aliases the reader's input.
+func DecodeState(r *codec.Reader) *State {
+	s := NewState()
+	s.revision, s.tokenKey = r.ReadUint(), r.ReadBytes()
+	for range r.ReadCount() {
+		s.loadRole(r.ReadString(), codec.ReadList(r, func() Permission { return readPermission(r) }))
+	}
+	for range r.ReadCount() {
+		s.loadUser(r.ReadString(), decodeCredentials(r), codec.ReadList(r, r.ReadString))
+	}
+	return s
+}
+
+// loadRole adds a role to a state that is under construction.
+func (s *State) loadRole(name string, permissions []Permission) {
+	loaded := s.ensureRole(name)
+	loaded.isDefined = true
+	for _, permission := range permissions {
+		loaded.permissions = loaded.permissions.insertPermission(grantedPermission{permission, s.allocateID()})
+	}
+}
+
+// loadUser adds a user to a state that is under construction.
+func (s *State) loadUser(name string, account *user, roleNames []string) {
+	for _, roleName := range roleNames {
+		account.roleIDs = append(account.roleIDs, s.ensureRole(roleName).id)
+	}
+	slices.Sort(account.roleIDs)
+	s.users.set(name, account)
+}
+
+func (u *user) encodeCredentials(w *codec.Writer) {
+	w.WriteBytes(u.passwordHash)
+	w.WriteBool(u.noPassword)
+	w.WriteUint(u.credentialRevision)
+}
+
+func decodeCredentials(r *codec.Reader) *user {
+	return &user{passwordHash: r.ReadBytes(), noPassword: r.ReadBool(), credentialRevision: r.ReadUint()}
+}
+
+func writePermission(w *codec.Writer, permission Permission) {
+	w.WriteInt(int64(permission.Type))
+	w.WriteBytes(permission.Range.Key)
+	w.WriteBytes(permission.Range.End)
+}
+
+func readPermission(r *codec.Reader) Permission {
+	return Permission{
+		Type:  authpb.Permission_Type(r.ReadInt()),
+		Range: keyrange.Range{Key: r.ReadBytes(), End: r.ReadBytes()},
+	}
+}

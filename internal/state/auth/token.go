@@ -1,0 +1,159 @@
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
+
+	"github.com/nilvane/tailrace/internal/base/codec"
+)
+
+const (
+	tokenVersion = 1
+	// taggedTokenVersion adds a password tag. Release 0.1.2 refuses such a token.
+	taggedTokenVersion = 2
+	passwordTagSize    = 16
+)
+
+// decoyHash has bcrypt's default cost. A login for a user without a usable hash
+// is checked against it, so that its duration does not show whether the user exists.
+var decoyHash = []byte("$2a$10$.....................................................")
+
+// Claims is the content of a token.
+//
+// A token needs no state but the replicated key that signs it. It names the
+// revision at which the password was set, so a password change or the deletion
+// of the user invalidates it, also if that raced with the login. Enabling
+// authentication again replaces the key.
+type Claims struct {
+	Identity
+	expiresAtMillis int64
+	// passwordTag, unless empty, is a MAC of the password that the token was issued for.
+	passwordTag []byte
+}
+
+// CheckPassword takes tens of milliseconds. Its error is the same for a wrong
+// password, an unknown user and a user without a password.
+func (s *State) CheckPassword(name, password string) (Identity, error) {
+	if !s.IsEnabled() {
+		return Identity{}, rpctypes.ErrGRPCAuthNotEnabled
+	}
+	account := s.users.get(name)
+	if account == nil || account.noPassword || !isBcryptHash(account.passwordHash) {
+		_ = bcrypt.CompareHashAndPassword(decoyHash, []byte(password))
+		return Identity{}, rpctypes.ErrGRPCAuthFailed
+	}
+	if bcrypt.CompareHashAndPassword(account.passwordHash, []byte(password)) != nil {
+		return Identity{}, rpctypes.ErrGRPCAuthFailed
+	}
+	return Identity{User: name, CredentialRevision: account.credentialRevision}, nil
+}
+
+func isBcryptHash(hash []byte) bool {
+	_, err := bcrypt.Cost(hash)
+	return err == nil
+}
+
+// NewClaims returns the claims of a token that is valid until expiresAt.
+func NewClaims(identity Identity, expiresAt time.Time) Claims {
+	return Claims{Identity: identity, expiresAtMillis: expiresAt.UnixMilli()}
+}
+
+// TagPassword lets MatchesPassword recognize the verified password later. Whoever
+// has tagKey and the token can test passwords quickly, so tagKey must never be stored.
+func (c *Claims) TagPassword(tagKey []byte, password string) {
+	c.passwordTag = c.computeTag(tagKey, password)
+}
+
+// HasPasswordTag reports whether TagPassword was called.
+func (c *Claims) HasPasswordTag() bool { return len(c.passwordTag) != 0 }
+
+// MatchesPassword reports whether TagPassword was called with the same arguments.
+func (c *Claims) MatchesPassword(tagKey []byte, password string) bool {
+	return hmac.Equal(c.passwordTag, c.computeTag(tagKey, password))
+}
+
+// computeTag covers the other claims, so that tags do not show which passwords are equal.
+func (c *Claims) computeTag(tagKey []byte, password string) []byte {
+	var message codec.Writer
+	c.encodeUntagged(&message)
+	message.WriteString(password)
+	return computeMAC(tagKey, message)[:passwordTagSize]
+}
+
+func (c *Claims) encodeUntagged(w *codec.Writer) {
+	w.WriteString(c.User)
+	w.WriteUint(c.CredentialRevision)
+	w.WriteInt(c.expiresAtMillis)
+}
+
+// IssueToken signs claims.
+func (s *State) IssueToken(claims Claims) string {
+	var w codec.Writer
+	if claims.HasPasswordTag() {
+		w.WriteUint(taggedTokenVersion)
+		w.WriteBytes(claims.passwordTag)
+	} else {
+		w.WriteUint(tokenVersion)
+	}
+	claims.encodeUntagged(&w)
+	return base64.RawURLEncoding.EncodeToString(append(computeMAC(s.tokenKey, w), w...))
+}
+
+// Authenticate checks a password and returns a token without a password tag.
+func (s *State) Authenticate(name, password string, expiresAt time.Time) (string, error) {
+	identity, err := s.CheckPassword(name, password)
+	if err != nil {
+		return "", err
+	}
+	return s.IssueToken(NewClaims(identity, expiresAt)), nil
+}
+
+// ReadClaims checks everything about token but its expiry.
+func (s *State) ReadClaims(token string) (Claims, error) {
+	decoded, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil || len(decoded) < sha256.Size || !s.IsEnabled() {
+		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	signature, signed := decoded[:sha256.Size], decoded[sha256.Size:]
+	if !hmac.Equal(signature, computeMAC(s.tokenKey, signed)) {
+		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	var claims Claims
+	r := codec.NewReader(signed)
+	switch r.ReadUint() {
+	case tokenVersion:
+	case taggedTokenVersion:
+		claims.passwordTag = r.ReadBytes()
+	default:
+		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	claims.User, claims.CredentialRevision, claims.expiresAtMillis = r.ReadString(), r.ReadUint(), r.ReadInt()
+	if r.Finish() != nil || s.CheckAuthenticated(claims.Identity) != nil {
+		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return claims, nil
+}
+
+// VerifyToken returns the identity in token. A member that lags may not know
+// the key or the password yet, so only an error after a read barrier is final.
+func (s *State) VerifyToken(token string, now time.Time) (Identity, error) {
+	claims, err := s.ReadClaims(token)
+	if err != nil || now.UnixMilli() >= claims.expiresAtMillis {
+		return Identity{}, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return claims.Identity, nil
+}
+
+// HasTokenKeyOf reports whether s and other sign tokens with the same key.
+func (s *State) HasTokenKeyOf(other *State) bool { return hmac.Equal(s.tokenKey, other.tokenKey) }
+
+func computeMAC(key, message []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(message)
+	return mac.Sum(nil)
+}

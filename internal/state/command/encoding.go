@@ -1,0 +1,201 @@
+package command
+
+import (
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/catalog"
+)
+
+// A command is its format version, request ID, identity, kind and fields, as
+// varints and length-prefixed bytes. Protobuf is not used because it would carry
+// unknown fields into the log, where a later build might give them a meaning.
+const formatVersion = 1
+
+// proofFormatVersion is formatVersion with a CompareProof at the end.
+const proofFormatVersion = 2
+
+// Encode returns the log encoding of c.
+func Encode(c Command) []byte {
+	w := make(codec.Writer, 0, estimateSize(&c))
+	if c.CompareProof == nil {
+		w.WriteUint(formatVersion)
+	} else {
+		w.WriteUint(proofFormatVersion)
+	}
+	w.WriteString(c.RequestID)
+	w.WriteString(c.Identity.User)
+	w.WriteUint(c.Identity.CredentialRevision)
+	c.EncodePayload(&w)
+	if c.CompareProof != nil {
+		c.CompareProof.encode(&w)
+	}
+	return w
+}
+
+// estimateSize returns a capacity that fits the common commands.
+func estimateSize(c *Command) int {
+	const overhead = 32
+	size := overhead + len(c.RequestID) + len(c.Identity.User) + len(c.Put.GetKey()) + len(c.Put.GetValue()) +
+		len(c.DeleteRange.GetKey()) + len(c.DeleteRange.GetRangeEnd())
+	for _, compare := range c.Txn.GetCompare() {
+		size += overhead + len(compare.GetKey()) + len(compare.GetValue())
+	}
+	for _, branch := range GetBranches(c.Txn) {
+		for _, operation := range branch {
+			size += overhead + len(operation.GetRequestPut().GetKey()) + len(operation.GetRequestPut().GetValue()) +
+				len(operation.GetRequestRange().GetKey()) + len(operation.GetRequestDeleteRange().GetKey())
+		}
+	}
+	return size
+}
+
+// EncodePayload appends the kind and fields of c, without request ID and identity.
+func (c *Command) EncodePayload(w *codec.Writer) {
+	kind := c.Kind()
+	w.WriteUint(uint64(kind))
+	switch kind {
+	case KindPut:
+		writePut(w, c.Put)
+	case KindDeleteRange:
+		writeDeleteRange(w, c.DeleteRange)
+	case KindTxn:
+		writeTxn(w, c.Txn)
+	case KindCompact:
+		w.WriteInt(c.Compact.Revision)
+	case KindLeaseGrant:
+		w.WriteInt(c.LeaseGrant.ID)
+		w.WriteInt(c.LeaseGrant.TTL)
+	case KindLeaseRevoke:
+		w.WriteInt(c.LeaseRevoke.ID)
+	case KindLeaseRenew:
+		w.WriteInt(c.LeaseRenew.ID)
+	case KindAlarm:
+		w.WriteInt(int64(c.Alarm.Action))
+		w.WriteUint(c.Alarm.MemberID)
+		w.WriteInt(int64(c.Alarm.Alarm))
+	case KindAuth:
+		c.Auth.Encode(w)
+	case KindLeaseExpire:
+		w.WriteUint(c.LeaseExpire.Position)
+		w.WriteInt(c.LeaseExpire.LogTime)
+		w.WriteCount(len(c.LeaseExpire.IDs))
+		for _, id := range c.LeaseExpire.IDs {
+			w.WriteInt(id)
+		}
+	case KindLeaseTick:
+		w.WriteUint(c.LeaseTick.Sequence)
+		w.WriteUint(uint64(c.LeaseTick.ElapsedMillis))
+	case KindSettings:
+		c.Settings.Encode(w)
+		c.ExpectedSettings.Encode(w)
+	case KindCheckpoint:
+		w.WriteBytes(c.Checkpoint.Encode())
+	case KindDeletionStep:
+	case KindTimeCorrection:
+		w.WriteInt(c.TimeCorrection.Offset)
+		w.WriteInt(c.TimeCorrection.AheadSince)
+	case KindWithdrawal:
+		c.Withdrawal.encode(w)
+	case KindInvalid:
+		// An undecodable command in the log would stop every member.
+		panic("command: no field of the Command is set")
+	}
+}
+
+// Decode is the inverse of Encode. The keys and values of the command alias data.
+func Decode(data []byte) (Command, error) {
+	r := codec.NewReader(data)
+	version := r.ReadUint()
+	if version != formatVersion && version != proofFormatVersion {
+		r.Fail(fmt.Errorf("unknown format version %d", version))
+	}
+	c := Command{RequestID: r.ReadString(), Identity: auth.Identity{User: r.ReadString(), CredentialRevision: r.ReadUint()}}
+	kind := r.ReadUint()
+	switch Kind(min(kind, uint64(len(kindNames)))) {
+	case KindPut:
+		c.Put = readPut(r)
+	case KindDeleteRange:
+		c.DeleteRange = readDeleteRange(r)
+	case KindTxn:
+		c.Txn = readTxn(r, MaxTxnOperations)
+	case KindCompact:
+		c.Compact = &pb.CompactionRequest{Revision: r.ReadInt()}
+	case KindLeaseGrant:
+		c.LeaseGrant = &pb.LeaseGrantRequest{ID: r.ReadInt(), TTL: r.ReadInt()}
+	case KindLeaseRevoke:
+		c.LeaseRevoke = &pb.LeaseRevokeRequest{ID: r.ReadInt()}
+	case KindLeaseRenew:
+		c.LeaseRenew = &pb.LeaseKeepAliveRequest{ID: r.ReadInt()}
+	case KindAlarm:
+		c.Alarm = &pb.AlarmRequest{Action: pb.AlarmRequest_AlarmAction(r.ReadInt()), MemberID: r.ReadUint(), Alarm: pb.AlarmType(r.ReadInt())}
+	case KindAuth:
+		c.Auth = auth.DecodeOperation(r)
+	case KindLeaseExpire:
+		c.LeaseExpire = &LeaseExpire{Position: r.ReadUint(), LogTime: r.ReadInt(), IDs: codec.ReadList(r, r.ReadInt)}
+	case KindLeaseTick:
+		c.LeaseTick = &LeaseTick{Sequence: r.ReadUint(), ElapsedMillis: uint32(r.ReadUint())}
+	case KindSettings:
+		c.Settings, c.ExpectedSettings = new(DecodeSettings(r)), DecodeSettings(r)
+	case KindCheckpoint:
+		operation, err := catalog.DecodeOperation(r.ReadBytes())
+		if err != nil {
+			r.Fail(err)
+		}
+		c.Checkpoint = &operation
+	case KindDeletionStep:
+		c.DeletionStep = &DeletionStep{}
+	case KindTimeCorrection:
+		c.TimeCorrection = &TimeCorrection{Offset: r.ReadInt(), AheadSince: r.ReadInt()}
+	case KindWithdrawal:
+		c.Withdrawal = decodeWithdrawal(r)
+	default:
+		r.Fail(fmt.Errorf("unknown kind %d", kind))
+	}
+	if version == proofFormatVersion {
+		c.CompareProof = decodeCompareProof(r)
+	}
+	if err := r.Finish(); err != nil {
+		return Command{}, fmt.Errorf("decode command: %w", err)
+	}
+	return c, nil
+}
+
+// Encode appends the settings to w.
+func (s *Settings) Encode(w *codec.Writer) {
+	w.WriteUint(s.FeatureVersion)
+	w.WriteBool(s.AutoCompaction)
+	w.WriteInt(int64(s.HistoryRetention))
+	w.WriteInt(s.HistoryBytes)
+	w.WriteInt(s.QuotaBytes)
+	if s.FeatureVersion >= FeatureDeferredDeletion {
+		w.WriteUint(uint64(s.DeferredDeletionKeys))
+	}
+	if s.FeatureVersion >= FeatureBoundedApply {
+		s.WorkLimits.encode(w)
+	}
+}
+
+// DecodeSettings reads what Settings.Encode wrote. It fails on a feature version
+// that this build lacks, so that the member stops before it can diverge.
+func DecodeSettings(r *codec.Reader) Settings {
+	settings := Settings{FeatureVersion: r.ReadUint()}
+	if settings.FeatureVersion > FeatureVersion {
+		r.Fail(fmt.Errorf("the cluster uses feature version %d, this build supports up to %d", settings.FeatureVersion, FeatureVersion))
+	}
+	settings.AutoCompaction = r.ReadBool()
+	settings.HistoryRetention = time.Duration(r.ReadInt())
+	settings.HistoryBytes = r.ReadInt()
+	settings.QuotaBytes = r.ReadInt()
+	if settings.FeatureVersion >= FeatureDeferredDeletion {
+		settings.DeferredDeletionKeys = uint32(r.ReadUint())
+	}
+	if settings.FeatureVersion >= FeatureBoundedApply {
+		settings.WorkLimits = decodeWorkLimits(r)
+	}
+	return settings
+}

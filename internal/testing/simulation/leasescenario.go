@@ -1,0 +1,196 @@
+package simulation
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+// propertyLeaseExpiry bounds how late a lease expires, and how low its reported TTL is.
+const propertyLeaseExpiry property = "lease expiry"
+
+const (
+	// keepAliveRetryInterval is that of clientv3.
+	keepAliveRetryInterval = 500 * time.Millisecond
+	// recoveryAllowance follows each interruption of the store: the log's longest retry delay.
+	recoveryAllowance = time.Second
+	maxGracePeriod    = 10 * time.Second
+	// expiryMargin is how long members wait beyond a TTL.
+	expiryMargin = 500 * time.Millisecond
+	// expiryAllowance covers the margin of an expiry, a poll, and the commits of a probe and the expiry.
+	expiryAllowance = 1500 * time.Millisecond
+	// maxTTLError is how far below the truth a member that saw the renewal may report a TTL.
+	maxTTLError = 2 * time.Second
+)
+
+// leaseFault is the one kind of store fault in a scenario that checks how leases follow it.
+type leaseFault string
+
+const (
+	leaseFaultStalls        leaseFault = "short stalls"
+	leaseFaultRefusedWrites leaseFault = "refused writes"
+)
+
+// focusOnLeases drops all other faults, so that the checker knows when clients could renew.
+func (s *scenario) focusOnLeases(random *rand.Rand) {
+	s.LeaseFault = chooseOne(random, leaseFaultStalls, leaseFaultRefusedWrites)
+	s.Faults, s.StoreFaults, s.NetworkFaults, s.TruncationFaultRate = nil, simstore.Faults{}, simnetwork.Faults{}, 0
+	s.Tuning, s.Checkpoints, s.SegmentSize = log.Tuning{}, checkpoint.Policy{}, 64
+	s.MedianLatency, s.LatencySigma, s.HasPeers = 30*time.Millisecond, 0.3, random.IntN(2) == 0
+	s.ClientCount, s.MaxThinkTime, s.Duration = chooseOne(random, 0, 0, 1), time.Second, time.Minute
+}
+
+// startLeaseClients also starts the scenario's LeaseFault.
+func (w *world) startLeaseClients(ctx context.Context, group *scheduler.Group) {
+	c := newClient(w, w.scenario.ClientCount)
+	// Without other clients, some members have no write that would show them a fault.
+	if w.scenario.ClientCount > 0 {
+		group.Go(func() error { return c.runLeaseOperations(ctx) })
+	}
+	group.Go(func() error { return c.runTimeToLiveReads(ctx) })
+	if w.scenario.LeaseFault != "" {
+		group.Go(func() error { return c.holdLease(ctx) })
+		group.Go(func() error { return c.abandonLeases(ctx) })
+		group.Go(func() error { return w.injectLeaseFaults(ctx) })
+	}
+}
+
+func (w *world) injectLeaseFaults(ctx context.Context) error {
+	for {
+		servingTime, duration := w.DrawDuration(1700*time.Millisecond, 3700*time.Millisecond), w.DrawDuration(time.Second, 2*time.Second)
+		if w.scenario.LeaseFault == leaseFaultRefusedWrites {
+			servingTime, duration = w.DrawDuration(4*time.Second, 8*time.Second), w.DrawDuration(time.Second, 15*time.Second)
+		}
+		if err := w.Sleep(ctx, servingTime); err != nil {
+			return err
+		}
+		w.recorder.addCount("fault: "+string(w.scenario.LeaseFault), 1)
+		w.recorder.tracef("fault: %s for %v", w.scenario.LeaseFault, duration)
+		leases := w.checker.leases
+		leases.interruptions = append(leases.interruptions, interval{w.Now(), w.Now() + duration + recoveryAllowance})
+		if w.scenario.LeaseFault == leaseFaultStalls {
+			w.bucket.Outage = w.drawOutage()
+		} else {
+			w.setWriteOutcomes(&simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset})
+		}
+		_ = w.Sleep(ctx, duration) // The next Sleep returns the error.
+		w.bucket.Outage = simstore.OutageNone
+		w.setWriteOutcomes(nil)
+	}
+}
+
+func (w *world) setWriteOutcomes(outcome *simstore.Outcome) {
+	for _, m := range w.members {
+		m.writeOutcome = outcome
+	}
+}
+
+// grantLease returns 0 if ctx ends first.
+func (c *client) grantLease(ctx context.Context, ttl time.Duration) int64 {
+	for ctx.Err() == nil {
+		if id := c.world.newOperationID(); c.write(ctx, command.Command{LeaseGrant: &pb.LeaseGrantRequest{ID: id, TTL: int64(ttl / time.Second)}}) {
+			return id
+		}
+	}
+	return 0
+}
+
+// holdLease renews one lease through one member as clientv3 does, except that it never gives up.
+func (c *client) holdLease(ctx context.Context) error {
+	w := c.world
+	ttl := chooseOne[time.Duration](w.Random, 2, 3, 5, 10) * time.Second
+	id, target := c.grantLease(ctx, ttl), chooseOne(w.Random, w.members...)
+	for ctx.Err() == nil {
+		if w.oracle.reference.leases[id] == 0 {
+			w.failf(propertyLeaseSafety, "lease %d with TTL %v expired at %v while it was being renewed", id, ttl, w.checker.leases.endTimes[id])
+			break
+		}
+		renewal, nextAt := command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: id}}, w.Now()+keepAliveRetryInterval
+		c.nameOperation(&renewal)
+		callCtx, cancel := w.WithTimeout(ctx, keepAliveRetryInterval)
+		if target.process.call(callCtx, c.newWrite(renewal)) {
+			nextAt = w.Now() + ttl/3 + w.DrawDuration(0, keepAliveRetryInterval)
+		}
+		cancel()
+		_ = w.Sleep(ctx, max(nextAt-w.Now(), 0)) // The loop condition checks ctx.
+	}
+	return ctx.Err()
+}
+
+// abandonLeases requires one lease after another to expire within its TTL, the interruptions and one grace period.
+func (c *client) abandonLeases(ctx context.Context) error {
+	w, leases := c.world, c.world.checker.leases
+	for ctx.Err() == nil {
+		ttl := chooseOne[time.Duration](w.Random, 3, 5, 12) * time.Second
+		id := c.grantLease(ctx, ttl)
+		for w.Sleep(ctx, retryDelay) == nil && w.oracle.reference.leases[id] != 0 {
+			grantedAt := leases.commitTimes[w.oracle.reference.leases[id]]
+			if served := w.Now() - grantedAt - leases.sumInterruptions(grantedAt); served > ttl+min(ttl, maxGracePeriod)+expiryAllowance {
+				w.failf(propertyLeaseExpiry, "lease %d with TTL %v, granted at %v, has outlasted %v without a fault", id, ttl, grantedAt, served)
+				return nil
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// sumInterruptions returns how much of the time since start was in an interruption.
+func (c *leaseChecker) sumInterruptions(start time.Duration) (sum time.Duration) {
+	for _, interruption := range c.interruptions {
+		sum += max(min(interruption.end, c.world.Now())-max(interruption.start, start), 0)
+	}
+	return sum
+}
+
+// runTimeToLiveReads asks random members for the TTL of every lease.
+func (c *client) runTimeToLiveReads(ctx context.Context) error {
+	w := c.world
+	for w.Sleep(ctx, w.DrawDuration(0, time.Second)) == nil {
+		c.callAnyMember(ctx, func(ctx context.Context, g *generation) bool {
+			if !c.recordAnswer(g, "time to live", c.name, w.checker.startRequest(), g.Barrier(ctx)) {
+				return false
+			}
+			for _, id := range slices.Sorted(maps.Keys(w.oracle.reference.leases)) {
+				if stored, err := g.State().LeaseTimeToLive(auth.Identity{}, &pb.LeaseTimeToLiveRequest{ID: id}, 0); err == nil && stored.TTL > 0 {
+					w.checker.leases.checkRemainingTTL(g, id, time.Duration(stored.GrantedTTL)*time.Second)
+				}
+			}
+			return true
+		})
+	}
+	return ctx.Err()
+}
+
+// checkRemainingTTL compares a member's answer with the time since the renewal really committed.
+// The answer comes from clocks, so runs in which one has been wrong are not checked.
+func (c *leaseChecker) checkRemainingTTL(g *generation, id int64, ttl time.Duration) {
+	w := c.world
+	counts := w.recorder.copyCounts()
+	if w.scenario.StoreFaults.WrongDate > 0 || counts["fault: clock rate"]+counts["fault: clock jump"]+counts["fault: store date jump"] > 0 {
+		return
+	}
+	position := w.oracle.reference.leases[id]
+	renewedAt, reported := c.commitTimes[position], time.Duration(g.Leases().GetRemainingTTL(id))*time.Second
+	remaining := renewedAt + ttl - w.Now()
+	w.recorder.addCount("answer: checked time to live", 1)
+	if reported > max(remaining+expiryMargin, 0) {
+		w.failf(propertyLeaseSafety, "%s reports a TTL of %v for lease %d, which has %v left", g.process.name, reported, id, remaining)
+	}
+	// The member saw the renewal if it ran undisturbed from before it.
+	seenSince := renewedAt - maxTTLError
+	if w.scenario.LeaseFault != "" && seenSince > 0 && c.sumInterruptions(seenSince) == 0 && g.State().Position() >= position && reported < remaining-maxTTLError {
+		w.failf(propertyLeaseExpiry, "%s reports a TTL of only %v for lease %d, which has %v left", g.process.name, reported, id, remaining)
+	}
+}

@@ -1,0 +1,56 @@
+package simulation
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+// member is a name and a disk, on which one process after another runs.
+type member struct {
+	world  *world
+	record registry.Member
+	disk   *vfs.MemFS
+	// oldDisks are copies of the disk from earlier crashes.
+	oldDisks   []*vfs.MemFS
+	process    *process
+	startCount int
+	outage     simstore.Outage
+	// writeOutcome, if set, is the outcome of every mutation.
+	writeOutcome *simstore.Outcome
+	// isFaulted is set during a fault that stops, pauses or replaces the process.
+	isFaulted bool
+	// wasDiskDamaged permits storage errors, but no wrong answer.
+	wasDiskDamaged bool
+}
+
+func newMember(w *world, index int) *member {
+	name := fmt.Sprintf("member-%d", index)
+	return &member{
+		world:  w,
+		record: registry.Member{ID: registry.DeriveMemberID(name), Name: name, Zone: fmt.Sprintf("zone-%d", index%3)},
+		disk:   vfs.NewCrashableMem(),
+	}
+}
+
+func (m *member) start() {
+	m.startCount++
+	m.process = startProcess(m)
+}
+
+// crash ends the process. A power loss also drops all unsynced writes.
+func (m *member) crash(isPowerLoss bool) {
+	m.disk = copyDisk(m.disk, isPowerLoss)
+	m.oldDisks = append(m.oldDisks, copyDisk(m.disk, false))
+	m.process.crash()
+}
+
+func (m *member) wipe() {
+	m.process.crash()
+	m.replaceDisk()
+}
+
+func (m *member) replaceDisk() { m.disk = vfs.NewCrashableMem() }

@@ -1,0 +1,179 @@
+package main
+
+// substitution replaces the one occurrence of original in a file under internal/.
+type substitution struct {
+	path, original, replacement string
+}
+
+// bug is a deliberate violation of the protocol.
+type bug struct {
+	name string
+	// expectedProperties is a regular expression for the checkers that may report the bug.
+	expectedProperties string
+	substitutions      []substitution
+}
+
+// A member that trusts a deleted position applies a false entry, passes a false
+// barrier, waits forever for an announced object, or reports it as missing.
+const falseLog = "promise [123]|progress|" + falseAlarm
+
+const falseAlarm = "no guard fires"
+
+// recordPins keeps one file for each pin in the data directory, as release 0.1.2 did.
+const recordPins = `recorded, _ := directory.fs.List(directory.path)
+	recorded = pinslices.DeleteFunc(pinslices.Sorted(pinslices.Values(recorded)), func(name string) bool { return !pinstrings.HasPrefix(name, "pins-") })
+	for index, name := range recorded {
+		_ = directory.fs.Remove(directory.getPath(name))
+		recorded[index] = pinstrings.ReplaceAll(name, "-", "/")
+	}
+	record := func(key string) {
+		if file, err := directory.fs.Create(directory.getPath(pinstrings.ReplaceAll(key, "/", "-")), ""); err == nil {
+			_ = file.Close()
+		}
+	}
+	`
+
+// requiredMistakes selects the seeds for the bugs that only an operator's mistake reveals.
+var requiredMistakes = map[string]string{
+	"claim-before-survey":          "entr",
+	"probe-before-survey":          "entr",
+	"missing-entry-counts-as-tail": "copy",
+	"trust-tail-after-pause":       "expired entries",
+	"ignore-later-entries":         "copy",
+	"ignore-member-records":        "copy",
+	"skip-periodic-self-test":      "create-only",
+	"ignore-second-winner":         "create-only",
+}
+
+var bugs = []bug{
+	// Claims.
+	{"412-counts-as-success", "promise [12]", []substitution{{"log/claim.go",
+		"case result.err == nil:\n\t\tp.decide(", "case isAnswer:\n\t\tp.decide("}}},
+	{"unknown-outcome-counts-as-success", "promise [12]", []substitution{{"log/claim.go",
+		"case result.err == nil:\n\t\tp.decide(", "case result.err == nil || !isAnswer:\n\t\tp.decide("}}},
+	{"acknowledge-before-hole-is-filled", "promise [12]", []substitution{{"log/fetch.go",
+		"case isVacant:\n\t\tif !s.wasVacant",
+		"case isVacant && s.position < p.frontier:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase isVacant:\n\t\tif !s.wasVacant"}}},
+	{"never-fill-holes", "progress", []substitution{{"log/claim.go",
+		"if !s.isPassed ||", "if true || !s.isPassed ||"}}},
+
+	// Peers.
+	{"announce-before-response", "promise [12]", []substitution{{"log/claim.go",
+		"p.broadcast(notice)", "p.broadcast(notice)\n\tp.announce(request.entry)"}}},
+	{"assemble-entry-with-missing-batches", "promise 2", []substitution{
+		{"log/share.go", "if !isComplete {", "if !isComplete && false {"},
+		{"log/share.go", "== m.checksum {", "== m.checksum || !isComplete {\n\t\tentry.Checksum = m.checksum"},
+	}},
+	{"any-candidate-matches", "promise [12]", []substitution{{"log/candidate.go",
+		"bytes.HasPrefix(s.objectPrefix, fingerprint)", "bytes.HasPrefix(s.objectPrefix, fingerprint[:0])"}}},
+	{"heartbeat-serves-as-barrier", "promise [35]", []substitution{{"log/share.go",
+		"sender.canClaim = m.canClaim", "sender.canClaim = m.canClaim\n\tp.barriers.addProof(p.sealEpoch(), m.committed)"}}},
+	{"peer-batch-serves-as-token", "promise [35]", []substitution{{"log/protocol.go",
+		"if entry.Batches[index].IsOwn {", "if !pooled.isOwn {\n\t\t\tp.barriers.addProof(p.barriers.sealedEpoch, s.position-1)\n\t\t} else {"}}},
+
+	// Reads.
+	{"reuse-probe-sent-before-read", "promise [35]", []substitution{{"log/fetch.go",
+		"addProof(result.barrierEpoch,", "addProof(p.sealEpoch(),"}}},
+	{"reuse-token-cut-before-read", "promise [35]", []substitution{{"log/protocol.go",
+		"addProof(pooled.barrierEpoch,", "addProof(p.sealEpoch(),"}}},
+	{"read-before-barrier-is-applied", "promise 3", []substitution{{"log/barrier.go",
+		"proof.position <= p.committed && ", ""}}},
+	{"failed-probe-counts-as-404", "promise [35]", []substitution{{"log/fetch.go",
+		"errors.Is(result.err, objectstore.ErrNotFound)", "errors.Is(result.err, objectstore.ErrNotFound) || result.err != nil"}}},
+	{"read-locally-during-outage", "promise 5", []substitution{{"replica/request.go",
+		"func (r *Replica) Barrier(ctx context.Context) error {",
+		"func (r *Replica) Barrier(ctx context.Context) error {\n\tif r.isReady.Load() && !r.IsStoreReachable() {\n\t\treturn nil\n\t}"}}},
+	{"serve-before-catching-up", "promise 2", []substitution{{"replica/request.go",
+		"for !r.isReady.Load() {", "for !r.isReady.Load() && false {"}}},
+
+	// Guards that fail to fire.
+	{"claim-before-survey", "promise 1", []substitution{{"log/claim.go",
+		" && p.tail.isVerified {", " {"}}},
+	{"probe-before-survey", "promise [23]", []substitution{{"log/fetch.go",
+		"isVacant && result.isTailVerified && ", "isVacant && "}}},
+	{"missing-entry-counts-as-tail", "promise [23]", []substitution{{"log/fetch.go",
+		" && !result.isExpected {", " {"}}},
+	{"trust-tail-after-pause", "promise [13]", []substitution{{"log/log.go",
+		"p.expireTailCheck()", ""}}},
+	{"ignore-later-entries", "promise [123]", []substitution{
+		{"log/survey.go", "Position: entry.GetProvenPosition()", "Position: 0"},
+		{"log/protocol.go", "position := entry.GetProvenPosition();", "position := uint64(0);"},
+	}},
+	{"ignore-member-records", "promise [123]", []substitution{{"log/witness.go",
+		"witness.IsProof || p.isStarting()", "witness.IsProof"}}},
+	{"skip-periodic-self-test", "a broken store", []substitution{{"log/audit.go",
+		"return p.now + time.Duration(", "return distantFuture + time.Duration("}}},
+	{"ignore-second-winner", "a broken store", []substitution{
+		{"log/conflict.go", "case known == 0 || known == checksum:", "case true:"},
+		{"log/conflict.go", "if known == 0 || named.Checksum == 0 ||", "if true ||"},
+		{"log/conflict.go", "suspectConflict(position uint64) {", "suspectConflict(position uint64) {\n\tif true {\n\t\treturn\n\t}"},
+	}},
+	{"healthy-while-writes-stall", "a broken store", []substitution{{"replica/replica.go",
+		" && r.GetWriteStall() < unreachableTimeout", ""}}},
+
+	// Guards that fire falsely.
+	{"later-entry-counts-as-proof", falseAlarm, []substitution{{"log/survey.go",
+		"Position: entry.GetProvenPosition()", "Position: entry.Position"}}},
+	{"proof-after-request-counts", falseAlarm, []substitution{
+		{"log/fetch.go", "case isVacant && result.isExpected:", "case isVacant && s.position <= p.occupiedThrough:"},
+		{"log/missing.go", "|| request.isProven", "|| s.position <= p.tail.proof.Position"},
+	}},
+	{"name-uncommitted-predecessor", falseAlarm, []substitution{{"log/claim.go",
+		"Predecessor{Position: p.committed, Checksum: p.checksums.get(p.committed)}", "Predecessor{Position: s.position - 1}"}}},
+	{"self-test-error-counts-as-evidence", falseAlarm, []substitution{{"objectstore/selftest.go",
+		"[]byte(\"second\")); {\n\tcase err == nil:", "[]byte(\"second\")); {\n\tcase !errors.Is(err, ErrExists):"}}},
+	{"audit-ignores-truncation", falseAlarm, []substitution{{"log/audit.go",
+		"case isRetired:", "case isRetired && false:"}}},
+	{"name-predecessor-before-upgrade", "promise 2", []substitution{{"replica/guards.go",
+		">= command.FeatureBoundedApply", ">= command.FeatureDeferredDeletion"}}},
+
+	// Truncation and checkpoints.
+	{"skip-retirement-check-after-pin", falseLog, []substitution{
+		{"log/retention/pins.go", "\tif isRetired {", "\tif isRetired = false; isRetired {"},
+	}},
+	{"use-unconfirmed-pin", falseLog, []substitution{{"log/retention/pins.go",
+		"err := p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\tvar err error"}}},
+	{"delete-pinned-segment", falseLog, []substitution{{"log/retention/collector.go",
+		"; !isPinned {", "; !isPinned || true {"}}},
+	{"release-pins-recorded-in-data-directory", falseLog, []substitution{
+		{"log/retention/pins.go", "type PinsConfig struct {", "type PinsConfig struct {\n\tRecord func(string)\n\tRecorded []string"},
+		{"log/retention/pins.go", "return &Pins{", "return &Pins{releasedKeys: config.Recorded,"},
+		{"log/retention/pins.go", "p.validKeys[segment] = key\n\treturn true", "p.validKeys[segment] = key\n\tp.config.Record(key)\n\treturn true"},
+		{"replica/recovery/manager.go", "\"sync\"", "pinslices \"slices\"\n\tpinstrings \"strings\"\n\t\"sync\""},
+		{"replica/recovery/manager.go", "m.pins = retention.NewPins(retention.PinsConfig{", recordPins + "m.pins = retention.NewPins(retention.PinsConfig{Record: record, Recorded: recorded, "},
+	}},
+	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"log/fetch.go",
+		"case len(result.body) == 0:", "case len(result.body) == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
+	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"replica/recovery/collection.go",
+		"floor := c.findAgreedCheckpoint(c.reconciled).Position", "floor := c.machine.Position()"}}},
+	{"checkpoint-without-flush", "promise 1|progress", []substitution{
+		{"state/mvcc/store.go", "if err := s.flushMemtables(); err != nil {\n\t\treturn err\n\t}\n\tif err := s.database.Checkpoint(", "if err := s.database.Checkpoint("},
+		{"state/machine.go", "return stored.position, stored.hash, err", "return max(stored.position, m.Position()), m.Hash(), err"},
+	}},
+
+	// Apply.
+	{"skip-batch-deduplication", "promise 4", []substitution{{"state/apply.go",
+		"batch.Sequence, batch.ExpiresAt):", "batch.Sequence, batch.ExpiresAt) && false:"}}},
+	{"skip-request-id-deduplication", "promise 4", []substitution{{"state/requests.go",
+		"if found {\n\t\treturn a.repeatResponse(", "if found && false {\n\t\treturn a.repeatResponse("}}},
+	{"ignore-failed-comparison", "promise [24]", []substitution{{"state/txn.go",
+		"q.path = append(q.path, succeeded)", "succeeded = true\n\tq.path = append(q.path, succeeded)"}}},
+
+	// Leases.
+	{"expire-lease-unconditionally", "promise 2", []substitution{{"state/leases.go",
+		" || lease.RenewedPosition > expiry.Position", ""}}},
+	{"renewal-keeps-old-timer", "lease safety", []substitution{{"replica/lease/timers.go",
+		"t.RenewedPosition == change.RenewedPosition && ", ""}}},
+	{"outage-counts-toward-ttl", "lease safety", []substitution{{"replica/lease/serving.go",
+		"c.isServing = c.isServing && now-c.servedAt <= c.getStallLimit()", "c.isServing = c.advancedAt != 0"}}},
+	{"report-full-ttl-after-slow-renewal", "lease safety", []substitution{{"replica/lease/remaining.go",
+		"ttl-int64(lostSeconds)", "ttl-0*int64(lostSeconds)"}}},
+	{"count-reported-ttl-from-apply", "lease safety", []substitution{{"replica/lease/timers.go",
+		"change, boundCommitTime(change.Lease)", "change, s.serving.advancedAt"}}},
+	{"ignore-vacancies", "lease expiry", []substitution{{"replica/lease/remaining.go",
+		"candidate.At > b.reached.At {", "b.reached.At == unknownTime {"}, {"replica/lease/remaining.go", "if now-bound <= maxVacancyAge+responseMargin ||", "if true ||"}}},
+	{"restart-grace-period-after-each-stall", "lease expiry", []substitution{{"replica/lease/serving.go",
+		"min(grace.start, end)+min(grace.length, ttl)", "grace.start+min(maxGracePeriod, ttl)"}}},
+	{"probe-store-with-reads-alone", "lease safety", []substitution{{"replica/lease/expirer.go",
+		"case e.propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{}}):", "case e.callStore(ctx, e.config.Barrier):"}}},
+}

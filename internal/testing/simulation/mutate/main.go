@@ -1,0 +1,120 @@
+// Command mutate shows that the simulation's checkers can fail. It compiles the
+// simulation once for each deliberate bug, through a build overlay that leaves
+// the source tree untouched, and requires a checker to report each one.
+//
+// Run it from the root of the module.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+)
+
+const (
+	simulatePackage = "./internal/testing/simulation/simulate"
+	// maxFailedSeeds bounds the search for the expected property after another one has failed.
+	maxFailedSeeds = 10
+)
+
+var (
+	failurePattern   = regexp.MustCompile(`(?m)^FAIL (.*)`)
+	errOtherProperty = errors.New("violation of another property")
+)
+
+func main() {
+	nameFilter := flag.String("bug", "", "run only the bugs whose name contains this text")
+	seedCount := flag.Int("seeds", 5000, "the most seeds to run for each bug")
+	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run at once")
+	flag.Parse()
+
+	bugCount, caughtCount := 0, 0
+	for _, candidate := range bugs {
+		if !strings.Contains(candidate.name, *nameFilter) {
+			continue
+		}
+		bugCount++
+		if violation, err := detectBug(candidate, *seedCount, *workerCount); err != nil {
+			fmt.Printf("FAIL    %s: %v\n", candidate.name, err)
+		} else {
+			caughtCount++
+			fmt.Printf("caught  %s: %.160s\n", candidate.name, violation)
+		}
+	}
+	fmt.Printf("%d of %d bugs caught\n", caughtCount, bugCount)
+	if bugCount == 0 || caughtCount < bugCount {
+		os.Exit(1)
+	}
+}
+
+// detectBug returns the violation that the simulation reports with injected.
+func detectBug(injected bug, seedCount, workerCount int) (string, error) {
+	directory, err := os.MkdirTemp("", "tailrace-mutate-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(directory)
+	overlayPath, err := writeOverlay(directory, injected.substitutions)
+	if err != nil {
+		return "", err
+	}
+	violation, err := findViolation(overlayPath, injected, seedCount, workerCount, 1)
+	if errors.Is(err, errOtherProperty) {
+		// A seed ends at its first violation, so another checker can precede the expected one.
+		return findViolation(overlayPath, injected, seedCount, workerCount, maxFailedSeeds)
+	}
+	return violation, err
+}
+
+// findViolation runs seeds until maxFailures have failed, and requires one of them to violate the expected properties.
+func findViolation(overlayPath string, injected bug, seedCount, workerCount, maxFailures int) (string, error) {
+	output, err := exec.Command("go", "run", "-overlay", overlayPath, simulatePackage, "-mistake="+requiredMistakes[injected.name],
+		fmt.Sprint("-max-failures=", maxFailures), fmt.Sprint("-seeds=", seedCount), fmt.Sprint("-workers=", workerCount)).CombinedOutput()
+	if err == nil {
+		return "", fmt.Errorf("%d seeds passed", seedCount)
+	}
+	expected := regexp.MustCompile("violation of (" + injected.expectedProperties + ")")
+	failures := failurePattern.FindAllSubmatch(output, -1)
+	for _, failure := range failures {
+		if expected.Match(failure[1]) {
+			return string(failure[1]), nil
+		}
+	}
+	if len(failures) > 0 {
+		return "", fmt.Errorf("%w: expected %s, got %s", errOtherProperty, injected.expectedProperties, failures[0][1])
+	}
+	return "", fmt.Errorf("%w\n%s", err, output)
+}
+
+// writeOverlay writes the changed sources to directory, and returns the argument of -overlay.
+func writeOverlay(directory string, substitutions []substitution) (string, error) {
+	copyPaths := map[string]string{}
+	for index, change := range substitutions {
+		path := filepath.Join("internal", change.path)
+		currentPath, isCopied := copyPaths[path]
+		if !isCopied {
+			currentPath = path
+		}
+		source, err := os.ReadFile(currentPath)
+		if err != nil {
+			return "", err
+		}
+		if count := strings.Count(string(source), change.original); count != 1 {
+			return "", fmt.Errorf("%s contains %q %d times, expected once; update bugs.go", path, change.original, count)
+		}
+		copyPaths[path] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
+		if err := os.WriteFile(copyPaths[path], []byte(strings.Replace(string(source), change.original, change.replacement, 1)), 0o600); err != nil {
+			return "", err
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": copyPaths})
+	overlayPath := filepath.Join(directory, "overlay.json")
+	return overlayPath, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600))
+}

@@ -1,0 +1,240 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+const restoreDelay = 200 * time.Millisecond
+
+// process does what package member does in a real process: it runs the registry
+// and one replica after another.
+type process struct {
+	*simscheduler.Process
+	world    *world
+	member   *member
+	name     string
+	disk     *vfs.MemFS
+	store    *simstore.Client
+	endpoint *simnetwork.Endpoint
+	logger   *slog.Logger
+	registry *registry.Registry
+	// senderIDs are the members that have connected, which are peers even before the registry lists them.
+	senderIDs map[uint64]bool
+	// hasDuplicate is set if another process of the member has run beside this one.
+	hasDuplicate bool
+	// generation is nil unless a replica is open.
+	generation *generation
+
+	stop                  context.CancelFunc
+	exited                scheduler.Latch
+	isCrashed             atomic.Bool
+	crashPoint            crashPoint
+	lastContact           storeContact
+	hasFoundContradiction bool
+}
+
+// generation is one open replica.
+type generation struct {
+	*replica.Replica
+	process  *process
+	isReady  bool
+	handlers *scheduler.Group
+	// minimumRevision is the lowest revision that the replica may still show.
+	minimumRevision int64
+}
+
+func startProcess(m *member) *process {
+	w := m.world
+	p := &process{world: w, member: m, name: fmt.Sprintf("%s.%d", m.record.Name, m.startCount), disk: m.disk, exited: w.NewLatch()}
+	p.Process = w.NewProcess(p.name)
+	p.senderIDs = map[uint64]bool{}
+	p.logger = slog.New(logHandler{p})
+	p.store = w.bucket.NewClient(p)
+	p.store.Intercept = p.interceptRequest
+	p.store.OnResponse = func() { w.checker.observeResponse(p) }
+	p.endpoint = w.network.Attach(p, m.record.ID)
+	p.endpoint.Receive = func(senderID uint64, message []byte) {
+		if p.isCrashed.Load() {
+			return
+		}
+		if !p.senderIDs[senderID] {
+			p.senderIDs[senderID] = true
+			p.updatePeers()
+		}
+		if p.generation != nil {
+			p.generation.Log().Receive(senderID, message)
+		}
+	}
+	p.registry = registry.New(registry.Config{
+		Scheduler: p, Store: p.store, Logger: p.logger, Member: m.record, LogRetention: w.scenario.LogRetention,
+		OnChange:    func([]registry.Member) { p.updatePeers() },
+		OnDuplicate: p.checkDuplicate,
+	})
+
+	var ctx context.Context
+	ctx, p.stop = p.WithCancel(context.Background())
+	w.recorder.tracef("%s: start", p.name)
+	group, ctx := scheduler.NewGroup(ctx, p)
+	group.Go(func() error { return p.registry.Run(ctx) })
+	group.Go(func() error { return p.runGenerations(ctx) })
+	w.processes.Go(func() error {
+		if err := group.Wait(); !errors.Is(err, context.Canceled) && !p.isCrashed.Load() && !p.hasFoundContradiction {
+			w.failf(propertyProgress, "%s exited: %v", p.name, err)
+		}
+		p.exited.Open()
+		return nil
+	})
+	return p
+}
+
+// crash cuts the process off from the store, the network, its clients and the
+// checkers, and the caller replaces its disk. It then shuts down without any
+// effect, which frees its database. Requests that it has sent still land.
+func (p *process) crash() {
+	p.isCrashed.Store(true)
+	p.stop()
+	p.Resume()
+}
+
+func (p *process) interceptRequest(operation simstore.Operation, key string) *simstore.Outcome {
+	w := p.world
+	if p.isCrashed.Load() {
+		return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
+	}
+	p.store.Outage = p.member.outage
+	if w.recorder.trace != nil {
+		w.recorder.tracef("%s: send %v %s", p.name, operation, key)
+	}
+	outage := cmp.Or(p.store.Outage, w.bucket.Outage)
+	if outage == simstore.OutageNone || outage == simstore.OutageDropResponses {
+		p.lastContact.requestTime, w.checker.lastContact.requestTime = w.Now(), w.Now()
+	}
+	if outage != simstore.OutageNone {
+		return nil
+	}
+	if p.member.writeOutcome != nil && operation != simstore.OperationGet && operation != simstore.OperationList {
+		return p.member.writeOutcome
+	}
+	return w.drawTruncationFault(operation, key)
+}
+
+// Send implements log.Transport.
+func (p *process) Send(memberID uint64, message []byte) {
+	if !p.isCrashed.Load() {
+		p.endpoint.Send(memberID, message)
+	}
+}
+
+func (p *process) updatePeers() {
+	if p.generation == nil {
+		return
+	}
+	var peers []log.Peer
+	for _, other := range p.world.members {
+		id := other.record.ID
+		isLive := slices.ContainsFunc(p.registry.GetLiveMembers(), func(live registry.Member) bool { return live.ID == id })
+		if other != p.member && (isLive || p.senderIDs[id]) {
+			peers = append(peers, log.Peer{ID: id, Zone: other.record.Zone})
+		}
+	}
+	p.generation.Log().SetPeers(peers)
+}
+
+func (p *process) runGenerations(ctx context.Context) error {
+	for {
+		err := p.runGeneration(ctx)
+		isContradiction := p.world.observeContradiction(p, err)
+		if !errors.Is(err, replica.ErrRestoreRequired) || p.isCrashed.Load() {
+			return err
+		}
+		switch {
+		case isContradiction:
+			p.logger.Info("restoring after a gap in the log", "error", err)
+		case errors.Is(err, log.ErrTruncated):
+			p.logger.Info("restoring after a truncation", "error", err)
+		case p.member.wasDiskDamaged:
+			p.logger.Info("restoring after disk damage", "error", err)
+		default:
+			p.world.failf(propertyAgreement, "%s discarded the state on an intact disk: %v", p.name, err)
+		}
+		if err := p.Sleep(ctx, restoreDelay); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *process) runGeneration(ctx context.Context) (err error) {
+	w := p.world
+	g := &generation{process: p, minimumRevision: w.checker.exposedRevision}
+	config := replica.Config{
+		Scheduler: p, Store: p.store, FS: p.wrapDisk(), Directory: "/", Logger: p.logger, Deterministic: true,
+		Identity: w.identity, MemberID: p.member.record.ID, Zone: p.member.record.Zone, Registry: p.registry,
+		Tuning: w.scenario.Tuning, Checkpoints: w.scenario.Checkpoints, LogRetention: w.scenario.LogRetention,
+		OnApplied: func(entries []state.Entry, applied state.Applied) {
+			if !p.isCrashed.Load() {
+				w.checker.checkApplied(g, entries, applied)
+			}
+		},
+	}
+	if w.scenario.HasPeers {
+		config.Transport = p
+	}
+	if g.Replica, err = replica.Open(ctx, config); err != nil {
+		return err
+	}
+	if !p.isCrashed.Load() {
+		w.checker.checkOpenedState(g)
+	}
+	p.generation = g
+	p.updatePeers()
+	g.handlers, _ = scheduler.NewGroup(context.Background(), p)
+	g.handlers.Go(func() error {
+		g.isReady = g.WaitReady(ctx) == nil
+		return nil
+	})
+	err = g.Run(ctx)
+	p.generation = nil
+	_ = g.handlers.Wait() // Handlers return no error.
+
+	counters := g.Log().Status().Counters
+	w.recorder.addCount("claim: hole", int(counters.HoleCount))
+	w.recorder.addCount("claim: unknown outcome", int(counters.UnknownOutcomeCount))
+	return errors.Join(err, g.Close())
+}
+
+// handler serves one request of a client, and reports whether it answered.
+type handler func(ctx context.Context, g *generation) bool
+
+// call runs handle in the process. It reports false if
+// the process does not serve, or if ctx ends first; the handler then keeps running.
+func (p *process) call(ctx context.Context, handle handler) bool {
+	g := p.generation
+	if g == nil || !g.isReady || p.isCrashed.Load() {
+		return false
+	}
+	finished, isSuccess := p.world.NewLatch(), false
+	g.handlers.Go(func() error {
+		isSuccess = handle(context.Background(), g)
+		finished.Open()
+		return nil
+	})
+	return finished.Wait(ctx) == nil && isSuccess
+}

@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+// scenario is the configuration that a seed draws. Each seed enables only a
+// subset of the faults, because some faults hide the effects of others.
+type scenario struct {
+	MemberCount    int
+	FeatureVersion uint64
+	HasPeers       bool
+	SegmentSize    uint64
+	Tuning         log.Tuning
+	Checkpoints    checkpoint.Policy
+	LogRetention   time.Duration
+
+	// Store latency is lognormal. A LatencySigma of 0 makes it constant.
+	MedianLatency time.Duration
+	LatencySigma  float64
+	SplitLatency  bool
+	ListPageSize  int
+
+	ClientCount  int
+	KeyCount     int
+	MaxThinkTime time.Duration
+
+	// LeaseFault, if set, replaces all other faults.
+	LeaseFault leaseFault
+
+	IsTruncationFocused bool
+	Duration            time.Duration
+	StoreFaults         simstore.Faults
+	// TruncationFaultRate is the share of pins, retirements and deletions that fail or land late.
+	TruncationFaultRate float64
+	NetworkFaults       simnetwork.Faults
+	// HasPermanentPeerFaults keeps the peers partitioned and lossy while progress is checked.
+	HasPermanentPeerFaults bool
+	Faults                 []fault
+	MaxFaultInterval       time.Duration
+	MaxFaultDuration       time.Duration
+	// Mistake, if set, follows the faults.
+	Mistake mistake
+}
+
+func chooseOne[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
+
+func drawScenario(random *rand.Rand) scenario {
+	const millisecond, second = time.Millisecond, time.Second
+	s := scenario{
+		MemberCount: chooseOne(random, 1, 2, 2, 2, 2, 3, 3, 3, 3, 3, 4, 5, 7),
+		HasPeers:    random.IntN(4) != 0,
+		SegmentSize: chooseOne[uint64](random, 4, 4, 4, 8, 16, 64),
+		Tuning: log.Tuning{
+			PutBudget:            chooseOne(random, 0, 0, 30, 100),
+			RacerCount:           chooseOne(random, 0, 0, 1, 3, 7),
+			FastGrowthRate:       chooseOne(random, 0, 0, 1),
+			IsSerial:             random.IntN(10) == 0,
+			DisableBarrierTokens: random.IntN(10) == 0,
+		},
+		Checkpoints: checkpoint.Policy{
+			Interval:   chooseOne(random, 400*millisecond, second, 3*second),
+			LogEntries: chooseOne[uint64](random, 0, 32),
+			ChunkSize:  chooseOne[int64](random, 0, 2<<10),
+		},
+		LogRetention: chooseOne(random, 200*millisecond, 200*millisecond, second, 4*second),
+
+		MedianLatency: chooseOne(random, 5*millisecond, 30*millisecond, 30*millisecond, 70*millisecond),
+		LatencySigma:  chooseOne(random, 0, 0.3, 0.8),
+		SplitLatency:  random.IntN(3) != 0,
+		ListPageSize:  chooseOne(random, 8, 1000),
+
+		ClientCount: chooseOne(random, 2, 4, 6),
+		KeyCount:    chooseOne(random, 1, 3, 8),
+
+		MaxThinkTime:     chooseOne(random, 100*millisecond, 400*millisecond, 400*millisecond, second, second),
+		Duration:         chooseOne(random, 8*second, 12*second, 16*second),
+		MaxFaultInterval: chooseOne(random, second, 3*second, 6*second),
+		MaxFaultDuration: chooseOne(random, second, 4*second, 10*second),
+	}
+	if random.IntN(16) == 0 {
+		// Only a long run outlasts the lifetime of a batch and the timeout of a request.
+		s.Duration, s.MaxFaultDuration, s.MaxFaultInterval, s.MaxThinkTime = 70*second, 50*second, 20*second, 2*second
+	}
+	drawRate := func() float64 { return chooseOne(random, 0, 0, 0, 0.002, 0.01, 0.05) }
+	s.StoreFaults = simstore.Faults{
+		LostRequest: drawRate(), LostResponse: drawRate(), ErrorBeforeCommit: drawRate(), ErrorAfterCommit: drawRate(),
+		LateCommit: drawRate(), SlowRequest: drawRate(), SlowResponse: drawRate(), Conflict: drawRate(), Throttle: drawRate(),
+		WrongDate: drawRate(), MaxDelay: s.Duration,
+	}
+	s.TruncationFaultRate = chooseOne(random, 0, 0, 0.05, 0.3)
+	s.HasPermanentPeerFaults = random.IntN(3) == 0
+	s.NetworkFaults = simnetwork.Faults{Loss: 4 * drawRate(), Duplication: 4 * drawRate(), Delay: 4 * drawRate(), MaxDelay: s.Duration}
+	for _, candidate := range listFaults() {
+		if random.IntN(2) == 0 {
+			s.Faults = append(s.Faults, candidate)
+		}
+	}
+	if random.IntN(5) == 0 {
+		s.focusOnTruncation(random)
+	} else if random.IntN(4) == 0 {
+		s.Mistake = chooseOne(random, listMistakes()...)
+		if random.IntN(3) != 0 {
+			// Frequent checkpoints would let most members skip the damage.
+			s.Checkpoints.Interval, s.Checkpoints.LogEntries, s.LogRetention = time.Minute, 0, time.Minute
+		}
+	}
+	s.FeatureVersion = chooseOne[uint64](random, command.FeatureDeferredDeletion, command.FeatureVersion, command.FeatureVersion, command.FeatureVersion)
+	if !s.IsTruncationFocused && s.Mistake.run == nil && random.IntN(8) == 0 {
+		s.focusOnLeases(random)
+	}
+	return s
+}
+
+// focusOnTruncation keeps only the faults that make a member fall behind the
+// log. Above all it drops wipes: they leave pins, the pins cause tombstones, and
+// tombstones protect even a member whose own pin is invalid.
+func (s *scenario) focusOnTruncation(random *rand.Rand) {
+	s.IsTruncationFocused = true
+	s.Faults = slices.DeleteFunc(listFaults(), func(candidate fault) bool { return !candidate.canOutlastLog })
+	s.MemberCount, s.HasPeers, s.SegmentSize = chooseOne(random, 2, 3), random.IntN(2) == 0, 4
+	s.Checkpoints.Interval, s.LogRetention = 400*time.Millisecond, 200*time.Millisecond
+	s.Duration, s.MaxThinkTime = 20*time.Second, 600*time.Millisecond
+	s.MaxFaultInterval, s.MaxFaultDuration = 12*time.Second, time.Second
+	s.StoreFaults, s.TruncationFaultRate = simstore.Faults{MaxDelay: s.Duration}, chooseOne(random, 0, 0.1, 0.3)
+}
+
+func (s *scenario) drawLatency(random *rand.Rand) time.Duration {
+	return time.Duration(float64(s.MedianLatency) * math.Exp(s.LatencySigma*random.NormFloat64()))
+}

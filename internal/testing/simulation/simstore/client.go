@@ -1,0 +1,213 @@
+package simstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+// Client is one process's connection to a Bucket. A request that was sent takes
+// its course even if the caller's context ends or its process is killed.
+type Client struct {
+	// Outage cuts this client off.
+	Outage Outage
+	// Intercept, if set, sees each request before it is sent. A non-nil result
+	// replaces the outcome drawn from outages and Faults. For LIST, key is the
+	// prefix; for DELETE, the first key.
+	Intercept func(operation Operation, key string) *Outcome
+	// RequestCounts covers this client.
+	RequestCounts RequestCounts
+	// OnResponse, if set, is called when a response that is no injected error arrives.
+	OnResponse func()
+
+	bucket    *Bucket
+	scheduler scheduler.Scheduler
+	clock     objectstore.Clock
+}
+
+var _ objectstore.Store = (*Client)(nil)
+
+// NewClient returns a client for the tasks of process.
+func (b *Bucket) NewClient(process scheduler.Scheduler) *Client {
+	return &Client{bucket: b, scheduler: process}
+}
+
+// Get implements objectstore.Store.
+func (c *Client) Get(ctx context.Context, key string) ([]byte, error) {
+	body, err := c.getSharedBody(ctx, key)
+	return bytes.Clone(body), err
+}
+
+// GetRange implements objectstore.Store.
+func (c *Client) GetRange(ctx context.Context, key string, offset int64, buffer []byte) error {
+	body, err := c.getSharedBody(ctx, key)
+	if err != nil {
+		return err
+	}
+	if offset+int64(len(buffer)) > int64(len(body)) {
+		return fmt.Errorf("read %d bytes at offset %d of %s, which has %d: %w", len(buffer), offset, key, len(body), io.ErrUnexpectedEOF)
+	}
+	copy(buffer, body[offset:])
+	return nil
+}
+
+// GetPrefix implements objectstore.Store.
+func (c *Client) GetPrefix(ctx context.Context, key string, maxBytes int) ([]byte, error) {
+	body, err := c.getSharedBody(ctx, key)
+	return bytes.Clone(body[:min(len(body), maxBytes)]), err
+}
+
+// Put implements objectstore.Store.
+func (c *Client) Put(ctx context.Context, key string, body []byte) error {
+	return c.writeObject(ctx, OperationPut, key, body)
+}
+
+// Create implements objectstore.Store.
+func (c *Client) Create(ctx context.Context, key string, body []byte) error {
+	return c.writeObject(ctx, OperationCreate, key, body)
+}
+
+// List implements objectstore.Store.
+func (c *Client) List(ctx context.Context, prefix string, limit int) ([]objectstore.ObjectInfo, error) {
+	return c.ListAfter(ctx, prefix, "", limit)
+}
+
+// ListAfter implements objectstore.Store.
+func (c *Client) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
+	var objects []objectstore.ObjectInfo
+	for firstKey := max(prefix, afterKey+"\x00"); ; firstKey = objects[len(objects)-1].Key + "\x00" {
+		pageSize := c.bucket.ListPageSize
+		if limit > 0 {
+			pageSize = min(pageSize, limit-len(objects))
+		}
+		var page []objectstore.ObjectInfo
+		var isTruncated bool
+		err := c.sendRequest(ctx, OperationList, prefix, func(Outcome) error {
+			page, isTruncated = c.bucket.listPage(prefix, firstKey, pageSize)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if objects = append(objects, page...); !isTruncated || len(objects) == limit {
+			return objects, nil
+		}
+	}
+}
+
+// Delete implements objectstore.Store. A failed request of several keys may
+// delete any subset of them.
+func (c *Client) Delete(ctx context.Context, keys ...string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	keys = slices.Clone(keys)
+	return c.sendRequest(ctx, OperationDelete, keys[0], func(outcome Outcome) error {
+		isPartial := outcome.Err != nil && len(keys) > 1 && c.bucket.simulation.DrawChance(0.5)
+		for _, key := range keys {
+			if !isPartial || c.bucket.simulation.DrawChance(0.5) {
+				c.bucket.applyMutation(Mutation{Operation: OperationDelete, Key: key})
+			}
+		}
+		return nil
+	})
+}
+
+// EstimateTime implements objectstore.Store.
+func (c *Client) EstimateTime() time.Time { return c.clock.Estimate(c.scheduler.Now()) }
+
+// CountDateJumps implements objectstore.Store.
+func (c *Client) CountDateJumps() uint64 { return c.clock.CountJumps() }
+
+func (c *Client) getSharedBody(ctx context.Context, key string) ([]byte, error) {
+	var body []byte
+	err := c.sendRequest(ctx, OperationGet, key, func(Outcome) error {
+		var exists bool
+		if body, exists = c.bucket.Lookup(key); !exists {
+			return objectstore.ErrNotFound
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
+func (c *Client) writeObject(ctx context.Context, operation Operation, key string, body []byte) error {
+	mutation := Mutation{Operation: operation, Key: key, Body: bytes.Clone(body)}
+	return c.sendRequest(ctx, operation, key, func(Outcome) error {
+		if !c.bucket.applyMutation(mutation) {
+			return objectstore.ErrExists
+		}
+		return nil
+	})
+}
+
+func (c *Client) observeResponse() {
+	c.clock.Observe(c.bucket.drawResponseDate(), c.bucket.Now(), c.scheduler.Now())
+	if c.OnResponse != nil {
+		c.OnResponse()
+	}
+}
+
+func (c *Client) getOutage() Outage { return cmp.Or(c.Outage, c.bucket.Outage) }
+
+func (c *Client) chooseOutcome(operation Operation, key string) Outcome {
+	if c.Intercept != nil {
+		if outcome := c.Intercept(operation, key); outcome != nil {
+			return *outcome
+		}
+	}
+	return c.bucket.drawOutcome(operation, c.getOutage())
+}
+
+// sendRequest schedules commit, the request's atomic step in the bucket, and
+// waits for the response.
+func (c *Client) sendRequest(ctx context.Context, operation Operation, key string, commit func(Outcome) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	bucket, simulation := c.bucket, c.bucket.simulation
+	bucket.RequestCounts[operation]++
+	c.RequestCounts[operation]++
+	outcome := c.chooseOutcome(operation, key)
+	latency := bucket.DrawLatency()
+	commitTime := latency
+	if bucket.SplitLatency {
+		commitTime = simulation.DrawDuration(0, latency)
+	}
+	responseTime := latency + outcome.ResponseDelay
+	if outcome.Err == nil {
+		responseTime += outcome.CommitDelay
+	}
+
+	var commitErr error
+	if !outcome.DropRequest {
+		simulation.AfterFunc(commitTime+outcome.CommitDelay, func() { commitErr = commit(outcome) })
+	}
+	responded := c.scheduler.NewLatch()
+	if !outcome.DropResponse {
+		// Timers with equal deadlines expire in the order of their start, so the commit comes first.
+		simulation.AfterFunc(responseTime, func() {
+			if outcome.Err == nil {
+				c.observeResponse()
+			}
+			responded.Open()
+		})
+	}
+	if err := responded.Wait(ctx); err != nil {
+		return err
+	}
+	if err := cmp.Or(outcome.Err, commitErr); err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package simstore_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+func runWithBucket(t *testing.T, test func(ctx context.Context, simulation *simscheduler.Simulation, bucket *simstore.Bucket)) {
+	simulation := simscheduler.New(1)
+	defer simulation.Close()
+	require.NoError(t, simulation.Run(func(ctx context.Context) { test(ctx, simulation, simstore.NewBucket(simulation)) }))
+}
+
+func TestRequestsFollowTheStoreContract(t *testing.T) {
+	runWithBucket(t, func(ctx context.Context, simulation *simscheduler.Simulation, bucket *simstore.Bucket) {
+		bucket.ListPageSize = 2
+		store := bucket.NewClient(simulation)
+		for _, key := range []string{"a/3", "a/1", "b/1", "a/2", "a/4"} {
+			require.NoError(t, store.Create(ctx, key, []byte(key)))
+		}
+		require.ErrorIs(t, store.Create(ctx, "a/1", nil), objectstore.ErrExists)
+		require.NoError(t, store.Delete(ctx, "a/2", "vacant"))
+		_, err := store.Get(ctx, "a/2")
+		require.ErrorIs(t, err, objectstore.ErrNotFound)
+
+		buffer := make([]byte, 2)
+		require.NoError(t, store.GetRange(ctx, "a/1", 1, buffer))
+		assert.Equal(t, "/1", string(buffer))
+		require.Error(t, store.GetRange(ctx, "a/1", 2, buffer))
+
+		objects, err := store.List(ctx, "a/", 0)
+		require.NoError(t, err)
+		require.Len(t, objects, 3)
+		assert.Equal(t, "a/4", objects[2].Key)
+		assert.Equal(t, 2, store.RequestCounts[simstore.OperationList])
+		assert.WithinDuration(t, bucket.Now(), store.EstimateTime(), time.Second)
+	})
+}
+
+func TestFaultsDecideResponseAndEffect(t *testing.T) {
+	for name, test := range map[string]struct {
+		faults                        simstore.Faults
+		expectedErr                   error
+		existsAtResponse, existsLater bool
+	}{
+		"lost request":        {simstore.Faults{LostRequest: 1}, context.DeadlineExceeded, false, false},
+		"lost response":       {simstore.Faults{LostResponse: 1}, context.DeadlineExceeded, true, true},
+		"error before commit": {simstore.Faults{ErrorBeforeCommit: 1}, simstore.ErrConnectionReset, false, false},
+		"error after commit":  {simstore.Faults{ErrorAfterCommit: 1}, simstore.ErrConnectionReset, true, true},
+		"late commit":         {simstore.Faults{LateCommit: 1, MaxDelay: time.Hour}, simstore.ErrConnectionReset, false, true},
+		"slow request":        {simstore.Faults{SlowRequest: 1, MaxDelay: time.Hour}, context.DeadlineExceeded, false, true},
+		"conflict":            {simstore.Faults{Conflict: 1}, simstore.ErrConflict, false, false},
+		"throttle":            {simstore.Faults{Throttle: 1}, objectstore.ErrThrottled, false, false},
+	} {
+		runWithBucket(t, func(ctx context.Context, simulation *simscheduler.Simulation, bucket *simstore.Bucket) {
+			bucket.Faults = test.faults
+			requestCtx, cancel := simulation.WithTimeout(ctx, time.Second)
+			defer cancel()
+			require.ErrorIs(t, bucket.NewClient(simulation).Create(requestCtx, "key", nil), test.expectedErr, name)
+			_, exists := bucket.Lookup("key")
+			assert.Equal(t, test.existsAtResponse, exists, name)
+			require.NoError(t, simulation.Sleep(ctx, time.Hour))
+			_, exists = bucket.Lookup("key")
+			assert.Equal(t, test.existsLater, exists, name)
+		})
+	}
+}
+
+func TestRequestLandsAfterItsSenderIsKilled(t *testing.T) {
+	runWithBucket(t, func(ctx context.Context, simulation *simscheduler.Simulation, bucket *simstore.Bucket) {
+		process := simulation.NewProcess("sender")
+		store := bucket.NewClient(process)
+		process.Go(func() {
+			for _, key := range []string{"first", "second"} {
+				assert.NoError(t, store.Put(ctx, key, nil))
+			}
+		})
+		simulation.AfterFunc(time.Millisecond, process.Kill)
+		require.NoError(t, simulation.Sleep(ctx, time.Minute))
+		assert.Equal(t, []string{"first"}, bucket.ListKeys(""))
+	})
+}

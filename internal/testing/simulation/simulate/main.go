@@ -1,0 +1,112 @@
+// Command simulate runs many seeds of the cluster simulation in parallel, or
+// traces one.
+package main
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/testing/simulation"
+)
+
+// heapBudgetPerWorker replaces the default pacing of the garbage collector,
+// which runs constantly on a live heap as small as a simulation's.
+const heapBudgetPerWorker = 128 << 20
+
+type summary struct {
+	mutex                   sync.Mutex
+	seedCount, failureCount int
+	simulatedTime           time.Duration
+	mistakeFilter           string
+	counts, seedCounts      map[string]int
+}
+
+func main() {
+	firstSeed := flag.Uint64("first-seed", 1, "the first seed to run")
+	seedCount := flag.Uint64("seeds", 1000, "the number of consecutive seeds to run")
+	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run at once")
+	maxFailures := flag.Int("max-failures", 10, "stop after this many failed seeds")
+	isTracing := flag.Bool("trace", false, "run only the first seed, and print every event")
+	isReplaying := flag.Bool("check-replay", false, "run each seed twice, and require the same events")
+	mistakeFilter := flag.String("mistake", "", "skip the seeds without an operator's mistake whose name contains this text")
+	flag.Parse()
+	if flag.NArg() > 0 || *workerCount < 1 || *maxFailures < 1 || *seedCount < 1 {
+		fmt.Fprintln(os.Stderr, "simulate takes only flags, and -seeds, -workers and -max-failures must be positive")
+		os.Exit(2)
+	}
+
+	runSeed := func(seed uint64) simulation.Result { return simulation.RunSeed(seed, nil) }
+	if *isReplaying {
+		runSeed = simulation.RunSeedTwice
+	}
+	total := &summary{mistakeFilter: *mistakeFilter, counts: map[string]int{}, seedCounts: map[string]int{}}
+	startTime := time.Now()
+	if *isTracing {
+		trace := bufio.NewWriter(os.Stdout)
+		result := simulation.RunSeed(*firstSeed, trace)
+		_ = trace.Flush() // A closed pipe ends the program by itself.
+		total.addResult(result)
+	} else {
+		total.runSeeds(runSeed, *firstSeed, *seedCount, *workerCount, *maxFailures)
+	}
+	total.printCounts()
+	fmt.Printf("%d seeds, %d failed, %v simulated in %v\n",
+		total.seedCount, total.failureCount, total.simulatedTime.Round(time.Second), time.Since(startTime).Round(time.Millisecond))
+	if total.failureCount > 0 {
+		os.Exit(1)
+	}
+}
+
+func (s *summary) runSeeds(runSeed func(uint64) simulation.Result, firstSeed, seedCount uint64, workerCount, maxFailures int) {
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(workerCount+1) * heapBudgetPerWorker)
+	var startedCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			for index := startedCount.Add(1) - 1; index < seedCount; index = startedCount.Add(1) - 1 {
+				if !strings.Contains(simulation.GetMistakeName(firstSeed+index), s.mistakeFilter) {
+					continue
+				}
+				if s.addResult(runSeed(firstSeed+index)) >= maxFailures {
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// addResult prints a failure, and returns the number of failures so far.
+func (s *summary) addResult(result simulation.Result) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.seedCount++
+	s.simulatedTime += result.SimulatedTime
+	for name, count := range result.Counts {
+		s.counts[name] += count
+		s.seedCounts[name]++
+	}
+	if result.Err != nil {
+		s.failureCount++
+		fmt.Println("FAIL", result.Err)
+	}
+	return s.failureCount
+}
+
+func (s *summary) printCounts() {
+	fmt.Printf("%12s %8s  %s\n", "count", "seeds", "event")
+	for _, name := range slices.Sorted(maps.Keys(s.counts)) {
+		fmt.Printf("%12d %8d  %s\n", s.counts[name], s.seedCounts[name], name)
+	}
+}

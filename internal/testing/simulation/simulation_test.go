@@ -1,0 +1,78 @@
+package simulation_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/simulation"
+)
+
+const (
+	fixedSeedCount  = 165
+	replaySeedCount = 20
+)
+
+// expectedEvents are the rare branches that the fixed seeds must reach. If one
+// is missing, the faults have stopped exercising that part of the protocol.
+var expectedEvents = []string{
+	"answer: checked time to live",
+	"answer: failed comparison",
+	"answer: failed read",
+	"answer: failed write",
+	"apply: deferred deletion",
+	"apply: duplicate batch",
+	"apply: expiry void by renewal",
+	"apply: lease expired",
+	"apply: repeated request ID",
+	"apply: time correction",
+	"bucket: deleted position created again",
+	"bucket: entry above a vacant position",
+	"bucket: entry deleted",
+	"bucket: tombstone",
+	"claim: hole",
+	"claim: unknown outcome",
+	"fault: refused writes",
+	"fault: short stalls",
+	"log: restored a checkpoint",
+	"log: restoring after a truncation",
+}
+
+func TestFixedSeeds(t *testing.T) {
+	results := make([]simulation.Result, fixedSeedCount)
+	t.Run("seed", func(t *testing.T) {
+		for index := range results {
+			seed := uint64(index + 1)
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				results[index] = simulation.RunSeed(seed, nil)
+				require.NoError(t, results[index].Err, "replay with: go run ./internal/testing/simulation/simulate -trace -first-seed %d", seed)
+			})
+		}
+	})
+	for _, event := range expectedEvents {
+		count := 0
+		for _, result := range results {
+			count += result.Counts[event]
+		}
+		assert.Positive(t, count, event)
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(replaySeedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, simulation.RunSeedTwice(seed).Err)
+		})
+	}
+	assert.NotEqual(t, simulation.RunSeed(1, nil).Digest, simulation.RunSeed(2, nil).Digest)
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		require.NoError(b, simulation.RunSeed(seed, nil).Err)
+	}
+}

@@ -1,0 +1,106 @@
+// Package teststore starts S3 servers for tests.
+package teststore
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
+)
+
+const startTimeout = time.Minute
+
+// Kind selects an S3 server.
+type Kind string
+
+// The servers. The empty Kind means Devstore.
+const (
+	Devstore Kind = "devstore"
+	// Versity is versitygw, an independent implementation that verifies signatures.
+	Versity Kind = "versitygw"
+)
+
+// Kinds lists every Kind.
+var Kinds = []Kind{Devstore, Versity}
+
+// Server is an S3 server with the bucket devcluster.Bucket. It stops when the test ends.
+type Server struct {
+	Endpoint string
+	// Devstore is nil for another Kind.
+	Devstore *devstore.Server
+}
+
+// Start starts a server without faults.
+func Start(t testing.TB, kind Kind) *Server {
+	t.Helper()
+	if kind == Versity {
+		return startVersity(t)
+	}
+	server, err := devstore.Start(devstore.Options{
+		Directory: t.TempDir(), Address: "127.0.0.1:0", Buckets: []string{devcluster.Bucket}, DisableSync: true,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	return &Server{Endpoint: server.Endpoint(), Devstore: server}
+}
+
+func startVersity(t testing.TB) *Server {
+	t.Helper()
+	executable := testtool.InstallTool(t, "github.com/versity/versitygw/cmd/versitygw", "v1.8.0")
+	address := ReserveAddress(t)
+	directory := t.TempDir()
+	dataDirectory := filepath.Join(directory, "data")
+	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+	server := &Server{Endpoint: "http://" + address}
+	process, err := devcluster.StartProcess(devcluster.ProcessSpec{
+		Name:       string(Versity),
+		Executable: executable,
+		Arguments: []string{
+			"--port", address, "--access", devcluster.AccessKey, "--secret", devcluster.SecretKey,
+			"--health", "/health", "--keep-alive", "--quiet", "posix", dataDirectory,
+		},
+		LogPath:  filepath.Join(directory, "versitygw.log"),
+		ReadyURL: server.Endpoint + "/health",
+	})
+	require.NoError(t, err)
+	t.Cleanup(process.Kill)
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	require.NoError(t, process.WaitReady(ctx))
+	require.NoError(t, server.Open(t, devcluster.StoreURL).CreateBucket(ctx))
+	return server
+}
+
+// Open returns a client for storeURL.
+func (s *Server) Open(t testing.TB, storeURL string) *objectstore.S3 {
+	t.Helper()
+	store, err := devcluster.OpenStore(context.Background(), s.Endpoint, storeURL, devcluster.AccessKey)
+	require.NoError(t, err)
+	return store
+}
+
+// UpdateFaults changes the fault settings of a Devstore server. Calls must not overlap.
+func (s *Server) UpdateFaults(t testing.TB, update func(*devstore.Faults)) {
+	t.Helper()
+	require.NotNil(t, s.Devstore, "fault injection needs the development store")
+	faults := s.Devstore.GetFaults()
+	update(&faults)
+	require.NoError(t, s.Devstore.SetFaults(faults))
+}
+
+// ReserveAddress returns a loopback HOST:PORT that stays reserved until the test ends.
+func ReserveAddress(t testing.TB) string {
+	t.Helper()
+	address, reservation, err := devcluster.ReserveAddress()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, reservation.Close()) })
+	return address
+}
