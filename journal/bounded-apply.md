@@ -64,6 +64,21 @@ values that it never copied: 3 refusals were answered in 2 s.
   Versions of one key share their whole prefix, so separators cannot be shortened. It needs a limit on keys, or another row format.
 - **Not metered:** deleted rows between live ones (at most a bucket for each live key), and reloading a bucket of request IDs. Both differ between members.
 
+## Measurements
+
+`docs/request-cost.md` has the probe's figures. The run with 10 million keys waited 722 s for the host's CPUs. On another busy machine the
+same size gave 103-201 ms, except 365 ms beside nested puts. The 504 ms beside 15 `ignore_value` puts is unexplained: apply takes 4-46 ms
+for one such Txn, nearly all in `memmove`, and two other runs gave 141 and 150 ms.
+
+`BenchmarkApply` at each release's newest feature version, in ns a command, three alternating runs:
+
+| | 0.1.2 | Now |
+|---|---|---|
+| Without request IDs | 4,554, 3,483, 3,804 | 2,999, 3,635, 3,555 |
+| With request IDs | 6,448, 5,813, 8,217 | 6,762, 8,658, 8,696 |
+
+The generator's long run had 4 seeds of 150 entries on 400,000 keys. Its worst entry touched 203,596 rows and 50 MB.
+
 ## Compatibility
 
 Twelve random logs of 60 entries at feature versions 1 and 2, with values of up to 1.4 MB and repeated request IDs, gave the same
