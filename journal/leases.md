@@ -177,3 +177,7 @@ With the machine at a load average of 117 on 32 cores, the outage benchmark lost
 its end, so their clients had given up before the outage. `clientv3` waits only 5 s for a lease's first response,
 whatever the TTL, and the window let a 60 s lease wait 2 s for each doubling. A lease younger than 5 s, or not yet
 applied, is now as urgent as one with 5 s left. That the window was the cause, and not a starved client, is a guess.
+The next run lost none, but the load average was 50-80.
+
+On a quiet 32-core machine, three runs of the mass expiry ended after 8.3, 7.7 and 7.4 s, with a write p99 of 141, 115
+and 120 ms. The expiry is bound by one core in apply, so a smaller window would buy latency with time.
