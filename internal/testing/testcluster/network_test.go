@@ -11,12 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/log/peer"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
 func TestCutLinkStopsOneDirection(t *testing.T) {
 	identity, err := cluster.NewIdentity(cluster.DefaultSegmentSize)
 	require.NoError(t, err)
+	store := teststore.Start(t, teststore.Devstore).Open(t, devcluster.StoreURL)
 	network := newPeerNetwork()
 	defer network.close()
 	members := []*Member{{}, {}}
@@ -30,7 +33,7 @@ func TestCutLinkStopsOneDirection(t *testing.T) {
 		require.NoError(t, err)
 		listing = append(listing, peer.Member{ID: uint64(index), URL: "https://" + proxyAddress})
 		transport, err := peer.New(peer.Config{
-			Identity: identity, Self: listing[index], Listener: listener, Logger: slog.New(slog.DiscardHandler),
+			Identity: identity, Store: store, Self: listing[index], Listener: listener, Logger: slog.New(slog.DiscardHandler),
 			OnMessage: func(_ uint64, message []byte) { lastReceived[index].Store(string(message)) },
 			OnPeer:    func(peer.Member) {},
 		})
