@@ -29,7 +29,6 @@ const maxKeysPerRequest = 1000
 // S3 is a Store on an S3-compatible service.
 type S3 struct {
 	client    *s3.Client
-	objects   *objectClient
 	location  Location
 	transport *datedClient
 	requests  *prometheus.HistogramVec
@@ -71,6 +70,7 @@ func (s *S3) observe(operation, key string, request func() error) error {
 	outcome, err := classifyError(request())
 	s.requests.WithLabelValues(operation, outcome).Observe(time.Since(start).Seconds())
 	if err != nil {
+		s.invalidateRejectedCredentials(err)
 		return fmt.Errorf("%s %s/%s: %w", operation, s.location, key, err)
 	}
 	return nil
@@ -78,16 +78,20 @@ func (s *S3) observe(operation, key string, request func() error) error {
 
 func (s *S3) qualifyKey(key string) *string { return aws.String(s.location.Prefix + key) }
 
+func (s *S3) getObject(ctx context.Context, key string, byteRange *string) (*s3.GetObjectOutput, error) {
+	return s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.qualifyKey(key), Range: byteRange})
+}
+
 // Get implements Store.
 func (s *S3) Get(ctx context.Context, key string) (body []byte, err error) {
 	err = s.observe("get", key, func() error {
-		response, err := s.objects.sendRequest(ctx, http.MethodGet, *s.qualifyKey(key), http.Header{}, nil)
+		response, err := s.getObject(ctx, key, nil)
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
 		// net/http fails a body that ends before its Content-Length.
-		buffer := bytes.NewBuffer(make([]byte, 0, max(response.ContentLength, 0)+bytes.MinRead))
+		buffer := bytes.NewBuffer(make([]byte, 0, max(aws.ToInt64(response.ContentLength), 0)+bytes.MinRead))
 		if _, err := buffer.ReadFrom(response.Body); err != nil {
 			return err
 		}
@@ -104,12 +108,12 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 	}
 	byteRange := fmt.Sprintf("%d-%d", offset, offset+int64(len(buffer))-1)
 	return s.observe("get", key, func() error {
-		response, err := s.objects.sendRequest(ctx, http.MethodGet, *s.qualifyKey(key), http.Header{"Range": {"bytes=" + byteRange}}, nil)
+		response, err := s.getObject(ctx, key, aws.String("bytes="+byteRange))
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
-		if actual := response.Header.Get("Content-Range"); !strings.HasPrefix(actual, "bytes "+byteRange+"/") {
+		if actual := aws.ToString(response.ContentRange); !strings.HasPrefix(actual, "bytes "+byteRange+"/") {
 			return fmt.Errorf("requested bytes %s, received Content-Range %q", byteRange, actual)
 		}
 		_, err = io.ReadFull(response.Body, buffer)
@@ -120,7 +124,7 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 // GetPrefix implements Store.
 func (s *S3) GetPrefix(ctx context.Context, key string, maxBytes int) (prefix []byte, err error) {
 	err = s.observe("get", key, func() error {
-		response, err := s.objects.sendRequest(ctx, http.MethodGet, *s.qualifyKey(key), http.Header{"Range": {fmt.Sprintf("bytes=0-%d", maxBytes-1)}}, nil)
+		response, err := s.getObject(ctx, key, aws.String(fmt.Sprintf("bytes=0-%d", maxBytes-1)))
 		if getStatusCode(err) == http.StatusRequestedRangeNotSatisfiable {
 			return nil // The object is empty.
 		}
@@ -136,25 +140,23 @@ func (s *S3) GetPrefix(ctx context.Context, key string, maxBytes int) (prefix []
 
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, key string, body []byte) error {
-	return s.observe("put", key, func() error { return s.putObject(ctx, key, body, http.Header{}) })
+	return s.observe("put", key, func() error { return s.putObject(ctx, key, body, nil) })
 }
 
 // Create implements Store.
 func (s *S3) Create(ctx context.Context, key string, body []byte) error {
-	return s.observe("create", key, func() error { return s.putObject(ctx, key, body, http.Header{"If-None-Match": {"*"}}) })
+	return s.observe("create", key, func() error { return s.putObject(ctx, key, body, aws.String("*")) })
 }
 
 // putObject sends the checksum as a plain header. Without one, some stores
 // commit an aborted upload as a truncated object (journal/object-store-client.md).
-func (s *S3) putObject(ctx context.Context, key string, body []byte, header http.Header) error {
+func (s *S3) putObject(ctx context.Context, key string, body []byte, ifNoneMatch *string) error {
 	checksum := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))
-	header.Set("X-Amz-Checksum-Crc32", base64.StdEncoding.EncodeToString(checksum))
-	header.Set("Content-Type", "application/octet-stream")
-	response, err := s.objects.sendRequest(ctx, http.MethodPut, *s.qualifyKey(key), header, body)
-	if err != nil {
-		return err
-	}
-	return response.Body.Close()
+	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &s.location.Bucket, Key: s.qualifyKey(key), Body: bytes.NewReader(body),
+		ChecksumCRC32: aws.String(base64.StdEncoding.EncodeToString(checksum)), IfNoneMatch: ifNoneMatch,
+	})
+	return err
 }
 
 // List implements Store.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -48,7 +47,7 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 	}
 	loadOptions := []func(*config.LoadOptions) error{
 		config.WithCredentialsProvider(options.Credentials),
-		config.WithLogger(logging.Nop{}),
+		config.WithLogger(logging.LoggerFunc(logSDKWarning)),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 			transport.MaxIdleConns = idleConnectionCount
 			transport.MaxIdleConnsPerHost = idleConnectionCount
@@ -95,16 +94,12 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 			s3Options.UsePathStyle = true
 		}
 	})
-	objects, err := newObjectClient(ctx, client, transport, location.Bucket)
-	if err != nil {
-		return nil, fmt.Errorf("resolve the endpoint of bucket %s: %w", location.Bucket, err)
-	}
 	requests := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "tailrace_store_request_duration_seconds",
 		Help:    "Duration of object store requests, by operation and outcome.",
 		Buckets: prometheus.ExponentialBuckets(0.0025, 2, 12),
 	}, []string{"operation", "outcome"})
-	return &S3{client: client, objects: objects, location: location, transport: transport, requests: requests}, nil
+	return &S3{client: client, location: location, transport: transport, requests: requests}, nil
 }
 
 // datedClient feeds the Date header of the store's answers into a Clock. Other
@@ -113,8 +108,6 @@ type datedClient struct {
 	client aws.HTTPClient
 	start  time.Time
 	clock  Clock
-	// skew is the last response's date minus the local time, in nanoseconds.
-	skew atomic.Int64
 }
 
 func (c *datedClient) Do(request *http.Request) (*http.Response, error) {
@@ -124,16 +117,10 @@ func (c *datedClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	status := response.StatusCode
 	isAnswer := status < http.StatusMultipleChoices || status == http.StatusNotFound || status == http.StatusPreconditionFailed
-	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
-		c.skew.Store(int64(time.Until(date)))
-		if isAnswer {
-			c.clock.Observe(date, time.Now(), time.Since(c.start))
-		}
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && isAnswer {
+		c.clock.Observe(date, time.Now(), time.Since(c.start))
 	}
 	return response, nil
 }
-
-// getSigningTime follows the date of errors too, because RequestTimeTooSkewed is one.
-func (c *datedClient) getSigningTime() time.Time { return time.Now().Add(time.Duration(c.skew.Load())) }
 
 func (c *datedClient) estimateTime() time.Time { return c.clock.Estimate(time.Since(c.start)) }

@@ -37,7 +37,7 @@ func classifyError(err error) (outcome string, classified error) {
 		return "exists", ErrExists
 	case code == "NoSuchBucket", code == "PermanentRedirect":
 		return "error", fmt.Errorf("%w: %w", ErrNoBucket, err)
-	// Later requests are signed with the time of this response, so the 403 is transient.
+	// The SDK signs later requests with the time of this response, so the 403 is transient.
 	case code == "RequestTimeTooSkewed":
 		return "error", err
 	case status == http.StatusForbidden, status == http.StatusUnauthorized:

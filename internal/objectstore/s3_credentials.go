@@ -1,0 +1,44 @@
+package objectstore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"slices"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/logging"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+// rejectedTokenCodes are S3's errors for temporary credentials that are no longer valid.
+var rejectedTokenCodes = []string{"ExpiredToken", "InvalidToken", "TokenRefreshRequired"}
+
+var accessKeyPattern = regexp.MustCompile(`Credential=([^/]+)/`)
+
+// invalidateRejectedCredentials makes the next request fetch new credentials if err rejects
+// the cached ones. By itself, the SDK refreshes them only by their expiry on the local clock.
+func (s *S3) invalidateRejectedCredentials(err error) {
+	apiError, hasCode := errors.AsType[smithy.APIError](err)
+	if !hasCode || !slices.Contains(rejectedTokenCodes, apiError.ErrorCode()) {
+		return
+	}
+	failure, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
+	cache, isCached := s.client.Options().Credentials.(*aws.CredentialsCache)
+	if !hasResponse || !isCached {
+		return
+	}
+	// The key comes from the request, because the cache may already hold its successor.
+	if match := accessKeyPattern.FindStringSubmatch(failure.Response.Request.Header.Get("Authorization")); match != nil {
+		cache.InvalidateCredentials(aws.Credentials{AccessKeyID: match[1]})
+	}
+}
+
+// logSDKWarning is the SDK's logger. It reports a failed refresh of credentials only there.
+func logSDKWarning(level logging.Classification, format string, arguments ...any) {
+	if level == logging.Warn {
+		slog.Warn("the AWS SDK reports a problem", "message", fmt.Sprintf(format, arguments...))
+	}
+}
