@@ -50,6 +50,8 @@ type object struct {
 type Bucket struct {
 	// DrawLatency returns the round-trip time of one request.
 	DrawLatency func() time.Duration
+	// DrawGetLatency, if set, replaces DrawLatency for GETs.
+	DrawGetLatency func() time.Duration
 	// SplitLatency puts the commit at a random point of the round trip
 	// instead of at its end.
 	SplitLatency bool

@@ -179,7 +179,11 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 	bucket.RequestCounts[operation]++
 	c.RequestCounts[operation]++
 	outcome := c.chooseOutcome(operation, key)
-	latency := bucket.DrawLatency()
+	drawLatency := bucket.DrawLatency
+	if operation == OperationGet && bucket.DrawGetLatency != nil {
+		drawLatency = bucket.DrawGetLatency
+	}
+	latency := drawLatency()
 	commitTime := latency
 	if bucket.SplitLatency {
 		commitTime = simulation.DrawDuration(0, latency)
