@@ -37,7 +37,6 @@ type admission struct {
 
 	// The remaining fields belong to the caller of observeDelays.
 	apply         applyMonitor
-	batching      batchControl
 	linkDelay     time.Duration
 	linkSampledAt time.Time
 }
@@ -70,9 +69,7 @@ func (s *Server) observeDelays(inputDelay time.Duration) {
 	if link := (queueDelay{a.linkDelay, maxLinkDelay}); link.getLoad() > worst.getLoad() {
 		worst = link
 	}
-	if a.calls.observeDelay(now, worst) {
-		s.grpc.SetBatchInterval(a.batching.chooseInterval(a.linkDelay, a.calls.offeredRate))
-	}
+	a.calls.observeDelay(now, worst)
 	if delay, isKnown := a.apply.measureDelay(now, s.backend.GetCommittedPosition(), s.state.Position()); isKnown {
 		a.writes.observeDelay(now, queueDelay{delay, maxApplyDelay})
 	}

@@ -91,24 +91,6 @@ func TestRateLimitIgnoresBurstsPausesAndLowRates(t *testing.T) {
 	}
 }
 
-func TestBatchIntervalFollowsLinkDelay(t *testing.T) {
-	var control batchControl
-	observe := func(delay time.Duration, rate float64, duration time.Duration) (interval time.Duration) {
-		for range duration / adjustInterval {
-			interval = control.chooseInterval(delay, rate)
-		}
-		return interval
-	}
-	require.Zero(t, observe(time.Second, minCallsPerSecond, time.Minute), "few calls are not the cause")
-	require.Zero(t, observe(maxLinkDelay, 50_000, time.Minute))
-	require.Zero(t, observe(time.Second, 50_000, overloadPeriod))
-	require.Equal(t, maxBatchInterval, observe(time.Second, 50_000, 2*time.Second))
-	require.Positive(t, observe(0, 50_000, time.Second))
-	require.Zero(t, observe(0, 20_000, 2*time.Second), "the demand has dropped")
-	require.Positive(t, observe(time.Second, 20_000, time.Second))
-	require.Zero(t, observe(0, 20_000, 5*time.Second), "the link has recovered")
-}
-
 func TestApplyDelayIsAgeOfOldestUnappliedCommit(t *testing.T) {
 	var monitor applyMonitor
 	start := time.Now()

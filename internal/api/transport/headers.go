@@ -59,11 +59,11 @@ type requestHeaders struct {
 	// invalidField names a field that is valid in HTTP/2 but not in gRPC.
 	invalidField string
 
-	method, path, contentType, encoding, userAgent string
-	deadline                                       time.Time
-	metadata                                       []metadataField
-	metadataBytes                                  int
-	hasExcessMetadata                              bool
+	method, path, contentType, encoding string
+	deadline                            time.Time
+	metadata                            []metadataField
+	metadataBytes                       int
+	hasExcessMetadata                   bool
 }
 
 func (h *requestHeaders) reset(frame *http2.HeadersFrame) {
@@ -101,9 +101,7 @@ func (h *requestHeaders) addField(field hpack.HeaderField) {
 		h.isMalformed = h.isMalformed || field.Value != "trailers"
 	case "connection", "proxy-connection", "keep-alive", "transfer-encoding", "upgrade":
 		h.isMalformed = true
-	case "user-agent":
-		h.userAgent = field.Value
-	case ":scheme", ":authority", "grpc-accept-encoding":
+	case ":scheme", ":authority", "user-agent", "grpc-accept-encoding":
 	default:
 		h.addMetadata(field.Name, field.Value)
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/net/http2"
 )
 
 // fixedSocket never gets an acknowledgement.
@@ -103,45 +102,4 @@ func TestSmallResponsePassesBulkResponseThatWaitsForSlot(t *testing.T) {
 	c.expect("HEADERS", "DATA 8", "status 0")
 	f.server.bulk.release()
 	c.expect("DATA 16384")
-}
-
-func TestBatchingAlternatesStreamLimit(t *testing.T) {
-	f := startFixture(t)
-	f.server.SetBatchInterval(time.Second)
-	c := f.dialRaw()
-	var limits []uint32
-	for id := uint32(1); id < 4*minBatchCalls; id += 2 {
-		c.check(c.openStream(id, heldPath, "user-agent", "grpc-go/1.0"))
-	}
-	for len(limits) < 2 {
-		frame, err := c.ReadFrame()
-		require.NoError(t, err)
-		limit, _ := frame.(*http2.SettingsFrame).Value(http2.SettingMaxConcurrentStreams)
-		limits = append(limits, limit)
-	}
-	require.Equal(t, []uint32{0, 100}, limits)
-}
-
-func TestBatchingSparesUnknownClients(t *testing.T) {
-	f := startFixture(t)
-	f.server.SetBatchInterval(time.Hour)
-	c := f.dialRaw()
-	for id := uint32(1); id < 4*minBatchCalls; id += 2 {
-		c.check(c.openStream(id, heldPath, "user-agent", "grpc-python/1.51.1 grpc-c/29.0.0"))
-	}
-	c.expectIdle()
-	f.server.visitConnections(func(c *connection) { require.Zero(t, c.batcher) })
-}
-
-func TestBatchingLosesNoCall(t *testing.T) {
-	f := startFixture(t)
-	f.server.SetBatchInterval(20 * time.Millisecond)
-	conn := f.dial()
-	for index := range 200 {
-		request := []byte{byte(index)}
-		var response []byte
-		require.NoError(t, conn.Invoke(t.Context(), asyncPath, &request, &response))
-		require.Equal(t, request, response)
-		time.Sleep(time.Millisecond)
-	}
 }

@@ -257,7 +257,6 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 	c.streams[id] = call
 	c.callCount++
 	c.client.SetCallCount(c.callCount)
-	c.countCall(headers.userAgent)
 	if refusal := headers.encodeRefusal(call.method != nil); refusal != nil {
 		c.endStream(call, refusal)
 		return nil, nil

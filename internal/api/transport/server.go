@@ -77,14 +77,12 @@ type method struct {
 
 // Server serves gRPC on TCP and TLS connections.
 type Server struct {
-	config  Config
-	methods map[string]*method
-	poller  *netpoll.Poller
-	flushes flushQueue
-	bulk    bulkSlots
-	link    linkMonitor
-	// batchInterval is a time.Duration.
-	batchInterval  atomic.Int64
+	config         Config
+	methods        map[string]*method
+	poller         *netpoll.Poller
+	flushes        flushQueue
+	bulk           bulkSlots
+	link           linkMonitor
 	asyncCallCount atomic.Int64
 	tasks          sync.WaitGroup
 

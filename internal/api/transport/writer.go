@@ -33,7 +33,6 @@ type writer struct {
 	pacer *pacer
 	// bulkCredit is the number of bulk bytes that may still go to the output.
 	bulkCredit int
-	batcher    callBatcher
 
 	// isFlushing is held by the one goroutine that may write to the socket, or by
 	// the connection's entry in the flushQueue. It is released only when nothing
