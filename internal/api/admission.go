@@ -1,76 +1,147 @@
 package api
 
 import (
-	"sync/atomic"
+	"context"
+	"errors"
+	"net"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/peer"
 
+	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/transport"
-)
-
-// The delays that count as overload if they last. journal/overload.md has the measurements.
-const (
-	// maxInputDelay is not lower, because a saturated member serves more calls in larger batches.
-	maxInputDelay = 50 * time.Millisecond
-	// maxLinkDelay exceeds a delayed acknowledgement (40 ms) plus the queue of a busy link.
-	maxLinkDelay  = 100 * time.Millisecond
-	maxApplyDelay = 200 * time.Millisecond
-	// linkSampleInterval bounds the cost of reading the state of sockets.
-	linkSampleInterval = 50 * time.Millisecond
-
-	// Below these rates a delay has another cause, and refusals would not reduce it.
-	minCallsPerSecond  = 4000
-	minWritesPerSecond = 200
+	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 var errTooManyRequests = transport.PrepareError(rpctypes.ErrGRPCRequestTooManyRequests)
 
-// admission refuses short calls in overload. A slow store raises the count of
-// calls in flight. The other bottlenecks queue where that count does not see
-// them, so each has a measured delay that limits a rate.
-type admission struct {
-	maxCount int64
-	count    atomic.Int64
-	// calls follows the CPU and the link, and writes follows apply.
-	calls, writes *rateLimit
+// admittedKey marks the context of a call whose steps need no slot of their own.
+type admittedKey struct{}
 
-	// The remaining fields belong to the caller of observeDelays.
-	apply         applyMonitor
-	linkDelay     time.Duration
-	linkSampledAt time.Time
+func markAdmitted(ctx context.Context) context.Context {
+	return context.WithValue(ctx, admittedKey{}, true)
 }
 
-func newAdmission(maxCount int64) *admission {
-	return &admission{maxCount: maxCount, calls: newRateLimit(minCallsPerSecond), writes: newRateLimit(minWritesPerSecond)}
+func (s *Server) newAdmissionController() (*admission.Controller, error) {
+	return admission.New(admission.Config{
+		SlotCount:        s.config.MaxInflightRequests,
+		MeasureLinkDelay: func() time.Duration { return s.grpc.MeasureLinkDelay() },
+		GetApplyProgress: func() admission.ApplyProgress {
+			progress := s.backend.GetApplyProgress()
+			return admission.ApplyProgress{
+				CommittedPosition: progress.CommittedPosition, AppliedPosition: progress.AppliedPosition,
+				Cost: admission.GetCost(int(progress.OperationCount), int(progress.ByteCount)), MemberCount: progress.MemberCount,
+			}
+		},
+	})
 }
 
-// enter reports whether a call is admitted. If so, leave follows.
-func (a *admission) enter() bool {
-	if !a.calls.admit() {
-		return false
+// waitForAdmission blocks until the call of ctx has passed the gates of demand.
+func (s *Server) waitForAdmission(ctx context.Context, demand admission.Demand) error {
+	if s.admission.TryAdmit(&demand) {
+		return nil
 	}
-	if a.count.Add(1) > a.maxCount {
-		a.leave()
-		return false
-	}
-	return true
+	return convertAdmissionError(s.admission.Wait(ctx, s.getCaller(ctx), demand))
 }
 
-func (a *admission) leave() { a.count.Add(-1) }
+// waitForHandshake paces the TLS handshakes of the present Server, if there is one.
+func (l *Listener) waitForHandshake(ctx context.Context, conn net.Conn) error {
+	server := l.getServer()
+	demand := admission.Demand{admission.Handshakes: admission.HandshakeCost}
+	if server == nil || server.admission.TryAdmit(&demand) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, httpHeaderTimeout)
+	defer cancel()
+	return server.admission.Wait(ctx, admission.Caller{Client: newHostClient(conn.RemoteAddr())}, demand)
+}
 
-// observeDelays adjusts the limits. It is called with each sample of the delayProbe.
-func (s *Server) observeDelays(inputDelay time.Duration) {
-	a, now := s.admission, time.Now()
-	if now.Sub(a.linkSampledAt) >= linkSampleInterval {
-		a.linkDelay, a.linkSampledAt = s.grpc.MeasureLinkDelay(), now
+func convertAdmissionError(err error) error {
+	switch {
+	case errors.Is(err, admission.ErrOverloaded):
+		return errTooManyRequests
+	case errors.Is(err, admission.ErrStopped):
+		return rpctypes.ErrGRPCStopped
 	}
-	worst := queueDelay{inputDelay, maxInputDelay}
-	if link := (queueDelay{a.linkDelay, maxLinkDelay}); link.getLoad() > worst.getLoad() {
-		worst = link
+	return err
+}
+
+// getCaller names the user of a call only if its credentials are valid, so that nobody can use another's share.
+func (s *Server) getCaller(ctx context.Context) admission.Caller {
+	caller := admission.Caller{Connection: budget.GetClient(ctx)}
+	if identity, err := s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated); err == nil && identity.User != "" {
+		caller.Client.User = identity.User
+	} else if conn, isJSON := ctx.Value(connectionKey{}).(net.Conn); isJSON {
+		caller.Client = newHostClient(conn.RemoteAddr())
+	} else if remote, found := peer.FromContext(ctx); found {
+		caller.Client = newHostClient(remote.Addr)
 	}
-	a.calls.observeDelay(now, worst)
-	if delay, isKnown := a.apply.measureDelay(now, s.backend.GetCommittedPosition(), s.state.Position()); isKnown {
-		a.writes.observeDelay(now, queueDelay{delay, maxApplyDelay})
+	return caller
+}
+
+func newHostClient(address net.Addr) admission.Client {
+	if tcp, isTCP := address.(*net.TCPAddr); isTCP {
+		return admission.Client{Host: tcp.AddrPort().Addr().Unmap()}
 	}
+	return admission.Client{}
+}
+
+// chargeRead charges the caller for what a read cost beyond one small key, which its admission paid for.
+func (s *Server) chargeRead(ctx context.Context, result response) {
+	if cost := getReadCost(result) - admission.GetCost(1, 0); cost > admission.GetCost(1, 0) {
+		s.admission.Charge(cost, func() admission.Caller { return s.getCaller(ctx) })
+	}
+}
+
+// countedKeysPerOperation is the number of keys that a range counts in the time in which it returns one.
+const countedKeysPerOperation = 32
+
+func getReadCost(result response) (cost int64) {
+	switch result := result.(type) {
+	case *pb.RangeResponse:
+		cost = admission.GetCost(int(result.GetCount()/countedKeysPerOperation), 0)
+		for _, pair := range result.GetKvs() {
+			cost += admission.GetCost(1, len(pair.Key)+len(pair.Value))
+		}
+	case *pb.TxnResponse:
+		for _, operation := range result.GetResponses() {
+			cost += getReadCost(operation.GetResponseRange()) + getReadCost(operation.GetResponseTxn())
+		}
+	}
+	return cost
+}
+
+// getWriteCost estimates the work of applying proposal.
+func getWriteCost(proposal *command.Command) int64 {
+	switch {
+	case proposal.Put != nil:
+		return admission.GetCost(1, len(proposal.Put.Key)+len(proposal.Put.Value))
+	case proposal.Txn != nil:
+		return getTxnCost(proposal.Txn)
+	}
+	return admission.GetCost(1, 0)
+}
+
+// getTxnCost counts the comparisons or the operations of the longer branch, whichever are
+// more. It counts the values of both branches, because the log holds both.
+func getTxnCost(request *pb.TxnRequest) int64 {
+	var nestedCost int64
+	byteCount := 0
+	for _, branch := range command.GetBranches(request) {
+		for _, operation := range branch {
+			if put := operation.GetRequestPut(); put != nil {
+				byteCount += len(put.Key) + len(put.Value)
+			} else if nested := operation.GetRequestTxn(); nested != nil {
+				nestedCost += getTxnCost(nested)
+			}
+		}
+	}
+	for _, compare := range request.Compare {
+		byteCount += len(compare.Key) + len(compare.GetValue())
+	}
+	return nestedCost + admission.GetCost(max(len(request.Compare), len(request.Success), len(request.Failure), 1), byteCount)
 }

@@ -2,133 +2,114 @@ package api
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/nilvane/tailrace/internal/api/admission"
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
-// queueModel is a bottleneck behind a rateLimit, in simulated time.
-type queueModel struct {
-	limit    *rateLimit
-	now      time.Time
-	capacity float64 // calls per second
-	// queue holds the admission time of each waiting call.
-	queue []time.Time
+func (f *fixture) getGate(resource admission.Resource) admission.Statistics {
+	return f.server.admission.GetStatistics()[resource]
 }
 
-func newQueueModel() *queueModel {
-	return &queueModel{limit: newRateLimit(minCallsPerSecond), now: time.Now(), capacity: 20_000}
+func (f *fixture) countCallsInFlight() int64 {
+	return f.getGate(admission.StoreSlots).InFlightCount + f.getGate(admission.LocalSlots).InFlightCount
 }
 
-// offerLoad returns the admitted share of the calls, and the longest delay in seconds.
-func (m *queueModel) offerLoad(rate float64, duration time.Duration) (admittedShare, maxDelay float64) {
-	var offeredCount, admittedCount float64
-	for range duration / probeInterval {
-		for range int(rate * probeInterval.Seconds()) {
-			if offeredCount++; m.limit.admit() {
-				admittedCount++
-				m.queue = append(m.queue, m.now)
-			}
+// closeApplyGate reports a backlog until the controller admits no write.
+func (f *fixture) closeApplyGate() {
+	f.backend.backlogLength.Store(1000)
+	// A backlog that has lasted a second closes the gate. Before that, it lets one write pass in 100 ms.
+	var lastAdmittedAt time.Time
+	waitUntil(f.t, func() bool {
+		if f.server.admission.TryAdmit(&admission.Demand{admission.Apply: 1}) {
+			lastAdmittedAt = time.Now()
 		}
-		m.queue, m.now = m.queue[min(len(m.queue), int(m.capacity*probeInterval.Seconds())):], m.now.Add(probeInterval)
-		var age time.Duration
-		if len(m.queue) > 0 {
-			age = m.now.Sub(m.queue[0])
-		}
-		maxDelay = max(maxDelay, age.Seconds())
-		m.limit.observeDelay(m.now, queueDelay{age, maxLinkDelay})
-	}
-	return admittedCount / offeredCount, maxDelay
-}
-
-func TestRateLimitFollowsCapacity(t *testing.T) {
-	m := newQueueModel()
-	share, _ := m.offerLoad(0.95*m.capacity, 5*time.Second)
-	require.InDelta(t, 1, share, 0)
-
-	m.offerLoad(2*m.capacity, 5*time.Second)
-	share, delay := m.offerLoad(2*m.capacity, 20*time.Second)
-	require.InDelta(t, 0.5, share, 0.05)
-	require.Less(t, delay, 0.5)
-
-	m.offerLoad(0.8*m.capacity, 3*time.Second)
-	share, _ = m.offerLoad(0.95*m.capacity, 5*time.Second)
-	require.InDelta(t, 1, share, 0)
-}
-
-func TestRateLimitEndsWithLoad(t *testing.T) {
-	m := newQueueModel()
-	m.offerLoad(2*m.capacity, 5*time.Second)
-	m.offerLoad(0, time.Second)
-	share, _ := m.offerLoad(20*m.capacity, probeInterval)
-	require.InDelta(t, 1, share, 0)
-}
-
-func TestRateLimitIgnoresBurstsPausesAndLowRates(t *testing.T) {
-	for name, disturb := range map[string]func(*queueModel){
-		"burst": func(m *queueModel) { m.offerLoad(3*m.capacity, adjustInterval) },
-		"pause": func(m *queueModel) {
-			m.now = m.now.Add(time.Minute)
-			m.limit.observeDelay(m.now, queueDelay{time.Minute, maxLinkDelay})
-		},
-		"outage": func(m *queueModel) {
-			for index := range 100 {
-				m.now = m.now.Add(probeInterval)
-				m.limit.observeDelay(m.now, queueDelay{time.Duration(index) * probeInterval, maxLinkDelay})
-			}
-		},
-	} {
-		m := newQueueModel()
-		m.offerLoad(m.capacity/2, time.Second)
-		disturb(m)
-		share, _ := m.offerLoad(m.capacity/2, time.Second)
-		require.InDelta(t, 1, share, 0, name)
-	}
-}
-
-func TestApplyDelayIsAgeOfOldestUnappliedCommit(t *testing.T) {
-	var monitor applyMonitor
-	start := time.Now()
-	for second, step := range []struct {
-		committed, applied uint64
-		delay              time.Duration
-		isKnown            bool
-	}{
-		{5, 5, 0, true}, {7, 6, 0, true}, {9, 6, time.Second, false}, {11, 8, time.Second, true}, {11, 8, 2 * time.Second, true},
-		{11, 11, 0, true}, {11, 11, 0, true},
-	} {
-		delay, isKnown := monitor.measureDelay(start.Add(time.Duration(second)*time.Second), step.committed, step.applied)
-		require.Equal(t, step.delay, delay, second)
-		require.Equal(t, step.isKnown, isKnown, second)
-	}
-}
-
-func TestWriteLimitSparesReads(t *testing.T) {
-	f := startFixture(t)
-	kv := pb.NewKVClient(f.dial())
-	testassert.RequireOK(kv.Range(t.Context(), &pb.RangeRequest{Key: []byte("key")}))(t)
-	f.server.drain() // It ends the probe, which would lift the limit.
-	f.server.tasks.Wait()
-	f.server.admission.writes.lastAdmitted.Store(0)
-	require.ErrorIs(t, getError(kv.Put(t.Context(), &pb.PutRequest{Key: []byte("key")})), rpctypes.ErrGRPCRequestTooManyRequests)
-	require.Empty(t, testassert.RequireOK(kv.Range(t.Context(), &pb.RangeRequest{Key: []byte("key")}))(t).Kvs)
-	require.Zero(t, f.server.admission.count.Load())
-}
-
-func TestDelayProbeSamplesUntilCanceled(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	sampleCount := 0
-	testassert.RequireOK(newDelayProbe())(t).run(ctx, func(delay time.Duration) {
-		require.GreaterOrEqual(t, delay, time.Duration(0))
-		if sampleCount++; sampleCount == 3 {
-			cancel()
-		}
+		return time.Since(lastAdmittedAt) > 300*time.Millisecond
 	})
-	require.Equal(t, 3, sampleCount)
+}
+
+func TestEveryWriteWaitsForApplyButReadsAndRenewalsDoNot(t *testing.T) {
+	f, ctx := startFixture(t), t.Context()
+	conn := f.dial()
+	kv, leases := pb.NewKVClient(conn), pb.NewLeaseClient(conn)
+	granted := testassert.RequireOK(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 600}))(t)
+	f.closeApplyGate()
+
+	writes := []func() error{
+		func() error { return getError(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")})) },
+		func() error { return getError(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 600})) },
+		func() error {
+			return getError(concurrencypb.NewLockClient(conn).Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock"), Lease: granted.ID}))
+		},
+	}
+	var refusals []<-chan error
+	for _, write := range writes {
+		refusals = append(refusals, runAsync(write))
+	}
+	statusCode, body := f.callHTTP(http.MethodPost, "/v3/kv/put", `{"key":"a2V5"}`)
+	require.Equal(t, http.StatusTooManyRequests, statusCode, body)
+	for _, refusal := range refusals {
+		require.ErrorIs(t, <-refusal, rpctypes.ErrGRPCRequestTooManyRequests)
+	}
+
+	require.Empty(t, testassert.RequireOK(kv.Range(ctx, &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}))(t).Kvs)
+	stream := testassert.RequireOK(leases.LeaseKeepAlive(ctx))(t)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}))
+	require.Positive(t, testassert.RequireOK(stream.Recv())(t).TTL)
+	require.Zero(t, f.countCallsInFlight())
+}
+
+func TestBurstAboveInflightLimitWaits(t *testing.T) {
+	const limit, callCount = 4, 100
+	f := startFixture(t, func(config *Config) { config.MaxInflightRequests = limit })
+	kv := pb.NewKVClient(f.dial())
+	openGate := f.backend.closeGate(t)
+	var calls errgroup.Group
+	for range callCount {
+		calls.Go(func() error { return getError(kv.Put(t.Context(), &pb.PutRequest{Key: []byte("key")})) })
+	}
+	waitUntil(t, func() bool { return f.getGate(admission.StoreSlots).WaitingCount == callCount-limit })
+	f.backend.waitUntilBlocked(t, limit)
+	openGate()
+	require.NoError(t, calls.Wait())
+	require.Zero(t, f.countCallsInFlight())
+}
+
+func TestCanceledCallLeavesQueueWithoutEffect(t *testing.T) {
+	f := startFixture(t, func(config *Config) { config.MaxInflightRequests = 1 })
+	conn := f.dial()
+	openGate := f.backend.closeGate(t)
+	admitted := startPut(t, conn)
+	f.backend.waitUntilBlocked(t, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	canceled := runAsync(func() error { return getError(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("canceled")})) })
+	waitUntil(t, func() bool { return f.getGate(admission.StoreSlots).DelayedCount == 1 })
+	cancel()
+	require.Error(t, <-canceled)
+	waitUntil(t, func() bool { return f.getGate(admission.StoreSlots).WaitingCount == 0 })
+	openGate()
+	require.NoError(t, <-admitted)
+	require.Empty(t, testassert.RequireOK(pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("canceled")}))(t).Kvs)
+}
+
+func TestStaleReadsAndStatusNeedNoStoreSlot(t *testing.T) {
+	f := startFixture(t, func(config *Config) { config.MaxInflightRequests = 1 })
+	conn := f.dial()
+	f.backend.closeGate(t)
+	startPut(t, conn)
+	f.backend.waitUntilBlocked(t, 1)
+	require.NoError(t, getError(pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("key"), Serializable: true})))
+	statusCode, body := f.callHTTP(http.MethodPost, "/v3/kv/range", `{"key":"a2V5","serializable":true}`)
+	require.Equal(t, http.StatusOK, statusCode, body)
+	require.NoError(t, getError(pb.NewMaintenanceClient(conn).Status(t.Context(), &pb.StatusRequest{})))
+	require.NoError(t, getError(pb.NewClusterClient(conn).MemberList(t.Context(), &pb.MemberListRequest{})))
 }

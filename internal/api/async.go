@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
@@ -38,6 +39,12 @@ type asyncCall struct {
 	startedAt time.Time
 	// outcome is that of a call from runAsyncCall.
 	outcome chan<- callOutcome
+
+	// isStep is set if the call is part of another, which has passed admission or needs none.
+	isStep bool
+	// slot is the kind of slot that the call needs. wasQueued is set if it had to wait for admission.
+	slot                 admission.Resource
+	holdsSlot, wasQueued bool
 }
 
 type callOutcome struct {
@@ -48,14 +55,9 @@ type callOutcome struct {
 // startFunction arranges for one call of finish, unless it returns an error.
 type startFunction[Request any] func(asyncCall, *Request) error
 
-// newAsyncHandler admits and measures calls as wrapShortCall and measureUnary do.
+// newAsyncHandler serves a call of the gRPC transport without a goroutine.
 func newAsyncHandler[Request any](s *Server, metrics *methodMetrics, start startFunction[Request]) transport.AsyncHandler {
 	return func(transport *transport.Call) {
-		if !s.admission.enter() {
-			metrics.refused().Inc()
-			transport.Finish(nil, errTooManyRequests)
-			return
-		}
 		call := asyncCall{Context: transport, server: s, transport: transport, metrics: metrics, startedAt: time.Now()}
 		request := new(Request)
 		err := s.checkLeader(transport)
@@ -75,7 +77,7 @@ func newAsyncHandler[Request any](s *Server, metrics *methodMetrics, start start
 // the backend's timeout, not with ctx, so no step runs after it returns.
 func runAsyncCall[Response response, Request any](ctx context.Context, s *Server, start startFunction[Request], request *Request) (none Response, err error) {
 	outcomes := make(chan callOutcome, 1)
-	if err := start(asyncCall{Context: ctx, server: s, outcome: outcomes}, request); err != nil {
+	if err := start(asyncCall{Context: ctx, server: s, outcome: outcomes, isStep: ctx.Value(admittedKey{}) != nil}, request); err != nil {
 		return none, err
 	}
 	outcome := <-outcomes
@@ -85,22 +87,64 @@ func runAsyncCall[Response response, Request any](ctx context.Context, s *Server
 	return outcome.result.(Response), nil
 }
 
-// delaysOtherCalls reports whether other requests wait for the startFunction to return.
-func (c asyncCall) delaysOtherCalls() bool { return c.transport != nil && c.transport.HasMoreInput() }
+// admittedStep is the part of an asyncCall that follows its admission.
+type admittedStep interface {
+	// run arranges for one call of finish, unless it returns an error. It must not wait.
+	run() error
+}
+
+// admit runs next once the call has passed the gates of demand, and holds a slot. It finishes a refused call.
+func (c *asyncCall) admit(demand admission.Demand, slot admission.Resource, next admittedStep) {
+	if c.isStep {
+		demand[admission.Serving] = 0
+	} else {
+		demand[slot] = 1
+	}
+	c.slot = slot
+	if c.server.admission.TryAdmit(&demand) {
+		c.runAdmitted(next, nil)
+		return
+	}
+	c.wasQueued = true
+	c.server.admission.Enqueue(c.Context, c.server.getCaller(c.Context), demand, func(err error) {
+		c.runAdmitted(next, convertAdmissionError(err))
+	})
+}
+
+func (c *asyncCall) runAdmitted(next admittedStep, err error) {
+	if err == nil {
+		c.holdsSlot = !c.isStep
+		err = next.run()
+	}
+	if err != nil {
+		c.finish(nil, err)
+	}
+}
+
+// delaysOtherCalls reports whether other requests wait for the admittedStep to return.
+func (c *asyncCall) delaysOtherCalls() bool {
+	return c.wasQueued || c.transport != nil && c.transport.HasMoreInput()
+}
 
 // finish completes the header of result, which is ignored if err is set.
-func (c asyncCall) finish(result response, err error) {
+func (c *asyncCall) finish(result response, err error) {
+	if c.holdsSlot {
+		c.server.admission.ReleaseSlot(c.slot)
+	}
 	if err == nil {
 		c.server.completeHeader(result.GetHeader())
 	}
-	if c.transport == nil {
+	switch {
+	case c.transport == nil:
 		c.outcome <- callOutcome{result, err}
-		return
+	case err == errTooManyRequests: //nolint:errorlint // Only this value has a prepared encoding.
+		c.metrics.refused().Inc()
+		c.transport.Finish(nil, err)
+	default:
+		err = convertError(err)
+		c.metrics.observeUnary(c.startedAt, err)
+		c.transport.Finish(result, err)
 	}
-	err = convertError(err)
-	c.metrics.observeUnary(c.startedAt, err)
-	c.server.admission.leave()
-	c.transport.Finish(result, err)
 }
 
 // finishBlocking moves the rest of the call to its own goroutine.
@@ -129,6 +173,9 @@ func (c asyncCall) resumeAfter(pending replica.Pending, next continuation) {
 	defer w.mutex.Unlock()
 	batch := w.batches[pending]
 	if batch == nil {
+		if w.batches == nil {
+			w.batches = map[replica.Pending]*callBatch{}
+		}
 		// If pending has already ended, this batch runs at once.
 		batch = &callBatch{calls: make([]continuation, 0, w.previousLength)}
 		w.batches[pending] = batch

@@ -41,7 +41,7 @@ func TestConcurrentCallsOverTLSKeepTheirOwnValues(t *testing.T) {
 		})
 	}
 	require.NoError(t, calls.Wait())
-	require.Zero(t, f.server.admission.count.Load())
+	require.Zero(t, f.countCallsInFlight())
 }
 
 // stalledBackend commits no proposal and, like a replica, ends a wait with the context's error.

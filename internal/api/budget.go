@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/state"
@@ -78,7 +79,7 @@ func (s *Server) prefetchSmallValue(key []byte) {
 
 // runChunkedCall runs a short call that streams its response.
 func (s *Server) runChunkedCall(ctx context.Context, run func(context.Context) error) error {
-	return s.runShortCall(ctx, func(ctx context.Context) error {
+	return s.runShortCall(ctx, admission.StoreSlots, func(ctx context.Context) error {
 		account := &budget.GetClient(ctx).Responses
 		if err := account.Reserve(ctx, chunkBytes); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -28,6 +29,9 @@ func (s *Server) completeResult(ctx context.Context, proposal command.Command, r
 			proposal.CompareProof, err = s.state.ProveCompares(ctx, proposal.Txn, nil)
 		} else if err = (scheduler.System{}).Sleep(ctx, rand.N(backoff)); err == nil && proposal.CompareProof != nil {
 			proposal.CompareProof, err = s.state.ProveCompares(ctx, proposal.Txn, proposal.CompareProof)
+		}
+		if err == nil {
+			err = s.waitForAdmission(ctx, admission.Demand{admission.Apply: getWriteCost(&proposal)})
 		}
 		if err == nil {
 			result, err = s.backend.Propose(ctx, proposal)
@@ -51,19 +55,4 @@ func (s *Server) completeResult(ctx context.Context, proposal command.Command, r
 		err = deferred.NewTooLargeError()
 	}
 	return result, err
-}
-
-// finishResult answers the call whose command had result.
-func (w *asyncWrite) finishResult(result state.Result) {
-	if result.IsComplete() {
-		w.finish(getResponse[response](result))
-		return
-	}
-	w.finishBlocking(func(ctx context.Context) (response, error) {
-		completed, err := w.server.completeResult(ctx, w.proposal, result)
-		if err != nil {
-			return nil, err
-		}
-		return getResponse[response](completed)
-	})
 }

@@ -67,7 +67,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.ClientCertAuth, "client-cert-auth", c.ClientCertAuth, "use the common name of a client certificate as the user name")
 	flags.StringVar(&c.TLSMinVersion, "tls-min-version", c.TLSMinVersion, "lowest TLS `version` for clients: TLS1.2 or TLS1.3")
 	flags.IntVar(&c.AuthTokenTTLSeconds, "auth-token-ttl", c.AuthTokenTTLSeconds, "`seconds` without use after which a token expires")
-	flags.Int64Var(&c.MaxInflightRequests, "max-inflight-requests", c.MaxInflightRequests, "`number` of concurrent calls above which clients get \"too many requests\"")
+	flags.Int64Var(&c.MaxInflightRequests, "max-inflight-requests", c.MaxInflightRequests, "`number` of calls that wait for the store at once; further calls queue, and are refused after 4 s")
 	flags.DurationVar(&c.WatchProgressNotifyInterval, "watch-progress-notify-interval", c.WatchProgressNotifyInterval, "time between periodic watch progress notifications")
 	flags.IntVar(&c.LockDeadlinePercentile, "lock-deadline-percentile", c.LockDeadlinePercentile, "`percentile` of write latency below which the deadline of a client-side lock attempt times out without a write; 0 starts all")
 	flags.DurationVar(&c.KeepaliveMinTime, "grpc-keepalive-min-time", c.KeepaliveMinTime, "shortest time between a client's pings")

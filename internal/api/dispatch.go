@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 )
 
@@ -33,10 +34,12 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		case pb.Auth_Authenticate_FullMethodName: // Logins have their own bound, so they cause no refusal of other calls.
 			handler = r.wrapLongCall(handler)
 		case grpc_health_v1.Health_Check_FullMethodName: // Overload is no reason to restart a member.
-		case pb.KV_Txn_FullMethodName:
-			handler = r.wrapShortCall(translateDepthError(handler))
+		case pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName:
+			handler = r.wrapKVCall(handler)
+		case pb.Maintenance_Status_FullMethodName, pb.Cluster_MemberList_FullMethodName:
+			handler = r.wrapShortCall(handler, admission.LocalSlots)
 		default:
-			handler = r.wrapShortCall(handler)
+			handler = r.wrapShortCall(handler, admission.StoreSlots)
 		}
 		wrapped.Methods[index].Handler = measureUnary(handler, r.listener.metrics.resolveUnary(description.ServiceName, method.MethodName))
 	}
@@ -65,9 +68,9 @@ func measureUnary(handler grpc.MethodHandler, metrics *methodMetrics) grpc.Metho
 }
 
 // wrapShortCall calls runShortCall directly, so that its closure stays on the stack.
-func (s *Server) wrapShortCall(handler grpc.MethodHandler) grpc.MethodHandler {
+func (s *Server) wrapShortCall(handler grpc.MethodHandler, slot admission.Resource) grpc.MethodHandler {
 	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
-		err = s.runShortCall(ctx, func(ctx context.Context) error {
+		err = s.runShortCall(ctx, slot, func(ctx context.Context) error {
 			response, err = handler(service, ctx, decode, nil)
 			return err
 		})
@@ -95,17 +98,19 @@ func wrapStream(handler grpc.StreamHandler, run func(context.Context, func(conte
 	}
 }
 
-// runShortCall runs a call that ends by itself, and bounds the number of those.
-// Long calls are outside the bound, so renewals and watches go on in overload.
-func (s *Server) runShortCall(ctx context.Context, run func(context.Context) error) error {
-	if !s.admission.enter() {
-		return errTooManyRequests
-	}
-	defer s.admission.leave()
+// runShortCall admits and runs a call that ends by itself. Long calls need no
+// admission, so renewals and watches go on in overload.
+func (s *Server) runShortCall(ctx context.Context, slot admission.Resource, run func(context.Context) error) error {
 	if err := s.checkLeader(ctx); err != nil {
 		return err
 	}
-	return run(ctx)
+	demand := admission.Demand{admission.Serving: admission.GetCost(1, 0)}
+	demand[slot] = 1
+	if err := s.waitForAdmission(ctx, demand); err != nil {
+		return err
+	}
+	defer s.admission.ReleaseSlot(slot)
+	return run(markAdmitted(ctx))
 }
 
 // runLongCall runs a call without a natural end. It cancels the call when the
@@ -134,15 +139,19 @@ type streamWithContext struct {
 
 func (s streamWithContext) Context() context.Context { return s.ctx }
 
-// translateDepthError gives a transaction that is too deep to decode the same
-// error as one that is too deep to validate. protobuf exports no value for it.
-func translateDepthError(handler grpc.MethodHandler) grpc.MethodHandler {
+// wrapKVCall leaves admission to runAsyncCall, because the demand depends on the request.
+func (s *Server) wrapKVCall(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		if err := s.checkLeader(ctx); err != nil {
+			return nil, err
+		}
 		response, err := handler(service, ctx, decode, nil)
 		return response, convertDepthError(err)
 	}
 }
 
+// convertDepthError gives a transaction that is too deep to decode the same
+// error as one that is too deep to validate. protobuf exports no value for it.
 func convertDepthError(err error) error {
 	if err != nil && strings.HasSuffix(err.Error(), "recursion depth") {
 		return rpctypes.ErrGRPCTooManyOps

@@ -52,6 +52,8 @@ type localBackend struct {
 	gate         sync.RWMutex
 	waitingCount atomic.Int64
 	barrierCount atomic.Int64
+	// backlogLength is the number of committed positions that the backend reports as not applied.
+	backlogLength atomic.Uint64
 
 	mutex sync.Mutex
 	// lagging holds commands that other members applied, and this one has not.
@@ -120,7 +122,12 @@ func (p *localPending) Wait(ctx context.Context) ([]state.Result, error) {
 }
 
 func (b *localBackend) StartProposal(proposal command.Command) (replica.Pending, int, error) {
-	return &localPending{func(ctx context.Context) (state.Result, error) { return b.Propose(ctx, proposal) }}, 0, nil
+	return startLocalProposal(b, proposal)
+}
+
+// startLocalProposal implements StartProposal with the Propose of backend.
+func startLocalProposal(backend Backend, proposal command.Command) (replica.Pending, int, error) {
+	return &localPending{func(ctx context.Context) (state.Result, error) { return backend.Propose(ctx, proposal) }}, 0, nil
 }
 
 func (b *localBackend) StartBarrier() (replica.Pending, error) {
@@ -145,7 +152,10 @@ func (b *localBackend) WaitRevision(_ context.Context, revision int64) error {
 	return rpctypes.ErrGRPCTimeout
 }
 
-func (b *localBackend) GetCommittedPosition() uint64 { return b.machine.Position() }
+func (b *localBackend) GetApplyProgress() replica.ApplyProgress {
+	position := b.machine.Position()
+	return replica.ApplyProgress{CommittedPosition: position + b.backlogLength.Load(), AppliedPosition: position, MemberCount: 1}
+}
 
 func (b *localBackend) State() *state.Machine  { return b.machine }
 func (b *localBackend) Leases() *lease.Expirer { return b.expirer }

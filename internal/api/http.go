@@ -116,6 +116,13 @@ func (l *Listener) enterServer() *Server {
 	return l.server
 }
 
+// getServer returns the ready Server, which may stop at any time, or nil.
+func (l *Listener) getServer() *Server {
+	l.serverMutex.Lock()
+	defer l.serverMutex.Unlock()
+	return l.server
+}
+
 func (l *Listener) setServer(server *Server) {
 	l.serverMutex.Lock()
 	defer l.serverMutex.Unlock()

@@ -10,8 +10,8 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-// kvService serves JSON, the lock services and the infrequent gRPC calls. The
-// steps of the frequent calls are in kvasync.go.
+// kvService serves JSON, the lock services and the infrequent gRPC calls. For
+// the frequent calls it only waits for the steps in kvasync.go and write.go.
 type kvService struct {
 	pb.UnsafeKVServer
 	*Server
@@ -82,6 +82,7 @@ func executeRead[Request any, Response response](ctx context.Context, s *Server,
 	if err != nil {
 		return none, err
 	}
+	s.chargeRead(ctx, result)
 	s.completeHeader(result.GetHeader())
 	return result, nil
 }

@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -19,7 +18,6 @@ var rangeBufferPool = sync.Pool{New: func() any { return new(state.RangeBuffer) 
 
 // registerAsyncMethods replaces the gRPC handlers of the frequent calls with ones that need no goroutine.
 func (s *Server) registerAsyncMethods() {
-	s.waiting.batches = map[replica.Pending]*callBatch{}
 	registerAsyncMethod(s, "Range", startRangeCall)
 	registerAsyncMethod(s, "Put", startPutCall)
 	registerAsyncMethod(s, "DeleteRange", startDeleteRangeCall)
@@ -73,37 +71,40 @@ type asyncRead struct {
 	txnRequest   *pb.TxnRequest
 	// hasPassedBarrier makes a "future revision" final.
 	hasPassedBarrier bool
+	allowsStale      bool
+	minRevision      int64
 }
 
-func (r *asyncRead) start(allowsStale bool) error {
-	s := r.server
-	minRevision, err := parseMinRevision(r.Context)
-	if err != nil {
+func (r *asyncRead) start(allowsStale bool) (err error) {
+	if r.minRevision, err = parseMinRevision(r.Context); err != nil {
 		return err
 	}
-	isRecent := minRevision <= s.state.Revision()
-	if isRecent && !allowsStale {
-		pending, err := s.backend.StartBarrier()
+	r.allowsStale = allowsStale
+	slot, cost := admission.StoreSlots, admission.GetCost(1, 0)
+	if allowsStale && r.minRevision <= r.server.state.Revision() {
+		slot = admission.LocalSlots
+	}
+	if r.txnRequest != nil {
+		cost = getTxnCost(r.txnRequest)
+	}
+	r.admit(admission.Demand{admission.Serving: cost}, slot, r)
+	return nil
+}
+
+func (r *asyncRead) run() error {
+	switch {
+	case !r.allowsStale:
+		pending, err := r.server.backend.StartBarrier()
 		if err == nil {
 			r.resumeAfter(pending, r)
 			r.prefetchValue()
 		}
 		return err
+	case r.delaysOtherCalls(): // The read may wait for the disk.
+		r.finishBlocking(r.prepareAndExecute)
+	default:
+		r.answerIfPrepared()
 	}
-	// The read may wait for the disk, so it must not hold back other requests.
-	if isRecent && !r.delaysOtherCalls() {
-		if identity, err := s.authorizeLocally(r.Context, (*auth.State).CheckAuthenticated); err == nil {
-			r.answer(identity)
-			return nil
-		}
-	}
-	r.finishBlocking(func(ctx context.Context) (response, error) {
-		identity, err := s.prepareRead(ctx, allowsStale)
-		if err != nil {
-			return nil, err
-		}
-		return r.execute(ctx, identity)
-	})
 	return nil
 }
 
@@ -122,18 +123,33 @@ func (r *asyncRead) prefetchValue() {
 }
 
 func (r *asyncRead) resume(_ []state.Result, err error) {
-	var identity auth.Identity
 	if err == nil {
 		r.hasPassedBarrier, err = true, r.Err()
-	}
-	if err == nil {
-		identity, err = r.server.authorizeLocally(r.Context, (*auth.State).CheckAuthenticated)
 	}
 	if err != nil {
 		r.finish(nil, err)
 		return
 	}
-	r.answer(identity)
+	r.answerIfPrepared()
+}
+
+// answerIfPrepared needs no goroutine if completeReadPreparation would return at once.
+func (r *asyncRead) answerIfPrepared() {
+	if r.minRevision <= r.server.state.Revision() {
+		if identity, err := r.server.authorizeLocally(r.Context, (*auth.State).CheckAuthenticated); err == nil {
+			r.answer(identity)
+			return
+		}
+	}
+	r.finishBlocking(r.prepareAndExecute)
+}
+
+func (r *asyncRead) prepareAndExecute(ctx context.Context) (response, error) {
+	identity, err := r.server.completeReadPreparation(ctx, r.minRevision, r.hasPassedBarrier)
+	if err != nil {
+		return nil, err
+	}
+	return r.execute(ctx, identity)
 }
 
 // answer reads one small value on the calling goroutine. Any other read may
@@ -147,6 +163,7 @@ func (r *asyncRead) answer(identity auth.Identity) {
 		}
 		result, err := r.server.state.RangeInto(buffer, identity, r.rangeRequest, smallResponseBytes)
 		if !errors.Is(err, state.ErrResponseTooLarge) && (r.hasPassedBarrier || !errors.Is(err, rpctypes.ErrGRPCFutureRev)) {
+			r.server.chargeRead(r.Context, result)
 			r.finish(result, err)
 			return
 		}
@@ -170,47 +187,4 @@ func (r *asyncRead) executeOnce(ctx context.Context, identity auth.Identity) (re
 		return executeRead(ctx, r.server, identity, r.txnRequest, (*state.Machine).TxnContext)
 	}
 	return executeRead(ctx, r.server, identity, r.rangeRequest, (*state.Machine).RangeContext)
-}
-
-type asyncWrite struct {
-	asyncCall
-	proposal    command.Command
-	resultIndex int
-}
-
-func startWrite(call asyncCall, proposal command.Command) (err error) {
-	if !call.server.admission.writes.admit() {
-		return errTooManyRequests
-	}
-	if proposal.RequestID, err = parseRequestID(call.Context); err != nil {
-		return err
-	}
-	write := &asyncWrite{asyncCall: call, proposal: proposal}
-	if write.proposal.Identity, err = call.server.authorizeLocally(call.Context, (*auth.State).CheckAuthenticated); err != nil {
-		write.finishBlocking(write.propose)
-		return nil //nolint:nilerr // Only a refusal after a barrier is final.
-	}
-	var pending replica.Pending
-	if pending, write.resultIndex, err = call.server.backend.StartProposal(write.proposal); err == nil {
-		call.resumeAfter(pending, write)
-	}
-	return err
-}
-
-func (w *asyncWrite) resume(results []state.Result, err error) {
-	if w.resultIndex == 0 && err == nil && w.transport != nil {
-		w.server.writeLatencies.addSample(w.startedAt, time.Now())
-	}
-	switch {
-	case err != nil:
-		w.finish(nil, err)
-	case lacksIdentity(w.proposal, results[w.resultIndex]):
-		w.finishBlocking(w.propose)
-	default:
-		w.finishResult(results[w.resultIndex])
-	}
-}
-
-func (w *asyncWrite) propose(ctx context.Context) (response, error) {
-	return proposeCommand[response](ctx, w.server, w.proposal)
 }

@@ -67,6 +67,7 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 		config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer), tagKey: newTagKey(time.Now()),
 		clients: clientport.NewRouter(options.Logger, options.Clients), monitoring: clientport.NewRouter(options.Logger, options.Monitors),
 	}
+	options.Registerer.MustRegister(admissionCollector{l})
 	if err := l.openPorts(); err != nil {
 		l.Close()
 		return nil, err
@@ -88,11 +89,7 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 func (l *Listener) AdvertisedURLs() []string { return l.advertisedURLs }
 
 // IsServing reports whether a Server is running and not stopping.
-func (l *Listener) IsServing() bool {
-	l.serverMutex.Lock()
-	defer l.serverMutex.Unlock()
-	return l.server != nil
-}
+func (l *Listener) IsServing() bool { return l.getServer() != nil }
 
 // Close closes the ports and the HTTP connections. Stop the Server first.
 func (l *Listener) Close() {
@@ -121,7 +118,7 @@ func (l *Listener) openPorts() error {
 	if config.CertFile != "" {
 		certificates, err = clientport.LoadCertificates(clientport.TLSOptions{
 			CertificateFile: config.CertFile, KeyFile: config.KeyFile,
-			TrustedCAFile: config.TrustedCAFile, MinVersion: tlsVersions[config.TLSMinVersion],
+			TrustedCAFile: config.TrustedCAFile, MinVersion: tlsVersions[config.TLSMinVersion], WaitForHandshake: l.waitForHandshake,
 		}, l.logger)
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -15,6 +16,10 @@ import (
 type delayingBackend struct {
 	Backend
 	beforeRemoval func()
+}
+
+func (b delayingBackend) StartProposal(proposal command.Command) (replica.Pending, int, error) {
+	return startLocalProposal(b, proposal)
 }
 
 func (b delayingBackend) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
@@ -29,7 +34,7 @@ func (f lockFixture) abandonLock(beforeRemoval func()) {
 	s := f.server
 	slowMember := &Server{
 		listener: s.listener, backend: delayingBackend{s.backend, beforeRemoval},
-		state: s.state, hub: s.hub, abortCtx: s.abortCtx, drainCtx: s.drainCtx,
+		state: s.state, hub: s.hub, abortCtx: s.abortCtx, drainCtx: s.drainCtx, admission: s.admission,
 	}
 	cancelled, cancel := context.WithCancel(f.t.Context())
 	cancel()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -50,6 +51,10 @@ type timingOutBackend struct {
 	firstPut     command.Command
 }
 
+func (b *timingOutBackend) StartProposal(proposal command.Command) (replica.Pending, int, error) {
+	return startLocalProposal(b, proposal)
+}
+
 func (b *timingOutBackend) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
 	if b.counts[proposal.Kind()].Add(1) > 1 {
 		return b.Backend.Propose(ctx, proposal)
@@ -68,7 +73,7 @@ func TestPutWithUnknownOutcomeLeavesNoKey(t *testing.T) {
 		t.Run(fmt.Sprint("applied=", appliesFirst), func(t *testing.T) {
 			f := startWithdrawalFixture(t)
 			s, backend := f.server, &timingOutBackend{Backend: f.backend, appliesFirst: appliesFirst}
-			member := &Server{listener: s.listener, backend: backend, state: s.state, abortCtx: s.abortCtx, drainCtx: s.drainCtx}
+			member := &Server{listener: s.listener, backend: backend, state: s.state, abortCtx: s.abortCtx, drainCtx: s.drainCtx, admission: s.admission}
 			_, _, err := member.acquireOwnership(t.Context(), []byte("free"), 2, nil)
 			require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
 			member.tasks.Wait()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/api/gateway"
 	"github.com/nilvane/tailrace/internal/api/transport"
@@ -47,8 +48,7 @@ type Backend interface {
 	StartBarrier() (replica.Pending, error)
 	// WaitRevision returns once State has reached revision.
 	WaitRevision(ctx context.Context, revision int64) error
-	// GetCommittedPosition returns the log position up to which State will apply.
-	GetCommittedPosition() uint64
+	GetApplyProgress() replica.ApplyProgress
 	State() *state.Machine
 	Leases() *lease.Expirer
 	IsStoreReachable() bool
@@ -82,10 +82,12 @@ type Server struct {
 	tokens  *tokenCache
 	waiting waitingCalls
 
-	admission  *admission
+	admission  *admission.Controller
 	prefetches prefetchQueue
 	httpCalls  sync.WaitGroup
 	tasks      sync.WaitGroup
+	// admissionTask outlasts the other tasks, whose calls may wait for admission.
+	admissionTask sync.WaitGroup
 
 	candidates     candidateTrackers
 	writeLatencies writeLatencies
@@ -102,15 +104,15 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID,
-		health: health.NewServer(), admission: newAdmission(l.config.MaxInflightRequests),
+		health: health.NewServer(),
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second}, prefetches: make(prefetchQueue, prefetchQueueLength),
 	}
 	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {
 		return nil, errors.New("--listen-client-urls has an address beyond loopback, but clients are not authenticated: " +
 			"set --trusted-ca-file, enable authentication through a loopback listener first, or set --allow-insecure")
 	}
-	probe, err := newDelayProbe()
-	if err != nil {
+	var err error
+	if s.admission, err = s.newAdmissionController(); err != nil {
 		return nil, err
 	}
 	s.drainCtx, s.drain = context.WithCancel(context.Background())
@@ -128,10 +130,11 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.tasks.Go(func() { s.monitorStore(endLeadership) })
 	s.tasks.Go(func() { s.tokens.runEviction(s.drainCtx) })
 	s.tasks.Go(func() { s.prefetches.runLoads(s.drainCtx, s.prefetchSmallValue) })
-	s.tasks.Go(func() { probe.run(s.drainCtx, s.observeDelays) })
+	s.admissionTask.Go(func() { s.admission.Run(s.abortCtx) })
 	if err := s.grpc.Start(l.clients.NewGRPCListener()); err != nil {
 		s.drain()
 		s.tasks.Wait()
+		s.abort()
 		return nil, err
 	}
 	l.setServer(s)
@@ -156,6 +159,7 @@ func (s *Server) registerServices(registrar grpc.ServiceRegistrar) {
 func (s *Server) Stop(ctx context.Context) {
 	s.listener.setServer(nil)
 	s.health.Shutdown()
+	defer s.admissionTask.Wait()
 	defer s.abort()
 	defer context.AfterFunc(ctx, func() {
 		s.abort()

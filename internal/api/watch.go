@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/watch"
 )
 
@@ -35,7 +36,7 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	defer cancel(nil)
 	message := new(watchMessage) // SendMsg does not retain it.
 	return s.server.hub.Serve(ctx, watch.Connection{
-		Requests: receiveRequests(ctx, cancel, stream.Recv),
+		Requests: receiveRequests(ctx, cancel, func() (*pb.WatchRequest, error) { return s.receiveRequest(ctx, stream) }),
 		Send: func(response *watch.Response) error {
 			message.response, message.header.Revision = response, response.Revision
 			s.server.completeHeader(&message.header)
@@ -45,4 +46,13 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 		ProgressInterval: s.server.config.WatchProgressNotifyInterval,
 		FragmentBytes:    maxMessageBytes,
 	})
+}
+
+// receiveRequest paces the creation of watches. The stream's present watches deliver meanwhile.
+func (s *watchService) receiveRequest(ctx context.Context, stream pb.Watch_WatchServer) (*pb.WatchRequest, error) {
+	request, err := stream.Recv()
+	if err == nil && request.GetCreateRequest() != nil {
+		err = s.server.waitForAdmission(ctx, admission.Demand{admission.WatchCreations: admission.WatchCreationCost})
+	}
+	return request, err
 }

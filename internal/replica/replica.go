@@ -76,6 +76,7 @@ type Replica struct {
 	// Callers wait by batch sequence, barrier epoch and revision.
 	writes, reads, revisions *waitQueue
 	isReady                  atomic.Bool
+	appliedWork              appliedWork
 	// deletionPending wakes runDeletionSteps.
 	deletionPending scheduler.Signal
 }

@@ -16,9 +16,6 @@ const (
 	// requestTimeout is etcd's default.
 	requestTimeout       = 7 * time.Second
 	timeoutCheckInterval = 250 * time.Millisecond
-	// maxApplyBacklog is the number of committed, unapplied positions above
-	// which new writes are refused: about a second of a busy log.
-	maxApplyBacklog = 100
 )
 
 // Propose appends a command to the log and returns its result once it is
@@ -38,9 +35,6 @@ func (r *Replica) Propose(ctx context.Context, proposal command.Command) (state.
 
 // StartProposal is Propose without the wait. index selects the command's result.
 func (r *Replica) StartProposal(proposal command.Command) (pending Pending, index int, err error) {
-	if isSheddable(proposal) && r.log.Status().Committed > r.machine.Position()+maxApplyBacklog {
-		return nil, 0, rpctypes.ErrGRPCRequestTooManyRequests
-	}
 	record := command.Encode(proposal)
 	var ticket log.Ticket
 	pending, err = r.writes.join(func() (sequence uint64, err error) {
@@ -51,12 +45,6 @@ func (r *Replica) StartProposal(proposal command.Command) (pending Pending, inde
 		err = rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return pending, ticket.Index, err
-}
-
-// isSheddable spares lease renewals and the members' own commands, so that
-// overload neither releases locks nor stops checkpoints.
-func isSheddable(proposal command.Command) bool {
-	return proposal.LeaseRenew == nil && proposal.Kind().IsFromClient()
 }
 
 // Barrier returns once State includes every write acknowledged before the call.

@@ -2,10 +2,12 @@ package clientport
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -19,6 +21,8 @@ type TLSOptions struct {
 	// for clients.
 	TrustedCAFile string
 	MinVersion    uint16
+	// WaitForHandshake, if set, paces the handshakes. It runs after the client's first message.
+	WaitForHandshake func(context.Context, net.Conn) error
 }
 
 // Certificates reads the TLS files at every handshake and parses them when
@@ -43,7 +47,12 @@ func LoadCertificates(options TLSOptions, logger *slog.Logger) (*Certificates, e
 
 // getConfig keeps the previous files while the new ones are invalid, as they
 // are between the replacement of a certificate and that of its key.
-func (c *Certificates) getConfig(*tls.ClientHelloInfo) (*tls.Config, error) {
+func (c *Certificates) getConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if wait := c.options.WaitForHandshake; wait != nil {
+		if err := wait(hello.Context(), hello.Conn); err != nil {
+			return nil, err
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.reloadFiles(); err == nil {

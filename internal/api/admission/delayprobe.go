@@ -1,4 +1,4 @@
-package api
+package admission
 
 import (
 	"context"
@@ -9,8 +9,8 @@ import (
 
 const probeInterval = 20 * time.Millisecond
 
-// delayProbe measures how long input waits to be read. A pipe goes through the
-// same poller and run queues as the clients' sockets. A timer would bypass the poller.
+// delayProbe measures how long input waits to be read. A pipe goes through Go's
+// poller and run queues, as the clients' sockets do. A timer would bypass the poller.
 type delayProbe struct {
 	reader, writer *os.File
 }

@@ -1,0 +1,43 @@
+package admission
+
+import "time"
+
+// ApplyProgress describes the log and its apply on this member.
+type ApplyProgress struct {
+	CommittedPosition, AppliedPosition uint64
+	// Cost is the total, by GetCost, of the applied writes of all members.
+	Cost int64
+	// MemberCount is the number of members that write to the log.
+	MemberCount int
+}
+
+// applyMonitor measures how long committed entries wait to be applied.
+type applyMonitor struct {
+	// commits holds the samples whose position is not applied, oldest first.
+	commits []commitSample
+}
+
+type commitSample struct {
+	position uint64
+	seenAt   time.Time
+}
+
+// maxCommitSamples bounds the memory during a long stall, whose delay is then overestimated at its end.
+const maxCommitSamples = 4096
+
+// measureDelay returns the age of the oldest entry that is committed and not applied.
+func (m *applyMonitor) measureDelay(now time.Time, progress ApplyProgress) time.Duration {
+	switch last := len(m.commits) - 1; {
+	case last >= maxCommitSamples:
+		m.commits[last].position = progress.CommittedPosition
+	case last < 0 || progress.CommittedPosition > m.commits[last].position:
+		m.commits = append(m.commits, commitSample{progress.CommittedPosition, now})
+	}
+	for len(m.commits) > 0 && m.commits[0].position <= progress.AppliedPosition {
+		m.commits = m.commits[1:]
+	}
+	if len(m.commits) == 0 {
+		return 0
+	}
+	return now.Sub(m.commits[0].seenAt)
+}

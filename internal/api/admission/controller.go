@@ -1,0 +1,240 @@
+// Package admission decides when a member starts the work of its clients.
+//
+// A call passes one gate for each resource that it needs. A gate without contention costs one
+// atomic addition. Otherwise calls wait in a queue that is fair between clients, and between the
+// connections of one client. A call is refused only when its connection's demand has stayed above
+// its share for seconds. The capacity of each gate follows delays that the member measures.
+//
+// Lease renewals pass no gate, so they go ahead of every waiting call.
+// journal/overload.md has the alternatives and the measurements.
+package admission
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// dispatchInterval is how often the gates are tried while any call waits.
+const dispatchInterval = time.Millisecond
+
+// ErrOverloaded refuses a call, which has had no effect.
+var ErrOverloaded = errors.New("the demand exceeds the client's share of this member")
+
+// ErrStopped refuses the calls that wait when Run ends, and all that would wait later.
+var ErrStopped = errors.New("the admission controller has stopped")
+
+// Resource names a gate. A call passes its gates in this order.
+type Resource int
+
+const (
+	// Handshakes and WatchCreations pace the arrival of new clients. They never refuse.
+	Handshakes Resource = iota
+	WatchCreations
+	// Serving is the processors and the network link. Its unit is that of GetCost.
+	Serving
+	// Apply is the cluster's capacity to apply writes. Its unit is that of GetCost.
+	Apply
+	// StoreSlots counts the calls in flight that wait for the object store, and LocalSlots the
+	// others, so that an outage of the store takes nothing from those. They come last, so a
+	// refused call holds no slot.
+	StoreSlots
+	LocalSlots
+	resourceCount
+)
+
+func (r Resource) String() string {
+	return [resourceCount]string{"handshakes", "watch_creations", "serving", "apply", "store_slots", "local_slots"}[r]
+}
+
+// Demand holds the cost of a call at each gate. Zero skips the gate.
+type Demand [resourceCount]int64
+
+// operationBytes is the number of bytes that take as long to serve or apply as one small operation.
+const operationBytes = 8 << 10
+
+// GetCost returns the cost of operationCount reads or writes of one key, which move byteCount bytes in all.
+func GetCost(operationCount, byteCount int) int64 {
+	return int64(operationCount)*operationBytes + int64(byteCount)
+}
+
+// Client is the unit of fairness: a user, or the host of calls without one.
+type Client struct {
+	User string
+	Host netip.Addr
+}
+
+// Caller is the origin of a call.
+type Caller struct {
+	Client Client
+	// Connection is any comparable value that identifies the connection.
+	Connection any
+}
+
+// Config is the environment of a Controller.
+type Config struct {
+	// SlotCount is the capacity of StoreSlots, and of LocalSlots.
+	SlotCount int64
+	// MeasureLinkDelay returns how long output waits in a queue that most clients share.
+	MeasureLinkDelay func() time.Duration
+	GetApplyProgress func() ApplyProgress
+}
+
+// Controller holds the gates of one member. It is safe for concurrent use.
+type Controller struct {
+	gates [resourceCount]gate
+	// hasWaiters wakes runDispatcher.
+	hasWaiters chan struct{}
+	probe      delayProbe
+	regulator  *regulator
+}
+
+// New returns a Controller. The caller must call Run.
+func New(config Config) (*Controller, error) {
+	probe, err := newDelayProbe()
+	if err != nil {
+		return nil, err
+	}
+	c := newController(config, time.Now())
+	c.probe = probe
+	return c, nil
+}
+
+func newController(config Config, now time.Time) *Controller {
+	c := &Controller{hasWaiters: make(chan struct{}, 1)}
+	for resource := range resourceCount {
+		c.gates[resource].initialize(resource, config.SlotCount)
+	}
+	c.regulator = newRegulator(c, config, now)
+	return c
+}
+
+// Run adjusts the gates and resumes waiting calls until ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		c.probe.run(ctx, func(inputDelay time.Duration) {
+			now := time.Now()
+			c.regulator.observe(now, c.regulator.takeSample(now, inputDelay))
+		})
+	})
+	c.runDispatcher(ctx)
+	tasks.Wait()
+	for resource := range resourceCount {
+		for _, w := range c.gates[resource].stop() {
+			w.resume(ErrStopped)
+		}
+	}
+}
+
+// TryAdmit passes the gates that are open, and removes their costs from demand.
+// Unless it reports true, Enqueue or Wait must follow with what is left.
+func (c *Controller) TryAdmit(demand *Demand) bool {
+	for resource, cost := range demand {
+		if cost > 0 {
+			if !c.gates[resource].tryPass(cost) {
+				return false
+			}
+			demand[resource] = 0
+		}
+	}
+	return true
+}
+
+// Enqueue calls resume once: with nil when the call has passed its gates, and otherwise with
+// ErrOverloaded, ErrStopped or the error of ctx. It may do so before it returns. resume must not block.
+func (c *Controller) Enqueue(ctx context.Context, caller Caller, demand Demand, resume func(error)) {
+	c.advance(newWaiter(ctx, caller, demand, resume, time.Now()))
+}
+
+// Wait is Enqueue for a caller that has its own goroutine.
+func (c *Controller) Wait(ctx context.Context, caller Caller, demand Demand) error {
+	result := make(chan error, 1)
+	c.Enqueue(ctx, caller, demand, func(err error) { result <- err })
+	return <-result
+}
+
+// ReleaseSlot ends the use of StoreSlots or LocalSlots by an admitted call.
+func (c *Controller) ReleaseSlot(resource Resource) { c.gates[resource].slots.usedCount.Add(-1) }
+
+// Charge adds a cost of Serving that was unknown when the call was admitted. Under
+// contention it calls getCaller, and the connection's next calls wait until the cost is paid.
+func (c *Controller) Charge(cost int64, getCaller func() Caller) {
+	if !c.gates[Serving].tryPass(cost) {
+		debt := newWaiter(context.Background(), getCaller(), Demand{Serving: cost}, func(error) {}, time.Now())
+		debt.isDebt = true
+		c.advance(debt)
+	}
+}
+
+// Statistics describes one gate. DelayedCount and RefusedCount are totals.
+type Statistics struct {
+	Resource                                                Resource
+	InFlightCount, WaitingCount, DelayedCount, RefusedCount int64
+}
+
+// GetStatistics returns the figures of each gate, indexed by Resource.
+func (c *Controller) GetStatistics() []Statistics {
+	statistics := make([]Statistics, resourceCount)
+	for resource := range resourceCount {
+		g := &c.gates[resource]
+		statistics[resource] = Statistics{resource, g.slots.usedCount.Load(), g.waitingCount.Load(), g.delayedCount.Load(), g.refusedCount.Load()}
+	}
+	return statistics
+}
+
+// advance moves w to the first gate that is closed to it, or resumes it.
+func (c *Controller) advance(w *waiter) {
+	if c.TryAdmit(&w.demand) {
+		w.resume(nil)
+		return
+	}
+	resource := Resource(0)
+	for w.demand[resource] == 0 {
+		resource++
+	}
+	isFirst, err := c.gates[resource].enqueue(w)
+	if err != nil {
+		w.resume(err)
+	} else if isFirst {
+		select {
+		case c.hasWaiters <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *Controller) runDispatcher(ctx context.Context) {
+	for ctx.Err() == nil {
+		if c.dispatch(time.Now()) {
+			time.Sleep(dispatchInterval)
+			continue
+		}
+		select {
+		case <-c.hasWaiters:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// dispatch resumes the calls that can pass or must be refused, and reports whether any still wait.
+func (c *Controller) dispatch(now time.Time) (hasWaiters bool) {
+	for resource := range resourceCount {
+		g := &c.gates[resource]
+		if g.waitingCount.Load() == 0 {
+			continue
+		}
+		for _, w := range g.release(now) {
+			if w.err != nil {
+				w.resume(w.err)
+			} else {
+				w.demand[resource] = 0
+				c.advance(w)
+			}
+		}
+		hasWaiters = hasWaiters || g.waitingCount.Load() > 0
+	}
+	return hasWaiters
+}

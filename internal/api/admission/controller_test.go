@@ -1,0 +1,397 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	modelStep = time.Millisecond
+	// modelCapacity is in small operations per second.
+	modelCapacity = 10_000
+)
+
+// memberModel is one bottleneck behind a Controller, in simulated time.
+type memberModel struct {
+	*Controller
+	resource Resource
+	// isLink makes the bottleneck of Serving the link instead of the processors.
+	isLink bool
+	now    time.Time
+	// capacity is in cost per second. externalDelay is a delay of input that no call causes.
+	capacity      float64
+	externalDelay time.Duration
+	clients       []*clientModel
+
+	queue     []*modelCall
+	progress  ApplyProgress
+	busyTime  time.Duration
+	stepCount int
+}
+
+type modelCall struct {
+	client             *clientModel
+	sentAt, admittedAt time.Time
+	remainingCost      float64
+}
+
+// clientModel sends rate calls a second, or keeps concurrency calls in flight.
+type clientModel struct {
+	caller      Caller
+	cost        int64
+	rate        float64
+	concurrency int
+
+	dueCount                float64
+	inFlightCount           int
+	latencies, refusalTimes []time.Duration
+}
+
+func newMemberModel(resource Resource) *memberModel {
+	m := &memberModel{resource: resource, now: time.Now(), capacity: modelCapacity * operationBytes, progress: ApplyProgress{MemberCount: 1}}
+	m.Controller = newController(Config{SlotCount: 1000}, m.now)
+	return m
+}
+
+func (m *memberModel) addClient(user string, client clientModel) *clientModel {
+	client.caller, client.cost = Caller{Client: Client{User: user}, Connection: len(m.clients)}, max(client.cost, operationBytes)
+	m.clients = append(m.clients, &client)
+	return &client
+}
+
+// run discards the clients' earlier results.
+func (m *memberModel) run(duration time.Duration) {
+	for _, client := range m.clients {
+		client.latencies, client.refusalTimes = nil, nil
+	}
+	for range duration / modelStep {
+		for _, client := range m.clients {
+			for client.dueCount += client.rate * modelStep.Seconds(); client.dueCount >= 1; client.dueCount-- {
+				m.sendCall(client)
+			}
+			for range client.concurrency - client.inFlightCount {
+				m.sendCall(client)
+			}
+		}
+		m.now = m.now.Add(modelStep)
+		m.dispatch(m.now)
+		m.serveCalls()
+		if m.stepCount++; m.stepCount%int(probeInterval/modelStep) == 0 {
+			m.regulator.observe(m.now, m.takeSample())
+		}
+	}
+}
+
+func (m *memberModel) sendCall(client *clientModel) {
+	call := &modelCall{client: client, sentAt: m.now, remainingCost: float64(client.cost)}
+	var demand Demand
+	demand[m.resource] = client.cost
+	client.inFlightCount++
+	m.advance(newWaiter(context.Background(), client.caller, demand, func(err error) {
+		if err != nil {
+			client.inFlightCount--
+			client.refusalTimes = append(client.refusalTimes, m.now.Sub(call.sentAt))
+			return
+		}
+		call.admittedAt, m.queue = m.now, append(m.queue, call)
+		m.progress.CommittedPosition++
+	}, m.now))
+}
+
+func (m *memberModel) serveCalls() {
+	for available := m.capacity * modelStep.Seconds(); available > 0 && len(m.queue) > 0; {
+		call := m.queue[0]
+		served := min(available, call.remainingCost)
+		available, m.busyTime = available-served, m.busyTime+time.Duration(served/m.capacity*float64(time.Second))
+		if call.remainingCost -= served; call.remainingCost == 0 {
+			call.client.inFlightCount--
+			call.client.latencies = append(call.client.latencies, m.now.Sub(call.sentAt))
+			m.queue, m.progress.AppliedPosition, m.progress.Cost = m.queue[1:], m.progress.AppliedPosition+1, m.progress.Cost+call.client.cost
+		}
+	}
+}
+
+func (m *memberModel) takeSample() sample {
+	var age time.Duration
+	if len(m.queue) > 0 {
+		age = m.now.Sub(m.queue[0].admittedAt)
+	}
+	switch {
+	case m.resource == Apply:
+		return sample{apply: m.progress}
+	case m.isLink:
+		return sample{linkDelay: age}
+	}
+	return sample{inputDelay: age + m.externalDelay, processorTime: m.busyTime * time.Duration(m.regulator.processorCount)}
+}
+
+func getP99(durations []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(durations))[len(durations)*99/100]
+}
+
+func forEachBottleneck(t *testing.T, run func(*testing.T, *memberModel)) {
+	for name, m := range map[string]*memberModel{"processors": newMemberModel(Serving), "link": newMemberModel(Serving), "apply": newMemberModel(Apply)} {
+		m.isLink = name == "link"
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run(t, m)
+		})
+	}
+}
+
+func TestLastingOverloadIsRefusedPromptlyAndEnds(t *testing.T) {
+	// The scales show that no limit is a rate of any particular machine.
+	for _, scale := range []float64{0.02, 1} {
+		t.Run(fmt.Sprint(scale), func(t *testing.T) {
+			forEachBottleneck(t, func(t *testing.T, m *memberModel) {
+				m.capacity *= scale
+				client := m.addClient("", clientModel{rate: 0.9 * scale * modelCapacity})
+				m.run(5 * time.Second)
+				require.Zero(t, m.gates[m.resource].delayedCount.Load())
+
+				client.rate = 2 * scale * modelCapacity
+				m.run(12 * time.Second)
+				m.run(10 * time.Second)
+				require.Greater(t, float64(len(client.latencies)), 0.95*10*scale*modelCapacity)
+				require.Less(t, getP99(client.latencies), 500*time.Millisecond)
+				require.Less(t, getP99(client.refusalTimes), 150*time.Millisecond)
+
+				client.rate = 0.8 * scale * modelCapacity
+				m.run(3 * time.Second)
+				m.run(5 * time.Second)
+				require.Empty(t, client.refusalTimes)
+				require.Less(t, getP99(client.latencies), 20*time.Millisecond)
+				require.Empty(t, m.gates[m.resource].queue.root.children)
+			})
+		})
+	}
+}
+
+func TestBurstOfSecondsIsNotRefused(t *testing.T) {
+	forEachBottleneck(t, func(t *testing.T, m *memberModel) {
+		client := m.addClient("", clientModel{rate: modelCapacity / 2})
+		m.run(5 * time.Second)
+		client.rate = 2 * modelCapacity
+		m.run(3 * time.Second)
+		client.rate = modelCapacity / 2
+		m.run(15 * time.Second)
+		require.Positive(t, m.gates[m.resource].delayedCount.Load())
+		require.Zero(t, m.gates[m.resource].refusedCount.Load())
+		require.Zero(t, m.gates[m.resource].waitingCount.Load())
+	})
+}
+
+func TestDelayOfAnotherCauseDelaysNoCall(t *testing.T) {
+	m := newMemberModel(Serving)
+	m.addClient("", clientModel{rate: modelCapacity / 3})
+	m.run(2 * time.Second)
+	m.externalDelay = 300 * time.Millisecond
+	m.run(20 * time.Second)
+	require.Zero(t, m.gates[Serving].refusedCount.Load())
+	require.Less(t, getP99(m.clients[0].latencies), 25*time.Millisecond)
+}
+
+func TestHeavyClientIsDelayedAndLightOneIsNot(t *testing.T) {
+	for name, heavyClient := range map[string]clientModel{
+		"many calls": {concurrency: 10_000}, "large calls": {concurrency: 64, cost: GetCost(1, 1<<20)},
+	} {
+		for _, heavyUser := range []string{"other", "same"} {
+			t.Run(name+"/"+heavyUser, func(t *testing.T) {
+				forEachBottleneck(t, func(t *testing.T, m *memberModel) {
+					light, heavy := m.addClient("same", clientModel{rate: 200}), m.addClient(heavyUser, heavyClient)
+					m.run(10 * time.Second)
+					m.run(10 * time.Second)
+					require.Zero(t, m.gates[m.resource].refusedCount.Load())
+					require.Greater(t, float64(len(heavy.latencies))*float64(heavy.cost), 0.9*10*m.capacity, "spare capacity is used")
+					// Without the gate it would wait 0.8 s or more. What is left is the standing queue at the bottleneck.
+					require.Less(t, getP99(light.latencies), 200*time.Millisecond)
+				})
+			})
+		}
+	}
+}
+
+func TestClientsShareEquallyByCostWhateverTheirConnections(t *testing.T) {
+	m := newMemberModel(Serving)
+	single := m.addClient("single", clientModel{concurrency: 20, cost: 50 * operationBytes})
+	var many []*clientModel
+	for index := range 8 {
+		many = append(many, m.addClient("many", clientModel{concurrency: 100 * (1 + index)}))
+	}
+	m.run(5 * time.Second)
+	m.run(10 * time.Second)
+	require.InEpsilon(t, 10*modelCapacity/2, 50*len(single.latencies), 0.1)
+	for _, connection := range many {
+		require.InEpsilon(t, 10*modelCapacity/2/len(many), len(connection.latencies), 0.1)
+	}
+}
+
+func TestFloodIsRefusedWithoutRefusalsForOthers(t *testing.T) {
+	m := newMemberModel(Serving)
+	flood := m.addClient("same", clientModel{rate: 8 * modelCapacity})
+	light, bulk := m.addClient("same", clientModel{rate: 100}), m.addClient("bulk", clientModel{concurrency: 3000})
+	m.run(20 * time.Second)
+	require.NotEmpty(t, flood.refusalTimes)
+	require.Empty(t, light.refusalTimes)
+	require.Empty(t, bulk.refusalTimes)
+}
+
+func TestWritesOfOtherMembersLeaveGuaranteedShare(t *testing.T) {
+	m := newMemberModel(Apply)
+	m.progress.MemberCount = 7
+	light := m.addClient("", clientModel{rate: modelCapacity / 20})
+	// Other members keep the log 300 ms ahead of apply.
+	var progress ApplyProgress
+	for step := range uint64(1000) {
+		m.run(probeInterval - modelStep)
+		m.now, m.stepCount = m.now.Add(modelStep), 0
+		progress = ApplyProgress{CommittedPosition: step + 15, AppliedPosition: step, Cost: progress.Cost + int64(m.capacity*probeInterval.Seconds()), MemberCount: 7}
+		m.regulator.observe(m.now, sample{apply: progress})
+		require.LessOrEqual(t, light.inFlightCount, 15)
+	}
+	require.Less(t, m.regulator.apply.rate, m.capacity/7)
+}
+
+func TestChargeDelaysOnlyItsConnection(t *testing.T) {
+	m := newMemberModel(Serving)
+	m.now = time.Now()
+	m.gates[Serving].setRate(m.now, m.capacity)
+	scanner, light := m.addClient("", clientModel{}), m.addClient("", clientModel{})
+	m.Charge(int64(m.capacity/20), func() Caller { return scanner.caller })
+	m.sendCall(scanner)
+	m.sendCall(light)
+	m.run(80 * time.Millisecond)
+	require.GreaterOrEqual(t, scanner.latencies[0], 50*time.Millisecond)
+	require.Less(t, light.latencies[0], 5*time.Millisecond)
+}
+
+func TestSetupStartsSlowlyAndUsesOnlySpareCapacity(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		now := time.Now()
+		c := newController(Config{}, now)
+		admittedCount, baseRate := 0, setupShare*c.regulator.processorCount/watchCreationTime.Seconds()
+		for index := range int(5 * baseRate) {
+			c.advance(newWaiter(t.Context(), Caller{Connection: index % 100}, Demand{WatchCreations: WatchCreationCost}, func(err error) {
+				require.NoError(t, err)
+				admittedCount++
+			}, now))
+		}
+		require.InEpsilon(t, baseRate*burstPeriod.Seconds(), admittedCount, 0.01)
+		for range 2 * time.Second / probeInterval {
+			now = now.Add(probeInterval)
+			c.dispatch(now)
+			if isBusy {
+				c.regulator.observe(now, sample{linkDelay: maxLinkDelay})
+			} else {
+				c.regulator.observe(now, sample{})
+			}
+		}
+		if isBusy {
+			require.InEpsilon(t, 2*baseRate, admittedCount, 0.1)
+		} else {
+			require.Equal(t, int(5*baseRate), admittedCount)
+		}
+	}
+}
+
+func TestQueueIsBoundedAndForgetsClients(t *testing.T) {
+	now := time.Now()
+	c := newController(Config{SlotCount: 1}, now)
+	g, resumedCount := &c.gates[StoreSlots], 0
+	const clientCount, callCount = 100_000, maxWaitingCount + 50_000
+	for index := range callCount {
+		host := netip.AddrFrom4([4]byte{10, byte(index % clientCount >> 16), byte(index % clientCount >> 8), byte(index % clientCount)})
+		c.advance(newWaiter(t.Context(), Caller{Client: Client{Host: host}}, Demand{StoreSlots: 1}, func(error) { resumedCount++ }, now))
+	}
+	require.LessOrEqual(t, g.waitingCount.Load(), int64(maxWaitingCount))
+	now = now.Add(maxBurstWait + time.Millisecond)
+	require.False(t, c.dispatch(now))
+	require.Equal(t, callCount, resumedCount)
+	g.forgetIdleFlows(now.Add(sheddingPeriod))
+	require.Nil(t, g.queue.root.children)
+}
+
+func TestEveryCallIsResumedOnceAndSlotsAreKept(t *testing.T) {
+	const slotCount = 3
+	random, now := rand.New(rand.NewPCG(1, 2)), time.Now()
+	c := newController(Config{SlotCount: slotCount}, now)
+	c.gates[Serving].setRate(now, 100*operationBytes)
+	resumeCounts, heldCount := make([]int, 20_000), 0
+	for index := range resumeCounts {
+		ctx, cancel := context.WithCancel(t.Context())
+		caller := Caller{Client: Client{User: fmt.Sprint(random.IntN(5))}, Connection: random.IntN(3)}
+		c.advance(newWaiter(ctx, caller, Demand{Serving: 1 + random.Int64N(3*maxInstallment)>>random.IntN(12), StoreSlots: 1}, func(err error) {
+			if resumeCounts[index]++; err == nil {
+				heldCount++
+				require.LessOrEqual(t, heldCount, slotCount)
+			}
+		}, now))
+		if random.IntN(10) == 0 {
+			cancel()
+		}
+		t.Cleanup(cancel)
+		for ; heldCount > 0 && random.IntN(3) == 0; heldCount-- {
+			c.ReleaseSlot(StoreSlots)
+		}
+		now = now.Add(time.Duration(random.Int64N(int64(40 * time.Millisecond))))
+		c.dispatch(now)
+	}
+	require.False(t, c.dispatch(now.Add(time.Minute)))
+	require.Equal(t, slices.Repeat([]int{1}, len(resumeCounts)), resumeCounts)
+	require.EqualValues(t, heldCount, c.GetStatistics()[StoreSlots].InFlightCount)
+}
+
+func TestStopResumesWaiters(t *testing.T) {
+	c, err := New(Config{SlotCount: 1, MeasureLinkDelay: func() time.Duration { return 0 }, GetApplyProgress: func() ApplyProgress { return ApplyProgress{} }})
+	require.NoError(t, err)
+	require.True(t, c.TryAdmit(&Demand{StoreSlots: 1}))
+	results := make(chan error, 1)
+	c.Enqueue(t.Context(), Caller{}, Demand{StoreSlots: 1}, func(err error) { results <- err })
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	c.Run(ctx)
+	require.ErrorIs(t, <-results, ErrStopped)
+	require.ErrorIs(t, c.Wait(t.Context(), Caller{}, Demand{StoreSlots: 1}), ErrStopped)
+}
+
+func TestApplyDelayIsAgeOfOldestUnappliedCommit(t *testing.T) {
+	var monitor applyMonitor
+	start := time.Now()
+	for second, step := range []struct {
+		committed, applied uint64
+		delay              time.Duration
+	}{{5, 5, 0}, {7, 6, 0}, {9, 6, time.Second}, {11, 8, time.Second}, {11, 8, 2 * time.Second}, {11, 11, 0}, {11, 11, 0}} {
+		progress := ApplyProgress{CommittedPosition: step.committed, AppliedPosition: step.applied}
+		require.Equal(t, step.delay, monitor.measureDelay(start.Add(time.Duration(second)*time.Second), progress), second)
+	}
+}
+
+func TestDelayProbeSamplesUntilCanceled(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	probe, err := newDelayProbe()
+	require.NoError(t, err)
+	sampleCount := 0
+	probe.run(ctx, func(delay time.Duration) {
+		require.GreaterOrEqual(t, delay, time.Duration(0))
+		if sampleCount++; sampleCount == 3 {
+			cancel()
+		}
+	})
+	require.Equal(t, 3, sampleCount)
+}
+
+func BenchmarkUncontendedAdmission(b *testing.B) {
+	c := newController(Config{SlotCount: 1}, time.Now())
+	for b.Loop() {
+		c.TryAdmit(&Demand{Serving: operationBytes, Apply: operationBytes, StoreSlots: 1})
+		c.ReleaseSlot(StoreSlots)
+	}
+}

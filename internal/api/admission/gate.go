@@ -1,0 +1,193 @@
+package admission
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxBurstWait is how long a call waits before it is refused. It is below etcd's request timeout of 7 s.
+	maxBurstWait = 4 * time.Second
+	// maxSheddingWait replaces it on a connection that had a refusal within the last sheddingPeriod.
+	// That connection's demand does not slow down with the delay, so a long queue would only add latency.
+	maxSheddingWait = 100 * time.Millisecond
+	sheddingPeriod  = time.Second
+	// sweepInterval is the precision of those limits.
+	sweepInterval = 20 * time.Millisecond
+	// maxInstallment is the most that a waiter pays in one turn, so that a large call does not hold up small ones.
+	maxInstallment = 16 * operationBytes
+	// maxWaitingCount bounds the memory of one queue to about 50 MiB. The requests have their own budget.
+	maxWaitingCount = 1 << 18
+)
+
+// waiter is a call in a queue.
+type waiter struct {
+	ctx    context.Context
+	caller Caller
+	demand Demand
+	resume func(error)
+	// arrivedAt is the start of its wait at any gate, and maxWait the limit of that wait.
+	arrivedAt time.Time
+	maxWait   time.Duration
+	// cost is what it has yet to pay at the present gate, and next the connection's next waiter there.
+	cost int64
+	next *waiter
+	// err is the reason of a refusal.
+	err error
+	// isDebt marks a waiter that only pays for a call that has already run.
+	isDebt bool
+}
+
+func (w *waiter) getInstallment() int64 { return min(w.cost, maxInstallment) }
+
+func newWaiter(ctx context.Context, caller Caller, demand Demand, resume func(error), now time.Time) *waiter {
+	w := &waiter{ctx: ctx, caller: caller, demand: demand, resume: resume, arrivedAt: now, maxWait: maxBurstWait}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		// A call that started just before its deadline would do its work for nothing.
+		w.maxWait = min(max(deadline.Sub(now)/5*4, maxSheddingWait), maxBurstWait)
+	}
+	return w
+}
+
+// gate is a limit with a fair queue in front. The limit is slots if that has a capacity, and otherwise bucket.
+type gate struct {
+	resource Resource
+	bucket   tokenBucket
+	slots    slotPool
+
+	waitingCount, delayedCount, refusedCount atomic.Int64
+	// refusedCost is the total cost of the refused calls.
+	refusedCost atomic.Int64
+
+	mutex     sync.Mutex
+	queue     fairQueue
+	sweptAt   time.Time
+	isStopped bool
+}
+
+func (g *gate) initialize(resource Resource, slotCount int64) {
+	g.resource = resource
+	g.bucket.setRate(math.Inf(1))
+	if resource == StoreSlots || resource == LocalSlots {
+		g.slots.capacity = slotCount
+	}
+}
+
+func (g *gate) canRefuse() bool { return g.resource != Handshakes && g.resource != WatchCreations }
+
+func (g *gate) tryPass(cost int64) bool { return g.waitingCount.Load() == 0 && g.tryTake(cost) }
+
+func (g *gate) tryTake(cost int64) bool {
+	if g.slots.capacity > 0 {
+		return g.slots.tryTake()
+	}
+	return g.bucket.tryTake(cost)
+}
+
+// setRate sets the cost that may pass in a second.
+func (g *gate) setRate(now time.Time, rate float64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.bucket.refill(now)
+	g.bucket.setRate(rate)
+}
+
+func (g *gate) enqueue(w *waiter) (isFirst bool, err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isStopped {
+		return false, ErrStopped
+	}
+	w.cost = w.demand[g.resource]
+	connection := g.queue.getFlow(w.caller)
+	// Each client leaves more room than it takes, and so does each of its connections.
+	if g.canRefuse() && connection.waitingCount+connection.parent.waitingCount >= maxWaitingCount-g.queue.root.waitingCount {
+		g.countRefusal(connection, w, w.arrivedAt)
+		return false, ErrOverloaded
+	}
+	connection.push(w)
+	g.delayedCount.Add(1)
+	return g.waitingCount.Add(1) == 1, nil
+}
+
+// release removes the waiters that can pass, and those that are refused, which have err set.
+func (g *gate) release(now time.Time) (released []*waiter) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.bucket.refill(now)
+	for connection := g.queue.selectFlow(); connection != nil; connection = g.queue.selectFlow() {
+		w := connection.head
+		if w.err = w.ctx.Err(); w.err != nil {
+			released = append(released, connection.pop())
+			continue
+		}
+		installment := w.getInstallment()
+		if !g.tryTake(installment) {
+			break
+		}
+		if w.cost -= installment; w.cost == 0 {
+			released = append(released, connection.pop())
+		}
+		connection.serve(installment)
+	}
+	if now.Sub(g.sweptAt) >= sweepInterval {
+		g.sweptAt = now
+		g.queue.sweep(now, func(connection *flow) {
+			for connection.head != nil && g.checkExpiry(connection, now) {
+				released = append(released, connection.pop())
+			}
+		})
+	}
+	g.waitingCount.Add(-int64(len(released)))
+	return released
+}
+
+// checkExpiry reports whether the oldest waiter of connection must leave, and sets its err if so.
+func (g *gate) checkExpiry(connection *flow, now time.Time) bool {
+	w := connection.head
+	maxWait := w.maxWait
+	if now.Before(connection.sheddingUntil) {
+		maxWait = maxSheddingWait
+	}
+	if w.err = w.ctx.Err(); w.err == nil && g.canRefuse() && now.Sub(w.arrivedAt) > maxWait {
+		w.err = ErrOverloaded
+		g.countRefusal(connection, w, now)
+	}
+	return w.err != nil
+}
+
+func (g *gate) countRefusal(connection *flow, w *waiter, now time.Time) {
+	if w.isDebt {
+		return
+	}
+	// A call with a short deadline says nothing about the connection's other calls.
+	if w.maxWait >= maxBurstWait/8 || now.Before(connection.sheddingUntil) {
+		connection.sheddingUntil = now.Add(sheddingPeriod)
+	}
+	g.refusedCount.Add(1)
+	g.refusedCost.Add(w.cost)
+}
+
+// forgetIdleFlows frees what release has left behind when the queue became empty.
+func (g *gate) forgetIdleFlows(now time.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.queue.root.waitingCount == 0 {
+		g.queue.sweep(now, func(*flow) {})
+	}
+}
+
+// stop returns all waiters.
+func (g *gate) stop() (released []*waiter) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isStopped = true
+	for connection := g.queue.selectFlow(); connection != nil; connection = g.queue.selectFlow() {
+		released = append(released, connection.pop())
+	}
+	g.waitingCount.Store(0)
+	return released
+}

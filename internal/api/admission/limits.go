@@ -1,0 +1,68 @@
+package admission
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// burstPeriod is the time for which a tokenBucket saves unused tokens.
+const burstPeriod = 100 * time.Millisecond
+
+// tokenBucket limits a cost per second. Any goroutine calls tryTake, and the gate's mutex guards the other methods.
+type tokenBucket struct {
+	// spent is the total cost that has passed. The bucket is empty once it reaches earned.
+	spent, earned atomic.Int64
+	// capacity is the number of tokens in a full bucket.
+	capacity atomic.Int64
+
+	rate       float64
+	refilledAt time.Time
+}
+
+// tryTake lets an installment pass when the bucket is full, even if it exceeds the capacity.
+func (b *tokenBucket) tryTake(cost int64) bool {
+	if earned := b.earned.Load(); earned != math.MaxInt64 {
+		if balance := earned - b.spent.Load(); balance < cost && (cost > maxInstallment || balance < b.capacity.Load()) {
+			return false
+		}
+	}
+	b.spent.Add(cost)
+	return true
+}
+
+func (b *tokenBucket) refill(now time.Time) {
+	if !now.After(b.refilledAt) {
+		return
+	}
+	if !math.IsInf(b.rate, 1) {
+		b.earned.Store(min(b.earned.Load()+int64(b.rate*now.Sub(b.refilledAt).Seconds()), b.spent.Load()+b.capacity.Load()))
+	}
+	b.refilledAt = now
+}
+
+func (b *tokenBucket) setRate(rate float64) {
+	wasUnlimited := math.IsInf(b.rate, 1)
+	if b.rate = rate; math.IsInf(rate, 1) {
+		b.earned.Store(math.MaxInt64)
+		return
+	}
+	b.capacity.Store(max(int64(rate*burstPeriod.Seconds()), 1))
+	if wasUnlimited || rate == 0 {
+		b.earned.Store(b.spent.Load())
+	}
+}
+
+// slotPool limits a number of calls in flight.
+type slotPool struct {
+	capacity  int64
+	usedCount atomic.Int64
+}
+
+func (p *slotPool) tryTake() bool {
+	if p.usedCount.Add(1) > p.capacity {
+		p.usedCount.Add(-1)
+		return false
+	}
+	return true
+}

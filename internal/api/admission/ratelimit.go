@@ -1,0 +1,133 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// overloadPeriod is how long a delay lasts before it starts a limit. Garbage collections are shorter.
+	overloadPeriod = 400 * time.Millisecond
+	// Without a delay, the rate rises by probingFactor in each adjustInterval, and after recoveryPeriod by recoveryFactor.
+	probingFactor  = 1.03
+	recoveryFactor = 1.25
+	recoveryPeriod = time.Second
+	// throughputWindow is the time over which the bottleneck's throughput is measured.
+	throughputWindow = 500 * time.Millisecond
+	// drainTime is the time in which the rate is to bring the bottleneck's queue to its target.
+	drainTime = time.Second
+	// sheddingTargetDelay is the target while a quarter or more of the demand is refused. Refusals cost
+	// processor time and packets too, and a longer queue lowers those costs, because it forms batches.
+	sheddingTargetDelay = 200 * time.Millisecond
+	// guaranteedShare is the part of its measured capacity that a gate passes whatever the delay.
+	// A delay that remains at that rate has another cause, which a lower rate would not remove.
+	guaranteedShare = 0.5
+	// maxBottleneckDelay is the delay that disproves the measured capacity.
+	maxBottleneckDelay = time.Second
+	// In each adjustInterval, the measured capacity decays by one of these: slowly, or above maxBottleneckDelay fast.
+	slowDecayFactor = 0.995
+	fastDecayFactor = 0.9
+	// minRate lets a gate measure its capacity again after a time in which nothing passed.
+	minRate = float64(operationBytes * time.Second / adjustInterval)
+	// historyLength covers delays of several seconds.
+	historyLength = 64
+)
+
+// queueDelay is the age of the oldest work at a bottleneck, and the age that counts as a standing queue.
+type queueDelay struct{ age, threshold time.Duration }
+
+func (d queueDelay) getRatio() float64 { return d.age.Seconds() / d.threshold.Seconds() }
+
+func (d queueDelay) isExcessive() bool { return d.age > d.threshold }
+
+// peakRate is a decaying maximum.
+type peakRate float64
+
+func (p *peakRate) observe(rate float64, delay time.Duration) {
+	factor := slowDecayFactor
+	if delay > maxBottleneckDelay {
+		factor = fastDecayFactor
+	}
+	*p = peakRate(max(float64(*p)*factor, rate))
+}
+
+// rateLimit chooses the rate of a gate, which follows the throughput of the bottleneck behind it.
+// There is no limit until a delay lasts, and none again once the demand is well below it.
+type rateLimit struct {
+	rate float64
+	// history holds the gate's totals at each adjustment, oldest first.
+	history []costTotals
+	// delayedFor and promptFor are how long the delay has stayed above its threshold, or below it.
+	delayedFor, promptFor time.Duration
+}
+
+type costTotals struct {
+	time              time.Time
+	admitted, refused int64
+	// passed estimates the admitted cost that has left the bottleneck.
+	passed float64
+}
+
+func newRateLimit(now time.Time) *rateLimit {
+	l := &rateLimit{rate: math.Inf(1), history: make([]costTotals, historyLength)}
+	for index := range l.history {
+		l.history[index].time = now.Add(time.Duration(index+1-historyLength) * adjustInterval)
+	}
+	return l
+}
+
+// record adds the totals of g, and the shortest delay since the last call.
+func (l *rateLimit) record(now time.Time, g *gate, delay queueDelay) {
+	last := l.history[historyLength-1]
+	l.history = append(l.history[1:], costTotals{time: now, admitted: g.bucket.spent.Load(), refused: g.refusedCost.Load()})
+	// What was admitted before the oldest waiting work has passed.
+	l.history[historyLength-1].passed = max(l.getAdmittedCost(now.Add(-delay.age)), last.passed)
+	// One long pause is not overload, so an interval counts for half the period at most.
+	if elapsed := min(now.Sub(last.time), overloadPeriod/2); delay.isExcessive() {
+		l.delayedFor, l.promptFor = l.delayedFor+elapsed, 0
+	} else {
+		l.delayedFor, l.promptFor = 0, l.promptFor+elapsed
+	}
+}
+
+// getThroughput returns the cost per second that has recently left the bottleneck, and that which was refused.
+func (l *rateLimit) getThroughput() (passedRate, refusedRate float64) {
+	latest, earlier := l.history[historyLength-1], l.history[historyLength-1-throughputWindow/adjustInterval]
+	seconds := latest.time.Sub(earlier.time).Seconds()
+	return (latest.passed - earlier.passed) / seconds, float64(latest.refused-earlier.refused) / seconds
+}
+
+// adjustRate follows record. capacity is the cost per second that the bottleneck is known to sustain.
+func (l *rateLimit) adjustRate(threshold time.Duration, capacity float64) float64 {
+	throughput, refusedRate := l.getThroughput()
+	switch {
+	case math.IsInf(l.rate, 1) && l.delayedFor <= overloadPeriod:
+		return l.rate
+	case l.promptFor >= 2*recoveryPeriod && l.rate >= 4*throughput:
+		l.rate = math.Inf(1)
+	case l.promptFor >= recoveryPeriod:
+		l.rate *= recoveryFactor
+	case l.promptFor > adjustInterval:
+		l.rate = max(l.rate, throughput) * probingFactor
+	default:
+		// Acting on the age alone would overshoot, because it goes on rising after the queue has begun to shrink.
+		refusedShare := refusedRate / max(throughput+refusedRate, minRate)
+		target := max(threshold.Seconds(), sheddingTargetDelay.Seconds()*min(4*refusedShare, 1))
+		latest := l.history[historyLength-1]
+		excessCost := float64(latest.admitted) - latest.passed - target*throughput
+		l.rate = max(throughput-excessCost/drainTime.Seconds(), throughput/2)
+	}
+	l.rate = max(l.rate, guaranteedShare*capacity, minRate)
+	return l.rate
+}
+
+// getAdmittedCost interpolates the history.
+func (l *rateLimit) getAdmittedCost(at time.Time) float64 {
+	for index := historyLength - 1; index > 0; index-- {
+		if before, after := l.history[index-1], l.history[index]; before.time.Before(at) {
+			share := at.Sub(before.time).Seconds() / after.time.Sub(before.time).Seconds()
+			return float64(before.admitted) + share*float64(after.admitted-before.admitted)
+		}
+	}
+	return float64(l.history[0].admitted)
+}

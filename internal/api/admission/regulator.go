@@ -1,0 +1,169 @@
+package admission
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	// adjustInterval is the time between changes of the rates. Only the shortest delay of each
+	// interval counts, because that shows a standing queue and ignores the burst of one commit.
+	adjustInterval = 100 * time.Millisecond
+	// The delays that count as a standing queue. maxLinkDelay exceeds a delayed acknowledgement of 40 ms.
+	maxInputDelay = 10 * time.Millisecond
+	maxLinkDelay  = 100 * time.Millisecond
+	maxApplyDelay = 50 * time.Millisecond
+	// linkSampleInterval bounds the cost of reading the state of sockets.
+	linkSampleInterval = 50 * time.Millisecond
+
+	// The processor time of a TLS handshake, and of a watch that is created and catches up.
+	handshakeTime     = time.Millisecond
+	watchCreationTime = 100 * time.Microsecond
+	// setupShare is the part of the processors that each of those gets at once, and keeps under any load.
+	setupShare = 1.0 / 8
+	// In each adjustInterval, their rates rise by this factor while the member has capacity to spare.
+	setupGrowthFactor = 1.25
+)
+
+// The costs at the gates Handshakes and WatchCreations, in microseconds.
+const (
+	HandshakeCost     = int64(handshakeTime / time.Microsecond)
+	WatchCreationCost = int64(watchCreationTime / time.Microsecond)
+)
+
+// sample holds what the member measures at one time.
+type sample struct {
+	inputDelay, linkDelay time.Duration
+	apply                 ApplyProgress
+	// processorTime is the total of the process.
+	processorTime time.Duration
+}
+
+// regulator sets the rates of the gates. One goroutine uses it.
+type regulator struct {
+	gates          *[resourceCount]gate
+	config         Config
+	processorCount float64
+	applyMonitor   applyMonitor
+	linkDelay      time.Duration
+	linkSampledAt  time.Time
+
+	// The shortest delays since the last adjustment. An age is negative before the first sample.
+	inputQueue, linkQueue, applyQueue queueDelay
+	// windows holds the sample of each adjustment in the last throughputWindow, oldest first.
+	windows []timedSample
+
+	serving, apply *rateLimit
+	// The measured capacities, in cost per second. That of apply is the whole cluster's.
+	processorCapacity, linkCapacity, applyCapacity peakRate
+	setupRates                                     [WatchCreations + 1]float64
+}
+
+type timedSample struct {
+	sample
+	time time.Time
+}
+
+func newRegulator(c *Controller, config Config, now time.Time) *regulator {
+	r := &regulator{
+		gates: &c.gates, config: config, processorCount: float64(runtime.GOMAXPROCS(0)), serving: newRateLimit(now), apply: newRateLimit(now),
+	}
+	r.resetDelays()
+	for resource := range r.setupRates {
+		r.adjustSetupRate(now, Resource(resource), false)
+		r.gates[resource].bucket.earned.Store(r.gates[resource].bucket.capacity.Load())
+	}
+	return r
+}
+
+func (r *regulator) takeSample(now time.Time, inputDelay time.Duration) sample {
+	if now.Sub(r.linkSampledAt) >= linkSampleInterval {
+		r.linkDelay, r.linkSampledAt = r.config.MeasureLinkDelay(), now
+	}
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return sample{inputDelay, r.linkDelay, r.config.GetApplyProgress(), time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+}
+
+func (r *regulator) resetDelays() {
+	r.inputQueue, r.linkQueue, r.applyQueue = queueDelay{-1, maxInputDelay}, queueDelay{-1, maxLinkDelay}, queueDelay{-1, maxApplyDelay}
+}
+
+func (d *queueDelay) keepShortest(age time.Duration) {
+	if d.age < 0 || age < d.age {
+		d.age = max(age, 0)
+	}
+}
+
+// observe adjusts the rates once in each adjustInterval.
+func (r *regulator) observe(now time.Time, latest sample) {
+	r.inputQueue.keepShortest(latest.inputDelay)
+	r.linkQueue.keepShortest(latest.linkDelay)
+	r.applyQueue.keepShortest(r.applyMonitor.measureDelay(now, latest.apply))
+	if count := len(r.windows); count > 0 && now.Sub(r.windows[count-1].time) < adjustInterval {
+		return
+	}
+	if r.windows = append(r.windows, timedSample{latest, now}); len(r.windows) == 1 {
+		return
+	}
+	earlier := r.windows[0]
+	if len(r.windows) > int(throughputWindow/adjustInterval) {
+		r.windows = r.windows[1:]
+	}
+	seconds := now.Sub(earlier.time).Seconds()
+	utilization := (latest.processorTime - earlier.processorTime).Seconds() / seconds / r.processorCount
+	r.adjustServingRate(now, utilization)
+	r.adjustApplyRate(now, float64(latest.apply.Cost-earlier.apply.Cost)/seconds, latest.apply.MemberCount)
+
+	// Input that waits while most processors are idle waits for something else than this process.
+	hasSpareCapacity := r.linkQueue.age <= maxLinkDelay/2 && (!r.inputQueue.isExcessive() || utilization < guaranteedShare)
+	for resource := range r.setupRates {
+		r.adjustSetupRate(now, Resource(resource), hasSpareCapacity)
+	}
+	for resource := range resourceCount {
+		r.gates[resource].forgetIdleFlows(now)
+	}
+	r.resetDelays()
+}
+
+func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
+	delay, capacity := r.inputQueue, &r.processorCapacity
+	if r.linkQueue.isExcessive() && r.linkQueue.age > delay.age || r.linkQueue.getRatio() > delay.getRatio() {
+		delay, capacity = r.linkQueue, &r.linkCapacity
+	}
+	r.serving.record(now, &r.gates[Serving], delay)
+	throughput, _ := r.serving.getThroughput()
+	// All the processor time counts as that of the calls, so this estimate errs on the low side.
+	r.processorCapacity.observe(throughput/min(max(utilization, 1e-3), 1), r.inputQueue.age)
+	r.linkCapacity.observe(throughput, r.linkQueue.age)
+	r.gates[Serving].setRate(now, r.serving.adjustRate(delay.threshold, float64(*capacity)))
+}
+
+// adjustApplyRate guarantees each member a part of the cluster's capacity, so that a heavy
+// writer on other members does not delay the light writers of this one.
+func (r *regulator) adjustApplyRate(now time.Time, clusterThroughput float64, memberCount int) {
+	r.apply.record(now, &r.gates[Apply], r.applyQueue)
+	r.applyCapacity.observe(clusterThroughput, r.applyQueue.age)
+	rate := r.apply.adjustRate(maxApplyDelay, float64(r.applyCapacity)/float64(max(memberCount, 1)))
+	if r.applyQueue.age > maxBottleneckDelay {
+		rate = 0 // A write that started now could time out, and its outcome would be unknown.
+	}
+	r.gates[Apply].setRate(now, rate)
+}
+
+// adjustSetupRate starts low and rises, because a burst of new clients would
+// delay the calls of the present ones before any measurement showed it.
+func (r *regulator) adjustSetupRate(now time.Time, resource Resource, hasSpareCapacity bool) {
+	g, rate := &r.gates[resource], &r.setupRates[resource]
+	switch {
+	case !hasSpareCapacity:
+		*rate /= 2
+	case g.waitingCount.Load() > 0:
+		*rate *= setupGrowthFactor
+	default:
+		*rate *= fastDecayFactor
+	}
+	*rate = max(*rate, setupShare*r.processorCount*float64(time.Second/time.Microsecond))
+	g.setRate(now, *rate)
+}

@@ -1,0 +1,118 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/nilvane/tailrace/internal/api/admission"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// asyncWrite takes a valid command through admission, authentication and the log to
+// its response. Every write of a client takes this path. Apply decides on its permissions.
+type asyncWrite struct {
+	asyncCall
+	proposal    command.Command
+	resultIndex int
+	// isRetry is set for the second proposal of a command that lacked an identity.
+	isRetry bool
+}
+
+// startWrite proposes the one command of a call, under the call's request ID.
+func startWrite(call asyncCall, proposal command.Command) (err error) {
+	if proposal.RequestID, err = parseRequestID(call.Context); err != nil {
+		return err
+	}
+	return startCommand(call, &proposal)
+}
+
+func startCommand(call asyncCall, proposal *command.Command) error {
+	w := &asyncWrite{asyncCall: call, proposal: *proposal}
+	var demand admission.Demand
+	if proposal.LeaseRenew == nil {
+		cost := getWriteCost(proposal)
+		demand = admission.Demand{admission.Serving: cost, admission.Apply: cost}
+	}
+	w.admit(demand, admission.StoreSlots, w)
+	return nil
+}
+
+// proposeRequest is startWrite for a handler that waits.
+func proposeRequest[Response response](ctx context.Context, s *Server, proposal command.Command) (none Response, err error) {
+	if proposal.RequestID, err = parseRequestID(ctx); err != nil {
+		return none, err
+	}
+	return proposeCommand[Response](ctx, s, proposal)
+}
+
+// proposeCommand proposes one of the commands of a call under the caller's identity, and waits for its response.
+func proposeCommand[Response response](ctx context.Context, s *Server, proposal command.Command) (Response, error) {
+	return runAsyncCall[Response](markAdmitted(ctx), s, startCommand, &proposal)
+}
+
+func (w *asyncWrite) run() error {
+	if identity, err := w.server.authorizeLocally(w.Context, (*auth.State).CheckAuthenticated); err == nil {
+		return w.propose(identity)
+	}
+	go w.proposeAfterAuthorization()
+	return nil
+}
+
+// proposeAfterAuthorization may wait for a barrier, because only a refusal after one is final.
+func (w *asyncWrite) proposeAfterAuthorization() {
+	identity, err := w.server.authorize(w.Context, (*auth.State).CheckAuthenticated)
+	if err == nil {
+		err = w.propose(identity)
+	}
+	if err != nil {
+		w.finish(nil, err)
+	}
+}
+
+func (w *asyncWrite) propose(identity auth.Identity) error {
+	w.proposal.Identity = identity
+	pending, index, err := w.server.backend.StartProposal(w.proposal)
+	if err == nil {
+		w.resultIndex = index
+		w.resumeAfter(pending, w)
+	}
+	return err
+}
+
+func (w *asyncWrite) resume(results []state.Result, err error) {
+	if err != nil {
+		w.finish(nil, err)
+		return
+	}
+	if w.resultIndex == 0 && w.transport != nil && !w.wasQueued {
+		w.server.writeLatencies.addSample(w.startedAt, time.Now())
+	}
+	if result := &results[w.resultIndex]; result.IsComplete() {
+		w.finishResult(*result)
+	} else {
+		go w.completeAndFinish(*result)
+	}
+}
+
+func (w *asyncWrite) completeAndFinish(result state.Result) {
+	if completed, err := w.server.completeResult(w.Context, w.proposal, result); err != nil {
+		w.finish(nil, err)
+	} else {
+		w.finishResult(completed)
+	}
+}
+
+func (w *asyncWrite) finishResult(result state.Result) {
+	// The command may have been anonymous only because this member had yet to apply AuthEnable.
+	if !w.isRetry && w.proposal.Identity.User == "" && errors.Is(result.Err, rpctypes.ErrGRPCUserEmpty) {
+		w.isRetry = true
+		go w.proposeAfterAuthorization()
+		return
+	}
+	w.finish(getResponse[response](result))
+}
