@@ -69,11 +69,10 @@ func TestRepeatedLoginNeedsNoHashOnAnyMember(t *testing.T) {
 	first.requireLogin("root", expired, 1)
 
 	second.requireLogin("alice", expired, 1)
-	require.True(t, first.listener.tagKey.ReceiveMessage(second.listener.tagKey.GetMessage()))
-	require.True(t, second.listener.tagKey.ReceiveMessage(first.listener.tagKey.GetMessage()))
+	sendTagKey(second.listener.tagKey, first.listener.tagKey)
+	sendTagKey(first.listener.tagKey, second.listener.tagKey)
 	renewed := second.requireLogin("alice", expired, 0)
 	require.NoError(t, getError(authState.VerifyToken(renewed, time.Now())))
-	require.False(t, first.listener.tagKey.ReceiveMessage([]byte(tagKeyMessagePrefix)))
 }
 
 func TestRepeatedLoginsShareFewTokens(t *testing.T) {

@@ -78,7 +78,7 @@ func (m *member) run(ctx context.Context) error {
 		return err
 	}
 	defer m.listener.Close()
-	m.peers.tagKey = m.listener.GetTagKey()
+	m.peers.tagKey.key = m.listener.GetTagKey()
 	metrics.MustRegister(collector{m})
 	peerListener, peerURL, err := listenForPeers(m.config)
 	if err != nil {

@@ -72,7 +72,7 @@ func (m *member) runMembership(ctx context.Context, peerListener net.Listener, p
 		Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger, ClusterID: m.identity.ClusterID,
 		Member: registry.Member{
 			ID: m.id, Name: m.config.Name, Zone: m.config.Zone, Version: m.config.Version, FeatureVersion: command.FeatureVersion,
-			ClientURLs: m.listener.AdvertisedURLs(), PeerURLs: []string{peerURL},
+			ClientURLs: m.listener.AdvertisedURLs(), PeerURLs: []string{peerURL}, PublicKey: m.listener.GetTagKey().GetPublicKey(),
 		},
 		LogRetention:  m.config.LogRetention,
 		GetStatistics: m.getStatistics,

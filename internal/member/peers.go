@@ -43,7 +43,7 @@ func listenForPeers(config Config) (net.Listener, string, error) {
 // peerLinks connects the transport, which outlives generations, to the current log.
 type peerLinks struct {
 	log    atomic.Pointer[log.Log]
-	tagKey *api.TagKey
+	tagKey tagKeySharing
 
 	// mutex orders the updates of the log's peers.
 	mutex     sync.Mutex
@@ -54,13 +54,15 @@ type peerLinks struct {
 // onConnect is called for each peer that dials in.
 func (p *peerLinks) start(config peer.Config, onConnect func()) (err error) {
 	config.OnMessage = func(memberID uint64, message []byte) {
-		if log := p.log.Load(); !p.tagKey.ReceiveMessage(message) && log != nil {
+		if api.IsTagKeyMessage(message) {
+			p.tagKey.receiveMessage(memberID, message)
+		} else if log := p.log.Load(); log != nil {
 			log.Receive(memberID, message)
 		}
 	}
 	config.OnPeer = func(member peer.Member) {
 		p.publishPeers()
-		p.transport.Send(member.ID, p.tagKey.GetMessage())
+		p.tagKey.sendToPeer(p.transport, member.ID)
 		onConnect()
 	}
 	p.mutex.Lock()
@@ -78,6 +80,7 @@ func (p *peerLinks) setLiveMembers(live []registry.Member) {
 		}
 	}
 	p.transport.SetPeers(listed)
+	p.tagKey.setLiveMembers(p.transport, live)
 	p.publishPeers()
 }
 

@@ -57,6 +57,8 @@ type Member struct {
 	Version    string   `json:"version"`
 	// FeatureVersion is the newest one that the member can apply. Releases up to 0.1.2 omit it.
 	FeatureVersion uint64 `json:"feature_version,omitempty"`
+	// PublicKey protects the key of password tags on peer links. Releases up to 0.1.2 omit it.
+	PublicKey []byte `json:"public_key,omitempty"`
 }
 
 // HasFeatureVersion reports whether the member can apply the rules of version.
@@ -66,7 +68,8 @@ func (m Member) HasFeatureVersion(version uint64) bool {
 
 func (m Member) isEqual(other Member) bool {
 	return m.ID == other.ID && m.Name == other.Name && m.Zone == other.Zone && m.Version == other.Version &&
-		m.FeatureVersion == other.FeatureVersion && slices.Equal(m.ClientURLs, other.ClientURLs) && slices.Equal(m.PeerURLs, other.PeerURLs)
+		m.FeatureVersion == other.FeatureVersion && slices.Equal(m.ClientURLs, other.ClientURLs) && slices.Equal(m.PeerURLs, other.PeerURLs) &&
+		slices.Equal(m.PublicKey, other.PublicKey)
 }
 
 // Progress is a member's position in the log or in a restore.
