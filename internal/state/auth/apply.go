@@ -3,6 +3,7 @@ package auth
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -93,6 +94,7 @@ func (s *State) countRoles(account *user) (count int) {
 func (s *State) beginChange() *change {
 	next := *s
 	next.users, next.rolesByName, next.rolesByID, next.orphans = s.users.clone(), s.rolesByName.clone(), s.rolesByID.clone(), s.orphans.clone()
+	next.failureCost = new(atomic.Int32)
 	return &change{State: &next}
 }
 

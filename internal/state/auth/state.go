@@ -5,6 +5,7 @@ package auth
 import (
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -69,13 +70,15 @@ type State struct {
 	rolesByID   table[uint64, *role]
 	// orphans holds, by role ID, the permissions of deleted roles whose records still exist.
 	orphans table[uint64, *permissionTree]
+	// failureCost caches getFailureCost for these users, and is 0 until then.
+	failureCost *atomic.Int32
 }
 
 // NewState returns the state of a new cluster.
 func NewState() *State {
 	return &State{
 		revision: 1, users: newTable[string, *user](), rolesByName: newTable[string, *role](),
-		rolesByID: newTable[uint64, *role](), orphans: newTable[uint64, *permissionTree](),
+		rolesByID: newTable[uint64, *role](), orphans: newTable[uint64, *permissionTree](), failureCost: new(atomic.Int32),
 	}
 }
 

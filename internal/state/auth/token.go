@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/crypto/bcrypt"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
 )
@@ -18,10 +17,6 @@ const (
 	taggedTokenVersion = 2
 	passwordTagSize    = 16
 )
-
-// decoyHash has bcrypt's default cost. A login for a user without a usable hash
-// is checked against it, so that its duration does not show whether the user exists.
-var decoyHash = []byte("$2a$10$.....................................................")
 
 // Claims is the content of a token.
 //
@@ -34,28 +29,6 @@ type Claims struct {
 	expiresAtMillis int64
 	// passwordTag, unless empty, is a MAC of the password that the token was issued for.
 	passwordTag []byte
-}
-
-// CheckPassword takes tens of milliseconds. Its error is the same for a wrong
-// password, an unknown user and a user without a password.
-func (s *State) CheckPassword(name, password string) (Identity, error) {
-	if !s.IsEnabled() {
-		return Identity{}, rpctypes.ErrGRPCAuthNotEnabled
-	}
-	account := s.users.get(name)
-	if account == nil || account.noPassword || !isBcryptHash(account.passwordHash) {
-		_ = bcrypt.CompareHashAndPassword(decoyHash, []byte(password))
-		return Identity{}, rpctypes.ErrGRPCAuthFailed
-	}
-	if bcrypt.CompareHashAndPassword(account.passwordHash, []byte(password)) != nil {
-		return Identity{}, rpctypes.ErrGRPCAuthFailed
-	}
-	return Identity{User: name, CredentialRevision: account.credentialRevision}, nil
-}
-
-func isBcryptHash(hash []byte) bool {
-	_, err := bcrypt.Cost(hash)
-	return err == nil
 }
 
 // NewClaims returns the claims of a token that is valid until expiresAt.
@@ -71,6 +44,9 @@ func (c *Claims) TagPassword(tagKey []byte, password string) {
 
 // HasPasswordTag reports whether TagPassword was called.
 func (c *Claims) HasPasswordTag() bool { return len(c.passwordTag) != 0 }
+
+// GetPasswordTag returns an opaque value that differs for any two tagged claims, or "".
+func (c *Claims) GetPasswordTag() string { return string(c.passwordTag) }
 
 // MatchesPassword reports whether TagPassword was called with the same arguments.
 func (c *Claims) MatchesPassword(tagKey []byte, password string) bool {

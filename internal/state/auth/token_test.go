@@ -19,8 +19,8 @@ func TestFailedLoginDoesNotShowWhetherUserExists(t *testing.T) {
 		require.Equal(t, rpctypes.ErrGRPCAuthFailed, err, name)
 	}
 	// bcrypt reports a mismatch only after it has computed the whole hash.
-	require.ErrorIs(t, bcrypt.CompareHashAndPassword(decoyHash, nil), bcrypt.ErrMismatchedHashAndPassword)
-	cost, err := bcrypt.Cost(decoyHash)
+	require.ErrorIs(t, bcrypt.CompareHashAndPassword(newDecoyHash(bcrypt.DefaultCost), nil), bcrypt.ErrMismatchedHashAndPassword)
+	cost, err := bcrypt.Cost(newDecoyHash(bcrypt.DefaultCost))
 	require.NoError(t, err)
 	require.Equal(t, bcrypt.DefaultCost, cost)
 }
@@ -41,7 +41,7 @@ func TestPasswordTagMatchesOnlyItsKeyAndPassword(t *testing.T) {
 }
 
 func TestCostlyPasswordHashIsRefused(t *testing.T) {
-	hash := strings.Replace(string(decoyHash), "$10$", "$31$", 1)
+	hash := strings.Replace(string(newDecoyHash(bcrypt.DefaultCost)), "$10$", "$31$", 1)
 	_, err := NewOperation(&pb.AuthUserAddRequest{Name: "alice", HashedPassword: base64.StdEncoding.EncodeToString([]byte(hash))})
 	require.ErrorContains(t, err, "cost 31")
 }
