@@ -54,12 +54,12 @@ func (s *authService) newOperation(ctx context.Context, identity auth.Identity, 
 	if !auth.HashesPassword(request) {
 		return auth.NewOperation(request)
 	}
-	share, leave, err := s.hashes.admitCall(hashClient{user: identity.User}, proto.Size(request))
+	connection, leave, err := s.hashes.admitCall(hashClient{user: identity.User}, getRemoteAddress(ctx), proto.Size(request))
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	waitErr := s.hashes.runHash(ctx, share, func() { operation, err = auth.NewOperation(request) })
+	waitErr := s.hashes.runHash(ctx, connection, func() { operation, err = auth.NewOperation(request) })
 	return operation, cmp.Or(waitErr, err)
 }
 

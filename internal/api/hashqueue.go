@@ -3,6 +3,7 @@ package api
 import (
 	"container/list"
 	"context"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	hashTimeFactor = 1.5
 	// hashTimeLifetime keeps an estimate from a stall from blocking all further measurements.
 	hashTimeLifetime = 5 * time.Second
+	// maxHashTime keeps the logins of one user with a costly hash from denying a hash to callers with usual deadlines.
+	maxHashTime = time.Second
 )
 
 // errTooManyLogins is Unavailable because clientv3 abandons a watch after any other code.
@@ -30,33 +33,48 @@ type hashClient struct {
 	// user is proven by a token.
 	user string
 	// host is the address of an anonymous caller.
-	host string
+	host netip.Addr
 }
 
 // hashQueue bounds the processors that compute password hashes and the calls
 // that wait for them. Users go before anonymous clients, because their leases
-// may depend on the login. Within each class, the clients take turns.
+// may depend on the login. Within each class the clients take turns, and within
+// each client its connections, because services can share a user or an address.
 type hashQueue struct {
 	maxWeight int64
 
-	mutex         sync.Mutex
-	freeSlotCount int
-	totalWeight   int64
-	shares        map[hashClient]*hashShare
-	// userTurns and anonymousTurns hold each *hashShare that has waiters.
-	userTurns, anonymousTurns list.List
-	startedCount              int64
-	hashTime                  time.Duration
-	measuredAt                time.Time
+	mutex            sync.Mutex
+	freeSlotCount    int
+	users, anonymous hashClass
+	shares           map[hashClient]*hashShare
+	startedCount     int64
+	hashTime         time.Duration
+	measuredAt       time.Time
+}
+
+// hashClass has its own limit, so that anonymous callers cause no refusal of users.
+type hashClass struct {
+	weight          int64
+	connectionCount int64
+	turns           list.List // of each *hashShare that has waiters
 }
 
 // hashShare holds the admitted calls of one client.
 type hashShare struct {
+	class       *hashClass
+	connections map[netip.AddrPort]*hashConnection
+	turns       list.List // of each *hashConnection that has waiters
+	// turn is the share's element in the turns of class while it has waiters.
+	turn *list.Element
+}
+
+// hashConnection holds the admitted calls of one client on one connection.
+type hashConnection struct {
+	share   *hashShare
 	weight  int64
 	waiters list.List // of *hashWaiter
-	// turn is the share's element in turns while it has waiters.
-	turns *list.List
-	turn  *list.Element
+	// turn is the connection's element in the turns of share while it has waiters.
+	turn *list.Element
 }
 
 type hashWaiter struct {
@@ -71,40 +89,57 @@ func newHashQueue(slotCount int, maxWeight int64) *hashQueue {
 	return &hashQueue{maxWeight: maxWeight, freeSlotCount: slotCount, shares: map[hashClient]*hashShare{}}
 }
 
-// admitCall counts a call until leave. A full queue refuses only the clients that
-// have reached an equal share of it, and all clients at twice its size.
-func (q *hashQueue) admitCall(client hashClient, requestBytes int) (share *hashShare, leave func(), err error) {
+// admitCall counts a call from address until leave.
+func (q *hashQueue) admitCall(client hashClient, address netip.AddrPort, requestBytes int) (connection *hashConnection, leave func(), err error) {
 	weight := int64(1 + requestBytes/loginWeightBytes)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if share = q.shares[client]; share == nil {
-		share = &hashShare{turns: &q.anonymousTurns}
+	share := q.shares[client]
+	if share == nil {
+		share = &hashShare{class: &q.anonymous, connections: map[netip.AddrPort]*hashConnection{}}
 		if client.user != "" {
-			share.turns = &q.userTurns
+			share.class = &q.users
 		}
 	}
-	if q.totalWeight >= q.maxWeight && (share.weight*int64(len(q.shares)) >= q.maxWeight || q.totalWeight >= 2*q.maxWeight) {
+	class := share.class
+	if connection = share.connections[address]; connection == nil {
+		connection = &hashConnection{share: share}
+	}
+	if !q.hasCapacity(connection, weight) {
 		return nil, nil, errTooManyLogins
 	}
-	q.shares[client] = share
-	share.weight, q.totalWeight = share.weight+weight, q.totalWeight+weight
-	return share, func() {
+	if connection.weight == 0 {
+		q.shares[client], share.connections[address] = share, connection
+		class.connectionCount++
+	}
+	connection.weight, class.weight = connection.weight+weight, class.weight+weight
+	return connection, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		if share.weight, q.totalWeight = share.weight-weight, q.totalWeight-weight; share.weight == 0 {
+		if connection.weight, class.weight = connection.weight-weight, class.weight-weight; connection.weight > 0 {
+			return
+		}
+		class.connectionCount--
+		if delete(share.connections, address); len(share.connections) == 0 {
 			delete(q.shares, client)
 		}
 	}, nil
 }
 
+// hasCapacity refuses, in a full class, the connections that have reached an equal share of it, and all at
+// twice its size. One small call of each connection is exempt, because the number of connections bounds those.
+func (q *hashQueue) hasCapacity(connection *hashConnection, weight int64) bool {
+	class := connection.share.class
+	return class.weight < q.maxWeight || connection.weight+weight == 1 ||
+		class.weight < 2*q.maxWeight && connection.weight*class.connectionCount < q.maxWeight
+}
+
 // runHash calls hash in its turn. If ctx would end before hash does, it waits
 // for that instead, because clientv3 repeats a call that fails earlier.
-func (q *hashQueue) runHash(ctx context.Context, share *hashShare, hash func()) error {
+func (q *hashQueue) runHash(ctx context.Context, connection *hashConnection, hash func()) error {
 	waiter := &hashWaiter{ctx: ctx, granted: make(chan struct{})}
 	q.mutex.Lock()
-	if waiter.element = share.waiters.PushBack(waiter); share.turn == nil {
-		share.turn = share.turns.PushBack(share)
-	}
+	connection.addWaiter(waiter)
 	q.grantSlots()
 	q.mutex.Unlock()
 
@@ -126,23 +161,36 @@ func (q *hashQueue) runHash(ctx context.Context, share *hashShare, hash func()) 
 		q.freeSlotCount++
 		q.grantSlots()
 	} else if waiter.element != nil {
-		share.removeWaiter(waiter)
+		connection.removeWaiter(waiter)
 	}
 	return err
 }
 
-func (s *hashShare) removeWaiter(waiter *hashWaiter) {
-	s.waiters.Remove(waiter.element)
-	if waiter.element = nil; s.waiters.Len() == 0 {
-		s.turns.Remove(s.turn)
-		s.turn = nil
+func (c *hashConnection) addWaiter(waiter *hashWaiter) {
+	if waiter.element = c.waiters.PushBack(waiter); c.turn == nil {
+		c.turn = c.share.turns.PushBack(c)
+	}
+	if c.share.turn == nil {
+		c.share.turn = c.share.class.turns.PushBack(c.share)
+	}
+}
+
+func (c *hashConnection) removeWaiter(waiter *hashWaiter) {
+	c.waiters.Remove(waiter.element)
+	if waiter.element = nil; c.waiters.Len() == 0 {
+		c.share.turns.Remove(c.turn)
+		c.turn = nil
+	}
+	if c.share.turns.Len() == 0 {
+		c.share.class.turns.Remove(c.share.turn)
+		c.share.turn = nil
 	}
 }
 
 func (q *hashQueue) recordHashTime(start time.Time) {
 	const smoothingFactor = 4
 	now := time.Now()
-	if elapsed := now.Sub(start); start.Sub(q.measuredAt) > hashTimeLifetime {
+	if elapsed := min(now.Sub(start), maxHashTime); start.Sub(q.measuredAt) > hashTimeLifetime {
 		q.hashTime = elapsed
 	} else {
 		q.hashTime += (elapsed - q.hashTime) / smoothingFactor
@@ -152,18 +200,22 @@ func (q *hashQueue) recordHashTime(start time.Time) {
 
 func (q *hashQueue) grantSlots() {
 	for q.freeSlotCount > 0 {
-		turns := &q.userTurns
-		if turns.Len() == 0 || q.startedCount%anonymousPeriod == anonymousPeriod-1 && q.anonymousTurns.Len() > 0 {
-			turns = &q.anonymousTurns
+		turns := &q.users.turns
+		if turns.Len() == 0 || q.startedCount%anonymousPeriod == anonymousPeriod-1 && q.anonymous.turns.Len() > 0 {
+			turns = &q.anonymous.turns
 		}
 		if turns.Len() == 0 {
 			return
 		}
 		share := turns.Front().Value.(*hashShare)
-		waiter := share.waiters.Front().Value.(*hashWaiter)
-		share.removeWaiter(waiter)
+		connection := share.turns.Front().Value.(*hashConnection)
+		waiter := connection.waiters.Front().Value.(*hashWaiter)
+		connection.removeWaiter(waiter)
 		if !q.canUseHash(waiter.ctx) {
 			continue
+		}
+		if connection.turn != nil {
+			share.turns.MoveToBack(connection.turn)
 		}
 		if share.turn != nil {
 			turns.MoveToBack(share.turn)

@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,11 +21,12 @@ import (
 // stream and sends its previous token along, so a tag in that token replaces
 // the hash, and the loss of a member causes no wave of hashes (journal/logins.md).
 func (s *authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	address := getRemoteAddress(ctx)
 	client := hashClient{user: request.Name}
 	if _, hasToken := readOwnClaims(ctx, s.state.Auth(), request.Name); !hasToken {
-		client = hashClient{host: getRemoteHost(ctx)}
+		client = hashClient{host: address.Addr()}
 	}
-	share, leave, err := s.hashes.admitCall(client, proto.Size(request))
+	connection, leave, err := s.hashes.admitCall(client, address, proto.Size(request))
 	if err != nil {
 		return nil, err
 	}
@@ -35,11 +38,12 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 	if !authState.IsEnabled() {
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	}
-	if claims, hasToken := readOwnClaims(ctx, authState, request.Name); hasToken && s.tags.matchPassword(&claims, s.listener.tagKey.getKey(), request.Password) {
+	claims, hasToken := readOwnClaims(ctx, authState, request.Name)
+	if hasToken && s.tags.matchPassword(&claims, s.listener.tagKey.getKey(), request.Password) {
 		return s.newLoginResponse(authState, claims.Identity, request.Password), nil
 	}
 	var identity auth.Identity
-	if waitErr := s.hashes.runHash(ctx, share, func() {
+	if waitErr := s.hashes.runHash(ctx, connection, func() {
 		s.listener.metrics.loginHashes.Inc()
 		authState = s.state.Auth() // The password may have changed during the wait.
 		identity, err = authState.CheckPassword(request.Name, request.Password)
@@ -49,7 +53,7 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 	if err != nil {
 		return nil, err
 	}
-	s.tags.resumeUser(identity.User)
+	s.tags.resumeTag(identity.User, claims.GetPasswordTag())
 	return s.newLoginResponse(authState, identity, request.Password), nil
 }
 
@@ -60,13 +64,14 @@ func readOwnClaims(ctx context.Context, authState *auth.State, user string) (cla
 	return claims, err == nil && claims.User == user
 }
 
-func getRemoteHost(ctx context.Context) string {
+// getRemoteAddress identifies the caller's connection. It returns the zero value if ctx has none.
+func getRemoteAddress(ctx context.Context) netip.AddrPort {
 	if client, found := peer.FromContext(ctx); found {
 		if address, ok := client.Addr.(*net.TCPAddr); ok {
-			return address.IP.String()
+			return netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), address.AddrPort().Port())
 		}
 	}
-	return ""
+	return netip.AddrPort{}
 }
 
 func (s *authService) newLoginResponse(authState *auth.State, identity auth.Identity, password string) *pb.AuthenticateResponse {
@@ -78,34 +83,50 @@ func (s *authService) newLoginResponse(authState *auth.State, identity auth.Iden
 	return &pb.AuthenticateResponse{Header: s.newCurrentHeader(), Token: authState.IssueToken(claims)}
 }
 
+// maxSuspendedTags bounds the memory of a tagChecker, and the guesses that need no hash, for each user.
+const maxSuspendedTags = 8
+
 // tagChecker keeps the holder of a stolen token from guessing the password
-// without a hash, by abandoning each login that is not answered at once. After
-// one mismatch it compares no tag of that user until a hash has matched.
+// without a hash, by abandoning each login that is not answered at once. One
+// mismatch suspends that tag, and maxSuspendedTags suspend all of the user's. Each
+// hash that matches resumes one, so guesses never outpace hashes. The user's other
+// clients have other tags, so one stolen token does not force hashes on them.
 type tagChecker struct {
-	mutex          sync.Mutex
-	suspendedUsers map[string]struct{}
+	mutex sync.Mutex
+	// suspendedTags is by user, and has the oldest first.
+	suspendedTags map[string][]string
 }
 
-func newTagChecker() *tagChecker { return &tagChecker{suspendedUsers: map[string]struct{}{}} }
+func newTagChecker() *tagChecker { return &tagChecker{suspendedTags: map[string][]string{}} }
 
 func (c *tagChecker) matchPassword(claims *auth.Claims, tagKey []byte, password string) bool {
 	if !claims.HasPasswordTag() {
 		return false
 	}
-	isMatch := claims.MatchesPassword(tagKey, password)
+	tag, isMatch := claims.GetPasswordTag(), claims.MatchesPassword(tagKey, password)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if _, isSuspended := c.suspendedUsers[claims.User]; isSuspended {
+	suspended := c.suspendedTags[claims.User]
+	if len(suspended) == maxSuspendedTags || slices.Contains(suspended, tag) {
 		return false
 	}
 	if !isMatch {
-		c.suspendedUsers[claims.User] = struct{}{}
+		c.suspendedTags[claims.User] = append(suspended, tag)
 	}
 	return isMatch
 }
 
-func (c *tagChecker) resumeUser(user string) {
+// resumeTag follows a hash that matched. It resumes the caller's tag, or else the oldest if all of user's are suspended.
+func (c *tagChecker) resumeTag(user, tag string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.suspendedUsers, user)
+	suspended := c.suspendedTags[user]
+	switch index := slices.Index(suspended, tag); {
+	case index >= 0 && len(suspended) == 1:
+		delete(c.suspendedTags, user)
+	case index >= 0:
+		c.suspendedTags[user] = slices.Delete(suspended, index, index+1)
+	case len(suspended) == maxSuspendedTags:
+		c.suspendedTags[user] = slices.Delete(suspended, 0, 1)
+	}
 }

@@ -3,6 +3,9 @@ package api
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/netip"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -140,11 +143,11 @@ func TestWaitingLoginsLeaveInflightLimitToOtherCalls(t *testing.T) {
 const testHashTime = 100 * time.Millisecond
 
 // runSlowHash reports whether the hash started.
-func runSlowHash(ctx context.Context, t *testing.T, queue *hashQueue, client hashClient) (hasStarted bool, err error) {
-	share, leave, err := queue.admitCall(client, 0)
+func runSlowHash(ctx context.Context, t *testing.T, queue *hashQueue, client hashClient, port uint16) (hasStarted bool, err error) {
+	connection, leave, err := queue.admitCall(client, netip.AddrPortFrom(client.host, port), 0)
 	require.NoError(t, err)
 	defer leave()
-	err = queue.runHash(ctx, share, func() {
+	err = queue.runHash(ctx, connection, func() {
 		hasStarted = true
 		time.Sleep(testHashTime)
 	})
@@ -157,12 +160,12 @@ func TestHashQueueServesUsersFirstAndClientsInTurn(t *testing.T) {
 		var order string
 		var calls sync.WaitGroup
 		for _, name := range "xxxxyAAAAAAAAB" {
-			client := hashClient{host: string(name)}
+			client := newHostClient(byte(name))
 			if name <= 'Z' {
 				client = hashClient{user: string(name)}
 			}
 			calls.Go(func() {
-				testassert.RequireOK(runSlowHash(t.Context(), t, queue, client))(t)
+				testassert.RequireOK(runSlowHash(t.Context(), t, queue, client, 0))(t)
 				queue.mutex.Lock()
 				defer queue.mutex.Unlock()
 				order += string(name)
@@ -183,7 +186,7 @@ func TestOverloadedHashQueueWastesNoHash(t *testing.T) {
 			go func() {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 				defer cancel()
-				hasStarted, _ := runSlowHash(ctx, t, queue, hashClient{})
+				hasStarted, _ := runSlowHash(ctx, t, queue, hashClient{}, 0)
 				outcomes <- fmt.Sprint(hasStarted, " ", ctx.Err() == nil)
 			}()
 			time.Sleep(arrivalInterval)
@@ -196,4 +199,109 @@ func TestOverloadedHashQueueWastesNoHash(t *testing.T) {
 		require.Zero(t, counts["false true"], "calls that failed before their deadline")
 		require.GreaterOrEqual(t, counts["true true"], int(callCount*arrivalInterval/testHashTime))
 	})
+}
+
+func newHostClient(index byte) hashClient {
+	return hashClient{host: netip.AddrFrom4([4]byte{127, 0, 0, index})}
+}
+
+func TestConnectionsOfOneClientTakeTurns(t *testing.T) {
+	for _, client := range []hashClient{newHostClient(1), {user: "shared"}} {
+		synctest.Test(t, func(t *testing.T) {
+			queue, order := newHashQueue(1, 5), make(chan rune, 10)
+			for _, port := range "xxxxxyz" {
+				go func() {
+					testassert.RequireOK(runSlowHash(t.Context(), t, queue, client, uint16(port)))(t)
+					order <- port
+				}()
+				synctest.Wait()
+			}
+			for _, expected := range "xxyzxxx" {
+				require.Equal(t, string(expected), string(<-order))
+			}
+			require.Empty(t, queue.shares)
+		})
+	}
+}
+
+func TestFullHashQueueAdmitsOtherClients(t *testing.T) {
+	const limit = 100
+	queue := newHashQueue(1, limit)
+	isAdmitted := func(client hashClient, requestBytes int) bool {
+		_, _, err := queue.admitCall(client, netip.AddrPortFrom(client.host, 1), requestBytes)
+		return err == nil
+	}
+	admittedCount := 0
+	for index := range byte(10) {
+		for isAdmitted(newHostClient(index), 0) {
+			admittedCount++
+		}
+	}
+	require.LessOrEqual(t, admittedCount, 2*limit+10)
+	require.False(t, isAdmitted(newHostClient(10), loginWeightBytes))
+	require.True(t, isAdmitted(newHostClient(10), 0))
+	for range limit {
+		require.True(t, isAdmitted(hashClient{user: "alice"}, 0))
+	}
+}
+
+func TestCostlyHashDeniesNoHashToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newHashQueue(1, 10)
+		connection, _, err := queue.admitCall(newHostClient(1), netip.AddrPort{}, 0)
+		require.NoError(t, err)
+		require.NoError(t, queue.runHash(t.Context(), connection, func() { time.Sleep(4 * time.Second) }))
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		require.True(t, testassert.RequireOK(runSlowHash(ctx, t, queue, newHostClient(2), 0))(t))
+	})
+}
+
+func TestFullConnectionCausesNoRefusalOfJSONLogins(t *testing.T) {
+	f := startLoginFixture(t, newAuthCommands(t), func(c *Config) { c.MaxInflightRequests = 1 })
+	openGate := f.backend.closeGate(t)
+	var results []<-chan error
+	for index := range 3 {
+		results = append(results, runAsync(func() error {
+			client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+			body := fmt.Sprintf(`{"name":"alice","password":%q}`, testPassword)
+			response, err := client.Post(f.listener.AdvertisedURLs()[0]+"/v3/auth/authenticate", "application/json", strings.NewReader(body))
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusOK {
+				return fmt.Errorf("login %d has status %s", index, response.Status)
+			}
+			return nil
+		}))
+		f.backend.waitUntilBlocked(t, int64(len(results)))
+	}
+	openGate()
+	for _, result := range results {
+		require.NoError(t, <-result)
+	}
+}
+
+func TestStolenTokenForcesNoHashOnOtherTokens(t *testing.T) {
+	f := startLoginFixture(t, append(newAuthCommands(t), newFeatureCommand(command.FeatureBoundedApply)))
+	authState, own := f.server.state.Auth(), f.requireLogin("alice", "", 1)
+	identity := testassert.RequireOK(authState.ReadClaims(own))(t).Identity
+	var stolen []string
+	for index := range maxSuspendedTags {
+		claims := auth.NewClaims(identity, time.UnixMilli(int64(index)))
+		claims.TagPassword(f.listener.tagKey.getKey(), testPassword)
+		stolen = append(stolen, authState.IssueToken(claims))
+	}
+	f.requireFailedLogin("alice", "incorrect", stolen[0])
+	f.requireLogin("alice", own, 0)
+
+	// More tokens give no more guesses than the limit, and then one for each hash that matches.
+	for _, token := range stolen {
+		f.requireFailedLogin("alice", "incorrect", token)
+	}
+	f.requireLogin("alice", own, 1)
+	f.requireLogin("alice", own, 0)
+	f.requireFailedLogin("alice", "incorrect", stolen[0])
+	f.requireLogin("alice", stolen[1], 1)
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -159,7 +160,8 @@ func (g *Gateway) newCallContext(request *http.Request) (context.Context, error)
 		}
 	}
 	clear(request.Header)
-	client := new(peer.Peer)
+	remoteAddress, _ := netip.ParseAddrPort(request.RemoteAddr) // Logins take turns by it, and share one turn without it.
+	client := &peer.Peer{Addr: net.TCPAddrFromAddrPort(remoteAddress)}
 	client.LocalAddr, _ = request.Context().Value(http.LocalAddrContextKey).(net.Addr)
 	if request.TLS != nil {
 		client.AuthInfo = credentials.TLSInfo{State: *request.TLS}
