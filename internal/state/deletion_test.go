@@ -82,6 +82,7 @@ func TestDeferredDeletionMatchesImmediateDeletion(t *testing.T) {
 			pendingCount := 0
 			for range 300 {
 				generator.Position, generator.LogTime, generator.Revision = immediate.Position(), immediate.LogTime(), immediate.Revision()
+				generator.Candidates = immediate.listLeasedKeys()
 				var commands []command.Command
 				for range generator.IntN(12) {
 					commands = append(commands, drawKeyCommand(generator))

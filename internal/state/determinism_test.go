@@ -48,12 +48,26 @@ func (h *harness) dumpState() []string {
 	return dump
 }
 
+func (h *harness) listLeasedKeys() (leased []*mvccpb.KeyValue) {
+	view, err := h.store.NewView()
+	require.NoError(h.t, err)
+	defer view.Close()
+	require.NoError(h.t, view.Scan(mvcc.Query{Key: []byte{0}, End: []byte{0}, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
+		if keyValue.Lease != 0 {
+			leased = append(leased, proto.CloneOf(keyValue))
+		}
+		return true
+	}))
+	return leased
+}
+
 // generateLog applies a random log to h, entry by entry, and returns it with the hashes.
 func generateLog(h *harness, generator *commandtest.Generator) (entries []Entry, hashes []uint64) {
 	var history []Batch
 	for position := uint64(1); position <= 200; position++ {
 		h.now += generator.Int64N(20_000) - 2_000
 		generator.Position, generator.LogTime, generator.Revision = h.Position(), h.LogTime(), h.Revision()
+		generator.Candidates = h.listLeasedKeys()
 		var batches []Batch
 		for range generator.IntN(4) {
 			batch := Batch{Incarnation: generator.Uint64N(3), Sequence: position + generator.Uint64N(8), ExpiresAt: h.now + 30_000, NeedsResults: true}

@@ -39,7 +39,7 @@ func TestEncodingRoundTrips(t *testing.T) {
 		_, err = command.Decode(append(encoded, 0))
 		require.Error(t, err, "trailing byte")
 	}
-	assert.Len(t, kinds, int(command.KindTimeCorrection))
+	assert.Len(t, kinds, int(command.KindWithdrawal))
 }
 
 func TestDecodeRefusesUnknownVersions(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/state/auth"
@@ -67,6 +68,8 @@ type Generator struct {
 	Position uint64
 	LogTime  int64
 	Revision int64
+	// Candidates, if set, are that state's keys with a lease. A withdrawal needs one to have an effect.
+	Candidates []*mvccpb.KeyValue
 }
 
 // NewGenerator returns a seeded Generator.
@@ -141,6 +144,14 @@ func (g *Generator) drawTxn(depth int) *pb.TxnRequest {
 	return request
 }
 
+func (g *Generator) drawWithdrawal() *command.Withdrawal {
+	if len(g.Candidates) == 0 || g.IntN(5) == 0 {
+		return &command.Withdrawal{Key: g.drawKey(), CreateRevision: max(g.Revision-g.Int64N(5), 1), Version: 1 + g.Int64N(3)}
+	}
+	candidate := g.Candidates[g.IntN(len(g.Candidates))]
+	return &command.Withdrawal{Key: candidate.Key, CreateRevision: candidate.CreateRevision, Version: 1 + g.Int64N(candidate.Version)}
+}
+
 // DrawCommand returns a command of any kind. A transaction may write one key twice.
 func (g *Generator) DrawCommand() command.Command {
 	c := command.Command{Identity: auth.Identity{User: g.drawUser()}}
@@ -151,7 +162,7 @@ func (g *Generator) DrawCommand() command.Command {
 		timestamp := max(g.LogTime-g.Int64N(11*time.Minute.Milliseconds()), 0)
 		c.RequestID = FormatUUIDv7(timestamp/10_000*10_000, g.Uint64N(4))
 	}
-	switch choice := g.IntN(40); {
+	switch choice := g.IntN(44); {
 	case choice < 10:
 		c.Put = g.drawPut()
 	case choice < 18:
@@ -186,6 +197,8 @@ func (g *Generator) DrawCommand() command.Command {
 		c.DeletionStep = &command.DeletionStep{}
 	case choice < 31:
 		c.Checkpoint = &catalog.Operation{Kind: catalog.Start, ID: g.Uint64N(4), AuthorID: 1, Token: g.Uint64()}
+	case choice >= 40:
+		c.Withdrawal = g.drawWithdrawal()
 	default:
 		c.Auth = &auth.Operation{
 			Kind: auth.Enable + auth.OperationKind(g.IntN(int(auth.RoleRevokePermission))),
