@@ -156,6 +156,36 @@ func TestOnlyCurrentPasswordLogsInWithToken(t *testing.T) {
 	require.ErrorIs(t, getError(logIn(ctx, second, user, "changed", token)), rpctypes.ErrAuthFailed)
 }
 
+// The second member has no peer link during each change, so it lags until the login's barrier.
+func TestTokenOfEarlierAccountDoesNotLogIn(t *testing.T) {
+	ctx, user := startTest(t), formatUser(0)
+	cluster := startCluster(t, testcluster.Options{MemberCount: 2, ProxyPeerLinks: true})
+	enableAuth(ctx, t, cluster.NewClient(), 1)
+	waitForSharedTagKey(ctx, t, cluster.Members)
+	first, lagging := cluster.Members[0], cluster.Members[1]
+	cluster.CutFromPeers(lagging)
+	root := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{first.Endpoint()}, Username: "root", Password: "root"})
+	password := user
+	for index, replacePassword := range []func(string){
+		func(next string) { require.NoError(t, getError(root.UserChangePassword(ctx, user, next))) },
+		func(next string) {
+			require.NoError(t, getError(root.UserDelete(ctx, user)))
+			require.NoError(t, getError(root.UserAdd(ctx, user, next)))
+		},
+		func(next string) {
+			require.NoError(t, getError(root.AuthDisable(ctx)))
+			require.NoError(t, getError(first.NewClient().UserChangePassword(ctx, user, next)))
+			require.NoError(t, getError(first.NewClient().AuthEnable(ctx)))
+		},
+	} {
+		token, next := testassert.RequireOK(logIn(ctx, lagging, user, password, ""))(t), fmt.Sprint("password-", index)
+		replacePassword(next)
+		require.ErrorIs(t, getError(logIn(ctx, lagging, user, password, token)), rpctypes.ErrAuthFailed)
+		require.NoError(t, getError(logIn(ctx, lagging, user, next, token)))
+		password = next
+	}
+}
+
 func TestWaveOfLoginsRefusesNoOtherCall(t *testing.T) {
 	const inflightLimit = 8
 	ctx, user := startTest(t), formatUser(0)
