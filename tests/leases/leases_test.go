@@ -281,3 +281,41 @@ func TestLeasesDuringAnUpgrade(t *testing.T) {
 	assert.Equal(t, 1, countKeys(ctx, t, previous))
 	assert.Equal(t, 1, countKeys(ctx, t, upgraded))
 }
+
+// No member saw the renewal, so each has only the date in the lease record, or the lease clock.
+func TestTimeToLiveAfterAllMembersAreReplaced(t *testing.T) {
+	t.Parallel()
+	const ttl = 20 * time.Second
+	for name, stopMember := range map[string]func(*testcluster.Member){"kill": (*testcluster.Member).Kill, "wipe": (*testcluster.Member).Wipe} {
+		t.Run(name, func(t *testing.T) {
+			ctx := startTest(t)
+			cluster := startCluster(t, testcluster.Options{MemberCount: 2})
+			client := cluster.NewClient()
+			id := testassert.RequireOK(grantWithKey(ctx, client, ttl))(t)
+			time.Sleep(2 * time.Second)
+			testassert.RequireOK(client.KeepAliveOnce(ctx, id))(t)
+			renewalEnd := time.Now()
+			time.Sleep(5 * time.Second)
+			for _, member := range cluster.Members {
+				stopMember(member)
+			}
+			for _, member := range cluster.Members {
+				member.Start()
+			}
+			cluster.WaitReady()
+			expiries := watchExpiries(ctx, client)
+			var promisedEnd time.Time
+			for clients := []*clientv3.Client{cluster.Members[0].NewClient(), cluster.Members[1].NewClient()}; len(expiries) == 0; time.Sleep(300 * time.Millisecond) {
+				for _, reader := range clients {
+					start := time.Now()
+					remaining := time.Duration(testassert.RequireOK(reader.TimeToLive(ctx, id))(t).TTL) * time.Second
+					if remaining > 0 && start.Add(remaining).After(promisedEnd) {
+						promisedEnd = start.Add(remaining)
+					}
+				}
+			}
+			assert.WithinRange(t, promisedEnd, time.Time{}, renewalEnd.Add(ttl+500*time.Millisecond))
+			assert.True(t, (<-expiries).After(promisedEnd))
+		})
+	}
+}
