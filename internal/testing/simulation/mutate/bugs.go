@@ -14,8 +14,11 @@ type bug struct {
 }
 
 // A member that trusts a deleted position applies a false entry, passes a false
-// barrier, waits forever for an announced object, or reports it as missing.
-const falseLog = "promise [123]|progress|" + falseAlarm
+// barrier, or waits forever for an object that its peers have announced.
+const falseLog = "promise [123]|progress"
+
+// A member with an invalid pin usually finds evidence of the deleted position first, and stops.
+const falseLogOrGap = falseLog + "|" + falseAlarm + `.* stopped: .*log/\d+ is missing`
 
 const falseAlarm = "no guard fires"
 
@@ -128,12 +131,12 @@ var bugs = []bug{
 		">= command.FeatureBoundedApply", ">= command.FeatureDeferredDeletion"}}},
 
 	// Truncation and checkpoints.
-	{"skip-retirement-check-after-pin", falseLog, []substitution{
+	{"skip-retirement-check-after-pin", falseLogOrGap, []substitution{
 		{"log/retention/pins.go", "\tif isRetired {", "\tif isRetired = false; isRetired {"},
 	}},
-	{"use-unconfirmed-pin", falseLog, []substitution{{"log/retention/pins.go",
+	{"use-unconfirmed-pin", falseLogOrGap, []substitution{{"log/retention/pins.go",
 		"err := p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\tvar err error"}}},
-	{"delete-pinned-segment", falseLog, []substitution{{"log/retention/collector.go",
+	{"delete-pinned-segment", falseLogOrGap, []substitution{{"log/retention/collector.go",
 		"; !isPinned {", "; !isPinned || true {"}}},
 	{"release-pins-recorded-in-data-directory", falseLog, []substitution{
 		{"log/retention/pins.go", "type PinsConfig struct {", "type PinsConfig struct {\n\tRecord func(string)\n\tRecorded []string"},
