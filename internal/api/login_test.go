@@ -53,9 +53,9 @@ func (f loginFixture) requireLogin(user, token string, expectedHashCount int64) 
 	return newToken
 }
 
-func (f loginFixture) requireFailedLogin(user, password, token string) {
+func (f loginFixture) requireFailedLogin(password, token string) {
 	f.t.Helper()
-	_, hashCount, err := f.logIn(user, password, token)
+	_, hashCount, err := f.logIn("alice", password, token)
 	require.ErrorIs(f.t, err, rpctypes.ErrGRPCAuthFailed)
 	require.EqualValues(f.t, 1, hashCount)
 }
@@ -101,14 +101,14 @@ func TestTokenDoesNotReplacePassword(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startLoginFixture(t, append(newAuthCommands(t), newFeatureCommand(command.FeatureBoundedApply)))
 			token := f.requireLogin("alice", "", 1)
-			f.requireFailedLogin("alice", "incorrect", token)
-			f.requireFailedLogin("alice", "incorrect", token)
+			f.requireFailedLogin("incorrect", token)
+			f.requireFailedLogin("incorrect", token)
 			// After a wrong guess, a right one is as slow, so the holder of a token cannot skip the hash.
 			f.requireLogin("alice", token, 1)
 			f.requireLogin("alice", token, 0)
 
 			f.backend.commitElsewhere(command.Command{Identity: auth.Identity{User: "root"}, Auth: operation})
-			f.requireFailedLogin("alice", testPassword, token)
+			f.requireFailedLogin(testPassword, token)
 		})
 	}
 }
@@ -293,15 +293,15 @@ func TestStolenTokenForcesNoHashOnOtherTokens(t *testing.T) {
 		claims.TagPassword(f.listener.tagKey.getKey(), testPassword)
 		stolen = append(stolen, authState.IssueToken(claims))
 	}
-	f.requireFailedLogin("alice", "incorrect", stolen[0])
+	f.requireFailedLogin("incorrect", stolen[0])
 	f.requireLogin("alice", own, 0)
 
 	// More tokens give no more guesses than the limit, and then one for each hash that matches.
 	for _, token := range stolen {
-		f.requireFailedLogin("alice", "incorrect", token)
+		f.requireFailedLogin("incorrect", token)
 	}
 	f.requireLogin("alice", own, 1)
 	f.requireLogin("alice", own, 0)
-	f.requireFailedLogin("alice", "incorrect", stolen[0])
+	f.requireFailedLogin("incorrect", stolen[0])
 	f.requireLogin("alice", stolen[1], 1)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"sync"
@@ -20,8 +22,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
 var hashCountLine = regexp.MustCompile(`(?m)^tailrace_login_hashes_total (\d+)$`)
@@ -184,6 +188,33 @@ func TestTokenOfEarlierAccountDoesNotLogIn(t *testing.T) {
 		require.NoError(t, getError(logIn(ctx, lagging, user, next, token)))
 		password = next
 	}
+}
+
+// Both clusters set a password at the same auth revision, so only the token key tells the tokens apart.
+func TestTokenOfOriginalClusterDoesNotLogInAfterRestore(t *testing.T) {
+	ctx, user, backupPath := startTest(t), formatUser(0), filepath.Join(t.TempDir(), "backup")
+	connectAsRoot := func(cluster *testcluster.Cluster) *clientv3.Client {
+		return testcluster.NewClient(t, clientv3.Config{Endpoints: cluster.Endpoints(), Username: "root", Password: "root"})
+	}
+	original := startCluster(t, testcluster.Options{MemberCount: 1})
+	enableAuth(ctx, t, original.NewClient(), 1)
+	root := connectAsRoot(original)
+	snapshot := testassert.RequireOK(root.SnapshotWithVersion(ctx))(t).Snapshot
+	defer snapshot.Close()
+	require.NoError(t, os.WriteFile(backupPath, testassert.RequireOK(io.ReadAll(snapshot))(t), 0o600))
+	require.NoError(t, getError(root.UserChangePassword(ctx, user, "original")))
+	token := testassert.RequireOK(logIn(ctx, original.Members[0], user, "original", ""))(t)
+
+	store := teststore.Start(t, teststore.Devstore)
+	output, err := testcluster.NewCommand(t, testTimeout,
+		"restore", backupPath, "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint, "--work-dir", t.TempDir()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	restored := startCluster(t, testcluster.Options{MemberCount: 1, InitializedStore: store})
+	require.NoError(t, getError(connectAsRoot(restored).UserChangePassword(ctx, user, "restored")))
+	require.ErrorIs(t, getError(logIn(ctx, restored.Members[0], user, "original", token)), rpctypes.ErrAuthFailed)
+	tokenCtx := metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
+	require.ErrorIs(t, getError(restored.NewClient().Put(tokenCtx, "services/key", "")), rpctypes.ErrInvalidAuthToken)
+	require.NoError(t, getError(logIn(ctx, restored.Members[0], user, "restored", token)))
 }
 
 func TestWaveOfLoginsRefusesNoOtherCall(t *testing.T) {
