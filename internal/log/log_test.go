@@ -165,9 +165,10 @@ func TestIdleClusterOnlyPollsTheTailAndChecksTheStore(t *testing.T) {
 	require.Equal(t, lastKeys, c.bucket.ListKeys(KeyPrefix))
 	require.Empty(t, c.bucket.ListKeys(objectstore.FormatSelfTestKey("")))
 	require.Zero(t, c.bucket.RequestCounts[simstore.OperationList])
-	// Each self-test sends two PUTs, and each audit one GET.
-	require.InEpsilon(t, 2*idleSeconds/selfTestInterval.Seconds(), c.bucket.RequestCounts[simstore.OperationCreate], 0.2)
-	require.InEpsilon(t, 7*idleSeconds*(1+1/auditInterval.Seconds()), c.bucket.RequestCounts[simstore.OperationGet], 0.1)
+	// The budget is literal, so that a shorter interval fails. The cluster sends two PUTs
+	// for a self-test every 30 s, and each member one GET a second and one for an audit every 10 s.
+	require.InEpsilon(t, 2*idleSeconds/30, c.bucket.RequestCounts[simstore.OperationCreate], 0.2)
+	require.InEpsilon(t, 7*(idleSeconds+idleSeconds/10), c.bucket.RequestCounts[simstore.OperationGet], 0.05)
 }
 
 func TestOutageAnswersNothingAndDropsOldWrites(t *testing.T) {
