@@ -22,6 +22,8 @@ Only the chosen design was built and measured; the figures of the third row are 
 
 ## Details that matter
 
+[The review](login-review.md) later changed how the key is shared, what a mismatch suspends, and the turns in the queue.
+
 - An expired token must count. A client that only holds streams has a token that every other member considers expired after 5 minutes.
   The prototype used `identifyCaller`, and would have failed for such a client. The token never replaces the password.
 - A quick answer for a right password is an oracle: the holder of a stolen token could send a guess and cancel it if no answer comes at once.
