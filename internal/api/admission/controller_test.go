@@ -174,6 +174,25 @@ func TestLastingOverloadIsRefusedPromptlyAndEnds(t *testing.T) {
 	}
 }
 
+func TestGeneralOverloadShortensEveryWait(t *testing.T) {
+	for _, userCount := range []int{1, 2000} {
+		m := newMemberModel(Serving)
+		for index := range 2000 {
+			// The rates differ, so that the connections reach maxBurstWait at different times.
+			client := m.addClient(fmt.Sprint(index%userCount), clientModel{rate: 4 + 12*float64(index)/2000})
+			client.dueCount = float64(index%97) / 97
+		}
+		m.run(15 * time.Second)
+		m.run(3 * time.Second)
+		var latencies []time.Duration
+		for _, client := range m.clients {
+			latencies = append(latencies, client.latencies...)
+		}
+		require.Greater(t, len(latencies), 3*modelCapacity*9/10)
+		require.Less(t, getP99(latencies), 500*time.Millisecond)
+	}
+}
+
 func TestBurstOfSecondsIsNotRefused(t *testing.T) {
 	forEachBottleneck(t, func(t *testing.T, m *memberModel) {
 		client := m.addClient("", clientModel{rate: modelCapacity / 2})

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// minSheddingMajority keeps a few flooding clients from shortening the waits of the others.
+const minSheddingMajority = 8
+
 // fairQueue orders waiters by self-clocked fair queueing on two levels: clients share the gate
 // equally by cost, and the connections of a client share its part. It keeps a flow only while
 // that has waiters or a recent refusal, so idle clients take no memory.
@@ -27,6 +30,8 @@ type flow struct {
 	children    map[any]*flow
 	active      flowHeap
 	virtualTime int64
+	// areChildrenShedding is set while most children had a recent refusal. The overload is then general, and no burst.
+	areChildrenShedding bool
 
 	// These belong to a connection.
 	head, tail    *waiter
@@ -120,21 +125,36 @@ func (f *flow) updateOrder() {
 	}
 }
 
+// isShedding reports whether a connection's demand is known to exceed its share for good.
+func (f *flow) isShedding(now time.Time) bool {
+	return now.Before(f.sheddingUntil) || f.parent.areChildrenShedding || f.parent.parent.areChildrenShedding
+}
+
 // sweep calls visit for each connection, and then deletes the flows that hold no information.
 func (q *fairQueue) sweep(now time.Time, visit func(connection *flow)) {
+	sheddingClientCount := 0
 	for clientKey, client := range q.root.children {
+		sheddingCount := 0
 		for connectionKey, connection := range client.children {
-			if visit(connection); connection.waitingCount == 0 && !now.Before(connection.sheddingUntil) {
+			if visit(connection); now.Before(connection.sheddingUntil) {
+				sheddingCount++
+			} else if connection.waitingCount == 0 {
 				delete(client.children, connectionKey)
 			}
 		}
-		if len(client.children) == 0 {
+		if client.countSheddingChildren(sheddingCount); sheddingCount > 0 {
+			sheddingClientCount++
+		} else if len(client.children) == 0 {
 			delete(q.root.children, clientKey)
 		}
 	}
-	if len(q.root.children) == 0 {
+	if q.root.countSheddingChildren(sheddingClientCount); len(q.root.children) == 0 {
 		q.root = flow{} // A map never shrinks.
 	}
+}
+
+func (f *flow) countSheddingChildren(count int) {
+	f.areChildrenShedding = count >= minSheddingMajority && 2*count > len(f.children)
 }
 
 // flowHeap implements heap.Interface.

@@ -14,7 +14,7 @@ const (
 	// maxSheddingWait replaces it on a connection that had a refusal within the last sheddingPeriod.
 	// That connection's demand does not slow down with the delay, so a long queue would only add latency.
 	maxSheddingWait = 100 * time.Millisecond
-	sheddingPeriod  = time.Second
+	sheddingPeriod  = 2 * time.Second
 	// sweepInterval is the precision of those limits.
 	sweepInterval = 20 * time.Millisecond
 	// maxInstallment is the most that a waiter pays in one turn, so that a large call does not hold up small ones.
@@ -149,7 +149,7 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 func (g *gate) checkExpiry(connection *flow, now time.Time) bool {
 	w := connection.head
 	maxWait := w.maxWait
-	if now.Before(connection.sheddingUntil) {
+	if connection.isShedding(now) {
 		maxWait = maxSheddingWait
 	}
 	if w.err = w.ctx.Err(); w.err == nil && g.canRefuse() && now.Sub(w.arrivedAt) > maxWait {
@@ -164,7 +164,7 @@ func (g *gate) countRefusal(connection *flow, w *waiter, now time.Time) {
 		return
 	}
 	// A call with a short deadline says nothing about the connection's other calls.
-	if w.maxWait >= maxBurstWait/8 || now.Before(connection.sheddingUntil) {
+	if w.maxWait >= maxBurstWait/8 || connection.isShedding(now) {
 		connection.sheddingUntil = now.Add(sheddingPeriod)
 	}
 	g.refusedCount.Add(1)
