@@ -57,7 +57,7 @@ func (l *Listener) waitForHandshake(ctx context.Context, conn net.Conn) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, httpHeaderTimeout)
 	defer cancel()
-	return server.admission.Wait(ctx, admission.Caller{Client: newHostClient(conn.RemoteAddr())}, demand)
+	return server.admission.Wait(ctx, admission.Caller{Client: getHostClient(conn.RemoteAddr())}, demand)
 }
 
 func convertAdmissionError(err error) error {
@@ -76,14 +76,14 @@ func (s *Server) getCaller(ctx context.Context) admission.Caller {
 	if identity, err := s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated); err == nil && identity.User != "" {
 		caller.Client.User = identity.User
 	} else if conn, isJSON := ctx.Value(connectionKey{}).(net.Conn); isJSON {
-		caller.Client = newHostClient(conn.RemoteAddr())
+		caller.Client = getHostClient(conn.RemoteAddr())
 	} else if remote, found := peer.FromContext(ctx); found {
-		caller.Client = newHostClient(remote.Addr)
+		caller.Client = getHostClient(remote.Addr)
 	}
 	return caller
 }
 
-func newHostClient(address net.Addr) admission.Client {
+func getHostClient(address net.Addr) admission.Client {
 	if tcp, isTCP := address.(*net.TCPAddr); isTCP {
 		return admission.Client{Host: tcp.AddrPort().Addr().Unmap()}
 	}
