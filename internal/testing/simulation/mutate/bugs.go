@@ -134,7 +134,7 @@ var bugs = []bug{
 	{"skip-retirement-check-after-pin", falseLogOrGap, []substitution{
 		{"log/retention/pins.go", "\tif isRetired {", "\tif isRetired = false; isRetired {"},
 	}},
-	{"use-unconfirmed-pin", falseLogOrGap, []substitution{{"log/retention/pins.go",
+	{"use-unconfirmed-pin", falseLog, []substitution{{"log/retention/pins.go",
 		"err := p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\tvar err error"}}},
 	{"delete-pinned-segment", falseLogOrGap, []substitution{{"log/retention/collector.go",
 		"; !isPinned {", "; !isPinned || true {"}}},
