@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -12,16 +13,12 @@ import (
 	"google.golang.org/grpc/resolver"
 )
 
-const (
-	balancerName = "tailrace_failover"
-	// exclusionPeriod is how long a member is skipped after a failed attempt.
-	exclusionPeriod = 10 * time.Second
-)
+const balancerName = "tailrace_failover"
 
 func init() { balancer.Register(failoverBuilder{}) }
 
-// failoverBuilder builds a round-robin balancer that skips members with a
-// recent failure. A member that is paused or cut off from the store keeps its
+// failoverBuilder builds a round-robin balancer that skips members that are slow
+// or have recently failed. A member that is paused or cut off from the store keeps its
 // connection, so plain round robin would go on selecting it, for retries too.
 type failoverBuilder struct{}
 
@@ -30,11 +27,6 @@ func (failoverBuilder) Name() string { return balancerName }
 func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
 	wrapped := &failoverConn{ClientConn: conn, members: resolver.NewEndpointMap[*memberHealth]()}
 	return endpointsharding.NewBalancer(wrapped, options, balancer.Get(pickfirst.Name).Build, endpointsharding.Options{})
-}
-
-// memberHealth outlives pickers, which are replaced at each connectivity change.
-type memberHealth struct {
-	failedAt atomic.Pointer[time.Time]
 }
 
 // failoverConn replaces the picker. endpointsharding serializes UpdateState.
@@ -75,42 +67,58 @@ type failoverPicker struct {
 }
 
 func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
-	member := p.selectMember()
-	if selected, ok := info.Ctx.Value(selectionKey{}).(*selection); ok {
-		selected.health.Store(member.health)
+	selected, isTracked := info.Ctx.Value(selectionKey{}).(*selection)
+	if !isTracked {
+		// Nothing measures such a call, so it is no trial of a slow member.
+		selected = &selection{isStream: true}
 	}
+	member := p.selectMember(selected)
+	selected.health.Store(member.health)
+	selected.hasAlternative.Store(len(p.members) > 1)
 	return member.picker.Pick(info)
 }
 
-// selectMember returns the next member without a recent failure, or else the
-// member whose failure is the oldest.
-func (p *failoverPicker) selectMember() readyMember {
-	var fallback readyMember
-	var oldestFailure *time.Time
-	start := int(p.nextIndex.Add(1) % uint32(len(p.members)))
-	for offset := range p.members {
-		member := p.members[(start+offset)%len(p.members)]
-		failedAt := member.health.failedAt.Load()
-		if failedAt == nil || time.Since(*failedAt) > exclusionPeriod {
-			p.nextIndex.Add(uint32(offset)) // Spreads the share of skipped members evenly.
-			return member
-		}
-		if oldestFailure == nil || failedAt.Before(*oldestFailure) {
-			fallback, oldestFailure = member, failedAt
+// selectMember returns the next member of the best rank, and among failed members the
+// one whose failure is the oldest.
+func (p *failoverPicker) selectMember(selected *selection) readyMember {
+	now, statuses, slowCount := time.Now(), make([]healthStatus, len(p.members)), 0
+	for index, member := range p.members {
+		if statuses[index] = member.health.getStatus(now); statuses[index].rank == slowRank {
+			slowCount++
 		}
 	}
-	return fallback
+	start := int(p.nextIndex.Add(1) % uint32(len(p.members)))
+	best, bestOffset := -1, 0
+	for offset := range p.members {
+		index := (start + offset) % len(p.members)
+		member, status := p.members[index], &statuses[index]
+		switch {
+		case member.health == selected.avoided:
+			continue
+		case status.rank != slowRank:
+		case slowCount > len(p.members)/2:
+			// The cluster is slow, and skipping most of it would overload the rest.
+			status.rank = normalRank
+		case !selected.isStream && selected.avoided == nil && member.health.takeTrial(now):
+			return member
+		}
+		if best < 0 || cmp.Or(cmp.Compare(status.rank, statuses[best].rank), status.failedAt.Compare(statuses[best].failedAt)) < 0 {
+			best, bestOffset = index, offset
+		}
+	}
+	p.nextIndex.Add(uint32(bestOffset)) // Spreads the share of skipped members evenly.
+	return p.members[max(best, 0)]
 }
 
 type selectionKey struct{}
 
-// selection records which member the picker selected for one attempt.
+// selection passes between a call and the picker.
 type selection struct {
-	health atomic.Pointer[memberHealth]
-}
+	// avoided is the member that has the first copy of a hedged call.
+	avoided  *memberHealth
+	isStream bool
 
-func (s *selection) reportFailure() {
-	if health := s.health.Load(); health != nil {
-		health.failedAt.Store(new(time.Now()))
-	}
+	// The picker sets these to its choice, and to whether it had one.
+	health         atomic.Pointer[memberHealth]
+	hasAlternative atomic.Bool
 }

@@ -1,5 +1,5 @@
 // Package client adds Tailrace's extensions to etcd's Go client: writes that
-// are safe to retry, failover to another member, and stale reads that never go
+// are safe to retry, hedging and failover between members, and stale reads that never go
 // back in time.
 //
 //	etcd, err := clientv3.New(clientv3.Config{
@@ -42,6 +42,9 @@ type Options struct {
 	AttemptTimeout time.Duration
 	// MaxAttempts limits the attempts of one call, the first included.
 	MaxAttempts int
+	// DisableHedging sends each attempt to one member only. That saves up to 5% of the
+	// requests, and lets a paused member delay calls by AttemptTimeout (journal/hedging.md).
+	DisableHedging bool
 }
 
 // DialOptions returns the options for clientv3.Config.DialOptions. They hold
@@ -50,11 +53,12 @@ func DialOptions(options Options) []grpc.DialOption {
 	retries := retryPolicy{
 		attemptTimeout: cmp.Or(options.AttemptTimeout, DefaultAttemptTimeout),
 		maxAttempts:    cmp.Or(options.MaxAttempts, DefaultMaxAttempts),
+		hedger:         &hedger{isDisabled: options.DisableHedging},
 	}
 	revisions := new(revisionTracker)
 	return []grpc.DialOption{
 		grpc.WithChainUnaryInterceptor(revisions.interceptUnary, retries.interceptUnary),
-		grpc.WithChainStreamInterceptor(revisions.interceptStream),
+		grpc.WithChainStreamInterceptor(revisions.interceptStream, interceptMovableStream),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		// clientv3's resolver would otherwise select plain round robin.

@@ -103,7 +103,7 @@ func failWith(errs ...error) func(context.Context, int) (int64, error) {
 	}
 }
 
-var withoutTimeout = client.Options{AttemptTimeout: time.Hour, MaxAttempts: 3}
+var withoutTimeout = client.Options{AttemptTimeout: time.Hour, MaxAttempts: 3, DisableHedging: true}
 
 func TestWriteIsRetriedOnOtherMembersWithOneID(t *testing.T) {
 	cluster := startCluster(t, withoutTimeout, failWith(rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCStopped))
@@ -125,7 +125,7 @@ func TestWriteIsRetriedOnOtherMembersWithOneID(t *testing.T) {
 }
 
 func TestSilentMemberCostsOneAttempt(t *testing.T) {
-	cluster := startCluster(t, client.Options{}, func(ctx context.Context, callIndex int) (int64, error) {
+	cluster := startCluster(t, client.Options{DisableHedging: true}, func(ctx context.Context, callIndex int) (int64, error) {
 		if callIndex == 0 {
 			<-ctx.Done()
 		}
@@ -149,6 +149,7 @@ func TestWriteErrors(t *testing.T) {
 		"every attempt times out":           {[]error{timedOut, timedOut, timedOut}, rpctypes.ErrTimeout},
 		"overload":                          {[]error{overloaded, overloaded, overloaded}, rpctypes.ErrTooManyRequests},
 		"overload after unknown outcome":    {[]error{timedOut, overloaded, overloaded}, rpctypes.ErrTimeout},
+		"full quota after unknown outcome":  {[]error{timedOut, rpctypes.ErrGRPCNoSpace}, rpctypes.ErrTimeout},
 		"token error after unknown outcome": {[]error{timedOut, rpctypes.ErrGRPCInvalidAuthToken}, rpctypes.ErrTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -31,15 +33,19 @@ const (
 type retryPolicy struct {
 	attemptTimeout time.Duration
 	maxAttempts    int
+	hedger         *hedger
 }
 
 func (p retryPolicy) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	isWrite := false
+	isWrite, kind := false, defaultRead
 	switch method {
 	case pb.KV_Range_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName, pb.Lease_LeaseLeases_FullMethodName:
+		if allowsStaleRead(request) {
+			kind = staleRead
+		}
 	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,
 		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName:
-		isWrite = true
+		isWrite, kind = true, write
 		var err error
 		if ctx, err = ensureRequestID(ctx); err != nil {
 			return err
@@ -50,7 +56,10 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 
 	timeout, mayHaveApplied := p.attemptTimeout, false
 	for attempt := 1; ; attempt++ {
-		err := invokeWithTimeout(ctx, timeout, func(ctx context.Context) error {
+		err := p.hedger.invoke(ctx, kind, timeout, response.(proto.Message), func(ctx context.Context, copyResponse proto.Message) error {
+			if copyResponse != response {
+				return invoke(ctx, method, request, copyResponse, conn, slices.DeleteFunc(slices.Clone(options), storesResult)...)
+			}
 			return invoke(ctx, method, request, response, conn, options...)
 		})
 		if err == nil || ctx.Err() != nil {
@@ -63,7 +72,7 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 		case code == codes.Unavailable:
 			mayHaveApplied = isWrite
 		case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
-		case mayHaveApplied && isCredentialError(err):
+		case mayHaveApplied && isUnrecordedRefusal(err):
 			return rpctypes.ErrGRPCTimeout
 		default:
 			return err
@@ -82,16 +91,14 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 	}
 }
 
-// invokeWithTimeout runs one attempt, and reports its failure to the balancer.
-func invokeWithTimeout(ctx context.Context, timeout time.Duration, invoke func(context.Context) error) error {
-	var selected selection
-	attemptCtx, cancel := context.WithTimeout(context.WithValue(ctx, selectionKey{}, &selected), timeout)
-	defer cancel()
-	err := invoke(attemptCtx)
-	if code := status.Code(err); ctx.Err() == nil && (code == codes.DeadlineExceeded || code == codes.Unavailable) {
-		selected.reportFailure()
+// storesResult reports whether option writes to a variable of the caller, which two copies
+// of a call cannot share. Such a variable describes the first copy.
+func storesResult(option grpc.CallOption) bool {
+	switch option.(type) {
+	case grpc.HeaderCallOption, grpc.TrailerCallOption, grpc.PeerCallOption:
+		return true
 	}
-	return err
+	return false
 }
 
 func ensureRequestID(ctx context.Context) (context.Context, error) {
@@ -105,8 +112,10 @@ func ensureRequestID(ctx context.Context) (context.Context, error) {
 	return WithRequestID(ctx, requestID.String()), nil
 }
 
-func isCredentialError(err error) bool {
-	return errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty) ||
+// isUnrecordedRefusal reports an error that says nothing about other attempts with the same request ID.
+func isUnrecordedRefusal(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCNoSpace) ||
+		errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty) ||
 		errors.Is(err, rpctypes.ErrGRPCAuthOldRevision) || errors.Is(err, rpctypes.ErrGRPCPermissionDenied)
 }
 

@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	latencySampleCount = 128
+	// The hedge delay is this multiple of the median latency, which is about the 99th
+	// percentile on a healthy cluster. A high percentile would follow a slow member.
+	hedgeDelayFactor = 1.5
+	// hedgeDelayMargin keeps the jitter of fast calls from looking like a slow member.
+	hedgeDelayMargin = 10 * time.Millisecond
+	// initialHedgeDelay applies until minSampleCount calls have been answered.
+	initialHedgeDelay = 250 * time.Millisecond
+	minSampleCount    = 8
+
+	// Each answered call pays for a twentieth of a hedge, and maxHedgeCredit calls are saved up.
+	hedgeCost      = 20
+	maxHedgeCredit = 20 * hedgeCost
+	// overloadPause is how long no call is hedged after a member has reported overload.
+	overloadPause = time.Second
+)
+
+// latencyWindow holds the latencies of the last answered calls of one kind.
+type latencyWindow struct {
+	samples     [latencySampleCount]time.Duration
+	sampleCount int
+	median      time.Duration
+}
+
+func (w *latencyWindow) observe(latency time.Duration) {
+	w.samples[w.sampleCount%latencySampleCount] = latency
+	if w.sampleCount++; w.sampleCount%minSampleCount == 0 {
+		samples := w.samples
+		sorted := samples[:min(w.sampleCount, latencySampleCount)]
+		slices.Sort(sorted)
+		w.median = sorted[len(sorted)/2]
+	}
+}
+
+// callKind separates calls whose latencies differ.
+type callKind int
+
+const (
+	staleRead callKind = iota
+	defaultRead
+	write
+	callKindCount
+)
+
+// hedger sends a late call to a second member. Only answers earn hedges, so an
+// outage of the store, in which nothing answers, adds no more than the saved ones.
+type hedger struct {
+	isDisabled bool
+
+	mutex     sync.Mutex
+	latencies [callKindCount]latencyWindow
+	// debt is the part of maxHedgeCredit that hedges have used.
+	debt         int
+	overloadedAt time.Time
+}
+
+func (h *hedger) getDelay(kind callKind) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if window := &h.latencies[kind]; window.sampleCount >= minSampleCount {
+		return time.Duration(hedgeDelayFactor*float64(window.median)) + hedgeDelayMargin
+	}
+	return initialHedgeDelay
+}
+
+func (h *hedger) takeCredit() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isDisabled || h.debt+hedgeCost > maxHedgeCredit || time.Since(h.overloadedAt) < overloadPause {
+		return false
+	}
+	h.debt += hedgeCost
+	return true
+}
+
+func (h *hedger) observeResult(kind callKind, latency time.Duration, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if err == nil {
+		h.latencies[kind].observe(latency)
+		h.debt = max(h.debt-1, 0)
+	} else if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		h.overloadedAt = time.Now()
+	}
+}
+
+// callCopy is the part of an attempt that goes to one member.
+type callCopy struct {
+	selection
+	response  proto.Message
+	startTime time.Time
+	err       error
+}
+
+// isUnknownOutcome reports whether a write that ended with err may have taken effect.
+func isUnknownOutcome(err error) bool {
+	code := status.Code(err)
+	return code == codes.DeadlineExceeded || code == codes.Canceled || code == codes.Unavailable
+}
+
+// invoke runs one attempt of a call, on one member or two. It returns nil if a copy
+// succeeded. It returns a refusal only if every copy was refused, because a member
+// can refuse a write that another one has applied.
+func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duration, response proto.Message,
+	send func(ctx context.Context, response proto.Message) error,
+) error {
+	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	finished, runningCount := make(chan *callCopy, 2), 0
+	startCopy := func(c *callCopy) *callCopy {
+		c.startTime = time.Now()
+		runningCount++
+		go func() {
+			c.err = send(context.WithValue(attemptCtx, selectionKey{}, &c.selection), c.response)
+			finished <- c
+		}()
+		return c
+	}
+	first, delay := startCopy(&callCopy{response: response}), h.getDelay(kind)
+	hedgeTimer := time.NewTimer(delay)
+	defer hedgeTimer.Stop()
+
+	var result error
+	for runningCount > 0 {
+		select {
+		case <-hedgeTimer.C:
+			if !first.hasAlternative.Load() || !h.takeCredit() {
+				hedgeTimer.Reset(delay)
+			} else {
+				startCopy(&callCopy{selection: selection{avoided: first.health.Load()}, response: response.ProtoReflect().New().Interface()})
+			}
+		case c := <-finished:
+			runningCount--
+			h.recordCopy(ctx, kind, c, delay)
+			if c.err != nil {
+				if !isUnknownOutcome(result) {
+					result = c.err
+				}
+				continue
+			}
+			if health := first.health.Load(); c != first && runningCount > 0 && health != nil {
+				health.observeOvertaken(time.Now(), first.startTime)
+			}
+			// The other copy uses the caller's request and call options, so it must end first.
+			for cancel(); runningCount > 0; runningCount-- {
+				<-finished
+			}
+			if c != first {
+				proto.Reset(response)
+				proto.Merge(response, c.response)
+			}
+			return nil
+		}
+	}
+	return result
+}
+
+func (h *hedger) recordCopy(ctx context.Context, kind callKind, c *callCopy, delay time.Duration) {
+	now := time.Now()
+	latency := now.Sub(c.startTime)
+	h.observeResult(kind, latency, c.err)
+	switch health := c.health.Load(); {
+	case health == nil || ctx.Err() != nil:
+	case isUnknownOutcome(c.err):
+		health.observeFailure(now)
+	default:
+		health.observeAnswer(now, latency > delay)
+	}
+}
