@@ -50,6 +50,15 @@ func CountRetired(ctx context.Context, store retry.Store) (uint64, error) {
 	return count, nil
 }
 
+// FindLastMarker returns the key of the marker that retires the most segments, or "".
+func FindLastMarker(ctx context.Context, store retry.Store) (string, error) {
+	count, err := CountRetired(ctx, store)
+	if count == 0 {
+		return "", err
+	}
+	return formatRetiredKey(count - 1), nil
+}
+
 // hasMarker is the check that validates a pin. No object of a segment is removed before it has its own marker.
 func hasMarker(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
 	_, err := store.Get(ctx, formatRetiredKey(segment))

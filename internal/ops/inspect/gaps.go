@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -85,7 +86,7 @@ func (b *Bucket) findWitness(ctx context.Context, descriptions []checkpoint.Desc
 		}
 	}
 	for _, described := range descriptions {
-		witnesses = append(witnesses, log.Witness{Position: described.Position, Key: checkpoint.FormatVerifiedKey(described.ID)})
+		witnesses = append(witnesses, log.Witness{Position: described.ProvenPosition, Key: checkpoint.FormatVerifiedKey(described.ID)})
 	}
 	witnesses = append(witnesses, recovery.FindRecordWitness(records, b.identity.ClusterID, b.store.Store.EstimateTime(), func(position uint64) bool {
 		_, isValid := b.readOwnEntry(ctx, position)
@@ -166,7 +167,17 @@ func (b *Bucket) reportTruncation(ctx context.Context, descriptions []checkpoint
 	if len(ids) > 0 && (len(descriptions) == 0 || ids[0] > descriptions[len(descriptions)-1].ID) {
 		return nil, errCollected
 	}
-	return []Problem{{Key: log.FormatKey(position), Position: position, Description: "is truncated, and no usable checkpoint replaces it"}}, nil
+	markerKey, err := retention.FindLastMarker(ctx, b.store)
+	return []Problem{{Key: log.FormatKey(position), Position: position, Description: "is truncated, and no usable checkpoint replaces it (the last retirement marker is " + markerKey + ")"}}, err
+}
+
+// findStops returns a problem for each member that reports a stop.
+func (b *Bucket) findStops(ctx context.Context) (problems []Problem, err error) {
+	reports, err := recovery.ReadStopReports(ctx, b.store, b.identity.ClusterID)
+	for _, report := range reports {
+		problems = append(problems, Problem{Key: report.Key, Description: report.Describe()})
+	}
+	return problems, err
 }
 
 // repeatWhileCollected calls check until the collector has left it enough time.

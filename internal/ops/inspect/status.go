@@ -26,6 +26,8 @@ type Status struct {
 	Log         LogStatus                `json:"log"`
 	Checkpoints []checkpoint.Description `json:"checkpoints"`
 	Requests    RequestStatus            `json:"requests"`
+	// Stops are the reports of members that found the store contradicting itself.
+	Stops []Problem `json:"stops,omitempty"`
 	// ServingByZone counts the serving members of each zone.
 	ServingByZone map[string]int `json:"serving_by_zone"`
 }
@@ -92,6 +94,10 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 	})
 	group.Go(func() (err error) {
 		status.Checkpoints, err = b.repository.DescribeVerified(groupContext)
+		return err
+	})
+	group.Go(func() (err error) {
+		status.Stops, err = b.findStops(groupContext)
 		return err
 	})
 	if err := group.Wait(); err != nil {

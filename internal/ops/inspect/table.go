@@ -29,6 +29,9 @@ func (s Status) WriteTable(output io.Writer) error {
 	for _, gap := range s.Log.Gaps {
 		fmt.Fprintf(table, "\nGap\t%s; run `tailrace verify`", gap)
 	}
+	for _, stop := range s.Stops {
+		fmt.Fprintf(table, "\nStop\t%s", escapeText(stop.String()))
+	}
 	fmt.Fprintf(table, "\nRequests\t%.1f PUT/s, %.1f GET/s: about $%.0f a month\n", s.Requests.PutsPerSecond, s.Requests.GetsPerSecond, s.Requests.DollarsPerMonth)
 
 	fmt.Fprint(table, "\nMEMBER\tZONE\tSTATE\tREPORTED\tPOSITION\tLAG\tREVISION\tWIN RATE\tVERSION\tCLIENT URLS\n")

@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
 )
@@ -80,7 +81,11 @@ func (v *verifier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v.Problems = append(v.Problems, gaps...)
+	stops, err := v.findStops(ctx)
+	if err != nil {
+		return err
+	}
+	v.Problems = append(append(v.Problems, gaps...), stops...)
 	if err := v.verifyEntries(ctx, objects); err != nil {
 		return err
 	}
@@ -129,7 +134,12 @@ func (v *verifier) verifyCheckpoints(ctx context.Context) (err error) {
 
 func (v *verifier) verifyCheckpoint(ctx context.Context, id uint64) error {
 	manifest, err := v.repository.ReadManifest(ctx, id)
-	switch {
+	if err == nil {
+		err = recovery.CheckCheckpointEntry(ctx, v.store, v.identity, manifest)
+	}
+	switch contradiction, isContradiction := errors.AsType[*objectstore.ContradictionError](err); {
+	case isContradiction:
+		return fmt.Errorf("%w: it %s", checkpoint.ErrDamaged, contradiction.Evidence)
 	case err != nil:
 		return err
 	case v.machine == nil:

@@ -43,6 +43,8 @@ type Config struct {
 	RestoredFiles []File
 	// WriteSnapshot creates a copy of the database, and reads position and hash from the copy.
 	WriteSnapshot func(directory string) (position, hash uint64, err error)
+	// GetEntryChecksum, if set, returns the Manifest.EntryChecksum for a position.
+	GetEntryChecksum func(position uint64) uint32
 	// ValidateFile checks the internal checksums of an immutable database file.
 	ValidateFile func(path string) error
 	// GetPeerIDs returns the other members that appear to serve.

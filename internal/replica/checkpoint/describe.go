@@ -15,6 +15,8 @@ type Description struct {
 	Position  uint64 `json:"position"`
 	Bytes     int64  `json:"bytes"`
 	IsDamaged bool   `json:"damaged"`
+	// ProvenPosition is Manifest.GetProvenPosition.
+	ProvenPosition uint64 `json:"-"`
 }
 
 // DescribeVerified returns the verified checkpoints, oldest first. It reads
@@ -54,7 +56,7 @@ func (r *Repository) describeListed(ctx context.Context) ([]Description, error) 
 			return nil, err
 		}
 		descriptions = append(descriptions, Description{
-			ID: id, VerifiedAt: object.LastModified, Position: manifest.Position, Bytes: manifest.GetSize(),
+			ID: id, VerifiedAt: object.LastModified, Position: manifest.Position, ProvenPosition: manifest.GetProvenPosition(), Bytes: manifest.GetSize(),
 			IsDamaged: err != nil || sizes.checkFiles(manifest.Files...) != nil,
 		})
 	}

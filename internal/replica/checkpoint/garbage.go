@@ -29,6 +29,10 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 		if err == nil && !checkpoint.IsDamaged {
 			err = objectSizes.checkFiles(manifest.Files...)
 		}
+		if err == nil && !checkpoint.IsDamaged && manifest.EntryChecksum != 0 {
+			// A copy of the prefix uses the same IDs, so its checkpoint can overwrite this one.
+			err = manifest.CheckState(checkpoint.Position, checkpoint.Hash)
+		}
 		switch {
 		case errors.Is(err, ErrDamaged) && checkpoint.IsDamaged:
 			continue // Nothing can restore it or reuse its objects.

@@ -23,6 +23,8 @@ type Manifest struct {
 	Position  uint64 `json:"position"`
 	Hash      uint64 `json:"hash"`
 	Files     []File `json:"files"`
+	// EntryChecksum is that of the log entry at Position, or 0 if it is unknown.
+	EntryChecksum uint32 `json:"entry_checksum,omitempty"`
 }
 
 // File is a database file, stored as one object for each chunk.
@@ -50,11 +52,20 @@ func (m Manifest) GetSize() (size int64) {
 	return size
 }
 
+// GetProvenPosition returns the position up to which the log is committed if the checkpoint
+// is verified. A later entry has published it, unless it is a seed.
+func (m Manifest) GetProvenPosition() uint64 {
+	if m.ID > SeedID || m.EntryChecksum != 0 {
+		return m.Position + 1
+	}
+	return m.Position
+}
+
 // CheckState returns ErrDamaged unless the restored files have the manifest's
 // position and hash. The zero manifest stands for an empty state.
 func (m Manifest) CheckState(position, hash uint64) error {
 	if m.ID != 0 && (position != m.Position || hash != m.Hash) {
-		return fmt.Errorf("%w: its files have position %d and hash %x, its manifest %d and %x", ErrDamaged, position, hash, m.Position, m.Hash)
+		return fmt.Errorf("%w: its state has position %d and hash %x, its manifest %d and %x", ErrDamaged, position, hash, m.Position, m.Hash)
 	}
 	return nil
 }

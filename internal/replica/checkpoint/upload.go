@@ -87,6 +87,9 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 	if manifest.Position, manifest.Hash, err = u.config.WriteSnapshot(directory); err != nil {
 		return Manifest{}, fmt.Errorf("write snapshot: %w", err)
 	}
+	if u.config.GetEntryChecksum != nil {
+		manifest.EntryChecksum = u.config.GetEntryChecksum(manifest.Position)
+	}
 	names, err := fs.List(directory)
 	if err != nil {
 		return Manifest{}, err

@@ -79,8 +79,8 @@ func (m *Manager) hasDataFrom(ctx context.Context, position uint64) (bool, error
 		return true, err
 	}
 	// This comes second, so that it covers the entries that were collected meanwhile.
-	witness, err := m.findCheckpointWitness(ctx)
-	return witness.Position >= position, err
+	newest, err := m.findNewestManifest(ctx)
+	return newest.Position >= position, err
 }
 
 func (m *Manager) newReplacedStop(position uint64) error {
@@ -174,6 +174,9 @@ func (m *Manager) checkRepaired(ctx context.Context, stop *StopError) error {
 	if err := m.checkAppliedEntries(ctx); err != nil {
 		return err
 	}
+	if err := m.store.Delete(ctx, formatReportKey(m.config.MemberID)); err != nil {
+		return err
+	}
 	m.config.Logger.Info("the store again holds what this member has read", "key", stop.Cause.Key)
 	return m.directory.clearStop()
 }
@@ -211,12 +214,15 @@ func (m *Manager) runAudits(ctx context.Context) error {
 	}
 }
 
-// RecordEntries precedes the apply of entries. It returns a stop if one differs
-// from an entry that was applied before a crash or restore.
+// RecordEntries precedes the apply of entries. It returns a stop if one, or the predecessor
+// that it names, differs from an entry that was applied before a crash or restore.
 func (m *Manager) RecordEntries(entries []log.Entry) error {
 	for _, entry := range entries {
 		if m.applied.isReplacedBy(entry) {
 			return m.newReplacedStop(entry.Position)
+		}
+		if named := entry.Predecessor; named.Checksum != 0 && m.applied.isReplacedBy(log.Entry{Position: named.Position, Checksum: named.Checksum}) {
+			return m.directory.newStop(stopUntilRepaired, log.FormatKey(named.Position), "held another entry than the one that this member applied, according to "+log.FormatKey(entry.Position))
 		}
 		m.applied.add(entry)
 		m.entryApplied.Notify()

@@ -121,8 +121,8 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	}
 	m.pins = retention.NewPins(retention.PinsConfig{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger})
 	if err := m.openState(ctx); err != nil {
-		if stop := m.classifyContradiction(err); stop != nil && stop.kind != stopForGap {
-			err = errors.Join(stop, directory.saveStop(stop))
+		if stop := m.classifyContradiction(err); stop != nil && stop.kind != stopForGap && stop.kind != stopForReport {
+			err = errors.Join(stop, m.recordStop(stop))
 		}
 		m.closeState()
 		return nil, errors.Join(err, directory.lock.Close())
@@ -245,6 +245,7 @@ func (m *Manager) newCheckpointer(log catalogLog) *checkpoint.Checkpointer {
 		CatalogChanged:   m.checkpointerWakeup,
 		RestoredFiles:    m.restoredFiles,
 		WriteSnapshot:    m.machine.Checkpoint,
+		GetEntryChecksum: m.getManifestChecksum,
 		ValidateFile:     func(path string) error { return mvcc.ValidateFile(m.directory.fs, path) },
 		IsStoreReachable: log.replica.IsStoreReachable, GetDamagedPosition: m.getDamagedPosition,
 		GetPeerIDs: func() (ids []uint64) {
@@ -272,7 +273,7 @@ func (m *Manager) getServingPeers() (peers []registry.Record) {
 // restore repairs into a *StopError, which the next Open returns too.
 func (m *Manager) ClassifyFailure(cause error) error {
 	if stop := m.classifyContradiction(cmp.Or(m.guard.getFailure(), cause)); stop != nil {
-		if err := m.directory.saveStop(stop); err != nil || stop.kind != stopForGap {
+		if err := m.recordStop(stop); err != nil || stop.kind != stopForGap {
 			return errors.Join(stop, err)
 		}
 		return fmt.Errorf("%w: %w", ErrRestoreRequired, stop.Cause)

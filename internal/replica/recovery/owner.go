@@ -38,8 +38,8 @@ func (d *dataDirectory) checkOwner(identity cluster.Identity) error {
 	if err != nil || owner.ClusterID == 0 || owner.ClusterID == identity.ClusterID || !d.contains(stateName) && !d.contains(replacedName) {
 		return err
 	}
-	return fmt.Errorf("%w: it has cluster ID %x, and %s has %x (correct --store or choose an empty --data-dir; "+
-		"if the old cluster's prefix is lost, `tailrace restore --from-data-dir %s --store NEW-URL` recovers its data)",
+	return fmt.Errorf("%w: it has cluster ID %x, and %s has %x "+
+		"(if the old cluster's prefix is lost, `tailrace restore --from-data-dir %s --store NEW-URL` recovers its data)",
 		state.ErrWrongCluster, owner.ClusterID, cluster.IdentityKey, identity.ClusterID, d.path)
 }
 

@@ -109,7 +109,7 @@ func (m *Manager) surveyBucket(ctx context.Context, log checkpoint.Log, reported
 			}
 		}
 	}
-	return nil
+	return m.deleteExpiredReports(ctx)
 }
 
 // findMissingPosition returns the highest position above basePosition, and up to

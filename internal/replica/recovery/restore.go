@@ -12,6 +12,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
@@ -75,6 +76,15 @@ func (m *Manager) openState(ctx context.Context) error {
 	if err := m.checkLocalState(ctx, position); err != nil {
 		return err
 	}
+	if err := m.discardForeignState(ctx); err != nil {
+		return err
+	}
+	// A member whose own stop has ended has compared the whole log.
+	if stop == nil || stop.kind == stopForGap {
+		if err := m.checkStopReports(ctx, max(position, m.applied.getLastPosition())); err != nil {
+			return err
+		}
+	}
 	if err := m.restoreIfNecessary(ctx); err != nil {
 		return err
 	}
@@ -107,6 +117,9 @@ func (m *Manager) restoreIfNecessary(ctx context.Context) error {
 		if errors.Is(err, errNoCheckpoint) {
 			// The empty state cannot read position 1 either. The report makes running members check the checkpoints.
 			m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = 1 })
+			if markerKey, _ := retention.FindLastMarker(ctx, m.store); markerKey != "" { // Only the end of ctx is an error.
+				err = fmt.Errorf("%w (the last retirement marker is %s)", err, markerKey)
+			}
 		}
 		m.config.Logger.Error("restore failed", "error", err, "retry_delay", delay)
 		if err := m.config.Scheduler.Sleep(ctx, delay); err != nil {
@@ -208,6 +221,9 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	if err := m.checkLogContinues(ctx, manifest.Position); err != nil {
 		return err
 	}
+	if err := CheckCheckpointEntry(ctx, m.store, m.config.Identity, manifest); err != nil {
+		return err
+	}
 	startTime := m.config.Scheduler.Now()
 	err := m.downloadIncoming(ctx, manifest)
 	if isDiskFull(err) && slices.ContainsFunc([]string{stateName, replacedName, divergedName}, m.directory.contains) {
@@ -291,10 +307,10 @@ func (m *Manager) freeKeptStates(ctx context.Context, cause error) {
 	}
 	err := m.directory.removeAll(divergedName)
 	if err == nil && m.directory.contains(replacedName) {
-		var witness log.Witness
+		var newest checkpoint.Manifest
 		var missingPosition uint64
-		if witness, err = m.findCheckpointWitness(ctx); err == nil {
-			missingPosition, err = m.findMissingPosition(ctx, witness.Position, m.applied.getLastPosition())
+		if newest, err = m.findNewestManifest(ctx); err == nil {
+			missingPosition, err = m.findMissingPosition(ctx, newest.Position, m.applied.getLastPosition())
 		}
 		if err == nil && missingPosition == 0 {
 			err = m.directory.removeAll(replacedName)

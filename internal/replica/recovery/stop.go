@@ -25,6 +25,8 @@ const (
 	stopUntilRepaired stopKind = "until_repaired"
 	// stopPermanent has evidence that a later start could not check again.
 	stopPermanent stopKind = "permanent"
+	// stopForReport follows the StopReport of another data directory. It is not recorded, and ends with that report.
+	stopForReport stopKind = "report"
 )
 
 // StopError reports that the member has stopped because the store contradicts
@@ -40,6 +42,9 @@ func (e *StopError) Unwrap() error { return e.Cause }
 func (e *StopError) Error() string {
 	var repair string
 	switch e.kind {
+	case stopForReport:
+		return fmt.Sprintf("%v. The bucket may lack acknowledged writes, so this member does not start. Follow the message of the member that stopped, "+
+			"or delete %s to accept the data in the bucket", e.Cause, e.Cause.Key)
 	case stopForGap:
 		repair = "Start a member whose data directory is past this entry, so that it writes a checkpoint above it, or put the object back."
 	case stopUntilRepaired:

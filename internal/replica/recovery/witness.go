@@ -48,17 +48,17 @@ func getReportedPosition(record registry.Record) uint64 {
 	return max(record.AppliedPosition, record.CommittedPosition)
 }
 
-// findCheckpointWitness returns the newest checkpoint with an intact manifest, or the zero value.
-func (m *Manager) findCheckpointWitness(ctx context.Context) (log.Witness, error) {
+// findNewestManifest returns the newest checkpoint with an intact manifest, or the zero value.
+func (m *Manager) findNewestManifest(ctx context.Context) (checkpoint.Manifest, error) {
 	for previousIDs := []uint64(nil); ; {
 		// Checkpoints that cannot be read may have been dropped since they were listed.
 		ids, err := m.repository.ListVerified(ctx)
 		if err != nil || slices.Equal(ids, previousIDs) {
-			return log.Witness{}, err
+			return checkpoint.Manifest{}, err
 		}
 		for _, id := range ids {
 			if manifest, err := m.repository.ReadManifest(ctx, id); !errors.Is(err, checkpoint.ErrDamaged) {
-				return log.Witness{Position: manifest.Position, Key: checkpoint.FormatVerifiedKey(id), IsProof: true}, err
+				return manifest, err
 			}
 		}
 		previousIDs = ids
@@ -79,8 +79,9 @@ func (m *Manager) isEntryOfCluster(ctx context.Context, position uint64) bool {
 func (m *Manager) ListWitnesses(ctx context.Context) ([]log.Witness, error) {
 	witnesses := []log.Witness{{}, {}, {Position: m.applied.getLastPosition(), Key: m.applied.path, IsProof: true}}
 	group, ctx := scheduler.NewGroup(ctx, m.config.Scheduler)
-	group.Go(func() (err error) {
-		witnesses[0], err = m.findCheckpointWitness(ctx)
+	group.Go(func() error {
+		manifest, err := m.findNewestManifest(ctx)
+		witnesses[0] = log.Witness{Position: manifest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(manifest.ID), IsProof: true}
 		return err
 	})
 	group.Go(func() error {

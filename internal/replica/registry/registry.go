@@ -102,6 +102,9 @@ func (r *Registry) SetProgress(progress Progress) {
 	}
 }
 
+// GetName returns the name of this member.
+func (r *Registry) GetName() string { return r.config.Member.Name }
+
 func (r *Registry) getProgress() Progress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

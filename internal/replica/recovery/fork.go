@@ -1,0 +1,111 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// A copy of a prefix keeps the cluster ID, so its checkpoints and data directories
+// pass every other check. This file finds those that belong to another history than the log's.
+
+const (
+	// maxTimestampLag bounds how far below the log's date a claimant's timestamp normally is.
+	maxTimestampLag = 10 * time.Second
+	// maxDateEntryCount bounds the entries that are searched for the one that set a state's date.
+	maxDateEntryCount = 1024
+)
+
+// readEntry reads position without a pin. isFound is false if the object is missing or cannot be decoded.
+func readEntry(ctx context.Context, store retry.Store, clusterID, position uint64) (entry log.Entry, isFound bool, err error) {
+	object, err := store.Get(ctx, log.FormatKey(position))
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return entry, false, nil
+	} else if err != nil {
+		return entry, false, err
+	}
+	entry, damage := log.DecodeEntry(object, clusterID, position)
+	return entry, damage == nil, nil
+}
+
+// CheckCheckpointEntry returns an *objectstore.ContradictionError if the log holds another
+// entry than the last one in the checkpoint of manifest. Either of the two may be the foreign one.
+func CheckCheckpointEntry(ctx context.Context, store retry.Store, identity cluster.Identity, manifest checkpoint.Manifest) error {
+	if manifest.EntryChecksum == 0 {
+		return nil
+	}
+	entry, isFound, err := readEntry(ctx, store, identity.ClusterID, manifest.Position)
+	if !isFound || entry.Checksum == manifest.EntryChecksum {
+		return err
+	}
+	// A late PUT may have written the position again after its truncation.
+	if isRetired, err := retention.IsRetired(ctx, store, manifest.Position/identity.SegmentSize); err != nil || isRetired {
+		return err
+	}
+	return &objectstore.ContradictionError{Key: checkpoint.FormatVerifiedKey(manifest.ID), Evidence: fmt.Sprintf(
+		"ends with an entry with checksum %08x, but %s has %08x (one of them is from a copy of this prefix)",
+		manifest.EntryChecksum, log.FormatKey(manifest.Position), entry.Checksum)}
+}
+
+// getManifestChecksum implements checkpoint.Config.GetEntryChecksum.
+func (m *Manager) getManifestChecksum(position uint64) uint32 {
+	checksum, isKnown := m.applied.getChecksum(position)
+	if !isKnown || m.machine.Settings().FeatureVersion < command.FeatureBoundedApply {
+		return 0
+	}
+	return checksum
+}
+
+// hasForeignDate reports whether no entry up to the state's position has set the state's date. That
+// identifies the history of a state whose checksums are unknown, as after release 0.1 or a power
+// loss. A wrong date of the store can cause true too, so it justifies a restore and not a stop.
+func (m *Manager) hasForeignDate(ctx context.Context) (bool, error) {
+	date, lastPosition := m.machine.Date(), m.machine.Position()
+	for readCount := uint64(0); readCount < min(lastPosition, maxDateEntryCount); {
+		// The last entry usually decides.
+		entries := make([]log.Entry, min(readCount+1, replayWindow, lastPosition-readCount))
+		if err := scheduler.ForEach(ctx, m.config.Scheduler, len(entries), len(entries), func(ctx context.Context, index int) (err error) {
+			entries[index], _, err = readEntry(ctx, m.store, m.config.Identity.ClusterID, lastPosition-readCount-uint64(index))
+			return err
+		}); err != nil {
+			return false, err
+		}
+		for _, entry := range entries {
+			switch {
+			case entry.Position == 0, entry.Timestamp == date: // An unreadable entry is no evidence.
+				return false, nil
+			case entry.IsStray():
+			case entry.Timestamp > date, entry.Timestamp < date-maxTimestampLag.Milliseconds():
+				isRetired, err := m.isTruncatedAbove(ctx, entry.Position-1)
+				return !isRetired, err
+			}
+		}
+		readCount += uint64(len(entries))
+	}
+	return lastPosition > 0 && lastPosition <= maxDateEntryCount, nil
+}
+
+// discardForeignState has the open state restored, and kept as a diverged one, if it may be from another history.
+func (m *Manager) discardForeignState(ctx context.Context) error {
+	if m.machine == nil || m.machine.Position() <= m.applied.getLastPosition() {
+		return nil // checkLocalState has compared a checksum.
+	}
+	if isForeign, err := m.hasForeignDate(ctx); err != nil || !isForeign {
+		return err
+	}
+	m.config.Logger.Warn("restoring, because the log does not confirm the date of the local state, which may be from a copy of this prefix", "position", m.machine.Position())
+	err := m.directory.requireRestoreFrom(getAnchorID(m.machine.Catalog()))
+	m.closeState()
+	m.wasRestoreForced = true
+	return err
+}

@@ -1,0 +1,155 @@
+package recovery
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+)
+
+// A bucket that was rolled back, or that accepted two claims, can be consistent in itself.
+// Only the members that stopped know that it lacks acknowledged writes, so they report
+// their stop in the bucket, for `tailrace verify` and for members that start later.
+
+const (
+	reportPrefix        = "stops/"
+	reportFormatVersion = 1
+	// reportLifetime is how long other members must keep serving before they delete a report.
+	reportLifetime = 5 * time.Minute
+)
+
+// StopReport says that a member has stopped because the store contradicts itself.
+type StopReport struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     uint64 `json:"cluster_id,string"`
+	MemberName    string `json:"member_name"`
+	// Position is the last one that the member applied.
+	Position uint64 `json:"position"`
+	// FaultKey and Evidence are those of the objectstore.ContradictionError.
+	FaultKey string `json:"key"`
+	Evidence string `json:"evidence"`
+	// Key and WrittenAt describe the report's own object.
+	Key       string    `json:"-"`
+	WrittenAt time.Time `json:"-"`
+}
+
+// Describe completes the sentence that starts with Key. It escapes control characters.
+func (r StopReport) Describe() string {
+	if r.FormatVersion != reportFormatVersion {
+		return fmt.Sprintf("says that a member stopped, but is damaged or does not have format version %d", reportFormatVersion)
+	}
+	quoted := strconv.Quote(fmt.Sprintf("says that member %s stopped at position %d, because %s %s", r.MemberName, r.Position, r.FaultKey, r.Evidence))
+	return quoted[1 : len(quoted)-1]
+}
+
+func formatReportKey(memberID uint64) string { return fmt.Sprintf("%s%016x", reportPrefix, memberID) }
+
+// ReadStopReports returns the reports of cluster clusterID, and those that cannot be decoded.
+func ReadStopReports(ctx context.Context, store retry.Store, clusterID uint64) (reports []StopReport, err error) {
+	objects, err := store.List(ctx, reportPrefix, 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, object := range objects {
+		if _, err := strconv.ParseUint(strings.TrimPrefix(object.Key, reportPrefix), 16, 64); err != nil {
+			continue
+		}
+		body, err := store.Get(ctx, object.Key)
+		if errors.Is(err, objectstore.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		var report StopReport
+		if json.Unmarshal(body, &report) != nil || report.FormatVersion != reportFormatVersion {
+			report = StopReport{ClusterID: clusterID, Position: 1}
+		}
+		if report.Key, report.WrittenAt = object.Key, object.LastModified; report.ClusterID == clusterID {
+			reports = append(reports, report)
+		}
+	}
+	return reports, nil
+}
+
+// recordStop saves stop in the data directory, and reports it in the bucket if it is new.
+// A restart does not repeat the report, so that the other members can let it expire.
+func (m *Manager) recordStop(stop *StopError) error {
+	previous, _ := m.directory.loadStop() // saveStop replaces an unreadable record.
+	saveErr := m.directory.saveStop(stop)
+	if stop.kind == stopForGap || previous != nil && previous.kind != stopForGap || IsPrefixLost(stop) {
+		return saveErr
+	}
+	report := StopReport{
+		FormatVersion: reportFormatVersion, ClusterID: m.config.Identity.ClusterID, MemberName: m.config.Registry.GetName(),
+		Position: m.applied.getLastPosition(), FaultKey: stop.Cause.Key, Evidence: stop.Cause.Evidence,
+	}
+	if m.machine != nil {
+		report.Position = max(report.Position, m.machine.Position())
+	}
+	ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	body, err := json.Marshal(report)
+	if err == nil {
+		err = m.store.Put(ctx, formatReportKey(m.config.MemberID), body)
+	}
+	if err != nil {
+		m.config.Logger.Warn("cannot report the stop in the bucket, so `tailrace verify` may pass", "error", err)
+	}
+	return saveErr
+}
+
+// checkStopReports returns a stop if a member has stopped above position, up to which this
+// member knows the log, and no member has served since. It never stops a cluster that serves.
+func (m *Manager) checkStopReports(ctx context.Context, position uint64) error {
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		reports, err := ReadStopReports(ctx, m.store, m.config.Identity.ClusterID)
+		index := slices.IndexFunc(reports, func(report StopReport) bool { return report.Position > position })
+		if err != nil || index < 0 {
+			return err
+		}
+		records, err := registry.ReadRecords(ctx, m.store)
+		if err != nil {
+			return err
+		}
+		records = slices.DeleteFunc(records, func(record registry.Record) bool {
+			return record.ID == m.config.MemberID || !record.IsReady || !record.IsLive(m.config.Store.EstimateTime())
+		})
+		if len(records) == 0 {
+			return m.directory.newStop(stopForReport, reports[index].Key, reports[index].Describe())
+		}
+		// WrittenAt of a report is rounded down to a second.
+		lastReportTime := slices.MaxFunc(reports, func(a, b StopReport) int { return a.WrittenAt.Compare(b.WrittenAt) }).WrittenAt.Add(time.Second)
+		if slices.ContainsFunc(records, func(record registry.Record) bool { return record.WrittenAt.After(lastReportTime) }) {
+			return nil
+		}
+		if isFirstAttempt {
+			m.config.Logger.Warn("waiting for another member to show that it still serves after a stop", "key", reports[index].Key)
+		}
+		if err := m.config.Scheduler.Sleep(ctx, reportPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// deleteExpiredReports is for a serving member.
+func (m *Manager) deleteExpiredReports(ctx context.Context) error {
+	reports, err := ReadStopReports(ctx, m.store, m.config.Identity.ClusterID)
+	if err != nil {
+		return err
+	}
+	var keys []string
+	for _, report := range reports {
+		if m.config.Store.EstimateTime().Sub(report.WrittenAt).Abs() > reportLifetime {
+			keys = append(keys, report.Key)
+		}
+	}
+	return m.store.Delete(ctx, keys...)
+}
