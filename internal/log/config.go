@@ -36,7 +36,7 @@ type Peer struct {
 // A zero field selects the default.
 type Tuning struct {
 	// PutBudget is the rate of PUT requests per second that the whole cluster
-	// aims to stay under. Probes get probeBudgetFactor times as many GET requests.
+	// aims to stay under. Probes get probing.BudgetFactor times as many GET requests.
 	PutBudget int
 	// BufferBytes, unless zero, lowers the bounds on entries that are fetched ahead or wait for the consumer.
 	BufferBytes int
@@ -57,6 +57,11 @@ type Tuning struct {
 	// bytes per entry and raises read p99 by half, so it serves only as the
 	// comparison in journal/read-barrier.md.
 	DisableBarrierTokens bool
+	// DisableSharedProbes has each member probe for itself, as release 0.1.2 does.
+	// It saves the messages to and from a prober, and raises read p99 by a quarter.
+	// DisableAimedProbes probes only beyond the frontier. It gains nothing, and doubles
+	// read p50 if GETs are faster than PUTs. Both serve only as the comparison in journal/read-barrier.md.
+	DisableSharedProbes, DisableAimedProbes bool
 }
 
 // Delivery is the next part of the log.

@@ -30,6 +30,8 @@ type fetchRequest struct {
 	isBeyondFrontier bool
 	// isPrefixOnly limits the response to the bytes that identify a candidate.
 	isPrefixOnly bool
+	// isUncounted means that the fetches of the slot omit the request.
+	isUncounted bool
 	// The remaining fields say what a 404 means, by what was known before the request was sent.
 	// If isProven, the entry was committed. If isExpected, something said that the position is occupied.
 	isProven, isExpected bool
@@ -78,7 +80,7 @@ func (p *protocol) computeFetchTime(s *slot) time.Duration {
 			hedgeDelay *= 4
 		}
 		return s.fetches.lastSentAt + computeBackoff(hedgeDelay, s.fetches.count)
-	case s.isOpen && s.fetches.count == 0 && len(s.candidates) > 0 && p.canFetchEarly():
+	case s.isOpen && s.fetches.count == 0 && len(s.candidates) > 0 && p.canFetchEarly() && !p.barriers.requester.hasProber:
 		return s.openedAt + maxGatherDelay
 	case s.isOpen:
 		// The winner's announcement is overdue.
@@ -135,15 +137,19 @@ func (p *protocol) getTailSlot(offset uint64) *slot {
 
 // fetch sends a GET. If the position may be vacant, it doubles as a barrier probe.
 func (p *protocol) fetch(s *slot, isPrefixOnly bool) {
-	request := fetchRequest{position: s.position, sentAt: p.now, isBeyondFrontier: s.position > p.frontier, isPrefixOnly: isPrefixOnly}
-	request.isProven, request.isExpected = s.position <= p.tail.proof.Position, s.isOccupied || s.position <= p.occupiedThrough
-	request.isTailVerified = p.tail.isVerified
-	if request.isBeyondFrontier {
+	request := fetchRequest{barrierEpoch: p.barriers.sealedEpoch, isPrefixOnly: isPrefixOnly}
+	if s.position > p.frontier {
 		request.barrierEpoch = p.sealEpoch()
-	} else {
-		request.barrierEpoch = p.barriers.sealedEpoch
 	}
 	s.fetches.observeRequest(p.now)
+	p.sendFetch(s, request)
+}
+
+// sendFetch completes request with what is known of s.
+func (p *protocol) sendFetch(s *slot, request fetchRequest) {
+	request.position, request.sentAt, request.isBeyondFrontier = s.position, p.now, s.position > p.frontier
+	request.isProven, request.isExpected = s.position <= p.tail.proof.Position, s.isOccupied || s.position <= p.occupiedThrough
+	request.isTailVerified = p.tail.isVerified
 	p.health.observeRequest(p.now)
 	p.counters.FetchCount++
 	p.effects.fetches = append(p.effects.fetches, request)
@@ -170,11 +176,20 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	if result.isBeyondFrontier {
 		p.adaptReadAhead(result, isVacant)
 	}
+	if b := &p.barriers; result.err == nil && (result.isBeyondFrontier || result.isUncounted) && result.barrierEpoch == b.evidenceEpoch && b.tokenEpoch < result.barrierEpoch {
+		// The probe found an entry, so it proves nothing and must be repeated.
+		b.lastEvidenceAt = distantPast
+	}
 	s := p.slots[result.position]
 	if s == nil || s.entry != nil {
 		return
 	}
-	s.fetches.inFlightCount--
+	if !result.isUncounted {
+		s.fetches.inFlightCount--
+	}
+	if result.err == nil && s.isOpen {
+		p.barriers.findAge.observe(max(p.now-s.openedAt, 1))
+	}
 	switch {
 	case isVacant && result.isExpected:
 		p.markMissing(s, result.fetchRequest)
@@ -195,7 +210,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	default:
 		p.follower.meanEntryBytes += (len(result.body) - p.follower.meanEntryBytes) / 8
 		p.decide(s, result.entry)
-		if s.claims.count > 0 || s.isOpen && p.growth.isFast() {
+		if s.claims.count > 0 || s.isOpen && (p.growth.isFast() || p.barriers.prober.donatedShareCount > 0) {
 			// The winner may be dead or foreign, or may not know yet that it won.
 			p.announce(result.entry)
 		}
@@ -216,9 +231,5 @@ func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {
 	case result.err != nil:
 	case p.slots[result.position] != nil && !p.slots[result.position].isOpen:
 		p.follower.readAhead = min(p.follower.readAhead+1, fetchWindow)
-	}
-	if result.err == nil && result.barrierEpoch == p.barriers.sealedEpoch && p.barriers.tokenEpoch < result.barrierEpoch {
-		// The probe found an entry, so it proves nothing and must be repeated.
-		p.barriers.lastEvidenceAt = distantPast
 	}
 }

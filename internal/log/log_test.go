@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/probing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -132,7 +133,7 @@ func TestFastGrowthFetchesEarlyWithinBudget(t *testing.T) {
 		require.InDelta(t, fastRacerCount, float64(putCount)/positionCount, 0.3)
 		require.Greater(t, float64(getCount)/positionCount, 6.5)
 		require.LessOrEqual(t, putCount, 2*DefaultPutBudget)
-		require.LessOrEqual(t, float64(getCount), 2*probeBudgetFactor*DefaultPutBudget)
+		require.LessOrEqual(t, float64(getCount), 2*probing.BudgetFactor*DefaultPutBudget)
 	}
 }
 

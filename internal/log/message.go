@@ -23,6 +23,10 @@ const (
 	kindLinkedAnnouncement = 9
 	kindLinkedCandidate    = 10
 	kindCheckRequest       = 11
+	kindProbeOffer         = 12
+	kindOfferReply         = 13
+	kindProofRequest       = 14
+	kindProofResponse      = 15
 )
 
 // message is what members send each other. Any message may be lost, delayed or duplicated.
@@ -194,6 +198,14 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = entryRequest{codec.ReadList(r, r.ReadUint)}
 	case kindEntryResponse:
 		decoded = entryResponse{r.ReadUint(), r.ReadBytes()}
+	case kindProbeOffer:
+		decoded = probeOffer{time.Duration(r.ReadInt()), time.Duration(r.ReadInt()), time.Duration(r.ReadInt())}
+	case kindOfferReply:
+		decoded = offerReply{time.Duration(r.ReadInt()), r.ReadUint()}
+	case kindProofRequest:
+		decoded = proofRequest{r.ReadUint()}
+	case kindProofResponse:
+		decoded = proofResponse{r.ReadUint(), r.ReadUint()}
 	default:
 		return nil, fmt.Errorf("peer message has unknown kind %d", kind)
 	}

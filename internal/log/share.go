@@ -69,6 +69,8 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		p.handleCheckRequest(m)
 	case announcement:
 		p.handleAnnouncement(m)
+	case probeOffer, offerReply, proofRequest, proofResponse:
+		p.handleProbeMessage(senderID, m)
 	case entryRequest:
 		p.handleEntryRequest(senderID, m)
 	case entryResponse:

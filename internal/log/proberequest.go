@@ -1,0 +1,126 @@
+package log
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/log/probing"
+)
+
+// maxSentRequests bounds the requests that wait for a proof. The proof of a later one covers those dropped.
+const maxSentRequests = 1024
+
+// requester is the part of a member that has a prober confirm its reads.
+type requester struct {
+	offers    []receivedOffer
+	hasProber bool
+	proberID  uint64
+
+	// requests have epochs that are not released yet, in ascending order.
+	requests []sentRequest
+	// The last request had requestedEpoch, and the last one answered had answeredEpoch.
+	requestedEpoch, answeredEpoch uint64
+	lastRequestAt                 time.Duration
+	// waitingSince is when the oldest unanswered request was sent, if isWaiting.
+	isWaiting    bool
+	waitingSince time.Duration
+}
+
+type receivedOffer struct {
+	probing.Offer
+	receivedAt time.Duration
+}
+
+type sentRequest struct {
+	// id is drawn after epoch was sealed. No other process can have used it, not even
+	// the original of a process that was restored from a memory snapshot.
+	id, epoch uint64
+	sentAt    time.Duration
+	// occupiedThrough is that of the protocol at sentAt.
+	occupiedThrough uint64
+}
+
+func (p *protocol) handleProbeOffer(senderID uint64, m probeOffer) {
+	b := &p.barriers
+	r := &b.requester
+	r.offers = slices.DeleteFunc(r.offers, func(offer receivedOffer) bool { return offer.MemberID == senderID })
+	if m.roundTrip > 0 {
+		r.offers = append(r.offers, receivedOffer{probing.Offer{MemberID: senderID, RoundTrip: m.roundTrip, GetP5: m.getP5}, p.now})
+	}
+	p.selectProber()
+	reply := offerReply{offerSentAt: m.sentAt}
+	if r.hasProber && r.proberID == senderID {
+		reply.donatedPercent = uint64(100 * max(1-b.budget.usage, 0))
+	}
+	p.effects.unicasts = append(p.effects.unicasts, unicast{senderID, reply})
+}
+
+func (p *protocol) selectProber() {
+	r, selfID := &p.barriers.requester, p.group.self.ID
+	r.offers = slices.DeleteFunc(r.offers, func(offer receivedOffer) bool { return p.now-offer.receivedAt >= offerLifetime })
+	var offers []probing.Offer
+	// A member passes its first barrier by itself, which shows that it reaches the store.
+	if !p.isStarting() && !p.hasForeignClaimants() {
+		for _, offer := range r.offers {
+			offers = append(offers, offer.Offer)
+		}
+	}
+	if proberID := p.getProbeSnapshot().SelectProber(offers, r.proberID); proberID != r.proberID {
+		r.proberID, r.hasProber, r.isWaiting = proberID, proberID != selfID, false
+	}
+}
+
+// requestProof seals the waiting reads' epoch, and sends it to the prober under a random ID.
+func (p *protocol) requestProof(requestedEpoch uint64) {
+	b := &p.barriers
+	r := &b.requester
+	if !r.hasProber || !p.tail.isVerified || requestedEpoch <= r.requestedEpoch || !p.isDue(r.lastRequestAt+p.getProbeSnapshot().ComputeRequestInterval()) {
+		return
+	}
+	b.sealedEpoch = p.intake.sealEpoch()
+	request := sentRequest{id: p.random.Uint64(), epoch: b.sealedEpoch, sentAt: p.now, occupiedThrough: p.occupiedThrough}
+	r.requests = append(r.requests[max(len(r.requests)+1-maxSentRequests, 0):], request)
+	r.requestedEpoch, r.lastRequestAt = request.epoch, p.now
+	if !r.isWaiting {
+		r.isWaiting, r.waitingSince = true, p.now
+	}
+	p.effects.unicasts = append(p.effects.unicasts, unicast{r.proberID, proofRequest{request.id}})
+}
+
+// handleProofResponse applies the checks of a 404 that only this member can make.
+// The prober may know less of the log, and take a deleted entry for the tail.
+func (p *protocol) handleProofResponse(m proofResponse) {
+	r := &p.barriers.requester
+	index := slices.IndexFunc(r.requests, func(request sentRequest) bool { return request.id == m.requestID })
+	if index >= 0 {
+		request := r.requests[index]
+		if !p.tail.isVerified || m.position < request.occupiedThrough {
+			return
+		}
+		p.barriers.addProof(request.epoch, m.position)
+		p.observeVacancy(m.position+1, request.sentAt)
+		r.answeredEpoch = max(r.answeredEpoch, request.epoch)
+	}
+	// A response to a request that a token has released also shows that the prober works.
+	index = slices.IndexFunc(r.requests, func(request sentRequest) bool { return request.epoch > r.answeredEpoch })
+	if r.isWaiting = index >= 0; r.isWaiting {
+		r.waitingSince = r.requests[index].sentAt
+	}
+}
+
+// reliesOnProber reports whether the waiting reads need no probe by this member.
+// They do once a response is overdue, or a proof lies beyond a tail that has stopped.
+func (p *protocol) reliesOnProber() bool {
+	r := &p.barriers.requester
+	if !r.hasProber || !p.tail.isVerified || r.isWaiting && p.isDue(r.waitingSince+p.getProbeSnapshot().ComputeProofTimeout()) {
+		return false
+	}
+	if len(r.requests) == 0 {
+		return r.requestedEpoch <= p.barriers.releasedEpoch
+	}
+	return !p.isDue(r.requests[0].sentAt + max(p.health.putLatency.getHedgeDelay(), p.health.getLatency.getHedgeDelay()))
+}
+
+func (r *requester) dropRequests(releasedEpoch uint64) {
+	r.requests = slices.DeleteFunc(r.requests, func(request sentRequest) bool { return request.epoch <= releasedEpoch })
+}
