@@ -34,22 +34,17 @@ func (f *fixture) corruptStates(writer *testMember, members ...*testMember) {
 // the next real one, which writer appends. It returns the entry's position.
 func (f *fixture) forgeNextEntry(writer *testMember, members []*testMember) uint64 {
 	f.sleepFor(10 * time.Second) // The last checkpoint completes, and all reach the tail.
-	position, date := writer.replica.State().Position()+1, writer.replica.State().Date()
+	position := writer.replica.State().Position() + 1
 	for _, member := range members {
 		member.stop()
 	}
 	_, err := writer.replica.Propose(f.ctx, newPut("key-0"))
 	require.NoError(f.t, err)
-	// The forged entry has the real one's timestamp, so that only the hash shows the difference.
-	object, _ := f.bucket.Lookup(log.FormatKey(position))
-	realEntry, err := log.DecodeEntry(object, identity.ClusterID, position)
-	require.NoError(f.t, err)
-	timestamp := max(realEntry.Timestamp, date)
 	for _, member := range members {
 		machine, err := state.Open(state.Options{ClusterID: identity.ClusterID, Directory: dataDirectory + "/state", FS: member.fs, Deterministic: true})
 		require.NoError(f.t, err)
-		_, err = machine.Apply([]state.Entry{{Position: position, Timestamp: timestamp, Batches: []state.Batch{
-			{ExpiresAt: timestamp, Commands: []command.Command{newPut(forgedKey)}},
+		_, err = machine.Apply([]state.Entry{{Position: position, Batches: []state.Batch{
+			{ExpiresAt: machine.LogTime(), Commands: []command.Command{newPut(forgedKey)}},
 		}}})
 		require.NoError(f.t, err)
 		require.NoError(f.t, machine.Close())
@@ -96,15 +91,11 @@ func dropProposalsAndListings(operation simstore.Operation, _ string) *simstore.
 	return nil
 }
 
-// dropReadsOf keeps a starting member that has applied position from replaying it.
-// The first read passes, because the start compares the entry's date with the state's.
+// dropReadsOf keeps a member that has applied position from replaying it.
 func dropReadsOf(member *testMember, position uint64) {
-	readCount := 0
 	member.client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
 		if operation == simstore.OperationGet && key == log.FormatKey(position) {
-			if readCount++; readCount > 1 {
-				return &simstore.Outcome{DropResponse: true}
-			}
+			return &simstore.Outcome{DropResponse: true}
 		}
 		return nil
 	}

@@ -67,8 +67,8 @@ func (m *Manager) getManifestChecksum(position uint64) uint32 {
 }
 
 // hasForeignDate reports whether no entry up to the state's position has set the state's date. That
-// identifies the history of a state whose checksums are unknown, as after release 0.1 or a power
-// loss. A wrong date of the store can cause true too, so it justifies a restore and not a stop.
+// identifies the history of a state whose checksums are unknown, as after release 0.1.
+// A wrong date of the store can cause true too, so it justifies a restore and not a stop.
 func (m *Manager) hasForeignDate(ctx context.Context) (bool, error) {
 	date, lastPosition := m.machine.Date(), m.machine.Position()
 	for readCount := uint64(0); readCount < min(lastPosition, maxDateEntryCount); {
@@ -99,6 +99,10 @@ func (m *Manager) hasForeignDate(ctx context.Context) (bool, error) {
 func (m *Manager) discardForeignState(ctx context.Context) error {
 	if m.machine == nil || m.machine.Position() <= m.applied.getLastPosition() {
 		return nil // checkLocalState has compared a checksum.
+	}
+	// A power loss leaves checksums of earlier positions. Only release 0.1 leaves none, and no owner.
+	if m.directory.contains(ownerName) {
+		return nil
 	}
 	if isForeign, err := m.hasForeignDate(ctx); err != nil || !isForeign {
 		return err
