@@ -28,7 +28,7 @@ The memory snapshot and the bound on request metadata were not repeated outside 
 | Case | Before | Change |
 |---|---|---|
 | The objects that a fork has and the original lacks are copied back, which adds the fork's checkpoint | `verify` passed. An empty member lacked 100 of 120 writes and showed 20 of the fork's, until a second member started. | The manifest names the checksum of its last entry |
-| A fork's directory of release 0.1.2 starts on the original | It lacked 20 of 80 writes, until a hash comparison | A state without checksums must have the date of one of its last entries |
+| A fork's directory of release 0.1.2 starts on the original | It lacked 20 of 80 writes, until a hash comparison | A state of release 0.1 must have the date of one of its last entries |
 | A fork's directory, whose last position is missing or retired in the original | Found by reading, and then reproduced as a test | An entry's predecessor is compared with `applied-entries` too |
 | All members stop, after two winners or a rollback, and an empty one starts | `verify` passed, which the manual names as the condition for a wipe. The empty member lacked 4 of 460 writes, and 30 of 60. | The stop is reported under `stops/` |
 | A copy in key order ends after `cluster.json` | `verify` failed, but a member served the checkpoint, without 55 of 322 writes | A verified checkpoint proves the position after its own |
@@ -43,8 +43,11 @@ Options that were rejected:
 - The stop in the member record: a replacement with the same name overwrites it, and a restart already reset the position that `status` showed to 0.
 - Repeating the report at each restart would let one member in a restart loop block every later start of the whole cluster.
 
-The arbitration tests forge an entry to make a member diverge. The date check caught the forgery, so it now has the real entry's timestamp.
-My first two attempts took the writer's date instead, which in 6 of 60 seeds was that of a later entry.
+The date check first applied to every state above its `applied-entries`, as after a power loss. It then caused a needless restore in 10 of
+1,176 simulation seeds, and it caught the entry that the arbitration tests forge. It now applies only to a directory without `owner.json`.
+
+The simulation's rule that an overwritten entry stops a linked member within 5 s fails in rare seeds, before these changes too (seed 9745
+at the commit before them). In the one that was traced, a lone member's retry overwrote its own claim, and the member kept the stored entry.
 
 ## What remains
 
