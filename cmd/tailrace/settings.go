@@ -47,8 +47,8 @@ func writeSettings(writer io.Writer, settings command.Settings) error {
 	fmt.Fprintf(table, "auto-compaction\t%t\nhistory-retention\t%v\nhistory-size\t%s\nquota\t%s\nfeature-version\t%d\n",
 		settings.AutoCompaction, settings.HistoryRetention, formatSize(settings.HistoryBytes), formatSize(settings.QuotaBytes), settings.FeatureVersion)
 	if limits := settings.WorkLimits.WithDefaults(); settings.FeatureVersion >= command.FeatureBoundedApply {
-		fmt.Fprintf(table, "max-command-keys\t%d\nmax-command-size\t%s\nmax-entry-keys\t%d\nmax-entry-size\t%s\n",
-			limits.CommandKeys, formatSize(limits.CommandBytes), limits.EntryKeys, formatSize(limits.EntryBytes))
+		fmt.Fprintf(table, "max-command-keys\t%d\nmax-command-size\t%s\nmax-entry-keys\t%d\nmax-entry-size\t%s\nmax-key-size\t%s\n",
+			limits.CommandKeys, formatSize(limits.CommandBytes), limits.EntryKeys, formatSize(limits.EntryBytes), formatSize(limits.KeyBytes))
 	}
 	return table.Flush()
 }

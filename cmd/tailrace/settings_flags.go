@@ -34,6 +34,7 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 	flags.Var((*sizeValue)(&limits.CommandBytes), "max-command-size", "`size` of stored data that one write may compare or copy before it is refused")
 	flags.Int64Var(&limits.EntryKeys, "max-entry-keys", limits.EntryKeys, "`number` of keys that costly writes may examine in 50 ms before further ones wait")
 	flags.Var((*sizeValue)(&limits.EntryBytes), "max-entry-size", "`size` of stored data that costly writes may touch in 50 ms before further ones wait")
+	flags.Var((*sizeValue)(&limits.KeyBytes), "max-key-size", "`size` above which a new key is refused")
 	flags.Uint64Var(&v.FeatureVersion, "feature-version", v.FeatureVersion, "`version` of the apply rules; raise it only once all members are upgraded")
 	return f
 }
@@ -51,6 +52,7 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 		"max-command-size":  {MaxCommandBytes: &f.values.WorkLimits.CommandBytes},
 		"max-entry-keys":    {MaxEntryKeys: &f.values.WorkLimits.EntryKeys},
 		"max-entry-size":    {MaxEntryBytes: &f.values.WorkLimits.EntryBytes},
+		"max-key-size":      {MaxKeyBytes: &f.values.WorkLimits.KeyBytes},
 	} {
 		if f.flags.Changed(name) {
 			proto.Merge(update, field)
@@ -64,7 +66,7 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 	case settings.FeatureVersion < 1 || settings.FeatureVersion > command.FeatureVersion:
 		return nil, fmt.Errorf("--feature-version must be from 1 to %d in this release, not %d", command.FeatureVersion, settings.FeatureVersion)
 	case settings.FeatureVersion < command.FeatureBoundedApply && settings.WorkLimits != command.WorkLimits{}:
-		return nil, fmt.Errorf("the --max-command and --max-entry flags need --feature-version %d, not %d", command.FeatureBoundedApply, settings.FeatureVersion)
+		return nil, fmt.Errorf("the --max-command, --max-entry and --max-key-size flags need --feature-version %d, not %d", command.FeatureBoundedApply, settings.FeatureVersion)
 	default:
 		return update, settings.WorkLimits.Validate()
 	}

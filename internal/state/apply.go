@@ -168,7 +168,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if a.meter.debt != (work{}) {
 		a.updateHash(a.meter.debt.keys, a.meter.debt.bytes)
 	}
-	a.chunkCount += a.responses.finishEntry(a.batch)
+	a.chunkCount += a.responses.finishEntry(a.batch, a.position)
 	stats := a.batch.Stats()
 	a.updateHash(int64(a.position), a.logTime, stats.CompactedRevision, stats.KeyCount, a.getUsedBytes(stats), a.chunkCount)
 	return nil

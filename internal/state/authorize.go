@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -40,6 +41,7 @@ func (a *applier) authorize(c *command.Command) error {
 	case command.KindLeaseRevoke:
 		return a.authorizeLease(c.LeaseRevoke.ID)
 	case command.KindLeaseRenew:
+		a.meter.raiseAllowance(expiryWork)
 		return a.authorizeLease(c.LeaseRenew.ID)
 	case command.KindCompact, command.KindAlarm, command.KindAuth:
 		return a.auth.CheckAdmin(a.identity)
@@ -75,25 +77,34 @@ func (a *applier) authorizePut(request *pb.PutRequest) error {
 }
 
 // authorizeLease requires write permission on every key that is attached to the lease.
-// It is not metered, because the log does not decide whether its cache holds the result.
+//
+// The log does not decide whether the cache holds the result, so only the work on the attachments
+// of deferred deletions is metered, and a check that needed such work is cached for its entry alone.
 func (a *applier) authorizeLease(id int64) error {
 	if err := a.auth.CheckAuthenticated(a.identity); err != nil {
 		return err
 	}
-	lease, writer := a.leases[id], leaseWriter{permissions: a.auth, user: a.identity.User}
-	if lease == nil || lease.authorized == writer {
+	lease, writer := a.leases[id], leaseWriter{permissions: a.auth, user: a.identity.User, isMetered: a.meter.isEnabled}
+	if lease == nil || lease.authorized == writer && a.position <= lease.authorizedThrough {
 		return nil
 	}
-	err := authorizeLeaseWrite(a.auth, a.identity, a.batch, id)
+	lastPosition := uint64(math.MaxUint64)
+	err := authorizeLeaseWrite(a.auth, a.identity, a.batch, id, func(cost int64) error {
+		if !a.meter.isEnabled {
+			return nil
+		}
+		lastPosition = a.position
+		return a.meter.reserveExempt(work{keys: cost})
+	})
 	if err == nil {
-		lease.authorized = writer
+		lease.authorized, lease.authorizedThrough = writer, lastPosition
 	}
 	return err
 }
 
-// authorizeLeaseWrite seeks past each range that identity may write, and past the
-// keys of a deferred deletion, so its work does not grow with the number of keys.
-func authorizeLeaseWrite(permissions *auth.State, identity auth.Identity, reader mvcc.Reader, id int64) error {
+// authorizeLeaseWrite seeks past each range that identity may write, and past each run of
+// keys of a deferred deletion. It passes the cost of those keys to charge, and stops at its error.
+func authorizeLeaseWrite(permissions *auth.State, identity auth.Identity, reader mvcc.Reader, id int64, charge func(cost int64) error) error {
 	if permissions.CheckAdmin(identity) == nil {
 		return nil
 	}
@@ -107,6 +118,8 @@ func authorizeLeaseWrite(permissions *auth.State, identity auth.Identity, reader
 					deletedKey, skippedCount = nil, 0
 				} else if deletedKey, err = bytes.Clone(key), checkDetached(reader, id, key, denial); err != nil {
 					return err
+				} else if err = charge(lookupCost); err != nil {
+					return err
 				}
 			}
 			if skippedCount++; skippedCount > maxSkippedAttachments || writableEnd == nil && deletedKey == nil {
@@ -119,7 +132,9 @@ func authorizeLeaseWrite(permissions *auth.State, identity auth.Identity, reader
 		}
 		next, err := writableEnd, error(nil)
 		if deletedKey != nil {
-			next, err = findNextLiveKey(reader, deletedKey)
+			if err = charge(seekCost + mvcc.LongRunCost); err == nil {
+				next, err = findNextLiveKey(reader, deletedKey)
+			}
 		}
 		if next == nil || err != nil {
 			return err

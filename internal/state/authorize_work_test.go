@@ -29,6 +29,8 @@ func (r *countingReader) ScanMetadata(start, end []byte, visit func(key, value [
 	})
 }
 
+func ignoreCost(int64) error { return nil }
+
 func TestLeaseAuthorizationSkipsWritableRanges(t *testing.T) {
 	const keyCount, rangeCount = 5000, 3
 	formatKey := func(index int) []byte { return fmt.Appendf(nil, "%05d", index) }
@@ -55,7 +57,7 @@ func TestLeaseAuthorizationSkipsWritableRanges(t *testing.T) {
 		permissions := auth.Import(true, 1, []*authpb.User{{Name: []byte(identity.User), Roles: []string{"role"}}}, []*authpb.Role{role})
 		expected := authorizeAttachedKeys(permissions, identity, view, getAttachmentRange(1), permissions.CheckWrite)
 		reader := &countingReader{Reader: view}
-		require.Equal(t, expected, authorizeLeaseWrite(permissions, identity, reader, 1))
+		require.Equal(t, expected, authorizeLeaseWrite(permissions, identity, reader, 1, ignoreCost))
 		require.LessOrEqual(t, reader.visitedCount, rangeCount*(maxSkippedAttachments+1)+1)
 		outcomes[expected]++
 	}
@@ -81,7 +83,7 @@ func TestLeaseAuthorizationSkipsDeferredDeletion(t *testing.T) {
 		role := &authpb.Role{Name: []byte("role"), KeyPermission: []*authpb.Permission{{PermType: authpb.Permission_WRITE, Key: []byte(key), RangeEnd: []byte(end)}}}
 		permissions := auth.Import(true, 1, []*authpb.User{{Name: []byte(identity.User), Roles: []string{"role"}}}, []*authpb.Role{role})
 		reader := &countingReader{Reader: view}
-		err := authorizeLeaseWrite(permissions, identity, reader, 1)
+		err := authorizeLeaseWrite(permissions, identity, reader, 1, ignoreCost)
 		require.Equal(t, authorizeAttachedKeys(permissions, identity, view, getAttachmentRange(1), permissions.CheckWrite), err)
 		require.LessOrEqual(t, reader.visitedCount, 2*(maxSkippedAttachments+1))
 		return err == nil

@@ -77,18 +77,24 @@ func (q *query) evaluateCompare(compare *pb.Compare) (bool, error) {
 	holds := matchCompare(compare, nil)
 	var meterErr error
 	keys := mvcc.Query{Key: compare.Key, End: compare.RangeEnd, KeysOnly: isProven || !needsValue(compare)}
-	err := q.reader.Scan(keys, func(keyValue *mvccpb.KeyValue) bool {
-		if holds = isProven || matchCompare(compare, keyValue); isProven {
+	err := q.scanMetered(keys, func(cost int64) { meterErr = q.reserveCompareScan(work{keys: cost}, isProven) }, func(keyValue *mvccpb.KeyValue) bool {
+		if holds = isProven || matchCompare(compare, keyValue); isProven || meterErr != nil {
 			return false
 		}
-		if q.comparer.scanned = q.comparer.scanned.plus(getScanWork(keyValue)); q.meter.isEnabled && q.comparer.scanned.exceeds(maxCompareScan) {
-			meterErr = ErrProofRequired
-		} else {
-			meterErr = q.meter.reserve(getScanWork(keyValue))
-		}
+		meterErr = q.reserveCompareScan(getScanWork(keyValue), false)
 		return holds && meterErr == nil
 	})
 	return holds, cmp.Or(err, meterErr)
+}
+
+// reserveCompareScan reserves a part of the scan of a range comparison.
+func (q *query) reserveCompareScan(cost work, isProven bool) error {
+	if !isProven {
+		if q.comparer.scanned = q.comparer.scanned.plus(cost); q.meter.isEnabled && q.comparer.scanned.exceeds(maxCompareScan) {
+			return ErrProofRequired
+		}
+	}
+	return q.meter.reserve(cost)
 }
 
 // readOperand returns a result that is valid until the next call.

@@ -166,7 +166,7 @@ func (q *query) readDeletedKeys(request *pb.DeleteRangeRequest) (previous []*mvc
 	if !request.PrevKv || !q.budget.examine(getReadCost(request.RangeEnd)) {
 		return nil, nil
 	}
-	err = q.reader.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd}, func(keyValue *mvccpb.KeyValue) bool {
+	err = q.scanForResponse(mvcc.Query{Key: request.Key, End: request.RangeEnd}, func(keyValue *mvccpb.KeyValue) bool {
 		previous = append(previous, keyValue)
 		return q.budget.charge(keyValue) && q.budget.examineKeyValue(keyValue)
 	})

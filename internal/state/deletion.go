@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // These are apply rules: changing one needs a new feature version.
@@ -26,8 +25,14 @@ const (
 	deletionStepCost = 8
 )
 
-// tinyDeletion is an apply rule too.
+// tinyDeletion and tinyDeletedCost, for the deleted keys in its range, are apply rules too.
 var tinyDeletion = work{keys: 8, bytes: 4 << 10}
+
+const tinyDeletedCost = 16
+
+func (s scanWork) isTiny() bool {
+	return !s.live.exceeds(tinyDeletion) && s.deletedCost <= tinyDeletedCost
+}
 
 // maxUncommittedSteps bounds the memory of a replay, after which Apply commits early.
 const maxUncommittedSteps = 16
@@ -44,11 +49,7 @@ func (a *applier) checkDeleteRange(request *pb.DeleteRangeRequest) error {
 	if err := a.meter.reserve(work{keys: tinyDeletionCost}); err != nil || !a.meter.isEnabled {
 		return err
 	}
-	var scanned work
-	if err := a.batch.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
-		scanned = scanned.plus(getScanWork(keyValue))
-		return !scanned.exceeds(tinyDeletion)
-	}); err != nil || !scanned.exceeds(tinyDeletion) {
+	if scanned, err := a.scanKeyWork(request.Key, request.RangeEnd, scanWork.isTiny); err != nil || scanned.isTiny() {
 		return err
 	}
 	if err := a.meter.reserve(work{keys: rangeDeletionCost - tinyDeletionCost}); err != nil {
@@ -67,15 +68,17 @@ func (a *applier) checkDeletionBacklog(request *pb.DeleteRangeRequest) error {
 	if !a.hasDeletionBacklog() {
 		return nil
 	}
-	keyLimit, scanned := int64(a.getDeferredDeletionKeys()), work{}
-	err := a.batch.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
-		scanned = scanned.plus(getScanWork(keyValue))
-		return scanned.keys < keyLimit && a.meter.hasRoom(scanned)
+	keyLimit := int64(a.getDeferredDeletionKeys())
+	scanned, err := a.scanKeyWork(request.Key, request.RangeEnd, func(scanned scanWork) bool {
+		return scanned.getTotal().keys < keyLimit && a.meter.hasRoom(scanned.getTotal())
 	})
-	if scanned.keys < keyLimit {
-		scanned.keys *= writeCost
+	cost := scanned.getTotal()
+	if cost.keys < keyLimit {
+		cost = scanned.getDeletionCost()
 	}
-	if err == nil && a.meter.reserve(scanned) != nil {
+	if err == nil && a.meter.reserve(cost) != nil {
+		// The scan was work too.
+		a.meter.add(scanned.getTotal())
 		return ErrDeferred
 	}
 	return err
@@ -125,21 +128,18 @@ func (a *applier) deferDeletion(request *pb.DeleteRangeRequest) (int64, error) {
 // reserveImmediateDeletion reports whether the range has fewer than keyLimit keys,
 // and the command has room to delete them one by one. The scan is paid for in any case.
 func (a *applier) reserveImmediateDeletion(request *pb.DeleteRangeRequest, keyLimit int64) (isReserved bool, err error) {
-	var scanned work
-	getCost := func() work { return work{keys: scanned.keys * writeCost, bytes: scanned.bytes} }
 	isReserved = true
-	err = a.batch.Scan(mvcc.Query{Key: request.Key, End: request.RangeEnd, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
-		scanned = scanned.plus(getScanWork(keyValue))
+	scanned, err := a.scanKeyWork(request.Key, request.RangeEnd, func(scanned scanWork) bool {
 		// checkDeleteRange has paid for a few keys, which are not worth a range tombstone.
-		isReserved = scanned.keys < keyLimit && (!scanned.exceeds(tinyDeletion) || a.meter.hasRoom(getCost()))
+		isReserved = scanned.live.keys < keyLimit && (scanned.isTiny() || a.meter.hasRoom(scanned.getDeletionCost()))
 		return isReserved
 	})
 	switch {
-	case !scanned.exceeds(tinyDeletion):
+	case scanned.isTiny():
 	case isReserved:
-		a.meter.add(getCost())
+		a.meter.add(scanned.getDeletionCost())
 	default:
-		a.meter.add(scanned)
+		a.meter.add(scanned.getTotal())
 	}
 	return isReserved, err
 }
@@ -159,15 +159,18 @@ func (a *applier) advanceDeletions() error {
 		keyLimit = max(keyLimit/busyStepDivisor, 1)
 	}
 	a.uncommittedStepCount++
+	if !a.meter.isEnabled {
+		return a.batch.AdvanceDeletions(keyLimit, a.recordDeferredDeletion)
+	}
 	for keyBytes := 0; ; {
 		pendingCount := a.batch.CountPendingDeletions()
-		err := a.batch.AdvanceDeletions(keyLimit, func(deleted *mvccpb.KeyValue) error {
+		skippedCount, err := a.batch.AdvanceDeletionsMetered(keyLimit, func(deleted *mvccpb.KeyValue) error {
 			keyLimit, keyBytes = keyLimit-1, keyBytes+len(deleted.Key)
 			return a.recordDeferredDeletion(deleted)
 		})
-		// From FeatureBoundedApply, the rest of the step goes to the next deletion.
+		// The rest of the step goes to the next deletion.
 		isFinished := a.batch.CountPendingDeletions() < pendingCount
-		if keyLimit -= deletionStepCost; err != nil || !a.meter.isEnabled || !isFinished || keyLimit <= 0 || keyBytes >= maxImmediateKeyBytes {
+		if keyLimit -= skippedCount + deletionStepCost; err != nil || !isFinished || keyLimit <= 0 || keyBytes >= maxImmediateKeyBytes {
 			return err
 		}
 	}

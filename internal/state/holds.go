@@ -64,6 +64,8 @@ func (a *applier) expireRetryHolds(lacksSpace bool) {
 func (a *applier) setRetryHolds(holds []retryHold) {
 	a.holds.retries = holds
 	a.writeHashedRecord([]byte{prefixHolds}, a.holds.encode)
+	// The cost of a scan depends on the holds, so the batch must not learn of them only at its commit.
+	a.retainHistory()
 }
 
 func (h *historyHolds) getOldestForRetries() int64 {

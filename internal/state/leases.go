@@ -67,6 +67,7 @@ type LeaseChanges struct {
 type leaseWriter struct {
 	permissions *auth.State
 	user        string
+	isMetered   bool
 }
 
 type leaseState struct {
@@ -76,6 +77,8 @@ type leaseState struct {
 	// not scan them. It stays true when a key is attached, because that put has
 	// just made its own sender the cached user.
 	authorized leaseWriter
+	// authorizedThrough is the last position at which that result may be used.
+	authorizedThrough uint64
 }
 
 func (l *Lease) encode(w *codec.Writer) {
@@ -219,9 +222,7 @@ func (a *applier) expireLeases(expiry *command.LeaseExpire) error {
 		a.position-expiry.Position > expiryPositionLimit && a.logTime-expiry.LogTime > expiryMillisLimit {
 		return nil
 	}
-	if !a.meter.isEntryExhausted() && !a.meter.allowance.exceeds(expiryWork) {
-		a.meter.allowance = expiryWork
-	}
+	a.meter.raiseAllowance(expiryWork)
 	for _, id := range expiry.IDs {
 		if lease := a.leases[id]; lease == nil || lease.RenewedPosition > expiry.Position {
 			continue

@@ -64,6 +64,7 @@ func (w work) exceeds(limit work) bool { return w.keys > limit.keys || w.bytes >
 type workMeter struct {
 	isEnabled                bool
 	commandLimit, entryLimit work
+	maxKeyBytes              int64
 	// command and entry are the work of the current command and entry so far.
 	command, entry work
 	// allowance is the cost above which the current command is deferred.
@@ -83,6 +84,7 @@ func (m *workMeter) configure(settings *command.Settings) {
 	limits := settings.WorkLimits.WithDefaults()
 	m.isEnabled = settings.FeatureVersion >= command.FeatureBoundedApply
 	m.commandLimit, m.entryLimit = work{limits.CommandKeys, limits.CommandBytes}, work{limits.EntryKeys, limits.EntryBytes}
+	m.maxKeyBytes = limits.KeyBytes
 }
 
 // startEntry repays debt for the log time since the previous entry.
@@ -121,8 +123,24 @@ func (m *workMeter) finishCommand(hasFailed bool) {
 	}
 }
 
+// raiseAllowance lets the current command do so much work whatever the debt, unless its entry is exhausted.
+func (m *workMeter) raiseAllowance(allowance work) {
+	if !m.isEntryExhausted() && !m.allowance.exceeds(allowance) {
+		m.allowance = allowance
+	}
+}
+
 // exempt keeps the command's work so far from counting toward its limit.
 func (m *workMeter) exempt() { m.command, m.exempted = work{}, m.exempted.plus(m.command) }
+
+// reserveExempt is reserve for work that others caused, which may delay the command but never refuses it.
+func (m *workMeter) reserveExempt(needed work) error {
+	if !m.hasRoom(m.exempted.plus(needed)) {
+		return ErrDeferred
+	}
+	m.exempted, m.entry = m.exempted.plus(needed), m.entry.plus(needed)
+	return nil
+}
 
 // add records work that is done whatever the limits.
 func (m *workMeter) add(done work) {

@@ -47,11 +47,11 @@ func TestCostlyCommandIsRefusedBeforeAnyEffect(t *testing.T) {
 	h.updateSettings(func(s *command.Settings) { s.WorkLimits = command.GetMinWorkLimits() })
 	h.putIndexedKeys(5, strings.Repeat("v", 1<<20))
 	var branches []any
-	for outer := range 22 {
+	for outer := range 25 {
 		var nested []any
-		for middle := range 22 {
+		for middle := range 25 {
 			var puts []any
-			for inner := range 22 {
+			for inner := range 25 {
 				puts = append(puts, newPut(fmt.Sprint(outer, "/", middle, "/", inner), "", 0))
 			}
 			nested = append(nested, newTxn(puts...))
@@ -81,7 +81,9 @@ func TestEvictionAfterAnIdlePeriodIsSpreadOverEntries(t *testing.T) {
 	for index := range int64(maxEvictedChunks + 100) {
 		commands = append(commands, command.Command{RequestID: commandtest.FormatUUIDv7(h.now+index*bucketMillis, 0), Put: newPut("k", "", 0)})
 	}
-	h.requireApplied(commands...)
+	for entry := range slices.Chunk(commands, maxDistantBuckets) {
+		h.requireApplied(entry...)
+	}
 	h.advanceTime(time.Hour)
 	require.EqualValues(t, 100, h.applier.chunkCount)
 	require.ErrorIs(t, h.applyCommand(commands[len(commands)-1]).Err, ErrRequestIDTooOld)

@@ -112,13 +112,13 @@ func (q *query) collectInKeyOrder(keys mvcc.Query, limit int64, response *pb.Ran
 		return q.budget.charge(keyValue) && q.budget.examineKeyValue(keyValue) && int64(len(response.Kvs)) != limit
 	}
 	if limit > 0 && len(keys.End) > 0 {
-		response.Count, err = q.reader.ScanAndCount(keys, collect)
+		response.Count, err = q.scanAndCountForResponse(keys, collect)
 		if response.More = response.Count > limit; response.More || q.budget.isExceeded() {
 			q.budget.examine(countCost)
 		}
 		return err
 	}
-	err = q.reader.Scan(keys, collect)
+	err = q.scanForResponse(keys, collect)
 	response.Count = int64(len(response.Kvs))
 	return err
 }
@@ -141,7 +141,7 @@ func (q *query) collectSorted(request *pb.RangeRequest, response *pb.RangeRespon
 			response.Kvs, response.More = response.Kvs[:request.Limit], true
 		}
 	}
-	if err := q.reader.Scan(keys, func(keyValue *mvccpb.KeyValue) bool {
+	if err := q.scanForResponse(keys, func(keyValue *mvccpb.KeyValue) bool {
 		if response.Count++; !q.budget.examineKeyValue(keyValue) {
 			return false
 		}

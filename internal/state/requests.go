@@ -130,6 +130,9 @@ func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, 
 	case id.timestamp-a.getDate() > RequestWindow.Milliseconds():
 		return false, ErrRequestIDInFuture
 	}
+	if a.meter.isEnabled && !a.responses.admitBucket(id.timestamp, a.getDate()) {
+		return false, ErrDeferred
+	}
 	bucket, err := a.responses.openBucket(a.batch, id.timestamp, a.position)
 	if err != nil {
 		return false, err

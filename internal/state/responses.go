@@ -19,6 +19,16 @@ const (
 	defaultIndexLimit = 1 << 20
 	// bucketWeight is the memory of an empty bucket, in request keys.
 	bucketWeight = 8
+	// loadCostPerEntry is the cost of loading a bucket that keeps it in memory for one more entry after its
+	// last use, even above the index limit. So no client can make every entry load a large bucket again.
+	loadCostPerEntry = 4096
+)
+
+// From FeatureBoundedApply, an entry uses at most maxDistantBuckets that are more
+// than distantMillis from the date. These are apply rules.
+const (
+	distantMillis     = 30_000
+	maxDistantBuckets = 32
 )
 
 // requestKey is a UUIDv7, or the hash of any other request ID.
@@ -34,6 +44,8 @@ type responseStore struct {
 	buckets map[int64]*responseBucket
 	// changed lists the buckets that the current entry has added to.
 	changed []*responseBucket
+	// distantBuckets lists the buckets far from the date that the current entry has used.
+	distantBuckets []int64
 	// indexSize is the weight of buckets, which trimIndex keeps within indexLimit.
 	indexSize, indexLimit int
 }
@@ -43,6 +55,8 @@ type responseBucket struct {
 	// positions maps each request to the entry whose chunk holds it.
 	positions    map[requestKey]uint64
 	usedPosition uint64
+	// chunkBytes is the size of the bucket's chunks.
+	chunkBytes int
 	// openChunk is the chunk of the current entry.
 	openChunk codec.Writer
 }
@@ -70,6 +84,20 @@ func scanChunk(chunk []byte, visit func(key requestKey, record []byte)) error {
 	return nil
 }
 
+// admitBucket reports whether the current entry may use the bucket of a timestamp. The log
+// does not decide which buckets are in memory, so it limits those that probably are not.
+func (s *responseStore) admitBucket(unixMillis, date int64) bool {
+	number := unixMillis / bucketMillis
+	if max(unixMillis-date, date-unixMillis) <= distantMillis || slices.Contains(s.distantBuckets, number) {
+		return true
+	}
+	if len(s.distantBuckets) == maxDistantBuckets {
+		return false
+	}
+	s.distantBuckets = append(s.distantBuckets, number)
+	return true
+}
+
 // openBucket returns the bucket of a timestamp for use by the entry at position.
 func (s *responseStore) openBucket(reader mvcc.Reader, unixMillis int64, position uint64) (*responseBucket, error) {
 	number := unixMillis / bucketMillis
@@ -77,6 +105,7 @@ func (s *responseStore) openBucket(reader mvcc.Reader, unixMillis int64, positio
 	if bucket == nil {
 		bucket = &responseBucket{number: number, positions: map[requestKey]uint64{}}
 		if err := scanRecords(reader, formatChunkKey(number, 0), formatChunkKey(number+1, 0), func(chunkKey, chunk []byte) error {
+			bucket.chunkBytes += len(chunk)
 			chunkPosition := binary.BigEndian.Uint64(chunkKey[1+8:])
 			return scanChunk(chunk, func(key requestKey, _ []byte) { bucket.positions[key] = chunkPosition })
 		}); err != nil {
@@ -127,27 +156,29 @@ func (s *responseStore) addRecord(bucket *responseBucket, key requestKey, record
 }
 
 // finishEntry writes the open chunks and returns their number.
-func (s *responseStore) finishEntry(batch *mvcc.Batch) (chunkCount int64) {
+func (s *responseStore) finishEntry(batch *mvcc.Batch, position uint64) (chunkCount int64) {
 	for _, bucket := range s.changed {
 		batch.SetMetadata(formatChunkKey(bucket.number, bucket.usedPosition), bucket.openChunk)
-		bucket.openChunk = nil
+		bucket.chunkBytes, bucket.openChunk = bucket.chunkBytes+len(bucket.openChunk), nil
 	}
-	chunkCount, s.changed = int64(len(s.changed)), nil
+	chunkCount, s.changed, s.distantBuckets = int64(len(s.changed)), nil, s.distantBuckets[:0]
 	if s.indexSize > s.indexLimit {
-		s.trimIndex()
+		s.trimIndex(position)
 	}
 	return chunkCount
 }
 
 // trimIndex drops a quarter of the index, least recently used buckets first.
-func (s *responseStore) trimIndex() {
+func (s *responseStore) trimIndex(position uint64) {
 	for _, bucket := range slices.SortedFunc(maps.Values(s.buckets), func(a, b *responseBucket) int {
 		return cmp.Or(cmp.Compare(a.usedPosition, b.usedPosition), cmp.Compare(a.number, b.number))
 	}) {
 		if s.indexSize <= s.indexLimit/4*3 {
 			return
 		}
-		s.dropIndex(bucket.number)
+		if loadCost := len(bucket.positions) + bucket.chunkBytes/bytesPerKey; position-bucket.usedPosition >= uint64(loadCost/loadCostPerEntry) {
+			s.dropIndex(bucket.number)
+		}
 	}
 }
 

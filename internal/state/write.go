@@ -3,12 +3,17 @@ package state
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // checkPut returns the error that prevents request from executing.
 func (a *applier) checkPut(request *pb.PutRequest) error {
 	if request.Lease != 0 && a.leases[request.Lease] == nil {
 		return rpctypes.ErrGRPCLeaseNotFound
+	}
+	if err := a.checkKeySize(request.Key); err != nil {
+		return err
 	}
 	cost := work{keys: writeCost}
 	if request.IgnoreValue || request.IgnoreLease {
@@ -27,6 +32,19 @@ func (a *applier) checkPut(request *pb.PutRequest) error {
 		}
 	}
 	return a.meter.reserveCopy(cost)
+}
+
+// checkKeySize refuses a long key unless it exists, so that lowering the limit leaves stored keys usable.
+func (a *applier) checkKeySize(key []byte) error {
+	if !a.meter.isEnabled || int64(len(key)) <= a.meter.maxKeyBytes {
+		return nil
+	}
+	if current, err := a.batch.Get(key, true); err != nil || current != nil {
+		return err
+	}
+	return status.Errorf(codes.InvalidArgument,
+		"tailrace: new key has %d bytes, more than %d, which is the limit; shorten it, or raise the limit with tailrace settings --max-key-size",
+		len(key), a.meter.maxKeyBytes)
 }
 
 func (a *applier) executePut(request *pb.PutRequest) (*pb.PutResponse, error) {

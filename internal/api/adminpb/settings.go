@@ -20,6 +20,7 @@ func NewSettings(settings command.Settings) *Settings {
 		limits := &settings.WorkLimits
 		message.MaxCommandKeys, message.MaxCommandBytes = &limits.CommandKeys, &limits.CommandBytes
 		message.MaxEntryKeys, message.MaxEntryBytes = &limits.EntryKeys, &limits.EntryBytes
+		message.MaxKeyBytes = &limits.KeyBytes
 	}
 	return message
 }
@@ -35,6 +36,7 @@ func (x *Settings) ApplyTo(settings command.Settings) command.Settings {
 	assignIfPresent(&settings.WorkLimits.CommandBytes, x.MaxCommandBytes)
 	assignIfPresent(&settings.WorkLimits.EntryKeys, x.MaxEntryKeys)
 	assignIfPresent(&settings.WorkLimits.EntryBytes, x.MaxEntryBytes)
+	assignIfPresent(&settings.WorkLimits.KeyBytes, x.MaxKeyBytes)
 	return settings
 }
 

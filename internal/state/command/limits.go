@@ -16,6 +16,9 @@ type WorkLimits struct {
 	// EntryKeys and EntryBytes are the cost after which costly commands wait for a later entry.
 	EntryKeys  int64 `json:"entry_keys,omitzero"`
 	EntryBytes int64 `json:"entry_bytes,omitzero"`
+	// KeyBytes is the size above which a put may not create a key. Long keys enlarge the
+	// index blocks of the database, which slows down the reads of all other keys.
+	KeyBytes int64 `json:"key_bytes,omitzero"`
 }
 
 // maxWorkLimit keeps the arithmetic on limits from overflowing.
@@ -26,13 +29,14 @@ func (l WorkLimits) WithDefaults() WorkLimits {
 	return WorkLimits{
 		CommandKeys: cmp.Or(l.CommandKeys, 128<<10), CommandBytes: cmp.Or(l.CommandBytes, 16<<20),
 		EntryKeys: cmp.Or(l.EntryKeys, 64<<10), EntryBytes: cmp.Or(l.EntryBytes, 4<<20),
+		KeyBytes: cmp.Or(l.KeyBytes, 8<<10),
 	}
 }
 
-// GetMinWorkLimits returns the floors. They admit any put, any deletion, and the
+// GetMinWorkLimits returns the floors. They admit any put of a short key, any deletion, and the
 // keys of any transaction that is not nested.
 func GetMinWorkLimits() WorkLimits {
-	return WorkLimits{CommandKeys: 80 << 10, CommandBytes: 4 << 20, EntryKeys: 8 << 10, EntryBytes: 1 << 20}
+	return WorkLimits{CommandKeys: 112 << 10, CommandBytes: 4 << 20, EntryKeys: 8 << 10, EntryBytes: 1 << 20, KeyBytes: 1 << 10}
 }
 
 // Validate checks the range of each limit, and names it as its flag does.
@@ -46,6 +50,7 @@ func (l WorkLimits) Validate() error {
 		{"max-command-size", l.CommandBytes, floors.CommandBytes},
 		{"max-entry-keys", l.EntryKeys, floors.EntryKeys},
 		{"max-entry-size", l.EntryBytes, floors.EntryBytes},
+		{"max-key-size", l.KeyBytes, floors.KeyBytes},
 	} {
 		if limit.value < limit.floor || limit.value > maxWorkLimit {
 			return fmt.Errorf("--%s must be from %d to %d, not %d", limit.name, limit.floor, int64(maxWorkLimit), limit.value)
@@ -55,11 +60,11 @@ func (l WorkLimits) Validate() error {
 }
 
 func (l *WorkLimits) encode(w *codec.Writer) {
-	for _, field := range [...]int64{l.CommandKeys, l.CommandBytes, l.EntryKeys, l.EntryBytes} {
+	for _, field := range [...]int64{l.CommandKeys, l.CommandBytes, l.EntryKeys, l.EntryBytes, l.KeyBytes} {
 		w.WriteInt(field)
 	}
 }
 
 func decodeWorkLimits(r *codec.Reader) WorkLimits {
-	return WorkLimits{CommandKeys: r.ReadInt(), CommandBytes: r.ReadInt(), EntryKeys: r.ReadInt(), EntryBytes: r.ReadInt()}
+	return WorkLimits{CommandKeys: r.ReadInt(), CommandBytes: r.ReadInt(), EntryKeys: r.ReadInt(), EntryBytes: r.ReadInt(), KeyBytes: r.ReadInt()}
 }

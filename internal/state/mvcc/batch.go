@@ -55,6 +55,7 @@ type writeBuffers struct {
 	rowKey         []byte
 	previousBuffer ReadBuffer
 	work           WriterWork
+	hiddenRows     hiddenRows
 }
 
 type keyVersion struct {
@@ -75,7 +76,7 @@ func (s *Store) NewBatch() (*Batch, error) {
 	}
 	defer current.release()
 	b := &Batch{writeBuffers: &s.writeBuffers, queue: current.deletions}
-	b.reader = reader{store: s, source: s.newWaitingSource(s.database), committedState: current.committedState, counts: current.counts, batch: b}
+	b.reader = reader{store: s, source: writerSource{s.newWaitingSource(s.database), s}, committedState: current.committedState, counts: current.counts, batch: b}
 	b.resetMetadata()
 	return b, nil
 }
@@ -320,7 +321,7 @@ func (b *Batch) commit() error {
 		}
 	}
 	if counter.needsMerge.Swap(false) {
-		buckets, _ := mergeBuckets(counter.root, b.stats.CompactedRevision, store.limits)
+		buckets, _ := mergeBuckets(counter.root, counter.removedRevision.Load(), store.limits)
 		counter.replaceBuckets(keyRange{}, buckets)
 		counter.leases.mergeBuckets(counter.root)
 	}

@@ -80,6 +80,7 @@ func (s *Store) collectGarbage(entryLimit int) (hasMore bool, err error) {
 	if s.collectorCursor = resumeKey; resumeKey == nil {
 		s.collectorCursor = end
 		s.collectedRevision.Store(current.getCollectableRevision())
+		s.counter.noteRemoval(current.counts, current.getRetainedRevision())
 	}
 	return resumeKey != nil, nil
 }

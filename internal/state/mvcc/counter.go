@@ -23,6 +23,8 @@ type counter struct {
 	savedEventCount int
 	// needsMerge is the collector's request that the writer merge buckets.
 	needsMerge atomic.Bool
+	// removedRevision is the revision below which the collector has removed the rows of deleted keys.
+	removedRevision atomic.Int64
 }
 
 // loadCounter returns the counter as of state.
@@ -109,13 +111,12 @@ func getSeparator(lower, upper []byte) []byte {
 
 // mergeBuckets merges adjacent small buckets, so that the tree shrinks with the
 // data, and reports whether it shrank enough to be worth rebuilding. A bucket
-// unchanged since compactedRevision has no deleted keys left once the
-// collector has caught up.
-func mergeBuckets(root *countNode, compactedRevision int64, limits *limits) (merged []bucket, hasShrunk bool) {
+// unchanged since removedRevision has no deleted keys left.
+func mergeBuckets(root *countNode, removedRevision int64, limits *limits) (merged []bucket, hasShrunk bool) {
 	buckets := root.appendBuckets(nil)
 	merged = buckets[:0]
 	for _, b := range buckets {
-		if b.lastChange < compactedRevision {
+		if b.lastChange < removedRevision {
 			b.weight = b.count
 		}
 		if last := len(merged) - 1; last >= 0 && merged[last].weight+b.weight <= limits.bucketWeight/2 {
@@ -127,6 +128,13 @@ func mergeBuckets(root *countNode, compactedRevision int64, limits *limits) (mer
 	return merged, len(merged) < len(buckets)-len(buckets)/8
 }
 
+// noteRemoval follows the removal of all obsolete rows below revision. It runs on the collector.
+func (c *counter) noteRemoval(root *countNode, revision int64) {
+	c.removedRevision.Store(revision)
+	_, hasShrunk := mergeBuckets(root, revision, c.limits)
+	c.needsMerge.Store(hasShrunk)
+}
+
 // saveCounts saves the tree of a committed snapshot if Open would replay too
 // many events or the collector needs to remove them. It runs on the collector.
 func (s *Store) saveCounts(current *snapshot) error {
@@ -134,7 +142,7 @@ func (s *Store) saveCounts(current *snapshot) error {
 	if current.eventCount-c.savedEventCount < s.limits.maxUnsavedEvents && stats.CompactedRevision <= c.savedRevision+1 {
 		return nil
 	}
-	buckets, hasShrunk := mergeBuckets(current.counts, stats.CompactedRevision, s.limits)
+	buckets, hasShrunk := mergeBuckets(current.counts, c.removedRevision.Load(), s.limits)
 	c.needsMerge.Store(hasShrunk)
 	row := s.database.NewBatch()
 	defer row.Close()

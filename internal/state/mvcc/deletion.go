@@ -100,12 +100,17 @@ func (r *reader) scanCandidates(d deletion, visit func(key []byte, cursor *index
 	if d.lease != 0 {
 		return r.scanLeaseDeletion(d, visit)
 	}
+	return r.scanLiveAfter(d.keys, r.findEventBefore(d), func(cursor *indexCursor) (bool, error) { return visit(decodeKey(cursor.prefix), cursor) })
+}
+
+// findEventBefore returns the last event before the deletion of which d is a part.
+func (r *reader) findEventBefore(d deletion) eventID {
 	// d may be narrower than the reader's own copy of it, which must not hide the keys.
 	index, isSame := slices.BinarySearchFunc(r.deletions, d.eventID, deletion.compare)
 	if !isSame {
 		index--
 	}
-	return r.scanLiveAfter(d.keys, r.deletions[index].getPrevious(), func(cursor *indexCursor) (bool, error) { return visit(decodeKey(cursor.prefix), cursor) })
+	return r.deletions[index].getPrevious()
 }
 
 // scanCountChanges visits, in no particular order, the events of revisions

@@ -28,6 +28,12 @@ func (s *Store) HasPendingDeletions() bool { return len(s.current.Load().deletio
 // committed ones, and reads would count them beside their range tombstone. So they
 // never spill: they stay in memory until Commit.
 func (b *Batch) AdvanceDeletions(keyLimit int, visit func(*mvccpb.KeyValue) error) error {
+	return b.advanceDeletions(func() int { return keyLimit }, b.scanCandidates, visit)
+}
+
+func (b *Batch) advanceDeletions(
+	getKeyLimit func() int, scanCandidates func(deletion, func([]byte, *indexCursor) (bool, error)) error, visit func(*mvccpb.KeyValue) error,
+) error {
 	if len(b.queue) == 0 {
 		return nil
 	}
@@ -45,8 +51,8 @@ func (b *Batch) AdvanceDeletions(keyLimit int, visit func(*mvccpb.KeyValue) erro
 		return b.lateRows.Set(formatChunkKey(oldest.revision, oldest.subrevision-1), data, nil)
 	}
 	isFinished, keyCount, keyBytes := true, 0, 0
-	err := b.scanCandidates(*oldest, func(key []byte, cursor *indexCursor) (bool, error) {
-		if keyCount >= keyLimit || keyBytes >= maxStepKeyBytes {
+	err := scanCandidates(*oldest, func(key []byte, cursor *indexCursor) (bool, error) {
+		if keyCount >= getKeyLimit() || keyBytes >= maxStepKeyBytes {
 			oldest.keys.start, isFinished = key, false
 			return false, nil
 		}

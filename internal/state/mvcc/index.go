@@ -68,6 +68,9 @@ func scanRows(source rowSource, keys keyRange, step func(*indexCursor) (bool, er
 		return err
 	}
 	defer closeIterator(cursor.iterator, &err)
+	if writer, isWriter := source.(writerSource); isWriter {
+		defer writer.store.noteHiddenRows(cursor.iterator)
+	}
 	for valid, stepCount := cursor.iterator.First(), 1; valid && err == nil; stepCount++ {
 		if err = cursor.parseRow(); err == nil {
 			valid, err = step(&cursor)

@@ -16,7 +16,8 @@ func (r *reader) openMetadataIterator(bounds *pebble.IterOptions) (*pebble.Itera
 
 // releaseMetadataIterator ends a scan of source, which a spill may have replaced meanwhile.
 func (r *reader) releaseMetadataIterator(iterator *pebble.Iterator, source rowSource, err *error) {
-	if r.batch != nil && r.batch.idleMetadataIterator == nil && source == r.batch.metadataSource && iterator.Error() == nil {
+	// An idle iterator would keep reading the removed rows that a flush has dropped.
+	if r.batch != nil && !r.store.noteHiddenRows(iterator) && r.batch.idleMetadataIterator == nil && source == r.batch.metadataSource && iterator.Error() == nil {
 		r.batch.idleMetadataIterator = iterator
 		return
 	}

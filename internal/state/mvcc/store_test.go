@@ -125,6 +125,10 @@ func TestCountTreeShrinksAfterDeletion(t *testing.T) {
 	putKeys(t, store, 0, 2)
 	compactStore(t, store, store.Revision())
 	putKeys(t, store, 0, 1)
+	require.Greater(t, len(store.counter.root.appendBuckets(nil)), 400, "a merged bucket would hold all rows that the collector has yet to remove")
+	_, err = store.collectGarbage(10_000)
+	require.NoError(t, err)
+	putKeys(t, store, 0, 1)
 	require.Less(t, len(store.counter.root.appendBuckets(nil)), 5)
 }
 

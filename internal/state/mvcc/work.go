@@ -7,6 +7,8 @@ type WriterWork struct {
 	RowCount int64
 	// ByteCount counts their keys, and the values that were read or written.
 	ByteCount int64
+	// HiddenRowCount counts the removed rows and their tombstones that Pebble stepped over, if a scan met many.
+	HiddenRowCount int64
 }
 
 // GetWriterWork waits for the open batch to end.

@@ -15,9 +15,9 @@ import (
 const (
 	largeValueCount = 40
 	largeValueBytes = 1 << 20
-	// keysPerLargeKey is high because large keys slow down every seek in their files.
-	keysPerLargeKey = 20_000
-	largeKeyBytes   = 256 << 10
+	// Large keys are as long as the default limit allows.
+	keysPerLargeKey = 200
+	largeKeyBytes   = 8<<10 - len("wide/00000")
 	// largeLeaseID holds half of the small keys, and smallLeaseCount leases hold few.
 	largeLeaseID    = 1
 	smallLeaseCount = 2000
@@ -57,7 +57,7 @@ func (g *CostlyGenerator) ListSetup() (commands []command.Command) {
 		commands = append(commands, command.Command{Put: &pb.PutRequest{Key: formatLargeValueKey(index), Value: value}})
 	}
 	for index := range g.keyCount / keysPerLargeKey {
-		key := append(fmt.Appendf(nil, "wide/%03d", index), bytes.Repeat([]byte{'k'}, largeKeyBytes)...)
+		key := append(fmt.Appendf(nil, "wide/%05d", index), bytes.Repeat([]byte{'k'}, largeKeyBytes)...)
 		commands = append(commands, command.Command{Put: &pb.PutRequest{Key: key, Lease: largeLeaseID + 1}})
 	}
 	return commands

@@ -1,0 +1,206 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+// measureEntry applies commands in an entry without debt, and returns what the store did.
+func (h *harness) measureEntry(commands ...command.Command) ([]Result, mvcc.WriterWork) {
+	h.now += idleMillis
+	before := h.store.GetWriterWork()
+	results := h.applyCommands(commands...)
+	after := h.store.GetWriterWork()
+	return results, mvcc.WriterWork{RowCount: after.RowCount - before.RowCount, HiddenRowCount: after.HiddenRowCount - before.HiddenRowCount}
+}
+
+// putLeasedKeys grants lease 1, and puts count indexed keys, of which all but one in spacing have that lease.
+func (h *harness) putLeasedKeys(count, spacing int) {
+	commands := []command.Command{newGrantCommand(1)}
+	for index := range count {
+		commands = append(commands, newPutCommand(formatIndexedKey(index), "", int64(min(index%spacing, 1))))
+	}
+	h.requireApplied(commands...)
+}
+
+func (h *harness) finishDeletions() {
+	for h.store.HasPendingDeletions() {
+		h.requireApplied(command.Command{DeletionStep: &command.DeletionStep{}})
+	}
+}
+
+func TestDeletedKeysBetweenLiveOnesAreMetered(t *testing.T) {
+	t.Parallel()
+	const keyCount, spacing = 50_000, 250
+	h := newDiskHarness(t)
+	h.putLeasedKeys(keyCount, spacing)
+	h.requireApplied(newRevokeCommand(1))
+	newest, page := newRange("key/", "key0"), newRange("key/", "key0")
+	newest.SortTarget, newest.Limit, page.Limit = pb.RangeRequest_MOD, 1, keyCount/spacing-1
+	requireBounded := func(stage string) {
+		for name, request := range map[string]*pb.TxnRequest{
+			"comparison":       {Compare: []*pb.Compare{newUnchangedCompare(h.Revision())}, Success: commandtest.NewOperations(newPut("result", "", 0))},
+			"sorted range":     newTxn(newest, newPut("result", "", 0)),
+			"page":             newTxn(page, newPut("result", "", 0)),
+			"refused deletion": newTxn(newDelete(formatIndexedKey(0), formatIndexedKey(8*spacing)), newPut("result", "", 404)),
+		} {
+			_, done := h.measureEntry(slices.Repeat([]command.Command{{Txn: request}}, 400)...)
+			require.LessOrEqual(t, done.RowCount, int64(maxEntryRowCount), "%s, %s", name, stage)
+		}
+	}
+	requireBounded("before the deletion's steps")
+	h.finishDeletions()
+	requireBounded("after them")
+}
+
+func TestDeletedKeysThatARetryHoldsAreMetered(t *testing.T) {
+	t.Parallel()
+	const keyCount, spacing = 50_000, 10_000
+	h := newDiskHarness(t)
+	h.putLeasedKeys(keyCount, spacing)
+	h.requireApplied(command.Command{RequestID: "held", Txn: newTxn(newRange("key/", "key0"), newPut("result", "", 0))}, newRevokeCommand(1))
+	h.finishDeletions()
+	for range 20 {
+		h.requireApplied(newPutCommand("result", "", 0), command.Command{Compact: &pb.CompactionRequest{Revision: h.Revision() + 1}})
+	}
+	request := &pb.TxnRequest{Compare: []*pb.Compare{newUnchangedCompare(h.Revision())}, Success: commandtest.NewOperations(newPut("result", "", 0))}
+	_, done := h.measureEntry(slices.Repeat([]command.Command{{Txn: request}}, 400)...)
+	require.LessOrEqual(t, done.RowCount, int64(maxEntryRowCount))
+}
+
+func TestDeletionStepCountsDeletedKeys(t *testing.T) {
+	t.Parallel()
+	const keyCount, spacing = 50_000, 250
+	h := newDiskHarness(t)
+	h.putLeasedKeys(keyCount, spacing)
+	h.requireApplied(newRevokeCommand(1))
+	h.finishDeletions()
+	h.updateSettings(func(settings *command.Settings) { settings.DeferredDeletionKeys = 128 * busyStepDivisor })
+	// The puts leave the deletion no room to go key by key.
+	var puts []any
+	for outer := range 64 {
+		var nested []any
+		for inner := range 64 {
+			nested = append(nested, newPut(fmt.Sprint("other/", outer, "/", inner), "", 0))
+		}
+		puts = append(puts, newTxn(nested...))
+	}
+	puts[0] = newDelete("key/", "key0")
+	_, _ = h.measureEntry(command.Command{Txn: newTxn(puts...)})
+	require.True(t, h.store.HasPendingDeletions())
+	for h.store.HasPendingDeletions() {
+		_, done := h.measureEntry()
+		require.Less(t, done.RowCount, int64(8*spacing))
+	}
+	require.Zero(t, testassert.RequireOK(h.Range(anonymous, newRange("key/", "key0"), 0))(t).Count)
+}
+
+func TestRemovedAttachmentsAreNotScannedForever(t *testing.T) {
+	t.Parallel()
+	const keyCount = 50_000
+	h := newDiskHarness(t)
+	h.putLeasedKeys(keyCount, keyCount)
+	h.requireApplied(newRevokeCommand(1))
+	h.finishDeletions()
+	testassert.WaitUntil(t, "a revocation steps over no removed rows", func() bool {
+		_, done := h.measureEntry(slices.Repeat([]command.Command{newGrantCommand(1), newRevokeCommand(1)}, 4)...)
+		return done.HiddenRowCount == 0
+	})
+}
+
+func TestLeaseCheckBesidePendingDeletionIsMetered(t *testing.T) {
+	t.Parallel()
+	const keyCount = 20_000
+	h := newDiskHarness(t)
+	h.putLeasedKeys(keyCount, 2)
+	h.requireApplied(listAuthSetup()...)
+	root := auth.Identity{User: "root"}
+	h.requireApplied(command.Command{Identity: root, LeaseRevoke: &pb.LeaseRevokeRequest{ID: 1}}, command.Command{Identity: root, LeaseGrant: &pb.LeaseGrantRequest{ID: 1}})
+	// Two users who may not write the deleted keys take turns, so no check is cached.
+	renewal := &pb.LeaseKeepAliveRequest{ID: 1}
+	renewals := []command.Command{{Identity: auth.Identity{User: "lower"}, LeaseRenew: renewal}, {Identity: root, LeaseRenew: renewal}}
+	results, done := h.measureEntry(slices.Repeat(renewals, 100)...)
+	require.LessOrEqual(t, done.RowCount, int64(maxEntryRowCount))
+	for index, result := range results {
+		require.True(t, result.Err == nil || index%2 == 0 && result.NeedsProposal(), "renewal %d: %v", index, result.Err)
+	}
+	h.finishDeletions()
+	h.requireApplied(renewals...)
+}
+
+func newDeletionWithID(unixMillis int64, index int) command.Command {
+	return command.Command{RequestID: commandtest.FormatUUIDv7(unixMillis, uint64(index)), DeleteRange: newDelete("none", "")}
+}
+
+func TestLargeBucketOfRequestIDsIsNotLoadedByEveryEntry(t *testing.T) {
+	const idCount = 4 * loadCostPerEntry
+	h := newSettingsHarness(t, command.DefaultSettings(), true)
+	h.applier.responses.indexLimit = idCount / 2
+	for first := 0; first < idCount; first += 256 {
+		var commands []command.Command
+		for index := range 256 {
+			commands = append(commands, newDeletionWithID(startTime, first+index))
+		}
+		h.requireApplied(commands...)
+	}
+	for index := range 10 {
+		_, done := h.measureEntry(newDeletionWithID(startTime, idCount+index))
+		require.Less(t, done.RowCount, int64(idCount/256))
+	}
+	for range 2 * idCount / loadCostPerEntry {
+		h.applyBatches()
+	}
+	require.Empty(t, h.applier.responses.buckets)
+}
+
+func TestEntryLoadsFewDistantBucketsOfRequestIDs(t *testing.T) {
+	const bucketCount = 200
+	h := newSettingsHarness(t, command.DefaultSettings(), true)
+	var distant, recent []command.Command
+	for index := range bucketCount {
+		distant = append(distant, newDeletionWithID(startTime-2*distantMillis-int64(index)*bucketMillis, 0))
+		recent = append(recent, newDeletionWithID(startTime-int64(index)*bucketMillis, 0))
+	}
+	h.requireApplied(recent...)
+	for len(distant) > 0 {
+		h.restart()
+		var deferred []command.Command
+		for index, result := range h.applyCommands(distant...) {
+			if result.Err != nil {
+				require.ErrorIs(t, result.Err, ErrDeferred)
+				deferred = append(deferred, distant[index])
+			}
+		}
+		require.Len(t, h.applier.responses.buckets, min(len(distant), maxDistantBuckets))
+		distant = deferred
+	}
+}
+
+func TestLongKeyIsRefusedUnlessItExists(t *testing.T) {
+	h := newHarness(t)
+	limit := int(command.WorkLimits{}.WithDefaults().KeyBytes)
+	stored, added := strings.Repeat("s", limit+1), strings.Repeat("a", limit+1)
+	h.requireApplied(newPutCommand(stored, "1", 0))
+	h.updateSettings(func(settings *command.Settings) { settings.FeatureVersion = command.FeatureBoundedApply })
+	h.requireApplied(newPutCommand(stored, "2", 0), newPutCommand(added[:limit], "", 0))
+	revision := h.Revision()
+	for _, result := range h.applyCommands(newPutCommand(added, "", 0), command.Command{Txn: newTxn(newPut("short", "", 0), newPut(added, "", 0))}) {
+		require.ErrorContains(t, result.Err, "--max-key-size")
+	}
+	require.Equal(t, revision, h.Revision())
+	h.requireApplied(command.Command{DeleteRange: newDelete(stored, "")})
+	h.updateSettings(func(settings *command.Settings) { settings.WorkLimits.KeyBytes = int64(len(added)) })
+	h.restart()
+	h.requireApplied(newPutCommand(added, "", 0))
+}
