@@ -13,12 +13,14 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
@@ -31,6 +33,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 var (
@@ -242,6 +245,81 @@ func BenchmarkMemoryAtFeatureVersion2(b *testing.B) {
 			f.waitUntilApplied()
 			b.ReportMetric(time.Since(start).Seconds(), "replay-s")
 			b.ReportMetric(f.readPeakMiB(), "replay-peak-MiB")
+		})
+	}
+}
+
+// killWhenLarge kills the first member once write has returned or the member has 2 GiB, and cancels write.
+func (f *fixture) killWhenLarge(write func(*fixture)) {
+	const maxMiB = 2048
+	writer := *f
+	var cancel context.CancelFunc
+	writer.ctx, cancel = context.WithCancel(f.ctx)
+	var writes sync.WaitGroup
+	writes.Go(func() {
+		defer cancel()
+		write(&writer)
+	})
+	for writer.ctx.Err() == nil && f.readPeakMiB() < maxMiB {
+		time.Sleep(10 * time.Millisecond)
+	}
+	f.Members[0].Kill()
+	cancel()
+	writes.Wait()
+}
+
+// BenchmarkMemoryOnBucketOfPreviousRelease opens buckets whose writer could not survive
+// their logs. Use -benchtime 1x, under a memory limit of 4 GiB.
+func BenchmarkMemoryOnBucketOfPreviousRelease(b *testing.B) {
+	for _, scenario := range []struct {
+		name                         string
+		valueCount, expectedKeyCount int
+		write                        func(*fixture)
+	}{
+		{"5000 compressible puts", 5000, 5000, func(*fixture) {}},
+		{"prev_kv deletion of 10000 values", 10_000, 0, func(f *fixture) {
+			_, _ = f.client.Delete(withRequestID(f.ctx, "deletion"), valuePrefix, clientv3.WithPrefix(), clientv3.WithPrevKV()) // The member is killed.
+		}},
+		{"300 Txns of 100 ignore_value puts", 100, 100, func(f *fixture) { f.sendRepeatedly(300, 0, f.newTxnSender(nil, listTouches(100)...)) }},
+	} {
+		b.Run(scenario.name, func(b *testing.B) {
+			flags := []string{"--checkpoint-interval", "24h"}
+			f := newFixture(b, testcluster.Options{MemberCount: 1, UsePreviousRelease: true, ServeFlags: append(flags, "--cache-mib", "256")}, time.Hour)
+			f.putKeys(valuePrefix, scenario.valueCount, largeValue)
+			// The latency puts the concurrent transactions into few entries.
+			f.Store.UpdateFaults(b, func(faults *devstore.Faults) { *faults = *testcluster.NewReferenceFaults(b) })
+			f.killWhenLarge(scenario.write)
+			f.Store.UpdateFaults(b, func(faults *devstore.Faults) { *faults = devstore.Faults{} })
+			member := f.Members[0]
+			member.Wipe()
+			member.Executable, member.ServeFlags = testtool.BuildTailrace(b), flags
+			member.Start()
+			start := time.Now()
+			f.waitUntilApplied()
+			b.ReportMetric(time.Since(start).Seconds(), "replay-s")
+			b.ReportMetric(f.readPeakMiB(), "replay-peak-MiB")
+			values := testassert.RequireOK(f.client.Get(f.ctx, valuePrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()))(b)
+			require.EqualValues(b, scenario.expectedKeyCount, values.Count)
+			b.ReportMetric(float64(values.Header.Revision), "revision")
+		})
+	}
+}
+
+// BenchmarkBulkLoad writes new keys through transactions of 128 puts, on three members and the store of the reference load.
+func BenchmarkBulkLoad(b *testing.B) {
+	const senderCount = 400
+	for _, isPreviousRelease := range []bool{true, false} {
+		b.Run(fmt.Sprint("previous release=", isPreviousRelease), func(b *testing.B) {
+			f := newFixture(b, testcluster.Options{UsePreviousRelease: isPreviousRelease, Faults: testcluster.NewReferenceFaults(b)}, time.Hour)
+			var txnCount atomic.Int64
+			outcomes := f.sendRepeatedly(senderCount, *disturbanceTime, func(ctx context.Context) error {
+				first, operations := int(txnCount.Add(1))*command.MaxTxnOperations, []clientv3.Op{}
+				for index := range command.MaxTxnOperations {
+					operations = append(operations, clientv3.OpPut(formatKey(keyPrefix, first+index), "sixteen bytes..."))
+				}
+				return f.newTxnSender(nil, operations...)(ctx)
+			})
+			b.ReportMetric(float64(outcomes[codes.OK.String()]*command.MaxTxnOperations)/disturbanceTime.Seconds(), "puts/s")
 		})
 	}
 }
