@@ -39,13 +39,17 @@ import (
 var (
 	benchmarkKeyCount = flag.Int("keys", 1_000_000, "number of keys in BenchmarkProbeBesideCostlyRequests")
 	disturbanceTime   = flag.Duration("disturbance", 5*time.Second, "time for which BenchmarkProbeBesideCostlyRequests sends each kind of request")
+	disturbanceFilter = flag.String("cases", "", "regular expression for the kinds of request that BenchmarkProbeBesideCostlyRequests sends")
 )
 
-// generatedContents has keyCount keys with values of 16 bytes.
+// generatedContents has keyCount keys with values of 16 bytes. In their upper half, all but one in 250 have largeLeaseID.
 type generatedContents struct{ keyCount int }
 
 func (c generatedContents) GetSummary() state.Summary {
-	return state.Summary{Revision: int64(c.keyCount) + 1, KeyCount: int64(c.keyCount), Settings: command.DefaultSettings(), Auth: auth.NewState()}
+	return state.Summary{
+		Revision: int64(c.keyCount) + 1, KeyCount: int64(c.keyCount), Settings: command.DefaultSettings(), Auth: auth.NewState(),
+		LeaseTTLs: map[int64]int64{largeLeaseID: command.MaxLeaseTTL, lockLeaseID: command.MaxLeaseTTL},
+	}
 }
 
 func (generatedContents) ScanRequestIDs(func(id, record []byte) error) error { return nil }
@@ -53,7 +57,11 @@ func (generatedContents) ScanRequestIDs(func(id, record []byte) error) error { r
 func (c generatedContents) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
 	for index := range c.keyCount {
 		key, revision := []byte(formatKey(keyPrefix, index)), int64(index)+2
-		if err := visit(&mvccpb.KeyValue{Key: key, Value: key, CreateRevision: revision, ModRevision: revision, Version: 1}); err != nil {
+		keyValue := &mvccpb.KeyValue{Key: key, Value: key, CreateRevision: revision, ModRevision: revision, Version: 1}
+		if index >= c.keyCount/2 && index%250 != 0 {
+			keyValue.Lease = largeLeaseID
+		}
+		if err := visit(keyValue); err != nil {
 			return err
 		}
 	}
@@ -71,8 +79,8 @@ func restoreGeneratedStore(b *testing.B) *teststore.Server {
 	return store
 }
 
-// probeDuring returns the highest latency, in milliseconds, and the errors that a probe of every member saw during disturb.
-func (f *fixture) probeDuring(disturb func()) (maxLatency float64, errorCount uint64) {
+// probeDuring returns the highest latencies of writes, reads and stale reads, in milliseconds, and the errors that a probe of every member saw during disturb.
+func (f *fixture) probeDuring(disturb func()) (maxLatencies []float64, errorCount uint64) {
 	t, reportPath := f.t, filepath.Join(f.t.TempDir(), "probe.json")
 	probe := testcluster.NewCommand(t, time.Hour, "bench", "probe", "--endpoints", strings.Join(f.Endpoints(), ","), "--duration", "1h", "--json", reportPath)
 	progress := bufio.NewScanner(testassert.RequireOK(probe.StderrPipe())(t))
@@ -93,12 +101,12 @@ func (f *fixture) probeDuring(disturb func()) (maxLatency float64, errorCount ui
 	require.NotEmpty(t, report.Summary.Classes)
 	for _, name := range []string{"write", "read", "stale-read"} {
 		figures := report.Summary.Classes[name]
-		maxLatency = max(maxLatency, figures.Max)
+		maxLatencies = append(maxLatencies, figures.Max)
 		for _, count := range figures.ErrorCounts {
 			errorCount += count
 		}
 	}
-	return maxLatency, errorCount
+	return maxLatencies, errorCount
 }
 
 // sendRepeatedly sends requests from senderCount goroutines for the duration, and counts their status codes.
@@ -156,7 +164,7 @@ func nestOperations(width int, newOperation func(index int) clientv3.Op) (txns [
 
 // BenchmarkProbeBesideCostlyRequests runs on three members and the store of the reference load. Use -benchtime 1x.
 func BenchmarkProbeBesideCostlyRequests(b *testing.B) {
-	f := newFixture(b, testcluster.Options{InitializedStore: restoreGeneratedStore(b)}, 2*time.Hour)
+	f := newFixture(b, testcluster.Options{InitializedStore: restoreGeneratedStore(b), ServeFlags: []string{"--enable-pprof"}}, 2*time.Hour)
 	f.putKeys(valuePrefix, 100, largeValue)
 	f.Store.UpdateFaults(b, func(faults *devstore.Faults) { *faults = *testcluster.NewReferenceFaults(b) })
 	put, newest := clientv3.OpPut("result", ""), clientv3.OpGet(keyPrefix, clientv3.WithLastRev()...)
@@ -167,36 +175,42 @@ func BenchmarkProbeBesideCostlyRequests(b *testing.B) {
 		rangeDeletions = append(rangeDeletions,
 			clientv3.OpDelete(formatKey(keyPrefix, index*keysPerRange), clientv3.WithRange(formatKey(keyPrefix, (index+1)*keysPerRange))))
 	}
-	for _, disturbance := range []struct {
-		name        string
-		senderCount int
-		duration    time.Duration
-		send        func(context.Context) error
-	}{
-		{"nothing", 0, 0, nil},
-		{"128 range comparisons", 1, 0, f.newTxnSender(compares, put)},
-		{"128 range comparisons, 100 at once", 100, *disturbanceTime, f.newTxnSender(compares, put)},
-		{"sorted range in a write", 20, *disturbanceTime, f.newTxnSender(nil, put, newest)},
-		{"read-only, 128 sorted ranges", 100, *disturbanceTime, f.newTxnSender(compares[:1], slices.Repeat([]clientv3.Op{newest}, 128)...)},
-		{"100 ignore_value puts of 1 MiB", 300, *disturbanceTime, f.newTxnSender(nil, listTouches(100)...)},
-		{"15 ignore_value puts of 1 MiB", 300, *disturbanceTime, f.newTxnSender(nil, listTouches(15)...)},
-		{"4,096 nested puts", 100, *disturbanceTime, f.newTxnSender(nil, nestOperations(64, func(index int) clientv3.Op { return clientv3.OpPut(strconv.Itoa(index), "") })...)},
-		{"4,096 nested counts", 20, *disturbanceTime, f.newTxnSender(nil, nestOperations(64, func(index int) clientv3.Op {
+	sparseCompare := clientv3.Compare(clientv3.Version(formatKey(keyPrefix, *benchmarkKeyCount/2)), ">", 0).WithRange(formatKey(keyPrefix, *benchmarkKeyCount/2+400_000))
+	for _, disturbance := range slices.Concat(f.listServiceDisturbances(), []disturbance{
+		{"nothing", 0, true, nil},
+		{"128 range comparisons", 1, true, f.newTxnSender(compares, put)},
+		{"128 range comparisons, 100 at once", 100, false, f.newTxnSender(compares, put)},
+		{"sorted range in a write", 20, false, f.newTxnSender(nil, put, newest)},
+		{"read-only, 128 sorted ranges", 100, false, f.newTxnSender(compares[:1], slices.Repeat([]clientv3.Op{newest}, 128)...)},
+		{"100 ignore_value puts of 1 MiB", 300, false, f.newTxnSender(nil, listTouches(100)...)},
+		{"15 ignore_value puts of 1 MiB", 300, false, f.newTxnSender(nil, listTouches(15)...)},
+		{"4,096 nested puts", 100, false, f.newTxnSender(nil, nestOperations(64, func(index int) clientv3.Op { return clientv3.OpPut(strconv.Itoa(index), "") })...)},
+		{"4,096 nested counts", 20, false, f.newTxnSender(nil, nestOperations(64, func(index int) clientv3.Op {
 			return clientv3.OpGet(formatKey(keyPrefix, index*100), clientv3.WithRange(formatKey(keyPrefix, index*200+1000)), clientv3.WithCountOnly())
 		})...)},
-		{"128 range deletions", 1, 0, f.newTxnSender(nil, rangeDeletions...)},
-		{"deletion of all with prev_kv", 1, 0, func(ctx context.Context) error {
+		{"128 range deletions", 1, true, f.newTxnSender(nil, rangeDeletions...)},
+		{"revocation of half of the keys", 1, true, func(ctx context.Context) error { return dropResponse(f.client.Revoke(ctx, largeLeaseID)) }},
+		{"comparisons over deleted keys", 100, false, f.newTxnSender([]clientv3.Cmp{sparseCompare}, put)},
+		{"grants and revocations of that ID", 100, false, f.regrantLease},
+		{"deletion of all with prev_kv", 1, true, func(ctx context.Context) error {
 			_, err := f.client.Delete(withRequestID(ctx, "deletion"), keyPrefix, clientv3.WithPrefix(), clientv3.WithPrevKV())
 			return err
 		}},
-	} {
+	}) {
+		if !regexp.MustCompile(*disturbanceFilter).MatchString(disturbance.name) {
+			continue
+		}
+		duration := *disturbanceTime
+		if disturbance.isSentOnce {
+			duration = 0
+		}
 		var outcomes map[string]int
 		var elapsed time.Duration
-		maxLatency, errorCount := f.probeDuring(func() {
+		maxLatencies, errorCount := f.probeDuring(func() {
 			start := time.Now()
-			outcomes, elapsed = f.sendRepeatedly(disturbance.senderCount, disturbance.duration, disturbance.send), time.Since(start)
+			outcomes, elapsed = f.sendRepeatedly(disturbance.senderCount, duration, disturbance.send), time.Since(start)
 		})
-		fmt.Printf("%-36s probe max %4.0f ms, %d errors; %.1f s %v\n", disturbance.name, maxLatency, errorCount, elapsed.Seconds(), outcomes)
+		fmt.Printf("%-34s %4.0f ms, %d errors; %.1f s %v\n", disturbance.name, maxLatencies, errorCount, elapsed.Seconds(), outcomes)
 	}
 }
 
