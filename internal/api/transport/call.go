@@ -122,7 +122,7 @@ func (c *Call) HasMoreInput() bool { return c.hasMoreInput }
 func (c *Call) Finish(response any, err error) {
 	conn := c.conn
 	if c.method.async != nil {
-		conn.server.asyncCallCount.Add(-1)
+		conn.server.polling.asyncCallCount.Add(-1)
 	}
 	var message outgoingMessage
 	if err == nil && c.stream == nil && !c.isClosed.Load() {
@@ -148,7 +148,7 @@ func (c *Call) Finish(response any, err error) {
 func (c *Call) startHandler() {
 	switch method := c.method; {
 	case method.async != nil:
-		c.conn.server.asyncCallCount.Add(1)
+		c.conn.server.polling.asyncCallCount.Add(1)
 		method.async(c)
 	case method.unary != nil:
 		go func() { c.Finish(method.unary(method.service, c, c.Decode, nil)) }()

@@ -217,9 +217,6 @@ func (c *connection) checkTimeouts(now time.Time) {
 			c.close()
 		}
 	}
-	if !c.pings.hasInput {
-		c.socket.ReleaseInput()
-	}
 	c.resetStalledCalls(now)
 	c.checkKeepalive(now)
 }

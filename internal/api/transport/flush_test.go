@@ -1,49 +1,45 @@
 package transport
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// drainQueue pops connectionCount entries on simulated time, and returns the time that it took.
-func drainQueue(t *testing.T, messageRate int64, connectionCount int) time.Duration {
-	start := time.Now()
-	// With all flushers counted, pop starts no goroutine. One that it ends is restored below.
-	q := flushQueue{flusherCount: maxFlusherCount}
-	q.messageRate.Store(messageRate)
-	connections := make([]connection, connectionCount)
-	for index := range connections {
-		q.entries = append(q.entries, flushEntry{&connections[index], start})
-	}
-	now := start
-	for index := 0; index < connectionCount; q.flusherCount = maxFlusherCount {
-		if c, _ := q.pop(now); c == nil {
-			now = now.Add(spacingTolerance)
-		} else {
-			require.Same(t, &connections[index], c)
-			index++
-		}
-	}
-	return now.Sub(start)
+func TestReplyDoesNotWaitInFlushQueue(t *testing.T) {
+	f := startFixture(t)
+	c := f.dialRaw()
+	c.check(c.startCall(1, heldPath, ""))
+	call, queue := <-f.held, &f.server.flushes
+	// With every flusher counted as running, nothing drains the queue.
+	queue.mutex.Lock()
+	queue.flusherCount += maxFlusherCount
+	queue.mutex.Unlock()
+	require.Eventually(t, func() bool {
+		call.conn.mutex.Lock()
+		defer call.conn.mutex.Unlock()
+		return !call.conn.isReading && !call.conn.isFlushing
+	}, testTimeout, time.Millisecond)
+	call.Finish(new([]byte), nil)
+
+	c.check(c.startCall(3, asyncPath, "abc"))
+	c.expect("HEADERS", "DATA 5", "status 0", "HEADERS", "DATA 8", "status 0")
 }
 
-func TestWritesAreSpacedOnlyUnderLoadAndForBoundedTime(t *testing.T) {
-	require.Zero(t, drainQueue(t, spacedMessagesPerSecond-1, 400))
-	require.Zero(t, drainQueue(t, spacedMessagesPerSecond, 20))
-	require.InDelta(t, 400*writeSpacing, drainQueue(t, spacedMessagesPerSecond, 400), float64(2*spacingTolerance))
-	require.Equal(t, maxSpacingDelay, drainQueue(t, spacedMessagesPerSecond, 4000))
-}
-
-func TestLastFlusherWaitsWhileOthersEnd(t *testing.T) {
-	now := time.Now()
-	q := flushQueue{flusherCount: 2, entries: []flushEntry{{new(connection), now}}, nextWriteAt: now.Add(2 * spacingTolerance)}
-	q.messageRate.Store(spacedMessagesPerSecond)
-	for _, expectedDelay := range []time.Duration{0, spacingTolerance} {
-		c, delay := q.pop(now)
-		require.Nil(t, c)
-		require.Equal(t, expectedDelay, delay)
-		require.Equal(t, 1, q.flusherCount)
+func TestInputIsBatchedOnlyWithBusyProcessorsAndWaitingCalls(t *testing.T) {
+	var policy pollingPolicy
+	now, cpuTime := time.Now(), time.Hour
+	policy.measureProcessors(now, cpuTime)
+	shouldBatch := func(processorShare float64, callCount int64) bool {
+		now, cpuTime = now.Add(time.Second), cpuTime+time.Duration(processorShare*float64(runtime.GOMAXPROCS(0))*float64(time.Second))
+		policy.measureProcessors(now, cpuTime)
+		policy.asyncCallCount.Store(callCount)
+		return policy.shouldBatch()
 	}
+	require.False(t, shouldBatch(0.2, 10_000))
+	require.True(t, shouldBatch(0.8, 10_000))
+	require.False(t, shouldBatch(0.8, 16))
+	require.False(t, shouldBatch(0.2, 10_000))
 }

@@ -46,6 +46,7 @@ func (c *connection) consumeInput(data []byte) (isOpen bool) {
 	r := &c.reader
 	c.mutex.Lock()
 	c.isReading = true
+	previousLength := c.getOutputLength()
 	c.pings.hasInput = true
 	if expected := http2.ClientPreface[r.prefaceLength:]; expected != "" {
 		length := min(len(expected), len(data))
@@ -80,7 +81,12 @@ func (c *connection) consumeInput(data []byte) (isOpen bool) {
 	r.frame.Reset(nil)
 	c.isReading = false
 	isOpen, isCongested := c.phase != phaseClosed, c.getOutputLength() > maxOutputBytes
-	c.unlockAndFlush()
+	// A reply to this input, such as a stale read, does not wait behind the other connections of a commit.
+	if c.isQueued && c.getOutputLength() == previousLength {
+		c.mutex.Unlock()
+	} else {
+		c.unlockAndFlush()
+	}
 	if isCongested {
 		c.waitForOutput()
 	}

@@ -9,7 +9,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,13 +18,8 @@ import (
 	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
-const (
-	// sweepInterval is the precision of the timeouts of connections.
-	sweepInterval = 250 * time.Millisecond
-	// busyCallCount is the number of unfinished asynchronous calls from which input
-	// is read in batches. Only calls that wait for much longer than a batch reach it.
-	busyCallCount = 128
-)
+// sweepInterval is the precision of the timeouts of connections.
+const sweepInterval = 250 * time.Millisecond
 
 // Codec converts messages. It is used concurrently.
 type Codec interface {
@@ -77,14 +71,14 @@ type method struct {
 
 // Server serves gRPC on TCP and TLS connections.
 type Server struct {
-	config         Config
-	methods        map[string]*method
-	poller         *netpoll.Poller
-	flushes        flushQueue
-	bulk           bulkSlots
-	link           linkMonitor
-	asyncCallCount atomic.Int64
-	tasks          sync.WaitGroup
+	config  Config
+	methods map[string]*method
+	poller  *netpoll.Poller
+	flushes flushQueue
+	bulk    bulkSlots
+	link    linkMonitor
+	polling pollingPolicy
+	tasks   sync.WaitGroup
 
 	mutex       sync.Mutex
 	listener    net.Listener
@@ -121,7 +115,7 @@ func (s *Server) RegisterAsync(path string, handler AsyncHandler) {
 // Start serves the connections of listener until Accept fails. They must suit
 // netpoll.Poller.Add. Start is called once, and must succeed before Drain or Abort.
 func (s *Server) Start(listener net.Listener) (err error) {
-	if s.poller, err = netpoll.NewPoller(func() bool { return s.asyncCallCount.Load() >= busyCallCount }); err != nil {
+	if s.poller, err = netpoll.NewPoller(s.polling.shouldBatch); err != nil {
 		listener.Close()
 		return err
 	}
@@ -207,7 +201,7 @@ func (s *Server) runSweeps() {
 	defer ticker.Stop()
 	defer s.poller.Close()
 	for now := range ticker.C {
-		s.flushes.measureRate()
+		s.polling.measureProcessors(now, getProcessCPUTime())
 		if s.visitConnections(func(c *connection) { c.checkTimeouts(now) }) {
 			return
 		}

@@ -42,7 +42,6 @@ func invokeAsync(ctx context.Context, conn *grpc.ClientConn, path string) <-chan
 
 func TestConcurrentCallsOfAllSizes(t *testing.T) {
 	f := startFixture(t, func(config *Config) { config.MaxStreams = 20 })
-	f.server.flushes.messageCount.Store(1 << 30) // One sweep then finds the server busy.
 	var calls errgroup.Group
 	for _, conn := range []*grpc.ClientConn{f.dial(), f.dial(grpc.WithStaticStreamWindowSize(defaultWindowBytes)), f.dial(grpc.WithStaticStreamWindowSize(1<<30), grpc.WithStaticConnWindowSize(1<<30))} {
 		for index := range 8 * len(payloadSizes) {

@@ -34,10 +34,11 @@ type writer struct {
 	// bulkCredit is the number of bulk bytes that may still go to the output.
 	bulkCredit int
 
-	// isFlushing is held by the one goroutine that may write to the socket, or by
-	// the connection's entry in the flushQueue. It is released only when nothing
-	// is left to send, so whoever adds output while it is held need not flush.
+	// isFlushing is held by the one goroutine that may write to the socket. That goroutine
+	// checks for output when it releases it, so whoever adds output meanwhile need not flush.
 	isFlushing bool
+	// isQueued is set while the connection is in the flushQueue.
+	isQueued bool
 	// isReading is set while the reader handles input, after which it flushes.
 	isReading    bool
 	isHalfClosed bool
@@ -118,7 +119,6 @@ func (c *connection) writeMessage(call *Call, message outgoingMessage) {
 		message.buffers.Free()
 		return
 	}
-	c.server.flushes.messageCount.Add(1)
 	c.writeResponseHeaders(call)
 	length := len(message.head)
 	if message.buffers == nil && call.getBacklogBytes() == 0 && int64(length) <= min(c.sendWindow, call.sendWindow) && c.getOutputLength() < outputBatchBytes {

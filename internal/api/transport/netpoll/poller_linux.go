@@ -18,7 +18,6 @@ const batchInterval = 2 * time.Millisecond
 type Poller struct {
 	events      *eventSet
 	shouldBatch func() bool
-	isBatching  atomic.Bool
 
 	mutex   sync.Mutex
 	sockets map[int32]*Socket
@@ -36,7 +35,7 @@ func NewPoller(shouldBatch func() bool) (*Poller, error) {
 	return p, nil
 }
 
-// Close follows that of every Socket.
+// Close stops the Poller. Call it after closing every Socket.
 func (p *Poller) Close() { p.events.close() }
 
 // register moves the socket to a new descriptor, because closing tcp is the
@@ -72,7 +71,7 @@ func (p *Poller) remove(descriptor int) {
 func (p *Poller) run() {
 	for events := p.events.waitForEvents(); len(events) > 0; events = p.events.waitForEvents() {
 		batch := &readBatch{sockets: p.claimReaders(events)}
-		if p.isBatching.Store(p.shouldBatch()); p.isBatching.Load() {
+		if p.shouldBatch() {
 			go batch.drain((*Socket).handleInput)
 			time.Sleep(batchInterval)
 		}

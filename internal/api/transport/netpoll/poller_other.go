@@ -13,7 +13,7 @@ type Poller struct{}
 // NewPoller returns a Poller that ignores its argument.
 func NewPoller(func() bool) (*Poller, error) { return new(Poller), nil }
 
-// Close follows that of every Socket.
+// Close stops the Poller. Call it after closing every Socket.
 func (*Poller) Close() {}
 
 type registration struct {
@@ -32,19 +32,13 @@ func (*Poller) register(s *Socket, tcp *net.TCPConn) (err error) {
 func (s *Socket) unregister(int) { s.tcp.Close() }
 
 func (s *Socket) readUntilEnd() {
-	_ = s.waiter.Read(func(uintptr) bool { return !s.readAvailable(readMode{mayHaveEnded: true}) }) // It fails only after Close.
+	_ = s.waiter.Read(func(uintptr) bool { return !s.readAvailable(true) }) // It fails only after Close.
 }
 
 func (s *Socket) retryWhenWritable(attempt func() (isDone bool)) error {
 	return s.waiter.Write(func(uintptr) bool { return attempt() })
 }
 
-func receive(descriptor int, buffer []byte, flags int) (int, error) {
-	count, _, err := syscall.Recvfrom(descriptor, buffer, flags)
-	return count, err
-}
-
-// discardInput is not needed without batches.
-func discardInput(int, int) {}
+func receive(descriptor int, buffer []byte) (int, error) { return syscall.Read(descriptor, buffer) }
 
 func send(descriptor int, data []byte) (int, error) { return syscall.Write(descriptor, data) }

@@ -1,7 +1,7 @@
 package netpoll
 
 import (
-	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"syscall"
@@ -11,38 +11,22 @@ const (
 	closedDescriptor = -1
 	// maxUnsentBytes bounds the replies that TLS itself writes to a client that does not read.
 	maxUnsentBytes = 16 << 20
-	// maxRetainedBytes bounds the input between two reads that empty the socket. A held
-	// byte keeps all segments that were merged with it, which could close the receive window.
-	maxRetainedBytes = 8 << 10
 )
 
 var (
 	// errWouldBlock is a temporary net.Error, so crypto/tls continues a record after it.
 	errWouldBlock  error = syscall.EAGAIN
-	errUnsentLimit       = errors.New("unsent output exceeds maxUnsentBytes")
+	errUnsentLimit       = fmt.Errorf("unsent output exceeds %d bytes", maxUnsentBytes)
 )
-
-// readMode holds the settings of one pass over the available input.
-type readMode struct {
-	// Unless mayHaveEnded is set, a short read proves that nothing is left.
-	mayHaveEnded bool
-	// holdsInput leaves the last bytes in the kernel after they are read. Linux
-	// acknowledges every second small segment at once if a read empties the socket.
-	// Otherwise the acknowledgement goes with the response.
-	holdsInput bool
-}
 
 // rawSocket is a stream whose Read and Write never wait.
 type rawSocket struct {
-	// mode, retainedBytes and isDrained belong to the reader.
-	mode          readMode
-	retainedBytes int
-	isDrained     bool
+	// The reader owns these. Unless mayHaveEnded is set, a short read proves that nothing is left.
+	mayHaveEnded, isDrained bool
 
 	// mutex is held during each system call, so that none uses a reassigned descriptor.
 	mutex      sync.Mutex
 	descriptor int
-	heldBytes  int
 	unsent     []byte
 }
 
@@ -52,36 +36,15 @@ func (r *rawSocket) Read(buffer []byte) (int, error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.discardHeld()
-	flags := 0
-	if r.mode.holdsInput && r.retainedBytes <= maxRetainedBytes {
-		flags = syscall.MSG_PEEK
-	}
-	count, err := receive(r.descriptor, buffer, flags)
+	count, err := receive(r.descriptor, buffer)
 	switch {
 	case err != nil:
 		return 0, err
 	case count == 0:
 		return 0, io.EOF
 	}
-	r.isDrained = count < len(buffer) && !r.mode.mayHaveEnded
-	if r.retainedBytes += count; flags == syscall.MSG_PEEK {
-		if r.heldBytes = count; r.retainedBytes > maxRetainedBytes {
-			r.discardHeld()
-		}
-	}
-	if r.isDrained && r.heldBytes == 0 {
-		r.retainedBytes = 0
-	}
+	r.isDrained = count < len(buffer) && !r.mayHaveEnded
 	return count, nil
-}
-
-// discardHeld runs under mutex.
-func (r *rawSocket) discardHeld() {
-	if r.heldBytes > 0 {
-		discardInput(r.descriptor, r.heldBytes)
-		r.heldBytes = 0
-	}
 }
 
 // Write keeps what the kernel does not take. It leaves errors of the socket to sendUnsent.
@@ -131,7 +94,6 @@ func (r *rawSocket) closeWrite() error {
 func (r *rawSocket) takeDescriptor() (descriptor int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.discardHeld() // Closing with unread input would reset the connection.
 	descriptor, r.descriptor = r.descriptor, closedDescriptor
 	return descriptor
 }

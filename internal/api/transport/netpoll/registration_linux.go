@@ -49,7 +49,7 @@ func (s *Socket) wakeWriter() {
 // handleInput reads and then releases the caller's claim.
 func (s *Socket) handleInput() {
 	for count := s.inputCount.Load(); count > 0; count = s.inputCount.Add(-count) {
-		if !s.readAvailable(readMode{mayHaveEnded: s.hasHangup.Load(), holdsInput: s.poller.isBatching.Load()}) {
+		if !s.readAvailable(s.hasHangup.Load()) {
 			close(s.readable)
 			return
 		}

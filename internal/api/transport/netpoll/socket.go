@@ -67,10 +67,10 @@ func (s *Socket) ReadAll(consume func(data []byte) (isOpen bool)) {
 }
 
 // readAvailable holds a buffer only while there is input. Any error ends the connection.
-func (s *Socket) readAvailable(mode readMode) (isOpen bool) {
+func (s *Socket) readAvailable(mayHaveEnded bool) (isOpen bool) {
 	buffer := readBufferPool.Get().(*[readBufferBytes]byte)
 	defer readBufferPool.Put(buffer)
-	s.raw.mode, s.raw.isDrained = mode, false
+	s.raw.mayHaveEnded, s.raw.isDrained = mayHaveEnded, false
 	for {
 		count, err := s.stream.Read(buffer[:])
 		if count > 0 && !s.consume(buffer[:count]) {
@@ -80,14 +80,6 @@ func (s *Socket) readAvailable(mode readMode) (isOpen bool) {
 			return errors.Is(err, errWouldBlock)
 		}
 	}
-}
-
-// ReleaseInput frees the kernel's copy of input that was read in a batch. Call it
-// once a connection is idle: a kernel that is short of memory accepts no more until then.
-func (s *Socket) ReleaseInput() {
-	s.raw.mutex.Lock()
-	defer s.raw.mutex.Unlock()
-	s.raw.discardHeld()
 }
 
 // Write never waits, and does not retain data. If the kernel did not take all

@@ -9,22 +9,8 @@ import (
 // These calls never block, so they do not tell the scheduler, which would wake
 // its monitor thread and hand the processor to another thread.
 
-func receive(descriptor int, buffer []byte, flags int) (int, error) {
-	return transfer(unix.SYS_RECVFROM, descriptor, buffer, flags)
-}
-
-// discardedBytes is only a valid address range. With MSG_TRUNC, TCP copies nothing.
-var discardedBytes [readBufferBytes]byte
-
-// discardInput removes bytes that a peek has returned. It fails only if the connection has.
-func discardInput(descriptor, byteCount int) {
-	for byteCount > 0 {
-		count, _ := receive(descriptor, discardedBytes[:min(byteCount, readBufferBytes)], unix.MSG_TRUNC)
-		if count == 0 {
-			return
-		}
-		byteCount -= count
-	}
+func receive(descriptor int, buffer []byte) (int, error) {
+	return transfer(unix.SYS_RECVFROM, descriptor, buffer, 0)
 }
 
 func send(descriptor int, data []byte) (int, error) {
