@@ -151,3 +151,37 @@ func BenchmarkWatcherMemory(b *testing.B) {
 		clients.close()
 	}
 }
+
+// BenchmarkCatchUp measures watchers of one prefix that resume from slightly different revisions in the history.
+func BenchmarkCatchUp(b *testing.B) {
+	const batchCount = 334 // 300,000 events.
+	for _, load := range []struct {
+		name         string
+		watcherCount int
+		prefix       string
+	}{
+		{"50_watchers_of_all_events", 50, "/fleet"},
+		{"6000_watchers_of_40000_idle_keys", 6000, "/idle"},
+	} {
+		b.Run(load.name, func(b *testing.B) {
+			f := newFixtureWithStore(b, Options{}, mvcc.Options{Directory: b.TempDir()})
+			for index := range 40_000 {
+				f.apply(write{fmt.Sprint("/idle/", index), "value"})
+			}
+			startRevision := f.store.Revision() + 1
+			for range batchCount {
+				f.hub.Publish(f.commitRandomPuts(benchmarkBatchSize, 500_000))
+				f.waitForDispatch()
+			}
+			for b.Loop() {
+				b.StopTimer()
+				runtime.GC()
+				b.StartTimer()
+				startStreamGroup(f.hub, load.watcherCount, load.watcherCount, func(int) *pb.WatchCreateRequest {
+					return &pb.WatchCreateRequest{Key: []byte(load.prefix + "/"), RangeEnd: []byte(load.prefix + "0"), StartRevision: startRevision + rand.Int64N(1000)}
+				}).close()
+			}
+			b.ReportMetric(float64(f.hub.GetStatistics().HistoryReadCount)/float64(b.N), "reads/op")
+		})
+	}
+}

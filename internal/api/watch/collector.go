@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"google.golang.org/grpc/mem"
-
-	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // maxReusedCapacity keeps one burst from enlarging a stream's buffers permanently.
@@ -28,8 +26,9 @@ type collector struct {
 	// isBeforeLargeRevision is set if span ends because the next revision exceeds Options.MaxWholeBytes.
 	isBeforeLargeRevision bool
 	err                   error
-	// expansions keeps the events of range deletions shared until the response is sent.
+	// expansions and page keep their events shared until the response is sent.
 	expansions []*expansion
+	page       *historyPage
 	// scratch is set from collect until reset.
 	scratch *eventScratch
 	// indexes is scratch space for segment.collect.
@@ -46,7 +45,7 @@ func (c *collector) collect(ctx context.Context, w *watcher, span revisionSpan) 
 		return c.err
 	}
 	c.span.last = min(span.last, recent.firstRevision-1)
-	return c.collectHistory(ctx, w.group.keys)
+	return c.collectHistory(ctx, newHistoryKey(w, span.first))
 }
 
 // add takes from the window an event within keys or any range event, and reports false once the response is complete.
@@ -87,7 +86,7 @@ func (c *collector) endBeforeLargeRevision(revision int64) bool {
 func (c *collector) encodeRecent(e entry) (mem.Buffer, error) {
 	withPrevKV := c.options.includesPrevKV(e.revision)
 	if change := &e.event.change; !withPrevKV && c.scratch.canHold(change.Kv) {
-		return c.scratch.encode(change.Type, change.Kv)
+		return c.scratch.encode(change.Type, change.Kv), nil
 	}
 	return e.event.encode(c.hub.store, withPrevKV)
 }
@@ -116,18 +115,15 @@ func (c *collector) addDeletion(e entry, keys keyRange) bool {
 	return true
 }
 
-func (c *collector) collectHistory(ctx context.Context, keys keyRange) error {
-	release, err := c.hub.reserveRead(ctx)
-	if err != nil {
+func (c *collector) collectHistory(ctx context.Context, key historyKey) (err error) {
+	if c.page, err = c.hub.loadHistoryPage(ctx, key, c.span); err != nil {
 		return err
 	}
-	defer release()
-	result, events, err := c.hub.readHistory(mvcc.EventQuery{
-		FromRevision: c.span.first, ToRevision: c.span.last,
-		ByteLimit: c.hub.options.ResponseBytes, SplitBytes: c.hub.options.MaxWholeBytes,
-	}, keys, c.options)
-	c.events, c.span.last, c.isBeforeLargeRevision = append(c.events, events...), result.NextRevision-1, result.Cursor != nil
-	return err
+	c.events = append(c.events, c.page.selectEvents(c.span)...)
+	if c.page.span.last < c.span.last {
+		c.span.last, c.isBeforeLargeRevision = c.page.span.last, c.page.isBeforeLargeRevision
+	}
+	return nil
 }
 
 func (c *collector) reset() {

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 	"weak"
@@ -65,8 +64,7 @@ func (d *rangeDeletion) expand(hub *Hub, key expansionKey) (*expansion, error) {
 
 func (d *rangeDeletion) readEvents(hub *Hub, key expansionKey) (*expansion, error) {
 	expanded := new(expansion)
-	message := &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{ModRevision: d.change.Kv.ModRevision}}
-	var encodeErr error
+	tombstone := &mvccpb.KeyValue{ModRevision: d.change.Kv.ModRevision}
 	query := mvcc.Query{Key: []byte(key.keys.start), End: []byte(key.keys.end), KeysOnly: !key.withPrevKV}
 	size := 0
 	err := hub.store.ScanDeletedKeys(d.change, query, func(deleted *mvccpb.KeyValue) bool {
@@ -74,17 +72,16 @@ func (d *rangeDeletion) readEvents(hub *Hub, key expansionKey) (*expansion, erro
 			*expanded = expansion{isTooLarge: true}
 			return false
 		}
-		if message.Kv.Key = deleted.Key; key.withPrevKV {
-			message.PrevKv = deleted
+		if tombstone.Key = deleted.Key; !key.withPrevKV {
+			deleted = nil
 		}
-		var encoded *mem.SliceBuffer
-		encoded, encodeErr = encodeEvent(message)
+		encoded := encodeEvent(mvccpb.Event_DELETE, tombstone, deleted)
 		expanded.events = append(expanded.events, encoded)
 		size += encoded.Len() + encodingOverheadBytes
-		return encodeErr == nil
+		return true
 	})
-	if err = cmp.Or(err, encodeErr); err != nil {
-		return nil, fmt.Errorf("read the keys deleted at revision %d: %w", message.Kv.ModRevision, err)
+	if err != nil {
+		return nil, fmt.Errorf("read the keys deleted at revision %d: %w", tombstone.ModRevision, err)
 	}
 	return expanded, nil
 }

@@ -91,17 +91,14 @@ func (e *event) encode(store *mvcc.Store, withPrevKV bool) (*mem.SliceBuffer, er
 	if cached := cache.load(); cached != nil {
 		return cached, nil
 	}
-	message := &mvccpb.Event{Type: e.change.Type, Kv: e.change.Kv}
+	var previous *mvccpb.KeyValue
 	if withPrevKV {
 		var err error
-		if message.PrevKv, err = store.ReadPrevious(e.change); err != nil && !errors.Is(err, mvcc.ErrCompacted) {
+		if previous, err = store.ReadPrevious(e.change); err != nil && !errors.Is(err, mvcc.ErrCompacted) {
 			return nil, fmt.Errorf("read prev_kv for revision %d: %w", e.change.Kv.ModRevision, err)
 		}
 	}
-	encoded, err := encodeEvent(message)
-	if err != nil {
-		return nil, err
-	}
+	encoded := encodeEvent(e.change.Type, e.change.Kv, previous)
 	cache.pointer.Store(new(weak.Make(encoded)))
 	return encoded, nil
 }

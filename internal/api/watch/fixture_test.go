@@ -32,7 +32,11 @@ type fixture struct {
 }
 
 func newFixture(t testingT, options Options) *fixture {
-	store, err := mvcc.Open(mvcc.Options{Directory: "store", FS: vfs.NewMem(), CacheSize: 32 << 20})
+	return newFixtureWithStore(t, options, mvcc.Options{Directory: "store", FS: vfs.NewMem(), CacheSize: 32 << 20})
+}
+
+func newFixtureWithStore(t testingT, options Options, storeOptions mvcc.Options) *fixture {
+	store, err := mvcc.Open(storeOptions)
 	require.NoError(t, err)
 	hub := NewHub(store, options)
 	t.Cleanup(func() {

@@ -3,7 +3,9 @@ package watch
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/mem"
 
 	"github.com/nilvane/tailrace/internal/base/budget"
@@ -29,26 +31,23 @@ func (h *Hub) reserveRead(ctx context.Context) (release func(), err error) {
 	}
 }
 
-// readHistory completes query with keys and options, and encodes the events that options selects.
+// readHistory completes query with keys and options, and returns the events that options selects, with their encodings.
 func (h *Hub) readHistory(query mvcc.EventQuery, keys keyRange, options watcherOptions) (result mvcc.EventResult, events mem.BufferSlice, err error) {
 	h.historyReadCount.Add(1)
 	query.Key, query.End, query.WithPrevious = []byte(keys.start), []byte(keys.end), options.withPrevKV
 	if result, err = h.store.ReadEvents(query); err != nil {
 		return result, nil, fmt.Errorf("read events from revision %d: %w", query.FromRevision, err)
 	}
-	for _, message := range result.Events {
+	result.Events = slices.DeleteFunc(result.Events, func(message *mvccpb.Event) bool {
 		isIncomplete := result.Cursor != nil && query.ByteLimit > 0 && message.Kv.ModRevision == result.NextRevision
-		if options.excludes(message.Type) || isIncomplete {
-			continue
-		}
+		return isIncomplete || options.excludes(message.Type)
+	})
+	events = make(mem.BufferSlice, len(result.Events))
+	for index, message := range result.Events {
 		if !options.includesPrevKV(message.Kv.ModRevision) {
 			message.PrevKv = nil
 		}
-		encoded, err := encodeEvent(message)
-		if err != nil {
-			return result, nil, err
-		}
-		events = append(events, encoded)
+		events[index] = encodeEvent(message.Type, message.Kv, message.PrevKv)
 	}
 	return result, events, nil
 }

@@ -57,6 +57,7 @@ type Hub struct {
 	window     atomic.Pointer[window]
 
 	historyReadSlots chan struct{}
+	history          historyCache
 
 	largeMutex     sync.Mutex
 	largeRevisions map[largeRevisionKey]*largeRevision
@@ -79,6 +80,7 @@ func NewHub(store *mvcc.Store, options Options) *Hub {
 		options:          options,
 		backlogReady:     make(chan struct{}, 1),
 		index:            newIndex(),
+		history:          historyCache{lists: map[historyKey]*pageList{}},
 		largeRevisions:   map[largeRevisionKey]*largeRevision{},
 		historyReadSlots: make(chan struct{}, options.MaxHistoryReads),
 	}
@@ -149,6 +151,7 @@ func (h *Hub) runDispatcher() {
 
 // dispatch marks the watchers of batch, publishes the next window and returns the streams to wake.
 func (h *Hub) dispatch(batch *segment) (streams []*stream) {
+	keyOrder := batch.getKeyOrder()
 	h.indexMutex.Lock()
 	defer h.indexMutex.Unlock()
 	previous := h.window.Load()
@@ -166,14 +169,19 @@ func (h *Hub) dispatch(batch *segment) (streams []*stream) {
 		h.index.visitAll(matchGroup)
 		base = newEmptyWindow(span.last)
 	}
-	for _, event := range batch.events {
+	for _, index := range batch.rangeIndexes {
+		event := batch.events[index]
 		span = revisionSpan{first: event.revision, last: event.revision}
-		if event.isRange {
-			h.index.visitOverlapping(event.event.deletion.keys, matchGroup)
-		} else {
-			h.index.visitContaining(event.key, matchGroup)
-		}
+		h.index.visitOverlapping(event.event.deletion.keys, matchGroup)
 	}
+	h.index.visitMatching(keyOrder, func(g *group, matches []keyedEvent) {
+		first, last := matches[0].index, matches[0].index
+		for _, match := range matches[1:] {
+			first, last = min(first, match.index), max(last, match.index)
+		}
+		span = revisionSpan{first: batch.events[first].revision, last: batch.events[last].revision}
+		matchGroup(g)
+	})
 
 	for _, g := range groups {
 		for _, w := range g.watchers {

@@ -61,11 +61,19 @@ func (x *index) remove(w *watcher) {
 	}
 }
 
-func (x *index) visitContaining(key string, visit func(*group)) {
-	if found := x.singleKeys[key]; found != nil {
-		visit(found)
+// visitMatching calls visit for each group that contains keys of events, which is in key order, with those events.
+func (x *index) visitMatching(events []keyedEvent, visit func(*group, []keyedEvent)) {
+	for rest := events; len(rest) > 0 && len(x.singleKeys) > 0; {
+		count := 1
+		for count < len(rest) && rest[count].key == rest[0].key {
+			count++
+		}
+		if found := x.singleKeys[rest[0].key]; found != nil {
+			visit(found, rest[:count])
+		}
+		rest = rest[count:]
 	}
-	x.intervals.visitContaining(key, visit)
+	x.intervals.visitMatching(events, visit)
 }
 
 // visitOverlapping takes linear time, which only a deletion of very many keys costs.

@@ -93,15 +93,16 @@ func (n *intervalNode) updateSubtreeEnd() *intervalNode {
 	return n
 }
 
-// visitContaining calls visit for each group whose range contains key.
-func (n *intervalNode) visitContaining(key string, visit func(*group)) {
-	for ; n != nil && isBeforeEnd(key, n.subtreeEnd); n = n.right {
-		n.left.visitContaining(key, visit)
-		if key < n.keys.start {
+// visitMatching is as in index. It descends with all events at once, so it visits no node twice.
+func (n *intervalNode) visitMatching(events []keyedEvent, visit func(*group, []keyedEvent)) {
+	for ; n != nil; n = n.right {
+		if events = selectBeforeEnd(events, n.subtreeEnd); len(events) == 0 {
 			return
 		}
-		if isBeforeEnd(key, n.keys.end) {
-			visit(&n.group)
+		n.left.visitMatching(events, visit)
+		events = events[countBelow(events, n.keys.start):]
+		if len(events) > 0 && isBeforeEnd(events[0].key, n.keys.end) {
+			visit(&n.group, selectBeforeEnd(events, n.keys.end))
 		}
 	}
 }

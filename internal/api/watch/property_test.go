@@ -41,19 +41,24 @@ func TestIndexFindsExactlyTheContainingRanges(t *testing.T) {
 				x.remove(watchers[removed])
 				watchers = slices.Delete(watchers, removed, removed+1)
 			}
-			key := keyGenerator.Draw(t, "key")
-			var expected, actual []int64
-			for _, w := range watchers {
-				if isKeySelected(ranges[w], key) {
-					expected = append(expected, w.id)
+			var events []entry
+			expected, actual := map[int64][]int32{}, map[int64][]int32{}
+			for index, key := range rapid.SliceOfN(keyGenerator, 1, 12).Draw(t, "keys") {
+				events = append(events, entry{key: key})
+				for _, w := range watchers {
+					if isKeySelected(ranges[w], key) {
+						expected[w.id] = append(expected[w.id], int32(index))
+					}
 				}
 			}
-			x.visitContaining(key, func(g *group) {
+			x.visitMatching(sortByKey(events), func(g *group, matches []keyedEvent) {
 				for _, w := range g.watchers {
-					actual = append(actual, w.id)
+					for _, match := range matches {
+						actual[w.id] = append(actual[w.id], match.index)
+					}
+					slices.Sort(actual[w.id])
 				}
 			})
-			slices.Sort(actual)
 			require.Equal(t, expected, actual)
 		}
 	})

@@ -1,10 +1,8 @@
 package watch
 
 import (
-	"cmp"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
 )
 
@@ -24,8 +22,8 @@ type segment struct {
 	size      int
 	// rangeIndexes holds the indexes of the range events.
 	rangeIndexes []int32
-	// getKeyOrder returns the indexes of the other events, sorted by key and then by index.
-	getKeyOrder func() []int32
+	// getKeyOrder returns the other events, sorted by key and then by index.
+	getKeyOrder func() []keyedEvent
 }
 
 func newSegment(events []entry, size int) *segment {
@@ -40,18 +38,7 @@ func newSegment(events []entry, size int) *segment {
 		rangeIndexes: rangeIndexes,
 		revisions:    revisionSpan{first: events[0].revision, last: events[len(events)-1].revision},
 		size:         size,
-		getKeyOrder: sync.OnceValue(func() []int32 {
-			order := make([]int32, 0, len(events))
-			for index := range events {
-				if !events[index].isRange {
-					order = append(order, int32(index))
-				}
-			}
-			slices.SortFunc(order, func(left, right int32) int {
-				return cmp.Or(strings.Compare(events[left].key, events[right].key), cmp.Compare(left, right))
-			})
-			return order
-		}),
+		getKeyOrder:  sync.OnceValue(func() []keyedEvent { return sortByKey(events) }),
 	}
 }
 
@@ -63,7 +50,9 @@ func (s *segment) findRevision(revision int64) int {
 	case revision > s.revisions.last:
 		return len(s.events)
 	}
-	return sort.Search(len(s.events), func(index int) bool { return s.events[index].revision >= revision })
+	// Each revision has an event, so the index lies between its distances from the two ends.
+	low, high := int(revision-s.revisions.first), len(s.events)-1-int(s.revisions.last-revision)
+	return low + sort.Search(high-low, func(index int) bool { return s.events[low+index].revision >= revision })
 }
 
 // collect passes the events within keys and c.span to c, in order. It returns false once c is full.
@@ -72,7 +61,10 @@ func (s *segment) collect(keys keyRange, c *collector) bool {
 	if end-begin > maxScanEvents {
 		// Sorting the matches back into revision order is faster only if they are sparse.
 		if matches := s.findKeys(keys); len(matches) < (end-begin)/4 {
-			c.indexes = append(append(c.indexes[:0], matches...), s.rangeIndexes...)
+			c.indexes = append(c.indexes[:0], s.rangeIndexes...)
+			for _, match := range matches {
+				c.indexes = append(c.indexes, match.index)
+			}
 			slices.Sort(c.indexes)
 			for _, index := range c.indexes {
 				if int(index) >= begin && int(index) < end && !c.add(s.events[index], keys) {
@@ -90,16 +82,16 @@ func (s *segment) collect(keys keyRange, c *collector) bool {
 	return true
 }
 
-// findKeys returns the indexes of the events within keys, in key order.
-func (s *segment) findKeys(keys keyRange) []int32 {
+// findKeys returns the events within keys, in key order.
+func (s *segment) findKeys(keys keyRange) []keyedEvent {
 	order := s.getKeyOrder()
-	isAtOrAfterStart := func(index int) bool { return s.events[order[index]].key >= keys.start }
-	order = order[sort.Search(len(order), isAtOrAfterStart):]
-	isAfterEnd := func(index int) bool { return !keys.contains(s.events[order[index]].key) }
-	if len(order) == 0 || isAfterEnd(0) {
-		return nil
+	order = order[countBelow(order, keys.start):]
+	// Most ranges have few events, so the search doubles its bound from the start.
+	bound := 1
+	for bound < len(order) && keys.contains(order[bound-1].key) {
+		bound *= 2
 	}
-	return order[:sort.Search(len(order), isAfterEnd)]
+	return order[:sort.Search(min(bound, len(order)), func(index int) bool { return !keys.contains(order[index].key) })]
 }
 
 // window is an immutable snapshot of the most recent events, which streams read without a lock.
@@ -147,13 +139,15 @@ func (w *window) mergeTrailingSegments(maxBytes int) {
 	if len(trailing) < mergeSegmentCount && eventCount < mergeEventCount && size < maxBytes/8 {
 		return
 	}
+	if w.unmergedCount = 0; len(trailing) == 1 {
+		return
+	}
 	events := make([]entry, 0, eventCount)
 	for _, s := range trailing {
 		events = append(events, s.events...)
 	}
 	clear(trailing)
 	w.segments = append(w.segments[:mergedCount], newSegment(events, size))
-	w.unmergedCount = 0
 }
 
 // collect passes the events within keys and c.span to c, in order, until c is full.

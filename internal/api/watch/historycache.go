@@ -1,0 +1,189 @@
+package watch
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+	"weak"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/nilvane/tailrace/internal/state/mvcc"
+)
+
+// historyPage holds the encoded events of whole revisions for one historyKey. It is immutable.
+type historyPage struct {
+	span   revisionSpan
+	events mem.BufferSlice
+	// revisions has the revision of each event.
+	revisions []int64
+	// isBeforeLargeRevision is as in collector.
+	isBeforeLargeRevision bool
+}
+
+// selectEvents returns the events in span.
+func (p *historyPage) selectEvents(span revisionSpan) mem.BufferSlice {
+	begin, _ := slices.BinarySearch(p.revisions, span.first)
+	end, _ := slices.BinarySearch(p.revisions, span.last+1)
+	return p.events[begin:end]
+}
+
+// historyKey is equal for watchers that receive the same bytes for a revision.
+type historyKey struct {
+	keys    keyRange
+	options watcherOptions
+}
+
+func newHistoryKey(w *watcher, firstRevision int64) historyKey {
+	options := watcherOptions{noPut: w.options.noPut, noDelete: w.options.noDelete, withPrevKV: w.options.withPrevKV}
+	if options.withPrevKV && !w.options.includesPrevKV(firstRevision) {
+		options.compactedRevision = w.options.compactedRevision
+	}
+	return historyKey{w.group.keys, options}
+}
+
+// historyCache lets the watchers that need the same history share one read and one
+// encoding of it. It refers to its pages weakly, so it needs no part of the memory budget.
+//
+// A page starts where its first reader needs it, and ends before the next cached
+// one, so watchers with different start revisions converge on the same pages.
+type historyCache struct {
+	mutex sync.Mutex
+	lists map[historyKey]*pageList
+}
+
+type pageList struct {
+	// references is sorted, and its spans are disjoint.
+	references []pageReference
+	// loaded is set while a watcher reads a page, and is closed when it has finished.
+	loaded chan struct{}
+}
+
+type pageReference struct {
+	span revisionSpan
+	page weak.Pointer[historyPage]
+}
+
+// findReference returns the index of the first page that ends at or after revision.
+func (l *pageList) findReference(revision int64) int {
+	return sort.Search(len(l.references), func(index int) bool { return l.references[index].span.last >= revision })
+}
+
+// findPage returns the page that holds span.first, or else the channel of a read in progress.
+// Without either, and if claims is set, the caller must read a prefix of missing and call finishRead.
+func (c *historyCache) findPage(key historyKey, span revisionSpan, claims bool) (page *historyPage, loaded <-chan struct{}, missing revisionSpan) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	list := c.lists[key]
+	if list == nil {
+		list = new(pageList)
+	}
+	index := list.findReference(span.first)
+	if index < len(list.references) && list.references[index].span.first <= span.first {
+		if page = list.references[index].page.Value(); page != nil {
+			return page, nil, missing
+		}
+		list.references = slices.Delete(list.references, index, index+1)
+	}
+	if list.loaded != nil || !claims {
+		c.storeList(key, list)
+		return nil, list.loaded, missing
+	}
+	if index < len(list.references) {
+		span.last = min(span.last, list.references[index].span.first-1)
+	}
+	list.loaded = make(chan struct{})
+	c.storeList(key, list)
+	return nil, nil, span
+}
+
+// storeList removes a list that is unused. It requires c.mutex.
+func (c *historyCache) storeList(key historyKey, list *pageList) {
+	if list.loaded == nil && len(list.references) == 0 {
+		delete(c.lists, key)
+	} else {
+		c.lists[key] = list
+	}
+}
+
+// finishRead wakes the watchers that wait for a read. page is nil if it failed.
+func (c *historyCache) finishRead(key historyKey, page *historyPage) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	list := c.lists[key]
+	close(list.loaded)
+	list.loaded = nil
+	if page != nil && !page.span.isEmpty() {
+		reference := pageReference{page.span, weak.Make(page)}
+		list.references = slices.Insert(list.references, list.findReference(page.span.first), reference)
+		runtime.AddCleanup(page, func(reference pageReference) { c.removeReference(key, reference) }, reference)
+	}
+	c.storeList(key, list)
+}
+
+func (c *historyCache) removeReference(key historyKey, reference pageReference) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if list := c.lists[key]; list != nil {
+		if index := list.findReference(reference.span.first); index < len(list.references) && list.references[index] == reference {
+			list.references = slices.Delete(list.references, index, index+1)
+		}
+		c.storeList(key, list)
+	}
+}
+
+// loadHistoryPage returns a page that starts at or before span.first. It holds that
+// revision too, unless that is a large one.
+func (h *Hub) loadHistoryPage(ctx context.Context, key historyKey, span revisionSpan) (*historyPage, error) {
+	for {
+		// The outcome must not depend on what is cached.
+		if span.first < h.store.CompactedRevision() {
+			return nil, mvcc.ErrCompacted
+		}
+		page, loaded, _ := h.history.findPage(key, span, false)
+		if page == nil && loaded == nil {
+			var err error
+			if page, loaded, err = h.readHistoryPage(ctx, key, span); err != nil {
+				return nil, err
+			}
+		}
+		if page != nil {
+			return page, nil
+		}
+		select {
+		case <-loaded:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// readHistoryPage returns loaded instead of a page if another watcher has begun a read meanwhile.
+func (h *Hub) readHistoryPage(ctx context.Context, key historyKey, span revisionSpan) (page *historyPage, loaded <-chan struct{}, err error) {
+	// The wait for memory precedes the claim, so that one connection delays no other.
+	release, err := h.reserveRead(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer release()
+	if page, loaded, span = h.history.findPage(key, span, true); page != nil || loaded != nil {
+		return page, loaded, nil
+	}
+	defer func() { h.history.finishRead(key, page) }()
+	result, events, err := h.readHistory(mvcc.EventQuery{
+		FromRevision: span.first, ToRevision: span.last, ByteLimit: h.options.ResponseBytes, SplitBytes: h.options.MaxWholeBytes,
+	}, key.keys, key.options)
+	if err != nil {
+		return nil, nil, err
+	}
+	page = &historyPage{
+		span: revisionSpan{span.first, result.NextRevision - 1}, events: events,
+		revisions: make([]int64, len(events)), isBeforeLargeRevision: result.Cursor != nil,
+	}
+	for index, message := range result.Events {
+		page.revisions[index] = message.Kv.ModRevision
+	}
+	return page, nil, nil
+}
