@@ -10,8 +10,9 @@ import (
 // creation or deletion writes no row for it.
 type counter struct {
 	countTree
-	limits *limits
-	leases leaseCounter
+	limits   *limits
+	keyLists *keyListCache
+	leases   leaseCounter
 	// oversized holds the starts of the buckets to split at the next Commit.
 	oversized [][]byte
 	// eventCount is the number of events recorded since the tree was loaded.
@@ -28,8 +29,8 @@ type counter struct {
 }
 
 // loadCounter returns the counter as of state.
-func loadCounter(source rowSource, state committedState, limits *limits) (*counter, error) {
-	c := &counter{countTree: newCountTree(nil), limits: limits}
+func loadCounter(source rowSource, state committedState, limits *limits, keyLists *keyListCache) (*counter, error) {
+	c := &counter{countTree: newCountTree(nil), limits: limits, keyLists: keyLists}
 	buckets := []bucket{{start: []byte{}}}
 	data, found, err := readRow(source, []byte{tableBuckets})
 	if found {
@@ -62,7 +63,11 @@ func (c *counter) recordEvent(entry *logEntry, isInWeight bool) {
 	if change > 0 && !isInWeight {
 		added.weight = 1
 	}
-	if changed := c.addToBucket(entry.key, added); added.weight > 0 && changed.weight == 2*c.limits.bucketWeight {
+	changed := c.addToBucket(entry.key, added)
+	if change > 0 {
+		c.keyLists.recordCreation(changed.keys, entry.key, added.lastChange)
+	}
+	if added.weight > 0 && changed.weight == 2*c.limits.bucketWeight {
 		c.oversized = append(c.oversized, changed.start)
 	}
 }
@@ -102,11 +107,7 @@ func (c *counter) splitOversized(r *reader) error {
 
 // getSeparator returns the shortest prefix of upper that is above lower.
 func getSeparator(lower, upper []byte) []byte {
-	length := 0
-	for length < len(lower) && lower[length] == upper[length] {
-		length++
-	}
-	return bytes.Clone(upper[:length+1])
+	return bytes.Clone(upper[:getCommonLength(lower, upper)+1])
 }
 
 // mergeBuckets merges adjacent small buckets, so that the tree shrinks with the

@@ -39,6 +39,7 @@ type countNode struct {
 	bucket
 	subtree     bucketStats
 	left, right *countNode
+	keys        *keyListSlot
 	priority    uint64
 	// generation identifies the only countTree that may modify the node.
 	generation uint64
@@ -61,11 +62,17 @@ func (n *countNode) updateSubtree() *countNode {
 // findBucket returns the bucket that contains key, and the start of the next
 // bucket, which is nil after the last.
 func (n *countNode) findBucket(key []byte) (found bucket, end []byte) {
+	node, end := n.findNode(key)
+	return node.bucket, end
+}
+
+// findNode is findBucket, but returns the bucket's node.
+func (n *countNode) findNode(key []byte) (found *countNode, end []byte) {
 	for n != nil {
 		if bytes.Compare(key, n.start) < 0 {
 			end, n = n.start, n.left
 		} else {
-			found, n = n.bucket, n.right
+			found, n = n, n.right
 		}
 	}
 	return found, end
@@ -158,8 +165,8 @@ func (t *countTree) makeMutable(n *countNode) *countNode {
 	return &clone
 }
 
-// addToBucket adds change to the bucket that contains key, and returns it.
-func (t *countTree) addToBucket(key []byte, change bucketStats) bucket {
+// addToBucket adds change to the bucket that contains key, and returns its node.
+func (t *countTree) addToBucket(key []byte, change bucketStats) *countNode {
 	target, _ := t.root.findBucket(key)
 	for link := &t.root; ; {
 		n := t.makeMutable(*link)
@@ -172,7 +179,7 @@ func (t *countTree) addToBucket(key []byte, change bucketStats) bucket {
 			link = &n.right
 		default:
 			n.add(change)
-			return n.bucket
+			return n
 		}
 	}
 }
@@ -204,7 +211,7 @@ func (t *countTree) replaceBuckets(keys keyRange, buckets []bucket) {
 	}
 	for _, b := range buckets {
 		//nolint:forbidigo // The priority shapes the tree but affects no result, so it need not be seeded.
-		n := &countNode{bucket: b, subtree: b.bucketStats, priority: rand.Uint64(), generation: t.generation}
+		n := &countNode{bucket: b, subtree: b.bucketStats, keys: new(keyListSlot), priority: rand.Uint64(), generation: t.generation}
 		left = t.join(left, n)
 	}
 	t.root = t.join(left, right)

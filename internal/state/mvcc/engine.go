@@ -16,10 +16,11 @@ import (
 const (
 	// DefaultCacheSize is the default of Options.CacheSize.
 	DefaultCacheSize = 4 << 30
-	// headCachePercent of the default CacheSize holds 25 million heads. What it
-	// and valueCachePercent leave goes to Pebble's blocks and memtables.
-	headCachePercent  = 40
-	valueCachePercent = 30
+	// headCachePercent of the default CacheSize holds 25 million heads. What
+	// these three leave goes to Pebble's blocks and memtables.
+	headCachePercent    = 40
+	valueCachePercent   = 30
+	keyListCachePercent = 5
 
 	tableFilter = bloom.FilterPolicy(10)
 
@@ -42,6 +43,8 @@ type limits struct {
 	fileBufferBytes int
 	// maxMetadataBytes bounds the metadata that a batch buffers.
 	maxMetadataBytes int
+	// minSortedRows is the number of rows from which sorting a batch saves more than it costs.
+	minSortedRows uint32
 	// pacingBytes is the number of bytes applied between checks of the backlog
 	// or, in a deterministic store, between flushes.
 	pacingBytes int64
@@ -67,20 +70,22 @@ type limits struct {
 	hashTaskBuckets int
 	// minFileWriteRate is writePacer.minRate. Zero turns the pacer off.
 	minFileWriteRate float64
+	// compactionThreshold is twice the number of flushes that a compaction merges into the next level.
+	compactionThreshold int
 	// minRewriteAge is the age from which a blob file may be rewritten to reclaim space.
 	minRewriteAge time.Duration
 }
 
 var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
-	bucketWeight: 256, trackedLeaseKeys: 4096, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 512,
+	bucketWeight: 256, trackedLeaseKeys: 4096, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 4096, minSortedRows: 256, compactionThreshold: 16,
 	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
 	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64, minFileWriteRate: 32 << 20,
 }
 
 var deterministicLimits = limits{
 	defaultCacheSize: 1 << 20, spillBytes: 16 << 10, chunkBytes: 256, pacingBytes: 128 << 10,
-	bucketWeight: 4, trackedLeaseKeys: 3, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4,
+	bucketWeight: 4, trackedLeaseKeys: 3, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4, minSortedRows: 4, compactionThreshold: 8,
 	minIndexSteps: 4, maxIndexSteps: 64, maxLogEntries: 64, fileBufferBytes: 256,
 	preloadStepKeys: 16, hashTaskBuckets: 2, maxMetadataBytes: 512 << 20, maxSkippedKeys: 3,
 }
@@ -101,7 +106,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		// Pebble's own stall never ends on a full disk, so paceWrites replaces it.
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       s.limits.compactionThreshold,
 		LBaseMaxBytes:               1 << 30,
 		FlushSplitBytes:             1 << 40,
 		MaxOpenFiles:                budget.GetDescriptors().TableCount,
@@ -155,7 +160,7 @@ func (s *Store) applyRows(rows *pebble.Batch) error {
 	if err := s.waitForInsertion(); err != nil {
 		return err
 	}
-	if err := s.database.Apply(rows, pebble.NoSync); err != nil {
+	if err := s.insertRows(rows); err != nil {
 		return err
 	}
 	return s.paceWrites(size)

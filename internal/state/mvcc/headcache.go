@@ -5,10 +5,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/nilvane/tailrace/internal/base/cacheline"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// probedSetCount is the number of adjacent sets that may hold a key. With one,
 	// 3% of 20 million keys would find their set full in the default cache.
 	probedSetCount = 4
+	// prefetchDistance is the number of lookups that take longer than a cache miss.
+	prefetchDistance = 8
 )
 
 // head is the newest version of a key.
@@ -49,8 +52,10 @@ type fingerprint struct {
 // set, and reads Pebble. fill refuses a ticket that predates an update of the set,
 // so a slow reader cannot insert a stale head.
 type headCache struct {
-	salt        [16]byte
-	shards      []headShard
+	salt   [16]byte
+	shards []headShard
+	// shardSets repeats the sets of each shard for prefetchSlot, which takes no mutex.
+	shardSets   []atomic.Pointer[[]headSet]
 	maxSetCount int
 	_           [64]byte // Keeps updateCount off the cache line of the fields above.
 	updateCount atomic.Uint64
@@ -59,10 +64,10 @@ type headCache struct {
 type headShard struct {
 	mutex sync.Mutex
 	// sets doubles, up to maxSetCount, when half of the slots are occupied.
-	sets          []headSet
-	occupiedCount int
-	values        valueRing
-	_             [48]byte // Pads the shard to two cache lines.
+	sets                 []headSet
+	index, occupiedCount int
+	values               valueRing
+	_                    [40]byte // Pads the shard to two cache lines.
 }
 
 type headSet struct {
@@ -94,6 +99,7 @@ func newHeadCache(headBytes, valueBytes, keyCount int64) *headCache {
 	shardCount := min(max(valueBytes/minShardSize, 1), maxShardCount)
 	cache := &headCache{
 		shards:      make([]headShard, shardCount),
+		shardSets:   make([]atomic.Pointer[[]headSet], shardCount),
 		maxSetCount: max(int(headBytes/shardCount)/int(unsafe.Sizeof(headSet{})), 1),
 	}
 	setCount := min(int(3*keyCount/shardCount/slotsPerSet)+1, cache.maxSetCount)
@@ -105,6 +111,8 @@ func newHeadCache(headBytes, valueBytes, keyCount int64) *headCache {
 			// A fresh page that is read before it is written faults twice, and the
 			// second fault interrupts every core.
 			clear(shard.sets)
+			shard.index = index
+			cache.shardSets[index].Store(new(shard.sets))
 		})
 	}
 	allocations.Wait()
@@ -126,7 +134,35 @@ func (c *headCache) computeFingerprint(key []byte) fingerprint {
 // scaleHash maps a hash evenly to [0, count).
 func scaleHash(hash uint32, count int) int { return int(uint64(hash) * uint64(count) >> 32) }
 
+// getPreferredSlot returns the index within a set from which chooseSlot searches.
+func getPreferredSlot(setHash uint32) int { return int(setHash % slotsPerSet) }
+
+// prefetchSlot overlaps the three cache misses of a lookup: the shard, the tags, and the slot that is likely to hold key.
+func (c *headCache) prefetchSlot(key fingerprint) {
+	shardIndex := scaleHash(key.shardHash, len(c.shards))
+	sets := *c.shardSets[shardIndex].Load()
+	set := &sets[scaleHash(key.setHash, len(sets))]
+	cacheline.Prefetch(unsafe.Pointer(&c.shards[shardIndex]), unsafe.Pointer(set), unsafe.Pointer(&set.slots[getPreferredSlot(key.setHash)]))
+}
+
+// visitFingerprints calls visit with the fingerprint of each of count keys, in order.
+// It prefetches the slots of the following keys meanwhile.
+func (c *headCache) visitFingerprints(count int, getKey func(index int) []byte, visit func(index int, key fingerprint)) {
+	var ahead [prefetchDistance]fingerprint
+	for index := range count + prefetchDistance {
+		key := &ahead[index%prefetchDistance]
+		if index >= prefetchDistance {
+			visit(index-prefetchDistance, *key)
+		}
+		if index < count {
+			*key = c.computeFingerprint(getKey(index))
+			c.prefetchSlot(*key)
+		}
+	}
+}
+
 func (c *headCache) lockShard(key fingerprint) *headShard {
+	c.prefetchSlot(key)
 	shard := &c.shards[scaleHash(key.shardHash, len(c.shards))]
 	shard.mutex.Lock()
 	return shard
@@ -155,9 +191,11 @@ func (s *headShard) chooseSlot(setHash uint32) (*headSet, int) {
 	primary := s.getSet(setHash, 0)
 	for probe := range probedSetCount {
 		set := s.getSet(setHash, probe)
-		if index := slices.Index(set.tags[:], 0); index >= 0 {
-			primary.maxProbe = max(primary.maxProbe, uint8(probe))
-			return set, index
+		for offset := range slotsPerSet {
+			if index := (getPreferredSlot(setHash) + offset) % slotsPerSet; set.tags[index] == 0 {
+				primary.maxProbe = max(primary.maxProbe, uint8(probe))
+				return set, index
+			}
 		}
 	}
 	return primary, primary.chooseVictim()
@@ -276,6 +314,7 @@ func (c *headCache) insertSlot(shard *headShard, tag uint16, slot headSlot) *hea
 func (c *headCache) growSets(shard *headShard) {
 	oldSets, updateCount := shard.sets, c.updateCount.Load()
 	shard.sets, shard.occupiedCount = make([]headSet, min(2*len(oldSets), c.maxSetCount)), 0
+	c.shardSets[shard.index].Store(new(shard.sets))
 	for index := range shard.sets {
 		shard.sets[index].lastUpdate = updateCount
 	}

@@ -7,16 +7,23 @@ import (
 
 var prefetchBuffers = sync.Pool{New: func() any { return new(ReadBuffer) }}
 
-// Prefetch loads what a write to key will read. Any goroutine may call it.
-func (s *Store) Prefetch(key []byte) { s.prefetchHead(key, true) }
+// Prefetch loads what writes to keys will read. Any goroutine may call it.
+func (s *Store) Prefetch(keys ...[]byte) {
+	s.heads.visitFingerprints(len(keys), func(index int) []byte { return keys[index] }, func(index int, key fingerprint) {
+		if !s.heads.contains(key, false) {
+			s.prefetchHead(keys[index], true)
+		}
+	})
+}
 
 // PrefetchValue loads what a read of key's latest value will read. Any goroutine may call it.
-func (s *Store) PrefetchValue(key []byte) { s.prefetchHead(key, false) }
+func (s *Store) PrefetchValue(key []byte) {
+	if !s.heads.contains(s.heads.computeFingerprint(key), true) {
+		s.prefetchHead(key, false)
+	}
+}
 
 func (s *Store) prefetchHead(key []byte, keysOnly bool) {
-	if s.heads.contains(s.heads.computeFingerprint(key), !keysOnly) {
-		return
-	}
 	current, err := s.acquireSnapshot()
 	if err != nil {
 		return
@@ -61,9 +68,9 @@ func (s *Store) loadHead(key []byte, keysOnly bool, valueBuffer []byte) (head, e
 
 // updateHeads records changes whose rows are in Pebble or in the last insertion.
 func (s *Store) updateHeads(changes []keyVersion) {
-	for index := range changes {
-		s.heads.update(s.heads.computeFingerprint(changes[index].key), &changes[index].version)
-	}
+	s.heads.visitFingerprints(len(changes), func(index int) []byte { return changes[index].key }, func(index int, key fingerprint) {
+		s.heads.update(key, &changes[index].version)
+	})
 }
 
 // loadValueThroughCache sets the value of v, the version of key at cursor.

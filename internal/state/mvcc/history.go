@@ -165,6 +165,12 @@ func (e *eventReader) appendEvent(key []byte, change version) (bool, error) {
 		e.result.NextRevision = change.revision
 		return false, nil
 	}
+	if !change.hasValue() && change.location == 0 {
+		// The event log has no locations, but the head cache has that of each key's newest version.
+		if cached, _ := e.store.heads.lookup(e.store.heads.computeFingerprint(key), false, nil); cached.getEventID() == change.getEventID() {
+			change.location = cached.location
+		}
+	}
 	if err := e.rows.loadValue(key, &change); err != nil {
 		return false, err
 	}

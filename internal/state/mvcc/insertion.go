@@ -30,7 +30,7 @@ func (s *Store) startInsertion(rows *pebble.Batch) {
 	started := &insertion{ticket: s.heads.takeTicket(), wait: sync.OnceValues(func() (*pebble.Snapshot, error) {
 		if !rows.Empty() {
 			defer rows.Reset()
-			if err := s.database.Apply(rows, pebble.NoSync); err != nil {
+			if err := s.insertRows(rows); err != nil {
 				return nil, s.fail(err)
 			}
 		}

@@ -24,6 +24,14 @@ func newKeyRange(key, end []byte) keyRange {
 // getSuccessor returns the smallest key above key.
 func getSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0x00) }
 
+// getCommonLength returns the length of the longest common prefix of two keys.
+func getCommonLength(left, right []byte) (length int) {
+	for length < min(len(left), len(right)) && left[length] == right[length] {
+		length++
+	}
+	return length
+}
+
 func (r keyRange) endsAfter(key []byte) bool { return r.end == nil || bytes.Compare(key, r.end) < 0 }
 
 func (r keyRange) isEmpty() bool { return !r.endsAfter(r.start) }

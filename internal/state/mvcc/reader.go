@@ -157,6 +157,11 @@ func (r *reader) scanVersions(key, end []byte, revision int64, keysOnly bool, vi
 }
 
 func (r *reader) scanRange(keys keyRange, revision int64, keysOnly bool, visit func(key []byte, v version) (bool, error)) error {
+	if live, isListed, err := r.listLiveKeys(keys, revision); err != nil {
+		return err
+	} else if isListed {
+		return r.visitListedKeys(live, keysOnly, visit)
+	}
 	return r.scanLive(keys, revision, r.newVersionVisitor(keysOnly, visit))
 }
 
@@ -198,12 +203,16 @@ func (r *reader) ScanAndCount(query Query, visit func(*mvccpb.KeyValue) bool) (c
 	if err != nil {
 		return 0, err
 	}
-	visitRow := r.newVersionVisitor(query.KeysOnly, func(key []byte, v version) (bool, error) {
-		return visit(v.toKeyValue(key, query.KeysOnly)), nil
-	})
-	isVisiting, skippedCount := true, 0
+	visitVersion := func(key []byte, v version) (bool, error) { return visit(v.toKeyValue(key, query.KeysOnly)), nil }
+	keys := newKeyRange(query.Key, query.End)
+	if live, isListed, err := r.listLiveKeys(keys, revision); err != nil {
+		return 0, r.store.fail(err)
+	} else if isListed {
+		return int64(len(live)), r.store.fail(r.visitListedKeys(live, query.KeysOnly, visitVersion))
+	}
+	visitRow, isVisiting, skippedCount := r.newVersionVisitor(query.KeysOnly, visitVersion), true, 0
 	if err = r.prepareScan(); err == nil {
-		err = r.scanLive(newKeyRange(query.Key, query.End), revision, func(cursor *indexCursor) (_ bool, err error) {
+		err = r.scanLive(keys, revision, func(cursor *indexCursor) (_ bool, err error) {
 			if count++; isVisiting {
 				isVisiting, err = visitRow(cursor)
 			} else {

@@ -14,7 +14,7 @@ const (
 type memtableLimits struct{ size, backlogBytes int64 }
 
 func getPebbleCacheSize(cacheSize int64) int64 {
-	return cacheSize * (100 - headCachePercent - valueCachePercent) / 100
+	return cacheSize * (100 - headCachePercent - valueCachePercent - keyListCachePercent) / 100
 }
 
 // GetHeapCacheSize returns the part of Options.CacheSize that is on the Go heap.

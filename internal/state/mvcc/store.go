@@ -20,6 +20,7 @@ type Store struct {
 	memtables memtableLimits
 	database  *pebble.DB
 	heads     *headCache
+	keyLists  *keyListCache
 	blobs     *blobReader
 	// flushedTables holds the outputs of flushes for cacheLocations.
 	flushedTables chan []pebble.TableInfo
@@ -75,6 +76,7 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 		options:         options,
 		limits:          limits,
 		filePacer:       writePacer{minRate: limits.minFileWriteRate},
+		keyLists:        &keyListCache{maxBytes: options.CacheSize * keyListCachePercent / 100, maxKeyCount: 4 * int(limits.bucketWeight)},
 		flushedTables:   make(chan []pebble.TableInfo, maxQueuedFlushes),
 		collectorCursor: formatChunkKey(0, 0),
 		collectorWakeup: make(chan struct{}, 1),
@@ -127,7 +129,7 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
-	if s.counter, err = loadCounter(s.database, state, s.limits); err != nil {
+	if s.counter, err = loadCounter(s.database, state, s.limits, s.keyLists); err != nil {
 		return err
 	}
 	if count := s.counter.root.subtree.count; count != stats.KeyCount {

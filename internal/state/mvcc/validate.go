@@ -3,13 +3,17 @@ package mvcc
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const validationReadBytes = 256 << 10
 
 // ValidateFile checks every block checksum of one *.sst or *.blob file.
 func ValidateFile(fs vfs.FS, path string) error {
@@ -45,9 +49,21 @@ func validateBlobFile(fs vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	var decoded blobBlock
-	for index := 0; index < blobs.index.getBlockCount() && err == nil; index++ {
-		err = decoded.readBlock(blobs, index)
+	var buffer []byte
+	for boundaries := blobs.index.boundaries; len(boundaries) > 1 && err == nil; {
+		// One read covers the blocks up to validationReadBytes, and at least one.
+		count, _ := slices.BinarySearch(boundaries, boundaries[0]+validationReadBytes)
+		count = min(count, len(boundaries)-1)
+		start, size := boundaries[0], int(boundaries[count]-boundaries[0])
+		buffer = slices.Grow(buffer[:0], size)[:size]
+		if readCount, readErr := blobs.ReadAt(buffer, int64(start)); readCount < size {
+			err = readErr
+		}
+		for index := 0; index < count && err == nil; index++ {
+			data := buffer[boundaries[index]-start : boundaries[index+1]-start]
+			err = block.ValidateChecksum(block.ChecksumTypeCRC32c, data, block.Handle{Offset: boundaries[index], Length: uint64(len(data)) - block.TrailerLen})
+		}
+		boundaries = boundaries[count:]
 	}
 	return errors.Join(err, blobs.file.Close())
 }

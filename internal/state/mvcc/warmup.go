@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -33,6 +34,14 @@ func (s *Store) preloadRange(remaining keyRange, maxCount int) error {
 		ticket, stepEnd := s.heads.takeTicket(), count+s.limits.preloadStepKeys
 		hasMore = false
 		var key []byte
+		// As in cacheTableLocations, the cache is updated one key late.
+		var lastKey fingerprint
+		var last head
+		fillLast := func() {
+			if last.revision != 0 {
+				s.heads.fill(lastKey, &last, ticket)
+			}
+		}
 		err := scanHeads(s.newWaitingSource(s.database), remaining, math.MaxInt64, func(cursor *indexCursor) (bool, error) {
 			key = appendKey(key[:0], cursor.prefix)
 			if hasMore = count == stepEnd; hasMore {
@@ -40,14 +49,15 @@ func (s *Store) preloadRange(remaining keyRange, maxCount int) error {
 			}
 			count++
 			newest, err := cursor.readVersion()
-			if err == nil {
-				s.heads.fill(s.heads.computeFingerprint(key), &head{version: newest, validFrom: newest.revision}, ticket)
-			}
+			fillLast()
+			lastKey, last = s.heads.computeFingerprint(key), head{version: newest, validFrom: newest.revision}
+			s.heads.prefetchSlot(lastKey)
 			return true, err
 		})
 		if err != nil {
 			return err
 		}
+		fillLast()
 		remaining.start = key
 	}
 	return nil
@@ -110,7 +120,16 @@ func (s *Store) cacheTableLocations(path string, references sstable.BlobReferenc
 		return err
 	}
 	defer func() { err = errors.Join(err, rows.Close()) }()
-	var key []byte
+	// The cache is updated one key late, so that the next row is decoded during the cache miss.
+	var key, lastPrefix []byte
+	var lastKey fingerprint
+	var last version
+	completeLast := func() {
+		if last.location != 0 {
+			s.heads.complete(lastKey, &last)
+		}
+	}
+	defer completeLast()
 	for row := rows.SeekGE([]byte{tableIndex}, 0); row != nil; row = rows.Next() {
 		location := getValueLocation(row.LazyValue())
 		if location == 0 {
@@ -120,8 +139,13 @@ func (s *Store) cacheTableLocations(path string, references sstable.BlobReferenc
 		if err != nil {
 			return err
 		}
-		key = appendKey(key[:0], prefix)
-		s.heads.complete(s.heads.computeFingerprint(key), &version{revision: rowHeader.revision(), subrevision: rowHeader.subrevision(), location: location})
+		if bytes.Equal(prefix, lastPrefix) {
+			continue // Only the first row of a key can be its head.
+		}
+		completeLast()
+		key, lastPrefix = appendKey(key[:0], prefix), append(lastPrefix[:0], prefix...)
+		lastKey, last = s.heads.computeFingerprint(key), version{revision: rowHeader.revision(), subrevision: rowHeader.subrevision(), location: location}
+		s.heads.prefetchSlot(lastKey)
 	}
 	return rows.Error()
 }
