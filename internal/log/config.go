@@ -68,6 +68,8 @@ type Tuning struct {
 type Delivery struct {
 	// Entries continue the previous delivery with no gap.
 	Entries []Entry
+	// Upcoming holds the first committed entries after Entries. Later deliveries repeat them.
+	Upcoming []Entry
 	// BarrierEpoch is the highest epoch from RequestBarrier whose reads may be
 	// served once Entries are applied.
 	BarrierEpoch uint64

@@ -7,6 +7,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// targetDeliveryBytes is the size beyond which a delivery takes no further entry.
 	targetDeliveryBytes = 1 << 20
+	// targetUpcomingBytes is the size beyond which Delivery.Upcoming takes no further entry.
+	targetUpcomingBytes = 3 * targetDeliveryBytes
 	// entryOverheadBytes makes empty entries count toward both limits.
 	entryOverheadBytes = 1 << 10
 )
@@ -59,6 +61,11 @@ func (q *deliveryQueue) pop() (delivery Delivery, ok bool) {
 	clear(q.items[:itemCount])
 	q.items = q.items[itemCount:]
 	q.byteCount -= byteCount
+	for index, upcomingBytes := 0, 0; index < len(q.items) && upcomingBytes < targetUpcomingBytes; index++ {
+		if item := q.items[index]; item.entry != nil {
+			delivery.Upcoming, upcomingBytes = append(delivery.Upcoming, *item.entry), upcomingBytes+item.byteCount
+		}
+	}
 	return delivery, itemCount > 0
 }
 

@@ -16,6 +16,8 @@ func (r *Replica) applyDelivery(ctx context.Context, delivery log.Delivery) erro
 	if err := r.recovery.RecordEntries(delivery.Entries); err != nil {
 		return err
 	}
+	r.decoder.prefetchEntries(delivery.Entries)
+	r.decoder.prefetchEntries(delivery.Upcoming)
 	// The log bounds a delivery by its compressed size, which says little about its memory.
 	for entries := delivery.Entries; len(entries) > 0; {
 		count := 0

@@ -122,6 +122,25 @@ func (d *batchDecoder) prefetch(batch log.Batch) {
 	})
 }
 
+// prefetchEntries prefetches the batches that no peer has sent, as in a replay.
+// The caches are cold then, and a lookup takes ten times as long as the rest of a write.
+func (d *batchDecoder) prefetchEntries(entries []log.Entry) {
+	for _, entry := range entries {
+		for _, batch := range entry.Batches {
+			if len(batch.Payload) > 0 && !d.isPrefetched(batch.ID) {
+				d.prefetch(batch)
+			}
+		}
+	}
+}
+
+func (d *batchDecoder) isPrefetched(id log.BatchID) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, found := d.batches[id]
+	return found
+}
+
 func (d *batchDecoder) admit(id log.BatchID, batch prefetchedBatch) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

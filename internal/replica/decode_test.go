@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,6 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -55,4 +57,23 @@ func TestPrefetchIsBoundedByDecodedSize(t *testing.T) {
 	require.NoError(t, err)
 	decoder.evictBefore(1)
 	require.Zero(t, decoder.decodedBytes)
+}
+
+func TestEntriesArePrefetchedOnce(t *testing.T) {
+	machine, err := state.Open(state.Options{ClusterID: 1, Directory: "state", FS: vfs.NewMem(), Deterministic: true})
+	require.NoError(t, err)
+	defer machine.Close()
+	decoder, batches := newBatchDecoder(scheduler.System{}, machine, 4*compressibleValueBytes), newCompressibleBatches(t, 2)
+	defer decoder.wait()
+	barrierToken := log.Batch{ID: log.BatchID{Sequence: 99}}
+	entries := []log.Entry{{Batches: []log.Batch{batches[0], barrierToken}}, {Batches: batches[1:]}}
+	decoder.prefetchEntries(entries)
+	require.Len(t, decoder.batches, 2)
+	prefetched, err := decoder.batches[batches[1].ID].decode()
+	require.NoError(t, err)
+
+	decoder.prefetchEntries(entries)
+	taken, err := decoder.take(batches[1])
+	require.NoError(t, err)
+	require.Same(t, prefetched[0].Put, taken[0].Put)
 }

@@ -214,12 +214,11 @@ func (m *Machine) Alarms() []*pb.AlarmMember {
 
 // Prefetch warms the caches for commands that will be applied soon.
 func (m *Machine) Prefetch(commands []command.Command) {
-	var previousKey []byte
+	keys := make([][]byte, 0, len(commands))
 	prefetch := func(key, end []byte) {
 		// A compare-and-swap names its key several times in a row.
-		if len(key) != 0 && len(end) == 0 && !bytes.Equal(key, previousKey) {
-			previousKey = key
-			m.store.Prefetch(key)
+		if len(key) != 0 && len(end) == 0 && (len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1])) {
+			keys = append(keys, key)
 		}
 	}
 	for i := range commands {
@@ -234,4 +233,5 @@ func (m *Machine) Prefetch(commands []command.Command) {
 			prefetch(operation.GetRequestDeleteRange().GetKey(), operation.GetRequestDeleteRange().GetRangeEnd())
 		}
 	}
+	m.store.Prefetch(keys...)
 }
