@@ -1,95 +1,79 @@
 package log
 
 import (
-	"cmp"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
 const (
-	// openingBudgetShare leaves the rest of the PUT budget to retries, pins and checkpoints.
-	openingBudgetShare = 0.9
-	// contendedBudgetShare leaves room for the lost races and holes that foreign claimants cause.
-	contendedBudgetShare = 0.3
-	// majorityBudgetFactor raises that share for a group of most members, which loses fewer races.
-	majorityBudgetFactor = 2
-
-	minRacerCount = 2
-	maxRacerCount = 5
-	// maxUploadRate bounds the bytes per second that all racers send together.
-	maxUploadRate = 96 << 20
-	// defaultFastGrowthRate is the default of Tuning.FastGrowthRate.
-	defaultFastGrowthRate = 10 << 20
-	// fastRacerCount applies from that rate. Loaded links make batches late, and
-	// a late batch costs less if the next position follows sooner.
-	fastRacerCount = 4
 	growthInterval = 250 * time.Millisecond
+	// defaultLargeEntryBytes is the default of Tuning.LargeEntryBytes. A larger
+	// response exceeds the initial congestion window of TCP, which is ten segments.
+	defaultLargeEntryBytes = 10 * 1460
 )
 
-// computeIdealRacerCount divides the PUT budget between racers and positions.
-// More racers cut off more of the store's slow requests, but lengthen the wait
-// for the next position, which pays only while that wait is short compared with
-// the spread of the store's latency.
-func (p *protocol) computeIdealRacerCount() int {
-	affordable := int(p.health.putLatency.getSpread().Seconds() / 2 * float64(p.tuning.PutBudget) * openingBudgetShare)
-	if p.growth.isFast() {
-		affordable = min(affordable, fastRacerCount)
+// budget holds the output of package pacing, and the limits that keep a fault from exceeding it.
+type budget struct {
+	snapshot pacing.Snapshot
+	plan     pacing.Plan
+	// retries limits the claims that the plan's interval has not paid for.
+	retries pacing.Limiter
+	// refetches limits the repeated GETs of a position. The rate of positions limits the first ones.
+	refetches pacing.Limiter
+}
+
+// updatePlan takes a snapshot of the group, and divides the budget by it.
+func (p *protocol) updatePlan() {
+	p.group.self.slowdown = p.health.slowdown
+	snapshot := pacing.Snapshot{
+		Members: p.budget.snapshot.Members[:0], KnownCount: len(p.group.peers) + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
+		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
 	}
-	if p.contention.countForeignClaimants(p.now) > 0 {
-		// Each racer repeats every lost claim and fills every hole.
-		affordable = minRacerCount
-	}
-	return cmp.Or(p.tuning.RacerCount, min(max(affordable, minRacerCount), maxRacerCount))
-}
-
-// agreeOnRacerCount returns the lowest ideal count in the group, so that all
-// members pace by the same figure.
-func (p *protocol) agreeOnRacerCount() int {
-	racerCount := min(p.group.self.idealRacerCount, len(p.members))
-	for _, peer := range p.members[1:] {
-		racerCount = min(racerCount, peer.idealRacerCount)
-	}
-	return racerCount
-}
-
-// countRacers has fewer members race when bandwidth is short, since each
-// uploads every byte. The interval stays, as large batches save work under load.
-func (p *protocol) countRacers() int {
-	return min(p.agreeOnRacerCount(), max(int(maxUploadRate/(p.growth.bytesPerSecond+1)), minRacerCount))
-}
-
-// canFetchEarly reports whether this member reads a position's fingerprint while
-// its claims are in flight, with budget that probes have left unused. The store
-// may show an entry well before it answers the winner.
-func (p *protocol) canFetchEarly() bool {
-	return p.growth.isFast() && p.now >= p.barriers.pacedUntil+maxGatherDelay && p.prefersFingerprints()
-}
-
-// computeInterval returns the time between positions that spends the group's
-// share of the PUT budget.
-func (p *protocol) computeInterval() time.Duration {
-	slowdown := p.health.slowdown
+	p.group.self.idealRacerCount = snapshot.ComputeIdealRacerCount()
 	for _, member := range p.members {
-		slowdown = max(slowdown, member.slowdown)
+		snapshot.Members = append(snapshot.Members, pacing.Member{
+			ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim, Slowdown: member.slowdown, IdealRacerCount: member.idealRacerCount,
+			IsOldRelease: member != &p.group.self && p.now-member.link.reportedAt > foreignClaimantTimeout,
+		})
 	}
-	share := 1.0
-	if foreignCount := p.contention.countForeignClaimants(p.now); foreignCount > 0 {
-		share = contendedBudgetShare * float64(len(p.members)) / float64(len(p.members)+foreignCount)
-		if len(p.members) > 1 && 2*len(p.members) > len(p.group.peers)+1 {
-			share *= majorityBudgetFactor
-		}
+	p.budget.snapshot, p.budget.plan = snapshot, snapshot.ComputePlan()
+}
+
+// acquireRetry reports whether the budget allows an unplanned claim now, and charges it if so.
+func (p *protocol) acquireRetry() bool {
+	return p.acquireToken(&p.budget.retries, p.budget.plan.RetrySpacing)
+}
+
+// acquireFetch reports whether the budget allows a GET of s now, and charges it if so.
+func (p *protocol) acquireFetch(s *slot) bool {
+	return s.fetches.count == 0 || p.acquireToken(&p.budget.refetches, p.budget.plan.RefetchSpacing)
+}
+
+func (p *protocol) acquireToken(limiter *pacing.Limiter, spacing time.Duration) bool {
+	if !p.isDue(limiter.ComputeReadyTime(spacing)) {
+		return false
 	}
-	putRate := float64(p.tuning.PutBudget) * openingBudgetShare * share / slowdown
-	return time.Duration(float64(p.agreeOnRacerCount()) / putRate * float64(time.Second))
+	limiter.Charge(p.now, spacing)
+	return true
 }
 
 // growthMeter measures how quickly the log grows. All members measure the same
 // log, so they agree without messages.
 type growthMeter struct {
 	// byteCount bytes have been committed since measuredAt.
-	byteCount      int
-	measuredAt     time.Duration
-	bytesPerSecond float64
-	fastRate       int
+	byteCount       int
+	measuredAt      time.Duration
+	bytesPerSecond  float64
+	meanEntryBytes  float64
+	largeEntryBytes int
+}
+
+func (g *growthMeter) observeEntry(entry *Entry) {
+	const smoothing = 32
+	byteCount := estimateEncodedBytes(entry.Batches)
+	g.byteCount += byteCount
+	g.meanEntryBytes += (float64(byteCount) - g.meanEntryBytes) / smoothing
 }
 
 func (g *growthMeter) update(now time.Duration) {
@@ -99,10 +83,6 @@ func (g *growthMeter) update(now time.Duration) {
 	}
 }
 
-func (g *growthMeter) isFast() bool {
-	return g.bytesPerSecond > float64(g.fastRate)
-}
-
 func (g *growthMeter) hasLargeEntries() bool {
-	return g.bytesPerSecond > float64(g.fastRate)/16
+	return g.meanEntryBytes > float64(g.largeEntryBytes)
 }

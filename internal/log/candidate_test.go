@@ -52,7 +52,7 @@ func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
 
 func TestProbesDoNotDownloadLargeEntries(t *testing.T) {
 	c := newTestCluster(t, 1)
-	c.tuning.FastGrowthRate, c.bucket.SplitLatency = 1, true
+	c.tuning.LargeEntryBytes, c.bucket.SplitLatency = 1, true
 	var wholeObjectCount int
 	c.adjustConfig = func(config *Config) { config.Store = downloadCounter{config.Store, &wholeObjectCount} }
 	c.run(func(ctx context.Context) {

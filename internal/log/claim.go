@@ -5,19 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
-const (
-	// targetEntryBytes is the size beyond which an entry takes no further batch.
-	targetEntryBytes = 8 << 20
-	// maxGatherDelay is the longest that a racer waits for its peers' proposals.
-	maxGatherDelay = 10 * time.Millisecond
-	// takeoverDelay separates the members that step in for racers who sent no claim notice.
-	takeoverDelay = 20 * time.Millisecond
-	// loadedNoticeDelay is how much longer a claim notice may take on loaded links.
-	loadedNoticeDelay = 30 * time.Millisecond
-)
+// targetEntryBytes is the size beyond which an entry takes no further batch.
+const targetEntryBytes = 8 << 20
 
 // resolvePositions drives every position up to the frontier toward a known
 // entry. The outcome of a failed PUT needs no handling of its own: the position
@@ -30,6 +23,7 @@ func (p *protocol) resolvePositions() {
 		if s.entry != nil || !p.pins.isPinned(position) {
 			continue
 		}
+		p.requestMissingBatches(s)
 		if position <= p.occupiedThrough && !s.isOccupied {
 			p.markOccupied(s, p.getAnnouncementDelay(s))
 		}
@@ -39,7 +33,7 @@ func (p *protocol) resolvePositions() {
 		if !s.isOccupied && position <= p.committed+claimWindow && p.tail.isVerified {
 			p.claimIfDue(s)
 		}
-		if position <= fetchLimit && p.isDue(p.computeFetchTime(s)) {
+		if position <= fetchLimit && p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
 			isPrefixOnly := s.isUnidentified() && len(s.candidates) > 0 && p.prefersFingerprints()
 			p.fetch(s, isPrefixOnly)
 			if isPrefixOnly {
@@ -63,7 +57,8 @@ func (p *protocol) claimIfDue(s *slot) {
 		s.isHole = true
 		p.counters.HoleCount++
 	}
-	if p.isDue(p.computeClaimTime(s)) {
+	plan, race := p.budget.plan, p.describeRace(s)
+	if p.isDue(plan.ComputeClaimTime(race)) && (plan.IsPlanned(race) && !s.isHole || p.acquireRetry()) {
 		p.claim(s)
 	}
 }
@@ -73,32 +68,20 @@ func (p *protocol) getResolveDelay(s *slot) time.Duration {
 	return p.health.putLatency.getHedgeDelay() + estimateTransferTime(s.claimedBytes)
 }
 
-// computeClaimTime returns when this member should next claim the open slot s.
-func (p *protocol) computeClaimTime(s *slot) time.Duration {
-	backupRank := time.Duration(s.rank - p.countRacers())
-	switch {
-	case s.claims.count == 1 && s.claims.inFlightCount == 0 && p.health.slowdown == 1:
-		return p.now // The first attempt failed outright.
-	case s.claims.count > 0:
-		return s.claims.lastSentAt + computeBackoff(p.getResolveDelay(s), s.claims.count)
-	case backupRank < 0 && p.hasGathered(s.position):
-		return p.now
-	case backupRank < 0:
-		return s.openedAt + min(p.computeInterval()/2, maxGatherDelay)
-	case len(s.claimedBatchIDs) == 0 && p.growth.isFast():
-		return s.openedAt + loadedNoticeDelay + (backupRank+1)*takeoverDelay
-	case len(s.claimedBatchIDs) == 0:
-		return s.openedAt + (backupRank+1)*takeoverDelay
-	default:
-		// Racers that are alive retry first, and their notices postpone this.
-		return s.lastClaimAt + p.getResolveDelay(s) + (backupRank+1)*takeoverDelay
+func (p *protocol) describeRace(s *slot) pacing.Race {
+	return pacing.Race{
+		Rank: s.rank, OpenedAt: s.openedAt, HasGathered: p.hasGathered(s.position),
+		ClaimCount: s.claims.count, LastClaimAt: s.claims.lastSentAt,
+		HasFailed: s.claims.count == 1 && s.claims.inFlightCount == 0 && p.health.slowdown == 1,
+		HasNotice: len(s.claimedBatchIDs) > 0, LastNoticeAt: s.lastClaimAt,
+		ResolveDelay: p.getResolveDelay(s), PeerDelay: p.group.usualDelay,
 	}
 }
 
 // hasGathered reports whether every member that keeps up has proposed for position.
 func (p *protocol) hasGathered(position uint64) bool {
 	for _, member := range p.members {
-		if member.canClaim && member.proposedThrough < position {
+		if member.canClaim && !member.delay.IsLate(p.group.usualDelay) && member.proposedThrough < position {
 			return false
 		}
 	}
@@ -206,7 +189,9 @@ func (p *protocol) markLost(s *slot) {
 		s.isLost = true
 		if !s.isHole {
 			p.contention.observeLoss(s.usedLead)
-			p.opener.pacedUntil = p.now
+			if p.acquireRetry() {
+				p.opener.pacedUntil = p.now
+			}
 		}
 	}
 }

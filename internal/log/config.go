@@ -40,23 +40,9 @@ type Tuning struct {
 	PutBudget int
 	// BufferBytes, unless zero, lowers the bounds on entries that are fetched ahead or wait for the consumer.
 	BufferBytes int
-	// RacerCount fixes the number of members that claim each position at once,
-	// which otherwise follows the store's latency. It serves only for the
-	// comparison in journal/append-strategy.md.
-	RacerCount int
-	// FastGrowthRate is the log's growth, in bytes per second, from which links
-	// count as loaded. From a sixteenth of it, probes read only fingerprints.
-	// Tests lower it to reach those modes with small entries.
-	FastGrowthRate int
-	// IsSerial opens a position only after the previous one has committed. It
-	// sends a fifth of the requests but adds up to one PUT of latency, and a lower
-	// PutBudget makes the same trade better, so it serves only as the
-	// comparison in journal/append-strategy.md.
-	IsSerial bool
-	// DisableBarrierTokens confirms reads by probes alone. It saves a few
-	// bytes per entry and raises read p99 by half, so it serves only as the
-	// comparison in journal/read-barrier.md.
-	DisableBarrierTokens bool
+	// LargeEntryBytes is the mean size of entries from which probes read only
+	// fingerprints. Tests lower it to reach that mode with small entries.
+	LargeEntryBytes int
 	// DisableSharedProbes has each member probe for itself, as release 0.1.2 does.
 	// It saves the messages to and from a prober, and raises read p99 by a quarter.
 	// DisableAimedProbes probes only beyond the frontier. It gains nothing, and doubles

@@ -119,7 +119,7 @@ func (c *testCluster) congestLinks(memberCount int, scenario congestionScenario)
 
 func TestStragglerStopsRacingUntilItsLinkRecovers(t *testing.T) {
 	c := newTestCluster(t, 1)
-	c.tuning.FastGrowthRate = 1
+	c.tuning.LargeEntryBytes = 1
 	links := c.congestLinks(7, congestionScenario{delayUnit: 2 * time.Millisecond, slowCount: 1})
 	c.run(func(ctx context.Context) {
 		countClaims := func(warmUp time.Duration) int {

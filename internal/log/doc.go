@@ -11,7 +11,27 @@
 // Those rules assume a store that keeps its objects and honours create-only
 // PUTs. tailCheck and auditor notice one that does not, and stop the log.
 //
+// A member keeps a slot for each position above its committed prefix:
+//
+//	           proposal, claim notice, or a 404 below the frontier
+//	unknown ------------------------------------------------------> open
+//	   |                                                             |
+//	   |  announcement, fingerprint,           the same, or a 412    |
+//	   |  or a peer's committed position                             |
+//	   +------------------------> occupied <-------------------------+
+//	   |                             |                               |
+//	   |                             | GET, or an announcement       | 200 to a PUT,
+//	   |  GET                        v with all its batches          | or GET
+//	   +------------------------> decided <--------------------------+
+//	                                 |
+//	                                 v all lower positions are committed
+//	                             committed
+//
+// Only an open slot is claimed, again and again until it is occupied. No arrow
+// leads back: a 404 for an occupied slot is a missingEntry. checkInvariants
+// asserts the order of these states after each step.
+//
 // Everything else decides only who sends which request when, and so affects
-// latency and cost alone. The protocol type makes those decisions without I/O,
-// and Log carries them out.
+// latency and cost alone. Package pacing computes those times and counts from
+// a snapshot, the protocol type applies them without I/O, and Log sends the requests.
 package log

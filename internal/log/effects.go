@@ -3,6 +3,7 @@ package log
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 )
@@ -14,7 +15,9 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 	}
 	l.broadcast(effects.broadcasts, peers)
 	for _, u := range effects.unicasts {
-		l.config.Transport.Send(u.receiverID, encodeMessage(u.message))
+		if index := slices.IndexFunc(peers, func(peer *peerState) bool { return peer.ID == u.receiverID }); index >= 0 {
+			l.sendMessage(peers[index], u.message, encodeMessage(u.message))
+		}
 	}
 	if l.config.Prefetch != nil {
 		for _, batch := range effects.prefetches {
@@ -55,7 +58,7 @@ func (l *Log) broadcast(messages []message, peers []*peerState) {
 	for _, m := range messages {
 		data := encodeMessage(m)
 		for _, peer := range peers {
-			l.config.Transport.Send(peer.ID, data)
+			l.sendMessage(peer, m, data)
 		}
 	}
 }

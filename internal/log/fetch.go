@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -79,22 +80,20 @@ func (p *protocol) computeFetchTime(s *slot) time.Duration {
 		if s.position > p.committed+1 {
 			hedgeDelay *= 4
 		}
-		return s.fetches.lastSentAt + computeBackoff(hedgeDelay, s.fetches.count)
-	case s.isOpen && s.fetches.count == 0 && len(s.candidates) > 0 && p.canFetchEarly() && !p.barriers.requester.hasProber:
-		return s.openedAt + maxGatherDelay
+		return s.fetches.lastSentAt + pacing.ComputeBackoff(hedgeDelay, s.fetches.count)
 	case s.isOpen:
 		// The winner's announcement is overdue.
-		overdueAt := s.openedAt + p.getResolveDelay(s) + maxGatherDelay
+		overdueAt := s.openedAt + p.getResolveDelay(s) + pacing.MaxGatherDelay
 		if s.fetches.count == 0 {
 			return overdueAt
 		}
-		return max(overdueAt, s.fetches.lastSentAt+computeBackoff(hedgeDelay, s.fetches.count))
+		return max(overdueAt, s.fetches.lastSentAt+pacing.ComputeBackoff(hedgeDelay, s.fetches.count))
 	case s.fetches.count == 0:
 		return p.now
 	case s.fetches.inFlightCount == 0 && s.wasVacant && s.vacantAt == s.fetches.lastSentAt:
 		return s.vacantAt + hedgeDelay/2
 	default:
-		return s.fetches.lastSentAt + computeBackoff(hedgeDelay, s.fetches.count)
+		return s.fetches.lastSentAt + pacing.ComputeBackoff(hedgeDelay, s.fetches.count)
 	}
 }
 
@@ -120,7 +119,7 @@ func (p *protocol) followTail() {
 		if s == nil {
 			return
 		}
-		if s.entry == nil && (s.fetches.count == 0 || s.fetches.inFlightCount == 0 && p.isDue(s.fetches.lastSentAt+interval)) {
+		if s.entry == nil && (s.fetches.count == 0 || s.fetches.inFlightCount == 0 && p.isDue(s.fetches.lastSentAt+interval)) && p.acquireFetch(s) {
 			p.fetch(s, false)
 		}
 	}
@@ -210,7 +209,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	default:
 		p.follower.meanEntryBytes += (len(result.body) - p.follower.meanEntryBytes) / 8
 		p.decide(s, result.entry)
-		if s.claims.count > 0 || s.isOpen && (p.growth.isFast() || p.barriers.prober.donatedShareCount > 0) {
+		if s.isOpen {
 			// The winner may be dead or foreign, or may not know yet that it won.
 			p.announce(result.entry)
 		}

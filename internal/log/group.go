@@ -2,11 +2,9 @@ package log
 
 import (
 	"cmp"
-	"encoding/binary"
-	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
 const (
@@ -32,6 +30,10 @@ type peerState struct {
 	idealRacerCount int
 	// proposedThrough is the highest target of the peer's proposals.
 	proposedThrough uint64
+	delay           pacing.PeerDelay
+	// erraticUntil is erraticPeriod after the peer's last very late proposal.
+	erraticUntil time.Duration
+	link         link
 	// roundTrip is from the last roundTripReport.
 	roundTrip, roundTripExpiresAt time.Duration
 }
@@ -50,6 +52,8 @@ func (s *peerState) isInGroup(now time.Duration) bool {
 type group struct {
 	self  peerState
 	peers []*peerState
+	// usualDelay is the median delay of the peers in the group.
+	usualDelay time.Duration
 }
 
 func (g *group) findPeer(id uint64) *peerState {
@@ -67,7 +71,7 @@ func (g *group) setPeers(peers []Peer) {
 		if peer.ID == g.self.ID {
 			continue
 		}
-		state := cmp.Or(g.findPeer(peer.ID), &peerState{heardAt: distantPast})
+		state := cmp.Or(g.findPeer(peer.ID), &peerState{heardAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast}})
 		state.Peer = peer
 		states = append(states, state)
 	}
@@ -98,37 +102,4 @@ func (g *group) listHeardIDs(now time.Duration) []uint64 {
 		}
 	}
 	return ids
-}
-
-// computeRank returns the index of members[0] in the order in which members
-// race for position. The order is by rendezvous hash, but takes one member of
-// each zone before a second of any, so that racers fail independently, and it
-// ends with the members that cannot claim.
-func computeRank(members []*peerState, position uint64) int {
-	type candidate struct {
-		*peerState
-		score uint64
-		round int
-	}
-	candidates := make([]candidate, len(members))
-	for index, member := range members {
-		var input [16]byte
-		binary.BigEndian.PutUint64(input[:], member.ID)
-		binary.BigEndian.PutUint64(input[8:], position)
-		candidates[index] = candidate{peerState: member, score: xxhash.Sum64(input[:])}
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
-	for index := range candidates {
-		current := &candidates[index]
-		if !current.canClaim {
-			current.round = len(candidates)
-		}
-		for _, earlier := range candidates[:index] {
-			if earlier.canClaim && earlier.Zone == current.Zone {
-				current.round++
-			}
-		}
-	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.round, b.round) })
-	return slices.IndexFunc(candidates, func(c candidate) bool { return c.peerState == members[0] })
 }

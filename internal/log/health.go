@@ -15,8 +15,9 @@ const (
 	schedulingMargin = 5 * time.Millisecond
 	// slowTransferRate, in bytes per second, extends the timeouts of large objects.
 	slowTransferRate = 20 << 20
-	maxRetryDelay    = time.Second
 	maxSlowdown      = 32
+	// idleSlowdownDecay applies at each heartbeat of a member that has left the races. It halves the slowdown in a second.
+	idleSlowdownDecay = 0.93
 )
 
 // latencyEstimator tracks the 5th and 95th percentiles of recent request latencies.
@@ -51,11 +52,6 @@ func (e *latencyEstimator) getSpread() time.Duration {
 		return initialLatency
 	}
 	return e.p95 - e.p5
-}
-
-// computeBackoff doubles delay for each attempt after the second.
-func computeBackoff(delay time.Duration, attemptCount int) time.Duration {
-	return max(delay, min(delay<<min(max(attemptCount-2, 0), 10), maxRetryDelay))
 }
 
 func estimateTransferTime(byteCount int) time.Duration {

@@ -95,7 +95,7 @@ func (l *Log) Receive(memberID uint64, data []byte) {
 		l.config.Logger.Debug("ignoring peer message", "member_id", memberID, "error", err)
 		return
 	}
-	l.post(func(p *protocol) { p.handleMessage(memberID, decoded) })
+	l.post(func(p *protocol) { p.receive(memberID, decoded) })
 }
 
 // Status returns a snapshot of the log's progress.

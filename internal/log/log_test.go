@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/log/probing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
@@ -35,7 +36,7 @@ func TestAllRequestsCompleteUnderFaults(t *testing.T) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				c := newTestCluster(t, seed)
 				c.bucket.SplitLatency = seed%2 == 0
-				c.tuning.FastGrowthRate = int(seed / 3)
+				c.tuning.LargeEntryBytes = int(seed / 3)
 				c.bucket.Faults = simstore.Faults{
 					LostRequest: 0.02, LostResponse: 0.02, ErrorBeforeCommit: 0.02, ErrorAfterCommit: 0.02,
 					LateCommit: 0.02, SlowRequest: 0.01, Conflict: 0.02, Throttle: 0.01, MaxDelay: 3 * time.Second,
@@ -101,7 +102,7 @@ func TestMemberWithoutStoreServesThroughPeersAndAbandonsOldPins(t *testing.T) {
 }
 
 func TestRacerCountFollowsLatencySpreadWithinBudget(t *testing.T) {
-	for expected, maxLatency := range map[float64]time.Duration{minRacerCount: 20 * time.Millisecond, maxRacerCount: 120 * time.Millisecond} {
+	for expected, maxLatency := range map[float64]time.Duration{pacing.MinRacerCount: 20 * time.Millisecond, pacing.MaxRacerCount: 120 * time.Millisecond} {
 		c := newTestCluster(t, 9)
 		c.bucket.DrawLatency = func() time.Duration { return c.simulation.DrawDuration(20*time.Millisecond, maxLatency) }
 		var firstPosition uint64
@@ -117,10 +118,10 @@ func TestRacerCountFollowsLatencySpreadWithinBudget(t *testing.T) {
 	}
 }
 
-func TestFastGrowthFetchesEarlyWithinBudget(t *testing.T) {
+func TestLargeEntriesKeepAllRacersAndProbesWithinBudget(t *testing.T) {
 	for _, memberCount := range []int{7, 21} {
 		c := newTestCluster(t, 9)
-		c.tuning.FastGrowthRate, c.bucket.SplitLatency = 1, true
+		c.tuning.LargeEntryBytes, c.bucket.SplitLatency = 1, true
 		var firstPosition uint64
 		c.run(func(ctx context.Context) {
 			c.startMembers(ctx, memberCount)
@@ -130,7 +131,7 @@ func TestFastGrowthFetchesEarlyWithinBudget(t *testing.T) {
 		})
 		positionCount := float64(c.members[0].position - firstPosition)
 		putCount, getCount := c.bucket.RequestCounts[simstore.OperationCreate], c.bucket.RequestCounts[simstore.OperationGet]
-		require.InDelta(t, fastRacerCount, float64(putCount)/positionCount, 0.3)
+		require.InDelta(t, pacing.MaxRacerCount, float64(putCount)/positionCount, 0.3)
 		require.Greater(t, float64(getCount)/positionCount, 6.5)
 		require.LessOrEqual(t, putCount, 2*DefaultPutBudget)
 		require.LessOrEqual(t, float64(getCount), 2*probing.BudgetFactor*DefaultPutBudget)
@@ -258,23 +259,6 @@ func TestAppendRefusesUnboundedInput(t *testing.T) {
 	}
 	_, err = log.Append(record)
 	require.ErrorIs(t, err, ErrOverloaded)
-}
-
-func TestRacersAreInDifferentZonesAndCanClaim(t *testing.T) {
-	var members []*peerState
-	for id := range uint64(7) {
-		members = append(members, &peerState{Peer: Peer{ID: id, Zone: fmt.Sprint(id % 3)}, canClaim: id != 4})
-	}
-	for position := range uint64(200) {
-		var ordered [7]*peerState
-		for index, member := range members {
-			rotated := append(append([]*peerState{}, members[index:]...), members[:index]...)
-			ordered[computeRank(rotated, position)] = member
-		}
-		require.ElementsMatch(t, members, ordered[:])
-		require.ElementsMatch(t, []string{"0", "1", "2"}, []string{ordered[0].Zone, ordered[1].Zone, ordered[2].Zone})
-		require.False(t, ordered[6].canClaim)
-	}
 }
 
 func TestMemberWithoutStoreFollowsForeignEntriesThroughPeer(t *testing.T) {

@@ -206,6 +206,8 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = proofRequest{r.ReadUint()}
 	case kindProofResponse:
 		decoded = proofResponse{r.ReadUint(), r.ReadUint()}
+	case kindLinkReport, kindForwardRequest, kindForwarded, kindBatchRequest, kindBatchResponse:
+		decoded = readLinkMessage(r, kind)
 	default:
 		return nil, fmt.Errorf("peer message has unknown kind %d", kind)
 	}

@@ -2,6 +2,8 @@ package log
 
 import (
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
 // batchLifetime is the distance in log time from a batch's creation to its expiry.
@@ -25,7 +27,7 @@ type opener struct {
 func (p *protocol) markOpen(s *slot) {
 	if !s.isOpen {
 		s.isOpen, s.openedAt = true, p.now
-		s.rank, s.usedLead = computeRank(p.members, s.position), p.contention.lead
+		s.rank, s.usedLead = pacing.ComputeRank(p.budget.snapshot.Members, s.position), p.contention.lead
 	}
 }
 
@@ -37,7 +39,7 @@ func (p *protocol) observeOpening(position uint64) {
 	p.frontier = max(p.frontier, position)
 	if position > p.opener.highestOpen {
 		p.opener.highestOpen, p.opener.lastOpenAt = position, p.now
-		p.opener.pacedUntil = max(p.opener.pacedUntil, p.now+p.computeInterval())
+		p.opener.pacedUntil = max(p.opener.pacedUntil, p.now+p.budget.plan.Interval)
 	}
 }
 
@@ -50,9 +52,6 @@ func (p *protocol) openPosition(hasRecords bool, requestedEpoch uint64) {
 			p.propose(target, requestedEpoch)
 		}
 		return
-	}
-	if p.tuning.IsSerial {
-		limit = p.committed + 1
 	}
 	if p.frontier >= limit || !hasRecords && !p.hasStrandedBatch() || !p.isDue(p.opener.pacedUntil) {
 		return
@@ -100,7 +99,7 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 	}
 	waiting := p.intake.takeBatches(p.now)
 	// A candidate needs a token of this member's own.
-	if p.prefersFingerprints() || len(waiting) == 0 && !p.tuning.DisableBarrierTokens && p.barriers.needsToken(requestedEpoch) {
+	if p.prefersFingerprints() || len(waiting) == 0 && p.barriers.needsToken(requestedEpoch) {
 		waiting = append(waiting, p.createToken())
 	}
 	for _, open := range waiting {
@@ -113,10 +112,9 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 // cutBatch pools open, which is also a barrier token for the reads that wait.
 func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
 	batch := &pooledBatch{target: target, createdAt: open.createdAt, isOwn: true, sentAt: p.now}
-	if !p.tuning.DisableBarrierTokens {
-		batch.barrierEpoch = p.sealEpoch()
-		p.barriers.tokenEpoch = batch.barrierEpoch
-	}
+	batch.hasOrigin, batch.originID = true, p.group.self.ID
+	batch.barrierEpoch = p.sealEpoch()
+	p.barriers.tokenEpoch = batch.barrierEpoch
 	batch.Batch = Batch{
 		ID:        BatchID{Incarnation: p.incarnation, Sequence: open.sequence},
 		ExpiresAt: max(p.logTime, p.storeTime, p.consumerTime) + (batchLifetime - (p.now - open.createdAt)).Milliseconds(),

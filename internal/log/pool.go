@@ -16,6 +16,9 @@ type pooledBatch struct {
 	isDecided bool
 	// claimCount counts the known claims that hold the batch.
 	claimCount int
+	// originID is the member that proposed the batch, if hasOrigin.
+	hasOrigin bool
+	originID  uint64
 
 	// The remaining fields are set only for this member's own batches.
 	isOwn        bool
@@ -56,11 +59,18 @@ func (pool *batchPool) prune(committed uint64, now time.Duration) {
 func (pool *batchPool) lookUp(ids []BatchID) ([]Batch, bool) {
 	batches := make([]Batch, len(ids))
 	for index, id := range ids {
-		pooled := pool.byID[id]
-		if pooled == nil {
+		batch, isKnown := pool.findBatch(id)
+		if !isKnown {
 			return nil, false
 		}
-		batches[index] = pooled.Batch
+		batches[index] = batch
 	}
 	return batches, true
+}
+
+func (pool *batchPool) findBatch(id BatchID) (batch Batch, isKnown bool) {
+	if pooled := pool.byID[id]; pooled != nil {
+		return pooled.Batch, true
+	}
+	return Batch{}, false
 }

@@ -45,13 +45,8 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 	}
 	// Earlier evidence may be lost, or its proof may lie beyond a tail that has stopped.
 	probeAt := b.lastEvidenceAt + max(p.health.putLatency.getHedgeDelay(), p.health.getLatency.getHedgeDelay())
-	switch {
-	case requestedEpoch <= b.evidenceEpoch:
-	case p.tuning.DisableBarrierTokens || !p.growth.isFast() || p.prefersFingerprints():
+	if requestedEpoch > b.evidenceEpoch {
 		probeAt = p.now
-	default:
-		// While positions keep opening, the next one carries a token for free.
-		probeAt = min(probeAt, p.opener.lastOpenAt+min(p.computeInterval(), initialLatency/4)+maxGatherDelay)
 	}
 	tail := p.getTailSlot(1)
 	if tail == nil || !p.isDue(max(probeAt, b.pacedUntil)) {

@@ -87,10 +87,6 @@ func BenchmarkReadProbes(b *testing.B) {
 	}
 }
 
-// referenceGrowthRate gives small entries the modes of the reference load: fingerprints, and no fast growth.
-const referenceGrowthRate = 200_000
-
-// measureReads adds the figures of one run to sums.
 func (c *testCluster) measureReads(scenario readScenario, sums map[string]float64) {
 	memberCount := cmp.Or(scenario.memberCount, 7)
 	duration := max(20*time.Second*7/time.Duration(max(memberCount, 7)), 5*time.Second)
@@ -101,7 +97,7 @@ func (c *testCluster) measureReads(scenario readScenario, sums map[string]float6
 		c.paddingBytes = 1333 * scenario.links.scale
 		c.congestLinks(memberCount, scenario.links)
 	} else {
-		c.tuning.FastGrowthRate = referenceGrowthRate
+		c.tuning.LargeEntryBytes = 1
 	}
 	c.bucket.SplitLatency = scenario.isSplit
 	c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}

@@ -109,6 +109,7 @@ type protocol struct {
 	health     storeHealth
 	contention contention
 	growth     growthMeter
+	budget     budget
 	opener     opener
 	follower   follower
 	barriers   barriers
@@ -155,7 +156,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		opener:          opener{lastOpenAt: distantPast, pacedUntil: distantPast},
 		follower:        follower{lastPollAt: distantPast},
 		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
-		growth:          growthMeter{measuredAt: distantPast, fastRate: cmp.Or(tuning.FastGrowthRate, defaultFastGrowthRate)},
+		growth:          growthMeter{measuredAt: distantPast, largeEntryBytes: cmp.Or(tuning.LargeEntryBytes, defaultLargeEntryBytes)},
 		relay:           relay{lastRequestAt: distantPast},
 		nextHeartbeatAt: distantPast,
 		logger:          config.Logger,
@@ -164,7 +165,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		writes:          newWriteProgress(),
 	}
 	p.members = p.group.listMembers(nil, 0)
-	p.group.self.idealRacerCount = p.computeIdealRacerCount()
+	p.updatePlan()
 	return p
 }
 
@@ -187,6 +188,7 @@ func (p *protocol) step() effects {
 	p.resolvePositions()
 	p.followTail()
 	p.probeTail(requestedEpoch)
+	p.checkInvariants()
 
 	result := p.effects
 	p.effects = effects{}
@@ -242,6 +244,7 @@ func (p *protocol) skipOccupied(position uint64) uint64 {
 // decide records the entry of s. The caller has it from the store under a pin,
 // or from a peer that has; a position is written once, so all members agree.
 func (p *protocol) decide(s *slot, entry Entry) {
+	p.assert(s.entry == nil && entry.Position == s.position, "a position is decided once, with an entry of its own", s.position)
 	if s.announcement != nil && s.announcement.checksum != entry.Checksum {
 		p.suspectConflict(s.position)
 	}
@@ -306,7 +309,7 @@ func (p *protocol) commitPrefix() {
 		p.checksums.add(s.position, s.entry.Checksum)
 		p.observeCommit(s)
 		p.logTime = max(p.logTime, s.entry.Timestamp)
-		p.growth.byteCount += estimateEncodedBytes(s.entry.Batches)
+		p.growth.observeEntry(s.entry)
 		p.relay.addEntry(*s.entry)
 		p.effects.delivery.Entries = append(p.effects.delivery.Entries, *s.entry)
 	}

@@ -3,6 +3,8 @@ package log
 import (
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
 // announcementDelay is how long a message that another message implies may take to arrive.
@@ -17,19 +19,36 @@ func (p *protocol) broadcast(m message) {
 // updateGroup refreshes the view of the group and sends heartbeats.
 func (p *protocol) updateGroup() {
 	p.members = p.group.listMembers(p.members[:0], p.now)
+	delays := make([]pacing.PeerDelay, 0, 16)
 	for _, peer := range p.members[1:] {
 		peer.canClaim = peer.canClaim && p.now-peer.heardAt < racerTimeout
+		delays = append(delays, peer.delay)
 	}
+	p.group.usualDelay = pacing.ComputeUsualDelay(delays)
+	p.updatePlan()
+	isThrottledAlone := p.budget.plan.IsThrottledAlone(p.health.slowdown)
 	if p.now >= p.nextHeartbeatAt {
 		p.updateStragglerStatus()
+		if isThrottledAlone {
+			// The member sends too few requests to learn from them that throttling has ended.
+			p.health.slowdown *= idleSlowdownDecay
+		}
 	}
-	canClaim := !p.isStraggler && p.canReachStore() && p.tail.isVerified && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
+	canClaim := !p.isStraggler && !p.isLate() && !isThrottledAlone && p.canReachStore() && p.tail.isVerified &&
+		p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
 	if canClaim != p.group.self.canClaim || p.isDue(p.nextHeartbeatAt) {
-		p.group.self.canClaim, p.group.self.idealRacerCount = canClaim, p.computeIdealRacerCount()
+		p.group.self.canClaim = canClaim
+		p.updatePlan()
+		p.updateRoutes()
+		slowdown := p.health.slowdown
+		if !canClaim {
+			// Releases up to 0.1.2 adopt the largest slowdown that they hear of.
+			slowdown = min(slowdown, p.budget.plan.Slowdown)
+		}
 		p.broadcast(heartbeat{
 			committed:       p.committed,
 			canClaim:        canClaim,
-			slowdownPercent: uint64(p.health.slowdown * 100),
+			slowdownPercent: uint64(slowdown * 100),
 			idealRacerCount: uint64(p.group.self.idealRacerCount),
 			heardIDs:        p.group.listHeardIDs(p.now),
 		})
@@ -64,10 +83,18 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 			p.markOpen(s)
 			p.frontier = max(p.frontier, m.position)
 			p.recordClaim(s, m.batchIDs)
+			s.repair.notices = append(s.repair.notices, receivedNotice{senderID, m.batchIDs, p.now})
 		}
+	case batchRequest:
+		p.handleBatchRequest(senderID, m)
+	case batchResponse:
+		p.handleBatchResponse(m)
+	case linkReport:
+		sender.link.report, sender.link.reportedAt = m, p.now
 	case checkRequest:
 		p.handleCheckRequest(m)
 	case announcement:
+		p.echoAnnouncement(sender, m)
 		p.handleAnnouncement(m)
 	case probeOffer, offerReply, proofRequest, proofResponse:
 		p.handleProbeMessage(senderID, m)
@@ -106,6 +133,7 @@ func (p *protocol) getAnnouncementDelay(s *slot) time.Duration {
 
 func (p *protocol) handleProposal(sender *peerState, m proposal) {
 	sender.proposedThrough = max(sender.proposedThrough, m.target)
+	p.observeProposalDelay(sender, m.target)
 	if sender.hearsUs {
 		p.observeOpening(m.target)
 	}
@@ -115,11 +143,16 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 	for _, batch := range m.batches {
 		switch pooled := p.pool.byID[batch.ID]; {
 		case pooled == nil:
-			p.addToPool(&pooledBatch{Batch: batch, target: m.target, createdAt: p.now})
+			p.addToPool(&pooledBatch{Batch: batch, target: m.target, createdAt: p.now, hasOrigin: true, originID: sender.ID})
 		case p.isStranded(pooled):
 			pooled.target = m.target
 		}
 	}
+	p.assembleEntries()
+}
+
+// assembleEntries retries the announced entries that lacked a batch.
+func (p *protocol) assembleEntries() {
 	for position := p.committed + 1; position <= min(p.frontier, p.committed+claimWindow); position++ {
 		if s := p.slots[position]; s != nil && s.announcement != nil {
 			p.assembleEntry(s)

@@ -44,6 +44,7 @@ type slot struct {
 	lastClaimAt     time.Duration
 	claimedBytes    int
 	candidates      []candidate
+	repair          repair
 	// firstClaimTimestamp is the entry timestamp of this member's first claim.
 	firstClaimTimestamp int64
 	// objectPrefix is the start of the stored object, if hasObjectPrefix.

@@ -120,6 +120,7 @@ func (p *process) interceptRequest(operation simstore.Operation, key string) *si
 		return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
 	}
 	p.store.Outage = p.member.outage
+	w.budget.observeRequest(p, operation, key)
 	if w.recorder.trace != nil {
 		w.recorder.tracef("%s: send %v %s", p.name, operation, key)
 	}

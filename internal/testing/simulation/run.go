@@ -41,6 +41,7 @@ type world struct {
 	recorder  *recorder
 	oracle    *oracle
 	checker   *checker
+	budget    *budgetChecker
 
 	truncationFaultRate float64
 	lastOperationID     int64
@@ -79,6 +80,7 @@ func newWorld(simulation *simscheduler.Simulation, trace io.Writer) *world {
 		scenario:   drawScenario(simulation.Random),
 		bucket:     simstore.NewBucket(simulation),
 		network:    simnetwork.New(simulation),
+		budget:     newBudgetChecker(),
 		recorder:   newRecorder(simulation, trace),
 	}
 	w.TimeLimit = time.Hour

@@ -61,11 +61,8 @@ func drawScenario(random *rand.Rand) scenario {
 		HasPeers:    random.IntN(4) != 0,
 		SegmentSize: chooseOne[uint64](random, 4, 4, 4, 8, 16, 64),
 		Tuning: log.Tuning{
-			PutBudget:            chooseOne(random, 0, 0, 30, 100),
-			RacerCount:           chooseOne(random, 0, 0, 1, 3, 7),
-			FastGrowthRate:       chooseOne(random, 0, 0, 1),
-			IsSerial:             random.IntN(10) == 0,
-			DisableBarrierTokens: random.IntN(10) == 0,
+			PutBudget:       chooseOne(random, 0, 0, 30, 100),
+			LargeEntryBytes: chooseOne(random, 0, 0, 1),
 		},
 		Checkpoints: checkpoint.Policy{
 			Interval:   chooseOne(random, 400*millisecond, second, 3*second),

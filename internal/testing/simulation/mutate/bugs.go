@@ -59,6 +59,8 @@ var bugs = []bug{
 		"case isVacant && s.position < p.frontier:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase isVacant:\n\t\tif !s.wasVacant"}}},
 	{"never-fill-holes", "progress", []substitution{{"log/claim.go",
 		"if !s.isPassed ||", "if true || !s.isPassed ||"}}},
+	{"ignore-request-limits", "request budget", []substitution{{"log/budget.go",
+		"if !p.isDue(limiter.ComputeReadyTime(spacing)) {", "if false {"}}},
 
 	// Peers.
 	{"announce-before-response", "promise [12]", []substitution{{"log/claim.go",

@@ -1,0 +1,159 @@
+// Package pacing decides when a member sends its claims, and how many members race.
+//
+// Its functions read values and return times and counts. They see no entry and
+// no store response, so a mistake here costs latency or requests, never agreement.
+package pacing
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// MinRacerCount and MaxRacerCount bound the claims of one position in a large enough group.
+	MinRacerCount = 2
+	MaxRacerCount = 5
+	// maxUploadRate bounds the bytes per second that all racers send together.
+	maxUploadRate = 96 << 20
+
+	// openingShare of the PUT budget pays for the racers' first claims. The rest is
+	// for pins, checkpoints and the few retries of a healthy cluster.
+	openingShare = 0.9
+	// faultShare of the PUT budget bounds all claims during a fault.
+	faultShare = 1.4
+	// contendedShare of openingShare leaves room for the lost races and holes that foreign claimants cause.
+	contendedShare = 0.3
+	// majorityFactor raises that share for a group of most members, which loses fewer races.
+	majorityFactor = 2
+	// refetchFactor is the cluster's rate of repeated GETs of a position, relative to the PUT budget.
+	refetchFactor = 1.5
+	// outlierFactor is how far above the group's slowdown a member's own makes it leave the races.
+	outlierFactor = 2
+)
+
+// Member is what a group knows of one of its members.
+type Member struct {
+	ID       uint64
+	Zone     string
+	CanClaim bool
+	// Slowdown is at least 1, and grows while the store answers the member with 503.
+	Slowdown        float64
+	IdealRacerCount int
+	// IsOldRelease means that the member runs release 0.1.2 or earlier, or has only just been heard.
+	IsOldRelease bool
+}
+
+// Snapshot is one member's view of the cluster.
+type Snapshot struct {
+	// Members is the group, with this member first.
+	Members []Member
+	// KnownCount counts the members of the cluster, and ForeignCount those outside the group that write.
+	KnownCount, ForeignCount int
+	PutBudget                int
+	// PutSpread is the difference between slow and fast PUTs.
+	PutSpread time.Duration
+	// GrowthRate is the log's growth in bytes per second.
+	GrowthRate float64
+}
+
+// Plan divides the request budget.
+type Plan struct {
+	// RacerCount members claim each position, and positions open Interval apart.
+	RacerCount int
+	Interval   time.Duration
+	// RetrySpacing separates this member's other claims: retries, takeovers and the filling of holes.
+	RetrySpacing time.Duration
+	// RefetchSpacing separates this member's repeated GETs.
+	RefetchSpacing time.Duration
+	// Slowdown is that of the group.
+	Slowdown float64
+}
+
+// ComputeIdealRacerCount divides the PUT budget between racers and positions.
+// More racers cut off more of the store's slow requests, but lengthen the wait
+// for the next position, which pays only while that wait is short compared with
+// the spread of the store's latency.
+func (s Snapshot) ComputeIdealRacerCount() int {
+	if s.ForeignCount > 0 {
+		// Each racer repeats every lost claim and fills every hole.
+		return MinRacerCount
+	}
+	affordable := int(s.PutSpread.Seconds() / 2 * float64(s.PutBudget) * openingShare)
+	return min(max(affordable, MinRacerCount), MaxRacerCount)
+}
+
+// ComputePlan gives all members of a group the same RacerCount and Interval, if their views agree.
+func (s Snapshot) ComputePlan() Plan {
+	racerCount, memberCount := s.agreeOnRacerCount(), len(s.Members)+s.ForeignCount
+	clusterShare, groupShare := openingShare, openingShare
+	if s.ForeignCount > 0 {
+		groupShare *= contendedShare * float64(len(s.Members)) / float64(memberCount)
+		if len(s.Members) > 1 && 2*len(s.Members) > s.KnownCount {
+			groupShare *= majorityFactor
+		}
+		clusterShare *= contendedShare * majorityFactor
+		// Members that lose every race send requests too.
+		memberCount = max(memberCount, s.KnownCount)
+	}
+	slowdown, budget := s.computeSlowdown(), float64(s.PutBudget)
+	return Plan{
+		RacerCount:     s.limitUploads(racerCount),
+		Interval:       computeSpacing(budget * groupShare / slowdown / float64(racerCount)),
+		RetrySpacing:   computeSpacing(budget * (faultShare - clusterShare) / float64(memberCount)),
+		RefetchSpacing: computeSpacing(budget * refetchFactor / float64(memberCount)),
+		Slowdown:       slowdown,
+	}
+}
+
+// agreeOnRacerCount returns the lower median of the ideal counts, so that one
+// member's estimate changes nothing. Old releases use the lowest, and open positions at its pace.
+func (s Snapshot) agreeOnRacerCount() int {
+	if s.ForeignCount > 0 {
+		return min(MinRacerCount, len(s.Members))
+	}
+	counts := make([]int, 0, 16)
+	for _, member := range s.Members {
+		counts = append(counts, max(member.IdealRacerCount, 1))
+	}
+	slices.Sort(counts)
+	if s.HasOldRelease() {
+		return min(counts[0], len(counts))
+	}
+	return min(counts[(len(counts)-1)/2], len(counts))
+}
+
+// HasOldRelease reports whether IsOldRelease is set for any member of the group.
+func (s Snapshot) HasOldRelease() bool {
+	return slices.ContainsFunc(s.Members, func(member Member) bool { return member.IsOldRelease })
+}
+
+// limitUploads has fewer members race when bandwidth is short, since each
+// uploads every byte. The interval stays, as large batches save work under load.
+func (s Snapshot) limitUploads(racerCount int) int {
+	return min(racerCount, max(int(maxUploadRate/(s.GrowthRate+1)), MinRacerCount))
+}
+
+// computeSlowdown returns the lower median over the members that claim. Throttling
+// of the prefix reaches them all, and throttling of one member leaves it unchanged.
+func (s Snapshot) computeSlowdown() float64 {
+	slowdowns := make([]float64, 0, 16)
+	for _, member := range s.Members {
+		if member.CanClaim {
+			slowdowns = append(slowdowns, max(member.Slowdown, 1))
+		}
+	}
+	if len(slowdowns) == 0 {
+		return s.Members[0].Slowdown
+	}
+	slices.Sort(slowdowns)
+	return slowdowns[(len(slowdowns)-1)/2]
+}
+
+// IsThrottledAlone reports whether a member with ownSlowdown should leave the races to its peers.
+func (p Plan) IsThrottledAlone(ownSlowdown float64) bool {
+	return ownSlowdown > outlierFactor*p.Slowdown
+}
+
+func computeSpacing(ratePerSecond float64) time.Duration {
+	return time.Duration(float64(time.Second) / ratePerSecond)
+}

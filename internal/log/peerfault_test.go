@@ -1,0 +1,207 @@
+package log
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/dev/latency"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+// faultyCluster has seven members whose messages a fault can delay or drop.
+type faultyCluster struct {
+	*testCluster
+	drawDelay func(senderID, receiverID uint64) time.Duration
+	// The first oldMemberCount members neither send nor receive the messages that release 0.1.2 lacks.
+	oldMemberCount uint64
+}
+
+type faultyTransport struct {
+	cluster *faultyCluster
+	config  Config
+}
+
+func (t faultyTransport) Send(receiverID uint64, data []byte) {
+	c := t.cluster
+	if min(receiverID, t.config.MemberID) <= c.oldMemberCount && data[1] > kindEntryResponse {
+		return
+	}
+	if c.drawDelay == nil {
+		t.config.Transport.Send(receiverID, data)
+		return
+	}
+	c.simulation.AfterFunc(c.drawDelay(t.config.MemberID, receiverID), func() { t.config.Transport.Send(receiverID, data) })
+}
+
+// splitGroups cuts the links between consecutive groups of the given sizes.
+func (c *faultyCluster) splitGroups(sizes ...int) {
+	var groups []int
+	for group, size := range sizes {
+		groups = append(groups, slices.Repeat([]int{group}, size)...)
+	}
+	c.cutLinks(func(senderID, receiverID uint64) bool { return groups[senderID-1] != groups[receiverID-1] })
+}
+
+func (c *faultyCluster) cutLinks(isCut func(senderID, receiverID uint64) bool) {
+	for senderID := uint64(1); senderID <= uint64(len(c.members)); senderID++ {
+		for receiverID := uint64(1); receiverID <= uint64(len(c.members)); receiverID++ {
+			if isCut(senderID, receiverID) {
+				c.network.CutLink(senderID, receiverID)
+			}
+		}
+	}
+}
+
+func (c *faultyCluster) throttleFirstMember(probability float64) {
+	c.members[0].store.Intercept = func(simstore.Operation, string) *simstore.Outcome {
+		if !c.simulation.DrawChance(probability) {
+			return nil
+		}
+		return &simstore.Outcome{DropRequest: true, Err: objectstore.ErrThrottled}
+	}
+}
+
+type peerFault struct {
+	name string
+	// inject runs before the warm-up, and change, if set, at the start of the measurement.
+	inject, change func(c *faultyCluster)
+	// The latencies omit the first faultyCount members.
+	faultyCount    int
+	oldMemberCount uint64
+	// maxP99Ratio, unless zero, bounds the write p99 relative to that without a fault.
+	maxP99Ratio float64
+}
+
+func listPeerFaults() []peerFault {
+	split := func(sizes ...int) func(*faultyCluster) { return func(c *faultyCluster) { c.splitGroups(sizes...) } }
+	cut := func(isCut func(senderID, receiverID uint64) bool) func(*faultyCluster) {
+		return func(c *faultyCluster) { c.cutLinks(isCut) }
+	}
+	delay := func(draw func(c *faultyCluster, senderID, receiverID uint64) (time.Duration, bool)) func(*faultyCluster) {
+		return func(c *faultyCluster) {
+			c.drawDelay = func(senderID, receiverID uint64) time.Duration {
+				if duration, isLate := draw(c, senderID, receiverID); isLate {
+					return duration
+				}
+				return 0
+			}
+		}
+	}
+	cutOneLink := cut(func(senderID, receiverID uint64) bool { return senderID+receiverID == 3 })
+	return []peerFault{
+		{name: "none", inject: func(*faultyCluster) {}},
+		{name: "late-member", faultyCount: 1, maxP99Ratio: 1.1, inject: delay(func(_ *faultyCluster, senderID, receiverID uint64) (time.Duration, bool) {
+			return 15 * time.Millisecond, senderID == 1 || receiverID == 1
+		})},
+		{name: "late-messages", faultyCount: 1, maxP99Ratio: 1.5, inject: delay(func(c *faultyCluster, senderID, _ uint64) (time.Duration, bool) {
+			return 200 * time.Millisecond, senderID == 1 && c.simulation.DrawChance(0.1)
+		})},
+		{name: "cut-link", maxP99Ratio: 1.25, inject: cutOneLink},
+		{name: "one-way-link", maxP99Ratio: 1.25, inject: cut(func(senderID, receiverID uint64) bool { return senderID == 1 && receiverID == 2 })},
+		{name: "one-link-left", maxP99Ratio: 1.25, inject: cut(func(senderID, receiverID uint64) bool {
+			return min(senderID, receiverID) == 1 && max(senderID, receiverID) > 2
+		})},
+		{name: "503-for-one", faultyCount: 1, maxP99Ratio: 1.25, inject: func(c *faultyCluster) { c.throttleFirstMember(1) }},
+		{name: "some-503-for-one", faultyCount: 1, maxP99Ratio: 1.25, inject: func(c *faultyCluster) { c.throttleFirstMember(0.3) }},
+		{name: "503-repaired", maxP99Ratio: 1.25, inject: func(c *faultyCluster) { c.throttleFirstMember(1) }, change: func(c *faultyCluster) { c.throttleFirstMember(0) }},
+		{name: "503-for-all", inject: func(c *faultyCluster) { c.bucket.Faults.Throttle = 0.2 }},
+		{name: "errors-for-all", inject: func(c *faultyCluster) { c.bucket.Faults.ErrorBeforeCommit = 0.7 }},
+		{name: "cut-off", faultyCount: 1, maxP99Ratio: 1.5, inject: split(1, 6)},
+		{name: "unheard", faultyCount: 1, maxP99Ratio: 1.5, inject: cut(func(senderID, _ uint64) bool { return senderID == 1 })},
+		{name: "hears-nobody", faultyCount: 1, maxP99Ratio: 1.5, inject: cut(func(_, receiverID uint64) bool { return receiverID == 1 })},
+		{name: "3+4", maxP99Ratio: 1.6, inject: split(3, 4)},
+		{name: "3+4-one-way", maxP99Ratio: 1.6, inject: cut(func(senderID, receiverID uint64) bool { return senderID <= 3 && receiverID > 3 })},
+		{name: "3+4-entered", inject: func(*faultyCluster) {}, change: split(3, 4)},
+		{name: "3+4-healed", inject: split(3, 4), change: func(c *faultyCluster) { c.network.RestoreLinks() }},
+		{name: "3+4-then-3-die", faultyCount: 3, inject: split(3, 4), change: func(c *faultyCluster) {
+			for _, member := range c.members[:3] {
+				member.process.Kill()
+			}
+		}},
+		{name: "2+2+3", maxP99Ratio: 2.2, inject: split(2, 2, 3)},
+		{name: "all-cut-off", maxP99Ratio: 4, inject: split(1, 1, 1, 1, 1, 1, 1)},
+		{name: "chain", inject: cut(func(senderID, receiverID uint64) bool { return max(senderID, receiverID)-min(senderID, receiverID) > 1 })},
+		{name: "old-members", oldMemberCount: 3, maxP99Ratio: 1.1, inject: func(*faultyCluster) {}},
+		{name: "old-members-cut-link", oldMemberCount: 3, inject: cutOneLink},
+		{name: "old-members-3+4", oldMemberCount: 3, inject: split(3, 4)},
+	}
+}
+
+// faultResult has latencies in milliseconds, and rates per second.
+type faultResult struct {
+	writeP50, writeP99, writeMax, readP99, faultyWriteP99, putRate, getRate float64
+}
+
+func measurePeerFault(t testing.TB, fault peerFault, store string, seed uint64, duration time.Duration) faultResult {
+	const requestRate = 150
+	c := &faultyCluster{testCluster: newTestCluster(t, seed), oldMemberCount: fault.oldMemberCount}
+	c.namesPredecessors = fault.oldMemberCount == 0
+	c.tuning.LargeEntryBytes = 1
+	c.adjustConfig = func(config *Config) { config.Transport = faultyTransport{c, *config} }
+	c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
+	c.bucket.SplitLatency = store == "split"
+	if store == "s3" {
+		parse := func(text string) func() time.Duration {
+			distribution, err := latency.Parse(text)
+			require.NoError(t, err)
+			return func() time.Duration { return distribution.Sample(c.simulation) }
+		}
+		c.bucket.DrawLatency, c.bucket.DrawGetLatency = parse("lognormal:p50=65ms,p99=112ms"), parse("lognormal:p50=27ms,p99=113ms")
+	}
+	var result faultResult
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 7)
+		c.runLoad(ctx, 4*time.Second, requestRate, requestRate)
+		fault.inject(c)
+		c.runLoad(ctx, 5*time.Second, requestRate, requestRate)
+		c.resetMeasurements()
+		if fault.change != nil {
+			fault.change(c)
+		}
+		c.runLoad(ctx, duration, requestRate, requestRate)
+		result.putRate = float64(c.bucket.RequestCounts[simstore.OperationCreate]) / duration.Seconds()
+		result.getRate = float64(c.bucket.RequestCounts[simstore.OperationGet]) / duration.Seconds()
+		c.sleep(ctx, RetryPeriod)
+	})
+	var writes, reads, faultyWrites []time.Duration
+	for index, member := range c.members {
+		require.NoError(t, member.runErr)
+		if index < fault.faultyCount {
+			faultyWrites = append(faultyWrites, member.writeLatencies...)
+		} else {
+			writes, reads = append(writes, member.writeLatencies...), append(reads, member.readLatencies...)
+		}
+	}
+	requireAllCompleted(t, c.members[fault.faultyCount:])
+	result.writeP50, result.writeP99, result.writeMax = computePercentile(writes, 50), computePercentile(writes, 99), computePercentile(writes, 100)
+	result.readP99, result.faultyWriteP99 = computePercentile(reads, 99), computePercentile(faultyWrites, 99)
+	return result
+}
+
+// BenchmarkPeerFaults reports means over seeds in simulated time. Run it with -benchtime 3x.
+func BenchmarkPeerFaults(b *testing.B) {
+	for _, store := range []string{"before", "split", "s3"} {
+		for _, fault := range listPeerFaults() {
+			b.Run(store+"/"+fault.name, func(b *testing.B) {
+				sums := map[string]float64{"ns/op": 0}
+				for seed := uint64(0); b.Loop(); seed++ {
+					r := measurePeerFault(b, fault, store, seed, 20*time.Second)
+					for unit, value := range map[string]float64{
+						"write-p50-ms": r.writeP50, "write-p99-ms": r.writeP99, "write-max-ms": r.writeMax, "read-p99-ms": r.readP99,
+						"faulty-write-p99-ms": r.faultyWriteP99, "PUT/s": r.putRate, "GET/s": r.getRate,
+					} {
+						sums[unit] += value
+					}
+				}
+				for unit, sum := range sums {
+					b.ReportMetric(sum/float64(b.N), unit)
+				}
+			})
+		}
+	}
+}

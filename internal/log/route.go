@@ -1,0 +1,108 @@
+package log
+
+import (
+	"slices"
+	"time"
+)
+
+// linkTimeout is how long a linkReport counts. It is well below silenceTimeout,
+// so that a route replaces a failed link before the group splits.
+const linkTimeout = 350 * time.Millisecond
+
+// link is the state of the connection with one peer. A member that a peer does
+// not hear sends to it through a third member, so that the two stay in one group.
+type link struct {
+	// report arrived at reportedAt by any route. One last arrived over the direct link at directAt.
+	report               linkReport
+	reportedAt, directAt time.Duration
+	// via forwards this member's messages to the peer, unless it is nil.
+	via *peerState
+}
+
+// canReceiveFrom reports whether the peer is known to hear memberID directly.
+func (l *link) canReceiveFrom(memberID uint64, now time.Duration) bool {
+	return now-l.reportedAt < linkTimeout && !slices.Contains(l.report.unheardIDs, memberID)
+}
+
+// updateRoutes runs with each heartbeat.
+func (p *protocol) updateRoutes() {
+	var report linkReport
+	var forwarders []*peerState
+	for _, peer := range p.group.peers {
+		if p.now-peer.link.directAt >= linkTimeout {
+			report.unheardIDs = append(report.unheardIDs, peer.ID)
+		}
+		if peer.delay.IsLate(p.group.usualDelay) {
+			report.lateIDs = append(report.lateIDs, peer.ID)
+		}
+		if peer.link.canReceiveFrom(p.group.self.ID, p.now) {
+			forwarders = append(forwarders, peer)
+		} else {
+			report.unreachableIDs = append(report.unreachableIDs, peer.ID)
+		}
+	}
+	for _, peer := range p.group.peers {
+		peer.link.via = nil
+		if !slices.Contains(report.unreachableIDs, peer.ID) {
+			continue
+		}
+		for index := range forwarders {
+			// Starting at an offset spreads the routes over the members.
+			forwarder := forwarders[((p.group.self.ID^peer.ID)+uint64(index))%uint64(len(forwarders))]
+			if !slices.Contains(forwarder.link.report.unreachableIDs, peer.ID) {
+				peer.link.via = forwarder
+				break
+			}
+		}
+	}
+	p.broadcast(report)
+}
+
+// isLate reports whether most peers find this member late. It then leaves the
+// races to them, because they would also hear late of its wins.
+func (p *protocol) isLate() bool {
+	reportCount := 0
+	for _, peer := range p.members[1:] {
+		if slices.Contains(peer.link.report.lateIDs, p.group.self.ID) {
+			reportCount++
+		}
+	}
+	return 2*reportCount > len(p.members)
+}
+
+// receive takes a message that arrived over the direct link from senderID.
+func (p *protocol) receive(senderID uint64, received message) {
+	sender := p.group.findPeer(senderID)
+	if sender == nil {
+		return
+	}
+	switch m := received.(type) {
+	case forwardRequest:
+		if p.group.findPeer(m.receiverID) != nil {
+			p.effects.unicasts = append(p.effects.unicasts, unicast{m.receiverID, forwarded{senderID, m.data}})
+		}
+	case forwarded:
+		// handleMessage ignores a nested request, so a message is forwarded at most once.
+		if decoded, err := decodeMessage(m.data); err == nil {
+			p.handleMessage(m.originID, decoded)
+		}
+	case linkReport:
+		sender.link.directAt = p.now
+		p.handleMessage(senderID, m)
+	default:
+		p.handleMessage(senderID, m)
+	}
+}
+
+// sendMessage sends m, which is encoded as data, by the route to receiver.
+func (l *Log) sendMessage(receiver *peerState, m message, data []byte) {
+	_, isForwarded := m.(forwarded)
+	isRouted := receiver.link.via != nil && !isForwarded
+	if isRouted {
+		l.config.Transport.Send(receiver.link.via.ID, encodeMessage(forwardRequest{receiver.ID, data}))
+	}
+	// Reports take both paths, to show when the direct link works again.
+	if _, isReport := m.(linkReport); isReport || !isRouted {
+		l.config.Transport.Send(receiver.ID, data)
+	}
+}
