@@ -190,6 +190,9 @@ func (w *waitingCalls) runBatch(ctx context.Context, pending replica.Pending, ba
 		// clientv3 repeats even a write after a cancellation that it did not cause.
 		batch.err = rpctypes.ErrGRPCStopped
 	}
+	if batch.err == nil {
+		batch.stages, batch.hasStages = replica.MeasureStages(pending)
+	}
 	w.mutex.Lock()
 	delete(w.batches, pending)
 	w.previousLength = min(len(batch.calls), callsPerWorker)
@@ -202,9 +205,11 @@ func (w *waitingCalls) runBatch(ctx context.Context, pending replica.Pending, ba
 
 // callBatch is the calls that one outcome releases.
 type callBatch struct {
-	calls   []continuation
-	results []state.Result
-	err     error
+	calls     []continuation
+	results   []state.Result
+	err       error
+	stages    replica.Stages
+	hasStages bool
 
 	releasedAt         time.Time
 	initialWorkerCount int64
@@ -215,6 +220,9 @@ type callBatch struct {
 func (b *callBatch) runWorker() {
 	for index := b.nextIndex.Add(1) - 1; index < int64(len(b.calls)); index = b.nextIndex.Add(1) - 1 {
 		b.addWorkerIfNeeded()
+		if call, isTraced := b.calls[index].(tracedCall); isTraced && b.hasStages {
+			call.traceStages(&b.stages, b.releasedAt)
+		}
 		b.calls[index].resume(b.results, b.err)
 	}
 }

@@ -16,10 +16,12 @@ type metrics struct {
 	duration *prometheus.HistogramVec
 	// loginHashes has no equivalent in etcd.
 	loginHashes prometheus.Counter
+	stages      *stageMetrics
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	m := &metrics{
+		stages: newStageMetrics(registerer),
 		handled: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "grpc_server_handled_total", Help: "Completed client calls, over gRPC and JSON.",
 		}, []string{"grpc_type", "grpc_service", "grpc_method", "grpc_code"}),

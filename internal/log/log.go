@@ -21,6 +21,7 @@ type Log struct {
 	hasInput          scheduler.Signal
 	hasDelivery       scheduler.Signal
 	namesPredecessors atomic.Bool
+	timelines         timelineRecorder
 	// pinReleases belongs to the protocol's task.
 	pinReleases map[uint64]context.CancelFunc
 
@@ -169,6 +170,7 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 		l.mutex.Lock()
 		l.status = p.getStatus()
 		l.mutex.Unlock()
+		l.timelines.observeStep(p, effects.delivery)
 		l.perform(ctx, group, effects, p.group.peers)
 
 		if err := l.hasInput.Wait(ctx, max(effects.wakeAt-l.config.Scheduler.Now(), 0)); err != nil {

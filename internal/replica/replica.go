@@ -112,6 +112,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		Apply: r.applyDelivery, Prefetch: r.decoder.prefetch, IsRetired: r.isRetired,
 		ListWitnesses: r.recovery.ListWitnesses, CheckIdentity: r.recovery.CheckIdentity, OnDamage: r.recovery.ReportDamage,
 	})
+	r.writes.measureStages, r.reads.measureStages = r.measureWriteStages, r.measureReadStages
 	r.selectEntryFormat()
 	r.expirer = lease.NewExpirer(lease.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger,

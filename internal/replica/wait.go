@@ -23,6 +23,7 @@ type Pending interface {
 // waitGroup is the calls that wait for the same key. They share one latch and
 // one deadline, so a call needs no timer or channel of its own.
 type waitGroup struct {
+	queue     *waitQueue
 	createdAt time.Duration
 	key       uint64
 	done      scheduler.Latch
@@ -41,6 +42,8 @@ func (g *waitGroup) Wait(ctx context.Context) ([]state.Result, error) {
 // waitQueue holds waiting calls, in groups that are ordered by creation.
 type waitQueue struct {
 	scheduler scheduler.Scheduler
+	// measureStages may be nil.
+	measureStages func(key uint64) (Stages, bool)
 
 	mutex     sync.Mutex
 	groups    []*waitGroup
@@ -65,7 +68,7 @@ func (q *waitQueue) join(start func() (key uint64, err error)) (Pending, error) 
 	}
 	now := q.scheduler.Now()
 	if last := len(q.groups) - 1; last < 0 || q.groups[last].key != key || now-q.groups[last].createdAt > timeoutCheckInterval {
-		q.groups = append(q.groups, &waitGroup{createdAt: now, key: key, done: q.scheduler.NewLatch()})
+		q.groups = append(q.groups, &waitGroup{queue: q, createdAt: now, key: key, done: q.scheduler.NewLatch()})
 	}
 	return q.groups[len(q.groups)-1], nil
 }

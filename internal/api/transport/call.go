@@ -24,6 +24,8 @@ type Call struct {
 	id           uint32
 	usesGzip     bool
 	hasMoreInput bool
+	// afterWrite belongs to the handler.
+	afterWrite func(finishedAt time.Time)
 
 	// conn.mutex guards the remaining fields; the atomic ones only for writing.
 	isInputEnded   bool
@@ -117,6 +119,10 @@ func (c *Call) Decode(message any) error {
 // HasMoreInput reports whether other frames wait for the AsyncHandler to return.
 func (c *Call) HasMoreInput() bool { return c.hasMoreInput }
 
+// AfterWrite makes Finish arrange for observe to run once the start of a successful
+// response is written to the socket. It gets the time at which that was encoded.
+func (c *Call) AfterWrite(observe func(finishedAt time.Time)) { c.afterWrite = observe }
+
 // Finish ends the call with err or, if that is nil, with response. It is called
 // once, from any goroutine, and never waits for the client.
 func (c *Call) Finish(response any, err error) {
@@ -132,6 +138,10 @@ func (c *Call) Finish(response any, err error) {
 	defer conn.unlockAndScheduleFlush()
 	if message.head != nil {
 		conn.writeMessage(c, message)
+		if observe := c.afterWrite; observe != nil && conn.output != nil {
+			finishedAt := time.Now()
+			conn.afterWrite = append(conn.afterWrite, func() { observe(finishedAt) })
+		}
 	}
 	c.isRunning = false
 	conn.chargeInput(c, 0)

@@ -22,6 +22,8 @@ var outputPool = sync.Pool{New: func() any { return new(make([]byte, 0, 4<<10)) 
 type writer struct {
 	// output holds the frames for the next write. It is nil if there are none.
 	output *[]byte
+	// afterWrite holds the functions that run after output is written.
+	afterWrite []func()
 	// sendQueue holds, in round-robin order, the calls that have a backlog and a window.
 	sendQueue                     []*Call
 	sendWindow, initialSendWindow int64

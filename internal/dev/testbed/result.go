@@ -30,6 +30,8 @@ type result struct {
 	Scale  float64 `json:"scale"`
 	// Probe has the classes write, read and stale-read.
 	Probe map[string]workload.Figures `json:"probe"`
+	// Stages has the classes write and read.
+	Stages map[string][]stage `json:"stages"`
 
 	Reads         delivery `json:"reads"`
 	Writes        delivery `json:"writes"`
@@ -61,6 +63,7 @@ func (b *bed) newResult(scale float64, first, last sample, probe, load *workload
 	share := scale / memberCount
 	r := result{
 		Member: b.executable, Scale: scale, Probe: map[string]workload.Figures{},
+		Stages:        map[string][]stage{"write": computeStages("write", first.metrics, last.metrics), "read": computeStages("read", first.metrics, last.metrics)},
 		Reads:         delivery{load.Classes["read"].Rate, b.load.ReadRate * share},
 		Writes:        delivery{load.Classes["write"].Rate, b.load.WriteRate * share},
 		Events:        delivery{load.Classes["watch"].Rate, b.load.EventRate * share},
@@ -131,6 +134,7 @@ func (r *result) format() string {
 	}
 	return fmt.Sprintf("%s at %gx: %s\n", r.Member, r.Scale, verdict) +
 		fmt.Sprintf("  probe, p50 / p99 / p99.9 / max in ms: %s; %s; %s\n", formatLatency("write"), formatLatency("read"), formatLatency("stale-read")) +
+		formatStages("write", r.Stages["write"], r.Probe["write"].Mean) + formatStages("read", r.Stages["read"], r.Probe["read"].Mean) +
 		fmt.Sprintf("  per second: reads %v, writes %v, log-only writes %v, events %v; store %.0f PUT, %.0f GET\n", r.Reads, r.Writes, r.LogOnlyWrites, r.Events, r.PutRate, r.GetRate) +
 		fmt.Sprintf("  member: %.2f cores, %.2f stolen; %.1f GB resident; disk %.0f MB/s read, %.0f written; backlog %.0f, then %.0f\n",
 			r.Cores.Member, r.Cores.Stolen, r.ResidentBytes/1e9, r.DiskReadRate/1e6, r.DiskWriteRate/1e6, r.Backlog[0], r.Backlog[1]) +

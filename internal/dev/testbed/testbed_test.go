@@ -63,6 +63,15 @@ func TestBedMeasuresMemberAndCleansUp(t *testing.T) {
 	} {
 		assert.Positive(t, value, name)
 	}
+	for request, stages := range r.Stages {
+		require.Len(t, stages, 6, request)
+		var sum float64
+		for _, s := range stages {
+			assert.GreaterOrEqual(t, s.Milliseconds, 0.0, "%s %s", request, s.Name)
+			sum += s.Milliseconds
+		}
+		assert.Greater(t, sum, 20.0, "a %s includes a store request, which takes at least 20 ms", request)
+	}
 	remaining, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	assert.Empty(t, remaining)

@@ -57,6 +57,15 @@ func (h *Histogram) getCount() (total uint64) {
 	return total
 }
 
+// getMean returns milliseconds, with each sample in the middle of its bucket; 0 if h is empty.
+func (h *Histogram) getMean() float64 {
+	var sum float64
+	for index, count := range h.Counts {
+		sum += float64(count) * (getBucketLimit(max(h.First+index-1, 0)) + getBucketLimit(h.First+index)) / 2
+	}
+	return sum / float64(max(h.getCount(), 1))
+}
+
 // getQuantile returns milliseconds, rounded up to a bucket limit; 0 if h is empty.
 func (h *Histogram) getQuantile(quantile float64) float64 {
 	remaining := int64(math.Ceil(quantile * float64(h.getCount())))

@@ -66,6 +66,7 @@ type Figures struct {
 	Rate           float64           `json:"rate"`
 	ConflictCount  uint64            `json:"conflicts"`
 	ErrorCounts    map[string]uint64 `json:"errors,omitempty"`
+	Mean           float64           `json:"mean_ms"`
 	P50            float64           `json:"p50_ms"`
 	P99            float64           `json:"p99_ms"`
 	P999           float64           `json:"p999_ms"`
@@ -127,7 +128,7 @@ func (s seriesSet) computeFigures(seconds int) map[string]Figures {
 		figures := Figures{
 			Count: total.getSuccessCount(), ConflictCount: total.ConflictCount, ErrorCounts: total.ErrorCounts,
 			P50: total.Latency.getQuantile(0.5), P99: total.Latency.getQuantile(0.99),
-			P999: total.Latency.getQuantile(0.999), Max: total.Latency.getQuantile(1),
+			Mean: total.Latency.getMean(), P999: total.Latency.getQuantile(0.999), Max: total.Latency.getQuantile(1),
 			LongestGap: series.getLongestGap(seconds),
 		}
 		for second, interval := range series.Intervals {

@@ -1,0 +1,39 @@
+package log
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTimelinesKeepFirstTimeOfEachStep(t *testing.T) {
+	var l Log
+	p := new(protocol)
+	batch := Batch{ID: BatchID{Sequence: 1}, Payload: []byte{1}, IsOwn: true}
+	pooled := &pooledBatch{Batch: batch, isOwn: true}
+	observeTwice := func(now time.Duration, delivery Delivery) {
+		for p.now = now; p.now < now+2; p.now++ {
+			l.timelines.observeStep(p, delivery)
+		}
+	}
+	requireTimes := func(timeline Timeline, isKnown bool) {
+		require.True(t, isKnown)
+		require.Equal(t, []time.Duration{10, 20, 30}, []time.Duration{timeline.SentAt, timeline.ReachedStoreAt, timeline.DeliveredAt})
+	}
+	p.pool.batches, p.lastCutSequence, p.barriers.sealedEpoch = []*pooledBatch{pooled}, 1, 2
+	observeTwice(10, Delivery{})
+	pooled.claimCount, p.barriers.provenEpoch = 1, 2
+	observeTwice(20, Delivery{})
+	_, isKnown := l.GetBatchTimeline(1)
+	require.False(t, isKnown, "the batch is not delivered")
+	observeTwice(30, Delivery{Entries: []Entry{{Batches: []Batch{batch}}}, BarrierEpoch: 2})
+	requireTimes(l.GetBatchTimeline(1))
+	requireTimes(l.GetBarrierTimeline(1))
+	requireTimes(l.GetBarrierTimeline(2))
+
+	p.lastCutSequence += timelineCount
+	observeTwice(40, Delivery{})
+	_, isKnown = l.GetBatchTimeline(1)
+	require.False(t, isKnown, "a later batch has taken its entry in the ring")
+}
