@@ -35,8 +35,10 @@ func (p *protocol) compareResponse(position uint64, checksum uint32, action stri
 	switch known := p.getChecksum(position); {
 	case known == 0 || known == checksum:
 	case !p.pins.isPinned(position):
-		// Truncation may have made the position writable again. The audit tells whether it has.
+		// Truncation may have made the position writable again. The audit tells whether it has,
+		// but sees nothing wrong if the known entry is the one that overwrote the other.
 		p.requestAudit(position)
+		p.auditor.selfTestAt = p.now
 	default:
 		p.failOnConflict(position, fmt.Sprintf("has two winners: it held an entry with checksum %08x, and the store %s with checksum %08x", known, action, checksum))
 	}

@@ -2,6 +2,7 @@ package log
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -149,4 +150,14 @@ func TestConflictingAnnouncementStopsOnlyIfTheStoreConfirmsIt(t *testing.T) {
 		}
 		require.Empty(t, c.members[0].readLatencies)
 	}
+}
+
+// The member's second claim overwrote its first, so the audit finds the entry that it knows.
+func TestSecondSuccessBelowThePinsStartsSelfTest(t *testing.T) {
+	p := newProtocol(Config{ClusterID: testClusterID, SegmentSize: 4, MemberID: 1, Position: 8}, rand.NewPCG(1, 1), &intake{}, 1)
+	p.checksums.add(3, 100)
+	p.now, p.auditor.selfTestAt = time.Second, distantFuture
+	p.compareResponse(3, 200, "accepted this member's create-only PUT")
+	require.NoError(t, p.failure)
+	require.Equal(t, p.now, p.auditor.selfTestAt)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"time"
 )
 
 // MarkStopped removes this member from the live members. Call it after Run has
@@ -49,6 +50,10 @@ func (r *Registry) runHeartbeats(ctx context.Context) error {
 	}
 }
 
+// maxDateError bounds the difference between two members' estimates of the store's
+// time, whose Date header has whole seconds.
+const maxDateError = 2 * time.Second
+
 // checkDuplicate reads the own record just before a heartbeat replaces it, when
 // another process has had the most time to overwrite it. A late PUT of a dead
 // predecessor can do that too, so the evidence is two records of one process,
@@ -57,7 +62,7 @@ func (r *Registry) checkDuplicate(ctx context.Context) error {
 	own := r.lastRecord
 	stored, err := ReadRecord(ctx, r.store, own.ID)
 	isForeign := stored.ID == own.ID && stored.Incarnation != own.Incarnation && stored.belongsTo(own.ClusterID)
-	if err != nil || !isForeign || !stored.WrittenAt.After(own.StartedAt) || !stored.IsLive(r.config.Store.EstimateTime()) {
+	if err != nil || !isForeign || !stored.WrittenAt.After(own.StartedAt.Add(maxDateError)) || !stored.IsLive(r.config.Store.EstimateTime()) {
 		return err
 	}
 	previous := r.foreignRecord
