@@ -2,18 +2,24 @@ package api
 
 import (
 	"context"
+	"net"
 	"net/http"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcert"
 )
 
 func (f *fixture) getGate(resource admission.Resource) admission.Statistics {
@@ -112,4 +118,41 @@ func TestStaleReadsAndStatusNeedNoStoreSlot(t *testing.T) {
 	require.Equal(t, http.StatusOK, statusCode, body)
 	require.NoError(t, getError(pb.NewMaintenanceClient(conn).Status(t.Context(), &pb.StatusRequest{})))
 	require.NoError(t, getError(pb.NewClusterClient(conn).MemberList(t.Context(), &pb.MemberListRequest{})))
+}
+
+func TestHandshakesAndWatchCreationsTakeTurns(t *testing.T) {
+	authority := testcert.NewAuthority(t)
+	server := authority.Issue(t, "server")
+	f := startFixture(t, func(c *Config) {
+		c.ListenURLs, c.CertFile, c.KeyFile = []string{"https://127.0.0.1:0"}, server.CertificateFile, server.KeyFile
+	})
+	f.tlsConfig = authority.NewClientConfig(nil)
+	// Another client has an endless demand at both gates.
+	for _, demand := range []admission.Demand{{admission.Handshakes: 1 << 60}, {admission.WatchCreations: 1 << 60}} {
+		f.server.admission.Enqueue(t.Context(), admission.Caller{}, demand, func(error) {})
+	}
+	require.True(t, (<-f.newClient("", "").Watch(t.Context(), "key", clientv3.WithCreatedNotify())).Created)
+	require.Greater(t, f.getGate(admission.Handshakes).DelayedCount, int64(1))
+	require.Greater(t, f.getGate(admission.WatchCreations).DelayedCount, int64(1))
+}
+
+func TestHealthCheckDoesNotWaitForUnreachableStore(t *testing.T) {
+	f := startFixture(t)
+	f.backend.closeGate(t)
+	f.backend.isUnreachable.Store(true)
+	statusCode, body := f.callHTTP(http.MethodGet, "/health", "")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	require.Contains(t, body, "unreachable")
+	require.Zero(t, f.backend.barrierCount.Load())
+}
+
+func TestCallerIsItsUserOnlyWithValidCredentials(t *testing.T) {
+	f := startLoginFixture(t, newAuthCommands(t))
+	getClient := func(token string) admission.Client {
+		ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2), Port: 1}})
+		return f.server.getCaller(metadata.NewIncomingContext(ctx, metadata.Pairs("token", token))).Client
+	}
+	token := f.issueToken(t, "alice")
+	require.Equal(t, admission.Client{User: "alice"}, getClient(token))
+	require.Equal(t, admission.Client{Host: netip.MustParseAddr("127.0.0.2")}, getClient(token[:len(token)/2]))
 }

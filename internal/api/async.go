@@ -100,6 +100,10 @@ func (c *asyncCall) admit(demand admission.Demand, slot admission.Resource, next
 	} else {
 		demand[slot] = 1
 	}
+	if slot == admission.StoreSlots && !c.isStep && c.server.mustKeepHeadroom(c.Context) {
+		c.finish(nil, errTooManyRequests)
+		return
+	}
 	c.slot = slot
 	if c.server.admission.TryAdmit(&demand) {
 		c.runAdmitted(next, nil)
@@ -164,6 +168,9 @@ type waitingCalls struct {
 	batches map[replica.Pending]*callBatch
 	// previousLength sizes the next batch.
 	previousLength int
+
+	stall   stallMonitor
+	latency admission.DecayingMean
 }
 
 // resumeAfter resumes next once pending has ended, or the server aborts.
@@ -177,7 +184,8 @@ func (c asyncCall) resumeAfter(pending replica.Pending, next continuation) {
 			w.batches = map[replica.Pending]*callBatch{}
 		}
 		// If pending has already ended, this batch runs at once.
-		batch = &callBatch{calls: make([]continuation, 0, w.previousLength)}
+		batch = &callBatch{calls: make([]continuation, 0, w.previousLength), createdAt: time.Now(), latency: &w.latency}
+		w.stall.startWait(batch.createdAt)
 		w.batches[pending] = batch
 		go w.runBatch(c.server.abortCtx, pending, batch)
 	}
@@ -186,7 +194,9 @@ func (c asyncCall) resumeAfter(pending replica.Pending, next continuation) {
 
 func (w *waitingCalls) runBatch(ctx context.Context, pending replica.Pending, batch *callBatch) {
 	batch.results, batch.err = pending.Wait(ctx)
-	if errors.Is(batch.err, context.Canceled) {
+	if batch.err == nil {
+		w.stall.recordSuccess()
+	} else if errors.Is(batch.err, context.Canceled) {
 		// clientv3 repeats even a write after a cancellation that it did not cause.
 		batch.err = rpctypes.ErrGRPCStopped
 	}
@@ -211,6 +221,9 @@ type callBatch struct {
 	stages    replica.Stages
 	hasStages bool
 
+	// latency gets the time from createdAt until each worker ends.
+	latency            *admission.DecayingMean
+	createdAt          time.Time
 	releasedAt         time.Time
 	initialWorkerCount int64
 	workerCount        atomic.Int64
@@ -225,6 +238,8 @@ func (b *callBatch) runWorker() {
 		}
 		b.calls[index].resume(b.results, b.err)
 	}
+	now := time.Now()
+	b.latency.Add(now, now.Sub(b.createdAt), 1)
 }
 
 func (b *callBatch) addWorkerIfNeeded() {

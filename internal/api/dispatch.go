@@ -104,6 +104,9 @@ func (s *Server) runShortCall(ctx context.Context, slot admission.Resource, run 
 	if err := s.checkLeader(ctx); err != nil {
 		return err
 	}
+	if slot == admission.StoreSlots && s.mustKeepHeadroom(ctx) {
+		return errTooManyRequests
+	}
 	demand := admission.Demand{admission.Serving: admission.GetCost(1, 0)}
 	demand[slot] = 1
 	if err := s.waitForAdmission(ctx, demand); err != nil {
@@ -121,7 +124,12 @@ func (s *Server) runLongCall(parent context.Context, run func(context.Context) e
 	}
 	ctx, cancel := context.WithCancelCause(context.WithValue(s.pinIdentity(parent), longCallKey{}, true))
 	defer cancel(nil)
-	defer context.AfterFunc(s.drainCtx, func() { cancel(rpctypes.ErrGRPCStopped) })()
+	defer context.AfterFunc(s.drainCtx, func() {
+		if s.isLeaderless.Load() && requiresLeader(ctx) {
+			cancel(rpctypes.ErrGRPCNoLeader)
+		}
+		cancel(rpctypes.ErrGRPCStopped)
+	})()
 	if requiresLeader(ctx) {
 		defer context.AfterFunc(*s.leaderCtx.Load(), func() { cancel(rpctypes.ErrGRPCNoLeader) })()
 	}

@@ -51,7 +51,7 @@ func (l *Listener) newMonitoringMux(metricsHandler http.Handler) *http.ServeMux 
 func (l *Listener) checkReadiness(request *http.Request) error {
 	server := l.enterServer()
 	if server == nil {
-		return errNotServing
+		return l.getStopReason()
 	}
 	defer server.httpCalls.Done()
 	if !slices.Contains(request.URL.Query()["exclude"], "linearizable_read") && !server.backend.IsStoreReachable() {
@@ -63,7 +63,7 @@ func (l *Listener) checkReadiness(request *http.Request) error {
 func (l *Listener) checkHealth(request *http.Request) error {
 	server := l.enterServer()
 	if server == nil {
-		return errNotServing
+		return l.getStopReason()
 	}
 	defer server.httpCalls.Done()
 	query := request.URL.Query()
@@ -80,7 +80,8 @@ func (l *Listener) checkHealth(request *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(server.abortCtx, healthTimeout)
 	defer cancel()
-	if server.backend.Barrier(ctx) != nil || !server.backend.IsStoreReachable() {
+	defer context.AfterFunc(*server.leaderCtx.Load(), cancel)()
+	if !server.backend.IsStoreReachable() || server.backend.Barrier(ctx) != nil || !server.backend.IsStoreReachable() {
 		return errStoreUnreachable
 	}
 	return nil

@@ -56,6 +56,7 @@ type Listener struct {
 
 	serverMutex sync.Mutex
 	server      *Server // nil while no generation is ready
+	stopReason  error
 }
 
 // Listen validates config and opens its ports.

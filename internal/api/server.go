@@ -96,7 +96,8 @@ type Server struct {
 	drainCtx, abortCtx context.Context
 	drain, abort       context.CancelFunc
 	// leaderCtx ends when the store becomes unreachable, and is then replaced.
-	leaderCtx atomic.Pointer[context.Context]
+	leaderCtx    atomic.Pointer[context.Context]
+	isLeaderless atomic.Bool
 }
 
 // Serve starts to serve generation. The previous Server must have stopped.

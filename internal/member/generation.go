@@ -26,6 +26,8 @@ type generation struct {
 	registry  *registry.Registry
 	transport *peer.Transport
 	disk      *diskState
+	lag       lagState
+	diskBytes slowValue
 }
 
 // Members implements api.Backend.
@@ -55,6 +57,7 @@ func (m *member) runGenerations(ctx context.Context) error {
 func (m *member) runGeneration(ctx context.Context) (err error) {
 	startedAt := time.Now()
 	g := &generation{registry: m.registry, transport: m.peers.transport, disk: &m.disk}
+	g.lag.changed = make(chan struct{}, 1)
 	g.Replica, err = replica.Open(ctx, replica.Config{
 		Scheduler: scheduler.System{}, Store: m.store, FS: vfs.Default, Directory: m.config.DataDirectory, Logger: m.logger,
 		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry,
@@ -104,18 +107,24 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 		return err
 	}
 	defer m.startDiskAlarm(replicaCtx, g)()
-	server, err := m.listener.Serve(api.Generation{Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id})
-	if err != nil {
-		return err
-	}
-	m.logger.Info("serving clients", "urls", m.listener.AdvertisedURLs(), "position", g.State().Position(),
-		"revision", g.State().Revision(), "startup_time", time.Since(startedAt).Round(time.Millisecond))
-	select {
-	case <-ctx.Done():
-	case <-replicaCtx.Done():
-	}
-	drainCtx, cancel := context.WithTimeout(replicaCtx, shutdownTimeout)
+	defer m.startLagMonitor(replicaCtx, g)()
+	servingCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	server.Stop(drainCtx)
+	defer context.AfterFunc(replicaCtx, cancel)()
+	for g.lag.waitForMustLeave(servingCtx, false) {
+		server, err := m.listener.Serve(api.Generation{Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id})
+		if err != nil {
+			return err
+		}
+		m.logger.Info("serving clients", "urls", m.listener.AdvertisedURLs(), "position", g.State().Position(),
+			"revision", g.State().Revision(), "startup_time", time.Since(startedAt).Round(time.Millisecond))
+		stop := server.Stop
+		if g.lag.waitForMustLeave(servingCtx, true) {
+			stop, startedAt = server.StopAsLeaderless, time.Now()
+		}
+		drainCtx, cancelDrain := context.WithTimeout(replicaCtx, shutdownTimeout)
+		stop(drainCtx)
+		cancelDrain()
+	}
 	return ctx.Err()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log/peer"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
 // rateWindow is the least time over which request rates are averaged, once the process is that old.
@@ -16,6 +17,16 @@ const rateWindow = time.Minute
 // processStatistics outlive generations, so they are also exported during a restore.
 var processStatistics = []statistic[*member]{
 	{"ready", "1 if the member serves clients.", func(m *member) float64 { return convertBool(m.listener.IsServing()) }},
+	{registry.LocalDelayStatistic, "Recent mean wait of input to be read, plus that of committed entries to be applied.", func(m *member) float64 {
+		delay := m.listener.GetLoad().InputDelay
+		if g := m.current.Load(); g != nil {
+			delay += g.lag.meanLag.Get(time.Now(), 0)
+		}
+		return delay.Seconds()
+	}},
+	{registry.CallLatencyStatistic, "Recent mean time that batches of writes and default reads took; 0 if there were few.", func(m *member) float64 {
+		return m.listener.GetLoad().CallLatency.Seconds()
+	}},
 	{"restores_total", "Restores that a running member needed, after damage, a wrong hash or truncation.", func(m *member) float64 { return float64(m.restoreCount.Load()) }},
 	{"peer_sent_bytes_total", "Bytes sent to peers.", func(m *member) float64 { return float64(m.peers.getStats().SentByteCount) }},
 	{"peer_received_bytes_total", "Bytes received from peers.", func(m *member) float64 { return float64(m.peers.getStats().ReceivedByteCount) }},

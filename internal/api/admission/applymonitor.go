@@ -11,8 +11,8 @@ type ApplyProgress struct {
 	MemberCount int
 }
 
-// applyMonitor measures how long committed entries wait to be applied.
-type applyMonitor struct {
+// ApplyMonitor measures how long committed entries wait to be applied.
+type ApplyMonitor struct {
 	// commits holds the samples whose position is not applied, oldest first.
 	commits []commitSample
 }
@@ -25,15 +25,15 @@ type commitSample struct {
 // maxCommitSamples bounds the memory during a long stall, whose delay is then overestimated at its end.
 const maxCommitSamples = 4096
 
-// measureDelay returns the age of the oldest entry that is committed and not applied.
-func (m *applyMonitor) measureDelay(now time.Time, progress ApplyProgress) time.Duration {
+// MeasureDelay returns the age of the oldest entry that is committed and not applied.
+func (m *ApplyMonitor) MeasureDelay(now time.Time, committed, applied uint64) time.Duration {
 	switch last := len(m.commits) - 1; {
 	case last >= maxCommitSamples:
-		m.commits[last].position = progress.CommittedPosition
-	case last < 0 || progress.CommittedPosition > m.commits[last].position:
-		m.commits = append(m.commits, commitSample{progress.CommittedPosition, now})
+		m.commits[last].position = committed
+	case last < 0 || committed > m.commits[last].position:
+		m.commits = append(m.commits, commitSample{committed, now})
 	}
-	for len(m.commits) > 0 && m.commits[0].position <= progress.AppliedPosition {
+	for len(m.commits) > 0 && m.commits[0].position <= applied {
 		m.commits = m.commits[1:]
 	}
 	if len(m.commits) == 0 {

@@ -89,6 +89,7 @@ type Controller struct {
 	hasWaiters chan struct{}
 	probe      delayProbe
 	regulator  *regulator
+	inputDelay DecayingMean
 }
 
 // New returns a Controller. The caller must call Run.
@@ -117,6 +118,8 @@ func (c *Controller) Run(ctx context.Context) {
 	tasks.Go(func() {
 		c.probe.run(ctx, func(inputDelay time.Duration) {
 			now := time.Now()
+			// A pause yields one sample, so each counts for the time that it covers.
+			c.inputDelay.Add(now, inputDelay, (probeInterval + inputDelay).Seconds())
 			c.regulator.observe(now, c.regulator.takeSample(now, inputDelay))
 		})
 	})
@@ -168,6 +171,9 @@ func (c *Controller) Charge(cost int64, getCaller func() Caller) {
 		c.advance(debt)
 	}
 }
+
+// GetInputDelay returns the recent mean time for which input has waited to be read.
+func (c *Controller) GetInputDelay() time.Duration { return c.inputDelay.Get(time.Now(), 0) }
 
 // Statistics describes one gate. DelayedCount and RefusedCount are totals.
 type Statistics struct {

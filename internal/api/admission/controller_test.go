@@ -381,14 +381,13 @@ func TestStopResumesWaiters(t *testing.T) {
 }
 
 func TestApplyDelayIsAgeOfOldestUnappliedCommit(t *testing.T) {
-	var monitor applyMonitor
+	var monitor ApplyMonitor
 	start := time.Now()
 	for second, step := range []struct {
 		committed, applied uint64
 		delay              time.Duration
 	}{{5, 5, 0}, {7, 6, 0}, {9, 6, time.Second}, {11, 8, time.Second}, {11, 8, 2 * time.Second}, {11, 11, 0}, {11, 11, 0}} {
-		progress := ApplyProgress{CommittedPosition: step.committed, AppliedPosition: step.applied}
-		require.Equal(t, step.delay, monitor.measureDelay(start.Add(time.Duration(second)*time.Second), progress), second)
+		require.Equal(t, step.delay, monitor.MeasureDelay(start.Add(time.Duration(second)*time.Second), step.committed, step.applied), second)
 	}
 }
 

@@ -45,7 +45,7 @@ type regulator struct {
 	gates          *[resourceCount]gate
 	config         Config
 	processorCount float64
-	applyMonitor   applyMonitor
+	applyMonitor   ApplyMonitor
 	linkDelay      time.Duration
 	linkSampledAt  time.Time
 
@@ -100,7 +100,7 @@ func (d *queueDelay) keepShortest(age time.Duration) {
 func (r *regulator) observe(now time.Time, latest sample) {
 	r.inputQueue.keepShortest(latest.inputDelay)
 	r.linkQueue.keepShortest(latest.linkDelay)
-	r.applyQueue.keepShortest(r.applyMonitor.measureDelay(now, latest.apply))
+	r.applyQueue.keepShortest(r.applyMonitor.MeasureDelay(now, latest.apply.CommittedPosition, latest.apply.AppliedPosition))
 	if count := len(r.windows); count > 0 && now.Sub(r.windows[count-1].time) < adjustInterval {
 		return
 	}

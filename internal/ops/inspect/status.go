@@ -38,7 +38,7 @@ type MemberStatus struct {
 	Zone       string   `json:"zone"`
 	Version    string   `json:"version"`
 	ClientURLs []string `json:"client_urls"`
-	// State is serving, starting, restoring, blocked, stopped or silent.
+	// State is serving, lagging, starting, restoring, blocked, stopped or silent.
 	State           string    `json:"state"`
 	ReportedAt      time.Time `json:"reported_at"`
 	AppliedPosition uint64    `json:"applied_position"`
@@ -50,6 +50,11 @@ type MemberStatus struct {
 	WinCount   uint64 `json:"wins"`
 	// WinRate is WinCount / ClaimCount, or 0 without claims.
 	WinRate float64 `json:"win_rate"`
+	// LocalDelaySeconds and CallLatencySeconds are the registry's statistics of those names.
+	LocalDelaySeconds  float64 `json:"local_delay_seconds"`
+	CallLatencySeconds float64 `json:"call_latency_seconds"`
+	// SlowReason is empty unless the member lags, or is much slower than the others.
+	SlowReason string `json:"slow_reason,omitempty"`
 }
 
 // LogStatus describes the retained log.
@@ -115,6 +120,7 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 		status.addMember(record, objects)
 	}
 	slices.SortFunc(status.Members, func(a, b MemberStatus) int { return cmp.Compare(a.Name, b.Name) })
+	status.findSlowMembers()
 	requests := &status.Requests
 	requests.DollarsPerMonth = (requests.PutsPerSecond*prices.Put + requests.GetsPerSecond*prices.Get) / 1000 * secondsPerMonth
 	return status, nil
@@ -140,6 +146,10 @@ func (s *Status) addMember(record registry.Record, objects []logObject) {
 		State: classifyMember(record, s.Time), ReportedAt: record.WrittenAt, AppliedPosition: record.AppliedPosition,
 		Revision:   int64(record.Statistics["revision"]),
 		ClaimCount: uint64(record.Statistics["log_claims_total"]), WinCount: uint64(record.Statistics["log_wins_total"]),
+		LocalDelaySeconds: record.Statistics[registry.LocalDelayStatistic], CallLatencySeconds: record.Statistics[registry.CallLatencyStatistic],
+	}
+	if member.State == "lagging" {
+		member.SlowReason = "it does not keep up with the log; its own log says why"
 	}
 	member.WinRate = float64(member.WinCount) / float64(max(member.ClaimCount, 1))
 	tail := s.Log.Tail
@@ -161,6 +171,8 @@ func classifyMember(record registry.Record, now time.Time) string {
 		return "stopped"
 	case !record.IsLive(now):
 		return "silent"
+	case record.IsLagging:
+		return "lagging"
 	case record.IsReady:
 		return "serving"
 	case record.RestoringCheckpointID != 0:

@@ -32,6 +32,11 @@ func (s Status) WriteTable(output io.Writer) error {
 	for _, stop := range s.Stops {
 		fmt.Fprintf(table, "\nStop\t%s", escapeText(stop.String()))
 	}
+	for _, m := range s.Members {
+		if m.SlowReason != "" {
+			fmt.Fprintf(table, "\nSlow\t%s: %s", escapeText(m.Name), m.SlowReason)
+		}
+	}
 	fmt.Fprintf(table, "\nRequests\t%.1f PUT/s, %.1f GET/s: about $%.0f a month\n", s.Requests.PutsPerSecond, s.Requests.GetsPerSecond, s.Requests.DollarsPerMonth)
 
 	fmt.Fprint(table, "\nMEMBER\tZONE\tSTATE\tREPORTED\tPOSITION\tLAG\tREVISION\tWIN RATE\tVERSION\tCLIENT URLS\n")

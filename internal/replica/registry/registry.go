@@ -94,7 +94,7 @@ func New(config Config) *Registry {
 func (r *Registry) SetProgress(progress Progress) {
 	r.mutex.Lock()
 	previous := r.progress
-	progress.IsDiskShort = previous.IsDiskShort
+	progress.IsDiskShort, progress.IsLagging = previous.IsDiskShort, previous.IsLagging
 	r.progress = progress
 	r.mutex.Unlock()
 	if progress.hasOtherPhase(previous) {

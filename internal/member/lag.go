@@ -1,0 +1,220 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/api/admission"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+)
+
+const (
+	lagSampleInterval = 100 * time.Millisecond
+	// A member marks its record at reportedLag, and leaves service at maxLag. The time
+	// between them lets the others mark theirs, if the cause is common to all.
+	reportedLag = time.Second
+	maxLag      = 3 * time.Second
+	// A member has caught up once its lag has stayed below caughtUpLag for the recovery period. That period doubles
+	// each time the member leaves service, because it may keep up only while it has no clients.
+	caughtUpLag       = 500 * time.Millisecond
+	minRecoveryPeriod = 2 * time.Second
+	maxRecoveryPeriod = 2 * time.Minute
+	// recoveryMemory is the time without a lag after which the period is the minimum again.
+	recoveryMemory = 10 * time.Minute
+	// censusInterval is how often a lagging member reads the others' records.
+	censusInterval = time.Second
+	censusTimeout  = 5 * time.Second
+	// recentRecordAge covers three heartbeats of a member whose log is busy.
+	recentRecordAge = 15 * time.Second
+)
+
+var errLagging = errors.New("the member cannot keep up with the log")
+
+// lagState is what runLagMonitor has found.
+type lagState struct {
+	// lag is a time.Duration: how long the oldest entry that is not applied has been known.
+	lag     atomic.Int64
+	meanLag admission.DecayingMean
+	// isLagging is set from reportedLag until the member has caught up.
+	isLagging atomic.Bool
+	// isOverloaded is set while the member's own clients may be the cause.
+	isOverloaded atomic.Bool
+	// mustLeave is set while clients should use the other members. changed follows each change.
+	mustLeave atomic.Bool
+	changed   chan struct{}
+}
+
+func (s *lagState) getLag() time.Duration { return time.Duration(s.lag.Load()) }
+
+// startLagMonitor keeps g.lag up to date until stop is called. None of it uses the disk, which may be stalled.
+func (m *member) startLagMonitor(ctx context.Context, g *generation) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { m.runLagSamples(ctx, g) })
+	tasks.Go(func() { m.runLagDecisions(ctx, g) })
+	return func() {
+		cancel()
+		tasks.Wait()
+		m.registry.SetLagging(false)
+		m.listener.SetStopReason(nil)
+	}
+}
+
+func (m *member) runLagSamples(ctx context.Context, g *generation) {
+	var applyMonitor, fetchMonitor admission.ApplyMonitor
+	var laggedAt, delayedAt time.Time
+	var delayedCount int64
+	recoveryPeriod, hasLeft := minRecoveryPeriod, false
+	for sleep(ctx, lagSampleInterval) {
+		now, status, applied := time.Now(), g.Log().Status(), g.State().Position()
+		lag := applyMonitor.MeasureDelay(now, status.Committed, applied)
+		g.lag.meanLag.Add(now, lag, 1)
+		// In an outage of the store, a position that is in use but not committed says nothing about this member.
+		if g.IsStoreReachable() {
+			lag = max(lag, fetchMonitor.MeasureDelay(now, status.Frontier, applied))
+		} else {
+			fetchMonitor = admission.ApplyMonitor{}
+		}
+		g.lag.lag.Store(int64(lag))
+
+		if count := m.listener.GetLoad().DelayedCallCount; count != delayedCount {
+			delayedCount, delayedAt = count, now
+		}
+		g.lag.isOverloaded.Store(now.Sub(delayedAt) < reportedLag)
+
+		isLagging := g.lag.isLagging.Load()
+		if hasLeft = hasLeft || g.lag.mustLeave.Load(); !isLagging && now.Sub(laggedAt) > recoveryMemory {
+			recoveryPeriod = minRecoveryPeriod
+		}
+		if lag >= reportedLag || isLagging && lag >= caughtUpLag {
+			laggedAt = now
+		}
+		if isLagging != (now.Sub(laggedAt) < recoveryPeriod) && (isLagging || lag >= reportedLag) {
+			if isLagging && hasLeft {
+				recoveryPeriod, hasLeft = min(2*recoveryPeriod, maxRecoveryPeriod), false
+			}
+			g.lag.isLagging.Store(!isLagging)
+			m.registry.SetLagging(!isLagging)
+		}
+	}
+}
+
+// runLagDecisions sets mustLeave. A member counts the others only after its own mark is in the
+// bucket. Of several that decide at once, the last thus sees all the marks, and at most half leave.
+func (m *member) runLagDecisions(ctx context.Context, g *generation) {
+	var isMarkVisible, hasWarned bool
+	var readAt time.Time
+	for sleep(ctx, lagSampleInterval) {
+		if !g.lag.isLagging.Load() {
+			if hasWarned {
+				m.logger.Info("this member has caught up with the log")
+			}
+			isMarkVisible, hasWarned = false, false
+			m.setMustLeave(g, false)
+			continue
+		}
+		if time.Since(readAt) < censusInterval {
+			continue
+		}
+		readAt = time.Now()
+		readCtx, cancel := context.WithTimeout(ctx, censusTimeout)
+		err := m.registry.Refresh(readCtx)
+		cancel()
+		if err != nil {
+			m.setMustLeave(g, false) // Without the store, this member's stale reads are as good as any.
+			continue
+		}
+		census := takeCensus(m.registry.GetRecords(), m.id, m.store.EstimateTime(), g.State().Position(), g.Log().Status().GroupSize)
+		canLeave := isMarkVisible && census.healthyCount >= census.laggingCount
+		isMarkVisible = census.isMarkVisible
+		lag, hasLeft := g.lag.getLag(), g.lag.mustLeave.Load()
+		if lag < maxLag && !hasLeft {
+			continue
+		}
+		// The clients of an overloaded member would only overload the next one.
+		mustLeave := canLeave && (hasLeft || !g.lag.isOverloaded.Load())
+		if !hasWarned || mustLeave != hasLeft {
+			hasWarned = true
+			m.logLag(g, mustLeave, census)
+		}
+		m.setMustLeave(g, mustLeave)
+	}
+}
+
+func (m *member) logLag(g *generation, mustLeave bool, census lagCensus) {
+	action := "it goes on serving, because too few other members keep up"
+	if mustLeave {
+		action = "it sends its clients to the other members until it has caught up"
+	} else if g.lag.isOverloaded.Load() {
+		action = "it goes on serving, because its clients would overload another member"
+	}
+	status, applied := g.Log().Status(), g.State().Position()
+	cause := "apply is slow or stalled: check the disk of --data-dir, and the CPU"
+	if status.Committed-min(applied, status.Committed) < status.Frontier-status.Committed {
+		cause = "entries arrive late: check the network to the store and the peers"
+	}
+	m.logger.Error(fmt.Sprintf("%v; %s", errLagging, action), "cause", cause, "lag", g.lag.getLag().Round(time.Millisecond),
+		"applied_position", applied, "committed_position", status.Committed, "healthy_members", census.healthyCount, "lagging_members", census.laggingCount)
+}
+
+func (m *member) setMustLeave(g *generation, mustLeave bool) {
+	if g.lag.mustLeave.Load() == mustLeave {
+		return
+	}
+	if mustLeave {
+		m.listener.SetStopReason(errLagging)
+	} else {
+		m.listener.SetStopReason(nil)
+	}
+	g.lag.mustLeave.Store(mustLeave)
+	select {
+	case g.lag.changed <- struct{}{}:
+	default:
+	}
+}
+
+// waitForMustLeave returns once mustLeave has the expected value, or false once ctx has ended.
+func (s *lagState) waitForMustLeave(ctx context.Context, expected bool) (isRunning bool) {
+	for s.mustLeave.Load() != expected && ctx.Err() == nil {
+		select {
+		case <-s.changed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// lagCensus counts the members, as a lagging one sees them. laggingCount includes that one.
+type lagCensus struct {
+	healthyCount, laggingCount int
+	isMarkVisible              bool
+}
+
+// takeCensus errs toward too few healthy members. The record of a crashed member stays live for a while, so
+// a member counts as running only if it is among the groupSize that exchange messages, or has recently been ahead.
+func takeCensus(records []registry.Record, ownID uint64, now time.Time, ownPosition uint64, groupSize int) lagCensus {
+	census, unreadyCount, readyCount, aheadCount := lagCensus{laggingCount: 1}, 0, 0, 0
+	for _, record := range records {
+		switch {
+		case record.ID == ownID:
+			census.isMarkVisible = record.IsLagging
+		case !record.IsLive(now):
+		case record.IsLagging:
+			census.laggingCount++
+		case !record.IsReady:
+			unreadyCount++
+		default:
+			if readyCount++; record.AppliedPosition > ownPosition && now.Sub(record.WrittenAt) < recentRecordAge {
+				aheadCount++
+			}
+		}
+	}
+	if census.healthyCount = aheadCount; groupSize > 1 {
+		census.healthyCount = max(min(readyCount, groupSize-census.laggingCount-unreadyCount), 0)
+	}
+	return census
+}

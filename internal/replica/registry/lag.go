@@ -1,0 +1,20 @@
+package registry
+
+// The keys in Record.Statistics by which status compares members. Each is a mean over the last seconds.
+const (
+	// LocalDelayStatistic is how long input waits to be read, plus how long committed entries wait to be applied.
+	LocalDelayStatistic = "local_delay_seconds"
+	// CallLatencyStatistic is that of writes and default reads, or 0 if there are too few.
+	CallLatencyStatistic = "call_latency_seconds"
+)
+
+// SetLagging sets Progress.IsLagging, which SetProgress leaves unchanged.
+func (r *Registry) SetLagging(isLagging bool) {
+	r.mutex.Lock()
+	hasChanged := r.progress.IsLagging != isLagging
+	r.progress.IsLagging = isLagging
+	r.mutex.Unlock()
+	if hasChanged {
+		r.heartbeatRequested.Notify()
+	}
+}
