@@ -36,9 +36,10 @@ var errLagging = errors.New("the member cannot keep up with the log")
 
 // lagState is what runLagMonitor has found.
 type lagState struct {
-	// lag is a time.Duration: how long the oldest entry that is not applied has been known.
-	lag     atomic.Int64
-	meanLag admission.DecayingMean
+	// lag is how long the oldest entry that is not applied has been known, and applyLag how long it has been
+	// committed here. Each is a time.Duration. meanLag is the recent mean of applyLag.
+	lag, applyLag atomic.Int64
+	meanLag       admission.DecayingMean
 	// isLagging is set from reportedLag until the member has caught up.
 	isLagging atomic.Bool
 	// isOverloaded is set while the member's own clients may be the cause.
@@ -72,6 +73,7 @@ func (m *member) runLagSamples(ctx context.Context, g *generation) {
 	for sleep(ctx, lagSampleInterval) {
 		now, status, applied := time.Now(), g.Log().Status(), g.State().Position()
 		lag := applyMonitor.MeasureDelay(now, status.Committed, applied)
+		g.lag.applyLag.Store(int64(lag))
 		g.lag.meanLag.Add(now, lag, 1)
 		// In an outage of the store, a position that is in use but not committed says nothing about this member.
 		if g.IsStoreReachable() {
@@ -153,9 +155,9 @@ func (m *member) logLag(g *generation, mustLeave bool, census lagCensus) {
 		action = "it goes on serving, because its clients would overload another member"
 	}
 	status, applied := g.Log().Status(), g.State().Position()
-	cause := "apply is slow or stalled: check the disk of --data-dir, and the CPU"
-	if status.Committed-min(applied, status.Committed) < status.Frontier-status.Committed {
-		cause = "entries arrive late: check the network to the store and the peers"
+	cause := "entries arrive late: check the network to the store and the peers"
+	if time.Duration(g.lag.applyLag.Load()) >= caughtUpLag {
+		cause = "apply is slow or stalled: check the disk of --data-dir, and the CPU"
 	}
 	m.logger.Error(fmt.Sprintf("%v; %s", errLagging, action), "cause", cause, "lag", g.lag.getLag().Round(time.Millisecond),
 		"applied_position", applied, "committed_position", status.Committed, "healthy_members", census.healthyCount, "lagging_members", census.laggingCount)

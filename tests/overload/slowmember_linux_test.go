@@ -69,6 +69,12 @@ func writeUntilLagging(t *testing.T, writer *testcluster.Member, members ...*tes
 	}
 }
 
+func requireStaleRead(t *testing.T, member *testcluster.Member) {
+	ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+	defer cancel()
+	require.NoError(t, getError(member.NewClient().Get(ctx, "key", clientv3.WithSerializable())))
+}
+
 func TestMemberWithStalledDiskSendsClientsAwayAndReturns(t *testing.T) {
 	cluster := startSmallCluster(t)
 	stalled, healthy := cluster.Members[0], cluster.Members[1]
@@ -117,8 +123,7 @@ func TestLaggingMajorityGoesOnServing(t *testing.T) {
 		waitForLog(t, member, "it goes on serving, because too few other members keep up")
 	}
 	for _, member := range stalled {
-		member.WaitReady()
-		require.NoError(t, getError(member.NewClient().Get(t.Context(), "key", clientv3.WithSerializable())))
+		requireStaleRead(t, member)
 	}
 }
 
@@ -131,7 +136,7 @@ func TestLaggingMemberReturnsWhenTheOthersAreGone(t *testing.T) {
 	cluster.Members[1].Kill()
 	cluster.Members[2].Kill()
 	waitForLog(t, stalled, "it goes on serving")
-	stalled.WaitReady()
+	requireStaleRead(t, stalled)
 }
 
 func TestStatusNamesMemberThatIsOftenPaused(t *testing.T) {
