@@ -30,6 +30,7 @@ func (s *Server) newAdmissionController() (*admission.Controller, error) {
 	return admission.New(admission.Config{
 		SlotCount:        s.config.MaxInflightRequests,
 		MeasureLinkDelay: func() time.Duration { return s.grpc.MeasureLinkDelay() },
+		CountConnections: func() int { return s.listener.budget.GetStatistics().ConnectionCount },
 		GetApplyProgress: func() admission.ApplyProgress {
 			progress := s.backend.GetApplyProgress()
 			return admission.ApplyProgress{

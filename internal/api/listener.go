@@ -46,6 +46,7 @@ type Listener struct {
 	logger           *slog.Logger
 	metrics          *metrics
 	checkDisk        func() error
+	budget           *budget.Clients
 	clients          *clientport.Router
 	monitoring       *clientport.Router
 	httpServers      []*http.Server
@@ -66,7 +67,7 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 	}
 	l := &Listener{
 		config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer), tagKey: newTagKey(time.Now()),
-		clients: clientport.NewRouter(options.Logger, options.Clients), monitoring: clientport.NewRouter(options.Logger, options.Monitors),
+		budget: options.Clients, clients: clientport.NewRouter(options.Logger, options.Clients), monitoring: clientport.NewRouter(options.Logger, options.Monitors),
 	}
 	options.Registerer.MustRegister(admissionCollector{l})
 	if err := l.openPorts(); err != nil {

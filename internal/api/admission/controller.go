@@ -80,6 +80,8 @@ type Config struct {
 	// MeasureLinkDelay returns how long output waits in a queue that most clients share.
 	MeasureLinkDelay func() time.Duration
 	GetApplyProgress func() ApplyProgress
+	// CountConnections returns the number of open client connections.
+	CountConnections func() int
 }
 
 // Controller holds the gates of one member. It is safe for concurrent use.

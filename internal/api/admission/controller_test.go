@@ -26,9 +26,10 @@ type memberModel struct {
 	isLink bool
 	now    time.Time
 	// capacity is in cost per second. externalDelay is a delay of input that no call causes.
-	capacity      float64
-	externalDelay time.Duration
-	clients       []*clientModel
+	capacity            float64
+	externalDelay       time.Duration
+	clients             []*clientModel
+	idleConnectionCount int
 
 	queue     []*modelCall
 	progress  ApplyProgress
@@ -55,8 +56,8 @@ type clientModel struct {
 }
 
 func newMemberModel(resource Resource) *memberModel {
-	m := &memberModel{resource: resource, now: time.Now(), capacity: modelCapacity * operationBytes, progress: ApplyProgress{MemberCount: 1}}
-	m.Controller = newController(Config{SlotCount: 1000}, m.now)
+	m := &memberModel{resource: resource, now: time.Now(), capacity: modelCapacity * operationBytes, progress: ApplyProgress{MemberCount: 1}, idleConnectionCount: 20}
+	m.Controller = newController(Config{SlotCount: 1000, CountConnections: func() int { return len(m.clients) + m.idleConnectionCount }}, m.now)
 	return m
 }
 
@@ -161,7 +162,7 @@ func TestLastingOverloadIsRefusedPromptlyAndEnds(t *testing.T) {
 				m.run(10 * time.Second)
 				require.Greater(t, float64(len(client.latencies)), 0.95*10*scale*modelCapacity)
 				require.Less(t, getP99(client.latencies), 500*time.Millisecond)
-				require.Less(t, getP99(client.refusalTimes), 150*time.Millisecond)
+				require.LessOrEqual(t, getP99(client.refusalTimes), maxSheddingWait+sweepInterval)
 
 				client.rate = 0.8 * scale * modelCapacity
 				m.run(3 * time.Second)
@@ -191,6 +192,21 @@ func TestGeneralOverloadShortensEveryWait(t *testing.T) {
 		require.Greater(t, len(latencies), 3*modelCapacity*9/10)
 		require.Less(t, getP99(latencies), 500*time.Millisecond)
 	}
+}
+
+// A member whose calls get cheaper in batches must not limit them to the rate that it reaches without batches.
+func TestLoadThatBatchingSustainsIsNotRefused(t *testing.T) {
+	m := newMemberModel(Serving)
+	for range 100 {
+		m.addClient("", clientModel{rate: 1.4 * modelCapacity / 100})
+	}
+	for range 30 * time.Second / probeInterval {
+		m.capacity = modelCapacity * operationBytes * (1 + min(m.takeSample().inputDelay.Seconds()/0.25, 1))
+		m.run(probeInterval)
+	}
+	m.run(probeInterval)
+	require.Zero(t, m.gates[Serving].refusedCount.Load())
+	require.Less(t, m.gates[Serving].waitingCount.Load(), int64(modelCapacity/10))
 }
 
 func TestBurstOfSecondsIsNotRefused(t *testing.T) {
@@ -294,7 +310,7 @@ func TestChargeDelaysOnlyItsConnection(t *testing.T) {
 func TestSetupStartsSlowlyAndUsesOnlySpareCapacity(t *testing.T) {
 	for _, isBusy := range []bool{false, true} {
 		now := time.Now()
-		c := newController(Config{}, now)
+		c := newController(Config{CountConnections: func() int { return 100 }}, now)
 		admittedCount, baseRate := 0, setupShare*c.regulator.processorCount/watchCreationTime.Seconds()
 		for index := range int(5 * baseRate) {
 			c.advance(newWaiter(t.Context(), Caller{Connection: index % 100}, Demand{WatchCreations: WatchCreationCost}, func(err error) {
@@ -368,7 +384,10 @@ func TestEveryCallIsResumedOnceAndSlotsAreKept(t *testing.T) {
 }
 
 func TestStopResumesWaiters(t *testing.T) {
-	c, err := New(Config{SlotCount: 1, MeasureLinkDelay: func() time.Duration { return 0 }, GetApplyProgress: func() ApplyProgress { return ApplyProgress{} }})
+	c, err := New(Config{
+		SlotCount: 1, MeasureLinkDelay: func() time.Duration { return 0 },
+		GetApplyProgress: func() ApplyProgress { return ApplyProgress{} }, CountConnections: func() int { return 1 },
+	})
 	require.NoError(t, err)
 	require.True(t, c.TryAdmit(&Demand{StoreSlots: 1}))
 	results := make(chan error, 1)

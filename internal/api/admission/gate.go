@@ -15,8 +15,8 @@ const (
 	// That connection's demand does not slow down with the delay, so a long queue would only add latency.
 	maxSheddingWait = 100 * time.Millisecond
 	sheddingPeriod  = 2 * time.Second
-	// sweepInterval is the precision of those limits.
-	sweepInterval = 20 * time.Millisecond
+	// sweepInterval is the precision of those limits. The refusals of one sweep share their packets.
+	sweepInterval = 50 * time.Millisecond
 	// maxInstallment is the most that a waiter pays in one turn, so that a large call does not hold up small ones.
 	maxInstallment = 16 * operationBytes
 	// maxWaitingCount bounds the memory of one queue to about 50 MiB. The requests have their own budget.
@@ -59,8 +59,8 @@ type gate struct {
 	slots    slotPool
 
 	waitingCount, delayedCount, refusedCount atomic.Int64
-	// refusedCost is the total cost of the refused calls.
-	refusedCost atomic.Int64
+	// unservedCost is the total cost of the calls that wait or have left without passing.
+	unservedCost atomic.Int64
 
 	mutex     sync.Mutex
 	queue     fairQueue
@@ -102,6 +102,7 @@ func (g *gate) enqueue(w *waiter) (isFirst bool, err error) {
 		return false, ErrStopped
 	}
 	w.cost = w.demand[g.resource]
+	g.unservedCost.Add(w.cost)
 	connection := g.queue.getFlow(w.caller)
 	// Each client leaves more room than it takes, and so does each of its connections.
 	if g.canRefuse() && connection.waitingCount+connection.parent.waitingCount >= maxWaitingCount-g.queue.root.waitingCount {
@@ -132,6 +133,7 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 			released = append(released, connection.pop())
 		}
 		connection.serve(installment)
+		g.unservedCost.Add(-installment)
 	}
 	if now.Sub(g.sweptAt) >= sweepInterval {
 		g.sweptAt = now
@@ -168,7 +170,6 @@ func (g *gate) countRefusal(connection *flow, w *waiter, now time.Time) {
 		connection.sheddingUntil = now.Add(sheddingPeriod)
 	}
 	g.refusedCount.Add(1)
-	g.refusedCost.Add(w.cost)
 }
 
 // forgetIdleFlows frees what release has left behind when the queue became empty.
@@ -178,6 +179,16 @@ func (g *gate) forgetIdleFlows(now time.Time) {
 	if g.queue.root.waitingCount == 0 {
 		g.queue.sweep(now, func(*flow) {})
 	}
+}
+
+// countWaitingConnections returns the number of connections that have a waiter.
+func (g *gate) countWaitingConnections() (count int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, client := range g.queue.root.active {
+		count += len(client.active)
+	}
+	return count
 }
 
 // stop returns all waiters.

@@ -16,12 +16,6 @@ const (
 	throughputWindow = 500 * time.Millisecond
 	// drainTime is the time in which the rate is to bring the bottleneck's queue to its target.
 	drainTime = time.Second
-	// sheddingTargetDelay is the target while a quarter or more of the demand is refused. Refusals cost
-	// processor time and packets too, and a longer queue lowers those costs, because it forms batches.
-	sheddingTargetDelay = 200 * time.Millisecond
-	// guaranteedShare is the part of its measured capacity that a gate passes whatever the delay.
-	// A delay that remains at that rate has another cause, which a lower rate would not remove.
-	guaranteedShare = 0.5
 	// maxBottleneckDelay is the delay that disproves the measured capacity.
 	maxBottleneckDelay = time.Second
 	// In each adjustInterval, the measured capacity decays by one of these: slowly, or above maxBottleneckDelay fast.
@@ -62,8 +56,8 @@ type rateLimit struct {
 }
 
 type costTotals struct {
-	time              time.Time
-	admitted, refused int64
+	time               time.Time
+	admitted, unserved int64
 	// passed estimates the admitted cost that has left the bottleneck.
 	passed float64
 }
@@ -79,7 +73,7 @@ func newRateLimit(now time.Time) *rateLimit {
 // record adds the totals of g, and the shortest delay since the last call.
 func (l *rateLimit) record(now time.Time, g *gate, delay queueDelay) {
 	last := l.history[historyLength-1]
-	l.history = append(l.history[1:], costTotals{time: now, admitted: g.bucket.spent.Load(), refused: g.refusedCost.Load()})
+	l.history = append(l.history[1:], costTotals{time: now, admitted: g.bucket.spent.Load(), unserved: g.unservedCost.Load()})
 	// What was admitted before the oldest waiting work has passed.
 	l.history[historyLength-1].passed = max(l.getAdmittedCost(now.Add(-delay.age)), last.passed)
 	// One long pause is not overload, so an interval counts for half the period at most.
@@ -90,16 +84,16 @@ func (l *rateLimit) record(now time.Time, g *gate, delay queueDelay) {
 	}
 }
 
-// getThroughput returns the cost per second that has recently left the bottleneck, and that which was refused.
-func (l *rateLimit) getThroughput() (passedRate, refusedRate float64) {
+// getThroughput returns the cost per second that has recently left the bottleneck, and the demand beyond what was admitted.
+func (l *rateLimit) getThroughput() (passedRate, excessRate float64) {
 	latest, earlier := l.history[historyLength-1], l.history[historyLength-1-throughputWindow/adjustInterval]
 	seconds := latest.time.Sub(earlier.time).Seconds()
-	return (latest.passed - earlier.passed) / seconds, float64(latest.refused-earlier.refused) / seconds
+	return (latest.passed - earlier.passed) / seconds, float64(latest.unserved-earlier.unserved) / seconds
 }
 
-// adjustRate follows record. capacity is the cost per second that the bottleneck is known to sustain.
-func (l *rateLimit) adjustRate(threshold time.Duration, capacity float64) float64 {
-	throughput, refusedRate := l.getThroughput()
+// adjustRate follows record. It returns at least guaranteedRate.
+func (l *rateLimit) adjustRate(target time.Duration, guaranteedRate float64) float64 {
+	throughput, _ := l.getThroughput()
 	switch {
 	case math.IsInf(l.rate, 1) && l.delayedFor <= overloadPeriod:
 		return l.rate
@@ -111,13 +105,11 @@ func (l *rateLimit) adjustRate(threshold time.Duration, capacity float64) float6
 		l.rate = max(l.rate, throughput) * probingFactor
 	default:
 		// Acting on the age alone would overshoot, because it goes on rising after the queue has begun to shrink.
-		refusedShare := refusedRate / max(throughput+refusedRate, minRate)
-		target := max(threshold.Seconds(), sheddingTargetDelay.Seconds()*min(4*refusedShare, 1))
 		latest := l.history[historyLength-1]
-		excessCost := float64(latest.admitted) - latest.passed - target*throughput
+		excessCost := float64(latest.admitted) - latest.passed - target.Seconds()*throughput
 		l.rate = max(throughput-excessCost/drainTime.Seconds(), throughput/2)
 	}
-	l.rate = max(l.rate, guaranteedShare*capacity, minRate)
+	l.rate = max(l.rate, guaranteedRate, minRate)
 	return l.rate
 }
 

@@ -11,9 +11,19 @@ const (
 	// interval counts, because that shows a standing queue and ignores the burst of one commit.
 	adjustInterval = 100 * time.Millisecond
 	// The delays that count as a standing queue. maxLinkDelay exceeds a delayed acknowledgement of 40 ms.
-	maxInputDelay = 10 * time.Millisecond
+	maxInputDelay = 50 * time.Millisecond
 	maxLinkDelay  = 100 * time.Millisecond
 	maxApplyDelay = 50 * time.Millisecond
+	// maxBatchingDelay replaces those of the input and the link, in full from a demand that exceeds
+	// the throughput by fullExcessShare, or from fullWaitingShare of the connections waiting.
+	maxBatchingDelay = 200 * time.Millisecond
+	fullExcessShare  = 0.1
+	fullWaitingShare = 0.75
+	// guaranteedShare is the part of its measured capacity that a gate passes whatever the delay. A delay that
+	// remains at that rate has another cause. guaranteedBatchingShare goes with maxBatchingDelay at the
+	// processors, because refusing a small read takes them almost as long as answering it.
+	guaranteedShare         = 0.5
+	guaranteedBatchingShare = 0.9
 	// linkSampleInterval bounds the cost of reading the state of sockets.
 	linkSampleInterval = 50 * time.Millisecond
 
@@ -22,6 +32,8 @@ const (
 	watchCreationTime = 100 * time.Microsecond
 	// setupShare is the part of the processors that each of those gets at once, and keeps under any load.
 	setupShare = 1.0 / 8
+	// maxSetupInputDelay is below maxInputDelay, so that they yield before any call is held back.
+	maxSetupInputDelay = 10 * time.Millisecond
 	// In each adjustInterval, their rates rise by this factor while the member has capacity to spare.
 	setupGrowthFactor = 1.25
 )
@@ -117,7 +129,7 @@ func (r *regulator) observe(now time.Time, latest sample) {
 	r.adjustApplyRate(now, float64(latest.apply.Cost-earlier.apply.Cost)/seconds, latest.apply.MemberCount)
 
 	// Input that waits while most processors are idle waits for something else than this process.
-	hasSpareCapacity := r.linkQueue.age <= maxLinkDelay/2 && (!r.inputQueue.isExcessive() || utilization < guaranteedShare)
+	hasSpareCapacity := r.linkQueue.age <= maxLinkDelay/2 && (r.inputQueue.age <= maxSetupInputDelay || utilization < 0.5)
 	for resource := range r.setupRates {
 		r.adjustSetupRate(now, Resource(resource), hasSpareCapacity)
 	}
@@ -128,16 +140,25 @@ func (r *regulator) observe(now time.Time, latest sample) {
 }
 
 func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
-	delay, capacity := r.inputQueue, &r.processorCapacity
-	if r.linkQueue.isExcessive() && r.linkQueue.age > delay.age || r.linkQueue.getRatio() > delay.getRatio() {
-		delay, capacity = r.linkQueue, &r.linkCapacity
+	g := &r.gates[Serving]
+	delay, capacity, batchingShare := r.inputQueue, &r.processorCapacity, guaranteedBatchingShare
+	if r.linkQueue.getRatio() > delay.getRatio() {
+		delay, capacity, batchingShare = r.linkQueue, &r.linkCapacity, guaranteedShare
 	}
-	r.serving.record(now, &r.gates[Serving], delay)
-	throughput, _ := r.serving.getThroughput()
+	// A short queue at the bottleneck protects light clients from a heavy one. If the demand does not yield, or most
+	// connections wait, a long one is better: it forms batches, which make each call and each refusal cheaper.
+	throughput, excessRate := r.serving.getThroughput()
+	waitingShare := float64(g.countWaitingConnections()) / float64(max(r.config.CountConnections(), 1))
+	weight := min(max(excessRate/max(throughput, minRate)/fullExcessShare, waitingShare/fullWaitingShare), 1)
+	delay.threshold = max(delay.threshold, time.Duration(weight*float64(maxBatchingDelay)))
+
+	r.serving.record(now, g, delay)
+	throughput, _ = r.serving.getThroughput()
 	// All the processor time counts as that of the calls, so this estimate errs on the low side.
 	r.processorCapacity.observe(throughput/min(max(utilization, 1e-3), 1), r.inputQueue.age)
 	r.linkCapacity.observe(throughput, r.linkQueue.age)
-	r.gates[Serving].setRate(now, r.serving.adjustRate(delay.threshold, float64(*capacity)))
+	share := guaranteedShare + weight*(batchingShare-guaranteedShare)
+	g.setRate(now, r.serving.adjustRate(delay.threshold, share*float64(*capacity)))
 }
 
 // adjustApplyRate guarantees each member a part of the cluster's capacity, so that a heavy
@@ -145,7 +166,7 @@ func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
 func (r *regulator) adjustApplyRate(now time.Time, clusterThroughput float64, memberCount int) {
 	r.apply.record(now, &r.gates[Apply], r.applyQueue)
 	r.applyCapacity.observe(clusterThroughput, r.applyQueue.age)
-	rate := r.apply.adjustRate(maxApplyDelay, float64(r.applyCapacity)/float64(max(memberCount, 1)))
+	rate := r.apply.adjustRate(maxApplyDelay, guaranteedShare*float64(r.applyCapacity)/float64(max(memberCount, 1)))
 	if r.applyQueue.age > maxBottleneckDelay {
 		rate = 0 // A write that started now could time out, and its outcome would be unknown.
 	}
