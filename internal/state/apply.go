@@ -59,6 +59,8 @@ type applier struct {
 	query       query
 	identity    auth.Identity
 	needsResult bool
+	// hasPrepaidDeletions is set if checkDeletionBacklog has paid for deleting the small ranges key by key.
+	hasPrepaidDeletions bool
 	// repeated is set if the command is a retry whose response is deferred.
 	repeated *DeferredResponse
 	// scratch and responseBuffer are reused for encoding.

@@ -6,6 +6,8 @@ import (
 	"runtime"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 const (
@@ -77,6 +79,21 @@ type readPacer struct {
 	hasSlot  bool
 	keyCount int64
 	err      error
+}
+
+// newStreamPacer returns the pacer of a read that ends when it cannot send or has no more memory, and needs no context.
+func (m *Machine) newStreamPacer() *readPacer {
+	return &readPacer{ctx: context.Background(), slots: m.scanSlots}
+}
+
+// pacedRecords is a Reader whose scans of metadata take turns with the other long reads.
+type pacedRecords struct {
+	mvcc.Reader
+	pacer *readPacer
+}
+
+func (r pacedRecords) ScanMetadata(start, end []byte, visit func(key, value []byte) bool) error {
+	return r.Reader.ScanMetadata(start, end, func(key, value []byte) bool { return r.pacer.advance(1) && visit(key, value) })
 }
 
 // advance accounts for count keys examined, and returns false once ctx has ended.

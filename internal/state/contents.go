@@ -41,6 +41,7 @@ type Summary struct {
 type Export struct {
 	view    *mvcc.View
 	summary Summary
+	pacer   *readPacer
 }
 
 // Export returns the current contents, if identity has the root role.
@@ -64,7 +65,7 @@ func (m *Machine) Export(identity auth.Identity) (*Export, error) {
 		return nil, err
 	}
 	summary.Auth = permissions.RedactTokenKey()
-	return &Export{view: view, summary: summary}, nil
+	return &Export{view: view, summary: summary, pacer: m.newStreamPacer()}, nil
 }
 
 // findRequestCeiling returns the end of the bucket of the log's date or, if a
@@ -94,11 +95,27 @@ func (e *Export) GetSummary() Summary { return e.summary }
 
 // ScanKeys implements Contents.
 func (e *Export) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
+	const maxPageBytes = 256 << 10
+	var page []*mvccpb.KeyValue
+	var pageBytes int64
 	var visitErr error
-	err := e.view.Scan(mvcc.Query{Key: []byte{0}, End: []byte{0}}, func(keyValue *mvccpb.KeyValue) bool {
-		visitErr = visit(keyValue)
+	// visit may wait for a client, so it runs without the slot of a long read.
+	visitPage := func() bool {
+		e.pacer.releaseSlot()
+		for index := 0; index < len(page) && visitErr == nil; index++ {
+			visitErr = visit(page[index])
+		}
+		page, pageBytes = page[:0], 0
 		return visitErr == nil
+	}
+	err := e.view.Scan(mvcc.Query{Key: []byte{0}, End: []byte{0}}, func(keyValue *mvccpb.KeyValue) bool {
+		if !e.pacer.hasSlot {
+			e.pacer.advance(sliceKeys)
+		}
+		page, pageBytes = append(page, keyValue), pageBytes+getSize(keyValue)
+		return pageBytes < maxPageBytes || visitPage()
 	})
+	visitPage()
 	return cmp.Or(err, visitErr)
 }
 

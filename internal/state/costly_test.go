@@ -10,13 +10,17 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 var (
@@ -85,10 +89,14 @@ func (r *costlyRun) applySetup() {
 func (r *costlyRun) listInnocentCommands() []command.Command {
 	settings, key := r.origin.Settings(), fmt.Sprint("innocent/", r.origin.Position())
 	swap := &pb.TxnRequest{Compare: []*pb.Compare{commandtest.NewModCompare(key, 0)}, Success: commandtest.NewOperations(newPut(key, "", 0))}
-	return []command.Command{
+	commands := []command.Command{
 		{Txn: swap, RequestID: key}, newPutCommand(key, "value", 0), {DeleteRange: newDelete(key, "")},
 		{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: 1}}, {Settings: &settings},
 	}
+	for index := range commands {
+		commands[index].Identity = commandtest.Root
+	}
+	return commands
 }
 
 // finishCommand does what the proposer does with result, and returns the command if it must be proposed again.
@@ -145,6 +153,46 @@ func (r *costlyRun) checkCancelledRead() {
 	require.LessOrEqual(t, q.budget.keyCount, int64(2*sliceKeys+command.MaxTxnOperations*seekCost))
 }
 
+// checkStreams requires that one page of a Watch, a RangeStream or the keys of a lease is small, whatever it asks for.
+func (r *costlyRun) checkStreams() {
+	const pageBytes, maxEventBytes = 1 << 20, 2 * command.MaxRequestBytes
+	t, request, stats := r.origin.t, r.generator.DrawRange(), r.origin.store.Stats()
+	oldestRevision := max(stats.CompactedRevision, 1)
+	history, err := r.origin.store.ReadEvents(mvcc.EventQuery{
+		Key: request.Key, End: request.RangeEnd, FromRevision: oldestRevision + r.generator.Int64N(stats.Revision-oldestRevision+1),
+		SplitBytes: pageBytes, WithPrevious: r.generator.IntN(2) == 0,
+	})
+	require.NoError(t, err)
+	require.Less(t, proto.Size(&pb.WatchResponse{Events: history.Events}), pageBytes+maxEventBytes)
+
+	streamed := &pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, KeysOnly: request.KeysOnly, CountOnly: request.CountOnly, Limit: request.Limit}
+	require.ErrorIs(t, r.origin.RangeStream(commandtest.Root, streamed, func(chunk *pb.RangeResponse) error {
+		require.Less(t, proto.Size(chunk), streamChunkBytes+command.MaxRequestBytes)
+		return context.Canceled
+	}), context.Canceled)
+
+	lease, err := r.origin.LeaseTimeToLive(commandtest.Root, &pb.LeaseTimeToLiveRequest{ID: 1 + r.generator.Int64N(3), Keys: true}, pageBytes)
+	require.True(t, errors.Is(err, ErrResponseTooLarge) || err == nil && proto.Size(lease) < pageBytes, err)
+	require.Empty(t, r.origin.scanSlots)
+}
+
+// checkMaintenance requires that HashKV and Snapshot give the same result on both members.
+func (r *costlyRun) checkMaintenance() {
+	t, hashes, backups := r.origin.t, []uint32{}, []uint64{}
+	for _, h := range []*harness{r.origin, r.follower} {
+		export, digest := testassert.RequireOK(h.Export(commandtest.Root))(t), xxhash.New()
+		hashes = append(hashes, testassert.RequireOK(export.view.HashKV(t.Context(), 0))(t))
+		require.NoError(t, export.ScanKeys(func(keyValue *mvccpb.KeyValue) error {
+			_, err := fmt.Fprint(digest, hashBytes(keyValue.Key), hashBytes(keyValue.Value), keyValue.ModRevision)
+			return err
+		}))
+		export.Close()
+		backups = append(backups, digest.Sum64())
+	}
+	require.Equal(t, hashes[0], hashes[1])
+	require.Equal(t, backups[0], backups[1])
+}
+
 func TestCostlyRequestsStayWithinBounds(t *testing.T) {
 	for seed := range *costlySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -182,7 +230,9 @@ func TestCostlyRequestsStayWithinBounds(t *testing.T) {
 					}
 				}
 				r.checkCancelledRead()
+				r.checkStreams()
 			}
+			r.checkMaintenance()
 			t.Logf("outcomes: %v; worst entry: %+v", r.outcomeCounts, r.worst)
 		})
 	}

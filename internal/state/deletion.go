@@ -21,6 +21,8 @@ const (
 	// deletions uses backlogStepDivisor, and deletions below the threshold get no tombstone.
 	backlogDeletionCount = 32
 	backlogStepDivisor   = 4
+	// From FeatureBoundedApply, a deletion of a large range waits while maxDeletionCount are unfinished.
+	maxDeletionCount = 256
 	// deletionStepCost is the keys of a step that each deletion takes beside its own.
 	deletionStepCost = 8
 )
@@ -46,6 +48,7 @@ func (a *applier) checkDeleteRange(request *pb.DeleteRangeRequest) error {
 	if len(request.RangeEnd) == 0 {
 		return a.meter.reserve(work{keys: writeCost})
 	}
+	a.hasPrepaidDeletions = a.hasDeletionBacklog()
 	if err := a.meter.reserve(work{keys: tinyDeletionCost}); err != nil || !a.meter.isEnabled {
 		return err
 	}
@@ -76,7 +79,8 @@ func (a *applier) checkDeletionBacklog(request *pb.DeleteRangeRequest) error {
 	if cost.keys < keyLimit {
 		cost = scanned.getDeletionCost()
 	}
-	if err == nil && a.meter.reserve(cost) != nil {
+	isQueueFull := scanned.getTotal().keys >= keyLimit && a.batch.CountPendingDeletions() >= maxDeletionCount
+	if err == nil && (isQueueFull || a.meter.reserve(cost) != nil) {
 		// The scan was work too.
 		a.meter.add(scanned.getTotal())
 		return ErrDeferred
@@ -131,11 +135,12 @@ func (a *applier) reserveImmediateDeletion(request *pb.DeleteRangeRequest, keyLi
 	isReserved = true
 	scanned, err := a.scanKeyWork(request.Key, request.RangeEnd, func(scanned scanWork) bool {
 		// checkDeleteRange has paid for a few keys, which are not worth a range tombstone.
-		isReserved = scanned.live.keys < keyLimit && (scanned.isTiny() || a.meter.hasRoom(scanned.getDeletionCost()))
+		isPaid := scanned.isTiny() || a.hasPrepaidDeletions && scanned.getTotal().keys < keyLimit
+		isReserved = scanned.live.keys < keyLimit && (isPaid || a.meter.hasRoom(scanned.getDeletionCost()))
 		return isReserved
 	})
 	switch {
-	case scanned.isTiny():
+	case scanned.isTiny(), a.hasPrepaidDeletions && scanned.getTotal().keys < keyLimit:
 	case isReserved:
 		a.meter.add(scanned.getDeletionCost())
 	default:

@@ -18,11 +18,13 @@ const (
 // LeaseTimeToLive describes a lease. TTL is -1 if it is missing, and otherwise the granted
 // TTL: only the member's timers know the remaining time. maxBytes is as in Range.
 func (m *Machine) LeaseTimeToLive(identity auth.Identity, request *pb.LeaseTimeToLiveRequest, maxBytes int64) (*pb.LeaseTimeToLiveResponse, error) {
+	pacer := m.newStreamPacer()
+	defer pacer.releaseSlot()
 	view, err := m.openView(func(permissions *auth.State, reader mvcc.Reader) error {
 		if !request.Keys {
 			return permissions.CheckAuthenticated(identity)
 		}
-		return authorizeAttachedKeys(permissions, identity, reader, getAttachmentRange(request.ID), permissions.CheckRead)
+		return authorizeAttachedKeys(permissions, identity, pacedRecords{reader, pacer}, getAttachmentRange(request.ID), permissions.CheckRead)
 	})
 	if err != nil {
 		return nil, err
@@ -39,7 +41,7 @@ func (m *Machine) LeaseTimeToLive(identity auth.Identity, request *pb.LeaseTimeT
 		return response, nil
 	}
 	var byteCount int64
-	return response, scanAttachedKeys(view, getAttachmentRange(request.ID), func(key []byte) error {
+	return response, scanAttachedKeys(pacedRecords{view, pacer}, getAttachmentRange(request.ID), func(key []byte) error {
 		if byteCount += int64(len(key)) + listedKeyBytes; maxBytes != 0 && byteCount > maxBytes {
 			return ErrResponseTooLarge
 		}
@@ -54,13 +56,15 @@ func (m *Machine) LeaseLeases(identity auth.Identity, maxBytes int64) (*pb.Lease
 	if maxBytes != 0 && expectedCount*listedLeaseBytes > maxBytes {
 		return nil, ErrResponseTooLarge
 	}
+	pacer := m.newStreamPacer()
+	defer pacer.releaseSlot()
 	view, err := m.openView(func(permissions *auth.State, reader mvcc.Reader) error {
-		return authorizeAttachedKeys(permissions, identity, reader, allAttachments, permissions.CheckRead)
+		return authorizeAttachedKeys(permissions, identity, pacedRecords{reader, pacer}, allAttachments, permissions.CheckRead)
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
 	response := &pb.LeaseLeasesResponse{Header: &pb.ResponseHeader{Revision: view.Stats().Revision}, Leases: make([]*pb.LeaseStatus, 0, expectedCount)}
-	return response, scanLeases(view, func(lease Lease) { response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID}) })
+	return response, scanLeases(pacedRecords{view, pacer}, func(lease Lease) { response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID}) })
 }

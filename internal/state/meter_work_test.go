@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -137,6 +138,82 @@ func TestLeaseCheckBesidePendingDeletionIsMetered(t *testing.T) {
 	}
 	h.finishDeletions()
 	h.requireApplied(renewals...)
+}
+
+func TestUnfinishedDeletionsAreFew(t *testing.T) {
+	t.Parallel()
+	const largeKeyCount, rangeCount, width, smallKeyCount = 20_000, 2000, 14, 16
+	h := newDiskHarness(t)
+	h.updateSettings(func(settings *command.Settings) { settings.DeferredDeletionKeys = 2 * smallKeyCount })
+	h.putLeasedKeys(largeKeyCount+rangeCount*2*smallKeyCount, 1)
+	newDeletion := func(index, keyCount int) *pb.DeleteRangeRequest {
+		first := largeKeyCount + index*2*smallKeyCount
+		return newDelete(formatIndexedKey(first), formatIndexedKey(first+keyCount))
+	}
+	countPending := func() int {
+		batch := testassert.RequireOK(h.store.NewBatch())(t)
+		defer batch.Close()
+		return batch.CountPendingDeletions()
+	}
+	// The steps of the first deletion keep all later ones waiting.
+	h.requireApplied(command.Command{DeleteRange: newDelete(formatIndexedKey(0), formatIndexedKey(largeKeyCount))})
+	for index := range 2 * maxDeletionCount {
+		results, _ := h.measureEntry(command.Command{DeleteRange: newDeletion(index, 2*smallKeyCount)})
+		require.Equal(t, index+1 >= maxDeletionCount, results[0].NeedsProposal(), "deletion %d", index)
+	}
+
+	// This transaction uses nearly its whole limit, which must not turn its small ranges into tombstones.
+	var branches []any
+	for outer := range width {
+		var deletions []any
+		for inner := range width {
+			deletions = append(deletions, newDeletion(2*maxDeletionCount+outer*width+inner, smallKeyCount))
+		}
+		branches = append(branches, newTxn(deletions...))
+	}
+	results, _ := h.measureEntry(command.Command{Txn: newTxn(branches...)})
+	require.NoError(t, results[0].Err)
+	require.Equal(t, maxDeletionCount, countPending())
+	h.finishDeletions()
+	h.requireApplied(command.Command{DeleteRange: newDeletion(maxDeletionCount, 2*smallKeyCount)})
+}
+
+func TestStreamsAndLeaseListsTakeTurnsWithLongReads(t *testing.T) {
+	const keyCount = 8 * sliceKeys
+	h := newDiskHarness(t)
+	h.putLeasedKeys(keyCount, keyCount)
+	// Without a buffer, this test sees each slot that a read takes and returns.
+	h.scanSlots = make(chan struct{})
+	for name, read := range map[string]func() error{
+		"RangeStream": func() error {
+			return h.RangeStream(anonymous, newRange("key/", "key0"), func(*pb.RangeResponse) error { return nil })
+		},
+		"LeaseTimeToLive": func() error {
+			_, err := h.LeaseTimeToLive(anonymous, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}, 0)
+			return err
+		},
+		"Export": func() error {
+			export, err := h.Export(anonymous)
+			if err != nil {
+				return err
+			}
+			defer export.Close()
+			return export.ScanKeys(func(*mvccpb.KeyValue) error { return nil })
+		},
+	} {
+		finished := make(chan error)
+		go func() { finished <- read() }()
+		for turnCount, isFinished := 0, false; !isFinished; turnCount++ {
+			select {
+			case <-h.scanSlots:
+				h.scanSlots <- struct{}{}
+			case err := <-finished:
+				isFinished = true
+				require.NoError(t, err, name)
+				require.Positive(t, turnCount, name)
+			}
+		}
+	}
 }
 
 func newDeletionWithID(unixMillis int64, index int) command.Command {

@@ -158,13 +158,14 @@ func (m *Machine) RangeStream(identity auth.Identity, request *pb.RangeRequest, 
 		}
 		return send(response)
 	}
-	stream := rangeStream{request: request, remaining: newStoreQuery(request)}
+	stream, pacer := rangeStream{request: request, remaining: newStoreQuery(request)}, m.newStreamPacer()
 	for {
 		view, err := m.openRangeView(identity, request)
 		if err != nil {
 			return err
 		}
-		chunk, err := stream.readChunk(view)
+		chunk, err := stream.readChunk(mvcc.WithPacing(view, pacer.advanceScan))
+		pacer.releaseSlot()
 		view.Close()
 		if err != nil {
 			return err
@@ -184,7 +185,7 @@ type rangeStream struct {
 	sentCount int64
 }
 
-func (s *rangeStream) readChunk(view *mvcc.View) (*pb.RangeResponse, error) {
+func (s *rangeStream) readChunk(view mvcc.Reader) (*pb.RangeResponse, error) {
 	if s.revision == 0 {
 		s.revision = view.Stats().Revision
 	}

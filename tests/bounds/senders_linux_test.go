@@ -79,8 +79,7 @@ func (f *fixture) listServiceDisturbances() []disturbance {
 
 // regrantLease is cheap by every limit, but its revocation scans the lease's former attachments.
 func (f *fixture) regrantLease(ctx context.Context) error {
-	if _, err := pb.NewLeaseClient(f.client.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: largeLeaseID, TTL: 600}); err != nil {
-		return err
-	}
+	// The grant fails if another sender was first.
+	_, _ = pb.NewLeaseClient(f.client.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: largeLeaseID, TTL: 600})
 	return dropResponse(f.client.Revoke(ctx, clientv3.LeaseID(largeLeaseID)))
 }

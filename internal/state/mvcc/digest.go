@@ -38,6 +38,13 @@ func (v *View) HashKV(ctx context.Context, revision int64) (uint32, error) {
 	if err != nil {
 		return 0, err
 	}
+	// One call takes half of the processors, so calls take turns.
+	select {
+	case v.store.hashSlot <- struct{}{}:
+		defer func() { <-v.store.hashSlot }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
 	sum, err := v.hashVersions(ctx, revision)
 	return uint32(sum), err
 }

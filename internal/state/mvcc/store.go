@@ -29,6 +29,8 @@ type Store struct {
 	lastInsertion atomic.Pointer[insertion]
 	openSnapshots sync.WaitGroup
 	historicTrees historicTrees
+	// hashSlot holds an element while HashKV runs.
+	hashSlot chan struct{}
 
 	// writerMutex is held while a Batch is open, and guards the next two fields.
 	writerMutex  sync.Mutex
@@ -80,6 +82,7 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 		flushedTables:   make(chan []pebble.TableInfo, maxQueuedFlushes),
 		collectorCursor: formatChunkKey(0, 0),
 		collectorWakeup: make(chan struct{}, 1),
+		hashSlot:        make(chan struct{}, 1),
 		closing:         make(chan struct{}),
 		failed:          make(chan struct{}),
 	}

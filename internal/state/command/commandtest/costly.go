@@ -22,6 +22,8 @@ const (
 	largeLeaseID    = 1
 	smallLeaseCount = 2000
 	userCount       = 2000
+	// tenantRoleCount roles each permit one part of the first half of the small keys.
+	tenantRoleCount = 100
 )
 
 // CostlyGenerator draws legal requests of every kind that ask for as much work as
@@ -29,11 +31,16 @@ const (
 type CostlyGenerator struct {
 	Generator
 	keyCount int
+	// hasAuth enables authentication. Commands then come from root, or from a tenant with many permissions.
+	hasAuth bool
 }
+
+// Root is the identity that may send every command.
+var Root = auth.Identity{User: auth.RootName}
 
 // NewCostlyGenerator returns a seeded generator for keyCount small keys.
 func NewCostlyGenerator(seed uint64, keyCount int) *CostlyGenerator {
-	return &CostlyGenerator{Generator: *NewGenerator(seed), keyCount: keyCount}
+	return &CostlyGenerator{Generator: *NewGenerator(seed), keyCount: keyCount, hasAuth: seed%2 == 1}
 }
 
 func formatSmallKey(index int) []byte { return fmt.Appendf(nil, "small/%09d", index) }
@@ -60,7 +67,39 @@ func (g *CostlyGenerator) ListSetup() (commands []command.Command) {
 		key := append(fmt.Appendf(nil, "wide/%05d", index), bytes.Repeat([]byte{'k'}, largeKeyBytes)...)
 		commands = append(commands, command.Command{Put: &pb.PutRequest{Key: key, Lease: largeLeaseID + 1}})
 	}
+	for _, operation := range g.listAuthSetup() {
+		commands = append(commands, command.Command{Auth: &operation})
+	}
+	for index := range commands {
+		commands[index].Identity = Root
+	}
 	return commands
+}
+
+func (g *CostlyGenerator) listAuthSetup() []auth.Operation {
+	if !g.hasAuth {
+		return nil
+	}
+	operations := []auth.Operation{
+		{Kind: auth.UserAdd, User: Root.User}, {Kind: auth.UserGrantRole, User: Root.User, Role: auth.RootName}, {Kind: auth.UserAdd, User: "tenant"},
+	}
+	for index := range tenantRoleCount {
+		role, step := fmt.Sprint("part-", index), g.keyCount/2/tenantRoleCount
+		keys := keyrange.Range{Key: formatSmallKey(index * step), End: formatSmallKey((index + 1) * step)}
+		operations = append(operations, auth.Operation{Kind: auth.RoleAdd, Role: role}, auth.Operation{Kind: auth.UserGrantRole, User: "tenant", Role: role},
+			auth.Operation{Kind: auth.RoleGrantPermission, Role: role, Permission: auth.Permission{Type: authpb.Permission_READWRITE, Range: keys}})
+	}
+	return append(operations, auth.Operation{Kind: auth.Enable, Secret: []byte("key")})
+}
+
+// drawLockTxn returns the transaction of a Lock or Campaign call whose name is the prefix of all small keys.
+func (g *CostlyGenerator) drawLockTxn(lease int64) *pb.TxnRequest {
+	key, owner := formatSmallKey(g.IntN(g.keyCount)), NewRange("small/", "small0")
+	owner.SortTarget, owner.SortOrder, owner.Limit = pb.RangeRequest_CREATE, pb.RangeRequest_ASCEND, 1
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{}}},
+		Success: NewOperations(&pb.PutRequest{Key: key, Lease: lease}, owner), Failure: NewOperations(&pb.RangeRequest{Key: key}, owner),
+	}
 }
 
 // drawSize returns a number from 1 to limit whose logarithm is about uniform, and often limit itself.
@@ -176,7 +215,10 @@ func (g *CostlyGenerator) DrawCommand() (c command.Command) {
 		c.RequestID = FormatUUIDv7(g.LogTime-g.Int64N(500_000), g.Uint64N(1<<48))
 	}
 	lease := largeLeaseID + int64(g.IntN(3)*g.IntN(2))
-	switch choice := g.IntN(40); {
+	if c.Identity = Root; g.IntN(4) == 0 {
+		c.Identity.User = "tenant"
+	}
+	switch choice := g.IntN(44); {
 	case choice < 24:
 		c.Txn = g.drawTxn()
 	case choice < 27:
@@ -199,6 +241,12 @@ func (g *CostlyGenerator) DrawCommand() (c command.Command) {
 		c.LeaseTick = &command.LeaseTick{Sequence: g.Uint64N(8), ElapsedMillis: 1000}
 	case choice < 36:
 		c.Alarm = &pb.AlarmRequest{}
+	case choice < 38:
+		c.Txn = g.drawLockTxn(lease)
+	case choice < 39:
+		c.Withdrawal = &command.Withdrawal{Key: formatSmallKey(g.IntN(g.keyCount)), CreateRevision: g.Revision, Version: 1}
+	case choice < 40:
+		c.LeaseGrant = &pb.LeaseGrantRequest{ID: lease, TTL: 600}
 	default:
 		kinds := [...]auth.OperationKind{auth.RoleAdd, auth.RoleGrantPermission, auth.UserGrantRole, auth.RoleDelete, auth.UserDelete}
 		c.Auth = &auth.Operation{
