@@ -34,7 +34,7 @@ func (s *Server) completeResult(ctx context.Context, proposal command.Command, r
 			err = s.waitForAdmission(ctx, admission.Demand{admission.Apply: getWriteCost(&proposal)})
 		}
 		if err == nil {
-			result, err = s.backend.Propose(ctx, proposal)
+			result, err = s.proposeWithinLimit(ctx, proposal)
 		}
 		if err != nil {
 			return state.Result{}, err

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -91,6 +92,8 @@ type Server struct {
 
 	candidates     candidateTrackers
 	writeLatencies writeLatencies
+	// proposedOperations counts the operations of the large transactions in the log.
+	proposedOperations *semaphore.Weighted
 
 	// drainCtx ends when Stop begins, and abortCtx when Stop stops waiting.
 	drainCtx, abortCtx context.Context
@@ -105,7 +108,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID,
-		health: health.NewServer(),
+		health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second}, prefetches: make(prefetchQueue, prefetchQueueLength),
 	}
 	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {

@@ -75,7 +75,10 @@ func (w *asyncWrite) proposeAfterAuthorization() {
 }
 
 func (w *asyncWrite) propose(identity auth.Identity) error {
-	w.proposal.Identity = identity
+	if w.proposal.Identity = identity; isLargeTxn(w.proposal.Txn) {
+		go w.proposeLargeTxn()
+		return nil
+	}
 	pending, index, err := w.server.backend.StartProposal(w.proposal)
 	if err == nil {
 		w.resultIndex = index

@@ -164,7 +164,7 @@ func nestOperations(width int, newOperation func(index int) clientv3.Op) (txns [
 
 // BenchmarkProbeBesideCostlyRequests runs on three members and the store of the reference load. Use -benchtime 1x.
 func BenchmarkProbeBesideCostlyRequests(b *testing.B) {
-	f := newFixture(b, testcluster.Options{InitializedStore: restoreGeneratedStore(b), ServeFlags: []string{"--enable-pprof"}}, 2*time.Hour)
+	f := newFixture(b, testcluster.Options{InitializedStore: restoreGeneratedStore(b)}, 2*time.Hour)
 	f.putKeys(valuePrefix, 100, largeValue)
 	f.Store.UpdateFaults(b, func(faults *devstore.Faults) { *faults = *testcluster.NewReferenceFaults(b) })
 	put, newest := clientv3.OpPut("result", ""), clientv3.OpGet(keyPrefix, clientv3.WithLastRev()...)
@@ -319,20 +319,28 @@ func BenchmarkMemoryOnBucketOfPreviousRelease(b *testing.B) {
 	}
 }
 
-// BenchmarkBulkLoad writes new keys through transactions of 128 puts, on three members and the store of the reference load.
+// BenchmarkBulkLoad writes new keys through transactions of 128 puts, on three members and the store of the reference load:
+// with the previous release, with the default --max-entry-keys, and with twice that.
 func BenchmarkBulkLoad(b *testing.B) {
 	const senderCount = 400
-	for _, isPreviousRelease := range []bool{true, false} {
-		b.Run(fmt.Sprint("previous release=", isPreviousRelease), func(b *testing.B) {
-			f := newFixture(b, testcluster.Options{UsePreviousRelease: isPreviousRelease, Faults: testcluster.NewReferenceFaults(b)}, time.Hour)
+	raised := command.DefaultSettings()
+	raised.WorkLimits.EntryKeys = 2 * raised.WorkLimits.WithDefaults().EntryKeys
+	for name, options := range map[string]testcluster.Options{"previous": {UsePreviousRelease: true}, "default": {}, "doubled": {Settings: raised}} {
+		b.Run(name, func(b *testing.B) {
+			options.Faults = testcluster.NewReferenceFaults(b)
+			f := newFixture(b, options, time.Hour)
 			var txnCount atomic.Int64
-			outcomes := f.sendRepeatedly(senderCount, *disturbanceTime, func(ctx context.Context) error {
+			send := func(ctx context.Context) error {
 				first, operations := int(txnCount.Add(1))*command.MaxTxnOperations, []clientv3.Op{}
 				for index := range command.MaxTxnOperations {
 					operations = append(operations, clientv3.OpPut(formatKey(keyPrefix, first+index), "sixteen bytes..."))
 				}
 				return f.newTxnSender(nil, operations...)(ctx)
-			})
+			}
+			var outcomes map[string]int
+			maxLatencies, errorCount := f.probeDuring(func() { outcomes = f.sendRepeatedly(senderCount, *disturbanceTime, send) })
+			b.ReportMetric(slices.Max(maxLatencies), "probe-ms")
+			b.ReportMetric(float64(errorCount), "probe-errors")
 			b.ReportMetric(float64(outcomes[codes.OK.String()]*command.MaxTxnOperations)/disturbanceTime.Seconds(), "puts/s")
 		})
 	}
