@@ -22,6 +22,10 @@ func (a *applier) updateAuth(operation *auth.Operation) error {
 		a.writeHashedRecord([]byte{prefixAuth}, next.Encode)
 		return nil
 	}
+	// The name of a user is the key of its record.
+	if operation.Kind == auth.UserAdd && a.meter.isEnabled && int64(len(operation.User)) > a.meter.maxKeyBytes {
+		return a.newKeySizeError("user name", len(operation.User))
+	}
 	if err := a.meter.reserve(work{keys: int64(min(a.auth.CountVisitedRoles(operation.User), auth.MaxRolesPerUser))}); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // These are apply rules: changing one needs a new feature version.
@@ -23,6 +24,8 @@ const (
 	backlogStepDivisor   = 4
 	// From FeatureBoundedApply, a deletion of a large range waits while maxDeletionCount are unfinished.
 	maxDeletionCount = 256
+	// maxTombstoneBoundBytes is the length above which the key or range_end of a tombstone is replaced.
+	maxTombstoneBoundBytes = 1 << 10
 	// deletionStepCost is the keys of a step that each deletion takes beside its own.
 	deletionStepCost = 8
 )
@@ -118,7 +121,7 @@ func (a *applier) deferDeletion(request *pb.DeleteRangeRequest) (int64, error) {
 		if isReserved, err := a.reserveImmediateDeletion(request, minCount); isReserved || err != nil {
 			return 0, err
 		}
-		minCount, deleteRange = 1, a.batch.DeleteRangeDeferred
+		minCount, deleteRange = 1, a.deleteWithShortBounds
 	case request.PrevKv || a.settings.FeatureVersion < command.FeatureDeferredDeletion:
 		return 0, nil
 	}
@@ -127,6 +130,26 @@ func (a *applier) deferDeletion(request *pb.DeleteRangeRequest) (int64, error) {
 		a.updateHash(hashBytes(request.Key), hashBytes(request.RangeEnd), deletedCount)
 	}
 	return deletedCount, err
+}
+
+// deleteWithShortBounds is DeleteRangeDeferred, but replaces a long bound with the first live key
+// from it on, which selects the same keys. Every commit writes the bounds of all tombstones.
+func (a *applier) deleteWithShortBounds(key, end []byte, minCount int64) (int64, error) {
+	for _, bound := range []*[]byte{&key, &end} {
+		if len(*bound) <= maxTombstoneBoundBytes {
+			continue
+		}
+		// The range has a live key, so only its end can have none.
+		next := []byte{0}
+		if err := a.batch.Scan(mvcc.Query{Key: *bound, End: next, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
+			next = keyValue.Key
+			return false
+		}); err != nil {
+			return 0, err
+		}
+		*bound = next
+	}
+	return a.batch.DeleteRangeDeferred(key, end, minCount)
 }
 
 // reserveImmediateDeletion reports whether the range has fewer than keyLimit keys,

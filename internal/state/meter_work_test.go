@@ -178,6 +178,27 @@ func TestUnfinishedDeletionsAreFew(t *testing.T) {
 	h.requireApplied(command.Command{DeleteRange: newDeletion(maxDeletionCount, 2*smallKeyCount)})
 }
 
+func TestTombstoneOmitsLongBounds(t *testing.T) {
+	const keyCount = 100
+	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
+	h.updateSettings(func(settings *command.Settings) { settings.DeferredDeletionKeys = 2 })
+	h.putLeasedKeys(keyCount, 1)
+	padding := strings.Repeat("-", 512<<10)
+	for _, request := range []*pb.DeleteRangeRequest{
+		newDelete(formatIndexedKey(9)+padding, formatIndexedKey(19)+padding), newDelete(formatIndexedKey(keyCount-10), "z"+padding),
+	} {
+		result := h.applyCommand(command.Command{DeleteRange: request})
+		require.NoError(t, result.Err)
+		require.EqualValues(t, 10, result.Response.(*pb.DeleteRangeResponse).Deleted)
+		require.Len(t, h.applied.Events, 1)
+		require.Less(t, h.applied.Events[0].Size(), maxTombstoneBoundBytes)
+	}
+	h.finishDeletions()
+	keys := h.listKeys()
+	require.Len(t, keys, keyCount-20)
+	require.Equal(t, []string{formatIndexedKey(9) + "=", formatIndexedKey(20) + "="}, keys[9:11])
+}
+
 func TestStreamsAndLeaseListsTakeTurnsWithLongReads(t *testing.T) {
 	const keyCount = 8 * sliceKeys
 	h := newDiskHarness(t)
@@ -272,7 +293,10 @@ func TestLongKeyIsRefusedUnlessItExists(t *testing.T) {
 	h.updateSettings(func(settings *command.Settings) { settings.FeatureVersion = command.FeatureBoundedApply })
 	h.requireApplied(newPutCommand(stored, "2", 0), newPutCommand(added[:limit], "", 0))
 	revision := h.Revision()
-	for _, result := range h.applyCommands(newPutCommand(added, "", 0), command.Command{Txn: newTxn(newPut("short", "", 0), newPut(added, "", 0))}) {
+	for _, result := range h.applyCommands(
+		newPutCommand(added, "", 0), command.Command{Txn: newTxn(newPut("short", "", 0), newPut(added, "", 0))},
+		command.Command{Auth: &auth.Operation{Kind: auth.UserAdd, User: added}},
+	) {
 		require.ErrorContains(t, result.Err, "--max-key-size")
 	}
 	require.Equal(t, revision, h.Revision())

@@ -42,9 +42,13 @@ func (a *applier) checkKeySize(key []byte) error {
 	if current, err := a.batch.Get(key, true); err != nil || current != nil {
 		return err
 	}
+	return a.newKeySizeError("key", len(key))
+}
+
+func (a *applier) newKeySizeError(noun string, size int) error {
 	return status.Errorf(codes.InvalidArgument,
-		"tailrace: new key has %d bytes, more than %d, which is the limit; shorten it, or raise the limit with tailrace settings --max-key-size",
-		len(key), a.meter.maxKeyBytes)
+		"tailrace: new %s has %d bytes, more than %d, which is the limit; shorten it, or raise the limit with tailrace settings --max-key-size",
+		noun, size, a.meter.maxKeyBytes)
 }
 
 func (a *applier) executePut(request *pb.PutRequest) (*pb.PutResponse, error) {
