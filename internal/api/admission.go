@@ -30,6 +30,10 @@ func (s *Server) newAdmissionController() (*admission.Controller, error) {
 	return admission.New(admission.Config{
 		SlotCount:        s.config.MaxInflightRequests,
 		MeasureLinkDelay: func() time.Duration { return s.grpc.MeasureLinkDelay() },
+		GetIntakeLevel: func() (waitingBytes, batchBytes int64) {
+			progress := s.backend.GetApplyProgress()
+			return progress.IntakeBytes, progress.BatchBytes
+		},
 		CountConnections: func() int { return s.listener.budget.GetStatistics().ConnectionCount },
 		GetApplyProgress: func() admission.ApplyProgress {
 			progress := s.backend.GetApplyProgress()
@@ -116,33 +120,37 @@ func getReadCost(result response) (cost int64) {
 	return cost
 }
 
-// getWriteCost estimates the work of applying proposal.
-func getWriteCost(proposal *command.Command) int64 {
-	switch {
-	case proposal.Put != nil:
-		return admission.GetCost(1, len(proposal.Put.Key)+len(proposal.Put.Value))
-	case proposal.Txn != nil:
-		return getTxnCost(proposal.Txn)
+// getWriteDemand estimates the work of logging and applying proposal.
+func getWriteDemand(proposal *command.Command) admission.Demand {
+	operationCount, byteCount := 1, 0
+	if proposal.Put != nil {
+		byteCount = len(proposal.Put.Key) + len(proposal.Put.Value)
+	} else if proposal.Txn != nil {
+		operationCount, byteCount = measureTxn(proposal.Txn)
 	}
-	return admission.GetCost(1, 0)
+	cost := admission.GetCost(operationCount, byteCount)
+	return admission.Demand{admission.Serving: cost, admission.Apply: cost, admission.LogSpace: int64(commandOverheadBytes*operationCount + byteCount)}
 }
 
-// getTxnCost counts the comparisons or the operations of the longer branch, whichever are
+// commandOverheadBytes is about the size of a command in the log, without its keys and values.
+const commandOverheadBytes = 32
+
+// measureTxn counts the comparisons or the operations of the longer branch, whichever are
 // more. It counts the values of both branches, because the log holds both.
-func getTxnCost(request *pb.TxnRequest) int64 {
-	var nestedCost int64
-	byteCount := 0
+func measureTxn(request *pb.TxnRequest) (operationCount, byteCount int) {
+	operationCount = max(len(request.Compare), len(request.Success), len(request.Failure), 1)
 	for _, branch := range command.GetBranches(request) {
 		for _, operation := range branch {
 			if put := operation.GetRequestPut(); put != nil {
 				byteCount += len(put.Key) + len(put.Value)
 			} else if nested := operation.GetRequestTxn(); nested != nil {
-				nestedCost += getTxnCost(nested)
+				nestedCount, nestedBytes := measureTxn(nested)
+				operationCount, byteCount = operationCount+nestedCount, byteCount+nestedBytes
 			}
 		}
 	}
 	for _, compare := range request.Compare {
 		byteCount += len(compare.Key) + len(compare.GetValue())
 	}
-	return nestedCost + admission.GetCost(max(len(request.Compare), len(request.Success), len(request.Failure), 1), byteCount)
+	return operationCount, byteCount
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -31,7 +30,7 @@ func (s *Server) completeResult(ctx context.Context, proposal command.Command, r
 			proposal.CompareProof, err = s.state.ProveCompares(ctx, proposal.Txn, proposal.CompareProof)
 		}
 		if err == nil {
-			err = s.waitForAdmission(ctx, admission.Demand{admission.Apply: getWriteCost(&proposal)})
+			err = s.waitForAdmission(ctx, getWriteDemand(&proposal))
 		}
 		if err == nil {
 			result, err = s.proposeWithinLimit(ctx, proposal)

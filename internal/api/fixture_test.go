@@ -154,7 +154,7 @@ func (b *localBackend) WaitRevision(_ context.Context, revision int64) error {
 
 func (b *localBackend) GetApplyProgress() replica.ApplyProgress {
 	position := b.machine.Position()
-	return replica.ApplyProgress{CommittedPosition: position + b.backlogLength.Load(), AppliedPosition: position, MemberCount: 1}
+	return replica.ApplyProgress{CommittedPosition: position + b.backlogLength.Load(), AppliedPosition: position, MemberCount: 1, BatchBytes: 1 << 20}
 }
 
 func (b *localBackend) State() *state.Machine  { return b.machine }

@@ -85,7 +85,7 @@ func (r *asyncRead) start(allowsStale bool) (err error) {
 		slot = admission.LocalSlots
 	}
 	if r.txnRequest != nil {
-		cost = getTxnCost(r.txnRequest)
+		cost = admission.GetCost(measureTxn(r.txnRequest))
 	}
 	r.admit(admission.Demand{admission.Serving: cost}, slot, r)
 	return nil

@@ -35,8 +35,7 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 	w := &asyncWrite{asyncCall: call, proposal: *proposal}
 	var demand admission.Demand
 	if proposal.LeaseRenew == nil {
-		cost := getWriteCost(proposal)
-		demand = admission.Demand{admission.Serving: cost, admission.Apply: cost}
+		demand = getWriteDemand(proposal)
 	}
 	w.admit(demand, admission.StoreSlots, w)
 	return nil

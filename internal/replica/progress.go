@@ -14,6 +14,8 @@ type ApplyProgress struct {
 	OperationCount, ByteCount int64
 	// MemberCount counts this member and the peers that it exchanges messages with.
 	MemberCount int
+	// IntakeBytes is the size of this member's commands that wait for a position, which takes about BatchBytes of them.
+	IntakeBytes, BatchBytes int64
 }
 
 // appliedWork holds the totals of ApplyProgress.
@@ -36,7 +38,9 @@ func (w *appliedWork) add(logEntries []log.Entry, entries []state.Entry, eventCo
 // GetApplyProgress never waits for apply.
 func (r *Replica) GetApplyProgress() ApplyProgress {
 	status := r.log.Status()
+	intakeBytes, batchBytes := r.log.GetIntakeLevel()
 	return ApplyProgress{
+		IntakeBytes: intakeBytes, BatchBytes: batchBytes,
 		CommittedPosition: status.Committed, AppliedPosition: r.machine.Position(), MemberCount: status.GroupSize,
 		OperationCount: r.appliedWork.operationCount.Load(), ByteCount: r.appliedWork.byteCount.Load(),
 	}

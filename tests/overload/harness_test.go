@@ -26,7 +26,7 @@ import (
 const callTimeout = 30 * time.Second
 
 // dial returns a connection without clientv3's retries.
-func dial(t *testing.T, member *testcluster.Member) *grpc.ClientConn {
+func dial(t testing.TB, member *testcluster.Member) *grpc.ClientConn {
 	conn, err := grpc.NewClient(member.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
@@ -34,7 +34,7 @@ func dial(t *testing.T, member *testcluster.Member) *grpc.ClientConn {
 }
 
 // startLoops calls run repeatedly on each of count goroutines, until stop is called or the test ends.
-func startLoops(t *testing.T, count int, run func(ctx context.Context, index int)) (stop func()) {
+func startLoops(t testing.TB, count int, run func(ctx context.Context, index int)) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var loops sync.WaitGroup
 	for index := range count {

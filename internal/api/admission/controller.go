@@ -37,6 +37,9 @@ const (
 	Serving
 	// Apply is the cluster's capacity to apply writes. Its unit is that of GetCost.
 	Apply
+	// LogSpace is the room in this member's next batch, in bytes. The log takes commands in order of
+	// arrival, so any more that waited there would delay the writes and renewals of all clients.
+	LogSpace
 	// StoreSlots counts the calls in flight that wait for the object store, and LocalSlots the
 	// others, so that an outage of the store takes nothing from those. They come last, so a
 	// refused call holds no slot.
@@ -46,7 +49,7 @@ const (
 )
 
 func (r Resource) String() string {
-	return [resourceCount]string{"handshakes", "watch_creations", "serving", "apply", "store_slots", "local_slots"}[r]
+	return [resourceCount]string{"handshakes", "watch_creations", "serving", "apply", "log_space", "store_slots", "local_slots"}[r]
 }
 
 // Demand holds the cost of a call at each gate. Zero skips the gate.
@@ -80,6 +83,8 @@ type Config struct {
 	// MeasureLinkDelay returns how long output waits in a queue that most clients share.
 	MeasureLinkDelay func() time.Duration
 	GetApplyProgress func() ApplyProgress
+	// GetIntakeLevel returns the bytes that wait for a log position, and how many of them one position takes.
+	GetIntakeLevel func() (waitingBytes, batchBytes int64)
 	// CountConnections returns the number of open client connections.
 	CountConnections func() int
 }
@@ -108,8 +113,9 @@ func New(config Config) (*Controller, error) {
 func newController(config Config, now time.Time) *Controller {
 	c := &Controller{hasWaiters: make(chan struct{}, 1)}
 	for resource := range resourceCount {
-		c.gates[resource].initialize(resource, config.SlotCount)
+		c.gates[resource].initialize(resource, config)
 	}
+	c.gates[LogSpace].maintain(now)
 	c.regulator = newRegulator(c, config, now)
 	return c
 }

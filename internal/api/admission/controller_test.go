@@ -55,9 +55,18 @@ type clientModel struct {
 	latencies, refusalTimes []time.Duration
 }
 
+func newTestConfig(slotCount int64) Config {
+	return Config{
+		SlotCount: slotCount, MeasureLinkDelay: func() time.Duration { return 0 }, CountConnections: func() int { return 100 },
+		GetApplyProgress: func() ApplyProgress { return ApplyProgress{} }, GetIntakeLevel: func() (int64, int64) { return 0, 1 << 20 },
+	}
+}
+
 func newMemberModel(resource Resource) *memberModel {
 	m := &memberModel{resource: resource, now: time.Now(), capacity: modelCapacity * operationBytes, progress: ApplyProgress{MemberCount: 1}, idleConnectionCount: 20}
-	m.Controller = newController(Config{SlotCount: 1000, CountConnections: func() int { return len(m.clients) + m.idleConnectionCount }}, m.now)
+	config := newTestConfig(1000)
+	config.CountConnections = func() int { return len(m.clients) + m.idleConnectionCount }
+	m.Controller = newController(config, m.now)
 	return m
 }
 
@@ -310,7 +319,7 @@ func TestChargeDelaysOnlyItsConnection(t *testing.T) {
 func TestSetupStartsSlowlyAndUsesOnlySpareCapacity(t *testing.T) {
 	for _, isBusy := range []bool{false, true} {
 		now := time.Now()
-		c := newController(Config{CountConnections: func() int { return 100 }}, now)
+		c := newController(newTestConfig(1), now)
 		admittedCount, baseRate := 0, setupShare*c.regulator.processorCount/watchCreationTime.Seconds()
 		for index := range int(5 * baseRate) {
 			c.advance(newWaiter(t.Context(), Caller{Connection: index % 100}, Demand{WatchCreations: WatchCreationCost}, func(err error) {
@@ -336,9 +345,38 @@ func TestSetupStartsSlowlyAndUsesOnlySpareCapacity(t *testing.T) {
 	}
 }
 
+func TestBulkWriterFillsEveryBatchButNoMore(t *testing.T) {
+	const batchBytes, valueBytes, positionSteps = 1 << 20, 300_000, 20
+	var intakeBytes, loggedBytes int64
+	now, config := time.Now(), newTestConfig(1)
+	config.GetIntakeLevel = func() (int64, int64) { return intakeBytes, batchBytes }
+	c := newController(config, now)
+	write := func(user string, byteCount int64, isDone *bool) {
+		c.advance(newWaiter(t.Context(), Caller{Client: Client{User: user}}, Demand{LogSpace: byteCount}, func(err error) {
+			require.NoError(t, err)
+			intakeBytes, *isDone = intakeBytes+byteCount, true
+		}, now))
+	}
+	for range 400 {
+		write("bulk", valueBytes, new(bool))
+	}
+	for step := 1; step <= 50*positionSteps; step++ {
+		var isDone bool
+		write("light", 1000, &isDone)
+		now = now.Add(modelStep)
+		c.dispatch(now)
+		require.True(t, isDone)
+		require.Less(t, intakeBytes, int64(batchBytes+2*valueBytes))
+		if step%positionSteps == 0 {
+			loggedBytes, intakeBytes = loggedBytes+intakeBytes, 0
+		}
+	}
+	require.GreaterOrEqual(t, loggedBytes, int64(50*batchBytes))
+}
+
 func TestQueueIsBoundedAndForgetsClients(t *testing.T) {
 	now := time.Now()
-	c := newController(Config{SlotCount: 1}, now)
+	c := newController(newTestConfig(1), now)
 	g, resumedCount := &c.gates[StoreSlots], 0
 	const clientCount, callCount = 100_000, maxWaitingCount + 50_000
 	for index := range callCount {
@@ -349,14 +387,14 @@ func TestQueueIsBoundedAndForgetsClients(t *testing.T) {
 	now = now.Add(maxBurstWait + time.Millisecond)
 	require.False(t, c.dispatch(now))
 	require.Equal(t, callCount, resumedCount)
-	g.forgetIdleFlows(now.Add(sheddingPeriod))
+	g.maintain(now.Add(sheddingPeriod))
 	require.Nil(t, g.queue.root.children)
 }
 
 func TestEveryCallIsResumedOnceAndSlotsAreKept(t *testing.T) {
 	const slotCount = 3
 	random, now := rand.New(rand.NewPCG(1, 2)), time.Now()
-	c := newController(Config{SlotCount: slotCount}, now)
+	c := newController(newTestConfig(slotCount), now)
 	c.gates[Serving].setRate(now, 100*operationBytes)
 	resumeCounts, heldCount := make([]int, 20_000), 0
 	for index := range resumeCounts {
@@ -384,10 +422,7 @@ func TestEveryCallIsResumedOnceAndSlotsAreKept(t *testing.T) {
 }
 
 func TestStopResumesWaiters(t *testing.T) {
-	c, err := New(Config{
-		SlotCount: 1, MeasureLinkDelay: func() time.Duration { return 0 },
-		GetApplyProgress: func() ApplyProgress { return ApplyProgress{} }, CountConnections: func() int { return 1 },
-	})
+	c, err := New(newTestConfig(1))
 	require.NoError(t, err)
 	require.True(t, c.TryAdmit(&Demand{StoreSlots: 1}))
 	results := make(chan error, 1)
@@ -426,7 +461,7 @@ func TestDelayProbeSamplesUntilCanceled(t *testing.T) {
 }
 
 func BenchmarkUncontendedAdmission(b *testing.B) {
-	c := newController(Config{SlotCount: 1}, time.Now())
+	c := newController(newTestConfig(1), time.Now())
 	for b.Loop() {
 		c.TryAdmit(&Demand{Serving: operationBytes, Apply: operationBytes, StoreSlots: 1})
 		c.ReleaseSlot(StoreSlots)

@@ -52,11 +52,13 @@ func newWaiter(ctx context.Context, caller Caller, demand Demand, resume func(er
 	return w
 }
 
-// gate is a limit with a fair queue in front. The limit is slots if that has a capacity, and otherwise bucket.
+// gate is a limit with a fair queue in front.
 type gate struct {
 	resource Resource
-	bucket   tokenBucket
-	slots    slotPool
+	// limit may point to bucket or slots.
+	limit  limit
+	bucket tokenBucket
+	slots  slotPool
 
 	waitingCount, delayedCount, refusedCount atomic.Int64
 	// unservedCost is the total cost of the calls that wait or have left without passing.
@@ -68,24 +70,22 @@ type gate struct {
 	isStopped bool
 }
 
-func (g *gate) initialize(resource Resource, slotCount int64) {
+func (g *gate) initialize(resource Resource, config Config) {
 	g.resource = resource
-	g.bucket.setRate(math.Inf(1))
-	if resource == StoreSlots || resource == LocalSlots {
-		g.slots.capacity = slotCount
+	switch resource {
+	case StoreSlots, LocalSlots:
+		g.slots.capacity, g.limit = config.SlotCount, &g.slots
+	case LogSpace:
+		g.limit = &batchWindow{getLevel: config.GetIntakeLevel}
+	default:
+		g.limit = &g.bucket
+		g.bucket.setRate(math.Inf(1))
 	}
 }
 
 func (g *gate) canRefuse() bool { return g.resource != Handshakes && g.resource != WatchCreations }
 
-func (g *gate) tryPass(cost int64) bool { return g.waitingCount.Load() == 0 && g.tryTake(cost) }
-
-func (g *gate) tryTake(cost int64) bool {
-	if g.slots.capacity > 0 {
-		return g.slots.tryTake()
-	}
-	return g.bucket.tryTake(cost)
-}
+func (g *gate) tryPass(cost int64) bool { return g.waitingCount.Load() == 0 && g.limit.tryTake(cost) }
 
 // setRate sets the cost that may pass in a second.
 func (g *gate) setRate(now time.Time, rate float64) {
@@ -118,7 +118,7 @@ func (g *gate) enqueue(w *waiter) (isFirst bool, err error) {
 func (g *gate) release(now time.Time) (released []*waiter) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.bucket.refill(now)
+	g.limit.refill(now)
 	for connection := g.queue.selectFlow(); connection != nil; connection = g.queue.selectFlow() {
 		w := connection.head
 		if w.err = w.ctx.Err(); w.err != nil {
@@ -126,7 +126,7 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 			continue
 		}
 		installment := w.getInstallment()
-		if !g.tryTake(installment) {
+		if !g.limit.tryTake(installment) {
 			break
 		}
 		if w.cost -= installment; w.cost == 0 {
@@ -172,11 +172,12 @@ func (g *gate) countRefusal(connection *flow, w *waiter, now time.Time) {
 	g.refusedCount.Add(1)
 }
 
-// forgetIdleFlows frees what release has left behind when the queue became empty.
-func (g *gate) forgetIdleFlows(now time.Time) {
+// maintain does the work of release for a gate without waiters.
+func (g *gate) maintain(now time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.queue.root.waitingCount == 0 {
+		g.limit.refill(now)
 		g.queue.sweep(now, func(*flow) {})
 	}
 }

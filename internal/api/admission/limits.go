@@ -6,10 +6,16 @@ import (
 	"time"
 )
 
+// limit decides whether a cost may pass. Any goroutine calls tryTake, and the gate's mutex guards refill.
+type limit interface {
+	tryTake(cost int64) bool
+	refill(now time.Time)
+}
+
 // burstPeriod is the time for which a tokenBucket saves unused tokens.
 const burstPeriod = 100 * time.Millisecond
 
-// tokenBucket limits a cost per second. Any goroutine calls tryTake, and the gate's mutex guards the other methods.
+// tokenBucket limits a cost per second.
 type tokenBucket struct {
 	// spent is the total cost that has passed. The bucket is empty once it reaches earned.
 	spent, earned atomic.Int64
@@ -59,10 +65,38 @@ type slotPool struct {
 	usedCount atomic.Int64
 }
 
-func (p *slotPool) tryTake() bool {
+func (*slotPool) refill(time.Time) {}
+
+func (p *slotPool) tryTake(int64) bool {
 	if p.usedCount.Add(1) > p.capacity {
 		p.usedCount.Add(-1)
 		return false
 	}
 	return true
+}
+
+// batchWindow lets writes pass until a full batch waits for its position. A small
+// write may start the batch after that, so that it need not wait behind large ones.
+type batchWindow struct {
+	getLevel func() (waitingBytes, batchBytes int64)
+	// freeBytes is the room at the last refill, less what has passed since.
+	freeBytes, batchBytes atomic.Int64
+}
+
+func (w *batchWindow) tryTake(byteCount int64) bool {
+	freeBytes := w.freeBytes.Load()
+	if byteCount <= operationBytes {
+		freeBytes += w.batchBytes.Load()
+	}
+	if freeBytes <= 0 {
+		return false
+	}
+	w.freeBytes.Add(-byteCount)
+	return true
+}
+
+func (w *batchWindow) refill(time.Time) {
+	waitingBytes, batchBytes := w.getLevel()
+	w.freeBytes.Store(batchBytes - waitingBytes)
+	w.batchBytes.Store(batchBytes)
 }

@@ -134,7 +134,7 @@ func (r *regulator) observe(now time.Time, latest sample) {
 		r.adjustSetupRate(now, Resource(resource), hasSpareCapacity)
 	}
 	for resource := range resourceCount {
-		r.gates[resource].forgetIdleFlows(now)
+		r.gates[resource].maintain(now)
 	}
 	r.resetDelays()
 }

@@ -1,0 +1,8 @@
+package log
+
+// GetIntakeLevel returns the size of the records that wait for a position, and how much of that one position takes.
+func (l *Log) GetIntakeLevel() (waitingBytes, batchBytes int64) {
+	l.intake.mutex.Lock()
+	defer l.intake.mutex.Unlock()
+	return int64(l.intake.byteCount), targetBatchBytes
+}
