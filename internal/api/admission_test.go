@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/netip"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -33,14 +32,7 @@ func (f *fixture) countCallsInFlight() int64 {
 // closeApplyGate reports a backlog until the controller admits no write.
 func (f *fixture) closeApplyGate() {
 	f.backend.backlogLength.Store(1000)
-	// A backlog that has lasted a second closes the gate. Before that, it lets one write pass in 100 ms.
-	var lastAdmittedAt time.Time
-	waitUntil(f.t, func() bool {
-		if f.server.admission.TryAdmit(&admission.Demand{admission.Apply: 1}) {
-			lastAdmittedAt = time.Now()
-		}
-		return time.Since(lastAdmittedAt) > 300*time.Millisecond
-	})
+	waitUntil(f.t, func() bool { return !f.server.admission.TryAdmit(&admission.Demand{admission.Apply: 1}) })
 }
 
 func TestEveryWriteWaitsForApplyButReadsAndRenewalsDoNot(t *testing.T) {

@@ -19,6 +19,8 @@ type asyncWrite struct {
 	asyncCall
 	proposal    command.Command
 	resultIndex int
+	// applyCost is its demand at admission.Apply.
+	applyCost int64
 	// isRetry is set for the second proposal of a command that lacked an identity.
 	isRetry bool
 }
@@ -37,6 +39,7 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 	if proposal.LeaseRenew == nil {
 		demand = getWriteDemand(proposal)
 	}
+	w.applyCost = demand[admission.Apply]
 	w.admit(demand, admission.StoreSlots, w)
 	return nil
 }
@@ -81,12 +84,14 @@ func (w *asyncWrite) propose(identity auth.Identity) error {
 	pending, index, err := w.server.backend.StartProposal(w.proposal)
 	if err == nil {
 		w.resultIndex = index
+		w.server.admission.StartWrite(w.applyCost)
 		w.resumeAfter(pending, w)
 	}
 	return err
 }
 
 func (w *asyncWrite) resume(results []state.Result, err error) {
+	w.server.admission.FinishWrite(w.applyCost)
 	if err != nil {
 		w.finish(nil, err)
 		return

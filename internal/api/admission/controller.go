@@ -170,6 +170,12 @@ func (c *Controller) Wait(ctx context.Context, caller Caller, demand Demand) err
 // ReleaseSlot ends the use of StoreSlots or LocalSlots by an admitted call.
 func (c *Controller) ReleaseSlot(resource Resource) { c.gates[resource].slots.usedCount.Add(-1) }
 
+// StartWrite records that a write with cost at the gate Apply is proposed. FinishWrite follows its outcome.
+func (c *Controller) StartWrite(cost int64) { c.gates[Apply].window.startedCost.Add(cost) }
+
+// FinishWrite undoes StartWrite.
+func (c *Controller) FinishWrite(cost int64) { c.gates[Apply].window.finishedCost.Add(cost) }
+
 // Charge adds a cost of Serving that was unknown when the call was admitted. Under
 // contention it calls getCaller, and the connection's next calls wait until the cost is paid.
 func (c *Controller) Charge(cost int64, getCaller func() Caller) {

@@ -26,9 +26,12 @@ type memberModel struct {
 	isLink bool
 	now    time.Time
 	// capacity is in cost per second. externalDelay is a delay of input that no call causes.
-	capacity            float64
-	externalDelay       time.Duration
-	clients             []*clientModel
+	capacity      float64
+	externalDelay time.Duration
+	clients       []*clientModel
+	// transitTime is the time from admission to the bottleneck, as that of a commit.
+	transitTime         time.Duration
+	inTransit           []*modelCall
 	idleConnectionCount int
 
 	queue     []*modelCall
@@ -66,6 +69,9 @@ func newMemberModel(resource Resource) *memberModel {
 	m := &memberModel{resource: resource, now: time.Now(), capacity: modelCapacity * operationBytes, progress: ApplyProgress{MemberCount: 1}, idleConnectionCount: 20}
 	config := newTestConfig(1000)
 	config.CountConnections = func() int { return len(m.clients) + m.idleConnectionCount }
+	if resource == Apply {
+		m.transitTime = 60 * time.Millisecond
+	}
 	m.Controller = newController(config, m.now)
 	return m
 }
@@ -110,17 +116,22 @@ func (m *memberModel) sendCall(client *clientModel) {
 			client.refusalTimes = append(client.refusalTimes, m.now.Sub(call.sentAt))
 			return
 		}
-		call.admittedAt, m.queue = m.now, append(m.queue, call)
-		m.progress.CommittedPosition++
+		m.StartWrite(client.cost)
+		call.admittedAt, m.inTransit = m.now, append(m.inTransit, call)
 	}, m.now))
 }
 
 func (m *memberModel) serveCalls() {
+	for len(m.inTransit) > 0 && m.now.Sub(m.inTransit[0].admittedAt) >= m.transitTime {
+		m.queue, m.inTransit = append(m.queue, m.inTransit[0]), m.inTransit[1:]
+		m.progress.CommittedPosition++
+	}
 	for available := m.capacity * modelStep.Seconds(); available > 0 && len(m.queue) > 0; {
 		call := m.queue[0]
 		served := min(available, call.remainingCost)
 		available, m.busyTime = available-served, m.busyTime+time.Duration(served/m.capacity*float64(time.Second))
 		if call.remainingCost -= served; call.remainingCost == 0 {
+			m.FinishWrite(call.client.cost)
 			call.client.inFlightCount--
 			call.client.latencies = append(call.client.latencies, m.now.Sub(call.sentAt))
 			m.queue, m.progress.AppliedPosition, m.progress.Cost = m.queue[1:], m.progress.AppliedPosition+1, m.progress.Cost+call.client.cost
@@ -177,7 +188,7 @@ func TestLastingOverloadIsRefusedPromptlyAndEnds(t *testing.T) {
 				m.run(3 * time.Second)
 				m.run(5 * time.Second)
 				require.Empty(t, client.refusalTimes)
-				require.Less(t, getP99(client.latencies), 20*time.Millisecond)
+				require.Less(t, getP99(client.latencies), m.transitTime+20*time.Millisecond)
 				require.Empty(t, m.gates[m.resource].queue.root.children)
 			})
 		})
@@ -262,6 +273,37 @@ func TestHeavyClientIsDelayedAndLightOneIsNot(t *testing.T) {
 	}
 }
 
+// The capacity of apply varies with the storage engine's background work, and the log adds a delay to the feedback.
+func TestApplyQueueStaysShortWhileCapacityVaries(t *testing.T) {
+	m, random := newMemberModel(Apply), rand.New(rand.NewPCG(3, 4))
+	light, heavy := m.addClient("light", clientModel{rate: 200}), m.addClient("heavy", clientModel{concurrency: 10_000})
+	m.run(5 * time.Second)
+	var latencies []time.Duration
+	var servedCount, capacityCount float64
+	for range 100 {
+		operationRate := modelCapacity * (0.5 + random.Float64())
+		m.capacity = operationRate * operationBytes
+		m.run(500 * time.Millisecond)
+		latencies, servedCount, capacityCount = append(latencies, light.latencies...), servedCount+float64(len(heavy.latencies)), capacityCount+operationRate/2
+	}
+	require.Greater(t, servedCount, 0.8*capacityCount)
+	require.Less(t, getP99(latencies), 300*time.Millisecond)
+}
+
+func TestWritesResumeAtFullRateAfterStallOfApply(t *testing.T) {
+	m := newMemberModel(Apply)
+	client := m.addClient("", clientModel{rate: modelCapacity / 4})
+	m.run(2 * time.Second)
+	m.capacity = 0
+	m.run(3 * time.Second)
+	require.Greater(t, m.gates[Apply].waitingCount.Load(), int64(client.rate), "the writes of the last seconds are not proposed")
+	m.capacity = modelCapacity * operationBytes
+	m.run(1500 * time.Millisecond)
+	m.run(time.Second)
+	require.Zero(t, m.gates[Apply].refusedCount.Load())
+	require.Less(t, getP99(client.latencies), m.transitTime+20*time.Millisecond)
+}
+
 func TestClientsShareEquallyByCostWhateverTheirConnections(t *testing.T) {
 	m := newMemberModel(Serving)
 	single := m.addClient("single", clientModel{concurrency: 20, cost: 50 * operationBytes})
@@ -289,7 +331,7 @@ func TestFloodIsRefusedWithoutRefusalsForOthers(t *testing.T) {
 
 func TestWritesOfOtherMembersLeaveGuaranteedShare(t *testing.T) {
 	m := newMemberModel(Apply)
-	m.progress.MemberCount = 7
+	m.transitTime = 0
 	light := m.addClient("", clientModel{rate: modelCapacity / 20})
 	// Other members keep the log 300 ms ahead of apply.
 	var progress ApplyProgress
@@ -300,7 +342,7 @@ func TestWritesOfOtherMembersLeaveGuaranteedShare(t *testing.T) {
 		m.regulator.observe(m.now, sample{apply: progress})
 		require.LessOrEqual(t, light.inFlightCount, 15)
 	}
-	require.Less(t, m.regulator.apply.rate, m.capacity/7)
+	require.Less(t, m.gates[Apply].window.size.Load(), int64(maxInstallment), "the writes have not passed through the window")
 }
 
 func TestChargeDelaysOnlyItsConnection(t *testing.T) {

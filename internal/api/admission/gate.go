@@ -55,10 +55,11 @@ func newWaiter(ctx context.Context, caller Caller, demand Demand, resume func(er
 // gate is a limit with a fair queue in front.
 type gate struct {
 	resource Resource
-	// limit may point to bucket or slots.
+	// limit may point to one of the next fields.
 	limit  limit
 	bucket tokenBucket
 	slots  slotPool
+	window applyWindow
 
 	waitingCount, delayedCount, refusedCount atomic.Int64
 	// unservedCost is the total cost of the calls that wait or have left without passing.
@@ -75,6 +76,9 @@ func (g *gate) initialize(resource Resource, config Config) {
 	switch resource {
 	case StoreSlots, LocalSlots:
 		g.slots.capacity, g.limit = config.SlotCount, &g.slots
+	case Apply:
+		g.window.guaranteed, g.limit = &g.bucket, &g.window
+		g.window.size.Store(math.MaxInt64)
 	case LogSpace:
 		g.limit = &batchWindow{getLevel: config.GetIntakeLevel}
 	default:
@@ -91,7 +95,7 @@ func (g *gate) tryPass(cost int64) bool { return g.waitingCount.Load() == 0 && g
 func (g *gate) setRate(now time.Time, rate float64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.bucket.refill(now)
+	g.limit.refill(now)
 	g.bucket.setRate(rate)
 }
 

@@ -16,11 +16,11 @@ const (
 	throughputWindow = 500 * time.Millisecond
 	// drainTime is the time in which the rate is to bring the bottleneck's queue to its target.
 	drainTime = time.Second
-	// maxBottleneckDelay is the delay that disproves the measured capacity.
+	// maxBottleneckDelay is the delay that disproves a measured capacity, whatever its cause.
 	maxBottleneckDelay = time.Second
-	// In each adjustInterval, the measured capacity decays by one of these: slowly, or above maxBottleneckDelay fast.
+	// In each adjustInterval, the measured capacity decays by one of these: slowly, or fast while it is disproved.
 	slowDecayFactor = 0.995
-	fastDecayFactor = 0.9
+	fastDecayFactor = 0.8
 	// minRate lets a gate measure its capacity again after a time in which nothing passed.
 	minRate = float64(operationBytes * time.Second / adjustInterval)
 	// historyLength covers delays of several seconds.
@@ -37,9 +37,9 @@ func (d queueDelay) isExcessive() bool { return d.age > d.threshold }
 // peakRate is a decaying maximum.
 type peakRate float64
 
-func (p *peakRate) observe(rate float64, delay time.Duration) {
+func (p *peakRate) observe(rate float64, isDisproved bool) {
 	factor := slowDecayFactor
-	if delay > maxBottleneckDelay {
+	if isDisproved {
 		factor = fastDecayFactor
 	}
 	*p = peakRate(max(float64(*p)*factor, rate))

@@ -13,7 +13,7 @@ const (
 	// The delays that count as a standing queue. maxLinkDelay exceeds a delayed acknowledgement of 40 ms.
 	maxInputDelay = 50 * time.Millisecond
 	maxLinkDelay  = 100 * time.Millisecond
-	maxApplyDelay = 50 * time.Millisecond
+	maxApplyDelay = 25 * time.Millisecond
 	// maxBatchingDelay replaces those of the input and the link, in full from a demand that exceeds
 	// the throughput by fullExcessShare, or from fullWaitingShare of the connections waiting.
 	maxBatchingDelay = 200 * time.Millisecond
@@ -66,7 +66,9 @@ type regulator struct {
 	// windows holds the sample of each adjustment in the last throughputWindow, oldest first.
 	windows []timedSample
 
-	serving, apply *rateLimit
+	serving *rateLimit
+	// delayedWriteCount is that of the gate Apply at the last adjustment.
+	delayedWriteCount int64
 	// The measured capacities, in cost per second. That of apply is the whole cluster's.
 	processorCapacity, linkCapacity, applyCapacity peakRate
 	setupRates                                     [WatchCreations + 1]float64
@@ -79,7 +81,7 @@ type timedSample struct {
 
 func newRegulator(c *Controller, config Config, now time.Time) *regulator {
 	r := &regulator{
-		gates: &c.gates, config: config, processorCount: float64(runtime.GOMAXPROCS(0)), serving: newRateLimit(now), apply: newRateLimit(now),
+		gates: &c.gates, config: config, processorCount: float64(runtime.GOMAXPROCS(0)), serving: newRateLimit(now),
 	}
 	r.resetDelays()
 	for resource := range r.setupRates {
@@ -126,7 +128,7 @@ func (r *regulator) observe(now time.Time, latest sample) {
 	seconds := now.Sub(earlier.time).Seconds()
 	utilization := (latest.processorTime - earlier.processorTime).Seconds() / seconds / r.processorCount
 	r.adjustServingRate(now, utilization)
-	r.adjustApplyRate(now, float64(latest.apply.Cost-earlier.apply.Cost)/seconds, latest.apply.MemberCount)
+	r.adjustApplyWindow(now, float64(latest.apply.Cost-earlier.apply.Cost)/seconds, latest.apply.MemberCount)
 
 	// Input that waits while most processors are idle waits for something else than this process.
 	hasSpareCapacity := r.linkQueue.age <= maxLinkDelay/2 && (r.inputQueue.age <= maxSetupInputDelay || utilization < 0.5)
@@ -155,22 +157,21 @@ func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
 	r.serving.record(now, g, delay)
 	throughput, _ = r.serving.getThroughput()
 	// All the processor time counts as that of the calls, so this estimate errs on the low side.
-	r.processorCapacity.observe(throughput/min(max(utilization, 1e-3), 1), r.inputQueue.age)
-	r.linkCapacity.observe(throughput, r.linkQueue.age)
+	r.processorCapacity.observe(throughput/min(max(utilization, 1e-3), 1), r.inputQueue.age > maxBottleneckDelay)
+	r.linkCapacity.observe(throughput, r.linkQueue.age > maxBottleneckDelay)
 	share := guaranteedShare + weight*(batchingShare-guaranteedShare)
 	g.setRate(now, r.serving.adjustRate(delay.threshold, share*float64(*capacity)))
 }
 
-// adjustApplyRate guarantees each member a part of the cluster's capacity, so that a heavy
-// writer on other members does not delay the light writers of this one.
-func (r *regulator) adjustApplyRate(now time.Time, clusterThroughput float64, memberCount int) {
-	r.apply.record(now, &r.gates[Apply], r.applyQueue)
-	r.applyCapacity.observe(clusterThroughput, r.applyQueue.age)
-	rate := r.apply.adjustRate(maxApplyDelay, guaranteedShare*float64(r.applyCapacity)/float64(max(memberCount, 1)))
-	if r.applyQueue.age > maxBottleneckDelay {
-		rate = 0 // A write that started now could time out, and its outcome would be unknown.
-	}
-	r.gates[Apply].setRate(now, rate)
+func (r *regulator) adjustApplyWindow(now time.Time, clusterThroughput float64, memberCount int) {
+	g := &r.gates[Apply]
+	// While entries wait, the throughput of apply is its capacity.
+	r.applyCapacity.observe(clusterThroughput, r.applyQueue.isExcessive())
+	rate := guaranteedShare * float64(r.applyCapacity) / float64(max(memberCount, 1))
+	delayedCount := g.delayedCount.Load()
+	g.window.adjustSize(now, r.applyQueue, g.waitingCount.Load() > 0 || delayedCount > r.delayedWriteCount)
+	r.delayedWriteCount = delayedCount
+	g.setRate(now, rate)
 }
 
 // adjustSetupRate starts low and rises, because a burst of new clients would
@@ -183,7 +184,7 @@ func (r *regulator) adjustSetupRate(now time.Time, resource Resource, hasSpareCa
 	case g.waitingCount.Load() > 0:
 		*rate *= setupGrowthFactor
 	default:
-		*rate *= fastDecayFactor
+		*rate /= setupGrowthFactor
 	}
 	*rate = max(*rate, setupShare*r.processorCount*float64(time.Second/time.Microsecond))
 	g.setRate(now, *rate)
