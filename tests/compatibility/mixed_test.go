@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
@@ -35,27 +34,27 @@ var (
 )
 
 // sendCommand sends c as a client's request. It sends nothing if c is no KV or lease request.
-func sendCommand(ctx context.Context, connection *grpc.ClientConn, c command.Command) (proto.Message, error) {
+func sendCommand(ctx context.Context, connection *grpc.ClientConn, c command.Command) (err error) {
 	if c.RequestID != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "tailrace-request-id", c.RequestID)
 	}
 	kv, leases, option := pb.NewKVClient(connection), pb.NewLeaseClient(connection), grpc.MaxCallRecvMsgSize(1<<30)
 	switch c.Kind() {
 	case command.KindPut:
-		return kv.Put(ctx, c.Put, option)
+		_, err = kv.Put(ctx, c.Put, option)
 	case command.KindDeleteRange:
-		return kv.DeleteRange(ctx, c.DeleteRange, option)
+		_, err = kv.DeleteRange(ctx, c.DeleteRange, option)
 	case command.KindTxn:
-		return kv.Txn(ctx, c.Txn, option)
+		_, err = kv.Txn(ctx, c.Txn, option)
 	case command.KindCompact:
-		return kv.Compact(ctx, c.Compact)
+		_, err = kv.Compact(ctx, c.Compact)
 	case command.KindLeaseGrant:
-		return leases.LeaseGrant(ctx, c.LeaseGrant)
+		_, err = leases.LeaseGrant(ctx, c.LeaseGrant)
 	case command.KindLeaseRevoke:
-		return leases.LeaseRevoke(ctx, c.LeaseRevoke)
+		_, err = leases.LeaseRevoke(ctx, c.LeaseRevoke)
 	default:
-		return nil, nil
 	}
+	return err
 }
 
 // drawMixedRound returns random commands over the keys "a" to "h", with values that exceed the
@@ -109,9 +108,9 @@ func TestReleasesAgreeOnRandomRequests(t *testing.T) {
 			first := g.IntN(2)
 			requests.Go(func() error {
 				// Many requests are refused. Only the agreement of the members matters.
-				_, _ = sendCommand(ctx, clients[first].ActiveConnection(), drawn)
+				_ = sendCommand(ctx, clients[first].ActiveConnection(), drawn)
 				if drawn.RequestID != "" {
-					_, _ = sendCommand(ctx, clients[1-first].ActiveConnection(), drawn)
+					_ = sendCommand(ctx, clients[1-first].ActiveConnection(), drawn)
 				}
 				return nil
 			})
