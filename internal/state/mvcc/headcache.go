@@ -21,8 +21,8 @@ const (
 	// probedSetCount is the number of adjacent sets that may hold a key. With one,
 	// 3% of 20 million keys would find their set full in the default cache.
 	probedSetCount = 4
-	// prefetchDistance is the number of lookups that take longer than a cache miss.
-	prefetchDistance = 8
+	// prefetchGroupSize is the number of keys whose cache and TLB misses a processor can overlap.
+	prefetchGroupSize = 32
 )
 
 // head is the newest version of a key.
@@ -146,18 +146,24 @@ func (c *headCache) prefetchSlot(key fingerprint) {
 }
 
 // visitFingerprints calls visit with the fingerprint of each of count keys, in order.
-// It prefetches the slots of the following keys meanwhile.
+// It prefetches the slots of a group of keys at once, so that their misses overlap.
 func (c *headCache) visitFingerprints(count int, getKey func(index int) []byte, visit func(index int, key fingerprint)) {
-	var ahead [prefetchDistance]fingerprint
-	for index := range count + prefetchDistance {
-		key := &ahead[index%prefetchDistance]
-		if index >= prefetchDistance {
-			visit(index-prefetchDistance, *key)
+	var buffer [prefetchGroupSize]fingerprint
+	for start := 0; start < count; start += prefetchGroupSize {
+		group := buffer[:min(prefetchGroupSize, count-start)]
+		for index := range group {
+			group[index] = c.computeFingerprint(getKey(start + index))
 		}
-		if index < count {
-			*key = c.computeFingerprint(getKey(index))
-			c.prefetchSlot(*key)
+		c.prefetchSlots(group)
+		for index, key := range group {
+			visit(start+index, key)
 		}
+	}
+}
+
+func (c *headCache) prefetchSlots(keys []fingerprint) {
+	for _, key := range keys {
+		c.prefetchSlot(key)
 	}
 }
 

@@ -16,6 +16,11 @@ func (s *Store) Prefetch(keys ...[]byte) {
 	})
 }
 
+// PrefetchCacheLines brings the heads of keys into the cache of the caller's processor.
+func (b *Batch) PrefetchCacheLines(keys [][]byte) {
+	b.store.heads.visitFingerprints(len(keys), func(index int) []byte { return keys[index] }, func(int, fingerprint) {})
+}
+
 // PrefetchValue loads what a read of key's latest value will read. Any goroutine may call it.
 func (s *Store) PrefetchValue(key []byte) {
 	if !s.heads.contains(s.heads.computeFingerprint(key), true) {

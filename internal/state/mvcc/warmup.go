@@ -15,6 +15,30 @@ import (
 // maxQueuedFlushes bounds the flushes whose locations have yet to be cached.
 const maxQueuedFlushes = 16
 
+// headUpdates collects the heads of a scan, so that the cache misses of a group overlap.
+type headUpdates struct {
+	cache *headCache
+	apply func(fingerprint, *head)
+	count int
+	keys  [prefetchGroupSize]fingerprint
+	heads [prefetchGroupSize]head
+}
+
+func (u *headUpdates) addHead(key []byte, added head) {
+	u.keys[u.count], u.heads[u.count] = u.cache.computeFingerprint(key), added
+	if u.count++; u.count == prefetchGroupSize {
+		u.applyHeads()
+	}
+}
+
+func (u *headUpdates) applyHeads() {
+	u.cache.prefetchSlots(u.keys[:u.count])
+	for index := range u.count {
+		u.apply(u.keys[index], &u.heads[index])
+	}
+	u.count = 0
+}
+
 // preloadHeads fills the head cache from the index, which costs a small
 // fraction of one lookup for each key. It stops when the cache is full or the
 // store closes. It cuts the keys into up to workerCount ranges at the buckets of counts.
@@ -34,14 +58,7 @@ func (s *Store) preloadRange(remaining keyRange, maxCount int) error {
 		ticket, stepEnd := s.heads.takeTicket(), count+s.limits.preloadStepKeys
 		hasMore = false
 		var key []byte
-		// As in cacheTableLocations, the cache is updated one key late.
-		var lastKey fingerprint
-		var last head
-		fillLast := func() {
-			if last.revision != 0 {
-				s.heads.fill(lastKey, &last, ticket)
-			}
-		}
+		updates := headUpdates{cache: s.heads, apply: func(key fingerprint, newest *head) { s.heads.fill(key, newest, ticket) }}
 		err := scanHeads(s.newWaitingSource(s.database), remaining, math.MaxInt64, func(cursor *indexCursor) (bool, error) {
 			key = appendKey(key[:0], cursor.prefix)
 			if hasMore = count == stepEnd; hasMore {
@@ -49,15 +66,15 @@ func (s *Store) preloadRange(remaining keyRange, maxCount int) error {
 			}
 			count++
 			newest, err := cursor.readVersion()
-			fillLast()
-			lastKey, last = s.heads.computeFingerprint(key), head{version: newest, validFrom: newest.revision}
-			s.heads.prefetchSlot(lastKey)
+			if err == nil {
+				updates.addHead(key, head{version: newest, validFrom: newest.revision})
+			}
 			return true, err
 		})
 		if err != nil {
 			return err
 		}
-		fillLast()
+		updates.applyHeads()
 		remaining.start = key
 	}
 	return nil
@@ -120,16 +137,9 @@ func (s *Store) cacheTableLocations(path string, references sstable.BlobReferenc
 		return err
 	}
 	defer func() { err = errors.Join(err, rows.Close()) }()
-	// The cache is updated one key late, so that the next row is decoded during the cache miss.
 	var key, lastPrefix []byte
-	var lastKey fingerprint
-	var last version
-	completeLast := func() {
-		if last.location != 0 {
-			s.heads.complete(lastKey, &last)
-		}
-	}
-	defer completeLast()
+	updates := headUpdates{cache: s.heads, apply: func(key fingerprint, flushed *head) { s.heads.complete(key, &flushed.version) }}
+	defer updates.applyHeads()
 	for row := rows.SeekGE([]byte{tableIndex}, 0); row != nil; row = rows.Next() {
 		location := getValueLocation(row.LazyValue())
 		if location == 0 {
@@ -142,10 +152,8 @@ func (s *Store) cacheTableLocations(path string, references sstable.BlobReferenc
 		if bytes.Equal(prefix, lastPrefix) {
 			continue // Only the first row of a key can be its head.
 		}
-		completeLast()
 		key, lastPrefix = appendKey(key[:0], prefix), append(lastPrefix[:0], prefix...)
-		lastKey, last = s.heads.computeFingerprint(key), version{revision: rowHeader.revision(), subrevision: rowHeader.subrevision(), location: location}
-		s.heads.prefetchSlot(lastKey)
+		updates.addHead(key, head{version: version{revision: rowHeader.revision(), subrevision: rowHeader.subrevision(), location: location}})
 	}
 	return rows.Error()
 }
