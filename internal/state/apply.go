@@ -21,6 +21,8 @@ const (
 	defaultEventLimit = 64 << 20
 	// maxCommitResponseBytes is the size of stored responses after which Apply commits early.
 	maxCommitResponseBytes = 8 << 20
+	// prefetchedCommandCount is the number of commands whose CPU cache misses apply overlaps.
+	prefetchedCommandCount = 32
 )
 
 // applier is the writer's state.
@@ -198,6 +200,10 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 	}
 	revision := a.batch.Stats().Revision
 	for i := range commands {
+		if i%prefetchedCommandCount == 0 {
+			var keys [prefetchedCommandCount][]byte
+			a.batch.PrefetchCacheLines(appendWrittenKeys(keys[:0], commands[i:min(i+prefetchedCommandCount, len(commands))]))
+		}
 		a.query.budget, a.repeated = a.newLocalBudget(a.needsResult), nil
 		a.meter.startCommand()
 		response, err := a.applyCommand(&commands[i])

@@ -214,8 +214,12 @@ func (m *Machine) Alarms() []*pb.AlarmMember {
 
 // Prefetch warms the caches for commands that will be applied soon.
 func (m *Machine) Prefetch(commands []command.Command) {
-	keys := make([][]byte, 0, len(commands))
-	prefetch := func(key, end []byte) {
+	m.store.Prefetch(appendWrittenKeys(make([][]byte, 0, len(commands)), commands)...)
+}
+
+// appendWrittenKeys appends the single keys that commands compare or are likely to write.
+func appendWrittenKeys(keys [][]byte, commands []command.Command) [][]byte {
+	addKey := func(key, end []byte) {
 		// A compare-and-swap names its key several times in a row.
 		if len(key) != 0 && len(end) == 0 && (len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1])) {
 			keys = append(keys, key)
@@ -223,15 +227,15 @@ func (m *Machine) Prefetch(commands []command.Command) {
 	}
 	for i := range commands {
 		c := &commands[i]
-		prefetch(c.Put.GetKey(), nil)
-		prefetch(c.DeleteRange.GetKey(), c.DeleteRange.GetRangeEnd())
+		addKey(c.Put.GetKey(), nil)
+		addKey(c.DeleteRange.GetKey(), c.DeleteRange.GetRangeEnd())
 		for _, compare := range c.Txn.GetCompare() {
-			prefetch(compare.GetKey(), compare.GetRangeEnd())
+			addKey(compare.GetKey(), compare.GetRangeEnd())
 		}
 		for _, operation := range c.Txn.GetSuccess() {
-			prefetch(operation.GetRequestPut().GetKey(), nil)
-			prefetch(operation.GetRequestDeleteRange().GetKey(), operation.GetRequestDeleteRange().GetRangeEnd())
+			addKey(operation.GetRequestPut().GetKey(), nil)
+			addKey(operation.GetRequestDeleteRange().GetKey(), operation.GetRequestDeleteRange().GetRangeEnd())
 		}
 	}
-	m.store.Prefetch(keys...)
+	return keys
 }
