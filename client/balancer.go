@@ -2,6 +2,8 @@ package client
 
 import (
 	"cmp"
+	"context"
+	"encoding/json"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -9,13 +11,30 @@ import (
 	"google.golang.org/grpc/balancer"
 	"google.golang.org/grpc/balancer/endpointsharding"
 	"google.golang.org/grpc/balancer/pickfirst"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/serviceconfig"
+	"google.golang.org/grpc/status"
 )
 
 const balancerName = "tailrace_failover"
 
+var errNoLockFailover = status.Error(codes.Unavailable, "tailrace: no reachable member can take over a Lock or Campaign call")
+
 func init() { balancer.Register(failoverBuilder{}) }
+
+// balancerConfig is the part of Options that reaches the balancer through the service config.
+type balancerConfig struct {
+	serviceconfig.LoadBalancingConfig `json:"-"`
+
+	Zone          string
+	ProbeInterval time.Duration
+}
+
+func (c balancerConfig) formatServiceConfig() string {
+	encoded, _ := json.Marshal(c) // Strings and integers always have an encoding.
+	return `{"loadBalancingConfig":[{"` + balancerName + `":` + string(encoded) + `}]}`
+}
 
 // failoverBuilder builds a round-robin balancer that skips members that are slow
 // or have recently failed. A member that is paused or cut off from the store keeps its
@@ -24,32 +43,67 @@ type failoverBuilder struct{}
 
 func (failoverBuilder) Name() string { return balancerName }
 
-func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
-	wrapped := &failoverConn{ClientConn: conn, members: resolver.NewEndpointMap[*memberHealth]()}
-	return endpointsharding.NewBalancer(wrapped, options, balancer.Get(pickfirst.Name).Build, endpointsharding.Options{})
+func (failoverBuilder) ParseConfig(text json.RawMessage) (serviceconfig.LoadBalancingConfig, error) {
+	config := new(balancerConfig)
+	return config, json.Unmarshal(text, config)
 }
 
-// failoverConn replaces the picker. endpointsharding serializes UpdateState.
+func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
+	wrapped := &failoverConn{ClientConn: conn}
+	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
+	return failoverBalancer{endpointsharding.NewBalancer(wrapped, options, balancer.Get(pickfirst.Name).Build, endpointsharding.Options{}), wrapped}
+}
+
+type failoverBalancer struct {
+	balancer.Balancer
+	conn *failoverConn
+}
+
+func (b failoverBalancer) UpdateClientConnState(state balancer.ClientConnState) error {
+	b.conn.config.Store(state.BalancerConfig.(*balancerConfig))
+	state.BalancerConfig = nil // The children expect their own type.
+	return b.Balancer.UpdateClientConnState(state)
+}
+
+func (b failoverBalancer) Close() {
+	b.conn.cancel()
+	b.Balancer.Close()
+}
+
+// failoverConn replaces the picker, and runs a monitor for each connection. endpointsharding serializes UpdateState.
 type failoverConn struct {
 	balancer.ClientConn
-	members *resolver.EndpointMap[*memberHealth]
+	// ctx ends with the balancer.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	config   atomic.Pointer[balancerConfig]
+	picker   atomic.Pointer[failoverPicker]
+	monitors map[balancer.SubConn]*monitor
 }
 
 func (c *failoverConn) UpdateState(state balancer.State) {
-	picker := new(failoverPicker)
+	picker, monitors := &failoverPicker{zone: c.config.Load().Zone}, map[balancer.SubConn]*monitor{}
 	picker.nextIndex.Store(rand.Uint32())
-	members := resolver.NewEndpointMap[*memberHealth]()
 	for _, child := range endpointsharding.ChildStatesFromPicker(state.Picker) {
-		health, found := c.members.Get(child.Endpoint)
-		if !found {
-			health = new(memberHealth)
+		if child.State.ConnectivityState != connectivity.Ready {
+			continue
 		}
-		members.Set(child.Endpoint, health)
-		if child.State.ConnectivityState == connectivity.Ready {
-			picker.members = append(picker.members, readyMember{child.State.Picker, health})
+		picked, err := child.State.Picker.Pick(balancer.PickInfo{Ctx: c.ctx})
+		if err != nil {
+			continue
 		}
+		current := c.monitors[picked.SubConn]
+		if current == nil {
+			current = c.startMonitor(readyMember{picked.SubConn, newMemberHealth()})
+		}
+		delete(c.monitors, picked.SubConn)
+		monitors[picked.SubConn], picker.members = current, append(picker.members, current.member)
 	}
-	c.members = members
+	for _, disconnected := range c.monitors {
+		disconnected.stop()
+	}
+	c.monitors = monitors
+	c.picker.Store(picker)
 	if len(picker.members) > 0 {
 		state.Picker = picker
 	}
@@ -57,11 +111,13 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 }
 
 type readyMember struct {
-	picker balancer.Picker
+	conn   balancer.SubConn
 	health *memberHealth
 }
 
 type failoverPicker struct {
+	// zone is the client's own, or empty.
+	zone      string
 	members   []readyMember
 	nextIndex atomic.Uint32
 }
@@ -69,17 +125,22 @@ type failoverPicker struct {
 func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 	selected, isTracked := info.Ctx.Value(selectionKey{}).(*selection)
 	if !isTracked {
-		// Nothing measures such a call, so it is no trial of a slow member.
-		selected = &selection{isStream: true}
+		selected = new(selection)
 	}
 	member := p.selectMember(selected)
+	if selected.needsDescription && !member.health.isDescribed() {
+		return balancer.PickResult{}, errNoLockFailover
+	}
 	selected.health.Store(member.health)
 	selected.hasAlternative.Store(len(p.members) > 1)
-	return member.picker.Pick(info)
+	if selected.picked != nil {
+		selected.picked(member.health)
+	}
+	return balancer.PickResult{SubConn: member.conn}, nil
 }
 
-// selectMember returns the next member of the best rank, and among failed members the
-// one whose failure is the oldest.
+// selectMember returns the next member of the best rank. Within a rank it prefers the
+// client's zone, or any zone but that of the avoided member.
 func (p *failoverPicker) selectMember(selected *selection) readyMember {
 	now, statuses, slowCount := time.Now(), make([]healthStatus, len(p.members)), 0
 	for index, member := range p.members {
@@ -87,23 +148,33 @@ func (p *failoverPicker) selectMember(selected *selection) readyMember {
 			slowCount++
 		}
 	}
+	var avoided description
+	if selected.avoided != nil {
+		avoided = selected.avoided.getStatus(now).description
+	}
 	start := int(p.nextIndex.Add(1) % uint32(len(p.members)))
-	best, bestOffset := -1, 0
+	best, bestOffset, bestZoneRank := -1, 0, 0
 	for offset := range p.members {
 		index := (start + offset) % len(p.members)
-		member, status := p.members[index], &statuses[index]
+		member, status, zoneRank := p.members[index], &statuses[index], 0
+		if avoided.zone != "" && status.zone == avoided.zone || avoided.zone == "" && p.zone != "" && status.zone != p.zone {
+			zoneRank = 1
+		}
 		switch {
-		case member.health == selected.avoided:
+		case selected.needsDescription && status.memberID == 0:
 			continue
+		// Two endpoints can lead to one member.
+		case member.health == selected.avoided, avoided.memberID != 0 && status.memberID == avoided.memberID:
+			status.rank = avoidedRank
 		case status.rank != slowRank:
 		case slowCount > len(p.members)/2:
 			// The cluster is slow, and skipping most of it would overload the rest.
 			status.rank = normalRank
-		case !selected.isStream && selected.avoided == nil && member.health.takeTrial(now):
+		case selected.allowsTrial && zoneRank == 0 && member.health.takeTrial(now):
 			return member
 		}
-		if best < 0 || cmp.Or(cmp.Compare(status.rank, statuses[best].rank), status.failedAt.Compare(statuses[best].failedAt)) < 0 {
-			best, bestOffset = index, offset
+		if best < 0 || cmp.Or(cmp.Compare(status.rank, statuses[best].rank), cmp.Compare(zoneRank, bestZoneRank)) < 0 {
+			best, bestOffset, bestZoneRank = index, offset, zoneRank
 		}
 	}
 	p.nextIndex.Add(uint32(bestOffset)) // Spreads the share of skipped members evenly.
@@ -114,11 +185,16 @@ type selectionKey struct{}
 
 // selection passes between a call and the picker.
 type selection struct {
-	// avoided is the member that has the first copy of a hedged call.
-	avoided  *memberHealth
-	isStream bool
+	// avoided is the member that has the first copy of a hedged call, or had the previous attempt.
+	avoided *memberHealth
+	// allowsTrial is set for a call whose latency is measured, and which can be hedged.
+	allowsTrial bool
+	// needsDescription excludes the members that have not answered a probe, such as those of release 0.1.
+	needsDescription bool
 
 	// The picker sets these to its choice, and to whether it had one.
 	health         atomic.Pointer[memberHealth]
 	hasAlternative atomic.Bool
+	// picked, unless nil, is called with each choice.
+	picked func(*memberHealth)
 }

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 func newPicker(memberCount, slowCount int) *failoverPicker {
 	picker := new(failoverPicker)
 	for index := range memberCount {
-		health := new(memberHealth)
+		health := newMemberHealth()
 		for range slowLateCount {
 			health.observeAnswer(time.Now(), index < slowCount)
 		}
@@ -23,7 +24,7 @@ func newPicker(memberCount, slowCount int) *failoverPicker {
 func (p *failoverPicker) countCalls(callCount, lateCount int) []int {
 	counts := make([]int, len(p.members))
 	for range callCount {
-		health := p.selectMember(new(selection)).health
+		health := p.selectMember(&selection{allowsTrial: true}).health
 		for index, member := range p.members {
 			if member.health == health {
 				counts[index]++
@@ -47,4 +48,51 @@ func TestSlowMemberGetsOnlyTrialsUntilItRecovers(t *testing.T) {
 
 func TestSlowMajorityKeepsItsShare(t *testing.T) {
 	assert.Equal(t, []int{100, 100, 100, 100, 100}, newPicker(5, 3).countCalls(500, 3))
+}
+
+func TestCallsPreferOwnZoneAndHedgesAnother(t *testing.T) {
+	picker := newPicker(5, 0)
+	picker.zone = "a"
+	for index, zone := range []string{"a", "b", "c", "a", "b"} {
+		picker.members[index].health.observeProbe(time.Now(), description{uint64(index + 1), zone}, true)
+	}
+	assert.Equal(t, []int{50, 0, 0, 50, 0}, picker.countCalls(100, 0))
+	for range 10 {
+		hedge := picker.selectMember(&selection{avoided: picker.members[0].health})
+		assert.NotEqual(t, "a", hedge.health.getStatus(time.Now()).zone)
+	}
+	picker.members[0].health.observeFailure(time.Now())
+	picker.members[3].health.observeFailure(time.Now())
+	assert.Equal(t, []int{0, 30, 30, 0, 30}, picker.countCalls(90, 0))
+}
+
+// After an outage of the store, every member has failed a call.
+func TestFailedMembersShareCallsUntilProbesPass(t *testing.T) {
+	picker, now := newPicker(3, 0), time.Now()
+	for index, member := range picker.members {
+		member.health.observeFailure(now.Add(-minExclusionPeriod - time.Duration(index)))
+	}
+	assert.Equal(t, []int{10, 10, 10}, picker.countCalls(30, 0))
+	picker.members[0].health.observeProbe(now, description{memberID: 1}, true)
+	picker.members[1].health.observeProbe(now, description{memberID: 2}, true)
+	assert.Equal(t, []int{15, 15, 0}, picker.countCalls(30, 0))
+}
+
+func TestHedgesFromSilentMemberNeedNoCredit(t *testing.T) {
+	exhausted, member := &hedger{debt: maxHedgeCredit}, newMemberHealth()
+	assert.False(t, exhausted.takeCredit(member))
+	now := time.Now()
+	for range slowLateCount {
+		member.observeOvertaken(now, now)
+	}
+	assert.True(t, exhausted.takeCredit(member))
+	member.observeMessage(now.Add(time.Millisecond))
+	assert.False(t, exhausted.takeCredit(member))
+}
+
+func TestNewClusterResetsHighestRevision(t *testing.T) {
+	var tracker RevisionTracker
+	tracker.observeResponse(&pb.PutResponse{Header: &pb.ResponseHeader{ClusterId: 1, Revision: 100}})
+	tracker.observeResponse(&pb.PutResponse{Header: &pb.ResponseHeader{ClusterId: 2, Revision: 3}})
+	assert.EqualValues(t, 3, tracker.GetHighest())
 }

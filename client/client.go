@@ -23,12 +23,15 @@ import (
 const (
 	RequestIDKey   = "tailrace-request-id"
 	MinRevisionKey = "tailrace-min-revision"
+	// LockAttemptsKey lists the ID of each attempt of a Lock or Campaign call, the present one last.
+	LockAttemptsKey = "tailrace-lock-attempts"
 )
 
 // The values that replace zero fields of Options.
 const (
 	DefaultAttemptTimeout = time.Second
 	DefaultMaxAttempts    = 8
+	DefaultProbeInterval  = time.Second
 )
 
 // windowBytes is a static flow-control window. It turns off gRPC's bandwidth
@@ -45,6 +48,13 @@ type Options struct {
 	// DisableHedging sends each attempt to one member only. That saves up to 5% of the
 	// requests, and lets a paused member delay calls by AttemptTimeout (journal/hedging.md).
 	DisableHedging bool
+	// Zone is the client's failure zone, as in the members' --zone. Calls prefer its members while those are prompt.
+	Zone string
+	// ProbeInterval is how long a member with streams may be silent before it is probed, and how long
+	// it then has to answer. Streams therefore leave a paused member after twice this time.
+	ProbeInterval time.Duration
+	// Revisions, unless nil, is where the highest revision seen is kept, for a caller that needs to read it.
+	Revisions *RevisionTracker
 }
 
 // DialOptions returns the options for clientv3.Config.DialOptions. They hold
@@ -55,7 +65,8 @@ func DialOptions(options Options) []grpc.DialOption {
 		maxAttempts:    cmp.Or(options.MaxAttempts, DefaultMaxAttempts),
 		hedger:         &hedger{isDisabled: options.DisableHedging},
 	}
-	revisions := new(revisionTracker)
+	revisions := cmp.Or(options.Revisions, new(RevisionTracker))
+	config := balancerConfig{Zone: options.Zone, ProbeInterval: cmp.Or(max(options.ProbeInterval, 0), DefaultProbeInterval)}
 	return []grpc.DialOption{
 		grpc.WithChainUnaryInterceptor(revisions.interceptUnary, retries.interceptUnary),
 		grpc.WithChainStreamInterceptor(revisions.interceptStream, interceptMovableStream),
@@ -63,7 +74,7 @@ func DialOptions(options Options) []grpc.DialOption {
 		grpc.WithStaticConnWindowSize(windowBytes),
 		// clientv3's resolver would otherwise select plain round robin.
 		grpc.WithDisableServiceConfig(),
-		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig":[{"` + balancerName + `":{}}]}`),
+		grpc.WithDefaultServiceConfig(config.formatServiceConfig()),
 	}
 }
 

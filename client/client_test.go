@@ -14,7 +14,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/client"
 )
@@ -140,17 +142,20 @@ func TestSilentMemberCostsOneAttempt(t *testing.T) {
 
 // clientv3 repeats a write after some errors, which would generate a second ID.
 func TestWriteErrors(t *testing.T) {
-	timedOut, overloaded := context.DeadlineExceeded, rpctypes.ErrGRPCRequestTooManyRequests
+	timedOut, overloaded, noLeader := context.DeadlineExceeded, rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNoLeader
 	for name, test := range map[string]struct {
 		errs     []error
 		expected error
 	}{
-		"definite error":                    {[]error{rpctypes.ErrGRPCLeaseNotFound}, rpctypes.ErrLeaseNotFound},
-		"every attempt times out":           {[]error{timedOut, timedOut, timedOut}, rpctypes.ErrTimeout},
-		"overload":                          {[]error{overloaded, overloaded, overloaded}, rpctypes.ErrTooManyRequests},
-		"overload after unknown outcome":    {[]error{timedOut, overloaded, overloaded}, rpctypes.ErrTimeout},
-		"full quota after unknown outcome":  {[]error{timedOut, rpctypes.ErrGRPCNoSpace}, rpctypes.ErrTimeout},
-		"token error after unknown outcome": {[]error{timedOut, rpctypes.ErrGRPCInvalidAuthToken}, rpctypes.ErrTimeout},
+		"definite error":                       {[]error{rpctypes.ErrGRPCLeaseNotFound}, rpctypes.ErrLeaseNotFound},
+		"every attempt times out":              {[]error{timedOut, timedOut, timedOut}, rpctypes.ErrTimeout},
+		"overload":                             {[]error{overloaded, overloaded, overloaded}, rpctypes.ErrTooManyRequests},
+		"overload after unknown outcome":       {[]error{timedOut, overloaded, overloaded}, rpctypes.ErrTimeout},
+		"no leader":                            {[]error{noLeader, noLeader, noLeader}, rpctypes.ErrNoLeader},
+		"memory refusal after unknown outcome": {[]error{timedOut, status.Error(codes.ResourceExhausted, "no memory")}, rpctypes.ErrTimeout},
+		"reset stream":                         {[]error{status.Error(codes.Internal, "RST_STREAM"), nil}, nil},
+		"full quota after unknown outcome":     {[]error{timedOut, rpctypes.ErrGRPCNoSpace}, rpctypes.ErrTimeout},
+		"token error after unknown outcome":    {[]error{timedOut, rpctypes.ErrGRPCInvalidAuthToken}, rpctypes.ErrTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, withoutTimeout, failWith(test.errs...))

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// exclusionPeriod is how long a member is skipped after a failed attempt.
-	exclusionPeriod = 10 * time.Second
+	// exclusionPeriod is how long a member is skipped after a failed attempt, unless a probe finds it healthy.
+	exclusionPeriod    = 10 * time.Second
+	minExclusionPeriod = time.Second
 	// A member is slow while slowLateCount of its last eight attempts were late.
 	slowLateCount = 2
 	// recoveryCount consecutive prompt attempts make a slow member normal again.
@@ -22,33 +23,41 @@ const (
 	trialBackoffFactor = 5
 )
 
-// memberHealth is what this client knows of one member. It outlives pickers, which
-// are replaced at each connectivity change.
+// memberHealth is what this client knows of one member. It lasts as long as the connection.
 type memberHealth struct {
-	mutex    sync.Mutex
-	failedAt time.Time
+	// wakeup tells the monitor that the member has failed, or has a new stream.
+	wakeup chan struct{}
+
+	mutex       sync.Mutex
+	description description
+	failedAt    time.Time
 	// lateAttempts has one bit for each of the last attempts, the newest lowest.
 	lateAttempts uint8
-	answeredAt   time.Time
+	// heardAt is the time of the last response or stream message, and silentAt that at
+	// which the member was last found to be silent while another answered.
+	heardAt, silentAt time.Time
 	// skippedCount calls have gone to other members since the last trial, at triedAt.
 	skippedCount, trialInterval int
 	triedAt                     time.Time
-	// streamCtx ends when the member's streams should move. It is nil without streams.
-	streamCtx   context.Context
-	moveStreams context.CancelFunc
+	// streams has the function that ends each stream or long call, so that it moves.
+	streams map[*context.CancelCauseFunc]struct{}
+}
+
+func newMemberHealth() *memberHealth {
+	return &memberHealth{wakeup: make(chan struct{}, 1), streams: map[*context.CancelCauseFunc]struct{}{}}
 }
 
 // healthStatus orders members: a lower rank is better.
 type healthStatus struct {
 	rank int
-	// failedAt orders members of failedRank.
-	failedAt time.Time
+	description
 }
 
 const (
 	normalRank = iota
 	slowRank
 	failedRank
+	avoidedRank
 )
 
 func (h *memberHealth) isSlow() bool { return bits.OnesCount8(h.lateAttempts) >= slowLateCount }
@@ -58,11 +67,11 @@ func (h *memberHealth) getStatus(now time.Time) healthStatus {
 	defer h.mutex.Unlock()
 	switch {
 	case now.Sub(h.failedAt) <= exclusionPeriod:
-		return healthStatus{rank: failedRank, failedAt: h.failedAt}
+		return healthStatus{failedRank, h.description}
 	case h.isSlow():
-		return healthStatus{rank: slowRank}
+		return healthStatus{slowRank, h.description}
 	}
-	return healthStatus{rank: normalRank}
+	return healthStatus{normalRank, h.description}
 }
 
 // takeTrial counts a call that skips this slow member, and reports whether it should try the member instead.
@@ -80,7 +89,7 @@ func (h *memberHealth) takeTrial(now time.Time) bool {
 func (h *memberHealth) observeAnswer(now time.Time, isLate bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.answeredAt = now
+	h.heardAt = now
 	h.recordAttempt(now, isLate)
 }
 
@@ -104,9 +113,17 @@ func (h *memberHealth) observeOvertaken(now, startTime time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.recordAttempt(now, true)
-	if h.isSlow() && h.answeredAt.Before(startTime) {
+	if h.isSlow() && h.heardAt.Before(startTime) {
+		h.silentAt = now
 		h.endStreams()
 	}
+}
+
+// isSilent reports whether the member has sent nothing since it was found to be silent.
+func (h *memberHealth) isSilent() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.silentAt.After(h.heardAt)
 }
 
 // observeFailure records a timeout or Unavailable.
@@ -114,22 +131,69 @@ func (h *memberHealth) observeFailure(now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.failedAt = now
+	notify(h.wakeup)
+}
+
+// observeMessage records a message of a stream.
+func (h *memberHealth) observeMessage(now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.heardAt = now
+}
+
+// observeProbe records the response to a probe. A healthy member is no longer skipped once minExclusionPeriod has passed.
+func (h *memberHealth) observeProbe(now time.Time, described description, isHealthy bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.heardAt, h.description = now, described
+	if isHealthy && described.memberID != 0 && now.Sub(h.failedAt) >= minExclusionPeriod {
+		h.failedAt = time.Time{}
+	}
+}
+
+// observeUnhealthy records that the member has failed a probe that another one has passed.
+func (h *memberHealth) observeUnhealthy(now time.Time, isSilent bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.failedAt = now; isSilent {
+		h.silentAt = now
+	}
+	h.endStreams()
+}
+
+func (h *memberHealth) isDescribed() bool { return h.getStatus(time.Time{}).memberID != 0 }
+
+func (h *memberHealth) getActivity() (heardAt time.Time, hasStreams bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.heardAt, len(h.streams) > 0
 }
 
 // endStreams is called only when another member has just answered, so the streams have one to move to.
 func (h *memberHealth) endStreams() {
-	if h.streamCtx != nil {
-		h.moveStreams()
-		h.streamCtx = nil
+	for cancel := range h.streams {
+		(*cancel)(errMemberUnhealthy)
 	}
+	clear(h.streams)
 }
 
-// getStreamContext returns a context that ends once the member has been silent.
-func (h *memberHealth) getStreamContext() context.Context {
+// addStream makes endStreams call cancel, until ctx ends.
+func (h *memberHealth) addStream(ctx context.Context, cancel context.CancelCauseFunc) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.streamCtx == nil {
-		h.streamCtx, h.moveStreams = context.WithCancel(context.Background())
+	if h.streams[&cancel] = struct{}{}; len(h.streams) == 1 {
+		notify(h.wakeup)
 	}
-	return h.streamCtx
+	context.AfterFunc(ctx, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		delete(h.streams, &cancel)
+	})
+}
+
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -29,6 +27,8 @@ const (
 	maxHedgeCredit = 20 * hedgeCost
 	// overloadPause is how long no call is hedged after a member has reported overload.
 	overloadPause = time.Second
+	// hedgeRecheckInterval is how often a late call that could not be hedged tries again.
+	hedgeRecheckInterval = 50 * time.Millisecond
 )
 
 // latencyWindow holds the latencies of the last answered calls of one kind.
@@ -53,7 +53,9 @@ type callKind int
 
 const (
 	staleRead callKind = iota
+	staleRangeRead
 	defaultRead
+	defaultRangeRead
 	write
 	callKindCount
 )
@@ -79,13 +81,19 @@ func (h *hedger) getDelay(kind callKind) time.Duration {
 	return initialHedgeDelay
 }
 
-func (h *hedger) takeCredit() bool {
+// takeCredit reports whether a late call to member may be hedged. A hedge is free if
+// member is silent, because it then replaces the first copy instead of adding to it.
+func (h *hedger) takeCredit(member *memberHealth) bool {
+	cost := hedgeCost
+	if member.isSilent() {
+		cost = 0
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.isDisabled || h.debt+hedgeCost > maxHedgeCredit || time.Since(h.overloadedAt) < overloadPause {
+	if h.isDisabled || h.debt+cost > maxHedgeCredit || time.Since(h.overloadedAt) < overloadPause {
 		return false
 	}
-	h.debt += hedgeCost
+	h.debt += cost
 	return true
 }
 
@@ -108,18 +116,12 @@ type callCopy struct {
 	err       error
 }
 
-// isUnknownOutcome reports whether a write that ended with err may have taken effect.
-func isUnknownOutcome(err error) bool {
-	code := status.Code(err)
-	return code == codes.DeadlineExceeded || code == codes.Canceled || code == codes.Unavailable
-}
-
-// invoke runs one attempt of a call, on one member or two. It returns nil if a copy
-// succeeded. It returns a refusal only if every copy was refused, because a member
-// can refuse a write that another one has applied.
-func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duration, response proto.Message,
+// invoke runs one attempt of a call, on one member or two, and returns the member of the first copy.
+// It takes the first success or recorded error. It returns a refusal only if every copy was
+// refused, because a member can refuse a write that another one has applied.
+func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duration, avoided *memberHealth, response proto.Message,
 	send func(ctx context.Context, response proto.Message) error,
-) error {
+) (member *memberHealth, result error) {
 	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	finished, runningCount := make(chan *callCopy, 2), 0
@@ -132,30 +134,30 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		}()
 		return c
 	}
-	first, delay := startCopy(&callCopy{response: response}), h.getDelay(kind)
+	first := startCopy(&callCopy{selection: selection{avoided: avoided, allowsTrial: avoided == nil}, response: response})
+	delay := h.getDelay(kind)
 	hedgeTimer := time.NewTimer(delay)
 	defer hedgeTimer.Stop()
 
-	var result error
 	for runningCount > 0 {
 		select {
 		case <-hedgeTimer.C:
-			if !first.hasAlternative.Load() || !h.takeCredit() {
-				hedgeTimer.Reset(delay)
-			} else {
+			if first.hasAlternative.Load() && h.takeCredit(first.health.Load()) {
 				startCopy(&callCopy{selection: selection{avoided: first.health.Load()}, response: response.ProtoReflect().New().Interface()})
+			} else {
+				hedgeTimer.Reset(min(delay, hedgeRecheckInterval))
 			}
 		case c := <-finished:
 			runningCount--
 			h.recordCopy(ctx, kind, c, delay)
-			if c.err != nil {
-				if !isUnknownOutcome(result) {
+			if classifyOutcome(c.err) != finalOutcome {
+				if classifyOutcome(result) != unknownOutcome {
 					result = c.err
 				}
 				continue
 			}
-			if health := first.health.Load(); c != first && runningCount > 0 && health != nil {
-				health.observeOvertaken(time.Now(), first.startTime)
+			if c != first && runningCount > 0 {
+				first.health.Load().observeOvertaken(time.Now(), first.startTime)
 			}
 			// The other copy uses the caller's request and call options, so it must end first.
 			for cancel(); runningCount > 0; runningCount-- {
@@ -165,10 +167,10 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 				proto.Reset(response)
 				proto.Merge(response, c.response)
 			}
-			return nil
+			return first.health.Load(), c.err
 		}
 	}
-	return result
+	return first.health.Load(), result
 }
 
 func (h *hedger) recordCopy(ctx context.Context, kind callKind, c *callCopy, delay time.Duration) {
@@ -176,10 +178,16 @@ func (h *hedger) recordCopy(ctx context.Context, kind callKind, c *callCopy, del
 	latency := now.Sub(c.startTime)
 	h.observeResult(kind, latency, c.err)
 	switch health := c.health.Load(); {
-	case health == nil || ctx.Err() != nil:
-	case isUnknownOutcome(c.err):
+	case health == nil || hasEnded(ctx):
+	case classifyOutcome(c.err) == unknownOutcome || errors.Is(c.err, rpctypes.ErrGRPCNoLeader):
 		health.observeFailure(now)
 	default:
 		health.observeAnswer(now, latency > delay)
 	}
+}
+
+// hasEnded also reports a deadline that has passed before its timer has fired. The member enforces it too, and can be first.
+func hasEnded(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0
 }

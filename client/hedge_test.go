@@ -75,3 +75,16 @@ func TestOutageCausesFewHedges(t *testing.T) {
 	calls.Wait()
 	assert.Len(t, cluster.getCalls(), callCount+savedHedgeCount)
 }
+
+func TestRecordedErrorOfHedgeEndsCall(t *testing.T) {
+	cluster := startCluster(t, withHedging, func(ctx context.Context, callIndex int) (int64, error) {
+		if callIndex == 0 {
+			<-ctx.Done()
+		}
+		return 0, rpctypes.ErrGRPCLeaseNotFound
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err := cluster.Put(ctx, "key", "value")
+	require.ErrorIs(t, err, rpctypes.ErrLeaseNotFound)
+}

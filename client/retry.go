@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/google/uuid"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -23,7 +22,7 @@ const (
 	maxBackoff  = time.Second
 )
 
-// retryPolicy repeats KV and Lease calls. Every attempt of a write carries the
+// retryPolicy repeats calls. Every attempt of a write carries the
 // same request ID, so the write takes effect at most once.
 //
 // clientv3's own retry interceptor wraps this one, and a call that it repeats
@@ -36,57 +35,51 @@ type retryPolicy struct {
 	hedger         *hedger
 }
 
-func (p retryPolicy) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	isWrite, kind := false, defaultRead
-	switch method {
-	case pb.KV_Range_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName, pb.Lease_LeaseLeases_FullMethodName:
-		if allowsStaleRead(request) {
-			kind = staleRead
-		}
-	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,
-		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName:
-		isWrite, kind = true, write
-		var err error
+func (p retryPolicy) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) (err error) {
+	policy := getMethodPolicy(method)
+	if policy.strategy == passThrough {
+		return invoke(ctx, method, request, response, conn, options...)
+	}
+	if policy.isWrite {
 		if ctx, err = ensureRequestID(ctx); err != nil {
 			return err
 		}
-	default:
+	}
+	send := func(ctx context.Context, copyResponse proto.Message) error {
+		if copyResponse != response {
+			return invoke(ctx, method, request, copyResponse, conn, slices.DeleteFunc(slices.Clone(options), storesResult)...)
+		}
 		return invoke(ctx, method, request, response, conn, options...)
 	}
+	if policy.strategy == failOverCandidate {
+		return p.invokeCandidacy(ctx, response.(proto.Message), send)
+	}
 
+	var member *memberHealth
 	timeout, mayHaveApplied := p.attemptTimeout, false
 	for attempt := 1; ; attempt++ {
-		err := p.hedger.invoke(ctx, kind, timeout, response.(proto.Message), func(ctx context.Context, copyResponse proto.Message) error {
-			if copyResponse != response {
-				return invoke(ctx, method, request, copyResponse, conn, slices.DeleteFunc(slices.Clone(options), storesResult)...)
-			}
-			return invoke(ctx, method, request, response, conn, options...)
-		})
-		if err == nil || ctx.Err() != nil {
-			return err
+		if policy.strategy == hedge {
+			member, err = p.hedger.invoke(ctx, classifyCall(request, policy.isWrite), timeout, member, response.(proto.Message), send)
+		} else {
+			member, err = invokeMovable(ctx, &selection{avoided: member}, response.(proto.Message), send)
 		}
+		outcome := classifyOutcome(err)
 		switch code := status.Code(err); {
+		case outcome == finalOutcome, outcome == unknownOutcome && ctx.Err() != nil:
+			return err
 		case code == codes.DeadlineExceeded || code == codes.Canceled:
 			timeout *= 2
-			mayHaveApplied, err = isWrite, rpctypes.ErrGRPCTimeout
-		case code == codes.Unavailable:
-			mayHaveApplied = isWrite
-		case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
-		case mayHaveApplied && isUnrecordedRefusal(err):
-			return rpctypes.ErrGRPCTimeout
-		default:
-			return err
+			err = rpctypes.ErrGRPCTimeout
 		}
-		if attempt >= p.maxAttempts {
+		mayHaveApplied = mayHaveApplied || policy.isWrite && outcome == unknownOutcome
+		if outcome == permanentRefusal || attempt >= p.maxAttempts {
 			if mayHaveApplied {
 				return rpctypes.ErrGRPCTimeout
 			}
 			return err
 		}
-		select {
-		case <-time.After(computeBackoff(attempt)):
-		case <-ctx.Done():
-			return status.FromContextError(ctx.Err()).Err()
+		if err := waitForBackoff(ctx, attempt); err != nil {
+			return err
 		}
 	}
 }
@@ -112,14 +105,40 @@ func ensureRequestID(ctx context.Context) (context.Context, error) {
 	return WithRequestID(ctx, requestID.String()), nil
 }
 
-// isUnrecordedRefusal reports an error that says nothing about other attempts with the same request ID.
-func isUnrecordedRefusal(err error) bool {
-	return errors.Is(err, rpctypes.ErrGRPCNoSpace) ||
-		errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty) ||
-		errors.Is(err, rpctypes.ErrGRPCAuthOldRevision) || errors.Is(err, rpctypes.ErrGRPCPermissionDenied)
+// outcome is what the result of one copy says about the call.
+type outcome int
+
+const (
+	// finalOutcome is a success, or an error that every copy with the same request ID gets.
+	finalOutcome outcome = iota
+	// unknownOutcome leaves open whether a write has taken effect.
+	unknownOutcome
+	// After a refusal this copy had no effect, but another one may have.
+	transientRefusal
+	permanentRefusal
+)
+
+func classifyOutcome(err error) outcome {
+	switch code := status.Code(err); {
+	case err == nil:
+		return finalOutcome
+	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests), errors.Is(err, rpctypes.ErrGRPCNoLeader):
+		return transientRefusal
+	case code == codes.DeadlineExceeded, code == codes.Canceled, code == codes.Unavailable, code == codes.Internal:
+		return unknownOutcome
+	case code == codes.ResourceExhausted, code == codes.PermissionDenied, code == codes.Unauthenticated,
+		errors.Is(err, rpctypes.ErrGRPCUserEmpty), errors.Is(err, rpctypes.ErrGRPCAuthOldRevision):
+		return permanentRefusal
+	}
+	return finalOutcome
 }
 
-// computeBackoff returns a random delay whose bound doubles with each attempt.
-func computeBackoff(attempt int) time.Duration {
-	return rand.N(min(backoffUnit<<min(attempt-1, 10), maxBackoff))
+// waitForBackoff waits for a random delay whose bound doubles with each attempt.
+func waitForBackoff(ctx context.Context, attempt int) error {
+	select {
+	case <-time.After(rand.N(min(backoffUnit<<min(attempt-1, 10), maxBackoff))):
+		return nil
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"sync/atomic"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -17,13 +17,22 @@ func WithMinRevision(ctx context.Context, revision int64) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, MinRevisionKey, strconv.FormatInt(revision, 10))
 }
 
-// revisionTracker sends the highest revision of any response with every read
-// that may be stale.
-type revisionTracker struct {
-	highest atomic.Int64
+// RevisionTracker sends the highest revision of any response with every read
+// that may be stale. The zero value is ready for use.
+type RevisionTracker struct {
+	mutex     sync.Mutex
+	clusterID uint64
+	highest   int64
 }
 
-func (t *revisionTracker) observeResponse(response any) {
+// GetHighest returns the highest revision that the client has seen.
+func (t *RevisionTracker) GetHighest() int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.highest
+}
+
+func (t *RevisionTracker) observeResponse(response any) {
 	if chunk, ok := response.(*pb.RangeStreamResponse); ok {
 		response = chunk.GetRangeResponse()
 	}
@@ -31,18 +40,19 @@ func (t *revisionTracker) observeResponse(response any) {
 	if !ok {
 		return
 	}
-	revision := withHeader.GetHeader().GetRevision()
-	for {
-		highest := t.highest.Load()
-		if revision <= highest || t.highest.CompareAndSwap(highest, revision) {
-			return
-		}
+	header := withHeader.GetHeader()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// A new cluster at the same endpoints may never reach the revision of the old one.
+	if clusterID := header.GetClusterId(); clusterID != 0 && clusterID != t.clusterID {
+		t.clusterID, t.highest = clusterID, 0
 	}
+	t.highest = max(t.highest, header.GetRevision())
 }
 
-func (t *revisionTracker) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+func (t *RevisionTracker) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	if allowsStaleRead(request) {
-		ctx = WithMinRevision(ctx, t.highest.Load())
+		ctx = WithMinRevision(ctx, t.GetHighest())
 	}
 	err := invoke(ctx, method, request, response, conn, options...)
 	if err == nil {
@@ -53,16 +63,18 @@ func (t *revisionTracker) interceptUnary(ctx context.Context, method string, req
 
 func allowsStaleRead(request any) bool {
 	if txn, isTxn := request.(*pb.TxnRequest); isTxn {
-		isStale := func(operation *pb.RequestOp) bool { return operation.GetRequestRange().GetSerializable() }
+		isStale := func(operation *pb.RequestOp) bool {
+			return operation.GetRequestRange().GetSerializable() || operation.GetRequestTxn() != nil && allowsStaleRead(operation.GetRequestTxn())
+		}
 		return slices.ContainsFunc(txn.Success, isStale) || slices.ContainsFunc(txn.Failure, isStale)
 	}
 	read, _ := request.(*pb.RangeRequest)
 	return read.GetSerializable()
 }
 
-func (t *revisionTracker) interceptStream(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+func (t *RevisionTracker) interceptStream(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	if method == pb.KV_RangeStream_FullMethodName {
-		ctx = WithMinRevision(ctx, t.highest.Load())
+		ctx = WithMinRevision(ctx, t.GetHighest())
 	}
 	stream, err := open(ctx, description, conn, method, options...)
 	if err != nil {
@@ -73,7 +85,7 @@ func (t *revisionTracker) interceptStream(ctx context.Context, description *grpc
 
 type trackedStream struct {
 	grpc.ClientStream
-	tracker *revisionTracker
+	tracker *RevisionTracker
 }
 
 func (s trackedStream) RecvMsg(response any) error {

@@ -3,48 +3,75 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
-// errMemberSilent has the code after which clientv3 resumes its watches and renewals on a new stream.
-var errMemberSilent = status.Error(codes.Unavailable, "tailrace: the stream's member does not answer calls that other members answer")
+// errMemberUnhealthy has the code after which clientv3 resumes its watches and renewals on a new stream.
+var errMemberUnhealthy = status.Error(codes.Unavailable, "tailrace: the member is silent, lagging or not ready, while another is healthy")
 
-// interceptMovableStream ends a watch or keep-alive stream once its member has fallen silent.
+// newMovableContext returns a context for one call, which ends with errMemberUnhealthy once the selected member is unhealthy.
+func newMovableContext(parent context.Context, selected *selection) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(context.WithValue(parent, selectionKey{}, selected))
+	selected.picked = func(health *memberHealth) { health.addStream(ctx, cancel) }
+	return ctx, cancel
+}
+
+// invokeMovable runs one attempt without a timeout, and returns its member, or nil if it reached none.
+func invokeMovable(ctx context.Context, selected *selection, response proto.Message, send func(context.Context, proto.Message) error) (*memberHealth, error) {
+	attemptCtx, cancel := newMovableContext(ctx, selected)
+	defer cancel(nil)
+	err := send(attemptCtx, response)
+	return selected.health.Load(), convertMovableError(attemptCtx, selected, err)
+}
+
+// convertMovableError also records an error that shows that the member has lost the store.
+func convertMovableError(ctx context.Context, selected *selection, err error) error {
+	if status.Code(err) == codes.Canceled && errors.Is(context.Cause(ctx), errMemberUnhealthy) {
+		return errMemberUnhealthy
+	}
+	if health := selected.health.Load(); health != nil && (errors.Is(err, rpctypes.ErrGRPCNoLeader) || errors.Is(err, rpctypes.ErrGRPCTimeout)) {
+		health.observeFailure(time.Now())
+	}
+	return err
+}
+
+// interceptMovableStream ends a stream once its member is unhealthy.
 func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	if method != pb.Watch_Watch_FullMethodName && method != pb.Lease_LeaseKeepAlive_FullMethodName {
+	switch method {
+	case pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName, pb.KV_RangeStream_FullMethodName, observeMethod:
+	default:
 		return open(ctx, description, conn, method, options...)
 	}
-	selected := &selection{isStream: true}
-	streamCtx, cancel := context.WithCancelCause(context.WithValue(ctx, selectionKey{}, selected))
+	selected := new(selection)
+	streamCtx, cancel := newMovableContext(ctx, selected)
 	stream, err := open(streamCtx, description, conn, method, options...)
 	if err != nil {
-		cancel(nil)
-		return nil, err
+		defer cancel(nil)
+		return nil, convertMovableError(streamCtx, selected, err)
 	}
-	stopMoving := func() bool { return false }
-	if health := selected.health.Load(); health != nil {
-		stopMoving = context.AfterFunc(health.getStreamContext(), func() { cancel(errMemberSilent) })
-	}
-	context.AfterFunc(stream.Context(), func() {
-		stopMoving()
-		cancel(nil)
-	})
-	return movableStream{stream, streamCtx}, nil
+	context.AfterFunc(stream.Context(), func() { cancel(nil) })
+	return movableStream{stream, streamCtx, selected}, nil
 }
 
 type movableStream struct {
 	grpc.ClientStream
-	ctx context.Context
+	ctx      context.Context
+	selected *selection
 }
 
 func (s movableStream) RecvMsg(response any) error {
-	err := s.ClientStream.RecvMsg(response)
-	if err != nil && errors.Is(context.Cause(s.ctx), errMemberSilent) {
-		return errMemberSilent
+	if err := s.ClientStream.RecvMsg(response); err != nil {
+		return convertMovableError(s.ctx, s.selected, err)
 	}
-	return err
+	if health := s.selected.health.Load(); health != nil {
+		health.observeMessage(time.Now())
+	}
+	return nil
 }

@@ -1,0 +1,187 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/balancer"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+)
+
+// The probe needs no credentials and no store request. Its response is an etcd response header.
+const (
+	probeMethod = "/tailrace.Member/Probe"
+	zoneKey     = "tailrace-zone-bin"
+	unreadyKey  = "tailrace-unready"
+)
+
+const (
+	// lagProbeIntervals is how many probe intervals a member has to reach the revision of another.
+	lagProbeIntervals = 5
+	// maxReferenceCount limits the other members that one check asks.
+	maxReferenceCount = 3
+)
+
+// description is what a member says of itself. It is zero for a member without the probe.
+type description struct {
+	memberID uint64
+	zone     string
+}
+
+type probeResult struct {
+	description
+	clusterID uint64
+	revision  int64
+	// hasAnswered is also set for a member without the probe, which counts as ready.
+	hasAnswered, isReady bool
+}
+
+// connectionProducer exposes one connection, so that a probe passes no picker or interceptor.
+type connectionProducer struct{}
+
+func (connectionProducer) Build(conn any) (balancer.Producer, func()) { return conn, func() {} }
+
+func (m readyMember) sendProbe(ctx context.Context, timeout time.Duration) probeResult {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	producer, release := m.conn.GetOrBuildProducer(connectionProducer{})
+	defer release()
+	stream, err := producer.(grpc.ClientConnInterface).NewStream(ctx, &grpc.StreamDesc{}, probeMethod)
+	if err != nil {
+		return probeResult{}
+	}
+	header := new(pb.ResponseHeader)
+	if err = stream.SendMsg(new(emptypb.Empty)); err == nil || errors.Is(err, io.EOF) {
+		err = stream.RecvMsg(header)
+	}
+	if err != nil {
+		code := status.Code(err)
+		return probeResult{hasAnswered: classifyOutcome(err) != unknownOutcome, isReady: code == codes.Unimplemented || code == codes.ResourceExhausted}
+	}
+	fields, _ := stream.Header() // The response has followed the header.
+	return probeResult{
+		description: description{memberID: header.MemberId, zone: strings.Join(fields[zoneKey], "")},
+		clusterID:   header.ClusterId, revision: header.Revision, hasAnswered: true, isReady: len(fields[unreadyKey]) == 0,
+	}
+}
+
+// monitor probes one member: once when it connects, and then only while it has streams or
+// long calls, or is skipped after a failure. It never judges a member unless another is healthy.
+type monitor struct {
+	conn     *failoverConn
+	member   readyMember
+	interval time.Duration
+	stop     context.CancelFunc
+
+	// reference is the result of another member at referenceAt. It becomes required after lagProbeIntervals.
+	reference, required probeResult
+	referenceAt         time.Time
+}
+
+func (c *failoverConn) startMonitor(member readyMember) *monitor {
+	ctx, cancel := context.WithCancel(c.ctx)
+	m := &monitor{conn: c, member: member, interval: c.config.Load().ProbeInterval, stop: cancel}
+	go m.runChecks(ctx)
+	return m
+}
+
+func (m *monitor) runChecks(ctx context.Context) {
+	health := m.member.health
+	m.referenceAt = time.Now()
+	hasAnswered := m.checkMember(ctx, false)
+	for checkedAt := time.Now(); ctx.Err() == nil; {
+		heardAt, hasStreams := health.getActivity()
+		isFailed := health.getStatus(time.Now()).rank == failedRank
+		// Traffic shows that the member is not silent, but not that it keeps up.
+		lagCheckAt, dueAt := m.referenceAt.Add(lagProbeIntervals*m.interval), checkedAt.Add(m.interval)
+		if !isFailed && heardAt.After(checkedAt) && lagCheckAt.After(dueAt) {
+			dueAt = slices.MinFunc([]time.Time{heardAt.Add(m.interval), lagCheckAt}, time.Time.Compare)
+		}
+		var due <-chan time.Time
+		if hasStreams || isFailed || !hasAnswered {
+			if !time.Now().Before(dueAt) {
+				hasAnswered, checkedAt = m.checkMember(ctx, !time.Now().Before(lagCheckAt)), time.Now()
+				continue
+			}
+			due = time.After(time.Until(dueAt))
+		}
+		select {
+		case <-ctx.Done():
+		case <-due:
+		case <-health.wakeup:
+			// A short call ends before the next check, and then needs none.
+			if due == nil {
+				checkedAt = time.Now()
+			}
+		}
+	}
+}
+
+// checkMember reports whether the member has answered.
+func (m *monitor) checkMember(ctx context.Context, renewsReference bool) bool {
+	health, startTime := m.member.health, time.Now()
+	if renewsReference {
+		m.required, m.referenceAt = m.reference, startTime
+	}
+	own := m.member.sendProbe(ctx, m.interval)
+	isHealthy := own.isReady && (own.clusterID != m.required.clusterID || own.revision >= m.required.revision)
+	if own.hasAnswered {
+		described := own.description
+		if described.memberID == 0 {
+			described = health.getStatus(startTime).description
+		}
+		health.observeProbe(time.Now(), described, isHealthy)
+	}
+	if isHealthy && !renewsReference {
+		return true
+	}
+	other := m.probeOthers(ctx)
+	if renewsReference {
+		m.reference = other
+	}
+	// A probe can time out behind the member's other responses.
+	heardAt, _ := health.getActivity()
+	if !isHealthy && other.isReady && (own.hasAnswered || heardAt.Before(startTime)) {
+		health.observeUnhealthy(time.Now(), !own.hasAnswered)
+	}
+	return own.hasAnswered
+}
+
+// probeOthers returns the first result of a ready member, or the zero value. It asks
+// one member, and further ones only while none has answered.
+func (m *monitor) probeOthers(ctx context.Context) probeResult {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var others []readyMember
+	if picker := m.conn.picker.Load(); picker != nil {
+		others = slices.DeleteFunc(slices.Clone(picker.members), func(other readyMember) bool { return other == m.member })
+	}
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:min(len(others), maxReferenceCount)]
+	results := make(chan probeResult, len(others))
+	for runningCount := 0; runningCount > 0 || len(others) > 0; {
+		var next <-chan time.Time
+		if len(others) > 0 {
+			other := others[0]
+			go func() { results <- other.sendProbe(ctx, m.interval) }()
+			others, runningCount, next = others[1:], runningCount+1, time.After(m.interval/8)
+		}
+		select {
+		case result := <-results:
+			if runningCount--; result.isReady {
+				return result
+			}
+		case <-next:
+		}
+	}
+	return probeResult{}
+}
