@@ -12,7 +12,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/transport"
-	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -77,7 +76,7 @@ func convertAdmissionError(err error) error {
 
 // getCaller names the user of a call only if its credentials are valid, so that nobody can use another's share.
 func (s *Server) getCaller(ctx context.Context) admission.Caller {
-	caller := admission.Caller{Connection: budget.GetClient(ctx)}
+	caller := admission.Caller{Connection: getCallerConnection(ctx)}
 	if identity, err := s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated); err == nil && identity.User != "" {
 		caller.Client.User = identity.User
 	} else if conn, isJSON := ctx.Value(connectionKey{}).(net.Conn); isJSON {

@@ -51,8 +51,12 @@ func (s *lockService) Unlock(ctx context.Context, request *concurrencypb.UnlockR
 
 // acquireOwnership adds a candidate and returns its key once it is the owner. See candidacy for a call that fails.
 func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int64, value []byte) (*mvccpb.KeyValue, *pb.ResponseHeader, error) {
+	attempts, err := parseLockAttempts(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	if leaseID == 0 {
-		granted, err := proposeCommand[*pb.LeaseGrantResponse](ctx, s, command.Command{LeaseGrant: &pb.LeaseGrantRequest{TTL: defaultSessionTTL}})
+		granted, err := proposeCommand[*pb.LeaseGrantResponse](ctx, s, command.Command{RequestID: attempts.grantID, LeaseGrant: &pb.LeaseGrantRequest{TTL: defaultSessionTTL}})
 		if err != nil {
 			return nil, nil, err
 		}
@@ -62,8 +66,12 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 	if err := command.ValidatePut(put); err != nil {
 		return nil, nil, err
 	}
-	call := s.newCandidacy(ctx, name, put)
+	call := s.newCandidacy(ctx, name, put, attempts.putID)
 	if err := call.addCandidate(); err != nil {
+		return nil, nil, err
+	}
+	if err := call.runDetached(func(ctx context.Context) error { return call.revokeAbandonedPuts(ctx, attempts.abandonedIDs) }); err != nil {
+		call.withdrawCandidate()
 		return nil, nil, err
 	}
 	owner, header, err := s.waitForOwnership(ctx, getCandidateRange(name), candidate{call.createRevision, string(put.Key)})

@@ -35,12 +35,13 @@ type candidacy struct {
 	createRevision, putRevision, version int64
 }
 
-func (s *Server) newCandidacy(ctx context.Context, name []byte, put *pb.PutRequest) *candidacy {
+// newCandidacy takes the request ID that the client has chosen for put, or an empty one.
+func (s *Server) newCandidacy(ctx context.Context, name []byte, put *pb.PutRequest, putID string) *candidacy {
 	c := &candidacy{
-		server: s, callCtx: ctx, name: name, put: command.Command{Put: put},
+		server: s, callCtx: ctx, name: name, put: command.Command{RequestID: putID, Put: put},
 		hasWithdrawals: s.state.Settings().FeatureVersion >= command.FeatureBoundedApply,
 	}
-	if c.hasWithdrawals {
+	if c.hasWithdrawals && putID == "" {
 		c.put.RequestID = newRequestID(max(time.Now().UnixMilli(), s.state.LogTime()))
 	}
 	return c

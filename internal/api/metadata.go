@@ -19,7 +19,8 @@ const (
 
 // metadataKeys are all that the services read. The transports drop the others.
 var metadataKeys = []string{
-	requestIDKey, minRevisionKey, rpctypes.MetadataRequireLeaderKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
+	requestIDKey, minRevisionKey, lockAttemptsKey, callerKey,
+	rpctypes.MetadataRequireLeaderKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
 }
 
 // getMetadata returns the first value of key.

@@ -65,6 +65,7 @@ type Generation struct {
 	Hub       *watch.Hub
 	ClusterID uint64
 	MemberID  uint64
+	Zone      string
 }
 
 // Server serves one Generation on the ports of a Listener.
@@ -129,6 +130,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	})
 	s.registerServices(registrar{s})
 	s.registerAsyncMethods()
+	s.registerProbe(generation.Zone)
 
 	endLeadership := s.renewLeaderContext()
 	s.tasks.Go(func() { s.monitorStore(endLeadership) })

@@ -112,7 +112,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 	defer cancel()
 	defer context.AfterFunc(replicaCtx, cancel)()
 	for g.lag.waitForMustLeave(servingCtx, false) {
-		server, err := m.listener.Serve(api.Generation{Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id})
+		server, err := m.listener.Serve(api.Generation{Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id, Zone: m.config.Zone})
 		if err != nil {
 			return err
 		}

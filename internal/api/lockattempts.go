@@ -1,0 +1,77 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/google/uuid"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+const (
+	lockAttemptsKey = "tailrace-lock-attempts"
+	maxLockAttempts = 16
+)
+
+// lockAttempts identifies the attempts of a Lock or Campaign call that its client
+// fails over. The zero value is a call without failover.
+type lockAttempts struct {
+	// grantID is the same in all attempts, so that they share one lease.
+	grantID string
+	// putID is the request ID of this attempt's put, and abandonedIDs are those of the earlier attempts.
+	putID        string
+	abandonedIDs []string
+}
+
+func parseLockAttempts(ctx context.Context) (attempts lockAttempts, err error) {
+	text := getMetadata(ctx, lockAttemptsKey)
+	if text == "" {
+		return attempts, nil
+	}
+	ids := strings.SplitN(text, ",", maxLockAttempts+1)
+	for index, id := range ids {
+		// The canonical form is required, because another spelling of this attempt's ID would revoke its own put.
+		if parsed, err := uuid.Parse(id); err != nil || parsed.Version() != 7 || parsed.String() != id || index == maxLockAttempts || slices.Contains(ids[:index], id) {
+			return attempts, status.Errorf(codes.InvalidArgument,
+				"tailrace: %s must list at most %d distinct lowercase UUIDv7s, but value %d is %.40q", lockAttemptsKey, maxLockAttempts, index+1, id)
+		}
+	}
+	attempts.putID, attempts.abandonedIDs = ids[len(ids)-1], ids[:len(ids)-1]
+	attempts.grantID, err = parseRequestID(ctx)
+	return attempts, err
+}
+
+// revokeAbandonedPuts ends the part of the earlier attempts in the key. It follows this attempt's
+// put, which keeps the key and its create revision. It precedes the response, so no put of an
+// earlier attempt can create the key again after Unlock.
+func (c *candidacy) revokeAbandonedPuts(ctx context.Context, ids []string) error {
+	for _, id := range ids {
+		_, err := proposeCommand[*pb.TxnResponse](ctx, c.server, command.Command{RequestID: id, Txn: &pb.TxnRequest{}})
+		switch {
+		case err == nil, errors.Is(err, state.ErrRequestIDTooOld): // The put cannot apply any more.
+			continue
+		case !errors.Is(err, state.ErrRequestIDReused):
+			return err
+		case !c.hasWithdrawals:
+			continue
+		}
+		// The put has applied, so repeating it only returns its version.
+		abandoned := *c
+		abandoned.put.RequestID = id
+		if err = abandoned.proposePut(ctx); err == nil {
+			err = abandoned.proposeWithdrawal(ctx)
+		}
+		// After any other error the put has failed, or its version is lost. That keeps the key, which is safe.
+		if isTransient(err) {
+			return err
+		}
+	}
+	return nil
+}
