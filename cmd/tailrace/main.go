@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addLogFlags(root.PersistentFlags())
 	root.AddCommand(
-		newDevCommand(), newInitCommand(), newServeCommand(), newStatusCommand(), newVerifyCommand(), newSettingsCommand(), newLogCommand(),
+		newDevCommand(), newInitCommand(), newServeCommand(), newProxyCommand(), newStatusCommand(), newVerifyCommand(), newSettingsCommand(), newLogCommand(),
 		newRestoreCommand(), newImportCommand(), newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
 	return root

@@ -1,0 +1,155 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+)
+
+const (
+	// defaultCallTimeout ends a call without a deadline, as a member would.
+	defaultCallTimeout = 30 * time.Second
+	// leaderTimeout is how long a call with "hasleader" waits for any member to be reachable.
+	leaderTimeout = 5 * time.Second
+)
+
+// method is one method of the members' API.
+type method struct {
+	name                      string
+	requestType, responseType protoreflect.MessageType
+}
+
+// findMethod cannot fail, because generated code registers every descriptor and type.
+func findMethod(serviceName, methodName string) method {
+	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(serviceName + "." + methodName))
+	descriptor := found.(protoreflect.MethodDescriptor)
+	requestType, _ := protoregistry.GlobalTypes.FindMessageByName(descriptor.Input().FullName())
+	responseType, _ := protoregistry.GlobalTypes.FindMessageByName(descriptor.Output().FullName())
+	return method{"/" + serviceName + "/" + methodName, requestType, responseType}
+}
+
+// newForwardingService returns service with handlers that forward each method.
+func (p *proxy) newForwardingService(service *grpc.ServiceDesc) *grpc.ServiceDesc {
+	forwarding := *service
+	forwarding.Methods, forwarding.Streams = slices.Clone(service.Methods), slices.Clone(service.Streams)
+	for index, unary := range service.Methods {
+		target := findMethod(service.ServiceName, unary.MethodName)
+		forwarding.Methods[index].Handler = func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			return p.forwardUnary(ctx, target, decode)
+		}
+	}
+	for index, description := range service.Streams {
+		target := findMethod(service.ServiceName, description.StreamName)
+		forwarding.Streams[index].Handler = func(_ any, stream grpc.ServerStream) error {
+			return p.runLongCall(stream.Context(), func(call forwardedCall) error {
+				switch target.name {
+				case pb.Watch_Watch_FullMethodName:
+					return p.serveWatch(call, stream)
+				case pb.Lease_LeaseKeepAlive_FullMethodName:
+					return p.serveKeepAlive(call, stream)
+				}
+				return p.forwardServerStream(call, target, stream)
+			})
+		}
+	}
+	return &forwarding
+}
+
+// runLongCall runs a call without a natural end, and ends it when the proxy stops.
+func (p *proxy) runLongCall(parent context.Context, run func(forwardedCall) error) error {
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	defer context.AfterFunc(p.drainCtx, cancel)()
+	call, err := p.newForwardedCall(ctx)
+	if err == nil {
+		err = call.convertError(run(call))
+	}
+	if err != nil && p.drainCtx.Err() != nil {
+		return rpctypes.ErrGRPCStopped
+	}
+	return err
+}
+
+func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any) error) (proto.Message, error) {
+	request, response := target.requestType.New().Interface(), target.responseType.New().Interface()
+	if err := decode(request); err != nil {
+		return nil, err
+	}
+	invoke := func(call forwardedCall) error { return p.conn.Invoke(call.ctx, target.name, request, response) }
+	switch target.name {
+	case concurrencypb.Lock_Lock_FullMethodName, concurrencypb.Election_Campaign_FullMethodName,
+		pb.Auth_Authenticate_FullMethodName, pb.Maintenance_HashKV_FullMethodName:
+		return response, p.runLongCall(ctx, invoke)
+	}
+	callCtx := ctx
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		callCtx, cancel = context.WithTimeout(ctx, defaultCallTimeout)
+		defer cancel()
+	}
+	call, err := p.newForwardedCall(callCtx)
+	if err != nil {
+		return nil, err
+	}
+	if err := invoke(call); err != nil {
+		return nil, call.convertError(convertTimeout(ctx, err))
+	}
+	if token := call.token; token != "" && p.members.recentToken.Load() == nil {
+		p.members.recentToken.Store(&token)
+	}
+	if list, isList := response.(*pb.MemberListResponse); isList {
+		// A client that follows the member list would otherwise leave the proxy.
+		for _, member := range list.Members {
+			member.ClientURLs = []string{getCaller(ctx).listenURL}
+		}
+	}
+	return response, nil
+}
+
+// convertTimeout hides the end of defaultCallTimeout. clientv3 repeats a write after a
+// context error that its own context did not cause, and the repetition would get a new request ID.
+func convertTimeout(callerCtx context.Context, err error) error {
+	if _, hasDeadline := callerCtx.Deadline(); !hasDeadline && status.Code(err) == codes.DeadlineExceeded {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return err
+}
+
+// forwardServerStream does not resume a stream: its caller gets the error of a member that fails.
+func (p *proxy) forwardServerStream(call forwardedCall, target method, downstream grpc.ServerStream) error {
+	request := target.requestType.New().Interface()
+	if err := downstream.RecvMsg(request); err != nil {
+		return err
+	}
+	stream, err := p.conn.NewStream(call.ctx, &grpc.StreamDesc{ServerStreams: true}, target.name)
+	if err != nil {
+		return err
+	}
+	if err := stream.SendMsg(request); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	for {
+		response := target.responseType.New().Interface()
+		if err := stream.RecvMsg(response); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := downstream.SendMsg(response); err != nil {
+			return err
+		}
+	}
+}

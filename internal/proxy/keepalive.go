@@ -1,0 +1,45 @@
+package proxy
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+var errUnexpectedResponse = status.Error(codes.Internal, "tailrace: a member sent a response that matches no request")
+
+// serveKeepAlive answers each request once and in order, as a member does. A renewal is
+// safe to repeat, so a new member gets all those that the previous one has not answered.
+func (p *proxy) serveKeepAlive(call forwardedCall, stream grpc.ServerStream) error {
+	origin := startDownstream[pb.LeaseKeepAliveRequest](call.ctx, stream)
+	var pending []*pb.LeaseKeepAliveRequest
+	return runResumable(p, call, pb.Lease_LeaseKeepAlive_FullMethodName, func(member *upstream[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]) error {
+		for _, request := range pending {
+			member.sendRequest(request)
+		}
+		for origin.requests != nil || len(pending) > 0 {
+			select {
+			case request, isOpen := <-origin.getRequests(len(pending)):
+				if isOpen {
+					pending = append(pending, request)
+					member.sendRequest(request)
+				} else if err := origin.finishRequests(); err != nil {
+					return err
+				}
+			case response, isOpen := <-member.responses:
+				if !isOpen {
+					return member.err
+				}
+				if len(pending) == 0 {
+					return errUnexpectedResponse
+				}
+				pending = pending[1:]
+				if err := origin.sendResponse(response); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,296 @@
+package proxy
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// streamWatchID marks a refused create request, and a progress response for the whole stream.
+	streamWatchID     = -1
+	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
+	// progressInterval is how often the proxy asks for progress itself, so that an idle watch does not resume at a compacted revision.
+	progressInterval = 5 * time.Second
+	// progressRetryDelay follows a progress response from a member that lags behind the caller.
+	progressRetryDelay = 20 * time.Millisecond
+)
+
+var (
+	progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+
+	errOverlapCompacted = status.Error(codes.Unavailable, "tailrace: the revision before a resumed watch was compacted")
+)
+
+// watcher is one watch of a caller.
+type watcher struct {
+	request *pb.WatchCreateRequest
+	// id is the caller's name for the watch. upstreamID is the members', which is never used again.
+	id, upstreamID int64
+	// nextRevision is the first revision that the caller lacks.
+	nextRevision int64
+	// resumesWithOverlap makes a resumed watch start one revision early, because
+	// a member answers no progress request while a watch starts in the future.
+	resumesWithOverlap bool
+	// isCompacted is set for a watch that has ended, but keeps its ID until the caller cancels it.
+	isCompacted bool
+}
+
+// pendingRequest is a request that waits for its own response, or for those of earlier requests.
+type pendingRequest struct {
+	*pb.WatchRequest
+	upstreamID int64
+	// minRevision is the highest revision that the caller may have seen before the request.
+	minRevision int64
+}
+
+// watchStream makes a sequence of members look like one. Only its handler's goroutine uses it.
+type watchStream struct {
+	proxy  *proxy
+	call   forwardedCall
+	origin *downstream[pb.WatchRequest]
+
+	byID, byUpstreamID     map[int64]*watcher
+	nextID, lastUpstreamID int64
+	pending                []pendingRequest
+	// header is that of the latest response.
+	header *pb.ResponseHeader
+	// progressCount of the caller's progress requests wait for a response at minProgressRevision or later.
+	progressCount       int
+	minProgressRevision int64
+	progressTimer       *time.Timer
+
+	// These belong to the present member.
+	member *upstream[pb.WatchRequest, pb.WatchResponse]
+	// resumingCount create responses, for existing watches, precede those for pending.
+	resumingCount int
+	// fragments are held until the last one, so that a failure never splits a revision.
+	fragments []*pb.WatchResponse
+}
+
+func (p *proxy) serveWatch(call forwardedCall, stream grpc.ServerStream) error {
+	s := &watchStream{
+		proxy: p, call: call, origin: startDownstream[pb.WatchRequest](call.ctx, stream),
+		byID: map[int64]*watcher{}, byUpstreamID: map[int64]*watcher{}, progressTimer: time.NewTimer(progressInterval),
+	}
+	defer s.progressTimer.Stop()
+	return runResumable(p, call, pb.Watch_Watch_FullMethodName, s.serveMember)
+}
+
+func (s *watchStream) serveMember(member *upstream[pb.WatchRequest, pb.WatchResponse]) (err error) {
+	s.resumeWatches(member)
+	for err == nil {
+		select {
+		case request, isOpen := <-s.origin.getRequests(len(s.pending)):
+			if isOpen {
+				err = s.handleRequest(request)
+			} else {
+				err = s.origin.finishRequests()
+			}
+		case response, isOpen := <-member.responses:
+			if !isOpen {
+				return member.err
+			}
+			err = s.handleResponse(response)
+		case <-s.progressTimer.C:
+			s.progressTimer.Reset(progressInterval)
+			member.sendRequest(progressRequest)
+		}
+	}
+	return err
+}
+
+func (s *watchStream) resumeWatches(member *upstream[pb.WatchRequest, pb.WatchResponse]) {
+	s.member, s.resumingCount, s.fragments = member, 0, nil
+	for _, w := range s.byID {
+		if w.isCompacted {
+			continue
+		}
+		startRevision := w.nextRevision
+		if w.resumesWithOverlap {
+			startRevision--
+		}
+		s.sendCreateRequest(w.request, w.upstreamID, startRevision)
+		s.resumingCount++
+	}
+	for _, request := range s.pending {
+		if create := request.GetCreateRequest(); create != nil {
+			s.sendCreateRequest(create, request.upstreamID, create.StartRevision)
+		}
+	}
+	if s.progressCount > 0 {
+		member.sendRequest(progressRequest)
+	}
+}
+
+func (s *watchStream) sendCreateRequest(original *pb.WatchCreateRequest, upstreamID, startRevision int64) {
+	create := proto.CloneOf(original)
+	create.WatchId, create.StartRevision = upstreamID, startRevision
+	s.member.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+}
+
+func (s *watchStream) sendCancelRequest(upstreamID int64) {
+	s.member.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: upstreamID}}})
+}
+
+func (s *watchStream) handleRequest(request *pb.WatchRequest) error {
+	s.lastUpstreamID++
+	s.pending = append(s.pending, pendingRequest{request, s.lastUpstreamID, s.proxy.revisions.GetHighest()})
+	if create := request.GetCreateRequest(); create != nil {
+		s.sendCreateRequest(create, s.lastUpstreamID, create.StartRevision)
+	}
+	return s.runLocalRequests()
+}
+
+// runLocalRequests runs the pending requests before the first create request.
+func (s *watchStream) runLocalRequests() error {
+	for len(s.pending) > 0 && s.pending[0].GetCreateRequest() == nil {
+		request := s.takePending()
+		if request.GetProgressRequest() != nil && len(s.byID) > 0 {
+			s.progressCount, s.minProgressRevision = s.progressCount+1, request.minRevision
+			s.member.sendRequest(progressRequest)
+		}
+		if w := s.byID[request.GetCancelRequest().GetWatchId()]; w != nil && request.GetCancelRequest() != nil {
+			delete(s.byID, w.id)
+			delete(s.byUpstreamID, w.upstreamID)
+			s.sendCancelRequest(w.upstreamID)
+			if err := s.origin.sendResponse(&pb.WatchResponse{Header: s.newHeader(request.minRevision), WatchId: w.id, Canceled: true}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *watchStream) takePending() pendingRequest {
+	request := s.pending[0]
+	s.pending[0], s.pending = pendingRequest{}, s.pending[1:]
+	return request
+}
+
+func (s *watchStream) newHeader(revision int64) *pb.ResponseHeader {
+	return &pb.ResponseHeader{ClusterId: s.header.GetClusterId(), MemberId: s.header.GetMemberId(), RaftTerm: s.header.GetRaftTerm(), Revision: revision}
+}
+
+func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
+	if s.header != nil && s.header.ClusterId != response.Header.GetClusterId() {
+		return status.Error(codes.FailedPrecondition, "tailrace: the endpoints now belong to another cluster, in which this stream's watches cannot resume")
+	}
+	s.header = response.Header
+	switch w := s.byUpstreamID[response.WatchId]; {
+	case response.Created && s.resumingCount > 0:
+		if s.resumingCount--; response.Canceled {
+			// The caller's token may have expired. It gets a new one, or the refusal, when it opens another stream.
+			return finalError{status.Errorf(codes.Unavailable, "tailrace: a watch could not resume on another member: %s", response.CancelReason)}
+		}
+	case response.Created:
+		return s.finishCreation(response)
+	case response.WatchId == streamWatchID:
+		return s.handleProgress(response)
+	case w == nil: // The caller has cancelled it.
+	case response.Canceled:
+		if w.resumesWithOverlap && response.CompactRevision == w.nextRevision {
+			w.resumesWithOverlap = false
+			return errOverlapCompacted
+		}
+		w.isCompacted, response.WatchId = true, w.id
+		return s.origin.sendResponse(response)
+	case response.Fragment:
+		s.fragments = append(s.fragments, response)
+		return nil
+	case len(response.Events) > 0:
+		return s.deliverEvents(w, response)
+	case response.Header.GetRevision() >= w.nextRevision-1:
+		w.advanceTo(response.Header.GetRevision())
+		response.WatchId = w.id
+		return s.origin.sendResponse(response)
+	}
+	s.fragments = nil
+	return nil
+}
+
+// finishCreation assigns the caller's watch ID as a member would.
+func (s *watchStream) finishCreation(response *pb.WatchResponse) error {
+	if len(s.pending) == 0 {
+		return errUnexpectedResponse
+	}
+	request := s.takePending()
+	w := &watcher{request: request.GetCreateRequest(), upstreamID: request.upstreamID}
+	w.id, w.nextRevision = w.request.WatchId, w.request.StartRevision
+	switch {
+	case response.Canceled:
+		if s.call.token == "" && response.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error() {
+			response.CancelReason = rpctypes.ErrGRPCUserEmpty.Error()
+		}
+	case w.id != 0 && s.byID[w.id] != nil:
+		s.sendCancelRequest(w.upstreamID)
+		response.WatchId, response.Canceled, response.CancelReason = streamWatchID, true, reasonDuplicateID
+	default:
+		if w.id == 0 {
+			for s.byID[s.nextID] != nil {
+				s.nextID++
+			}
+			w.id, s.nextID = s.nextID, s.nextID+1
+		}
+		// A member that lags must not replay what the caller has already seen through another one.
+		if w.nextRevision == 0 {
+			response.Header = s.newHeader(max(response.Header.GetRevision(), request.minRevision))
+			w.advanceTo(response.Header.Revision)
+		}
+		s.byID[w.id], s.byUpstreamID[w.upstreamID], response.WatchId = w, w, w.id
+	}
+	if err := s.origin.sendResponse(response); err != nil {
+		return err
+	}
+	return s.runLocalRequests()
+}
+
+// advanceTo records that the caller has every event through revision.
+func (w *watcher) advanceTo(revision int64) {
+	if revision >= w.nextRevision {
+		w.nextRevision, w.resumesWithOverlap = revision+1, true
+	}
+}
+
+func (s *watchStream) deliverEvents(w *watcher, last *pb.WatchResponse) error {
+	lastRevision := last.Events[len(last.Events)-1].Kv.ModRevision
+	for _, response := range append(s.fragments, last) {
+		response.WatchId = w.id
+		response.Events = slices.DeleteFunc(response.Events, func(event *mvccpb.Event) bool { return event.Kv.ModRevision < w.nextRevision })
+		if len(response.Events) == 0 {
+			continue
+		}
+		if err := s.origin.sendResponse(response); err != nil {
+			return err
+		}
+	}
+	s.fragments = nil
+	w.advanceTo(lastRevision)
+	return nil
+}
+
+func (s *watchStream) handleProgress(response *pb.WatchResponse) error {
+	revision, isBehind := response.Header.GetRevision(), response.Header.GetRevision() < s.minProgressRevision
+	for _, w := range s.byID {
+		w.advanceTo(revision)
+		// Clients resume after the revision, so an earlier one would make them repeat events.
+		isBehind = isBehind || !w.isCompacted && revision < w.nextRevision-1
+	}
+	if isBehind && s.progressCount > 0 {
+		s.progressTimer.Reset(progressRetryDelay)
+		return nil
+	}
+	for ; s.progressCount > 0; s.progressCount-- {
+		if err := s.origin.sendResponse(response); err != nil {
+			return err
+		}
+	}
+	return nil
+}
