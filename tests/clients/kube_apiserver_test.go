@@ -24,6 +24,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
@@ -75,7 +76,11 @@ func (k kubectl) waitUntilReady(server *devcluster.Process) {
 }
 
 // startAPIServer returns a ready kube-apiserver, with RBAC and frequent compactions.
-func startAPIServer(t *testing.T, access tlsAccess) (*devcluster.Process, kubectl) {
+func startAPIServer(t *testing.T, cluster *testcluster.Cluster, access tlsAccess) (*devcluster.Process, kubectl) {
+	if *testcluster.ThroughProxy {
+		access.endpoints = []string{cluster.StartProxy(access.endpoints, "--share-certificate",
+			"--cacert", access.authority.CertificateFile, "--cert", access.identity.CertificateFile, "--key", access.identity.KeyFile).Endpoint()}
+	}
 	address := teststore.ReserveAddress(t)
 	host, port, err := net.SplitHostPort(address)
 	require.NoError(t, err)
@@ -144,7 +149,7 @@ func TestKubeAPIServerKeepsServingWhileMembersAreWiped(t *testing.T) {
 	settings := command.DefaultSettings()
 	settings.AutoCompaction = false
 	cluster := startCluster(t, settings)
-	server, client := startAPIServer(t, enableTLS(t, cluster))
+	server, client := startAPIServer(t, cluster, enableTLS(t, cluster))
 
 	client.requireSuccess("create namespace test")
 	client.requireSuccess("create configmap first --from-literal key=old")

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
 // password belongs to both users of enableAuth.
@@ -46,7 +47,7 @@ func (s librarySuite) run(t *testing.T) {
 	t.Run("Plaintext", func(t *testing.T) {
 		t.Parallel()
 		cluster := startCluster(t, command.DefaultSettings())
-		require.NoError(t, s.runFile(t, s.apiFile, cluster.Endpoints()))
+		require.NoError(t, s.runFile(t, s.apiFile, cluster.ClientEndpoints()))
 	})
 	t.Run("TLSAndAuth", func(t *testing.T) {
 		t.Parallel()
@@ -84,7 +85,10 @@ func TestNodeEtcd3ResumesWatchDuringRollingRestart(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	var watcher errgroup.Group
-	watcher.Go(func() error { return nodeSuite.runFile(t, "failover.test.js", cluster.Endpoints()) })
+	endpoints := cluster.ClientEndpoints()
+	watcher.Go(func() error {
+		return nodeSuite.runFile(t, "failover.test.js", endpoints, "THROUGH_PROXY="+strconv.FormatBool(*testcluster.ThroughProxy))
+	})
 	defer func() { require.NoError(t, watcher.Wait()) }()
 	require.Len(t, (<-client.Watch(ctx, "started", clientv3.WithRev(1))).Events, 1)
 

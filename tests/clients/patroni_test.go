@@ -36,8 +36,8 @@ func startPatroni(t *testing.T, cluster *testcluster.Cluster, name string) *patr
 	binaryDirectory, err := runProgram(t.Context(), "pg_config", "--bindir")
 	require.NoError(t, err)
 	var hosts []string
-	for _, member := range cluster.Members {
-		hosts = append(hosts, member.Address)
+	for _, endpoint := range cluster.ClientEndpoints() {
+		hosts = append(hosts, strings.TrimPrefix(endpoint, "http://"))
 	}
 	apiAddress := teststore.ReserveAddress(t)
 	type object = map[string]any

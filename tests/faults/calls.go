@@ -43,3 +43,13 @@ func runConcurrently[Element any](elements []Element, concurrency int, task func
 	}
 	tasks.Wait()
 }
+
+// callRandomContender is callRandomMember for contenders, which with a proxy also use the clients that fail over.
+func (r *Recorder) callRandomContender(ctx context.Context, timeout time.Duration, call func(context.Context, *session) error) error {
+	return r.callRandomMember(ctx, timeout, func(ctx context.Context, member *session) error {
+		if r.config.ProxyEndpoint != "" {
+			member = drawElement(r.sessions)
+		}
+		return call(ctx, member)
+	})
+}

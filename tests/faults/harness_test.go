@@ -43,6 +43,8 @@ type fixture struct {
 	recorder *Recorder
 	store    devstore.ControlClient
 	bucket   objectstore.Store
+	// proxy is nil unless the recorder also has a client of a proxy.
+	proxy *testcluster.Proxy
 }
 
 func startFixture(t *testing.T, memberCount, requestRate int, workloads ...historycheck.Workload) *fixture {
@@ -53,6 +55,10 @@ func startFixture(t *testing.T, memberCount, requestRate int, workloads ...histo
 
 // startFixtureWith adds the store's faults, the peer proxies and the short intervals to options.
 func startFixtureWith(t *testing.T, options testcluster.Options, requestRate int, workloads ...historycheck.Workload) *fixture {
+	return startRecordedCluster(t, options, *testcluster.ThroughProxy, requestRate, workloads...)
+}
+
+func startRecordedCluster(t *testing.T, options testcluster.Options, hasProxy bool, requestRate int, workloads ...historycheck.Workload) *fixture {
 	options.ProxyPeerLinks = true
 	options.Faults = &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01}
 	options.ServeFlags = []string{"--checkpoint-interval", "500ms", "--log-retention", "1s"}
@@ -66,11 +72,16 @@ func startFixtureWith(t *testing.T, options testcluster.Options, requestRate int
 	if config.hasWorkload(historycheck.Access) {
 		config.RootPassword = "secret"
 	}
+	var proxy *testcluster.Proxy
+	if hasProxy {
+		proxy = cluster.StartProxy(cluster.Endpoints())
+		config.ProxyEndpoint = proxy.Endpoint()
+	}
 	recorder, err := StartRecorder(ctx, config)
 	require.NoError(t, err)
 	t.Cleanup(recorder.Close)
 	return &fixture{
-		Cluster: cluster, t: t, recorder: recorder,
+		Cluster: cluster, t: t, recorder: recorder, proxy: proxy,
 		store: devstore.ControlClient{Endpoint: cluster.Store.Endpoint}, bucket: cluster.Store.Open(t, devcluster.StoreURL),
 	}
 }
@@ -91,6 +102,9 @@ func (f *fixture) runFault(fault fault) {
 	}
 	fault.inject(f, members[0], members[1:])
 	f.waitForWrites(f.Members...)
+	if f.proxy != nil {
+		f.waitForProxyWrites()
+	}
 }
 
 // checkHistory keeps the history in a file if the test fails.

@@ -129,7 +129,7 @@ func (r *Recorder) runCandidate(ctx context.Context, contest contest) {
 	// The revocation also removes a candidate that an abandoned call adds late.
 	defer r.workload.start(func(ctx context.Context) {
 		lease.stopRenewals()
-		_ = r.callRandomMember(ctx, requestTimeout, func(ctx context.Context, member *session) error {
+		_ = r.callRandomContender(ctx, requestTimeout, func(ctx context.Context, member *session) error {
 			_, err := member.Revoke(ctx, lease.id)
 			return err
 		})
@@ -145,7 +145,7 @@ func (r *Recorder) runCandidate(ctx context.Context, contest contest) {
 		if tenure.Token == 0 {
 			return true
 		}
-		if r.callRandomMember(ctx, time.Second, func(ctx context.Context, member *session) (err error) {
+		if r.callRandomContender(ctx, time.Second, func(ctx context.Context, member *session) (err error) {
 			write, err = contest.writeFenced(ctx, member, int64(lease.id), tenure)
 			return err
 		}) != nil {
@@ -163,7 +163,7 @@ func (r *Recorder) runCandidate(ctx context.Context, contest contest) {
 		isRefused = writeFenced()
 	}
 	tenure.EndTime = min(r.getTime(), time.Duration(lease.renewalTime.Load())+candidateLeaseTTL)
-	if r.callRandomMember(ctx, time.Second, func(ctx context.Context, member *session) error { return contest.release(ctx, member, tenure) }) == nil {
+	if r.callRandomContender(ctx, time.Second, func(ctx context.Context, member *session) error { return contest.release(ctx, member, tenure) }) == nil {
 		writeFenced()
 	}
 	r.updateHistory(func(h *historycheck.History) { h.Locks.Tenures = append(h.Locks.Tenures, tenure) })
@@ -176,7 +176,7 @@ func (r *Recorder) acquireTenure(ctx context.Context, contest contest, lease int
 		if rand.N(earlyRetryPeriod) == 0 {
 			timeout = rand.N(maxShortTimeout)
 		}
-		err := r.callRandomMember(ctx, timeout, func(ctx context.Context, member *session) (err error) {
+		err := r.callRandomContender(ctx, timeout, func(ctx context.Context, member *session) (err error) {
 			tenure, err = contest.acquire(ctx, member, lease)
 			return err
 		})
@@ -197,7 +197,7 @@ type candidateLease struct {
 func (r *Recorder) startCandidateLease(ctx context.Context) (lease *candidateLease, ok bool) {
 	lease = &candidateLease{}
 	lease.renewalTime.Store(int64(r.getTime()))
-	if r.callRandomMember(ctx, time.Second, func(ctx context.Context, member *session) error {
+	if r.callRandomContender(ctx, time.Second, func(ctx context.Context, member *session) error {
 		response, err := member.Grant(ctx, int64(candidateLeaseTTL/time.Second))
 		if err == nil {
 			lease.id = response.ID
@@ -210,7 +210,7 @@ func (r *Recorder) startCandidateLease(ctx context.Context) (lease *candidateLea
 	r.workload.Go(func() {
 		for sleep(ctx, renewalInterval) {
 			start := r.getTime()
-			if r.callRandomMember(ctx, renewalInterval, func(ctx context.Context, member *session) error {
+			if r.callRandomContender(ctx, renewalInterval, func(ctx context.Context, member *session) error {
 				_, err := member.KeepAliveOnce(ctx, lease.id)
 				return err
 			}) == nil {
@@ -228,7 +228,7 @@ func (r *Recorder) newLeaderRead(name string, start time.Duration, response *con
 func (r *Recorder) readLeader(ctx context.Context, name string) {
 	start := r.getTime()
 	// The error "no leader" has no revision to check.
-	_ = r.callRandomMember(ctx, requestTimeout, func(ctx context.Context, member *session) error {
+	_ = r.callRandomContender(ctx, requestTimeout, func(ctx context.Context, member *session) error {
 		response, err := member.getElectionClient().Leader(ctx, &concurrencypb.LeaderRequest{Name: []byte(name)})
 		if err == nil {
 			read := r.newLeaderRead(name, start, response)
@@ -242,7 +242,7 @@ func (r *Recorder) observeLeaders(ctx context.Context, name string) {
 	var reads []historycheck.LeaderRead
 	start := r.getTime()
 	// A stream always ends with an error.
-	_ = r.callRandomMember(ctx, rand.N(requestTimeout), func(ctx context.Context, member *session) error {
+	_ = r.callRandomContender(ctx, rand.N(requestTimeout), func(ctx context.Context, member *session) error {
 		stream, err := member.getElectionClient().Observe(ctx, &concurrencypb.LeaderRequest{Name: []byte(name)})
 		for err == nil {
 			var response *concurrencypb.LeaderResponse

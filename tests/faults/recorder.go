@@ -32,6 +32,8 @@ const (
 // Config configures a Recorder.
 type Config struct {
 	Endpoints []string
+	// ProxyEndpoint, unless empty, adds a plain client of a `tailrace proxy` of Endpoints.
+	ProxyEndpoint string
 	// Workloads is Access alone, or Keys with any of Locks and RangeDeletions.
 	Workloads []historycheck.Workload
 	// RangeKeyCount is the number of keys that RangeDeletions fills and deletes.
@@ -86,7 +88,7 @@ type Recorder struct {
 	rootPrefix, prefix string
 	startTime          time.Time
 	// members has a plain client of each endpoint. sessions also has a plain
-	// client of all endpoints, and one with the interceptors of package client.
+	// client of all endpoints, one with the interceptors of package client, and that of the proxy.
 	members, sessions []*session
 
 	valueCount      atomic.Int64
@@ -170,6 +172,9 @@ func (r *Recorder) startTasks(ctx context.Context) error {
 	}
 	r.members = r.sessions
 	err = errors.Join(err, r.addSession("", r.config.Endpoints), r.addSession("interceptors", r.config.Endpoints, client.DialOptions(client.Options{})...))
+	if endpoint := r.config.ProxyEndpoint; endpoint != "" {
+		err = errors.Join(err, r.addSession(endpoint, []string{endpoint}))
+	}
 	if err != nil {
 		return err
 	}
@@ -237,7 +242,7 @@ func (r *Recorder) RecordRestart(endpoint string) {
 
 // CountWrites returns how many writes endpoint has acknowledged to its own client.
 func (r *Recorder) CountWrites(endpoint string) int64 {
-	return r.members[slices.Index(r.config.Endpoints, endpoint)].writeCount.Load()
+	return r.sessions[slices.IndexFunc(r.sessions, func(s *session) bool { return s.name == endpoint })].writeCount.Load()
 }
 
 // Finish needs every member to serve again before ctx ends. It returns the

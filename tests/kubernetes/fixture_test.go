@@ -67,7 +67,7 @@ func newFixture(t *testing.T) *fixture {
 	cluster := testcluster.Start(t, testcluster.Options{
 		Faults: testcluster.NewReferenceFaults(t), Settings: settings, ServeFlags: []string{"--watch-progress-notify-interval", "1s"},
 	})
-	storageClient, err := kubernetes.New(clientv3.Config{Endpoints: cluster.Endpoints(), Logger: zap.NewNop()})
+	storageClient, err := kubernetes.New(clientv3.Config{Endpoints: cluster.ClientEndpoints(), Logger: zap.NewNop()})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = storageClient.Close() })
 

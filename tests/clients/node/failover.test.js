@@ -18,5 +18,6 @@ test('a watch resumes on another member without a gap', async t => {
     if (String(value) === 'last') break;
     assert.equal(String(value), String(expectedValue++));
   }
-  assert.ok(disconnectionCount > 0);
+  // A proxy must hide every restart.
+  assert.equal(disconnectionCount > 0, process.env.THROUGH_PROXY !== 'true');
 });

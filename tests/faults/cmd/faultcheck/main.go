@@ -75,6 +75,7 @@ func newRecordCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Endpoints, "endpoints", nil, "comma-separated host:port of each member (at least two)")
+	flags.StringVar(&options.ProxyEndpoint, "proxy-endpoint", "", "`URL` of a tailrace proxy of the members, to record through it too")
 	flags.StringSliceVar(&options.workloads, "workloads", []string{string(historycheck.Keys), string(historycheck.Locks)},
 		"keys with any of locks and range-deletions; or access alone, which enables authentication for good")
 	flags.IntVar(&options.RangeKeyCount, "range-keys", 50_000, "number of keys that range-deletions fills and deletes")
