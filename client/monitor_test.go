@@ -1,0 +1,154 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/nilvane/tailrace/client"
+)
+
+const probeInterval = 50 * time.Millisecond
+
+// probedMember answers probes. It reports every other call to calls, and holds it until the test ends it.
+type probedMember struct {
+	id                  uint64
+	hasProbe            bool
+	revision            atomic.Int64
+	isSilent, isUnready atomic.Bool
+	probeCount          atomic.Int64
+	calls               chan heldCall
+}
+
+type heldCall struct {
+	member   *probedMember
+	metadata metadata.MD
+	result   chan error
+}
+
+func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
+	ctx := stream.Context()
+	if method, _ := grpc.Method(ctx); method != "/tailrace.Member/Probe" {
+		incoming, _ := metadata.FromIncomingContext(ctx)
+		held := heldCall{m, incoming, make(chan error, 1)}
+		m.calls <- held
+		select {
+		case err := <-held.result:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	defer m.probeCount.Add(1)
+	switch {
+	case !m.hasProbe:
+		return status.Error(codes.Unimplemented, "unknown service")
+	case m.isSilent.Load():
+		<-ctx.Done()
+	case m.isUnready.Load():
+		_ = stream.SetHeader(metadata.Pairs("tailrace-unready", "true"))
+	}
+	return stream.SendMsg(&pb.ResponseHeader{MemberId: m.id, Revision: m.revision.Load()})
+}
+
+func startProbedCluster(t *testing.T, hasProbe bool) (conn *grpc.ClientConn, members []*probedMember, calls chan heldCall) {
+	t.Parallel()
+	calls = make(chan heldCall, 16)
+	var endpoints []string
+	for id := range uint64(3) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		member := &probedMember{id: id + 1, hasProbe: hasProbe, calls: calls}
+		server := grpc.NewServer(grpc.UnknownServiceHandler(member.serveCall))
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		members, endpoints = append(members, member), append(endpoints, listener.Addr().String())
+	}
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: endpoints, DialOptions: client.DialOptions(client.Options{ProbeInterval: probeInterval}), Logger: zap.NewNop()})
+	require.NoError(t, err)
+	t.Cleanup(func() { etcd.Close() })
+	etcd.ActiveConnection().Connect()
+	for _, member := range members {
+		require.Eventually(t, func() bool { return member.probeCount.Load() > 0 }, time.Minute, time.Millisecond)
+	}
+	return etcd.ActiveConnection(), members, calls
+}
+
+func TestIdleStreamLeavesUnhealthyMember(t *testing.T) {
+	for name, injectFault := range map[string]func(*probedMember){
+		"silent":  func(member *probedMember) { member.isSilent.Store(true) },
+		"unready": func(member *probedMember) { member.isUnready.Store(true) },
+		"lagging": func(member *probedMember) { member.revision.Store(-1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			conn, _, calls := startProbedCluster(t, true)
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			stream, err := pb.NewWatchClient(conn).Watch(ctx)
+			require.NoError(t, err)
+			faulty := (<-calls).member
+			injectFault(faulty)
+			_, err = stream.Recv()
+			require.Equal(t, codes.Unavailable, status.Code(err))
+			for range 3 {
+				_, err = pb.NewWatchClient(conn).Watch(ctx)
+				require.NoError(t, err)
+				require.NotSame(t, faulty, (<-calls).member)
+			}
+		})
+	}
+}
+
+func TestStreamStaysWhileNoMemberIsHealthy(t *testing.T) {
+	conn, members, calls := startProbedCluster(t, true)
+	for _, member := range members {
+		member.isUnready.Store(true)
+	}
+	stream, err := pb.NewWatchClient(conn).Watch(t.Context())
+	require.NoError(t, err)
+	member := (<-calls).member
+	require.Eventually(t, func() bool { return member.probeCount.Load() > 10 }, time.Minute, time.Millisecond)
+	require.NoError(t, stream.Context().Err())
+}
+
+func startLock(ctx context.Context, conn *grpc.ClientConn) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- conn.Invoke(ctx, "/v3lockpb.Lock/Lock", new(emptypb.Empty), new(emptypb.Empty)) }()
+	return result
+}
+
+func TestLockFailsOverWithIDsOfEarlierAttempts(t *testing.T) {
+	conn, _, calls := startProbedCluster(t, true)
+	startLock(t.Context(), conn)
+	first := <-calls
+	require.Eventually(t, func() bool { return first.member.probeCount.Load() > 10 }, time.Minute, time.Millisecond)
+	first.result <- rpctypes.ErrGRPCStopped
+	second := <-calls
+	require.NotSame(t, first.member, second.member)
+	require.Equal(t, first.metadata[client.RequestIDKey], second.metadata[client.RequestIDKey])
+	ids := strings.Split(second.metadata[client.LockAttemptsKey][0], ",")
+	require.Len(t, ids, 2)
+	require.Equal(t, first.metadata[client.LockAttemptsKey], ids[:1])
+}
+
+func TestLockDoesNotFailOverFromPreviousRelease(t *testing.T) {
+	conn, _, calls := startProbedCluster(t, false)
+	result := startLock(t.Context(), conn)
+	(<-calls).result <- rpctypes.ErrGRPCStopped
+	require.ErrorIs(t, <-result, rpctypes.ErrGRPCStopped)
+	require.Empty(t, calls)
+}
