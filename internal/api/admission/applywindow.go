@@ -84,7 +84,7 @@ func (w *applyWindow) adjustSize(now time.Time, delay queueDelay, hasWaiters boo
 		// While more than the window is in flight, the last decrease has yet to take effect.
 		w.size.Store(int64(min(size, max(inFlightCost-windowDecreaseGain*excessCost, inFlightCost/2))))
 	default:
-		grown := max(size, float64(w.getInFlightCost()), operationBytes) * (1 + (windowGrowthFactor-1)*(1-delay.getRatio()))
+		grown := max(size, maxInstallment) * (1 + (windowGrowthFactor-1)*(1-delay.getRatio()))
 		// A window far above what is in flight says nothing about the capacity.
 		w.size.Store(int64(min(grown, max(size, 4*float64(w.getInFlightCost()), maxInstallment))))
 	}
