@@ -47,90 +47,80 @@ func newHistoryKey(w *watcher, firstRevision int64) historyKey {
 // historyCache lets the watchers that need the same history share one read and one
 // encoding of it. It refers to its pages weakly, so it needs no part of the memory budget.
 //
-// A page starts where its first reader needs it, and ends before the next cached
-// one, so watchers with different start revisions converge on the same pages.
+// A page starts where its first reader needs it, and ends before the next one that is
+// cached or being read, so watchers with different start revisions converge on the same pages.
 type historyCache struct {
 	mutex sync.Mutex
-	lists map[historyKey]*pageList
+	// lists has no empty list. Each is sorted, and its spans are disjoint.
+	lists map[historyKey][]pageReference
 }
 
-type pageList struct {
-	// references is sorted, and its spans are disjoint.
-	references []pageReference
-	// loaded is set while a watcher reads a page, and is closed when it has finished.
-	loaded chan struct{}
-}
-
+// pageReference is a cached page, or a read of a prefix of span.
 type pageReference struct {
 	span revisionSpan
 	page weak.Pointer[historyPage]
+	// loaded is set during the read, and is closed at its end.
+	loaded chan struct{}
 }
 
 // findReference returns the index of the first page that ends at or after revision.
-func (l *pageList) findReference(revision int64) int {
-	return sort.Search(len(l.references), func(index int) bool { return l.references[index].span.last >= revision })
+func findReference(list []pageReference, revision int64) int {
+	return sort.Search(len(list), func(index int) bool { return list[index].span.last >= revision })
 }
 
-// findPage returns the page that holds span.first, or else the channel of a read in progress.
-// Without either, and if claims is set, the caller must read a prefix of missing and call finishRead.
+// findPage returns the page that holds span.first, or the channel of a read that may. Without
+// either, and if claims is set, the caller must read a prefix of missing and call finishRead.
 func (c *historyCache) findPage(key historyKey, span revisionSpan, claims bool) (page *historyPage, loaded <-chan struct{}, missing revisionSpan) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	list := c.lists[key]
-	if list == nil {
-		list = new(pageList)
-	}
-	index := list.findReference(span.first)
-	if index < len(list.references) && list.references[index].span.first <= span.first {
-		if page = list.references[index].page.Value(); page != nil {
-			return page, nil, missing
+	index := findReference(list, span.first)
+	if index < len(list) && list[index].span.first <= span.first {
+		if page, loaded = list[index].page.Value(), list[index].loaded; page != nil || loaded != nil {
+			return page, loaded, missing
 		}
-		list.references = slices.Delete(list.references, index, index+1)
+		list = c.deleteReference(key, index)
 	}
-	if list.loaded != nil || !claims {
-		c.storeList(key, list)
-		return nil, list.loaded, missing
+	if !claims {
+		return nil, nil, missing
 	}
-	if index < len(list.references) {
-		span.last = min(span.last, list.references[index].span.first-1)
+	if index < len(list) {
+		span.last = min(span.last, list[index].span.first-1)
 	}
-	list.loaded = make(chan struct{})
-	c.storeList(key, list)
+	c.lists[key] = slices.Insert(list, index, pageReference{span: span, loaded: make(chan struct{})})
 	return nil, nil, span
 }
 
-// storeList removes a list that is unused. It requires c.mutex.
-func (c *historyCache) storeList(key historyKey, list *pageList) {
-	if list.loaded == nil && len(list.references) == 0 {
+// deleteReference requires c.mutex, and returns the remaining list.
+func (c *historyCache) deleteReference(key historyKey, index int) []pageReference {
+	list := slices.Delete(c.lists[key], index, index+1)
+	if c.lists[key] = list; len(list) == 0 {
 		delete(c.lists, key)
-	} else {
-		c.lists[key] = list
 	}
+	return list
 }
 
-// finishRead wakes the watchers that wait for a read. page is nil if it failed.
-func (c *historyCache) finishRead(key historyKey, page *historyPage) {
+// finishRead wakes the watchers that wait for the read from firstRevision. page is nil if it failed.
+func (c *historyCache) finishRead(key historyKey, firstRevision int64, page *historyPage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	list := c.lists[key]
-	close(list.loaded)
-	list.loaded = nil
-	if page != nil && !page.span.isEmpty() {
-		reference := pageReference{page.span, weak.Make(page)}
-		list.references = slices.Insert(list.references, list.findReference(page.span.first), reference)
-		runtime.AddCleanup(page, func(reference pageReference) { c.removeReference(key, reference) }, reference)
+	index := findReference(list, firstRevision)
+	close(list[index].loaded)
+	if page == nil || page.span.isEmpty() {
+		c.deleteReference(key, index)
+		return
 	}
-	c.storeList(key, list)
+	list[index] = pageReference{span: page.span, page: weak.Make(page)}
+	runtime.AddCleanup(page, func(reference pageReference) { c.forgetPage(key, reference) }, list[index])
 }
 
-func (c *historyCache) removeReference(key historyKey, reference pageReference) {
+func (c *historyCache) forgetPage(key historyKey, reference pageReference) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if list := c.lists[key]; list != nil {
-		if index := list.findReference(reference.span.first); index < len(list.references) && list.references[index] == reference {
-			list.references = slices.Delete(list.references, index, index+1)
-		}
-		c.storeList(key, list)
+	list := c.lists[key]
+	if index := findReference(list, reference.span.first); index < len(list) && list[index] == reference {
+		c.deleteReference(key, index)
 	}
 }
 
@@ -171,7 +161,7 @@ func (h *Hub) readHistoryPage(ctx context.Context, key historyKey, span revision
 	if page, loaded, span = h.history.findPage(key, span, true); page != nil || loaded != nil {
 		return page, loaded, nil
 	}
-	defer func() { h.history.finishRead(key, page) }()
+	defer func() { h.history.finishRead(key, span.first, page) }()
 	result, events, err := h.readHistory(mvcc.EventQuery{
 		FromRevision: span.first, ToRevision: span.last, ByteLimit: h.options.ResponseBytes, SplitBytes: h.options.MaxWholeBytes,
 	}, key.keys, key.options)

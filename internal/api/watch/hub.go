@@ -80,7 +80,7 @@ func NewHub(store *mvcc.Store, options Options) *Hub {
 		options:          options,
 		backlogReady:     make(chan struct{}, 1),
 		index:            newIndex(),
-		history:          historyCache{lists: map[historyKey]*pageList{}},
+		history:          historyCache{lists: map[historyKey][]pageReference{}},
 		largeRevisions:   map[largeRevisionKey]*largeRevision{},
 		historyReadSlots: make(chan struct{}, options.MaxHistoryReads),
 	}
