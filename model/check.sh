@@ -50,6 +50,15 @@ expect_violation log BUG_TOKEN_CUT_BEFORE_READ freshRead
 expect_violation log BUG_TOKEN_OF_OTHER_MEMBER freshRead
 expect_violation log BUG_SERVE_BEFORE_APPLY freshRead
 
+expect_no_violation prober
+expect_violation prober BUG_PROBE_SENT_BEFORE_REQUEST freshRead
+expect_violation prober BUG_PROOF_COVERS_LATER_READS freshRead
+expect_violation prober BUG_ID_IS_EPOCH freshRead
+expect_violation prober BUG_ID_IS_INCARNATION_AND_EPOCH freshRead
+expect_violation prober BUG_IGNORE_LOST_PIN freshRead
+expect_violation prober BUG_CHECK_PIN_ONLY_AT_SEND freshRead
+expect_violation prober BUG_PROBE_BEFORE_SURVEY freshRead
+
 expect_no_violation fingerprint
 expect_violation fingerprint BUG_IGNORE_CLAIMANT agreement
 expect_violation fingerprint BUG_SEQUENTIAL_TOKEN_ID agreement

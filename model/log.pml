@@ -3,7 +3,8 @@
  * outcomes, late requests, crashes, hole filling, peer announcements and read
  * barriers. truncation.pml shows that a pin makes the store behave like this one.
  * fingerprint.pml shows that an identified claim is as good as a GET. missing.pml
- * and conflict.pml cover a store that loses or overwrites an object.
+ * and conflict.pml cover a store that loses or overwrites an object, and prober.pml
+ * a probe that one member sends for another.
  *
  * Each member cuts one batch. Member 0 serves one read, which arrives before
  * or after its batch is cut; member 1 may crash. Any member may carry any
