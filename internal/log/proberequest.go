@@ -99,6 +99,7 @@ func (p *protocol) handleProofResponse(m proofResponse) {
 		}
 		p.barriers.addProof(request.epoch, m.position)
 		p.observeVacancy(m.position+1, request.sentAt)
+		p.counters.SharedProofCount++
 		r.answeredEpoch = max(r.answeredEpoch, request.epoch)
 	}
 	// A response to a request that a token has released also shows that the prober works.

@@ -13,6 +13,8 @@ type Counters struct {
 	HoleCount uint64
 	// FetchCount GETs were sent, probes included.
 	FetchCount uint64
+	// SharedProofCount proofs for this member's reads came from a prober.
+	SharedProofCount uint64
 }
 
 // Status is a snapshot of a Log.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,8 @@ type process struct {
 	crashPoint            crashPoint
 	lastContact           storeContact
 	hasFoundContradiction bool
+	// pinKeys are those of all pins that the process has requested.
+	pinKeys []string
 }
 
 // generation is one open replica.
@@ -118,6 +121,9 @@ func (p *process) interceptRequest(operation simstore.Operation, key string) *si
 	w := p.world
 	if p.isCrashed.Load() {
 		return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
+	}
+	if operation == simstore.OperationPut && strings.HasPrefix(key, "pins/") {
+		p.pinKeys = append(p.pinKeys, key)
 	}
 	p.store.Outage = p.member.outage
 	w.budget.observeRequest(p, operation, key)
@@ -216,6 +222,7 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	_ = g.handlers.Wait() // Handlers return no error.
 
 	counters := g.Log().Status().Counters
+	w.recorder.addCount("read: shared proof", int(counters.SharedProofCount))
 	w.recorder.addCount("claim: hole", int(counters.HoleCount))
 	w.recorder.addCount("claim: unknown outcome", int(counters.UnknownOutcomeCount))
 	return errors.Join(err, g.Close())

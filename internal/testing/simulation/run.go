@@ -132,7 +132,10 @@ func (w *world) runWorkloadWithFaults(ctx context.Context) {
 	for index := range w.scenario.ClientCount {
 		group.Go(func() error { return newClient(w, index).runKeyOperations(ctx) })
 	}
-	w.startLeaseClients(ctx, group)
+	if !w.scenario.HasMemorySnapshot {
+		w.startLeaseClients(ctx, group)
+	}
+	w.startBusyReaders(ctx, group)
 	group.Go(func() error { return w.injectFaults(ctx, group) })
 	_ = group.Wait() // The tasks return only the error of ctx.
 	w.bucket.Faults, w.network.Faults, w.truncationFaultRate = simstore.Faults{}, simnetwork.Faults{}, 0

@@ -33,6 +33,8 @@ type scenario struct {
 	ClientCount  int
 	KeyCount     int
 	MaxThinkTime time.Duration
+	// HasMemorySnapshot implies HasBusyReaders, and replaces all other faults.
+	HasBusyReaders, HasMemorySnapshot bool
 
 	// LeaseFault, if set, replaces all other faults.
 	LeaseFault leaseFault
@@ -114,6 +116,8 @@ func drawScenario(random *rand.Rand) scenario {
 	s.FeatureVersion = chooseOne[uint64](random, command.FeatureDeferredDeletion, command.FeatureVersion, command.FeatureVersion, command.FeatureVersion)
 	if !s.IsTruncationFocused && s.Mistake.run == nil && random.IntN(8) == 0 {
 		s.focusOnLeases(random)
+	} else if s.HasPeers && s.MemberCount > 1 && s.Duration < time.Minute && random.IntN(3) == 0 {
+		s.addBusyReaders(random)
 	}
 	return s
 }

@@ -38,6 +38,7 @@ var expectedEvents = []string{
 	"fault: short stalls",
 	"log: restored a checkpoint",
 	"log: restoring after a truncation",
+	"read: shared proof",
 }
 
 func TestFixedSeeds(t *testing.T) {

@@ -91,6 +91,21 @@ var bugs = []bug{
 	{"serve-before-catching-up", "promise 2", []substitution{{"replica/request.go",
 		"for !r.isReady.Load() {", "for !r.isReady.Load() && false {"}}},
 
+	// Shared probes.
+	{"shared-proof-from-earlier-probe", "promise [35]", []substitution{{"log/prober.go",
+		"reader.epoch > proof.epoch || ", ""}}},
+	{"shared-proof-covers-later-reads", "promise [35]", []substitution{{"log/proberequest.go",
+		"addProof(request.epoch,", "addProof(p.sealEpoch(),"}}},
+	// The last two also drop the requester's own check of the position, which hides most cases.
+	{"shared-proof-for-other-incarnation", "promise [35]", []substitution{
+		{"log/proberequest.go", "id: p.random.Uint64()", "id: b.sealedEpoch"},
+		{"log/proberequest.go", " || m.position < request.occupiedThrough", ""},
+	}},
+	{"shared-proof-without-pin", "promise [35]", []substitution{
+		{"log/fetch.go", "if !p.pins.isPinned(result.position) {", "if !p.pins.isPinned(result.position) {\n\t\tif errors.Is(result.err, objectstore.ErrNotFound) {\n\t\t\tp.forwardProof(proof{epoch: result.barrierEpoch, position: result.position - 1})\n\t\t}"},
+		{"log/proberequest.go", " || m.position < request.occupiedThrough", ""},
+	}},
+
 	// Guards that fail to fire.
 	{"claim-before-survey", "promise 1", []substitution{{"log/claim.go",
 		" && p.tail.isVerified {", " {"}}},

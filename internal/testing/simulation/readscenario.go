@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+const (
+	readersPerMember = 2
+	// stoppedClockRate is the lowest rate that the scheduler supports.
+	stoppedClockRate = 0.01
+)
+
+// addBusyReaders makes every member spend its share of the GET budget, which is
+// when members share their probes.
+func (s *scenario) addBusyReaders(random *rand.Rand) {
+	s.HasBusyReaders, s.Tuning.PutBudget = true, chooseOne(random, 30, 100)
+	s.MedianLatency = max(s.MedianLatency, 30*time.Millisecond)
+	if s.IsTruncationFocused {
+		// A stopped clock breaks the assumptions of leases and of the other faults' checks.
+		s.HasMemorySnapshot, s.Faults, s.TruncationFaultRate, s.Duration = true, nil, 0, 25*time.Second
+		s.StoreFaults, s.NetworkFaults = simstore.Faults{}, simnetwork.Faults{Loss: s.NetworkFaults.Loss}
+	}
+}
+
+// startBusyReaders also starts the restore from a memory snapshot.
+func (w *world) startBusyReaders(ctx context.Context, group *scheduler.Group) {
+	if !w.scenario.HasBusyReaders {
+		return
+	}
+	for _, m := range w.members {
+		for range readersPerMember {
+			group.Go(func() error { return w.runBarriers(ctx, m) })
+		}
+	}
+	if w.scenario.HasMemorySnapshot {
+		group.Go(func() error { return w.injectMemorySnapshot(ctx) })
+	}
+}
+
+func (w *world) runBarriers(ctx context.Context, m *member) error {
+	passBarrier := func(ctx context.Context, g *generation) bool {
+		start := w.checker.startRequest()
+		if g.Barrier(ctx) == nil && !g.process.isCrashed.Load() {
+			w.checker.checkBarrier(g, start)
+		}
+		return true
+	}
+	for {
+		if err := w.Sleep(ctx, w.DrawDuration(0, w.scenario.MedianLatency/2)); err != nil {
+			return err
+		}
+		callContext, cancel := w.WithTimeout(ctx, 4*w.scenario.MedianLatency)
+		m.process.call(callContext, passBarrier)
+		cancel()
+	}
+}
+
+// injectMemorySnapshot stops the prober and its clock, deletes its pins as the original
+// process would, and resumes it once the log that it trusts has been deleted.
+func (w *world) injectMemorySnapshot(ctx context.Context) error {
+	if err := w.Sleep(ctx, w.DrawDuration(3*time.Second, 5*time.Second)); err != nil {
+		return err
+	}
+	target := w.members[0]
+	for _, m := range w.members {
+		if m.record.ID < target.record.ID {
+			target = m
+		}
+	}
+	process := target.process
+	w.recorder.addCount("fault: memory snapshot", 1)
+	w.recorder.tracef("fault: memory snapshot of %s", process.name)
+	process.Pause()
+	process.SetClockRate(stoppedClockRate)
+	defer process.Resume()
+	defer process.SetClockRate(1)
+	// A member notices only a gap in the store's dates that exceeds MaxClockStep.
+	if err := w.Sleep(ctx, objectstore.MaxClockStep+2*time.Second); err != nil {
+		return err
+	}
+	for _, key := range process.pinKeys {
+		w.bucket.Remove(key)
+	}
+	return w.Sleep(ctx, 3*time.Second)
+}
