@@ -51,7 +51,8 @@ type process struct {
 	lastContact           storeContact
 	hasFoundContradiction bool
 	// pinKeys are those of all pins that the process has requested.
-	pinKeys []string
+	pinKeys        []string
+	recentMessages []receivedMessage
 }
 
 // generation is one open replica.
@@ -78,6 +79,7 @@ func startProcess(m *member) *process {
 		if p.isCrashed.Load() {
 			return
 		}
+		p.recordMessage(senderID, message)
 		if !p.senderIDs[senderID] {
 			p.senderIDs[senderID] = true
 			p.updatePeers()
@@ -85,6 +87,9 @@ func startProcess(m *member) *process {
 		if p.generation != nil {
 			p.generation.Log().Receive(senderID, message)
 		}
+	}
+	if m.process != nil {
+		p.replayMessages(m.process)
 	}
 	p.registry = registry.New(registry.Config{
 		Scheduler: p, Store: p.store, Logger: p.logger, Member: m.record, LogRetention: w.scenario.LogRetention,

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -14,7 +15,9 @@ import (
 const (
 	readersPerMember = 2
 	// stoppedClockRate is the lowest rate that the scheduler supports.
-	stoppedClockRate = 0.01
+	stoppedClockRate     = 0.01
+	replayedMessageCount = 64
+	maxReplayDelay       = 4 * time.Second
 )
 
 // addBusyReaders makes every member spend its share of the GET budget, which is
@@ -24,8 +27,10 @@ func (s *scenario) addBusyReaders(random *rand.Rand) {
 	s.MedianLatency = max(s.MedianLatency, 30*time.Millisecond)
 	if s.IsTruncationFocused {
 		// A stopped clock breaks the assumptions of leases and of the other faults' checks.
-		s.HasMemorySnapshot, s.Faults, s.TruncationFaultRate, s.Duration = true, nil, 0, 25*time.Second
-		s.StoreFaults, s.NetworkFaults = simstore.Faults{}, simnetwork.Faults{Loss: s.NetworkFaults.Loss}
+		s.HasMemorySnapshot, s.Faults, s.TruncationFaultRate, s.Duration = true, nil, 0, 20*time.Second
+		s.StoreFaults, s.NetworkFaults = simstore.Faults{}, simnetwork.Faults{}
+		// The restored process must probe for a request before its first response or any heartbeat warns it.
+		s.MemberCount, s.Tuning.PutBudget, s.MedianLatency = 2, 100, 50*time.Millisecond
 	}
 }
 
@@ -81,12 +86,44 @@ func (w *world) injectMemorySnapshot(ctx context.Context) error {
 	process.SetClockRate(stoppedClockRate)
 	defer process.Resume()
 	defer process.SetClockRate(1)
-	// A member notices only a gap in the store's dates that exceeds MaxClockStep.
-	if err := w.Sleep(ctx, objectstore.MaxClockStep+2*time.Second); err != nil {
+	for _, sender := range w.members {
+		w.network.CutLink(sender.record.ID, target.record.ID)
+	}
+	defer w.network.RestoreLinks()
+	// The requests in flight end first, because the original would have waited for them.
+	if err := w.Sleep(ctx, 3*time.Second); err != nil {
 		return err
 	}
 	for _, key := range process.pinKeys {
 		w.bucket.Remove(key)
 	}
-	return w.Sleep(ctx, 3*time.Second)
+	// A member notices only a gap in the store's dates that exceeds MaxClockStep.
+	err := w.Sleep(ctx, objectstore.MaxClockStep)
+	// The first heartbeat that arrives would tell the process that it is far behind.
+	w.network.Faults.Loss = 0.4
+	return err
+}
+
+// receivedMessage is a peer message that the network may deliver again.
+type receivedMessage struct {
+	senderID uint64
+	data     []byte
+}
+
+func (p *process) recordMessage(senderID uint64, data []byte) {
+	if p.world.scenario.HasBusyReaders {
+		kept := p.recentMessages[max(len(p.recentMessages)+1-replayedMessageCount, 0):]
+		p.recentMessages = append(kept, receivedMessage{senderID, slices.Clone(data)})
+	}
+}
+
+// replayMessages delivers late duplicates of the last messages of previous to its successor p.
+func (p *process) replayMessages(previous *process) {
+	for _, message := range previous.recentMessages {
+		p.world.AfterFunc(p.world.DrawDuration(0, maxReplayDelay), func() {
+			if !p.isCrashed.Load() && p.generation != nil {
+				p.generation.Log().Receive(message.senderID, message.data)
+			}
+		})
+	}
 }

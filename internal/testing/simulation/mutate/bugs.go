@@ -96,9 +96,11 @@ var bugs = []bug{
 		"reader.epoch > proof.epoch || ", ""}}},
 	{"shared-proof-covers-later-reads", "promise [35]", []substitution{{"log/proberequest.go",
 		"addProof(request.epoch,", "addProof(p.sealEpoch(),"}}},
-	// The last two also drop the requester's own check of the position, which hides most cases.
+	// The next two also drop the requester's own check of the position, which hides most cases.
+	// Epochs as request IDs, where a later one covers an earlier one, are correct within one process.
 	{"shared-proof-for-other-incarnation", "promise [35]", []substitution{
 		{"log/proberequest.go", "id: p.random.Uint64()", "id: b.sealedEpoch"},
+		{"log/proberequest.go", "request.id == m.requestID", "request.id <= m.requestID"},
 		{"log/proberequest.go", " || m.position < request.occupiedThrough", ""},
 	}},
 	{"shared-proof-without-pin", "promise [35]", []substitution{
