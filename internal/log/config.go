@@ -43,11 +43,6 @@ type Tuning struct {
 	// LargeEntryBytes is the mean size of entries from which probes read only
 	// fingerprints. Tests lower it to reach that mode with small entries.
 	LargeEntryBytes int
-	// DisableSharedProbes has each member probe for itself, as release 0.1.2 does.
-	// It saves the messages to and from a prober, and raises read p99 by a quarter.
-	// DisableAimedProbes probes only beyond the frontier. It gains nothing, and doubles
-	// read p50 if GETs are faster than PUTs. Both serve only as the comparison in journal/read-barrier.md.
-	DisableSharedProbes, DisableAimedProbes bool
 }
 
 // Delivery is the next part of the log.

@@ -61,7 +61,7 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 // selectProbeTarget returns the lowest open position that is probably still vacant
 // when a GET arrives, or tail. A 404 is a valid proof at any position.
 func (p *protocol) selectProbeTarget(tail *slot, index int) *slot {
-	if p.tuning.DisableAimedProbes || p.hasForeignClaimants() {
+	if p.hasForeignClaimants() {
 		return tail
 	}
 	maxAge := p.getProbeSnapshot().ComputeMaxTargetAge(index, p.random.Float64())

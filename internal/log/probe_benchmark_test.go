@@ -40,15 +40,14 @@ type readScenario struct {
 	killsProber bool
 }
 
-// BenchmarkReadProbes compares the probe policies, in means over seeds in simulated
-// time. Select rows with -bench, and run it with -benchtime 3x.
+// BenchmarkReadProbes reports means over seeds in simulated time.
+// Select rows with -bench, and run it with -benchtime 3x.
 func BenchmarkReadProbes(b *testing.B) {
 	scenarios := []readScenario{
 		{name: "default"},
 		{name: "split", isSplit: true},
 		{name: "3-members", memberCount: 3},
 		{name: "21-members", memberCount: 21},
-		{name: "35-members", memberCount: 35},
 		{name: "reads-only", readRate: 7000},
 		{name: "light", writeRate: 20, readRate: 70},
 		{name: "moderate", writeRate: 100, readRate: 500},
@@ -58,35 +57,24 @@ func BenchmarkReadProbes(b *testing.B) {
 		{name: "congested-3x", links: congestionScenario{scale: 3, delayUnit: 1250 * time.Microsecond}},
 		{name: "congested-3x-2-slow", links: congestionScenario{scale: 3, delayUnit: 1250 * time.Microsecond, slowCount: 2}},
 	}
-	policies := []struct {
-		name   string
-		tuning Tuning
-	}{
-		{"neither", Tuning{DisableSharedProbes: true, DisableAimedProbes: true}},
-		{"aimed", Tuning{DisableSharedProbes: true}},
-		{"shared", Tuning{DisableAimedProbes: true}},
-		{"both", Tuning{}},
-	}
 	for _, scenario := range scenarios {
 		for _, store := range []string{"uniform", "s3", "fixed-5ms"} {
-			for _, policy := range policies {
-				b.Run(scenario.name+"/"+store+"/"+policy.name, func(b *testing.B) {
-					sums := map[string]float64{"ns/op": 0}
-					for seed := uint64(0); b.Loop(); seed++ {
-						c := newTestCluster(b, seed)
-						c.tuning = policy.tuning
-						c.setStoreLatencies(store)
-						c.measureReads(scenario, sums)
-					}
-					for unit, sum := range sums {
-						b.ReportMetric(sum/float64(b.N), unit)
-					}
-				})
-			}
+			b.Run(scenario.name+"/"+store, func(b *testing.B) {
+				sums := map[string]float64{"ns/op": 0}
+				for seed := uint64(0); b.Loop(); seed++ {
+					c := newTestCluster(b, seed)
+					c.setStoreLatencies(store)
+					c.measureReads(scenario, sums)
+				}
+				for unit, sum := range sums {
+					b.ReportMetric(sum/float64(b.N), unit)
+				}
+			})
 		}
 	}
 }
 
+// measureReads adds the figures of one run to sums.
 func (c *testCluster) measureReads(scenario readScenario, sums map[string]float64) {
 	memberCount := cmp.Or(scenario.memberCount, 7)
 	duration := max(20*time.Second*7/time.Duration(max(memberCount, 7)), 5*time.Second)

@@ -50,9 +50,6 @@ type receivedReply struct {
 
 // handleProbeMessage takes the messages between a prober and its requesters.
 func (p *protocol) handleProbeMessage(senderID uint64, received message) {
-	if p.tuning.DisableSharedProbes {
-		return
-	}
 	switch m := received.(type) {
 	case probeOffer:
 		p.handleProbeOffer(senderID, m)
@@ -68,7 +65,7 @@ func (p *protocol) handleProbeMessage(senderID uint64, received message) {
 // updateProbeSharing renews this member's offers and its choice of a prober.
 func (p *protocol) updateProbeSharing() {
 	b := &p.barriers
-	if p.tuning.DisableSharedProbes || p.now < b.prober.nextOfferAt {
+	if p.now < b.prober.nextOfferAt {
 		return
 	}
 	snapshot := p.getProbeSnapshot()

@@ -192,10 +192,26 @@ func TestSharedProbesAnswerNothingDuringAnOutage(t *testing.T) {
 	requireAllCompleted(t, c.members)
 }
 
-// A member with DisableSharedProbes ignores the new messages, as release 0.1.2 does.
+// mixedTransport drops the messages that release 0.1.2 neither sends nor understands,
+// if either member has an odd ID.
+type mixedTransport struct {
+	Transport
+	senderID uint64
+}
+
+func (t mixedTransport) Send(receiverID uint64, data []byte) {
+	switch decoded, _ := decodeMessage(data); decoded.(type) {
+	case probeOffer, offerReply, proofRequest, proofResponse:
+		if t.senderID%2 == 1 || receiverID%2 == 1 {
+			return
+		}
+	}
+	t.Transport.Send(receiverID, data)
+}
+
 func TestMembersThatIgnoreOffersKeepTheirShare(t *testing.T) {
 	c := newTestCluster(t, 4)
-	c.adjustConfig = func(config *Config) { config.Tuning.DisableSharedProbes = config.MemberID%2 == 1 }
+	c.adjustConfig = func(config *Config) { config.Transport = mixedTransport{config.Transport, config.MemberID} }
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 7)
 		c.runLoad(ctx, 3*time.Second, 50, 300)
@@ -227,7 +243,7 @@ func (s slowStore) GetPrefix(ctx context.Context, key string, maxBytes int) ([]b
 // runWithSlowMember shares probes, and then slows the store for the member at index alone.
 func runWithSlowMember(t *testing.T, index int, check func(context.Context, *testCluster)) {
 	c, isSlow := newTestCluster(t, 5), false
-	c.tuning.FastGrowthRate = 1
+	c.tuning.LargeEntryBytes = 1
 	c.adjustConfig = func(config *Config) {
 		if config.MemberID == uint64(index+1) {
 			config.Store = slowStore{config.Store, *config, &isSlow}

@@ -57,7 +57,8 @@ func (s Snapshot) ComputeMaxTargetAge(index int, draw float64) time.Duration {
 	if s.Get.P5 == 0 || index >= HedgeCount-1 {
 		return 0 // A hedged round may be a read's only one, so its last probe takes no risk.
 	}
-	lead := max(s.Put.P5-s.Get.P5-latencyNoise, 0)
+	// Congested links lengthen both requests, and delay the news of an opening too.
+	lead := max(s.Put.P5-s.Get.P5-max(latencyNoise, s.Get.P5/2), 0)
 	safeAge, extraAge := lead*3/5, lead*3/5
 	// With many probes, some can try a position that only a slow race leaves vacant. If the
 	// store shows entries before it answers their PUTs, they gain more by finding those.

@@ -53,6 +53,9 @@ func TestTargetAgeFollowsTheStore(t *testing.T) {
 	assert.Zero(t, s3.ComputeMaxTargetAge(HedgeCount-1, 0.5))
 	assert.Zero(t, newSnapshot(s3.Put, Latency{}).ComputeMaxTargetAge(0, 0.5), "the latency of GETs is unknown")
 
+	congested := newSnapshot(Latency{P5: 50 * millisecond}, Latency{P5: 40 * millisecond})
+	assert.Zero(t, congested.ComputeMaxTargetAge(0, 0.5))
+
 	uniform := newSnapshot(uniformLatency, uniformLatency)
 	assert.Zero(t, uniform.ComputeMaxTargetAge(0, 0.5))
 	uniform.ShareCount = 7
