@@ -109,7 +109,7 @@ func (p *protocol) followTail() {
 	case interval == idlePollInterval:
 		pollAt = max(pollAt, p.confirmedAt+interval)
 	}
-	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) {
+	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) && p.acquireFetch(s) {
 		p.fetch(s, false)
 		p.follower.lastPollAt = p.now
 		p.scheduleStep(p.now + min(interval, idlePollInterval/4))
