@@ -117,8 +117,8 @@ func (p *protocol) sumDonatedShares() {
 func (p *protocol) handleProofRequest(senderID uint64, m proofRequest) {
 	prober := &p.barriers.prober
 	epoch, _ := p.intake.addReader()
-	kept := prober.readers[max(len(prober.readers)+1-maxRemoteReaders, 0):]
-	prober.readers = append(kept, remoteReader{senderID: senderID, requestID: m.requestID, epoch: epoch})
+	prober.readers = prober.readers[max(len(prober.readers)+1-maxRemoteReaders, 0):]
+	prober.readers = append(prober.readers, remoteReader{senderID: senderID, requestID: m.requestID, epoch: epoch})
 }
 
 // forwardProof sends proof to each peer that gains from it. It names the peer's

@@ -112,8 +112,8 @@ type receivedMessage struct {
 
 func (p *process) recordMessage(senderID uint64, data []byte) {
 	if p.world.scenario.HasBusyReaders {
-		kept := p.recentMessages[max(len(p.recentMessages)+1-replayedMessageCount, 0):]
-		p.recentMessages = append(kept, receivedMessage{senderID, slices.Clone(data)})
+		p.recentMessages = p.recentMessages[max(len(p.recentMessages)+1-replayedMessageCount, 0):]
+		p.recentMessages = append(p.recentMessages, receivedMessage{senderID, slices.Clone(data)})
 	}
 }
 
