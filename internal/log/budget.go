@@ -17,10 +17,15 @@ const (
 type budget struct {
 	snapshot pacing.Snapshot
 	plan     pacing.Plan
+	// openings limits the positions whose first claims count as planned. Members
+	// whose views of the group differ may hear of more openings than their plan allows.
+	openings pacing.Limiter
 	// retries limits the claims that the plan's interval has not paid for.
 	retries pacing.Limiter
 	// refetches limits the repeated GETs of a position. The rate of positions limits the first ones.
 	refetches pacing.Limiter
+	// polledUntil paces the polls of a schedule.
+	polledUntil time.Duration
 }
 
 // updatePlan takes a snapshot of the group, and divides the budget by it.
@@ -28,7 +33,7 @@ func (p *protocol) updatePlan() {
 	p.group.self.slowdown = p.health.slowdown
 	snapshot := pacing.Snapshot{
 		Members: p.budget.snapshot.Members[:0], KnownCount: len(p.group.peers) + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
-		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
+		GroupCount: p.schedule.CountGroups(), PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
 	}
 	p.group.self.idealRacerCount = snapshot.ComputeIdealRacerCount()
 	for _, member := range p.members {
@@ -40,14 +45,21 @@ func (p *protocol) updatePlan() {
 	p.budget.snapshot, p.budget.plan = snapshot, snapshot.ComputePlan()
 }
 
+// acquireOpening reports whether the plan pays for another position, and charges it if so.
+func (p *protocol) acquireOpening() bool {
+	return p.acquireToken(&p.budget.openings, p.budget.plan.OpeningSpacing)
+}
+
 // acquireRetry reports whether the budget allows an unplanned claim now, and charges it if so.
 func (p *protocol) acquireRetry() bool {
 	return p.acquireToken(&p.budget.retries, p.budget.plan.RetrySpacing)
 }
 
 // acquireFetch reports whether the budget allows a GET of s now, and charges it if so.
+// The first GET, and the first since s was found occupied, are free: a member
+// that had to wait for them would fall behind the log.
 func (p *protocol) acquireFetch(s *slot) bool {
-	return s.fetches.count == 0 || p.acquireToken(&p.budget.refetches, p.budget.plan.RefetchSpacing)
+	return s.fetches.count == 0 || s.isOccupied && s.fetches.lastSentAt < s.fetchAt || p.acquireToken(&p.budget.refetches, p.budget.plan.RefetchSpacing)
 }
 
 func (p *protocol) acquireToken(limiter *pacing.Limiter, spacing time.Duration) bool {

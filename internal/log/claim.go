@@ -33,7 +33,7 @@ func (p *protocol) resolvePositions() {
 		if !s.isOccupied && position <= p.committed+claimWindow && p.tail.isVerified {
 			p.claimIfDue(s)
 		}
-		if position <= fetchLimit && p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
+		if position <= fetchLimit && !p.isPolled(s) && p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
 			isPrefixOnly := s.isUnidentified() && len(s.candidates) > 0 && p.prefersFingerprints()
 			p.fetch(s, isPrefixOnly)
 			if isPrefixOnly {
@@ -50,15 +50,18 @@ func (p *protocol) resolvePositions() {
 func (p *protocol) claimIfDue(s *slot) {
 	if !s.isOpen {
 		// The group skipped this position. It is a hole if it was still vacant after that.
-		if !s.isPassed || !s.wasVacant || s.vacantAt < s.passedAt {
+		if !s.isPassed || !s.wasVacant || s.vacantAt < p.computeHoleTime(s) {
 			return
 		}
-		p.markOpen(s)
 		s.isHole = true
+		p.markOpen(s)
 		p.counters.HoleCount++
 	}
-	plan, race := p.budget.plan, p.describeRace(s)
-	if p.isDue(plan.ComputeClaimTime(race)) && (plan.IsPlanned(race) && !s.isHole || p.acquireRetry()) {
+	for plan := &p.budget.plan; ; {
+		race := p.describeRace(s)
+		if !p.isDue(plan.ComputeClaimTime(race)) || (!s.isPlanned || !plan.IsPlanned(race)) && !p.acquireRetry() {
+			return
+		}
 		p.claim(s)
 	}
 }
@@ -103,6 +106,9 @@ func (p *protocol) claim(s *slot) {
 		}
 	}
 	isCandidate := p.prepareCandidate(s, &entry)
+	if p.writesMarkers() {
+		entry.Batches = append(entry.Batches, p.createMarker())
+	}
 	request := claimRequest{entry: entry, object: objectBuffers.Get().(*[]byte)}
 	*request.object = appendEntry((*request.object)[:0], entry, p.clusterID)
 	request.entry.Checksum = ReadChecksum(*request.object)
@@ -189,7 +195,8 @@ func (p *protocol) markLost(s *slot) {
 		s.isLost = true
 		if !s.isHole {
 			p.contention.observeLoss(s.usedLead)
-			if p.acquireRetry() {
+			// Under load an early retry takes the tokens that holes need, and raises latency.
+			if !p.schedule.IsBusy(p.now) && p.acquireRetry() {
 				p.opener.pacedUntil = p.now
 			}
 		}

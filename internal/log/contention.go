@@ -12,6 +12,7 @@ const (
 
 // contention adapts a group to foreign claimants, which it sees only through the store.
 //
+// It applies until a pacing.Schedule starts, and to groups that cannot follow one.
 // What a member knows of foreign claims is one GET old, so if it always claimed
 // the position after the last one it knows, it would lose every race against a
 // busy group. It claims further ahead by a lead that grows with each loss, and

@@ -209,10 +209,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	default:
 		p.follower.meanEntryBytes += (len(result.body) - p.follower.meanEntryBytes) / 8
 		p.decide(s, result.entry)
-		if s.isOpen {
-			// The winner may be dead or foreign, or may not know yet that it won.
-			p.announce(result.entry)
-		}
+		p.shareEntry(s, result.body)
 	}
 }
 

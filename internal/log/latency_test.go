@@ -46,6 +46,10 @@ func BenchmarkSimulatedLatency(b *testing.B) {
 		{name: "reads-only", readRate: 300},
 		{name: "light", writeRate: 3, readRate: 10},
 		{name: "light-all-cut-off", writeRate: 1, readRate: 3, cutCount: 7},
+		{name: "2-writes-all-cut-off", writeRate: 2, readRate: 6, cutCount: 7},
+		{name: "5-writes-all-cut-off", writeRate: 5, readRate: 15, cutCount: 7},
+		{name: "2-writes-1-cut-off", writeRate: 2, readRate: 6, cutCount: 1},
+		{name: "10-writes-1-cut-off", writeRate: 10, readRate: 30, cutCount: 1},
 	}
 	for _, scenario := range scenarios {
 		for _, delay := range []string{"before", "split"} {

@@ -27,6 +27,7 @@ type opener struct {
 func (p *protocol) markOpen(s *slot) {
 	if !s.isOpen {
 		s.isOpen, s.openedAt = true, p.now
+		s.isPlanned = !s.isHole && p.acquireOpening()
 		s.rank, s.usedLead = pacing.ComputeRank(p.budget.snapshot.Members, s.position), p.contention.lead
 	}
 }
@@ -39,6 +40,7 @@ func (p *protocol) observeOpening(position uint64) {
 	p.frontier = max(p.frontier, position)
 	if position > p.opener.highestOpen {
 		p.opener.highestOpen, p.opener.lastOpenAt = position, p.now
+		p.schedule.ObserveOpening(position, p.now)
 		p.opener.pacedUntil = max(p.opener.pacedUntil, p.now+p.budget.plan.Interval)
 	}
 }
@@ -53,11 +55,16 @@ func (p *protocol) openPosition(hasRecords bool, requestedEpoch uint64) {
 		}
 		return
 	}
+	if p.schedule.IsActive() {
+		p.openScheduledPosition(requestedEpoch)
+		return
+	}
 	if p.frontier >= limit || !hasRecords && !p.hasStrandedBatch() || !p.isDue(p.opener.pacedUntil) {
 		return
 	}
 	// A random part of the lead keeps foreign groups from choosing the same positions.
-	lead := uint64(p.contention.lead * (0.75 + p.random.Float64()/2))
+	minLead := min(p.schedule.EstimateLead(p.health.putLatency.getHedgeDelay()+p.health.getLatency.getHedgeDelay()), maxLead)
+	lead := uint64(max(p.contention.lead, minLead) * (0.75 + p.random.Float64()/2))
 	target := min(p.skipOccupied(max(p.frontier, p.occupiedThrough+lead))+1, limit)
 	p.observeOpening(target)
 	p.propose(target, requestedEpoch)

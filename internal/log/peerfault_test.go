@@ -1,7 +1,9 @@
 package log
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/latency"
+	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -17,6 +20,7 @@ import (
 type faultyCluster struct {
 	*testCluster
 	drawDelay func(senderID, receiverID uint64) time.Duration
+	onSend    func(data []byte)
 	// The first oldMemberCount members neither send nor receive the messages that release 0.1.2 lacks.
 	oldMemberCount uint64
 }
@@ -30,6 +34,9 @@ func (t faultyTransport) Send(receiverID uint64, data []byte) {
 	c := t.cluster
 	if min(receiverID, t.config.MemberID) <= c.oldMemberCount && data[1] > kindEntryResponse {
 		return
+	}
+	if c.onSend != nil {
+		c.onSend(data)
 	}
 	if c.drawDelay == nil {
 		t.config.Transport.Send(receiverID, data)
@@ -75,6 +82,8 @@ type peerFault struct {
 	oldMemberCount uint64
 	// maxP99Ratio, unless zero, bounds the write p99 relative to that without a fault.
 	maxP99Ratio float64
+	// testStore replaces the store of the test, for a fault that is hardest on another one.
+	testStore string
 }
 
 func listPeerFaults() []peerFault {
@@ -127,7 +136,7 @@ func listPeerFaults() []peerFault {
 		{name: "all-cut-off", maxP99Ratio: 4, inject: split(1, 1, 1, 1, 1, 1, 1)},
 		{name: "chain", inject: cut(func(senderID, receiverID uint64) bool { return max(senderID, receiverID)-min(senderID, receiverID) > 1 })},
 		{name: "old-members", oldMemberCount: 3, maxP99Ratio: 1.1, inject: func(*faultyCluster) {}},
-		{name: "old-members-cut-link", oldMemberCount: 3, inject: cutOneLink},
+		{name: "old-members-cut-link", testStore: "s3", oldMemberCount: 3, inject: cutOneLink},
 		{name: "old-members-3+4", oldMemberCount: 3, inject: split(3, 4)},
 	}
 }
@@ -204,4 +213,96 @@ func BenchmarkPeerFaults(b *testing.B) {
 			})
 		}
 	}
+}
+
+// The limits compare simulated times, which do not depend on the machine.
+func TestPeerFaultsKeepBudgetAndLatency(t *testing.T) {
+	const seed, duration, faultFactor = 26, 8 * time.Second, 1.5
+	faults := listPeerFaults()
+	undisturbed := measurePeerFault(t, faults[0], "before", seed, duration)
+	for _, fault := range faults[1:] {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			result := measurePeerFault(t, fault, cmp.Or(fault.testStore, "before"), seed, duration)
+			require.LessOrEqual(t, result.putRate, faultFactor*DefaultPutBudget)
+			require.LessOrEqual(t, result.getRate, faultFactor*4*DefaultPutBudget)
+			require.Less(t, max(result.writeMax, result.faultyWriteP99), 3000.0)
+			if fault.maxP99Ratio > 0 {
+				require.LessOrEqual(t, result.writeP99, fault.maxP99Ratio*undisturbed.writeP99)
+			}
+			if fault.name == "503-for-all" {
+				require.Less(t, result.putRate, undisturbed.putRate/4)
+			}
+		})
+	}
+}
+
+func TestScheduleEndsWhenWritesStop(t *testing.T) {
+	c := &faultyCluster{testCluster: newTestCluster(t, 1)}
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 7)
+		c.splitGroups(3, 4)
+		c.runLoad(ctx, 4*time.Second, 50, 50)
+		require.Positive(t, c.members[0].Status().ScheduledCount+c.members[1].Status().ScheduledCount+c.members[2].Status().ScheduledCount)
+		c.sleep(ctx, 5*time.Second)
+		keys := c.bucket.ListKeys(KeyPrefix)
+		c.sleep(ctx, 10*time.Second)
+		require.Equal(t, keys, c.bucket.ListKeys(KeyPrefix))
+	})
+	requireAllCompleted(t, c.members)
+}
+
+func TestRouteEndsWhenLinkRecovers(t *testing.T) {
+	c := &faultyCluster{testCluster: newTestCluster(t, 1)}
+	var forwardCount int
+	c.onSend = func(data []byte) {
+		if data[1] == kindForwardRequest {
+			forwardCount++
+		}
+	}
+	c.adjustConfig = func(config *Config) { config.Transport = faultyTransport{c, *config} }
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 3)
+		c.cutLinks(func(senderID, receiverID uint64) bool { return senderID+receiverID == 3 })
+		c.runLoad(ctx, 2*time.Second, 50, 50)
+		require.Positive(t, forwardCount)
+		require.Equal(t, 3, c.members[0].Status().GroupSize)
+		c.network.RestoreLinks()
+		c.runLoad(ctx, time.Second, 50, 50)
+		forwardCount = 0
+		c.runLoad(ctx, time.Second, 50, 50)
+		require.Zero(t, forwardCount)
+	})
+}
+
+func TestBatchIsNotReturnedToItsOrigin(t *testing.T) {
+	p := newProtocol(Config{MemberID: 1, SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
+	p.group.setPeers([]Peer{{ID: 2}, {ID: 3}})
+	proposed, repaired := Batch{ID: BatchID{Incarnation: 5, Sequence: 1}}, Batch{ID: BatchID{Incarnation: 6, Sequence: 1}}
+	p.receive(2, proposal{target: 1, batches: []Batch{proposed}})
+	p.receive(2, batchResponse{position: 1, batches: []Batch{repaired}})
+	request := batchRequest{position: 1, batchIDs: []BatchID{proposed.ID, repaired.ID}}
+	p.receive(2, request)
+	p.receive(3, request)
+	require.Equal(t, []unicast{{3, batchResponse{position: 1, batches: []Batch{proposed}}}}, p.effects.unicasts)
+}
+
+func TestBrokenInvariantStopsTheLog(t *testing.T) {
+	p := newProtocol(Config{SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
+	p.checkInvariants()
+	require.NoError(t, p.failure)
+	p.claim(p.getSlot(1))
+	p.checkInvariants()
+	require.ErrorContains(t, p.failure, "position 1: expected that a claimed position is pinned")
+}
+
+func TestMarkerKeepsItsStoredLayout(t *testing.T) {
+	marker := pacing.Marker{GroupID: 9, Interval: 13400 * time.Microsecond, Lag: 50 * time.Millisecond}
+	batch := encodeMarker(marker)
+	require.Equal(t, Batch{ID: BatchID{Incarnation: 0x54525301_0086_01f4, Sequence: 9}}, batch)
+	decoded, hasMarker := decodeMarker(&Entry{Batches: []Batch{sampleEntry.Batches[0], batch}})
+	require.True(t, hasMarker)
+	require.Equal(t, marker, decoded)
+	_, hasMarker = decodeMarker(&sampleEntry)
+	require.False(t, hasMarker)
 }

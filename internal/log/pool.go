@@ -72,5 +72,6 @@ func (pool *batchPool) findBatch(id BatchID) (batch Batch, isKnown bool) {
 	if pooled := pool.byID[id]; pooled != nil {
 		return pooled.Batch, true
 	}
-	return Batch{}, false
+	// The ID of a marker is all of its content.
+	return Batch{ID: id}, isMarkerID(id)
 }

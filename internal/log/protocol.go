@@ -8,6 +8,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
 const (
@@ -108,6 +110,7 @@ type protocol struct {
 	group      group
 	health     storeHealth
 	contention contention
+	schedule   pacing.Schedule
 	growth     growthMeter
 	budget     budget
 	opener     opener
@@ -181,13 +184,18 @@ func (p *protocol) step() effects {
 	p.effects.acquiredSegments, p.effects.releasedSegments = p.pins.advance(p.committed)
 	p.checkRetirement()
 	p.updateGroup()
+	p.updateSchedule()
 
 	hasRecords, requestedEpoch := p.intake.getDemand(p.now)
 	p.trackWrites(hasRecords)
 	p.openPosition(hasRecords || p.needsWriteProbe(), requestedEpoch)
 	p.resolvePositions()
-	p.followTail()
-	p.probeTail(requestedEpoch)
+	if p.schedule.IsActive() {
+		p.pollForeignPositions()
+	} else {
+		p.followTail()
+		p.probeTail(requestedEpoch)
+	}
 	p.checkInvariants()
 
 	result := p.effects
@@ -277,8 +285,10 @@ func (p *protocol) decide(s *slot, entry Entry) {
 		}
 		pooled.isDecided, pooled.target = true, max(pooled.target, s.position)
 	}
+	isForeign := p.group.isForeign(entry.ClaimantID, p.now)
+	p.observeMarker(s, isForeign)
 	switch {
-	case p.group.isForeign(entry.ClaimantID, p.now):
+	case isForeign:
 		p.contention.observeForeignEntry(entry.ClaimantID, p.now)
 		p.markLost(s)
 	case s.isHole:

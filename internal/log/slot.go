@@ -35,6 +35,8 @@ type slot struct {
 	openedAt time.Duration
 	rank     int
 	usedLead float64
+	// isPlanned means that the budget has paid for the racers' first claims.
+	isPlanned bool
 	// isHole means that the position was opened only to fill it.
 	isHole bool
 	// isLost means that a foreign claimant has taken the open position.
@@ -56,6 +58,8 @@ type slot struct {
 	passedAt time.Duration
 
 	claims, fetches attempts
+	// pollCount counts the GETs of pollForeignPositions, which fetches omits.
+	pollCount int
 	// vacantAt is the send time of the last GET that returned 404, if wasVacant.
 	wasVacant          bool
 	vacantAt           time.Duration

@@ -11,6 +11,8 @@ type Counters struct {
 	UnknownOutcomeCount uint64
 	// HoleCount skipped positions were found vacant and opened for filling.
 	HoleCount uint64
+	// ScheduledCount positions were opened in turns with foreign groups.
+	ScheduledCount uint64
 	// FetchCount GETs were sent, probes included.
 	FetchCount uint64
 	// SharedProofCount proofs for this member's reads came from a prober.

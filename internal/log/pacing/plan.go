@@ -20,13 +20,20 @@ const (
 	// for pins, checkpoints and the few retries of a healthy cluster.
 	openingShare = 0.9
 	// faultShare of the PUT budget bounds all claims during a fault.
-	faultShare = 1.4
+	faultShare              = 1.4
+	openingToleranceDivisor = 16
 	// contendedShare of openingShare leaves room for the lost races and holes that foreign claimants cause.
 	contendedShare = 0.3
 	// majorityFactor raises that share for a group of most members, which loses fewer races.
 	majorityFactor = 2
 	// refetchFactor is the cluster's rate of repeated GETs of a position, relative to the PUT budget.
 	refetchFactor = 1.5
+	// scheduledRacerCount claims are sent for each position of a Schedule.
+	scheduledRacerCount = 3
+	// pollFactor is the cluster's rate of polls under a Schedule, relative to the PUT budget.
+	pollFactor = 4
+	// minPollCount is the fewest polls that each group needs for each foreign position.
+	minPollCount = 3
 	// outlierFactor is how far above the group's slowdown a member's own makes it leave the races.
 	outlierFactor = 2
 )
@@ -49,7 +56,9 @@ type Snapshot struct {
 	Members []Member
 	// KnownCount counts the members of the cluster, and ForeignCount those outside the group that write.
 	KnownCount, ForeignCount int
-	PutBudget                int
+	// GroupCount is from Schedule.CountGroups.
+	GroupCount int
+	PutBudget  int
 	// PutSpread is the difference between slow and fast PUTs.
 	PutSpread time.Duration
 	// GrowthRate is the log's growth in bytes per second.
@@ -58,15 +67,23 @@ type Snapshot struct {
 
 // Plan divides the request budget.
 type Plan struct {
-	// RacerCount members claim each position, and positions open Interval apart.
+	// RacerCount claims are sent for each position, and the group's positions open Interval apart.
 	RacerCount int
 	Interval   time.Duration
+	// OpeningSpacing is Interval, less a tolerance for peers that open positions a little sooner.
+	OpeningSpacing time.Duration
 	// RetrySpacing separates this member's other claims: retries, takeovers and the filling of holes.
 	RetrySpacing time.Duration
 	// RefetchSpacing separates this member's repeated GETs.
 	RefetchSpacing time.Duration
 	// Slowdown is that of the group.
 	Slowdown float64
+	// ScheduleInterval is the shortest interval of a Schedule within this member's budget.
+	ScheduleInterval time.Duration
+	// PollSpacing separates this member's polls under a Schedule.
+	PollSpacing time.Duration
+
+	groupSize int
 }
 
 // ComputeIdealRacerCount divides the PUT budget between racers and positions.
@@ -96,13 +113,27 @@ func (s Snapshot) ComputePlan() Plan {
 		memberCount = max(memberCount, s.KnownCount)
 	}
 	slowdown, budget := s.computeSlowdown(), float64(s.PutBudget)
-	return Plan{
+	plan := Plan{
 		RacerCount:     s.limitUploads(racerCount),
 		Interval:       computeSpacing(budget * groupShare / slowdown / float64(racerCount)),
 		RetrySpacing:   computeSpacing(budget * (faultShare - clusterShare) / float64(memberCount)),
 		RefetchSpacing: computeSpacing(budget * refetchFactor / float64(memberCount)),
 		Slowdown:       slowdown,
+		groupSize:      len(s.Members),
 	}
+	// Each group must read every foreign position, so many groups need a longer interval.
+	pollRate := budget * pollFactor / slowdown
+	plan.ScheduleInterval = computeSpacing(min(budget*openingShare/slowdown/scheduledRacerCount, pollRate/minPollCount/float64(max(s.GroupCount-1, 1))))
+	if s.GroupCount > 0 {
+		plan.RacerCount, plan.Interval = s.limitUploads(scheduledRacerCount), time.Duration(s.GroupCount)*plan.ScheduleInterval
+		plan.RetrySpacing = computeSpacing(budget * (faultShare - openingShare) / float64(memberCount))
+		// Every poll that is in flight when an entry appears downloads it.
+		downloadRate := maxUploadRate / (s.GrowthRate*plan.ScheduleInterval.Seconds() + 1)
+		groupRate := max(min(pollRate, downloadRate)/float64(s.GroupCount), minPollCount*float64(s.GroupCount-1)/plan.Interval.Seconds())
+		plan.PollSpacing = computeSpacing(groupRate / float64(len(s.Members)))
+	}
+	plan.OpeningSpacing = plan.Interval - plan.Interval/openingToleranceDivisor
+	return plan
 }
 
 // agreeOnRacerCount returns the lower median of the ideal counts, so that one

@@ -75,7 +75,7 @@ type Race struct {
 func (p Plan) ComputeClaimTime(race Race) time.Duration {
 	backupDelay := time.Duration(race.Rank-p.RacerCount+1) * takeoverDelay
 	switch {
-	case race.HasFailed:
+	case race.HasFailed, race.ClaimCount > 0 && p.IsPlanned(race):
 		return race.LastClaimAt
 	case race.ClaimCount > 0:
 		return race.LastClaimAt + ComputeBackoff(race.ResolveDelay, race.ClaimCount)
@@ -92,8 +92,9 @@ func (p Plan) ComputeClaimTime(race Race) time.Duration {
 }
 
 // IsPlanned reports whether Interval has paid for this member's next claim in race.
+// In a group with fewer members than RacerCount, a member sends several at once.
 func (p Plan) IsPlanned(race Race) bool {
-	return race.Rank < p.RacerCount && race.ClaimCount == 0
+	return race.Rank+race.ClaimCount*p.groupSize < p.RacerCount
 }
 
 // ComputeBackoff doubles delay for each attempt after the second.

@@ -228,6 +228,7 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 
 	counters := g.Log().Status().Counters
 	w.recorder.addCount("read: shared proof", int(counters.SharedProofCount))
+	w.recorder.addCount("claim: scheduled", int(counters.ScheduledCount))
 	w.recorder.addCount("claim: hole", int(counters.HoleCount))
 	w.recorder.addCount("claim: unknown outcome", int(counters.UnknownOutcomeCount))
 	return errors.Join(err, g.Close())

@@ -1,0 +1,207 @@
+package pacing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A schedule starts at startEntryCount entries with records within busyWindow. At
+	// a lower rate few claims collide, and its empty entries would be most of the cost.
+	// It ends busyPeriod after the last window with keepEntryCount, since each change costs latency.
+	startEntryCount = 16
+	keepEntryCount  = 4
+	busyWindow      = time.Second
+	busyPeriod      = 3 * time.Second
+	// writerTimeout is how long a group keeps its class without records.
+	writerTimeout = 5 * time.Second
+	// A group loses its class after minGroupTimeout plus timeoutRoundCount rounds without an entry.
+	minGroupTimeout   = 400 * time.Millisecond
+	timeoutRoundCount = 4
+	// maxDebtRoundCount bounds how many overdue positions a group opens at once.
+	maxDebtRoundCount = 2
+	// lagSmoothing is the inverse weight of one sample in the lag.
+	lagSmoothing = 8
+	// phaseSmoothing is the inverse share of a difference in lag that one round corrects.
+	phaseSmoothing = 32
+	// maxCorrectionDivisor keeps corrections from changing the rate by more than an eighth.
+	maxCorrectionDivisor = 8
+)
+
+// Marker is what a group that has seen foreign claimants says in each of its entries.
+type Marker struct {
+	// GroupID is the lowest member ID in the group.
+	GroupID uint64
+	// Interval is the shortest time between positions that the group accepts, or 0 if it follows no schedule.
+	Interval time.Duration
+	// Lag is the mean time from a foreign position's due time until the group knows its entry.
+	Lag time.Duration
+}
+
+type groupState struct {
+	Marker
+	seenAt, wroteAt time.Duration
+}
+
+// Schedule divides the log among groups that see each other only through the store.
+//
+// With n groups, the one with the i-th lowest ID opens the positions equal to i
+// modulo n, its class, even if it has nothing to write. Positions are due one
+// interval apart. The groups share no clock. One that runs early waits longer
+// for foreign entries than the others wait for its own, so each group publishes
+// that lag, and shifts its due times until the lags are equal.
+//
+// Views of the schedule may disagree, which costs only lost races and holes.
+type Schedule struct {
+	// groups have written a marker recently, and are sorted by ID.
+	groups []groupState
+	// blockedUntil follows the entry of a foreign claimant that writes no markers.
+	blockedUntil, busyUntil time.Duration
+	// writeCount entries with records have been seen since countedSince.
+	writeCount   int
+	countedSince time.Duration
+
+	// The remaining fields are valid while classCount is not 0.
+	class, classCount uint64
+	interval, lag     time.Duration
+	// anchorPosition is due at anchorAt.
+	anchorPosition uint64
+	anchorAt       time.Duration
+}
+
+// IsActive reports whether this member follows the schedule.
+func (s *Schedule) IsActive() bool { return s.classCount > 0 }
+
+// IsBusy reports whether the groups write often enough for a schedule.
+func (s *Schedule) IsBusy(now time.Duration) bool { return now < s.busyUntil }
+
+// CountGroups returns the number of classes, or 0 unless the schedule is active.
+func (s *Schedule) CountGroups() int { return int(s.classCount) }
+
+// GetLag returns the value for Marker.Lag.
+func (s *Schedule) GetLag() time.Duration { return max(s.lag, 0) }
+
+// ObserveMarker records an entry of this member's group or of a foreign one.
+func (s *Schedule) ObserveMarker(marker Marker, hasRecords bool, now time.Duration) {
+	index, isKnown := slices.BinarySearchFunc(s.groups, marker.GroupID, func(g groupState, id uint64) int { return cmp.Compare(g.GroupID, id) })
+	if !isKnown {
+		if !hasRecords {
+			return
+		}
+		s.groups = slices.Insert(s.groups, index, groupState{})
+	}
+	group := &s.groups[index]
+	group.Marker, group.seenAt = marker, now
+	if !hasRecords {
+		return
+	}
+	group.wroteAt = now
+	if now-s.countedSince > busyWindow {
+		s.writeCount, s.countedSince = 0, now
+	}
+	if s.writeCount++; s.writeCount >= startEntryCount || s.writeCount >= keepEntryCount && marker.Interval > 0 {
+		s.busyUntil = now + busyPeriod
+	}
+}
+
+// ObserveUnmarkedEntry suspends the schedule, because that entry's foreign claimant does not follow it.
+func (s *Schedule) ObserveUnmarkedEntry(now time.Duration) {
+	s.blockedUntil = now + minGroupTimeout
+}
+
+// Synchronize corrects the due times by a foreign entry that has just become known. minLatency is that of a fast PUT.
+func (s *Schedule) Synchronize(position uint64, marker Marker, minLatency, now time.Duration) {
+	if !s.IsActive() || marker.Interval == 0 || s.groups[position%s.classCount].GroupID != marker.GroupID {
+		return
+	}
+	if s.ComputeDueTime(position) > now {
+		// The entry exists before it is due, so this group is too far behind for small corrections.
+		s.anchorPosition, s.anchorAt = position, now-minLatency
+	}
+	foreignCount := time.Duration(s.classCount - 1)
+	s.lag += (min(now-s.ComputeDueTime(position), minGroupTimeout) - s.lag) / (lagSmoothing * foreignCount)
+	if marker.Lag > 0 {
+		limit := s.interval / maxCorrectionDivisor
+		s.anchorAt += min(max((s.lag-marker.Lag)/(phaseSmoothing*foreignCount), -limit), limit)
+	}
+}
+
+// View is what Update needs to know of this member.
+type View struct {
+	GroupID uint64
+	// CanFollow means that the group writes markers, and that this member is at the tail.
+	CanFollow bool
+	// Interval is that of Plan.ScheduleInterval.
+	Interval time.Duration
+	// NextPosition is the lowest position that the group has not used.
+	NextPosition uint64
+	// IsForeign reports whether a member is outside the group.
+	IsForeign func(memberID uint64) bool
+}
+
+// Update drops the groups that have died, stopped writing or joined this one, and assigns the classes.
+func (s *Schedule) Update(view View, now time.Duration) {
+	timeout := minGroupTimeout + timeoutRoundCount*time.Duration(len(s.groups))*max(s.interval, view.Interval)
+	s.groups = slices.DeleteFunc(s.groups, func(g groupState) bool {
+		return now-g.seenAt > timeout || now-g.wroteAt > writerTimeout || g.GroupID != view.GroupID && !view.IsForeign(g.GroupID)
+	})
+	class := slices.IndexFunc(s.groups, func(g groupState) bool { return g.GroupID == view.GroupID })
+	if !view.CanFollow || class < 0 || len(s.groups) < 2 || now < s.blockedUntil || !s.IsBusy(now) {
+		s.classCount, s.interval, s.lag = 0, 0, 0
+		return
+	}
+	if !s.IsActive() {
+		s.anchorPosition, s.anchorAt = view.NextPosition, now
+	}
+	s.class, s.classCount, s.interval = uint64(class), uint64(len(s.groups)), view.Interval
+	for _, group := range s.groups {
+		s.interval = max(s.interval, group.Interval)
+	}
+}
+
+// EstimateLead returns how many positions other groups' schedule opens in duration.
+// A group that is outside the schedule enters it by winning a position that far ahead.
+func (s *Schedule) EstimateLead(duration time.Duration) float64 {
+	var interval time.Duration
+	for _, group := range s.groups {
+		interval = max(interval, group.Interval)
+	}
+	if interval == 0 {
+		return 0
+	}
+	return float64(duration) / float64(interval)
+}
+
+// ComputeDueTime returns when position should open.
+func (s *Schedule) ComputeDueTime(position uint64) time.Duration {
+	return s.anchorAt + time.Duration(position-s.anchorPosition)*s.interval
+}
+
+// FindNextPosition returns the first position of this group's class above
+// position. It skips those that are long overdue, which any group fills as holes.
+func (s *Schedule) FindNextPosition(position uint64, now time.Duration) uint64 {
+	position++
+	if excess := now - s.ComputeDueTime(position) - maxDebtRoundCount*time.Duration(s.classCount)*s.interval; excess > 0 {
+		position += uint64(excess / s.interval)
+	}
+	return position + (s.class+s.classCount-position%s.classCount)%s.classCount
+}
+
+// ObserveOpening keeps the members of a group on the due times of the earliest one.
+func (s *Schedule) ObserveOpening(position uint64, now time.Duration) {
+	if s.IsActive() && position%s.classCount == s.class {
+		s.anchorPosition, s.anchorAt = position, min(s.ComputeDueTime(position), now)
+	}
+}
+
+// Postpone makes position due no earlier than now, while the log cannot advance.
+func (s *Schedule) Postpone(position uint64, now time.Duration) {
+	s.anchorPosition, s.anchorAt = position, max(s.ComputeDueTime(position), now)
+}
+
+// ComputePollScore orders the positions that wait for a poll, lowest first. It
+// spreads the polls over them, with more for those that have been due for longer.
+func ComputePollScore(pollCount int, age time.Duration) float64 {
+	return (float64(pollCount) + 0.5) / float64(age+time.Millisecond)
+}

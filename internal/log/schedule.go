@@ -1,0 +1,137 @@
+package log
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/log/pacing"
+)
+
+// This file applies a pacing.Schedule. It changes only when a position is opened,
+// polled or taken for a hole. Any member may still claim any position.
+
+// writesMarkers is false in a group with an old release, whose members open positions of any class.
+func (p *protocol) writesMarkers() bool {
+	return p.budget.snapshot.ForeignCount > 0 && !p.budget.snapshot.HasOldRelease()
+}
+
+func (p *protocol) getGroupID() uint64 {
+	id := p.group.self.ID
+	for _, member := range p.members {
+		id = min(id, member.ID)
+	}
+	return id
+}
+
+func (p *protocol) createMarker() Batch {
+	marker := pacing.Marker{GroupID: p.getGroupID(), Lag: p.schedule.GetLag()}
+	if p.schedule.IsActive() {
+		marker.Interval = p.budget.plan.ScheduleInterval
+	}
+	return encodeMarker(marker)
+}
+
+// observeMarker takes the entry of s, which has just been decided.
+func (p *protocol) observeMarker(s *slot, isForeign bool) {
+	marker, hasMarker := decodeMarker(s.entry)
+	switch {
+	case !hasMarker && isForeign:
+		p.schedule.ObserveUnmarkedEntry(p.now)
+	// The group's entries from before a replay do not show that it can win a position now.
+	case hasMarker && (isForeign || s.isOpen):
+		if isForeign {
+			p.schedule.Synchronize(s.position, marker, p.health.putLatency.p5, p.now)
+		}
+		hasRecords := slices.ContainsFunc(s.entry.Batches, func(batch Batch) bool { return len(batch.Payload) > 0 })
+		p.schedule.ObserveMarker(marker, hasRecords, p.now)
+	}
+}
+
+func (p *protocol) updateSchedule() {
+	wasActive := p.schedule.IsActive()
+	p.schedule.Update(pacing.View{
+		GroupID:      p.getGroupID(),
+		CanFollow:    p.writesMarkers() && p.tail.isVerified && p.occupiedThrough < p.committed+claimWindow && !p.health.isFailing(p.now),
+		Interval:     p.budget.plan.ScheduleInterval,
+		NextPosition: p.frontier + 1,
+		IsForeign:    func(memberID uint64) bool { return p.group.isForeign(memberID, p.now) },
+	}, p.now)
+	if p.schedule.IsActive() != wasActive {
+		p.logger.Debug("changed whether this member's group takes turns with foreign groups", "group_count", p.schedule.CountGroups())
+		p.updatePlan()
+	}
+}
+
+// openScheduledPosition opens the next position of the group's class once it is due.
+func (p *protocol) openScheduledPosition(requestedEpoch uint64) {
+	target := p.schedule.FindNextPosition(max(p.opener.highestOpen, p.occupiedThrough), p.now)
+	for s := p.slots[target]; s != nil && s.isOccupied; s = p.slots[target] {
+		target = p.schedule.FindNextPosition(target, p.now)
+	}
+	if target > p.committed+claimWindow {
+		p.schedule.Postpone(target, p.now)
+	} else if p.isDue(p.schedule.ComputeDueTime(target)) {
+		p.counters.ScheduledCount++
+		p.observeOpening(target)
+		p.propose(target, requestedEpoch)
+		p.scheduleStep(max(p.schedule.ComputeDueTime(p.schedule.FindNextPosition(target, p.now)), p.now+1))
+	}
+}
+
+// isPolled reports whether pollForeignPositions looks for the entry of s.
+func (p *protocol) isPolled(s *slot) bool {
+	return p.schedule.IsActive() && !s.isOpen && !s.isOccupied
+}
+
+// computeHoleTime returns from when a 404 shows that nobody is about to fill s, which has been passed.
+func (p *protocol) computeHoleTime(s *slot) time.Duration {
+	if p.schedule.IsActive() {
+		return max(s.passedAt, p.schedule.ComputeDueTime(s.position)+p.getResolveDelay(s)+pacing.MaxGatherDelay)
+	}
+	return s.passedAt
+}
+
+// pollForeignPositions spends this member's share of the GET budget on the other
+// groups' positions. It replaces the probes, since each 404 also confirms reads.
+func (p *protocol) pollForeignPositions() {
+	p.follower.readAhead = 0
+	if !p.isDue(p.budget.polledUntil) {
+		return
+	}
+	// An earlier GET would reach the store before a fast PUT.
+	get := &p.health.getLatency
+	minAge := max(p.health.putLatency.p5-(get.p5+get.p95)/2, 0)
+	var target *slot
+	var bestScore float64
+	for position := p.occupiedThrough + 1; position <= min(p.computeFetchLimit(), p.committed+claimWindow); position++ {
+		pollAt := p.schedule.ComputeDueTime(position) + minAge
+		if !p.pins.isPinned(position) || !p.isDue(pollAt) {
+			break
+		}
+		s := p.getSlot(position)
+		if score := pacing.ComputePollScore(s.pollCount, p.now-pollAt); p.isPolled(s) && (target == nil || score < bestScore) {
+			target, bestScore = s, score
+		}
+	}
+	if target != nil {
+		target.pollCount++
+		p.sendFetch(target, fetchRequest{barrierEpoch: p.sealEpoch(), isUncounted: true})
+		// The random part keeps the members of a group from polling at the same moments.
+		p.budget.polledUntil = p.now + time.Duration((0.5+p.random.Float64())*float64(p.budget.plan.PollSpacing))
+		p.scheduleStep(p.budget.polledUntil)
+	}
+}
+
+// shareEntry passes on the entry of s, which this member has just read from the store as object.
+func (p *protocol) shareEntry(s *slot, object []byte) {
+	switch {
+	case p.schedule.IsActive() && p.group.isForeign(s.entry.ClaimantID, p.now) && !s.entry.IsStray():
+		// The peers have none of its batches.
+		for _, peer := range p.members[1:] {
+			p.effects.unicasts = append(p.effects.unicasts, unicast{peer.ID, entryResponse{s.position, object}})
+		}
+	case s.isOpen:
+		// The winner may be dead or foreign, or may not know yet that it won.
+		p.announce(*s.entry)
+	}
+}
