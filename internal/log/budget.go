@@ -33,7 +33,8 @@ func (p *protocol) updatePlan() {
 	p.group.self.slowdown = p.health.slowdown
 	snapshot := pacing.Snapshot{
 		Members: p.budget.snapshot.Members[:0], KnownCount: len(p.group.peers) + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
-		GroupCount: p.schedule.CountGroups(), PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
+		GroupCount: p.schedule.CountGroups(), ForeignGroupCount: p.contention.countForeignGroups(p.now),
+		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
 	}
 	p.group.self.idealRacerCount = snapshot.ComputeIdealRacerCount()
 	for _, member := range p.members {

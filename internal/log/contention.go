@@ -22,6 +22,8 @@ type contention struct {
 	// seenAt is when each foreign claimant's last entry was learnt.
 	seenAt     map[uint64]time.Duration
 	lastSeenAt time.Duration
+	// groupSeenAt is the same for the groups that markers name.
+	groupSeenAt map[uint64]time.Duration
 }
 
 func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
@@ -29,8 +31,17 @@ func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
 }
 
 func (c *contention) countForeignClaimants(now time.Duration) int {
-	maps.DeleteFunc(c.seenAt, func(_ uint64, seenAt time.Duration) bool { return now-seenAt > foreignClaimantTimeout })
-	return len(c.seenAt)
+	return countRecent(c.seenAt, now)
+}
+
+func (c *contention) countForeignGroups(now time.Duration) int {
+	return countRecent(c.groupSeenAt, now)
+}
+
+// countRecent also removes the elements of seenAt that it does not count.
+func countRecent(seenAt map[uint64]time.Duration, now time.Duration) int {
+	maps.DeleteFunc(seenAt, func(_ uint64, seenAt time.Duration) bool { return now-seenAt > foreignClaimantTimeout })
+	return len(seenAt)
 }
 
 // observeLoss starts from the lead of the lost claim, so that several

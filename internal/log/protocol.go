@@ -155,7 +155,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		pool:            batchPool{byID: map[BatchID]*pooledBatch{}},
 		group:           group{self: peerState{Peer: Peer{ID: config.MemberID, Zone: config.Zone}}},
 		health:          storeHealth{slowdown: 1},
-		contention:      contention{seenAt: map[uint64]time.Duration{}, lastSeenAt: distantPast},
+		contention:      contention{seenAt: map[uint64]time.Duration{}, groupSeenAt: map[uint64]time.Duration{}, lastSeenAt: distantPast},
 		opener:          opener{lastOpenAt: distantPast, pacedUntil: distantPast},
 		follower:        follower{lastPollAt: distantPast},
 		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},

@@ -40,6 +40,7 @@ func (p *protocol) observeMarker(s *slot, isForeign bool) {
 	// The group's entries from before a replay do not show that it can win a position now.
 	case hasMarker && (isForeign || s.isOpen):
 		if isForeign {
+			p.contention.groupSeenAt[marker.GroupID] = p.now
 			p.schedule.Synchronize(s.position, marker, p.health.putLatency.p5, p.now)
 		}
 		hasRecords := slices.ContainsFunc(s.entry.Batches, func(batch Batch) bool { return len(batch.Payload) > 0 })
@@ -53,7 +54,8 @@ func (p *protocol) updateSchedule() {
 		GroupID:      p.getGroupID(),
 		CanFollow:    p.writesMarkers() && p.tail.isVerified && p.occupiedThrough < p.committed+claimWindow && !p.health.isFailing(p.now),
 		Interval:     p.budget.plan.ScheduleInterval,
-		NextPosition: p.frontier + 1,
+		NextPosition: p.occupiedThrough + 1,
+		ResolveDelay: p.health.putLatency.getHedgeDelay(),
 		IsForeign:    func(memberID uint64) bool { return p.group.isForeign(memberID, p.now) },
 	}, p.now)
 	if p.schedule.IsActive() != wasActive {
@@ -64,17 +66,24 @@ func (p *protocol) updateSchedule() {
 
 // openScheduledPosition opens the next position of the group's class once it is due.
 func (p *protocol) openScheduledPosition(requestedEpoch uint64) {
-	target := p.schedule.FindNextPosition(max(p.opener.highestOpen, p.occupiedThrough), p.now)
-	for s := p.slots[target]; s != nil && s.isOccupied; s = p.slots[target] {
+	for target := p.occupiedThrough; ; {
 		target = p.schedule.FindNextPosition(target, p.now)
-	}
-	if target > p.committed+claimWindow {
-		p.schedule.Postpone(target, p.now)
-	} else if p.isDue(p.schedule.ComputeDueTime(target)) {
-		p.counters.ScheduledCount++
-		p.observeOpening(target)
-		p.propose(target, requestedEpoch)
-		p.scheduleStep(max(p.schedule.ComputeDueTime(p.schedule.FindNextPosition(target, p.now)), p.now+1))
+		if target > p.committed+claimWindow {
+			p.schedule.Postpone(target, p.now)
+			return
+		}
+		switch s := p.getSlot(target); {
+		case s.isOpen || s.isOccupied:
+		case !p.isDue(p.schedule.ComputeDueTime(target)):
+			return
+		case target < p.opener.highestOpen:
+			// The group's lead has skipped it, and its members have proposed for a later position.
+			p.markOpen(s)
+		default:
+			p.counters.ScheduledCount++
+			p.observeOpening(target)
+			p.propose(target, requestedEpoch)
+		}
 	}
 }
 

@@ -56,9 +56,9 @@ type Snapshot struct {
 	Members []Member
 	// KnownCount counts the members of the cluster, and ForeignCount those outside the group that write.
 	KnownCount, ForeignCount int
-	// GroupCount is from Schedule.CountGroups.
-	GroupCount int
-	PutBudget  int
+	// GroupCount is from Schedule.CountGroups. ForeignGroupCount includes the groups that have no class.
+	GroupCount, ForeignGroupCount int
+	PutBudget                     int
 	// PutSpread is the difference between slow and fast PUTs.
 	PutSpread time.Duration
 	// GrowthRate is the log's growth in bytes per second.
@@ -124,7 +124,10 @@ func (s Snapshot) ComputePlan() Plan {
 	// Each group must read every foreign position, so many groups need a longer interval.
 	pollRate := budget * pollFactor / slowdown
 	plan.ScheduleInterval = computeSpacing(min(budget*openingShare/slowdown/scheduledRacerCount, pollRate/minPollCount/float64(max(s.GroupCount-1, 1))))
+	plan.OpeningSpacing = plan.Interval
 	if s.GroupCount > 0 {
+		// A group without a class in this member's view may have one in its own.
+		plan.OpeningSpacing = time.Duration(max(s.GroupCount, s.ForeignGroupCount+1)) * plan.ScheduleInterval
 		plan.RacerCount, plan.Interval = s.limitUploads(scheduledRacerCount), time.Duration(s.GroupCount)*plan.ScheduleInterval
 		plan.RetrySpacing = computeSpacing(budget * (faultShare - openingShare) / float64(memberCount))
 		// Every poll that is in flight when an entry appears downloads it.
@@ -132,7 +135,7 @@ func (s Snapshot) ComputePlan() Plan {
 		groupRate := max(min(pollRate, downloadRate)/float64(s.GroupCount), minPollCount*float64(s.GroupCount-1)/plan.Interval.Seconds())
 		plan.PollSpacing = computeSpacing(groupRate / float64(len(s.Members)))
 	}
-	plan.OpeningSpacing = plan.Interval - plan.Interval/openingToleranceDivisor
+	plan.OpeningSpacing -= plan.OpeningSpacing / openingToleranceDivisor
 	return plan
 }
 

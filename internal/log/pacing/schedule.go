@@ -16,7 +16,8 @@ const (
 	busyPeriod      = 3 * time.Second
 	// writerTimeout is how long a group keeps its class without records.
 	writerTimeout = 5 * time.Second
-	// A group loses its class after minGroupTimeout plus timeoutRoundCount rounds without an entry.
+	// A group loses its class after timeoutRoundCount slow PUTs, or at least
+	// minGroupTimeout, and as many rounds without an entry.
 	minGroupTimeout   = 400 * time.Millisecond
 	timeoutRoundCount = 4
 	// maxDebtRoundCount bounds how many overdue positions a group opens at once.
@@ -134,15 +135,17 @@ type View struct {
 	CanFollow bool
 	// Interval is that of Plan.ScheduleInterval.
 	Interval time.Duration
-	// NextPosition is the lowest position that the group has not used.
+	// NextPosition is the lowest position that may be vacant.
 	NextPosition uint64
+	// ResolveDelay is the latency of a slow PUT.
+	ResolveDelay time.Duration
 	// IsForeign reports whether a member is outside the group.
 	IsForeign func(memberID uint64) bool
 }
 
 // Update drops the groups that have died, stopped writing or joined this one, and assigns the classes.
 func (s *Schedule) Update(view View, now time.Duration) {
-	timeout := minGroupTimeout + timeoutRoundCount*time.Duration(len(s.groups))*max(s.interval, view.Interval)
+	timeout := max(minGroupTimeout, timeoutRoundCount*view.ResolveDelay) + timeoutRoundCount*time.Duration(len(s.groups))*max(s.interval, view.Interval)
 	s.groups = slices.DeleteFunc(s.groups, func(g groupState) bool {
 		return now-g.seenAt > timeout || now-g.wroteAt > writerTimeout || g.GroupID != view.GroupID && !view.IsForeign(g.GroupID)
 	})
