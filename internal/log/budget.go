@@ -58,9 +58,11 @@ func (p *protocol) acquireRetry() bool {
 
 // acquireFetch reports whether the budget allows a GET of s now, and charges it if so.
 // The first GET, and the first since s was found occupied, are free: a member
-// that had to wait for them would fall behind the log.
+// that had to wait for them would fall behind the log. During replay the first
+// GET is often still in flight by then, and a second is only a hedge.
 func (p *protocol) acquireFetch(s *slot) bool {
-	return s.fetches.count == 0 || s.isOccupied && s.fetches.lastSentAt < s.fetchAt || p.acquireToken(&p.budget.refetches, p.budget.plan.RefetchSpacing)
+	isNeeded := s.isOccupied && s.fetches.lastSentAt < s.fetchAt && (s.isOpen || s.fetches.inFlightCount == 0)
+	return s.fetches.count == 0 || isNeeded || p.acquireToken(&p.budget.refetches, p.budget.plan.RefetchSpacing)
 }
 
 func (p *protocol) acquireToken(limiter *pacing.Limiter, spacing time.Duration) bool {
