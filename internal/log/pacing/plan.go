@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// MinRacerCount and MaxRacerCount bound the claims of one position in a large enough group.
+	// MinRacerCount claims hedge against one lost PUT.
 	MinRacerCount = 2
+	// MaxRacerCount is where a further racer stops paying for the longer interval.
 	MaxRacerCount = 5
 	// maxUploadRate bounds the bytes per second that all racers send together.
 	maxUploadRate = 96 << 20
