@@ -50,9 +50,11 @@ func (s *segment) findRevision(revision int64) int {
 	case revision > s.revisions.last:
 		return len(s.events)
 	}
-	// Each revision has an event, so the index lies between its distances from the two ends.
-	low, high := int(revision-s.revisions.first), len(s.events)-1-int(s.revisions.last-revision)
-	return low + sort.Search(high-low, func(index int) bool { return s.events[low+index].revision >= revision })
+	// Most revisions have one event.
+	if index := int(revision - s.revisions.first); index < len(s.events) && s.events[index].revision >= revision && s.events[index-1].revision < revision {
+		return index
+	}
+	return sort.Search(len(s.events), func(index int) bool { return s.events[index].revision >= revision })
 }
 
 // collect passes the events within keys and c.span to c, in order. It returns false once c is full.

@@ -23,11 +23,11 @@ func (s *countingSource) NewIter(options *pebble.IterOptions) (*pebble.Iterator,
 	return s.rowSource.NewIter(options)
 }
 
-// scanKeys returns the keys of the range [start, end) of formatTestKey, and the number of iterators that it took.
-func scanKeys(t *testing.T, view *View, start, end int) (keys []string, iteratorCount int) {
+// scanKeys returns the keys of a small range, and the number of iterators that it took.
+func scanKeys(t *testing.T, view *View) (keys []string, iteratorCount int) {
 	counted, source := view.reader, &countingSource{rowSource: view.source}
 	counted.source = source
-	count, err := counted.ScanAndCount(Query{Key: formatTestKey(start), End: formatTestKey(end)}, func(keyValue *mvccpb.KeyValue) bool {
+	count, err := counted.ScanAndCount(Query{Key: formatTestKey(0), End: formatTestKey(9)}, func(keyValue *mvccpb.KeyValue) bool {
 		keys = append(keys, string(keyValue.Key))
 		return true
 	})
@@ -45,12 +45,12 @@ func deleteKey(t require.TestingT, batch *Batch, index int) {
 func TestSmallRangeOpensNoIteratorOnceListed(t *testing.T) {
 	store := openTestStore(t, Options{Deterministic: true})
 	putKeys(t, store, 0, 2)
-	_, iteratorCount := scanKeys(t, openTestView(t, store), 0, 9)
+	_, iteratorCount := scanKeys(t, openTestView(t, store))
 	require.Equal(t, 1, iteratorCount)
 
 	putKeys(t, store, 1, 4)
 	commitBatch(t, store, func(batch *Batch) { deleteKey(t, batch, 0) })
-	keys, iteratorCount := scanKeys(t, openTestView(t, store), 0, 9)
+	keys, iteratorCount := scanKeys(t, openTestView(t, store))
 	require.Equal(t, []string{"key/000001", "key/000002", "key/000003"}, keys)
 	require.Zero(t, iteratorCount)
 }
@@ -64,9 +64,9 @@ func TestKeyListServesOnlyTheRevisionsThatItCovers(t *testing.T) {
 	newView := openTestView(t, store)
 	// The old view's list lacks a created key, and the new view's lacks a deleted one.
 	for range 2 {
-		keys, _ := scanKeys(t, oldView, 0, 9)
+		keys, _ := scanKeys(t, oldView)
 		require.Equal(t, []string{"key/000000", "key/000001"}, keys)
-		keys, _ = scanKeys(t, newView, 0, 9)
+		keys, _ = scanKeys(t, newView)
 		require.Equal(t, []string{"key/000001", "key/000002"}, keys)
 	}
 }
@@ -80,7 +80,7 @@ func TestBucketWithLongKeysIsScanned(t *testing.T) {
 			require.NoError(t, err)
 		})
 		for range 2 {
-			keys, _ := scanKeys(t, openTestView(t, store), 0, 9)
+			keys, _ := scanKeys(t, openTestView(t, store))
 			require.Len(t, keys, index+1)
 		}
 	}

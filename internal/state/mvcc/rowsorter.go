@@ -36,7 +36,8 @@ var rowSorters = sync.Pool{New: func() any { return new(rowSorter) }}
 
 // insertRows has the effect of Pebble's Apply: rows are atomic, and those of one key keep their order.
 func (s *Store) insertRows(rows *pebble.Batch) error {
-	if rows.Count() < s.limits.minSortedRows {
+	// The sort copies the rows, which must not double the memory of a batch with much metadata.
+	if rows.Count() < s.limits.minSortedRows || rows.Len() > 2*s.limits.spillBytes {
 		return s.database.Apply(rows, pebble.NoSync)
 	}
 	sorter := rowSorters.Get().(*rowSorter)
