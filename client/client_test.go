@@ -182,3 +182,9 @@ func TestStaleReadCarriesHighestRevision(t *testing.T) {
 	require.Equal(t, []string{"40"}, calls[2].metadata[client.MinRevisionKey])
 	require.Equal(t, []string{"50"}, calls[3].metadata[client.MinRevisionKey])
 }
+
+func TestRequestWithoutEncodingFailsAtOnce(t *testing.T) {
+	cluster := startCluster(t, withoutTimeout, failWith())
+	_, err := cluster.RoleAdd(t.Context(), "\xff")
+	require.ErrorContains(t, err, "invalid UTF-8")
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -124,6 +125,8 @@ func classifyOutcome(err error) outcome {
 		return finalOutcome
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests), errors.Is(err, rpctypes.ErrGRPCNoLeader):
 		return transientRefusal
+	case code == codes.Internal && isEncodingError(status.Convert(err).Message()):
+		return finalOutcome
 	case code == codes.DeadlineExceeded, code == codes.Canceled, code == codes.Unavailable, code == codes.Internal:
 		return unknownOutcome
 	case code == codes.ResourceExhausted, code == codes.PermissionDenied, code == codes.Unauthenticated,
@@ -131,6 +134,11 @@ func classifyOutcome(err error) outcome {
 		return permanentRefusal
 	}
 	return finalOutcome
+}
+
+// isEncodingError recognizes an invalid request, which gRPC reports with the code of a reset stream.
+func isEncodingError(message string) bool {
+	return strings.HasPrefix(message, "grpc: error while marshaling") || strings.HasPrefix(message, "grpc: error unmarshalling request")
 }
 
 // waitForBackoff waits for a random delay whose bound doubles with each attempt.
