@@ -45,3 +45,15 @@ serve client-side mutexes, but would cost every write of every key. History need
 `BenchmarkHandOffs`: 19.5-19.7 hand-offs a second with 8 waiters, and 15.0-15.7 with 10,000 waiters and 1,000 observers. The test counts one examined event for each change, and one
 for each observer and leader. The difference in rate was not profiled; each hand-off there also sends 1,000 responses over the one connection of the client.
 An observer that lags by more than 256 leaders, and a `Leader` call that overtakes the tracker, still scan.
+
+## Failover
+
+A client that moves a waiting call to another member leaves an attempt behind, which may be paused before its put.
+
+| Option | Result |
+|---|---|
+| All attempts put under the call's one request ID | They share a version, so an abandoned attempt must not withdraw, and it cannot tell that from a cancelled call. The client would have to send the cleanup, which it cannot once it has crashed or the ID is 10 minutes old. Campaigns wait for hours. |
+| A plain repetition with the same lease | The paused attempt can put the key after Unlock, and a killed one keeps its version for good. |
+| The call's ID covers the grant; each attempt has an ID for its put, and lists those before it | Chosen. Members clean up as before. The new attempt puts first, and then spends each earlier ID on an empty transaction, or withdraws its version if it was taken. |
+
+It needs no new command. A failover costs one more round trip for each earlier attempt that had not applied, and three for one that had.
