@@ -26,22 +26,32 @@ linters:
           files: ["**/internal/member/**", "!$test"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/proxy
             - pkg: github.com/nilvane/tailrace/internal/ops
         ops-layer:
           files: ["**/internal/ops/**", "!$test"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/proxy
             - pkg: github.com/nilvane/tailrace/internal/member
+        proxy-layer:
+          files: ["**/internal/proxy/**", "!$test"]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/member
+            - pkg: github.com/nilvane/tailrace/internal/ops
         api-layer:
           files: ["**/internal/api/**", "!$test"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/proxy
             - pkg: github.com/nilvane/tailrace/internal/member
             - pkg: github.com/nilvane/tailrace/internal/ops
         replica-layer:
           files: ["**/internal/replica/**", "!$test"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/proxy
             - pkg: github.com/nilvane/tailrace/internal/member
             - pkg: github.com/nilvane/tailrace/internal/ops
             - pkg: github.com/nilvane/tailrace/internal/api
@@ -49,6 +59,7 @@ linters:
           files: ["**/internal/log/**", "!$test"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/proxy
             - pkg: github.com/nilvane/tailrace/internal/member
             - pkg: github.com/nilvane/tailrace/internal/ops
             - pkg: github.com/nilvane/tailrace/internal/api
@@ -57,6 +68,7 @@ linters:
           files: ["**/internal/cluster/**", "!$test"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/proxy
             - pkg: github.com/nilvane/tailrace/internal/member
             - pkg: github.com/nilvane/tailrace/internal/ops
             - pkg: github.com/nilvane/tailrace/internal/api
@@ -66,6 +78,7 @@ linters:
           files: ["**/internal/state/**", "!$test"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/proxy
             - pkg: github.com/nilvane/tailrace/internal/member
             - pkg: github.com/nilvane/tailrace/internal/ops
             - pkg: github.com/nilvane/tailrace/internal/api
@@ -76,6 +89,7 @@ linters:
           files: ["**/internal/objectstore/**", "!$test"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/proxy
             - pkg: github.com/nilvane/tailrace/internal/member
             - pkg: github.com/nilvane/tailrace/internal/ops
             - pkg: github.com/nilvane/tailrace/internal/api
@@ -87,6 +101,7 @@ linters:
           files: ["**/internal/base/**", "!$test"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
+            - pkg: github.com/nilvane/tailrace/internal/proxy
             - pkg: github.com/nilvane/tailrace/internal/member
             - pkg: github.com/nilvane/tailrace/internal/ops
             - pkg: github.com/nilvane/tailrace/internal/api
@@ -145,7 +160,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(base/(codec|keyrange|localfs)|log/(retention/)?[^/]+$|objectstore/retry/|replica|state|testing/simulation)
+        path-except: ^internal/(base/(codec|keyrange|localfs)|log/(pacing/|probing/|retention/)?[^/]+$|objectstore/retry/|replica|state|testing/simulation)
       - linters: [forbidigo]
         path: _test\.go$|^internal/testing/simulation/(mutate|simulate)/
 
