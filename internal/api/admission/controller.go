@@ -30,8 +30,9 @@ var ErrStopped = errors.New("the admission controller has stopped")
 type Resource int
 
 const (
-	// Handshakes and WatchCreations pace the arrival of new clients. They never refuse.
+	// Handshakes paces new TLS connections. It never refuses.
 	Handshakes Resource = iota
+	// WatchCreations does the same for new watches.
 	WatchCreations
 	// Serving is the processors and the network link. Its unit is that of GetCost.
 	Serving
