@@ -12,6 +12,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/transport"
+	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -23,6 +24,12 @@ type admittedKey struct{}
 
 func markAdmitted(ctx context.Context) context.Context {
 	return context.WithValue(ctx, admittedKey{}, true)
+}
+
+// getDefaultSlotCount follows the memory, so that the store's latency alone does not limit a large member's throughput.
+func getDefaultSlotCount(limits budget.ClientLimits) int64 {
+	const minSlotCount, bytesPerSlot = 20_000, 4 << 10
+	return max(limits.RequestBytes/bytesPerSlot, minSlotCount)
 }
 
 func (s *Server) newAdmissionController() (*admission.Controller, error) {

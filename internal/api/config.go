@@ -45,7 +45,6 @@ func DefaultConfig() Config {
 		ListenURLs:                  []string{"http://127.0.0.1:2379"},
 		TLSMinVersion:               "TLS1.2",
 		AuthTokenTTLSeconds:         300,
-		MaxInflightRequests:         20_000,
 		WatchProgressNotifyInterval: 10 * time.Minute,
 		LockDeadlinePercentile:      90,
 		KeepaliveMinTime:            5 * time.Second,
@@ -67,7 +66,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.ClientCertAuth, "client-cert-auth", c.ClientCertAuth, "use the common name of a client certificate as the user name")
 	flags.StringVar(&c.TLSMinVersion, "tls-min-version", c.TLSMinVersion, "lowest TLS `version` for clients: TLS1.2 or TLS1.3")
 	flags.IntVar(&c.AuthTokenTTLSeconds, "auth-token-ttl", c.AuthTokenTTLSeconds, "`seconds` without use after which a token expires")
-	flags.Int64Var(&c.MaxInflightRequests, "max-inflight-requests", c.MaxInflightRequests, "`number` of calls that wait for the store at once; further calls queue, and are refused after 4 s")
+	flags.Int64Var(&c.MaxInflightRequests, "max-inflight-requests", c.MaxInflightRequests, "`number` of calls that wait for the store at once; further calls queue for up to 4 s (default: 20,000, or more with over 1 GiB of memory)")
 	flags.DurationVar(&c.WatchProgressNotifyInterval, "watch-progress-notify-interval", c.WatchProgressNotifyInterval, "time between periodic watch progress notifications")
 	flags.IntVar(&c.LockDeadlinePercentile, "lock-deadline-percentile", c.LockDeadlinePercentile, "`percentile` of write latency below which the deadline of a client-side lock attempt times out without a write; 0 starts all")
 	flags.DurationVar(&c.KeepaliveMinTime, "grpc-keepalive-min-time", c.KeepaliveMinTime, "shortest time between a client's pings")
@@ -89,8 +88,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--tls-min-version must be TLS1.2 or TLS1.3, not %q", c.TLSMinVersion)
 	case c.AuthTokenTTLSeconds <= 0:
 		return fmt.Errorf("--auth-token-ttl must be positive, not %d", c.AuthTokenTTLSeconds)
-	case c.MaxInflightRequests <= 0:
-		return fmt.Errorf("--max-inflight-requests must be positive, not %d", c.MaxInflightRequests)
+	case c.MaxInflightRequests < 0:
+		return fmt.Errorf("--max-inflight-requests must not be negative, but is %d", c.MaxInflightRequests)
 	case c.LockDeadlinePercentile < 0 || c.LockDeadlinePercentile > 100:
 		return fmt.Errorf("--lock-deadline-percentile must be from 0 to 100, not %d", c.LockDeadlinePercentile)
 	case c.WatchProgressNotifyInterval <= 0:

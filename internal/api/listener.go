@@ -2,6 +2,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,7 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	config.MaxInflightRequests = cmp.Or(config.MaxInflightRequests, getDefaultSlotCount(options.Clients.GetLimits()))
 	l := &Listener{
 		config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer), tagKey: newTagKey(time.Now()),
 		budget: options.Clients, clients: clientport.NewRouter(options.Logger, options.Clients), monitoring: clientport.NewRouter(options.Logger, options.Monitors),

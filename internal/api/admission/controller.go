@@ -14,6 +14,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -95,9 +96,12 @@ type Controller struct {
 	gates [resourceCount]gate
 	// hasWaiters wakes runDispatcher.
 	hasWaiters chan struct{}
-	probe      delayProbe
-	regulator  *regulator
-	inputDelay DecayingMean
+	// dispatchedAt is the time.Duration from createdAt to the last dispatch by Enqueue.
+	dispatchedAt atomic.Int64
+	createdAt    time.Time
+	probe        delayProbe
+	regulator    *regulator
+	inputDelay   DecayingMean
 }
 
 // New returns a Controller. The caller must call Run.
@@ -112,7 +116,7 @@ func New(config Config) (*Controller, error) {
 }
 
 func newController(config Config, now time.Time) *Controller {
-	c := &Controller{hasWaiters: make(chan struct{}, 1)}
+	c := &Controller{hasWaiters: make(chan struct{}, 1), createdAt: now}
 	for resource := range resourceCount {
 		c.gates[resource].initialize(resource, config)
 	}
@@ -156,9 +160,14 @@ func (c *Controller) TryAdmit(demand *Demand) bool {
 }
 
 // Enqueue calls resume once: with nil when the call has passed its gates, and otherwise with
-// ErrOverloaded, ErrStopped or the error of ctx. It may do so before it returns. resume must not block.
+// ErrOverloaded, ErrStopped or the error of ctx. It may do so before it returns, and may resume other calls, so no resume may block.
 func (c *Controller) Enqueue(ctx context.Context, caller Caller, demand Demand, resume func(error)) {
-	c.advance(newWaiter(ctx, caller, demand, resume, time.Now()))
+	now := time.Now()
+	c.advance(newWaiter(ctx, caller, demand, resume, now))
+	// On saturated processors runDispatcher runs late, and the gates would stay closed with capacity unused.
+	if last, elapsed := c.dispatchedAt.Load(), int64(now.Sub(c.createdAt)); elapsed-last >= int64(dispatchInterval) && c.dispatchedAt.CompareAndSwap(last, elapsed) {
+		c.dispatch(now)
+	}
 }
 
 // Wait is Enqueue for a caller that has its own goroutine.

@@ -463,6 +463,17 @@ func TestEveryCallIsResumedOnceAndSlotsAreKept(t *testing.T) {
 	require.EqualValues(t, heldCount, c.GetStatistics()[StoreSlots].InFlightCount)
 }
 
+func TestArrivalsResumeWaitersWithoutDispatcher(t *testing.T) {
+	c := newController(newTestConfig(1), time.Now())
+	require.True(t, c.TryAdmit(&Demand{StoreSlots: 1}))
+	var isAdmitted bool
+	c.Enqueue(t.Context(), Caller{}, Demand{StoreSlots: 1}, func(err error) { isAdmitted = err == nil })
+	c.ReleaseSlot(StoreSlots)
+	time.Sleep(dispatchInterval)
+	c.Enqueue(t.Context(), Caller{}, Demand{StoreSlots: 1}, func(error) {})
+	require.True(t, isAdmitted)
+}
+
 func TestStopResumesWaiters(t *testing.T) {
 	c, err := New(newTestConfig(1))
 	require.NoError(t, err)
