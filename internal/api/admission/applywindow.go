@@ -38,7 +38,7 @@ func (w *applyWindow) tryTake(cost int64) bool {
 	if w.isClosed.Load() {
 		return false
 	}
-	if w.size.Load() == math.MaxInt64 {
+	if !w.isLimited() {
 		return true
 	}
 	if w.freeCost.Load() <= 0 && !w.guaranteed.tryTake(cost) {
@@ -47,6 +47,8 @@ func (w *applyWindow) tryTake(cost int64) bool {
 	w.freeCost.Add(-cost)
 	return true
 }
+
+func (w *applyWindow) isLimited() bool { return w.size.Load() != math.MaxInt64 }
 
 func (w *applyWindow) getInFlightCost() int64 {
 	finishedCost := w.finishedCost.Load()
@@ -58,10 +60,10 @@ func (w *applyWindow) refill(now time.Time) {
 	w.freeCost.Store(w.size.Load() - w.getInFlightCost())
 }
 
-// adjustSize takes the shortest delay of apply since the last call.
-func (w *applyWindow) adjustSize(now time.Time, delay queueDelay, hasWaiters bool) {
+// adjustSize takes the shortest delay of apply since the last call, and returns the cost per second that has finished since.
+func (w *applyWindow) adjustSize(now time.Time, delay queueDelay, hasWaiters bool) (throughput float64) {
 	elapsed, finishedCost := now.Sub(w.adjustedAt), w.finishedCost.Load()
-	throughput := float64(finishedCost-w.finishedAtAdjustment) / elapsed.Seconds()
+	throughput = float64(finishedCost-w.finishedAtAdjustment) / elapsed.Seconds()
 	w.adjustedAt, w.finishedAtAdjustment = now, finishedCost
 	// One long pause is not overload, so an interval counts for half the period at most.
 	switch elapsed = min(elapsed, overloadPeriod/2); {
@@ -74,10 +76,11 @@ func (w *applyWindow) adjustSize(now time.Time, delay queueDelay, hasWaiters boo
 	}
 	w.isClosed.Store(delay.age > maxBottleneckDelay)
 	size := float64(w.size.Load())
-	switch isUnlimited := w.size.Load() == math.MaxInt64; {
+	switch {
 	case w.unusedFor >= recoveryPeriod:
 		w.size.Store(math.MaxInt64)
-	case isUnlimited && w.delayedFor <= overloadPeriod: // A pause of apply needs no limit.
+	case !w.isLimited() && w.delayedFor <= overloadPeriod: // A pause of apply needs no limit.
+	case w.isLimited() && w.isClosed.Load(): // What is in flight drains, and says nothing about the capacity.
 	case delay.isExcessive():
 		inFlightCost := float64(w.getInFlightCost())
 		excessCost := (delay.age - delay.threshold).Seconds() * throughput
@@ -88,4 +91,5 @@ func (w *applyWindow) adjustSize(now time.Time, delay queueDelay, hasWaiters boo
 		// A window far above what is in flight says nothing about the capacity.
 		w.size.Store(int64(min(grown, max(size, 4*float64(w.getInFlightCost()), maxInstallment))))
 	}
+	return throughput
 }

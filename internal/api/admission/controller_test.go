@@ -25,7 +25,7 @@ type memberModel struct {
 	// isLink makes the bottleneck of Serving the link instead of the processors.
 	isLink bool
 	now    time.Time
-	// capacity is in cost per second. externalDelay is a delay of input that no call causes.
+	// capacity is in cost per second. externalDelay is a delay that no call causes.
 	capacity      float64
 	externalDelay time.Duration
 	clients       []*clientModel
@@ -128,6 +128,9 @@ func (m *memberModel) serveCalls() {
 	}
 	for available := m.capacity * modelStep.Seconds(); available > 0 && len(m.queue) > 0; {
 		call := m.queue[0]
+		if m.resource == Apply && m.now.Sub(call.admittedAt) < m.transitTime+m.externalDelay {
+			return
+		}
 		served := min(available, call.remainingCost)
 		available, m.busyTime = available-served, m.busyTime+time.Duration(served/m.capacity*float64(time.Second))
 		if call.remainingCost -= served; call.remainingCost == 0 {
@@ -291,11 +294,17 @@ func TestApplyQueueStaysShortWhileCapacityVaries(t *testing.T) {
 }
 
 func TestWritesResumeAtFullRateAfterStallOfApply(t *testing.T) {
+	for offset := range 5 {
+		checkRecoveryFromStall(t, 3*time.Second+time.Duration(offset)*probeInterval)
+	}
+}
+
+func checkRecoveryFromStall(t *testing.T, stallTime time.Duration) {
 	m := newMemberModel(Apply)
 	client := m.addClient("", clientModel{rate: modelCapacity / 4})
 	m.run(2 * time.Second)
 	m.capacity = 0
-	m.run(3 * time.Second)
+	m.run(stallTime)
 	require.Greater(t, m.gates[Apply].waitingCount.Load(), int64(client.rate), "the writes of the last seconds are not proposed")
 	m.capacity = modelCapacity * operationBytes
 	m.run(1500 * time.Millisecond)
@@ -343,6 +352,16 @@ func TestWritesOfOtherMembersLeaveGuaranteedShare(t *testing.T) {
 		require.LessOrEqual(t, light.inFlightCount, 15)
 	}
 	require.Less(t, m.gates[Apply].window.size.Load(), int64(maxInstallment), "the writes have not passed through the window")
+}
+
+func TestUsualWritesAreNotHeldBackWhenApplyIsLateForAnotherCause(t *testing.T) {
+	m := newMemberModel(Apply)
+	client := m.addClient("", clientModel{rate: modelCapacity / 4})
+	m.run(15 * time.Second)
+	m.externalDelay = 150 * time.Millisecond
+	m.run(10 * time.Second)
+	require.True(t, m.gates[Apply].window.isLimited())
+	require.Less(t, getP99(client.latencies), m.transitTime+m.externalDelay+25*time.Millisecond)
 }
 
 func TestChargeDelaysOnlyItsConnection(t *testing.T) {

@@ -24,6 +24,12 @@ const (
 	// processors, because refusing a small read takes them almost as long as answering it.
 	guaranteedShare         = 0.5
 	guaranteedBatchingShare = 0.9
+	// The usual rate of writes, times usualRateMargin, is guaranteed too. If apply falls behind at that rate, writes
+	// are not the cause, and holding back one member's would add much latency and remove little. The usual rate
+	// is a mean over about 5 s, and halves in about 2 s while the delay exceeds maxBatchingDelay.
+	usualRateMargin      = 1.25
+	usualRateWeight      = 0.02
+	usualRateDecayFactor = 0.97
 	// linkSampleInterval bounds the cost of reading the state of sockets.
 	linkSampleInterval = 50 * time.Millisecond
 
@@ -67,6 +73,8 @@ type regulator struct {
 	windows []timedSample
 
 	serving *rateLimit
+	// usualWriteRate is this member's own, or an equal share of the cluster's, while apply keeps up.
+	usualWriteRate float64
 	// delayedWriteCount is that of the gate Apply at the last adjustment.
 	delayedWriteCount int64
 	// The measured capacities, in cost per second. That of apply is the whole cluster's.
@@ -167,11 +175,17 @@ func (r *regulator) adjustApplyWindow(now time.Time, clusterThroughput float64, 
 	g := &r.gates[Apply]
 	// While entries wait, the throughput of apply is its capacity.
 	r.applyCapacity.observe(clusterThroughput, r.applyQueue.isExcessive())
-	rate := guaranteedShare * float64(r.applyCapacity) / float64(max(memberCount, 1))
+	equalShare := 1 / float64(max(memberCount, 1))
 	delayedCount := g.delayedCount.Load()
-	g.window.adjustSize(now, r.applyQueue, g.waitingCount.Load() > 0 || delayedCount > r.delayedWriteCount)
+	ownThroughput := g.window.adjustSize(now, r.applyQueue, g.waitingCount.Load() > 0 || delayedCount > r.delayedWriteCount)
 	r.delayedWriteCount = delayedCount
-	g.setRate(now, rate)
+	switch {
+	case r.applyQueue.age > maxBatchingDelay:
+		r.usualWriteRate *= usualRateDecayFactor
+	case !r.applyQueue.isExcessive() && !g.window.isLimited():
+		r.usualWriteRate += usualRateWeight * (max(ownThroughput, clusterThroughput*equalShare) - r.usualWriteRate)
+	}
+	g.setRate(now, max(guaranteedShare*float64(r.applyCapacity)*equalShare, usualRateMargin*r.usualWriteRate))
 }
 
 // adjustSetupRate starts low and rises, because a burst of new clients would
