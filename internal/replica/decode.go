@@ -27,6 +27,8 @@ const (
 	// The events of one call of Apply, and the prefetched batches, each take a part of that.
 	eventMemoryDivisor    = 4
 	prefetchMemoryDivisor = 8
+	// entryPrefetchConcurrency is for each delivery. With a task for each batch, apply waited behind hundreds for a processor.
+	entryPrefetchConcurrency = 2
 )
 
 // DecodeEntry turns a log entry into the input of the state machine.
@@ -109,28 +111,43 @@ func newBatchDecoder(s scheduler.Scheduler, machine *state.Machine, maxBytes int
 }
 
 func (d *batchDecoder) prefetch(batch log.Batch) {
+	if warm := d.admitBatch(batch); warm != nil {
+		d.tasks.Go(warm)
+	}
+}
+
+// admitBatch returns the task that decodes batch and warms the caches, or nil if there is no memory for it.
+func (d *batchDecoder) admitBatch(batch log.Batch) func() error {
 	decode := sync.OnceValues(func() ([]command.Command, error) { return decodeBatch(batch) })
 	if !d.admit(batch.ID, prefetchedBatch{receivedAt: d.scheduler.Now(), payload: batch.Payload, decodedBytes: batch.GetDecodedBytes(), decode: decode}) {
-		return
+		return nil
 	}
-	d.tasks.Go(func() error {
+	return func() error {
 		// An error matters only if the batch commits, and take reports it then.
 		if commands, err := decode(); err == nil {
 			d.machine.Prefetch(commands)
 		}
 		return nil
-	})
+	}
 }
 
-// prefetchEntries prefetches the batches that no peer has sent, as in a replay.
-// The caches are cold then, and a lookup takes ten times as long as the rest of a write.
+// prefetchEntries prefetches the batches that no peer has sent, as in a replay, whose caches are cold.
 func (d *batchDecoder) prefetchEntries(entries []log.Entry) {
+	var tasks []func() error
 	for _, entry := range entries {
 		for _, batch := range entry.Batches {
-			if len(batch.Payload) > 0 && !d.isPrefetched(batch.ID) {
-				d.prefetch(batch)
+			if len(batch.Payload) == 0 || d.isPrefetched(batch.ID) {
+				continue
+			}
+			if warm := d.admitBatch(batch); warm != nil {
+				tasks = append(tasks, warm)
 			}
 		}
+	}
+	if len(tasks) > 0 {
+		d.tasks.Go(func() error {
+			return scheduler.ForEach(context.Background(), d.scheduler, len(tasks), entryPrefetchConcurrency, func(_ context.Context, index int) error { return tasks[index]() })
+		})
 	}
 }
 
