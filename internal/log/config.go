@@ -15,8 +15,10 @@ const DefaultPutBudget = 250
 type Pins interface {
 	// Acquire pins a segment, retrying until it knows whether the pin is valid
 	// (true) or the segment is retired (false). Calls for different segments overlap.
+	// A further call for a pinned segment creates another pin.
 	Acquire(ctx context.Context, segment uint64) (valid bool, err error)
-	// Release follows each Acquire, whatever its result. It does not block.
+	// Release follows the last Acquire of a segment, whatever its result, and removes all its pins.
+	// It does not block.
 	Release(segment uint64)
 }
 

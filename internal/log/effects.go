@@ -3,6 +3,7 @@ package log
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -31,17 +32,20 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 	for _, request := range effects.fetches {
 		group.Go(func() error { return l.sendFetch(ctx, request) })
 	}
+	if effects.renewsPins {
+		for _, segment := range slices.Sorted(maps.Keys(l.pinHolders)) {
+			l.pinHolders[segment].renewal.Notify()
+		}
+	}
 	for _, segment := range effects.acquiredSegments {
 		pinCtx, release := l.config.Scheduler.WithCancel(ctx)
-		l.pinReleases[segment] = release
-		group.Go(func() error { return l.holdPin(pinCtx, segment) })
+		holder := pinHolder{release: release, renewal: l.config.Scheduler.NewSignal()}
+		l.pinHolders[segment] = holder
+		group.Go(func() error { return l.holdPin(pinCtx, segment, holder.renewal) })
 	}
 	for _, segment := range effects.releasedSegments {
-		l.pinReleases[segment]()
-		delete(l.pinReleases, segment)
-	}
-	if check := effects.pinCheck; check != nil {
-		group.Go(func() error { return l.runPinCheck(ctx, *check) })
+		l.pinHolders[segment].release()
+		delete(l.pinHolders, segment)
 	}
 	if request := effects.survey; request != nil {
 		group.Go(func() error { return l.runSurvey(ctx, *request) })
@@ -98,25 +102,31 @@ func (l *Log) sendFetch(ctx context.Context, request fetchRequest) error {
 	return nil
 }
 
-func (l *Log) runPinCheck(ctx context.Context, check pinCheck) error {
-	isRetired, err := l.config.IsRetired(ctx, check.segment)
-	if err == nil {
-		l.post(func(p *protocol) { p.handlePinCheckResult(check, isRetired) })
-	}
-	return err
+// pinHolder controls the holdPin task of one segment.
+type pinHolder struct {
+	release context.CancelFunc
+	renewal scheduler.Signal
 }
 
-// holdPin pins segment until ctx ends, which also ends an attempt that is still
-// retrying. The protocol has dropped the segment or is stopping by then.
-func (l *Log) holdPin(ctx context.Context, segment uint64) error {
+// holdPin pins segment, and again at each renewal, until ctx ends, which also ends an attempt
+// that is still retrying. The protocol has dropped the segment or is stopping by then.
+func (l *Log) holdPin(ctx context.Context, segment uint64, renewal scheduler.Signal) error {
 	defer l.config.Pins.Release(segment)
-	isValid, err := l.config.Pins.Acquire(ctx, segment)
-	if err == nil {
-		l.post(func(p *protocol) { p.handlePinResult(segment, isValid) })
-		err = l.config.Scheduler.NewLatch().Wait(ctx)
+	for {
+		dateJumpCount := l.config.Store.CountDateJumps()
+		isValid, err := l.config.Pins.Acquire(ctx, segment)
+		if err == nil {
+			l.post(func(p *protocol) {
+				if dateJumpCount == p.pins.dateJumpCount {
+					p.handlePinResult(segment, isValid)
+				}
+			})
+			err = renewal.Wait(ctx, scheduler.NoTimeout)
+		}
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
-	if ctx.Err() != nil {
-		return nil
-	}
-	return err
 }

@@ -22,8 +22,8 @@ type Log struct {
 	hasDelivery       scheduler.Signal
 	namesPredecessors atomic.Bool
 	timelines         timelineRecorder
-	// pinReleases belongs to the protocol's task.
-	pinReleases map[uint64]context.CancelFunc
+	// pinHolders belongs to the protocol's task.
+	pinHolders map[uint64]pinHolder
 
 	mutex     sync.Mutex
 	inputs    []func(*protocol)
@@ -37,7 +37,7 @@ func New(config Config) *Log {
 		config:      config,
 		hasInput:    config.Scheduler.NewSignal(),
 		hasDelivery: config.Scheduler.NewSignal(),
-		pinReleases: map[uint64]context.CancelFunc{},
+		pinHolders:  map[uint64]pinHolder{},
 		status: Status{
 			Committed: config.Position, Frontier: config.Position, GroupSize: 1,
 			ConfirmedAt: distantPast, WriteCommittedAt: distantPast, WriteWaitingSince: distantFuture,
@@ -123,7 +123,6 @@ func (l *Log) Run(ctx context.Context) error {
 	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
 	p := newProtocol(l.config, l.config.Scheduler, &l.intake, l.config.Scheduler.Uint64())
 	p.pins.dateJumpCount = l.config.Store.CountDateJumps()
-	p.pins.checkedJumpCount = p.pins.dateJumpCount
 	group.Go(func() error { return l.runProtocol(ctx, group, p) })
 	group.Go(func() error { return l.runDeliveries(ctx) })
 	err := group.Wait()

@@ -107,3 +107,24 @@ func TestRestoredProcessChecksItsPins(t *testing.T) {
 	assert.Empty(t, c.members[0].readLatencies)
 	assert.Empty(t, c.members[0].writeLatencies)
 }
+
+// The segment is not retired yet, but the collector may delete it as soon as it is.
+func TestRestoredProcessPinsItsSegmentsAgain(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		restored := c.members[0]
+		restored.writeEntries(ctx, 3)
+		restored.process.Pause()
+		restored.process.SetClockRate(0.01)
+		c.sleep(ctx, time.Minute)
+		clear(restored.pinnedSegments)
+		restored.process.SetClockRate(1)
+		restored.process.Resume()
+		restored.startRead()
+		restored.startWrite()
+		c.sleep(ctx, 5*time.Second)
+		assert.Equal(t, map[uint64]bool{0: true, 1: true}, restored.pinnedSegments)
+	})
+	requireAllCompleted(t, c.members)
+}

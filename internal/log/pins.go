@@ -1,5 +1,7 @@
 package log
 
+import "maps"
+
 // pinSet tracks the segments in which store responses can be trusted.
 //
 // Deletion makes a position vacant again, so a 200 to a PUT is a commit, and a
@@ -13,8 +15,8 @@ type pinSet struct {
 	// Segments in [first, next) have been requested, and those in isValid granted (true) or found retired (false).
 	first, next uint64
 	isValid     map[uint64]bool
-	// Pins count only while the check for the latest of dateJumpCount jumps has passed.
-	dateJumpCount, checkedJumpCount uint64
+	// A pin counts only if it was requested after the latest of dateJumpCount jumps.
+	dateJumpCount uint64
 }
 
 func newPinSet(segmentSize, firstPosition uint64) pinSet {
@@ -23,7 +25,7 @@ func newPinSet(segmentSize, firstPosition uint64) pinSet {
 }
 
 func (s *pinSet) isPinned(position uint64) bool {
-	return s.isValid[position/s.segmentSize] && s.checkedJumpCount == s.dateJumpCount
+	return s.isValid[position/s.segmentSize]
 }
 
 // advance returns the segments to acquire and to release, so that the pins
@@ -47,30 +49,14 @@ func (s *pinSet) isNeeded(segment uint64) bool {
 	return segment >= s.first
 }
 
-// pinCheck asks whether segment, the first pinned one, is retired.
-type pinCheck struct {
-	segment, dateJumpCount uint64
-}
-
 // observeDateJumps runs before the inputs of a step. A process that was restored from a
 // memory snapshot believes in pins that the original has released since. Its own clock
-// may show no gap, but the date of the first response does.
+// may show no gap, but the date of the first response does. It then pins its segments
+// again: one that is not retired yet would otherwise be deleted later.
 func (p *protocol) observeDateJumps(count uint64) {
 	if count != p.pins.dateJumpCount {
-		p.pins.dateJumpCount = count
-		p.effects.pinCheck = &pinCheck{segment: p.pins.first, dateJumpCount: count}
+		p.pins.dateJumpCount, p.effects.renewsPins = count, true
+		maps.DeleteFunc(p.pins.isValid, func(_ uint64, isValid bool) bool { return isValid })
 		p.tail.expire(p.now)
-	}
-}
-
-func (p *protocol) handlePinCheckResult(check pinCheck, isRetired bool) {
-	switch {
-	case isRetired && p.pins.isNeeded(check.segment):
-		p.failure = ErrTruncated
-	case isRetired:
-		// Peers have taken the committed prefix past that segment.
-		p.effects.pinCheck = &pinCheck{segment: p.pins.first, dateJumpCount: p.pins.dateJumpCount}
-	default:
-		p.pins.checkedJumpCount = max(p.pins.checkedJumpCount, check.dateJumpCount)
 	}
 }

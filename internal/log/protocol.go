@@ -45,7 +45,7 @@ type effects struct {
 	unicasts         []unicast
 	acquiredSegments []uint64
 	releasedSegments []uint64
-	pinCheck         *pinCheck
+	renewsPins       bool
 	prefetches       []Batch
 	// At most one survey, one audit and one self-test are in flight.
 	survey         *surveyRequest
