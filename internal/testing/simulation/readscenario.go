@@ -30,7 +30,8 @@ func (s *scenario) addBusyReaders(random *rand.Rand) {
 		s.HasMemorySnapshot, s.Faults, s.TruncationFaultRate, s.Duration = true, nil, 0, 20*time.Second
 		s.StoreFaults, s.NetworkFaults = simstore.Faults{}, simnetwork.Faults{}
 		// The restored process must probe for a request before its first response or any heartbeat warns it.
-		s.MemberCount, s.Tuning.PutBudget, s.MedianLatency = 2, 100, 50*time.Millisecond
+		s.MemberCount, s.Tuning.PutBudget, s.MedianLatency = 3, 100, 50*time.Millisecond
+		s.ClientCount, s.SplitLatency = 6, true
 	}
 }
 
@@ -84,23 +85,31 @@ func (w *world) injectMemorySnapshot(ctx context.Context) error {
 	w.recorder.tracef("fault: memory snapshot of %s", process.name)
 	process.Pause()
 	process.SetClockRate(stoppedClockRate)
-	defer process.Resume()
-	defer process.SetClockRate(1)
 	for _, sender := range w.members {
 		w.network.CutLink(sender.record.ID, target.record.ID)
 	}
-	defer w.network.RestoreLinks()
 	// The requests in flight end first, because the original would have waited for them.
-	if err := w.Sleep(ctx, 3*time.Second); err != nil {
-		return err
-	}
+	_ = w.Sleep(ctx, 3*time.Second) // The scenario outlasts the fault.
 	for _, key := range process.pinKeys {
 		w.bucket.Remove(key)
 	}
 	// A member notices only a gap in the store's dates that exceeds MaxClockStep.
-	err := w.Sleep(ctx, objectstore.MaxClockStep)
-	// The first heartbeat that arrives would tell the process that it is far behind.
+	_ = w.Sleep(ctx, objectstore.MaxClockStep)
+
+	// A false proof does harm only if its requester lags, and the restored process has no news of the log.
+	others := slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return m == target })
+	w.network.CutLink(others[1].record.ID, others[0].record.ID)
+	others[0].outage = simstore.OutageDropRequests
+	_ = w.Sleep(ctx, w.DrawDuration(300*time.Millisecond, 900*time.Millisecond))
+	w.network.RestoreLinks()
+	w.network.CutLink(others[1].record.ID, others[0].record.ID)
+	w.network.CutLink(others[1].record.ID, target.record.ID)
 	w.network.Faults.Loss = 0.4
+	process.SetClockRate(1)
+	process.Resume()
+	err := w.Sleep(ctx, 300*time.Millisecond)
+	w.network.RestoreLinks()
+	others[0].outage = simstore.OutageNone
 	return err
 }
 
