@@ -29,3 +29,8 @@ After the first foreign batch of its incarnation the process takes a new one; a 
 No request can show at no cost that a pin still exists, and a virtual machine's monotonic clock shows no gap. The `Date` of the
 first response does. A date more than 10 s ahead of the estimate suspends the pins until a GET has shown that the first pinned
 segment is not retired. The clock only prompts that check. With a `--log-retention` below 10 s it may not.
+
+That check was not enough. A segment that is not retired yet has no pin either, so the collector deleted it while the process
+read it. The simulation's restore of a prober found this in 3 of 100 restores, each as a false report of a missing entry. After
+a jump the process now pins every segment again, which includes the check; 550 restores then passed. `snapshot.pml` has
+one request, and so cannot show the difference.

@@ -44,3 +44,5 @@ fetches, or 720 GET/s; at 1x that moved the read p99 from 58 to 59 ms.
 
 A probe still asks for the position after the frontier. Aiming it at open positions, with a lag adapted so that 50% or 70% of probes find an entry,
 gave a read p99 of 103 and 102 ms against 101, and 73 and 76 against 73 at 1x. With two slow racers it gave 117 and 115 against 122. It was dropped.
+
+[shared-probes.md](shared-probes.md) returns to aiming, with one member probing for all.
