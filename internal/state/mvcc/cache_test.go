@@ -167,3 +167,16 @@ func TestCancelledHashKVLeavesStoreIntact(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.NoError(t, store.Err())
 }
+
+func TestHeadCacheKeepsOnlySmallValuesThatWereNeverRead(t *testing.T) {
+	cache := newHeadCache(1<<20, 1<<20, 0)
+	for _, size := range []int{1, ringUnit, ringUnit + 1} {
+		key := cache.computeFingerprint(formatTestKey(size))
+		for number := range int64(2) {
+			value := bytes.Repeat([]byte{byte(number)}, size)
+			cache.update(key, &version{revision: 2 + number, number: 1 + number, value: value, valueSize: uint32(size)})
+			cached, _ := cache.lookup(key, true, nil)
+			require.Equal(t, size <= ringUnit, bytes.Equal(value, cached.value), "size %d", size)
+		}
+	}
+}

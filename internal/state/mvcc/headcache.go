@@ -279,8 +279,9 @@ func (s *headShard) completeSlot(slot *headSlot, loaded *version) {
 	}
 }
 
-// update records a version that the writer has written. Its value is cached
-// only if the previous one is, so a key that is only written costs no copy.
+// update records a version that the writer has written. Its value is cached only if
+// the previous one is, so a key that is only written costs no copy, or if it is
+// small, like that of a lock, whose release would otherwise wait for the insertion.
 // Tombstones take no new slot, so that a large deletion does not empty the cache.
 // The tombstone of a deferred deletion may be older than the head, which then stays.
 func (c *headCache) update(key fingerprint, written *version) {
@@ -289,10 +290,11 @@ func (c *headCache) update(key fingerprint, written *version) {
 	set, index := shard.findSlot(key)
 	shard.getSet(key.setHash, 0).lastUpdate = c.updateCount.Add(1)
 	slot := newHeadSlot(key, &head{version: *written, validFrom: written.revision})
+	isSmall := len(written.value) <= ringUnit
 	switch fitsSlot := written.number <= math.MaxUint32; {
 	case index >= 0 && written.getEventID().compare(eventID{set.slots[index].revision, set.slots[index].subrevision}) < 0:
 	case index >= 0 && fitsSlot:
-		if previous := set.slots[index].value; shard.values.isIntact(previous) {
+		if previous := set.slots[index].value; isSmall || shard.values.isIntact(previous) {
 			slot.value = shard.values.storeValue(previous, written.value)
 		}
 		set.slots[index] = slot
@@ -300,6 +302,9 @@ func (c *headCache) update(key fingerprint, written *version) {
 		set.tags[index] = 0
 		shard.occupiedCount--
 	case fitsSlot && written.isLive():
+		if isSmall {
+			slot.value = shard.values.storeValue(0, written.value)
+		}
 		c.insertSlot(shard, key.tag, slot)
 	}
 }
