@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -76,24 +75,20 @@ func (h *handshaker) formatServerName(dialerID, acceptorID uint64) string {
 type stream struct {
 	reader *bufio.Reader
 	writer *bufio.Writer
-	socket *coalescingConn
 	// isLegacy is set if the other end has only version 1 of the protocol.
 	isLegacy bool
 }
 
-func (s stream) flush() error {
-	return errors.Join(s.writer.Flush(), s.socket.flush())
-}
+func (s stream) flush() error { return s.writer.Flush() }
 
 // openStream authenticates the acceptor, which takes no notice of the dialer before sendHello.
 func (h *handshaker) openStream(socket net.Conn, acceptorID uint64) (stream, error) {
 	config := h.tlsConfig.Clone()
 	config.ServerName = h.formatServerName(h.self.ID, acceptorID)
-	coalescing := newCoalescingConn(socket)
-	connection := tls.Client(coalescing, config)
+	connection := tls.Client(socket, config)
 	err := connection.Handshake()
 	return stream{
-		reader: bufio.NewReader(connection), writer: bufio.NewWriterSize(connection, streamBufferSize), socket: coalescing,
+		reader: bufio.NewReader(connection), writer: bufio.NewWriterSize(connection, streamBufferSize),
 		isLegacy: connection.ConnectionState().NegotiatedProtocol != protocolName,
 	}, err
 }
@@ -125,13 +120,12 @@ func IsListening(ctx context.Context, identity cluster.Identity, member Member) 
 }
 
 func (h *handshaker) acceptStream(socket net.Conn) (stream, Member, error) {
-	coalescing := newCoalescingConn(socket)
-	connection := tls.Server(coalescing, h.tlsConfig)
+	connection := tls.Server(socket, h.tlsConfig)
 	if err := connection.Handshake(); err != nil {
 		return stream{}, Member{}, err
 	}
 	accepted := stream{
-		reader: bufio.NewReaderSize(connection, streamBufferSize), writer: bufio.NewWriter(connection), socket: coalescing,
+		reader: bufio.NewReaderSize(connection, streamBufferSize), writer: bufio.NewWriter(connection),
 		isLegacy: connection.ConnectionState().NegotiatedProtocol != protocolName,
 	}
 	hello, err := readMessage(accepted.reader, maxHelloSize)

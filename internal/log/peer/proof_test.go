@@ -71,8 +71,7 @@ func startProver(t testing.TB, client *memoryClient) *prover {
 }
 
 func newPlainStream(socket net.Conn) stream {
-	coalescing := newCoalescingConn(socket)
-	return stream{reader: bufio.NewReader(socket), writer: bufio.NewWriter(coalescing), socket: coalescing}
+	return stream{reader: bufio.NewReader(socket), writer: bufio.NewWriter(socket)}
 }
 
 // runProof returns the results of the two ends.

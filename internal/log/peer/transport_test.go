@@ -98,6 +98,7 @@ func TestMessageThatEndsWithFullRecordNeedsNoHeartbeat(t *testing.T) {
 	identity := generateIdentity(t)
 	sender, receiver := startPeer(t, identity, 1, time.Hour), startPeer(t, identity, 2, time.Hour)
 	sender.SetPeers([]Member{receiver.self})
+	const maxRecordPayloadSize = 16 << 10 // The limit of TLS.
 	message := make([]byte, 2*maxRecordPayloadSize-frameHeaderSize)
 	sender.Send(2, message)
 	require.Equal(t, message, receive(t, receiver.deliveries).message)
