@@ -27,8 +27,6 @@ const (
 	// maxL0Sublevels and memtableLimits.backlogBytes are the backlogs at which writes wait.
 	maxL0Sublevels   = 40
 	backlogPollDelay = 2 * time.Millisecond
-	// maxPacedBacklog is the fraction of either backlog above which file writes bypass the writePacer.
-	maxPacedBacklog = 0.3
 	// maxDeterministicSublevels is the backlog at which a deterministic store compacts.
 	maxDeterministicSublevels = 8
 )
@@ -68,8 +66,6 @@ type limits struct {
 	preloadStepKeys int
 	// hashTaskBuckets is the number of buckets in one task of HashKV.
 	hashTaskBuckets int
-	// minFileWriteRate is writePacer.minRate. Zero turns the pacer off.
-	minFileWriteRate float64
 	// compactionThreshold is twice the number of flushes that a compaction merges into the next level.
 	compactionThreshold int
 	// minRewriteAge is the age from which a blob file may be rewritten to reclaim space.
@@ -80,7 +76,7 @@ var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
 	bucketWeight: 256, trackedLeaseKeys: 4096, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 4096, minSortedRows: 256, compactionThreshold: 16,
 	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
-	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64, minFileWriteRate: 32 << 20,
+	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64,
 }
 
 var deterministicLimits = limits{
@@ -180,7 +176,6 @@ func (s *Store) paceWrites(size int) error {
 	for s.Err() == nil {
 		metrics := s.database.Metrics()
 		backlog := max(float64(metrics.MemTable.Size)/float64(s.memtables.backlogBytes), float64(metrics.Levels[0].Sublevels)/maxL0Sublevels)
-		s.hasBacklog.Store(backlog > maxPacedBacklog)
 		if backlog < 1 {
 			break
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -58,11 +57,7 @@ func (f *engineFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 		}
 		file = vfs.NewMemFile(nil)
 	}
-	var output io.Writer = file
-	if isData && f.store.limits.minFileWriteRate > 0 && !f.store.options.Deterministic {
-		output = pacedWriter{file, f.store}
-	}
-	buffer := bufio.NewWriterSize(output, f.store.limits.fileBufferBytes)
+	buffer := bufio.NewWriterSize(file, f.store.limits.fileBufferBytes)
 	return &createdFile{File: file, store: f.store, buffer: buffer, hidesErrors: !isTable}, nil
 }
 

@@ -9,6 +9,8 @@ const (
 	minHiddenSteps = 128
 	// hiddenStepsPerFlush take about 50 ms.
 	hiddenStepsPerFlush = 512 << 10
+	// maxSublevelsForFlush is the depth of level 0 from which the writer starts no such flush.
+	maxSublevelsForFlush = maxL0Sublevels * 3 / 10
 )
 
 // hiddenRows limits how often the writer steps over removed rows.
@@ -48,8 +50,7 @@ func (s *Store) noteHiddenRows(iterator *pebble.Iterator) bool {
 	}
 	hidden.stepCount = 0
 	// A snapshot can keep the rows, and the flushes must then not fill level 0.
-	if float64(s.database.Metrics().Levels[0].Sublevels) < maxPacedBacklog*maxL0Sublevels {
-		s.hasBacklog.Store(true)
+	if s.database.Metrics().Levels[0].Sublevels < maxSublevelsForFlush {
 		var err error
 		hidden.flushed, err = s.database.AsyncFlush()
 		_ = s.fail(err) // Commit returns the failure.

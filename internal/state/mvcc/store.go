@@ -39,9 +39,6 @@ type Store struct {
 
 	// uncheckedBytes counts the bytes applied since paceWrites last checked the backlog.
 	uncheckedBytes atomic.Int64
-	// hasBacklog is set if that check found more than maxPacedBacklog.
-	hasBacklog atomic.Bool
-	filePacer  writePacer
 
 	// collectorCursor is a key below which the event log is empty.
 	collectorCursor   []byte
@@ -77,7 +74,6 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 	s := &Store{
 		options:         options,
 		limits:          limits,
-		filePacer:       writePacer{minRate: limits.minFileWriteRate},
 		keyLists:        &keyListCache{maxBytes: options.CacheSize * keyListCachePercent / 100, maxKeyCount: 4 * int(limits.bucketWeight)},
 		flushedTables:   make(chan []pebble.TableInfo, maxQueuedFlushes),
 		collectorCursor: formatChunkKey(0, 0),
