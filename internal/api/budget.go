@@ -70,13 +70,6 @@ func (s *Server) canReadWithoutReservation(ctx context.Context, key []byte) bool
 	return budget.GetClient(ctx).Responses.IsWithinShare() && !s.state.Store().IsValueLarge(key, smallResponseBytes)
 }
 
-// prefetchSmallValue leaves a large value to its read, which reserves the memory.
-func (s *Server) prefetchSmallValue(key []byte) {
-	if store := s.state.Store(); !store.IsValueLarge(key, smallResponseBytes) {
-		store.PrefetchValue(key)
-	}
-}
-
 // runChunkedCall runs a short call that streams its response.
 func (s *Server) runChunkedCall(ctx context.Context, run func(context.Context) error) error {
 	return s.runShortCall(ctx, admission.StoreSlots, func(ctx context.Context) error {

@@ -97,7 +97,6 @@ func (r *asyncRead) run() error {
 		pending, err := r.server.backend.StartBarrier()
 		if err == nil {
 			r.resumeAfter(pending, r)
-			r.prefetchValue()
 		}
 		return err
 	case r.delaysOtherCalls(): // The read may wait for the disk.
@@ -110,16 +109,6 @@ func (r *asyncRead) run() error {
 
 func (r *asyncRead) isSingleKey() bool {
 	return r.txnRequest == nil && len(r.rangeRequest.RangeEnd) == 0
-}
-
-func (r *asyncRead) prefetchValue() {
-	request := r.rangeRequest
-	if !r.isSingleKey() || request.KeysOnly || request.CountOnly || request.Revision > 0 {
-		return
-	}
-	if _, err := r.server.authorizeLocally(r.Context, (*auth.State).CheckAuthenticated); err == nil {
-		r.server.prefetches.offerKey(request.Key)
-	}
 }
 
 func (r *asyncRead) resume(_ []state.Result, err error) {

@@ -84,10 +84,9 @@ type Server struct {
 	tokens  *tokenCache
 	waiting waitingCalls
 
-	admission  *admission.Controller
-	prefetches prefetchQueue
-	httpCalls  sync.WaitGroup
-	tasks      sync.WaitGroup
+	admission *admission.Controller
+	httpCalls sync.WaitGroup
+	tasks     sync.WaitGroup
 	// admissionTask outlasts the other tasks, whose calls may wait for admission.
 	admissionTask sync.WaitGroup
 
@@ -110,7 +109,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID,
 		health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
-		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second}, prefetches: make(prefetchQueue, prefetchQueueLength),
+		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second},
 	}
 	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {
 		return nil, errors.New("--listen-client-urls has an address beyond loopback, but clients are not authenticated: " +
@@ -135,7 +134,6 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	endLeadership := s.renewLeaderContext()
 	s.tasks.Go(func() { s.monitorStore(endLeadership) })
 	s.tasks.Go(func() { s.tokens.runEviction(s.drainCtx) })
-	s.tasks.Go(func() { s.prefetches.runLoads(s.drainCtx, s.prefetchSmallValue) })
 	s.admissionTask.Go(func() { s.admission.Run(s.abortCtx) })
 	if err := s.grpc.Start(l.clients.NewGRPCListener()); err != nil {
 		s.drain()

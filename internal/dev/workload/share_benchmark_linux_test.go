@@ -292,7 +292,6 @@ func (s *memberShare) readKeys(count int) {
 			response, err = s.machine.Range(auth.Identity{}, request, 0)
 		} else {
 			request.Key = s.keys.formatKey(rank)
-			s.machine.Store().PrefetchValue(request.Key)
 			response, err = s.machine.RangeInto(buffer, auth.Identity{}, request, 0)
 		}
 		if err != nil || (len(response.Kvs) == 0 && !isDeletable(rank)) {

@@ -42,7 +42,7 @@ func TestHeadCacheEvictsFewKeysBelowItsCapacity(t *testing.T) {
 		cache.update(cache.computeFingerprint(formatTestKey(index)), &version{revision: 2, number: 1})
 	}
 	for index := range keyCount {
-		if !cache.contains(cache.computeFingerprint(formatTestKey(index)), false) {
+		if !cache.contains(cache.computeFingerprint(formatTestKey(index))) {
 			evictedCount++
 		}
 	}
@@ -53,11 +53,11 @@ func TestHeadCacheOmitsVersionNumberAbove32Bits(t *testing.T) {
 	cache := newHeadCache(1<<20, 1<<20, 0)
 	key, large := cache.computeFingerprint([]byte("key")), version{revision: 3, number: math.MaxUint32 + 1}
 	cache.update(key, &version{revision: 2, number: math.MaxUint32})
-	require.True(t, cache.contains(key, false))
+	require.True(t, cache.contains(key))
 	cache.update(key, &large)
 	cache.update(key, &large)
 	cache.fill(key, &head{version: large}, cache.takeTicket())
-	require.False(t, cache.contains(key, false))
+	require.False(t, cache.contains(key))
 }
 
 func TestHeadCacheIgnoresValueOfSupersededVersion(t *testing.T) {

@@ -228,12 +228,12 @@ func (c *headCache) lookup(key fingerprint, withValue bool, valueBuffer []byte) 
 	return cached, true
 }
 
-// contains reports whether lookup would find key and, with withValue, its value.
-func (c *headCache) contains(key fingerprint, withValue bool) bool {
+// contains reports whether lookup would find key.
+func (c *headCache) contains(key fingerprint) bool {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	set, index := shard.findSlot(key)
-	return index >= 0 && (!withValue || set.slots[index].valueSize == 0 || shard.values.isIntact(set.slots[index].value))
+	_, index := shard.findSlot(key)
+	return index >= 0
 }
 
 // takeTicket must precede the Pebble read whose result is passed to fill.

@@ -10,8 +10,8 @@ var prefetchBuffers = sync.Pool{New: func() any { return new(ReadBuffer) }}
 // Prefetch loads what writes to keys will read. Any goroutine may call it.
 func (s *Store) Prefetch(keys ...[]byte) {
 	s.heads.visitFingerprints(len(keys), func(index int) []byte { return keys[index] }, func(index int, key fingerprint) {
-		if !s.heads.contains(key, false) {
-			s.prefetchHead(keys[index], true)
+		if !s.heads.contains(key) {
+			s.prefetchHead(keys[index])
 		}
 	})
 }
@@ -21,14 +21,7 @@ func (b *Batch) PrefetchCacheLines(keys [][]byte) {
 	b.store.heads.visitFingerprints(len(keys), func(index int) []byte { return keys[index] }, func(int, fingerprint) {})
 }
 
-// PrefetchValue loads what a read of key's latest value will read. Any goroutine may call it.
-func (s *Store) PrefetchValue(key []byte) {
-	if !s.heads.contains(s.heads.computeFingerprint(key), true) {
-		s.prefetchHead(key, false)
-	}
-}
-
-func (s *Store) prefetchHead(key []byte, keysOnly bool) {
+func (s *Store) prefetchHead(key []byte) {
 	current, err := s.acquireSnapshot()
 	if err != nil {
 		return
@@ -36,7 +29,7 @@ func (s *Store) prefetchHead(key []byte, keysOnly bool) {
 	defer current.release()
 	buffer := prefetchBuffers.Get().(*ReadBuffer)
 	defer prefetchBuffers.Put(buffer)
-	_, err = s.loadHead(key, keysOnly, buffer.getValueBuffer())
+	_, err = s.loadHead(key, true, buffer.getValueBuffer())
 	_ = s.fail(err) // The failure is reported through Err.
 }
 
