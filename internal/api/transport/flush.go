@@ -52,8 +52,7 @@ func (q *flushQueue) pop() *connection {
 func (q *flushQueue) runFlusher() {
 	for c := q.pop(); c != nil; c = q.pop() {
 		c.mutex.Lock()
-		c.isQueued = false
-		c.unlockAndFlush()
+		c.flushOnce()
 	}
 }
 
@@ -73,8 +72,8 @@ func (c *connection) unlockAndFlush() {
 
 // unlockAndScheduleFlush leaves the write to another goroutine.
 func (c *connection) unlockAndScheduleFlush() {
-	needsEntry := !c.isFlushing && !c.isQueued && !c.isReading && c.needsFlush()
-	c.isQueued = c.isQueued || needsEntry
+	needsEntry := !c.isFlushing && !c.isReading && c.needsFlush()
+	c.isFlushing = c.isFlushing || needsEntry
 	c.mutex.Unlock()
 	if needsEntry {
 		c.server.flushes.push(c)

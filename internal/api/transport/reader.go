@@ -46,7 +46,6 @@ func (c *connection) consumeInput(data []byte) (isOpen bool) {
 	r := &c.reader
 	c.mutex.Lock()
 	c.isReading = true
-	previousLength := c.getOutputLength()
 	c.pings.hasInput = true
 	if expected := http2.ClientPreface[r.prefaceLength:]; expected != "" {
 		length := min(len(expected), len(data))
@@ -81,12 +80,7 @@ func (c *connection) consumeInput(data []byte) (isOpen bool) {
 	r.frame.Reset(nil)
 	c.isReading = false
 	isOpen, isCongested := c.phase != phaseClosed, c.getOutputLength() > maxOutputBytes
-	// A reply to this input, such as a stale read, does not wait behind the other connections of a commit.
-	if c.isQueued && c.getOutputLength() == previousLength {
-		c.mutex.Unlock()
-	} else {
-		c.unlockAndFlush()
-	}
+	c.unlockAndFlush()
 	if isCongested {
 		c.waitForOutput()
 	}

@@ -36,11 +36,10 @@ type writer struct {
 	// bulkCredit is the number of bulk bytes that may still go to the output.
 	bulkCredit int
 
-	// isFlushing is held by the one goroutine that may write to the socket. That goroutine
-	// checks for output when it releases it, so whoever adds output meanwhile need not flush.
+	// isFlushing is held by the one goroutine that may write to the socket, or by
+	// the connection's entry in the flushQueue. It is released only when nothing
+	// is left to send, so whoever adds output while it is held need not flush.
 	isFlushing bool
-	// isQueued is set while the connection is in the flushQueue.
-	isQueued bool
 	// isReading is set while the reader handles input, after which it flushes.
 	isReading    bool
 	isHalfClosed bool
