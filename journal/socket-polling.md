@@ -61,3 +61,5 @@ that kept 133 KB of merged segments in the kernel, which closed the receive wind
 8 KiB, and when its connection has been idle for a sweep. The test then passed 240 runs.
 
 Without a gain at 3x, one run each: CUBIC instead of BBR (114 / 182), and writes 50 µs apart (117 / 180). Without any spacing it was 123 / 283, with refusals.
+
+Spacing and `MSG_PEEK` were later deleted, and batches now also need busy processors: see [hot-path.md](hot-path.md).
