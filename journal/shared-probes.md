@@ -39,6 +39,8 @@ Times are p50 / p99 in simulated ms, for seven members, as means over 3 to 20 se
 On a fixed 5 ms store, reads go from 8.7 / 15.0 to 8.3 / 14.6. Large clusters lose a little to the request interval, which grows
 by 75 µs a member to keep the prober below 13,500 messages a second. The rest of the p99 at 35 members is unexplained.
 
+With the later changes to aiming and to the write path, 7 members give 32.2 / 50.0 and 21.0 / 37.6, and 21 members 32.5 / 50.3 and 21.4 / 37.2.
+
 **The test bed** at 1x, with 200 MB, three alternating runs of 15 s. The six log-only members ran the new code in both, so the first row is also a mixed cluster.
 
 | Measured member | Read | Write | GET/s | Member's cores |
@@ -100,5 +102,7 @@ The simulation's clients were too slow to make a member offer, so a part of the 
 A proof for another incarnation survived 1,500 seeds, and failed at seed 16 once a restarted process received its predecessor's last messages again.
 
 A proof without a pin survived 1,500 too. It needs a restored prober that hears a request before any heartbeat, and a requester that lags and cannot find the newer entries
-by itself. With all that arranged, 8 of 200 restores fail. Both bugs also drop the requester's check that the proven position is not below those that it knew.
+by itself. With all that arranged, 8 of 200 restores fail, and of the ordinary seeds 4 in the first 5,000, from seed 3298 on. Both bugs also drop the requester's check that the proven position is not below those that it knew.
 The new fault found a real gap: see [memory-snapshots.md](memory-snapshots.md#pins).
+
+Seeds 26,100,000 to 26,102,999 pass on the result. Of those, 756 use a shared proof and 105 restore a prober.
