@@ -35,6 +35,7 @@ func (p *protocol) updatePlan() {
 		Members: p.budget.snapshot.Members[:0], KnownCount: len(p.group.peers) + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
 		GroupCount: p.schedule.CountGroups(), ForeignGroupCount: p.contention.countForeignGroups(p.now),
 		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
+		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay,
 	}
 	p.group.self.idealRacerCount = snapshot.ComputeIdealRacerCount()
 	for _, member := range p.members {

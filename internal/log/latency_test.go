@@ -118,3 +118,31 @@ func computePercentile(latencies []time.Duration, percentile float64) float64 {
 	slices.Sort(latencies)
 	return latencies[int(float64(len(latencies)-1)*percentile/100)].Seconds() * 1000
 }
+
+// BenchmarkSequentialWrites reports the simulated latency of one client that
+// writes to three members' idle log, on a store of 5 ms. Run it with -benchtime 1x.
+func BenchmarkSequentialWrites(b *testing.B) {
+	const writeCount = 4000
+	for seed := uint64(0); b.Loop(); seed++ {
+		c := newTestCluster(b, seed)
+		c.network.MinLatency, c.network.MaxLatency = 50*time.Microsecond, 200*time.Microsecond
+		c.bucket.DrawLatency = func() time.Duration { return c.simulation.DrawDuration(5*time.Millisecond, 5500*time.Microsecond) }
+		c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
+		var duration time.Duration
+		c.run(func(ctx context.Context) {
+			c.startMembers(ctx, 3)
+			c.sleep(ctx, time.Second)
+			startedAt, member := c.simulation.Now(), c.members[0]
+			for range writeCount {
+				for member.startWrite(); len(member.writeStartedAt) > 0; {
+					c.sleep(ctx, 100*time.Microsecond)
+				}
+			}
+			duration = c.simulation.Now() - startedAt
+		})
+		b.ReportMetric(0, "ns/op")
+		b.ReportMetric(computePercentile(c.members[0].writeLatencies, 50), "write-p50-ms")
+		b.ReportMetric(computePercentile(c.members[0].writeLatencies, 99.9), "write-p99.9-ms")
+		b.ReportMetric(float64(c.bucket.RequestCounts[simstore.OperationCreate])/duration.Seconds(), "PUT/s")
+	}
+}

@@ -134,6 +134,7 @@ func listPeerFaults() []peerFault {
 		}},
 		{name: "2+2+3", maxP99Ratio: 2.2, inject: split(2, 2, 3)},
 		{name: "all-cut-off", maxP99Ratio: 4, inject: split(1, 1, 1, 1, 1, 1, 1)},
+		{name: "all-cut-off-entered", inject: func(*faultyCluster) {}, change: split(1, 1, 1, 1, 1, 1, 1)},
 		{name: "chain", inject: cut(func(senderID, receiverID uint64) bool { return max(senderID, receiverID)-min(senderID, receiverID) > 1 })},
 		{name: "old-members", oldMemberCount: 3, maxP99Ratio: 1.1, inject: func(*faultyCluster) {}},
 		{name: "old-members-cut-link", testStore: "s3", oldMemberCount: 3, inject: cutOneLink},

@@ -112,3 +112,19 @@ func TestSchedulesConvergeWithoutACommonClock(t *testing.T) {
 		require.InEpsilon(t, int(5*time.Second/interval), position, 0.05)
 	}
 }
+
+func TestIdealRacerCountFollowsMeasuredLatencies(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, testCase := range map[string]struct {
+		snapshot Snapshot
+		expected int
+	}{
+		"varying store":                 {Snapshot{PutBudget: 250, PutLatency: 77 * millisecond, PutSpread: 54 * millisecond}, 5},
+		"congested links":               {Snapshot{PutBudget: 250, PutLatency: 77 * millisecond, PutSpread: 54 * millisecond, PeerDelay: 15 * millisecond}, 4},
+		"steady store":                  {Snapshot{PutBudget: 250, PutLatency: 30 * millisecond}, 2},
+		"fast store":                    {Snapshot{PutBudget: 250, PutLatency: 6 * millisecond}, 1},
+		"fast store with a high budget": {Snapshot{PutBudget: 1000, PutLatency: 6 * millisecond}, 2},
+	} {
+		require.Equal(t, testCase.expected, testCase.snapshot.ComputeIdealRacerCount(), name)
+	}
+}

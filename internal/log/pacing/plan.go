@@ -60,8 +60,10 @@ type Snapshot struct {
 	// GroupCount is from Schedule.CountGroups. ForeignGroupCount includes the groups that have no class.
 	GroupCount, ForeignGroupCount int
 	PutBudget                     int
-	// PutSpread is the difference between slow and fast PUTs.
-	PutSpread time.Duration
+	// PutLatency is that of a slow PUT, or 0 if unknown. PutSpread is the difference from a fast one.
+	PutLatency, PutSpread time.Duration
+	// PeerDelay is from ComputeUsualDelay.
+	PeerDelay time.Duration
 	// GrowthRate is the log's growth in bytes per second.
 	GrowthRate float64
 }
@@ -96,7 +98,16 @@ func (s Snapshot) ComputeIdealRacerCount() int {
 		// Each racer repeats every lost claim and fills every hole.
 		return MinRacerCount
 	}
-	affordable := int(s.PutSpread.Seconds() / 2 * float64(s.PutBudget) * openingShare)
+	claimSpacing := computeSpacing(float64(s.PutBudget) * openingShare)
+	if s.PutLatency > 0 && s.PutLatency < MinRacerCount*claimSpacing {
+		// The store answers within the interval, so a retry hedges as well as a second racer.
+		return 1
+	}
+	affordable := int(s.PutSpread / 2 / claimSpacing)
+	if s.PeerDelay > MaxGatherDelay {
+		// Most batches miss their position, which costs less if the next one follows sooner.
+		affordable = min(affordable, MaxRacerCount-1)
+	}
 	return min(max(affordable, MinRacerCount), MaxRacerCount)
 }
 
