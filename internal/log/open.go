@@ -63,8 +63,7 @@ func (p *protocol) openPosition(hasRecords bool, requestedEpoch uint64) {
 		return
 	}
 	// A random part of the lead keeps foreign groups from choosing the same positions.
-	minLead := min(p.schedule.EstimateLead(p.health.putLatency.getHedgeDelay()+p.health.getLatency.getHedgeDelay()), maxLead)
-	lead := uint64(max(p.contention.lead, minLead) * (0.75 + p.random.Float64()/2))
+	lead := uint64(p.contention.lead * (0.75 + p.random.Float64()/2))
 	target := min(p.skipOccupied(max(p.frontier, p.occupiedThrough+lead))+1, limit)
 	p.observeOpening(target)
 	p.propose(target, requestedEpoch)

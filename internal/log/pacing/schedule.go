@@ -163,19 +163,6 @@ func (s *Schedule) Update(view View, now time.Duration) {
 	}
 }
 
-// EstimateLead returns how many positions other groups' schedule opens in duration.
-// A group that is outside the schedule enters it by winning a position that far ahead.
-func (s *Schedule) EstimateLead(duration time.Duration) float64 {
-	var interval time.Duration
-	for _, group := range s.groups {
-		interval = max(interval, group.Interval)
-	}
-	if interval == 0 {
-		return 0
-	}
-	return float64(duration) / float64(interval)
-}
-
 // ComputeDueTime returns when position should open.
 func (s *Schedule) ComputeDueTime(position uint64) time.Duration {
 	return s.anchorAt + time.Duration(position-s.anchorPosition)*s.interval
