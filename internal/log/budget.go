@@ -15,8 +15,10 @@ const (
 
 // budget holds the output of package pacing, and the limits that keep a fault from exceeding it.
 type budget struct {
-	snapshot pacing.Snapshot
-	plan     pacing.Plan
+	// peerCount counts the other members, even without a Transport.
+	peerCount int
+	snapshot  pacing.Snapshot
+	plan      pacing.Plan
 	// openings limits the positions whose first claims count as planned. Members
 	// whose views of the group differ may hear of more openings than their plan allows.
 	openings pacing.Limiter
@@ -32,7 +34,7 @@ type budget struct {
 func (p *protocol) updatePlan() {
 	p.group.self.slowdown = p.health.slowdown
 	snapshot := pacing.Snapshot{
-		Members: p.budget.snapshot.Members[:0], KnownCount: len(p.group.peers) + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
+		Members: p.budget.snapshot.Members[:0], KnownCount: p.budget.peerCount + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
 		GroupCount: p.schedule.CountGroups(), ForeignGroupCount: p.contention.countForeignGroups(p.now),
 		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
 		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay,

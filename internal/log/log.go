@@ -65,12 +65,15 @@ func (l *Log) RequestBarrier() uint64 {
 	return epoch
 }
 
-// SetPeers replaces the members that this one exchanges messages with.
+// SetPeers replaces the members that this one exchanges messages and shares the request budget with.
 func (l *Log) SetPeers(peers []Peer) {
-	if l.config.Transport != nil {
-		peers = slices.Clone(peers)
-		l.post(func(p *protocol) { p.group.setPeers(peers) })
-	}
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return peer.ID == l.config.MemberID })
+	l.post(func(p *protocol) {
+		p.budget.peerCount = len(peers)
+		if l.config.Transport != nil {
+			p.group.setPeers(peers)
+		}
+	})
 }
 
 // EnablePredecessors makes this member's entries name their Predecessor from

@@ -121,9 +121,9 @@ func (s Snapshot) ComputePlan() Plan {
 			groupShare *= majorityFactor
 		}
 		clusterShare *= contendedShare * majorityFactor
-		// Members that lose every race send requests too.
-		memberCount = max(memberCount, s.KnownCount)
 	}
+	// Members that lose every race are not seen, and send requests too.
+	memberCount = max(memberCount, s.KnownCount)
 	slowdown, budget := s.computeSlowdown(), float64(s.PutBudget)
 	plan := Plan{
 		RacerCount:     s.limitUploads(racerCount),
