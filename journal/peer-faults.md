@@ -72,6 +72,7 @@ simulation checks every window of 5 s, and `ignore-request-limits` is the plante
 | Every repeated GET is limited | A member beside a foreign claimant fell 500 positions behind, and its writes expired. The first GET after a position is known occupied is free |
 | That GET is always free | Replay read most positions twice, which the property found |
 | The share follows the number of classes | Three members each saw two classes, and sent 1.63 times the budget. It now follows all groups seen |
+| The share of retries follows the claimants seen | Members whose PUTs fail or lose leave no entry, and four members sent 1.9 times the budget. It now follows the members known |
 | A lost race is retried at once if the bucket allows | The retries took the tokens of holes: a p99 of 1,649 against 763 for three and four. It remains for a log that is not busy, where it gives 113 / 380 against 138 / 470 |
 
 The property also found that polls of the tail were unlimited on a fast store, and that members without peers each took a fifth of the probes.
