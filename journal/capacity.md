@@ -1,7 +1,7 @@
 # Capacity
 
 The first sections describe release 0.1.0. [From 1.5x toward 3x](#from-15x-toward-3x) corrects their explanation of the
-bottleneck, and [range-deletion.md](range-deletion.md) and [overload.md](overload.md) continue those two topics. [Release 0.1.2](#release-012) is the latest work.
+bottleneck, and [range-deletion.md](range-deletion.md) and [overload.md](overload.md) continue those two topics. [Release 0.1.2](#release-012) follows, and [member-capacity.md](member-capacity.md) is the latest work.
 
 ## Problem and method
 
