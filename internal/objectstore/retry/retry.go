@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -40,7 +41,14 @@ type Store struct {
 // only labels warnings.
 func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
 	timeout, backoff := s.Timeout, initialBackoff
+	// Probes run beside the attempts: one that an outage swallows must not delay the next attempt.
+	var isProbeAnswered atomic.Bool
+	ctx, cancelProbes := s.Scheduler.WithCancel(ctx)
+	defer cancelProbes()
 	for attemptCount := 1; ; attemptCount++ {
+		if isProbeAnswered.Swap(false) {
+			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
+		}
 		attemptContext, cancel := s.Scheduler.WithTimeout(ctx, timeout)
 		err := attempt(attemptContext)
 		hasTimedOut := attemptContext.Err() != nil
@@ -48,8 +56,12 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
 			return err
 		}
-		if hasTimedOut && ctx.Err() == nil && s.probeStore(ctx) {
-			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
+		if hasTimedOut && ctx.Err() == nil {
+			s.Scheduler.Go(func() {
+				if s.probeStore(ctx) {
+					isProbeAnswered.Store(true)
+				}
+			})
 		}
 		if attemptCount%warningPeriod == 3 {
 			s.Logger.Warn("retrying a store request", "key", key, "attempt_count", attemptCount, "error", err)

@@ -39,6 +39,19 @@ func TestRecoveryTimeDoesNotGrowWithOutage(t *testing.T) {
 	}
 }
 
+func TestLostProbeDoesNotDelayRetry(t *testing.T) {
+	const outageDuration = 1500 * time.Millisecond
+	runWithStore(t, func(ctx context.Context, store retry.Store, client *simstore.Client) {
+		store.Timeout, client.Outage = time.Second, simstore.OutageDropRequests
+		store.Scheduler.Go(func() {
+			_ = store.Scheduler.Sleep(ctx, outageDuration) // The context outlives the outage.
+			client.Outage = simstore.OutageNone
+		})
+		require.NoError(t, store.Put(ctx, "key", nil))
+		assert.Less(t, store.Scheduler.Now(), outageDuration+store.Timeout)
+	})
+}
+
 func TestTimeoutGrowsForSlowObject(t *testing.T) {
 	runWithStore(t, func(ctx context.Context, store retry.Store, client *simstore.Client) {
 		client.Intercept = func(_ simstore.Operation, key string) *simstore.Outcome {
