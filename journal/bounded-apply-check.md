@@ -84,3 +84,24 @@ A bucket written by 0.1.2, which was killed at 2 GiB, replayed in a cgroup of 4 
 | 5,000 compressible puts of 1 MiB | 1,592 | 5 |
 | A deletion of 10,000 such values with `prev_kv` | 1,811 | 5 |
 | 300 transactions of 100 `ignore_value` puts | 1,868 | 41 |
+
+The generator now covers authentication, locks, withdrawals, watch history, `RangeStream`, lease lists, `HashKV` and snapshots. Four seeds of 100 entries on
+150,000 keys touched at most 108,495 rows and 41 MB in an entry. `TestExtremeFieldsOfEveryRPCHarmNoMember` and a transaction nested 150,000 deep found nothing.
+
+`BenchmarkApply` on a separate machine, in ns a command, four alternating runs while the host was quiet. Request IDs have not become slower.
+Two earlier pairs on a busy host gave 11,731-12,528 and 9,484-11,785 with request IDs.
+
+| | 0.1.2 | Now |
+|---|---|---|
+| Without request IDs | 3,174, 2,669, 2,901, 2,726 | 2,609, 3,267, 2,869, 2,816 |
+| With request IDs | 5,858, 6,440, 6,525, 7,015 | 6,163, 6,485, 6,614, 6,363 |
+
+Bulk loading is a third slower than in 0.1.2. Twice the entry limit restores the rate, but the probe then sees 451 ms, so the default stays.
+
+`docs/request-cost.md` has the probe's figures. They are not clean: the two runs waited 273 s and 210 s for the host's processors.
+
+- The 504 ms beside 15 `ignore_value` puts did not recur in four runs (94, 139, 133 and 109 ms). Its cause is unknown.
+- Granting and revoking the ID of a large lease still misses the target. The flush bounds the stall, but does not prevent it. While the deletion is
+  unfinished, its steps keep removing attachments at the start of the range, and a revocation scans them before it is deferred. Starting that scan
+  at the tombstone's first key, or at a lower first key that the writer remembers, would avoid it. That is not built.
+- The other misses were not profiled.
