@@ -65,17 +65,20 @@ type gate struct {
 	// unservedCost is the total cost of the calls that wait or have left without passing.
 	unservedCost atomic.Int64
 
-	mutex     sync.Mutex
-	queue     fairQueue
-	sweptAt   time.Time
-	isStopped bool
+	mutex   sync.Mutex
+	queue   fairQueue
+	sweptAt time.Time
+	// sheddingUntil applies to every connection.
+	sheddingUntil time.Time
+	isStopped     bool
 }
 
 func (g *gate) initialize(resource Resource, config Config) {
 	g.resource = resource
 	switch resource {
 	case StoreSlots, LocalSlots:
-		g.slots.capacity, g.limit = config.SlotCount, &g.slots
+		g.limit = &g.slots
+		g.slots.capacity.Store(config.SlotCount)
 	case Apply:
 		g.window.guaranteed, g.limit = &g.bucket, &g.window
 		g.window.size.Store(math.MaxInt64)
@@ -97,6 +100,13 @@ func (g *gate) setRate(now time.Time, rate float64) {
 	defer g.mutex.Unlock()
 	g.limit.refill(now)
 	g.bucket.setRate(rate)
+}
+
+// shedUntil limits every wait to maxSheddingWait until end.
+func (g *gate) shedUntil(end time.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.sheddingUntil = end
 }
 
 func (g *gate) enqueue(w *waiter) (isFirst bool, err error) {
@@ -155,7 +165,7 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 func (g *gate) checkExpiry(connection *flow, now time.Time) bool {
 	w := connection.head
 	maxWait := w.maxWait
-	if connection.isShedding(now) {
+	if now.Before(g.sheddingUntil) || connection.isShedding(now) {
 		maxWait = maxSheddingWait
 	}
 	if w.err = w.ctx.Err(); w.err == nil && g.canRefuse() && now.Sub(w.arrivedAt) > maxWait {

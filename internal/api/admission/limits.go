@@ -61,14 +61,13 @@ func (b *tokenBucket) setRate(rate float64) {
 
 // slotPool limits a number of calls in flight.
 type slotPool struct {
-	capacity  int64
-	usedCount atomic.Int64
+	capacity, usedCount atomic.Int64
 }
 
 func (*slotPool) refill(time.Time) {}
 
 func (p *slotPool) tryTake(int64) bool {
-	if p.usedCount.Add(1) > p.capacity {
+	if p.usedCount.Add(1) > p.capacity.Load() {
 		p.usedCount.Add(-1)
 		return false
 	}

@@ -91,11 +91,11 @@ func (l *rateLimit) getThroughput() (passedRate, excessRate float64) {
 	return (latest.passed - earlier.passed) / seconds, float64(latest.unserved-earlier.unserved) / seconds
 }
 
-// adjustRate follows record. It returns at least guaranteedRate.
-func (l *rateLimit) adjustRate(target time.Duration, guaranteedRate float64) float64 {
+// adjustRate follows record. A limit starts once the delay has lasted onsetTime, and is at least guaranteedRate.
+func (l *rateLimit) adjustRate(target, onsetTime time.Duration, guaranteedRate float64) float64 {
 	throughput, _ := l.getThroughput()
 	switch {
-	case math.IsInf(l.rate, 1) && l.delayedFor <= overloadPeriod:
+	case math.IsInf(l.rate, 1) && l.delayedFor <= onsetTime:
 		return l.rate
 	case l.promptFor >= 2*recoveryPeriod && l.rate >= 4*throughput:
 		l.rate = math.Inf(1)

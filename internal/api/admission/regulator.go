@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"runtime"
 	"syscall"
 	"time"
@@ -19,6 +20,16 @@ const (
 	maxBatchingDelay = 200 * time.Millisecond
 	fullExcessShare  = 0.1
 	fullWaitingShare = 0.75
+	// The processors get a limit once input has waited over processorOnsetDelay for processorOnsetTime.
+	processorOnsetDelay = 100 * time.Millisecond
+	processorOnsetTime  = 800 * time.Millisecond
+	// The processors count as saturated from saturatedUtilization. Once that has lasted saturationTime,
+	// which lets a burst pass, only saturatedSlotCount calls wait for the store, and no others wait long.
+	saturatedUtilization = 0.93
+	saturationTime       = 3 * time.Second
+	saturatedSlotCount   = 20_000
+	// generalWaitingShare is the part of the connections that must wait for the processors to make an overload general.
+	generalWaitingShare = 0.5
 	// guaranteedShare is the part of its measured capacity that a gate passes whatever the delay. A delay that
 	// remains at that rate has another cause. guaranteedBatchingShare goes with maxBatchingDelay at the
 	// processors, because refusing a small read takes them almost as long as answering it.
@@ -73,6 +84,8 @@ type regulator struct {
 	windows []timedSample
 
 	serving *rateLimit
+	// unsaturatedAt is when the processors were last below saturatedUtilization.
+	unsaturatedAt time.Time
 	// usualWriteRate is this member's own, or an equal share of the cluster's, while apply keeps up.
 	usualWriteRate float64
 	// delayedWriteCount is that of the gate Apply at the last adjustment.
@@ -89,7 +102,7 @@ type timedSample struct {
 
 func newRegulator(c *Controller, config Config, now time.Time) *regulator {
 	r := &regulator{
-		gates: &c.gates, config: config, processorCount: float64(runtime.GOMAXPROCS(0)), serving: newRateLimit(now),
+		gates: &c.gates, config: config, processorCount: float64(runtime.GOMAXPROCS(0)), serving: newRateLimit(now), unsaturatedAt: now,
 	}
 	r.resetDelays()
 	for resource := range r.setupRates {
@@ -136,6 +149,7 @@ func (r *regulator) observe(now time.Time, latest sample) {
 	seconds := now.Sub(earlier.time).Seconds()
 	utilization := (latest.processorTime - earlier.processorTime).Seconds() / seconds / r.processorCount
 	r.adjustServingRate(now, utilization)
+	r.adjustSlotCount(now, utilization)
 	r.adjustApplyWindow(now, float64(latest.apply.Cost-earlier.apply.Cost)/seconds, latest.apply.MemberCount)
 
 	// Input that waits while most processors are idle waits for something else than this process.
@@ -158,9 +172,18 @@ func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
 	// A short queue at the bottleneck protects light clients from a heavy one. If the demand does not yield, or most
 	// connections wait, a long one is better: it forms batches, which make each call and each refusal cheaper.
 	throughput, excessRate := r.serving.getThroughput()
-	waitingShare := float64(g.countWaitingConnections()) / float64(max(r.config.CountConnections(), 1))
+	waitingShare := r.getWaitingShare(g)
 	weight := min(max(excessRate/max(throughput, minRate)/fullExcessShare, waitingShare/fullWaitingShare), 1)
 	delay.threshold = max(delay.threshold, time.Duration(weight*float64(maxBatchingDelay)))
+	// Saturated processors absorb a burst best if it waits unread in the sockets. A long queue at the gate
+	// would cost them more than it saves, so their limit starts late, and then refuses a general excess promptly.
+	onsetTime, isAtProcessors := overloadPeriod, capacity == &r.processorCapacity
+	if isAtProcessors && math.IsInf(r.serving.rate, 1) {
+		onsetTime, delay.threshold = processorOnsetTime, processorOnsetDelay
+	}
+	if isAtProcessors && waitingShare >= generalWaitingShare {
+		g.shedUntil(now.Add(sheddingPeriod))
+	}
 
 	r.serving.record(now, g, delay)
 	throughput, _ = r.serving.getThroughput()
@@ -168,7 +191,27 @@ func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
 	r.processorCapacity.observe(throughput/min(max(utilization, 1e-3), 1), r.inputQueue.age > maxBottleneckDelay)
 	r.linkCapacity.observe(throughput, r.linkQueue.age > maxBottleneckDelay)
 	share := guaranteedShare + weight*(batchingShare-guaranteedShare)
-	g.setRate(now, r.serving.adjustRate(delay.threshold, share*float64(*capacity)))
+	g.setRate(now, r.serving.adjustRate(delay.threshold, onsetTime, share*float64(*capacity)))
+}
+
+// getWaitingShare returns the part of all connections that wait at g.
+func (r *regulator) getWaitingShare(g *gate) float64 {
+	return float64(g.countWaitingConnections()) / float64(max(r.config.CountConnections(), 1))
+}
+
+// adjustSlotCount bounds the backlog of saturated processors. Most of that is admitted
+// calls, which the input delay does not show, and each of them delays the lease renewals.
+func (r *regulator) adjustSlotCount(now time.Time, utilization float64) {
+	g, count := &r.gates[StoreSlots], r.config.SlotCount
+	if utilization < saturatedUtilization {
+		r.unsaturatedAt = now
+	} else if now.Sub(r.unsaturatedAt) >= saturationTime {
+		count = min(count, saturatedSlotCount)
+		if r.getWaitingShare(g) >= generalWaitingShare {
+			g.shedUntil(now.Add(sheddingPeriod))
+		}
+	}
+	g.slots.capacity.Store(count)
 }
 
 func (r *regulator) adjustApplyWindow(now time.Time, clusterThroughput float64, memberCount int) {
