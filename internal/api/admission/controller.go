@@ -6,7 +6,7 @@
 // its share for seconds. The capacity of each gate follows delays that the member measures.
 //
 // Lease renewals pass no gate, so they go ahead of every waiting call.
-// journal/overload.md has the alternatives and the measurements.
+// journal/admission.md has the alternatives and the measurements.
 package admission
 
 import (
