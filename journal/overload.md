@@ -1,5 +1,7 @@
 # Overload
 
+[admission.md](admission.md) describes the controller that replaced these limits. It kept their estimator and the signal of the link.
+
 ## Problem
 
 At twice its capacity a member must refuse promptly, renew leases, and recover within 5 s. Admission limited only the
