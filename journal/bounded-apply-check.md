@@ -104,4 +104,7 @@ Bulk loading is a third slower than in 0.1.2. Twice the entry limit restores the
 - Granting and revoking the ID of a large lease still misses the target. The flush bounds the stall, but does not prevent it. While the deletion is
   unfinished, its steps keep removing attachments at the start of the range, and a revocation scans them before it is deferred. Starting that scan
   at the tombstone's first key, or at a lower first key that the writer remembers, would avoid it. That is not built.
-- The other misses were not profiled.
+- A second run with 10 million keys on the shared machine gave 100 ms beside snapshots, 94 beside `Leader`, 174 beside 128 range deletions and
+  114 beside the deletion with `prev_kv`. So those misses probably came from the host.
+- `Lock` missed again there, with 778 ms, stale reads included. Both misses followed the 300 cancelled snapshots. Without those it gave 91 ms, and its
+  profile showed only one scan of the prefix. So the cause may be what those snapshots leave behind. That was not confirmed.
