@@ -42,10 +42,9 @@ const (
 	// LogSpace is the room in this member's next batch, in bytes. The log takes commands in order of
 	// arrival, so any more that waited there would delay the writes and renewals of all clients.
 	LogSpace
-	// StoreSlots counts the calls in flight that wait for the object store, and LocalSlots the
-	// others, so that an outage of the store takes nothing from those. They come last, so a
-	// refused call holds no slot.
+	// StoreSlots counts the calls in flight that wait for the object store. Slots come last, so a refused call holds none.
 	StoreSlots
+	// LocalSlots counts the other calls in flight, so that an outage of the store takes nothing from them.
 	LocalSlots
 	resourceCount
 )
