@@ -8,6 +8,8 @@ import (
 
 const (
 	growthInterval = 250 * time.Millisecond
+	// maxProbeDebt bounds how long the fetches of entries postpone a probe.
+	maxProbeDebt = 500 * time.Millisecond
 	// defaultLargeEntryBytes is the default of Tuning.LargeEntryBytes. A larger
 	// response exceeds the initial congestion window of TCP, which is ten segments.
 	defaultLargeEntryBytes = 10 * 1460
@@ -37,7 +39,8 @@ func (p *protocol) updatePlan() {
 		Members: p.budget.snapshot.Members[:0], KnownCount: p.budget.peerCount + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
 		GroupCount: p.schedule.CountGroups(), ForeignGroupCount: p.contention.countForeignGroups(p.now),
 		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
-		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay,
+		HasForeignSchedule: p.schedule.HasFollowers(),
+		PutLatency:         p.health.putLatency.p95, PeerDelay: p.group.usualDelay,
 	}
 	p.group.self.idealRacerCount = snapshot.ComputeIdealRacerCount()
 	for _, member := range p.members {
@@ -60,12 +63,20 @@ func (p *protocol) acquireRetry() bool {
 }
 
 // acquireFetch reports whether the budget allows a GET of s now, and charges it if so.
-// The first GET, and the first since s was found occupied, are free: a member
+// The first GET, and the first since s was found occupied, never wait: a member
 // that had to wait for them would fall behind the log. During replay the first
-// GET is often still in flight by then, and a second is only a hedge.
+// GET is often still in flight by then, and a second is only a hedge. The probes pay for a repeat.
 func (p *protocol) acquireFetch(s *slot) bool {
-	isNeeded := s.isOccupied && s.fetches.lastSentAt < s.fetchAt && (s.isOpen || s.fetches.inFlightCount == 0)
-	return s.fetches.count == 0 || isNeeded || p.acquireToken(&p.budget.refetches, p.budget.plan.RefetchSpacing)
+	if s.fetches.count == 0 {
+		return true
+	}
+	if !s.isOccupied || s.fetches.lastSentAt >= s.fetchAt || !s.isOpen && s.fetches.inFlightCount > 0 {
+		return p.acquireToken(&p.budget.refetches, p.budget.plan.RefetchSpacing)
+	}
+	if p.barriers.pacedUntil < p.now+maxProbeDebt {
+		p.chargeProbeBudget()
+	}
+	return true
 }
 
 func (p *protocol) acquireToken(limiter *pacing.Limiter, spacing time.Duration) bool {

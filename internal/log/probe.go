@@ -18,8 +18,8 @@ type probeBudget struct {
 func (p *protocol) getProbeSnapshot() probing.Snapshot {
 	put, get := &p.health.putLatency, &p.health.getLatency
 	return probing.Snapshot{
-		MemberID: p.group.self.ID, MemberCount: max(len(p.group.peers)+1, len(p.members)+p.budget.snapshot.ForeignCount),
-		PutBudget: p.tuning.PutBudget, Slowdown: p.health.slowdown,
+		MemberID: p.group.self.ID, MemberCount: max(p.budget.snapshot.KnownCount, len(p.members)+p.budget.snapshot.ForeignCount),
+		PutBudget: p.tuning.PutBudget, Slowdown: p.health.slowdown * p.budget.plan.ProbeSlowdown,
 		ShareCount: 1 + p.barriers.prober.donatedShareCount, FindAgeP5: p.barriers.findAge.p5,
 		Put: probing.Latency{P5: put.p5, P95: put.p95}, Get: probing.Latency{P5: get.p5, P95: get.p95},
 	}

@@ -32,7 +32,9 @@ const (
 	// scheduledRacerCount claims are sent for each position of a Schedule.
 	scheduledRacerCount = 3
 	// pollFactor is the cluster's rate of polls under a Schedule, relative to the PUT budget.
-	pollFactor = 4
+	pollFactor = 3.6
+	// outsideProbeSlowdown keeps the probes of members outside a Schedule within what its polls leave.
+	outsideProbeSlowdown = 8
 	// minPollCount is the fewest polls that each group needs for each foreign position.
 	minPollCount = 3
 	// outlierFactor is how far above the group's slowdown a member's own makes it leave the races.
@@ -59,7 +61,9 @@ type Snapshot struct {
 	KnownCount, ForeignCount int
 	// GroupCount is from Schedule.CountGroups. ForeignGroupCount includes the groups that have no class.
 	GroupCount, ForeignGroupCount int
-	PutBudget                     int
+	// HasForeignSchedule is from Schedule.HasFollowers.
+	HasForeignSchedule bool
+	PutBudget          int
 	// PutLatency is that of a slow PUT, or 0 if unknown. PutSpread is the difference from a fast one.
 	PutLatency, PutSpread time.Duration
 	// PeerDelay is from ComputeUsualDelay.
@@ -85,6 +89,8 @@ type Plan struct {
 	ScheduleInterval time.Duration
 	// PollSpacing separates this member's polls under a Schedule.
 	PollSpacing time.Duration
+	// ProbeSlowdown stretches the spacing of read probes.
+	ProbeSlowdown float64
 
 	groupSize int
 }
@@ -136,15 +142,19 @@ func (s Snapshot) ComputePlan() Plan {
 	// Each group must read every foreign position, so many groups need a longer interval.
 	pollRate := budget * pollFactor / slowdown
 	plan.ScheduleInterval = computeSpacing(min(budget*openingShare/slowdown/scheduledRacerCount, pollRate/minPollCount/float64(max(s.GroupCount-1, 1))))
-	plan.OpeningSpacing = plan.Interval
+	plan.OpeningSpacing, plan.ProbeSlowdown = plan.Interval, 1
+	if s.HasForeignSchedule {
+		plan.ProbeSlowdown = outsideProbeSlowdown
+	}
 	if s.GroupCount > 0 {
 		// A group without a class in this member's view may have one in its own.
-		plan.OpeningSpacing = time.Duration(max(s.GroupCount, s.ForeignGroupCount+1)) * plan.ScheduleInterval
+		groupCount := max(s.GroupCount, s.ForeignGroupCount+1)
+		plan.OpeningSpacing = time.Duration(groupCount) * plan.ScheduleInterval
 		plan.RacerCount, plan.Interval = s.limitUploads(scheduledRacerCount), time.Duration(s.GroupCount)*plan.ScheduleInterval
 		plan.RetrySpacing = computeSpacing(budget * (faultShare - openingShare) / float64(memberCount))
 		// Every poll that is in flight when an entry appears downloads it.
 		downloadRate := maxUploadRate / (s.GrowthRate*plan.ScheduleInterval.Seconds() + 1)
-		groupRate := max(min(pollRate, downloadRate)/float64(s.GroupCount), minPollCount*float64(s.GroupCount-1)/plan.Interval.Seconds())
+		groupRate := max(min(pollRate, downloadRate)/float64(groupCount), minPollCount*float64(s.GroupCount-1)/plan.OpeningSpacing.Seconds())
 		plan.PollSpacing = computeSpacing(groupRate / float64(len(s.Members)))
 	}
 	plan.OpeningSpacing -= plan.OpeningSpacing / openingToleranceDivisor

@@ -77,6 +77,11 @@ func (s *Schedule) IsActive() bool { return s.classCount > 0 }
 // IsBusy reports whether the groups write often enough for a schedule.
 func (s *Schedule) IsBusy(now time.Duration) bool { return now < s.busyUntil }
 
+// HasFollowers reports whether any group says that it follows the schedule.
+func (s *Schedule) HasFollowers() bool {
+	return slices.ContainsFunc(s.groups, func(g groupState) bool { return g.Interval > 0 })
+}
+
 // CountGroups returns the number of classes, or 0 unless the schedule is active.
 func (s *Schedule) CountGroups() int { return int(s.classCount) }
 
