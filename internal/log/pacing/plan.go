@@ -36,7 +36,7 @@ const (
 	// outsideProbeSlowdown keeps the probes of members outside a Schedule within what its polls leave.
 	outsideProbeSlowdown = 8
 	// minPollCount is the fewest polls that each group needs for each foreign position.
-	minPollCount = 3
+	minPollCount = 2.5
 	// outlierFactor is how far above the group's slowdown a member's own makes it leave the races.
 	outlierFactor = 2
 )
