@@ -35,6 +35,8 @@ const (
 	pollFactor = 3.6
 	// outsideProbeSlowdown keeps the probes of members outside a Schedule within what its polls leave.
 	outsideProbeSlowdown = 8
+	// contendedProbeSlowdown leaves room for every member to fetch every foreign entry.
+	contendedProbeSlowdown = 2
 	// minPollCount is the fewest polls that each group needs for each foreign position.
 	minPollCount = 2.5
 	// outlierFactor is how far above the group's slowdown a member's own makes it leave the races.
@@ -145,6 +147,8 @@ func (s Snapshot) ComputePlan() Plan {
 	plan.OpeningSpacing, plan.ProbeSlowdown = plan.Interval, 1
 	if s.HasForeignSchedule {
 		plan.ProbeSlowdown = outsideProbeSlowdown
+	} else if s.ForeignCount > 0 {
+		plan.ProbeSlowdown = contendedProbeSlowdown
 	}
 	if s.GroupCount > 0 {
 		// A group without a class in this member's view may have one in its own.
