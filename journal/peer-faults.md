@@ -77,6 +77,18 @@ simulation checks every window of 5 s, and `ignore-request-limits` is the plante
 
 The property also found that polls of the tail were unlimited on a fast store, and that members without peers each took a fifth of the probes.
 
+42,000 further seeds gave 21 violations, and the seven that were examined had two causes. PUTs exceeded the budget in the case of the
+retry share above. GETs exceeded it because members outside a schedule kept their probes while its polls spent the whole budget, and because the second GET of
+a foreign entry was charged to nobody. Polls now get 3.6 times the PUT budget instead of 4, probes slow down by 8 beside a schedule and by 2 beside
+other foreign claimants, and that second GET is charged to the probes. The tables above precede this change. After it:
+
+| Fault | Write p50 / p99 | PUT/s, GET/s |
+|---|---|---|
+| One member is cut off; three and four | 54 / 87 | 224, 903 |
+| The first 20 s of three and four | 56 / 465 | 233, 899 |
+| All cut off | 117 / 196 | 180, 900 |
+| Three without the new messages, and four | 131 / 569 | 269, 992 |
+
 ## The schedule
 
 Residue classes held through entering, leaving, a group's death and one-way links. They need three agreements without messages.
