@@ -20,6 +20,9 @@ const (
 var errCertificateUse = status.Error(codes.PermissionDenied,
 	"tailrace: authentication is disabled, so the proxy's --cert would give its callers full access; enable authentication, or set --share-certificate")
 
+// errRevisionUnknown differs from ErrGRPCNoLeader, after which clientv3 ends its watches instead of resuming them.
+var errRevisionUnknown = status.Error(codes.Unavailable, "tailrace: the proxy has not read the cluster's current revision since its start")
+
 // accessGate holds callers back until the proxy has read the cluster's current revision, so
 // that stale reads do not go back in time across a restart of the proxy. It also refuses
 // them while the proxy's certificate is all that protects the cluster.
@@ -38,7 +41,10 @@ func (g *accessGate) checkAccess(ctx context.Context) error {
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		case <-time.After(leaderTimeout):
-			return rpctypes.ErrGRPCNoLeader
+			if getMetadata(ctx, rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader {
+				return rpctypes.ErrGRPCNoLeader
+			}
+			return errRevisionUnknown
 		}
 	}
 	if g.requiresAuth && !g.isAuthEnabled.Load() {

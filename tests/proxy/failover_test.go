@@ -201,3 +201,24 @@ func TestWaitingLockFailsOver(t *testing.T) {
 		})
 	}
 }
+
+func TestProxyRestartDuringStoreOutageEndsOnlyLeaderWatches(t *testing.T) {
+	ctx := startTest(t)
+	c := testcluster.Start(t, testcluster.Options{})
+	proxy := c.StartProxy(c.Endpoints())
+	etcd := proxy.NewClient()
+	plainWatch := etcd.Watch(ctx, "key", clientv3.WithRev(1))
+	c.CutFromStore(devstore.FailureTimeout)
+	proxy.Kill()
+	proxy.Launch()
+	// The second refusal comes a whole timeout after the first, so the resumed plainWatch has been refused too.
+	for range 2 {
+		response := <-etcd.Watch(clientv3.WithRequireLeader(ctx), "key")
+		require.ErrorIs(t, response.Err(), rpctypes.ErrNoLeader)
+	}
+	c.HealStore()
+	testassert.RequireOK(c.NewClient().Put(ctx, "key", "after"))(t)
+	response := <-plainWatch
+	require.NoError(t, response.Err())
+	require.Len(t, response.Events, 1)
+}

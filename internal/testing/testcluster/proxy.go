@@ -71,14 +71,19 @@ func (p *Proxy) PID() int { return p.process.PID() }
 
 // Start starts the process and waits until it is ready.
 func (p *Proxy) Start() {
-	t := p.cluster.t
-	t.Helper()
-	var err error
-	p.process, err = devcluster.StartProcess(p.spec)
-	require.NoError(t, err)
+	p.cluster.t.Helper()
+	p.Launch()
 	ctx, cancel := context.WithTimeout(context.Background(), processTimeout)
 	defer cancel()
-	require.NoError(t, p.process.WaitReady(ctx))
+	require.NoError(p.cluster.t, p.process.WaitReady(ctx))
+}
+
+// Launch starts the process, and does not wait until it is ready.
+func (p *Proxy) Launch() {
+	p.cluster.t.Helper()
+	var err error
+	p.process, err = devcluster.StartProcess(p.spec)
+	require.NoError(p.cluster.t, err)
 }
 
 // Kill sends SIGKILL and waits. It fails the test if the process had ended by itself.
