@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -65,7 +66,10 @@ func (r *Recorder) recordWatch(ctx context.Context, session *session, keyRange h
 func (r *Recorder) runWatch(ctx context.Context, session *session, keyRange historycheck.KeyRange, startRevision int64, onRevision func(int64)) historycheck.Watch {
 	watch := historycheck.Watch{Name: fmt.Sprintf("%s from %v", session.name, r.getTime()), KeyRange: keyRange, StartRevision: startRevision}
 	for response := range session.Watch(ctx, keyRange.Key, append(buildRangeOptions(keyRange, startRevision), clientv3.WithPrevKV())...) {
-		if response.Err() != nil {
+		if err := response.Err(); err != nil {
+			if ctx.Err() == nil && response.CompactRevision == 0 {
+				slog.WarnContext(ctx, "a watch ended", "watch", watch.Name, "error", err)
+			}
 			continue
 		}
 		recorded := historycheck.WatchResponse{Time: r.getTime(), Revision: response.Header.GetRevision()}
