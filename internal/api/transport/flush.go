@@ -4,11 +4,31 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// connectionsPerFlusher is the length of the flushQueue for each of its goroutines.
-const connectionsPerFlusher = 128
+const (
+	// connectionsPerFlusher is the length of the flushQueue for each of its goroutines.
+	connectionsPerFlusher = 128
+	// busyMessagesPerSecond is the rate from which writes are delayed. Below it
+	// they are cheap, and few would be saved.
+	busyMessagesPerSecond = 5000
+	// A burst lasts while each gatherInterval adds minBurstMessages. Its first
+	// write waits for maxGatherIntervals at most.
+	gatherInterval     = time.Millisecond
+	minBurstMessages   = 256
+	maxGatherIntervals = 4
+
+	// From spacedMessagesPerSecond, writes are writeSpacing apart, but none waits
+	// for over maxSpacingDelay. A commit's writes would otherwise fill the link's
+	// queue at once, and delay the log's next messages (journal/capacity.md).
+	spacedMessagesPerSecond = 35_000
+	writeSpacing            = 35 * time.Microsecond
+	maxSpacingDelay         = 20 * time.Millisecond
+	// spacingTolerance allows for timers, which are no finer than a millisecond.
+	spacingTolerance = time.Millisecond
+)
 
 // maxFlusherCount leaves processors idle, because only an idle one polls the network promptly.
 var maxFlusherCount = max(1, runtime.GOMAXPROCS(0)/2)
@@ -17,42 +37,113 @@ var maxFlusherCount = max(1, runtime.GOMAXPROCS(0)/2)
 // only while it is not empty. What a connection gains while it waits here goes
 // into the same packet, so the cost per message falls as the load rises.
 type flushQueue struct {
+	// messageCount counts the messages of all connections.
+	messageCount atomic.Int64
+	// messageRate is in messages per second.
+	messageRate atomic.Int64
+	// sweptCount is messageCount at the last sweep.
+	sweptCount int64
+
 	mutex        sync.Mutex
-	connections  []*connection
+	entries      []flushEntry
 	head         int
 	flusherCount int
+	nextWriteAt  time.Time
+}
+
+type flushEntry struct {
+	connection *connection
+	queuedAt   time.Time
+}
+
+// measureRate is called once in each sweepInterval.
+func (q *flushQueue) measureRate() {
+	count := q.messageCount.Load()
+	q.messageRate.Store(int64(float64(count-q.sweptCount) / sweepInterval.Seconds()))
+	q.sweptCount = count
 }
 
 func (q *flushQueue) push(c *connection) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.connections = append(q.connections, c)
-	if len(q.connections)-q.head > q.flusherCount*connectionsPerFlusher && q.flusherCount < maxFlusherCount {
+	q.entries = append(q.entries, flushEntry{c, time.Now()})
+	if q.flusherCount == 0 {
+		q.flusherCount++
+		go func() {
+			q.waitForBurst()
+			q.runFlusher()
+		}()
+	}
+}
+
+// waitForBurst lets the responses and watch events of one commit, which come
+// from different goroutines, reach their connections before the first write.
+func (q *flushQueue) waitForBurst() {
+	if q.messageRate.Load() < busyMessagesPerSecond {
+		runtime.Gosched()
+		return
+	}
+	for range maxGatherIntervals {
+		before := q.messageCount.Load()
+		time.Sleep(gatherInterval)
+		if q.messageCount.Load()-before < minBurstMessages {
+			return
+		}
+	}
+}
+
+// pop returns a connection to write, or the time to wait for one. With neither,
+// the calling goroutine must end.
+func (q *flushQueue) pop(now time.Time) (c *connection, delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	length := len(q.entries) - q.head
+	if length == 0 {
+		q.flusherCount--
+		return nil, 0
+	}
+	entry := q.entries[q.head]
+	if q.messageRate.Load() >= spacedMessagesPerSecond && now.Sub(entry.queuedAt) < maxSpacingDelay {
+		if !q.reserveWrite(now) {
+			if q.flusherCount > 1 {
+				q.flusherCount--
+				return nil, 0
+			}
+			return nil, spacingTolerance
+		}
+	} else if length > q.flusherCount*connectionsPerFlusher && q.flusherCount < maxFlusherCount {
 		q.flusherCount++
 		go q.runFlusher()
 	}
+	if q.head++; q.head >= length {
+		q.entries, q.head = slices.Delete(q.entries, 0, q.head), 0
+	}
+	return entry.connection, 0
 }
 
-// pop returns a connection to write. After nil, the calling goroutine must end.
-func (q *flushQueue) pop() *connection {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	length := len(q.connections) - q.head
-	if length == 0 {
-		q.flusherCount--
-		return nil
+// reserveWrite reports whether the spacing allows a write now.
+func (q *flushQueue) reserveWrite(now time.Time) bool {
+	if earliest := now.Add(-spacingTolerance); q.nextWriteAt.Before(earliest) {
+		q.nextWriteAt = earliest
 	}
-	c := q.connections[q.head]
-	if q.head++; q.head >= length {
-		q.connections, q.head = slices.Delete(q.connections, 0, q.head), 0
+	if q.nextWriteAt.Sub(now) > spacingTolerance {
+		return false
 	}
-	return c
+	q.nextWriteAt = q.nextWriteAt.Add(writeSpacing)
+	return true
 }
 
 func (q *flushQueue) runFlusher() {
-	for c := q.pop(); c != nil; c = q.pop() {
-		c.mutex.Lock()
-		c.flushOnce()
+	for {
+		switch c, delay := q.pop(time.Now()); {
+		case c != nil:
+			c.mutex.Lock()
+			c.flushOnce()
+		case delay > 0:
+			time.Sleep(delay)
+		default:
+			return
+		}
 	}
 }
 
@@ -84,22 +175,18 @@ func (c *connection) unlockAndScheduleFlush() {
 // which passes to a new goroutine if the write has to wait.
 func (c *connection) flushOnce() {
 	c.writeBacklogs()
-	output, afterWrite := c.output, c.afterWrite
+	output := c.output
 	if output != nil {
 		c.writeDeferredPingAck()
 	}
 	if len(c.sendQueue) == 0 {
 		c.sendQueue = nil
 	}
-	c.output, c.afterWrite = nil, nil
+	c.output = nil
 	c.changed.Broadcast()
 	isLast := c.phase == phaseClosing
 	c.mutex.Unlock()
-	needsWait, err := c.sendOutput(output)
-	for _, action := range afterWrite {
-		action()
-	}
-	if needsWait {
+	if needsWait, err := c.sendOutput(output); needsWait {
 		go c.flushBlocking(isLast)
 	} else {
 		c.finishFlush(isLast, err)

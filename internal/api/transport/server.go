@@ -202,6 +202,7 @@ func (s *Server) runSweeps() {
 	defer s.poller.Close()
 	for now := range ticker.C {
 		s.polling.measureProcessors(now, getProcessCPUTime())
+		s.flushes.measureRate()
 		if s.visitConnections(func(c *connection) { c.checkTimeouts(now) }) {
 			return
 		}

@@ -120,6 +120,7 @@ func (c *connection) writeMessage(call *Call, message outgoingMessage) {
 		message.buffers.Free()
 		return
 	}
+	c.server.flushes.messageCount.Add(1)
 	c.writeResponseHeaders(call)
 	length := len(message.head)
 	if message.buffers == nil && call.getBacklogBytes() == 0 && int64(length) <= min(c.sendWindow, call.sendWindow) && c.getOutputLength() < outputBatchBytes {
