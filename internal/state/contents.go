@@ -41,7 +41,7 @@ type Summary struct {
 type Export struct {
 	view    *mvcc.View
 	summary Summary
-	pacer   *readPacer
+	machine *Machine
 }
 
 // Export returns the current contents, if identity has the root role.
@@ -65,7 +65,7 @@ func (m *Machine) Export(identity auth.Identity) (*Export, error) {
 		return nil, err
 	}
 	summary.Auth = permissions.RedactTokenKey()
-	return &Export{view: view, summary: summary, pacer: m.newStreamPacer()}, nil
+	return &Export{view: view, summary: summary, machine: m}, nil
 }
 
 // findRequestCeiling returns the end of the bucket of the log's date or, if a
@@ -99,9 +99,10 @@ func (e *Export) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
 	var page []*mvccpb.KeyValue
 	var pageBytes int64
 	var visitErr error
+	pacer := e.machine.newStreamPacer()
 	// visit may wait for a client, so it runs without the slot of a long read.
 	visitPage := func() bool {
-		e.pacer.releaseSlot()
+		pacer.releaseSlot()
 		for index := 0; index < len(page) && visitErr == nil; index++ {
 			visitErr = visit(page[index])
 		}
@@ -109,8 +110,8 @@ func (e *Export) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
 		return visitErr == nil
 	}
 	err := e.view.Scan(mvcc.Query{Key: []byte{0}, End: []byte{0}}, func(keyValue *mvccpb.KeyValue) bool {
-		if !e.pacer.hasSlot {
-			e.pacer.advance(sliceKeys)
+		if !pacer.hasSlot {
+			pacer.advance(sliceKeys)
 		}
 		page, pageBytes = append(page, keyValue), pageBytes+getSize(keyValue)
 		return pageBytes < maxPageBytes || visitPage()

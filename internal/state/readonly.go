@@ -12,7 +12,7 @@ func OpenReadOnly(options Options) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{options: options, store: store}
+	m := &Machine{options: options, store: store, scanSlots: newScanSlots()}
 	if err = m.adoptClusterID(); err == nil {
 		err = m.load()
 	}

@@ -11,21 +11,20 @@ import (
 const (
 	// connectionsPerFlusher is the length of the flushQueue for each of its goroutines.
 	connectionsPerFlusher = 128
-	// busyMessagesPerSecond is the rate from which writes are delayed. Below it
-	// they are cheap, and few would be saved.
-	busyMessagesPerSecond = 5000
+	// busyMessagesPerSecond is the rate from which writes are delayed to save packets.
+	// A link that is limited by packets needs that (journal/hot-path.md).
+	busyMessagesPerSecond = 35_000
 	// A burst lasts while each gatherInterval adds minBurstMessages. Its first
 	// write waits for maxGatherIntervals at most.
 	gatherInterval     = time.Millisecond
 	minBurstMessages   = 256
 	maxGatherIntervals = 4
 
-	// From spacedMessagesPerSecond, writes are writeSpacing apart, but none waits
-	// for over maxSpacingDelay. A commit's writes would otherwise fill the link's
-	// queue at once, and delay the log's next messages (journal/capacity.md).
-	spacedMessagesPerSecond = 35_000
-	writeSpacing            = 35 * time.Microsecond
-	maxSpacingDelay         = 20 * time.Millisecond
+	// The writes of a busy member are writeSpacing apart, but none waits for over
+	// maxSpacingDelay. A commit's writes would otherwise fill the link's queue
+	// at once, and delay the log's next messages.
+	writeSpacing    = 35 * time.Microsecond
+	maxSpacingDelay = 20 * time.Millisecond
 	// spacingTolerance allows for timers, which are no finer than a millisecond.
 	spacingTolerance = time.Millisecond
 )
@@ -80,7 +79,6 @@ func (q *flushQueue) push(c *connection) {
 // from different goroutines, reach their connections before the first write.
 func (q *flushQueue) waitForBurst() {
 	if q.messageRate.Load() < busyMessagesPerSecond {
-		runtime.Gosched()
 		return
 	}
 	for range maxGatherIntervals {
@@ -103,7 +101,7 @@ func (q *flushQueue) pop(now time.Time) (c *connection, delay time.Duration) {
 		return nil, 0
 	}
 	entry := q.entries[q.head]
-	if q.messageRate.Load() >= spacedMessagesPerSecond && now.Sub(entry.queuedAt) < maxSpacingDelay {
+	if q.messageRate.Load() >= busyMessagesPerSecond && now.Sub(entry.queuedAt) < maxSpacingDelay {
 		if !q.reserveWrite(now) {
 			if q.flusherCount > 1 {
 				q.flusherCount--

@@ -30,16 +30,16 @@ func drainQueue(t *testing.T, messageRate int64, connectionCount int) time.Durat
 }
 
 func TestWritesAreSpacedOnlyUnderLoadAndForBoundedTime(t *testing.T) {
-	require.Zero(t, drainQueue(t, spacedMessagesPerSecond-1, 400))
-	require.Zero(t, drainQueue(t, spacedMessagesPerSecond, 20))
-	require.InDelta(t, 400*writeSpacing, drainQueue(t, spacedMessagesPerSecond, 400), float64(2*spacingTolerance))
-	require.Equal(t, maxSpacingDelay, drainQueue(t, spacedMessagesPerSecond, 4000))
+	require.Zero(t, drainQueue(t, busyMessagesPerSecond-1, 400))
+	require.Zero(t, drainQueue(t, busyMessagesPerSecond, 20))
+	require.InDelta(t, 400*writeSpacing, drainQueue(t, busyMessagesPerSecond, 400), float64(2*spacingTolerance))
+	require.Equal(t, maxSpacingDelay, drainQueue(t, busyMessagesPerSecond, 4000))
 }
 
 func TestLastFlusherWaitsWhileOthersEnd(t *testing.T) {
 	now := time.Now()
 	q := flushQueue{flusherCount: 2, entries: []flushEntry{{new(connection), now}}, nextWriteAt: now.Add(2 * spacingTolerance)}
-	q.messageRate.Store(spacedMessagesPerSecond)
+	q.messageRate.Store(busyMessagesPerSecond)
 	for _, expectedDelay := range []time.Duration{0, spacingTolerance} {
 		c, delay := q.pop(now)
 		require.Nil(t, c)
