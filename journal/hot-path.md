@@ -99,7 +99,8 @@ cancellations, 22 faults of a call and 18 of a connection. It found no fault in 
 |---|---|---|
 | Stream limit of 0 | Deleted without a measurement: it failed 1.4-1.9% of puts behind Traefik | f33e6d8 |
 | Path around the AWS SDK | Deleted without a measurement: it saved 1% of the CPU | 51fccaf |
-| Write spacing, burst wait, `MSG_PEEK` | Deleted | e18ed01 |
+| `MSG_PEEK` | Deleted | e18ed01 |
+| Write spacing, burst wait | Deleted, and [restored](#the-deletion-that-was-wrong) | |
 | Coalescing of peer records | Deleted | e6c8bee |
 | Disk pacing | Deleted | 0c9e5da |
 | Read prefetch | Deleted, although one earlier run had shown a read p99 of 99 against 128 | 01c2a92 |
@@ -107,7 +108,7 @@ cancellations, 22 faults of a call and 18 of a connection. It found no fault in 
 | Bulk pacing, link saturation, deferred ping answer | Stay | |
 | Deletion pipeline | Stays. With the defaults it runs only at feature version 1, because later ones defer large deletions | |
 
-The server lost 550 lines and 28 constants. The stage metrics added 220 lines, and four constants are new.
+Before that restoration of about 90 lines and 7 constants, the server had lost 550 lines and 28 constants. The stage metrics added 220 lines, and four constants are new.
 
 The SDK alone does not refresh credentials that the store rejects before their expiry. Its S3 client does from v1.119.8, but a dependency of that version
 could not be downloaded, so `invalidateRejectedCredentials` makes the one call. It can go with that upgrade.
@@ -136,3 +137,21 @@ The cause of the stale reads' tail was not found. The probe's own lag had a p99 
 One quiet client of a single member, on a fixed 5 ms store, had a write p50 of 7.1 in one run: 6.6 in the store request and 0.4 in the other stages.
 The guess was that with several members the PUT budget's interval of 9 ms would decide instead. It does not for a client that alternates writes and reads:
 with three members on a loaded machine, a write waited 0.1 for its position and 0.9 for gathering, and had a p50 of 8.8. A client that only writes was not measured.
+
+## The deletion that was wrong
+
+Spacing and the burst wait had been judged at 2x. At 3x on the same VMs, the build without them had a write p99 of 248 and 252 in the probe, against 150 and 143
+for 0.1.2 in alternation. The load itself had 680 and 786 against 162 and 152: the links saturated, and calls waited for admission.
+
+One cluster at 3x then changed its variant every 12 s, with a probe for 8 s of each window:
+
+| Variant | Write p99, each window | Windows in which admission delayed calls | Cores of seven members |
+|---|---|---|---|
+| Neither | 225, 201, 250 | 2 | 21.1-23.0 |
+| Spacing | 184, 246, 186 | 1 | 20.8-22.6 |
+| Spacing and the burst wait | 160, 145, 211 | 0 | 20.8-21.8 |
+| Both, and batched polling at any CPU use | 158, 188, 203 | 0 | 18.9-20.5 |
+
+The order was fixed, and the spread is large. But both together meet the rule, so they are back. They now share the threshold of 35,000 messages a second,
+which a member passes at about 1.5x, so they cost nothing at 1x. Batched polling kept its condition, which costs a member about 0.25 core at 3x.
+A mechanism that exists for a limit must be measured at that limit.
