@@ -342,3 +342,68 @@ member resumed the upload. No checkpoint was uploaded from second 273 to second 
 **Refusals.** The reference load had 1.9 million errors `too many requests` and 3.8 million timeouts, and the generators dropped 34,846 requests at their limit of calls in flight.
 Thirteen of its leases expired without a timely renewal, and none within the TTL of an acknowledged one. While six members were paused, the seventh
 acknowledged 260 of the recorder's writes and refused 263.
+
+## The check of `9cdbaaa`
+
+Since 0.1.2 the log, apply, leases, locks, admission and the transport have changed, and the proxy is new. A checker (a model) that had written none of the code
+made two rehearsals and a final run, each once and on new prefixes. [Guarantees](../docs/guarantees.md#results) has the final run's commands, counts and limits.
+
+Three things differ from the earlier runs. `--log-retention 20s` makes truncation overlap the faults. Under the reference load that gave only six checkpoints, so
+a second cluster with segments of 64 and a checkpoint every 10 s runs the same workloads. And store faults follow a fixed schedule through the control endpoint, so that
+they overlap chosen faults; their intervals, and the times at which members and proxies were down, were added to each history before a second check.
+Besides the checks, a run requires equal hashes, a passing `tailrace verify`, no exit of a member by itself, and no report of a contradiction.
+
+| | `0a7f487` | `c27bba4` | `9cdbaaa`, proxies with the fix below |
+|---|---|---|---|
+| Schedule | The first 330 s, without a proxy | 540 s | 540 s |
+| Result | Passed | **Failed:** the watch through the proxy ended | Passed |
+| Violations (main, second, access) | 0, 0, 0 | 0, no history, 0 | 0, 0, 0 |
+| Acknowledged writes, default reads (main) | 60,286; 78,285 | 96,329; 127,946 | 101,447; 136,469 |
+| Reference load, writes and reads a second | 6,423; 45,855 | 6,420; 47,091 | 6,698; 49,196 |
+| Wrong answers, unequal hashes, failures of `verify`, exits, contradictions | 0 | 0 | 0 |
+| Errors in the members' logs | 1 | 2 | 1 |
+| No acknowledged write after the wipe of all | 36 s | 45 s | 32 s |
+
+| Second | Fault | Gap in acknowledged writes (final run, main cluster) |
+|---|---|---|
+| 20-200, 345-490 | One clock an hour ahead and one an hour behind; then another ahead | |
+| 25-165 | Pause of one member | 163 s on that member |
+| 30-34 | SIGKILL of one member | 9 s on that member |
+| 40-48 | Total store outage | 9 s on all |
+| 50, 150, 320, 450 | SIGKILL of the proxies | None over 3 s beyond those of the members |
+| 55 | Wipe of one member | 32 s on that member |
+| 60-75 | The store refuses all writes | 16 s on all |
+| 80-100 | Peer links cut in one direction, with failing store requests from 85 to 97 | None over 3 s |
+| 100-125 | All peer links cut, power loss of one member, and a store outage of 7 s for two others | 6 s and 9 s on those members |
+| 125-140 | The store's packets to three members are lost | None over 3 s |
+| 145-160 | The store refuses the writes of three members | None over 3 s |
+| 170-190 | A zone cut off, and wiped at 178 | 57 s and 73 s on its two members |
+| 195-205 | All members cut from the store | 11 s on all |
+| 210-220 | Pause of six members | 11-12 s on those that served |
+| 225, 230 | SIGTERM of one member, then SIGKILL of all | 4 s on all |
+| 245 | Power loss of all members | 5 s on all |
+| 255 | Power loss of the store's machine; the main cluster's objects kept their page cache | None over 3 s |
+| 265 | Wipe of all members, with a total store outage from 275 to 279 | 32 s on all, up to 41 s on single members |
+| 335-387 | SIGKILL of one member, failing store requests, a partition by zones from 353, SIGKILL of a zone at 360, and a store outage for two members from 372 to 380 | 37 s and 8 s on the killed two |
+| 385-480 | One member down, then started on its old disk | 105 s on that member |
+| 395-415 | The store does not answer writes, and one member restarts | 21 s on all |
+| 425-475 | Pause of one member; the packets of three others to the store are lost from 430 to 442 | 58 s on the paused member |
+| 445-460 | Total store outage, in which one member is wiped | 16 s on all, 85 s on that member |
+| 494-506 | The store's date an hour ahead, and power loss of all members at 498 | 10 s on all; two members acknowledged nothing before the next outage |
+| 510-516 | Total store outage | 7 s on all |
+
+**A proxy that started during a store outage ended its callers' watches.** Both recorders of keys in the second rehearsal waited in their last step. The first guess,
+a request ID that the jump of the store's date had made too old, was wrong. A goroutine dump of the second cluster's recorder, which cost its history, showed nine of ten permanent watches.
+In the main history the missing one is that through the proxy, and its last response precedes the SIGKILL at second 450. Until it had read the current revision, a new proxy refused every
+call after 5 s with `no leader`. `clientv3` resumes a watch after any other `Unavailable`, but ends it on that one. No answer was wrong, and none of the 20 checks
+reports a watch that merely ends; the recorder's last step does. `TestFaultsThroughProxy` kills the proxy only while the store is reachable. Now only calls with `hasleader` get
+`no leader`. `TestProxyRestartDuringStoreOutageEndsOnlyLeaderWatches` fails without the fix, and the recorder logs the error that ends a watch. The checker wrote this fix, so the final
+run, with the unchanged schedule, is not independent of it.
+
+**A resumed member names the wrong cause.** In all three runs the member that was paused for 140 s logged the error `the member cannot keep up with the log`, with the advice to check its disk and CPU.
+It sent its clients away and caught up, in 13 s in the final run. The second rehearsal also had that error on a member of the second cluster, just after the pause of six.
+
+**A wiped author still tries to continue its checkpoint.** As with `db87e53`, both long runs have one `checkpoint failed`, for a file with `other content from before a restart`.
+In the final run the main cluster uploaded no checkpoint from second 190 to second 491, so truncation waited, and `verify` read 15,364 entries.
+
+A lease with a TTL of 10 s, whose renewals were attempted throughout, survived every fault in all the histories of keys.
