@@ -173,18 +173,22 @@ func (c *connection) unlockAndScheduleFlush() {
 // which passes to a new goroutine if the write has to wait.
 func (c *connection) flushOnce() {
 	c.writeBacklogs()
-	output := c.output
+	output, afterWrite := c.output, c.afterWrite
 	if output != nil {
 		c.writeDeferredPingAck()
 	}
 	if len(c.sendQueue) == 0 {
 		c.sendQueue = nil
 	}
-	c.output = nil
+	c.output, c.afterWrite = nil, nil
 	c.changed.Broadcast()
 	isLast := c.phase == phaseClosing
 	c.mutex.Unlock()
-	if needsWait, err := c.sendOutput(output); needsWait {
+	needsWait, err := c.sendOutput(output)
+	for _, action := range afterWrite {
+		action()
+	}
+	if needsWait {
 		go c.flushBlocking(isLast)
 	} else {
 		c.finishFlush(isLast, err)
