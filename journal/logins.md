@@ -41,3 +41,13 @@ Only the chosen design was built and measured; the figures of the third row are 
 a rolling restart and the loss of three members. The hashes alone would take about 11 s. The machine also made 28,000 TLS handshakes at both ends, and writes had a p99 of
 205-401 ms in one generator's interval at 15 s. The reference load did not run beside it. The gain of each part was not measured by itself;
 `TestRollingRestartCostsNoHashAndNoLease` shows that a restart costs no hash, and `TestOverloadedHashQueueWastesNoHash` that the queue wastes none.
+
+Seven unselected VMs at 1x, with TLS and four machines for the services. All started at once, the members restarted 11 s apart, and then a zone of three was killed for 25 s. One run each:
+
+| Build | All registered after | Lost leases | Refusals of logged-in clients | The probe after the kill |
+|---|---|---|---|---|
+| With the admission of 0.1.2 | 19.9 s | 0 | 29 | |
+| With the first [admission controller](admission.md) | 17.4 s | 0 | 0 | p99 2.7 s over 5 s |
+| 523c7d4 | 16.5 s | 0 | 0 | p99 1.0 s over 5 s, and 1.3 s in the worst second |
+
+In the last run, 155 of the load's 13 million requests timed out, and some restarts still raised the probe's p99 over 5 s to 0.3-0.8 s.

@@ -129,3 +129,9 @@ than that interval, one member races, and a retry is the hedge.
 |---|---|---|
 | One sequential client, p50 / p99.9 (`-bench SequentialWrites`) | 8.8 / 13.5 | 5.6 / 16.2 |
 | Full load, p50 / p99 / p99.9 (`-bench SimulatedLatency/fixed-5ms`) | 10.8 / 15.4 / 15.8 | 8.7 / 11.3 / 18.9 |
+
+## On the VMs
+
+[The manual](../docs/performance.md#faulty-peers) has one run at 1x. In the steady state every fault met its target, and groups of three and four had a write p99 of 108 and 114
+against 464 before. The load's worst second had a p99 of 1.2 s, which fits the simulated time to enter the schedule. Late messages and status 503 were only simulated:
+the development store fails one client with status 500.

@@ -29,3 +29,16 @@ Named network namespaces outlive a killed process. The test bed starts itself ag
 child process, and children die with their parent, so the kernel removes the links and the store's tmpfs. Only the data directory and the control groups need
 the test bed to end by itself. The control groups are children of its own, so that limits on the caller still apply.
 Only cgroup v1 is supported, because no machine with v2 controllers was available for a test.
+
+## Runs on a busy host
+
+Two series alternated 0.1.2 with 9cdbaaa and with 266cdee, three runs each. [The manual](../docs/performance.md#one-member) has the measurements with at most 0.05 stolen core.
+These are the others, as write p99 in ms and, in brackets, the member's stolen cores. None at 12x or 16x was sustained, and in most the generator lagged.
+
+| Load | 0.1.2 | New |
+|---|---|---|
+| 1x | 101 (1.51) | 86 (0.98) |
+| 12x | 1,622 (1.23), 631 (0.98), 178 (0.29) | 2,196 (1.73), 2,982 (0.23), 533 (1.50), 463 (0.56) |
+| 16x | 2,064 (0.57), 2,163 (1.05), 324 (0.21) | 4,915 (0.90), 4,063 (0.18), 4,260 (0.71), 3,572 (2.24) |
+
+The first series' rows for 1x were not kept, and one run of 0.1.2 printed nothing after 1x. In overload the new admission makes writes wait for up to 4 s, where 0.1.2 refused them.
