@@ -211,16 +211,23 @@ func openListener(t testing.TB, configure ...func(*Config)) (*Listener, error) {
 	return listener, err
 }
 
-func startFixture(t testing.TB, configure ...func(*Config)) *fixture {
+// openFixture returns a fixture that has no server yet.
+func openFixture(t testing.TB, configure ...func(*Config)) *fixture {
 	listener, err := openListener(t, configure...)
 	require.NoError(t, err)
-	f := &fixture{t: t, backend: newLocalBackend(t), listener: listener, url: listener.AdvertisedURLs()[0]}
+	return &fixture{t: t, backend: newLocalBackend(t), listener: listener, url: listener.AdvertisedURLs()[0]}
+}
+
+func startFixture(t testing.TB, configure ...func(*Config)) *fixture {
+	f := openFixture(t, configure...)
 	require.NoError(t, f.startServer())
 	return f
 }
 
-func (f *fixture) startServer() error {
-	server, err := f.listener.Serve(Generation{Backend: f.backend, Hub: f.backend.hub, ClusterID: testClusterID, MemberID: testMemberID})
+func (f *fixture) startServer() error { return f.serveBackend(f.backend) }
+
+func (f *fixture) serveBackend(backend Backend) error {
+	server, err := f.listener.Serve(Generation{Backend: backend, Hub: f.backend.hub, ClusterID: testClusterID, MemberID: testMemberID})
 	if err == nil {
 		f.server = server
 		f.t.Cleanup(func() { server.Stop(f.t.Context()) })

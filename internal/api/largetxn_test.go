@@ -40,9 +40,9 @@ func (b *operationCountingBackend) Propose(ctx context.Context, proposal command
 
 func TestFewLargeTransactionsAreInTheLogAtOnce(t *testing.T) {
 	const width, txnCount = 64, 12
-	f := startFixture(t)
+	f := openFixture(t)
 	backend := &operationCountingBackend{localBackend: f.backend}
-	f.server.backend = backend
+	require.NoError(t, f.serveBackend(backend))
 	request := commandtest.NewTxn(commandtest.NewPut("result", "", 0))
 	for outer := range width {
 		var puts []any
