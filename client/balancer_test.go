@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -36,58 +37,68 @@ func (p *failoverPicker) countCalls(callCount, lateCount int) []int {
 }
 
 func TestSlowMemberGetsOnlyTrialsUntilItRecovers(t *testing.T) {
-	const callCount = 10 * maxTrialInterval
-	picker := newPicker(5, 1)
-	counts := picker.countCalls(callCount, 1)
-	assert.InDelta(t, callCount/maxTrialInterval, counts[0], 3)
-	for _, count := range counts[1:] {
-		assert.InDelta(t, callCount/4, count, callCount/100)
-	}
-	assert.Greater(t, picker.countCalls(callCount, 0)[0], callCount/6)
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 10 * maxTrialInterval
+		picker := newPicker(5, 1)
+		counts := picker.countCalls(callCount, 1)
+		assert.InDelta(t, callCount/maxTrialInterval, counts[0], 3)
+		for _, count := range counts[1:] {
+			assert.InDelta(t, callCount/4, count, callCount/100)
+		}
+		assert.Greater(t, picker.countCalls(callCount, 0)[0], callCount/6)
+	})
 }
 
 func TestSlowMajorityKeepsItsShare(t *testing.T) {
-	assert.Equal(t, []int{100, 100, 100, 100, 100}, newPicker(5, 3).countCalls(500, 3))
+	synctest.Test(t, func(t *testing.T) {
+		assert.Equal(t, []int{100, 100, 100, 100, 100}, newPicker(5, 3).countCalls(500, 3))
+	})
 }
 
 func TestCallsPreferOwnZoneAndHedgesAnother(t *testing.T) {
-	picker := newPicker(5, 0)
-	picker.zone = "a"
-	for index, zone := range []string{"a", "b", "c", "a", "b"} {
-		picker.members[index].health.observeProbe(time.Now(), description{uint64(index + 1), zone}, true)
-	}
-	assert.Equal(t, []int{50, 0, 0, 50, 0}, picker.countCalls(100, 0))
-	for range 10 {
-		hedge := picker.selectMember(&selection{avoided: picker.members[0].health})
-		assert.NotEqual(t, "a", hedge.health.getStatus(time.Now()).zone)
-	}
-	picker.members[0].health.observeFailure(time.Now())
-	picker.members[3].health.observeFailure(time.Now())
-	assert.Equal(t, []int{0, 30, 30, 0, 30}, picker.countCalls(90, 0))
+	synctest.Test(t, func(t *testing.T) {
+		picker := newPicker(5, 0)
+		picker.zone = "a"
+		for index, zone := range []string{"a", "b", "c", "a", "b"} {
+			picker.members[index].health.observeProbe(time.Now(), description{uint64(index + 1), zone}, true)
+		}
+		assert.Equal(t, []int{50, 0, 0, 50, 0}, picker.countCalls(100, 0))
+		for range 10 {
+			hedge := picker.selectMember(&selection{avoided: picker.members[0].health})
+			assert.NotEqual(t, "a", hedge.health.getStatus(time.Now()).zone)
+		}
+		picker.members[0].health.observeFailure(time.Now())
+		picker.members[3].health.observeFailure(time.Now())
+		assert.Equal(t, []int{0, 30, 30, 0, 30}, picker.countCalls(90, 0))
+	})
 }
 
 // After an outage of the store, every member has failed a call.
 func TestFailedMembersShareCallsUntilProbesPass(t *testing.T) {
-	picker, now := newPicker(3, 0), time.Now()
-	for index, member := range picker.members {
-		member.health.observeFailure(now.Add(-minExclusionPeriod - time.Duration(index)))
-	}
-	assert.Equal(t, []int{10, 10, 10}, picker.countCalls(30, 0))
-	picker.members[0].health.observeProbe(now, description{memberID: 1}, true)
-	picker.members[1].health.observeProbe(now, description{memberID: 2}, true)
-	assert.Equal(t, []int{15, 15, 0}, picker.countCalls(30, 0))
+	synctest.Test(t, func(t *testing.T) {
+		picker, now := newPicker(3, 0), time.Now()
+		for index, member := range picker.members {
+			member.health.observeFailure(now.Add(-minExclusionPeriod - time.Duration(index)))
+		}
+		assert.Equal(t, []int{10, 10, 10}, picker.countCalls(30, 0))
+		picker.members[0].health.observeProbe(now, description{memberID: 1}, true)
+		picker.members[1].health.observeProbe(now, description{memberID: 2}, true)
+		assert.Equal(t, []int{15, 15, 0}, picker.countCalls(30, 0))
+	})
 }
 
 func TestHedgesFromSilentMemberNeedNoCredit(t *testing.T) {
-	exhausted, member := &hedger{debt: maxHedgeCredit}, newMemberHealth()
-	assert.False(t, exhausted.takeCredit(member))
-	now := time.Now()
-	for range slowLateCount {
-		member.observeOvertaken(now, now)
-	}
-	assert.True(t, exhausted.takeCredit(member))
-	member.observeMessage(now.Add(time.Millisecond))
-	assert.False(t, exhausted.takeCredit(member))
+	synctest.Test(t, func(t *testing.T) {
+		exhausted, member := &hedger{debt: maxHedgeCredit}, newMemberHealth()
+		assert.False(t, exhausted.takeCredit(member))
+		now := time.Now()
+		for range slowLateCount {
+			member.observeOvertaken(now, now)
+		}
+		assert.True(t, exhausted.takeCredit(member))
+		member.observeMessage(now.Add(time.Millisecond))
+		assert.False(t, exhausted.takeCredit(member))
+	})
 }
 
 func TestNewClusterResetsHighestRevision(t *testing.T) {

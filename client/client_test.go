@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/uuid"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/nilvane/tailrace/client"
 )
@@ -61,31 +64,36 @@ func (m *fakeMember) Range(ctx context.Context, _ *pb.RangeRequest) (*pb.RangeRe
 	return &pb.RangeResponse{Header: header}, err
 }
 
-// startCluster returns once the client is connected to all three members.
-func startCluster(t *testing.T, options client.Options, respond func(ctx context.Context, callIndex int) (int64, error)) *fakeCluster {
-	cluster := &fakeCluster{respond: func(context.Context, int) (int64, error) { return 1, nil }}
-	var endpoints []string
-	for index := range 3 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		server := grpc.NewServer()
-		pb.RegisterKVServer(server, &fakeMember{cluster: cluster, index: index})
+// connectInMemory runs the servers, and returns a client that is connected to all of them. It needs
+// a synctest bubble, in which no timeout expires because of the scheduling of goroutines.
+func connectInMemory(t *testing.T, options client.Options, servers []*grpc.Server) *clientv3.Client {
+	listeners, endpoints := map[string]*bufconn.Listener{}, []string{}
+	for index, server := range servers {
+		endpoint, listener := fmt.Sprintf("member%d.invalid:1", index), bufconn.Listen(1<<20)
+		listeners[endpoint], endpoints = listener, append(endpoints, endpoint)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
-		endpoints = append(endpoints, listener.Addr().String())
 	}
-	var err error
-	cluster.Client, err = clientv3.New(clientv3.Config{Endpoints: endpoints, DialOptions: client.DialOptions(options), Logger: zap.NewNop()})
+	dialer := grpc.WithContextDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
+		return listeners[endpoint].DialContext(ctx)
+	})
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: endpoints, DialOptions: append(client.DialOptions(options), dialer), Logger: zap.NewNop()})
 	require.NoError(t, err)
-	t.Cleanup(func() { cluster.Close() })
-	for answered := map[uint64]bool{}; len(answered) < len(endpoints); {
-		response, err := cluster.Get(t.Context(), "key")
-		require.NoError(t, err)
-		answered[response.Header.MemberId] = true
+	t.Cleanup(func() { etcd.Close() })
+	etcd.ActiveConnection().Connect()
+	synctest.Wait()
+	return etcd
+}
+
+func startCluster(t *testing.T, options client.Options, respond func(ctx context.Context, callIndex int) (int64, error)) *fakeCluster {
+	cluster := &fakeCluster{respond: respond}
+	var servers []*grpc.Server
+	for index := range 3 {
+		server := grpc.NewServer()
+		pb.RegisterKVServer(server, &fakeMember{cluster: cluster, index: index})
+		servers = append(servers, server)
 	}
-	cluster.mutex.Lock()
-	defer cluster.mutex.Unlock()
-	cluster.calls, cluster.respond = nil, respond
+	cluster.Client = connectInMemory(t, options, servers)
 	return cluster
 }
 
@@ -108,36 +116,40 @@ func failWith(errs ...error) func(context.Context, int) (int64, error) {
 var withoutTimeout = client.Options{AttemptTimeout: time.Hour, MaxAttempts: 3, DisableHedging: true}
 
 func TestWriteIsRetriedOnOtherMembersWithOneID(t *testing.T) {
-	cluster := startCluster(t, withoutTimeout, failWith(rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCStopped))
-	for range 4 {
-		_, err := cluster.Put(t.Context(), "key", "value")
-		require.NoError(t, err)
-	}
-	calls := cluster.getCalls()
-	require.Len(t, calls, 6)
-	requestID := calls[0].metadata[client.RequestIDKey]
-	require.Equal(t, uuid.Version(7), uuid.MustParse(requestID[0]).Version())
-	require.Equal(t, requestID, calls[1].metadata[client.RequestIDKey])
-	require.Equal(t, requestID, calls[2].metadata[client.RequestIDKey])
-	require.ElementsMatch(t, []int{0, 1, 2}, []int{calls[0].memberIndex, calls[1].memberIndex, calls[2].memberIndex})
-	for _, later := range calls[3:] {
-		require.NotEqual(t, requestID, later.metadata[client.RequestIDKey])
-		require.Equal(t, calls[2].memberIndex, later.memberIndex, "failed members are skipped")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, withoutTimeout, failWith(rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCStopped))
+		for range 4 {
+			_, err := cluster.Put(t.Context(), "key", "value")
+			require.NoError(t, err)
+		}
+		calls := cluster.getCalls()
+		require.Len(t, calls, 6)
+		requestID := calls[0].metadata[client.RequestIDKey]
+		require.Equal(t, uuid.Version(7), uuid.MustParse(requestID[0]).Version())
+		require.Equal(t, requestID, calls[1].metadata[client.RequestIDKey])
+		require.Equal(t, requestID, calls[2].metadata[client.RequestIDKey])
+		require.ElementsMatch(t, []int{0, 1, 2}, []int{calls[0].memberIndex, calls[1].memberIndex, calls[2].memberIndex})
+		for _, later := range calls[3:] {
+			require.NotEqual(t, requestID, later.metadata[client.RequestIDKey])
+			require.Equal(t, calls[2].memberIndex, later.memberIndex, "failed members are skipped")
+		}
+	})
 }
 
 func TestSilentMemberCostsOneAttempt(t *testing.T) {
-	cluster := startCluster(t, client.Options{DisableHedging: true}, func(ctx context.Context, callIndex int) (int64, error) {
-		if callIndex == 0 {
-			<-ctx.Done()
-		}
-		return 1, ctx.Err()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, client.Options{DisableHedging: true}, func(ctx context.Context, callIndex int) (int64, error) {
+			if callIndex == 0 {
+				<-ctx.Done()
+			}
+			return 1, ctx.Err()
+		})
+		_, err := cluster.Put(client.WithRequestID(t.Context(), "chosen"), "key", "value")
+		require.NoError(t, err)
+		calls := cluster.getCalls()
+		require.NotEqual(t, calls[0].memberIndex, calls[1].memberIndex)
+		require.Equal(t, []string{"chosen"}, calls[1].metadata[client.RequestIDKey])
 	})
-	_, err := cluster.Put(client.WithRequestID(t.Context(), "chosen"), "key", "value")
-	require.NoError(t, err)
-	calls := cluster.getCalls()
-	require.NotEqual(t, calls[0].memberIndex, calls[1].memberIndex)
-	require.Equal(t, []string{"chosen"}, calls[1].metadata[client.RequestIDKey])
 }
 
 // clientv3 repeats a write after some errors, which would generate a second ID.
@@ -158,33 +170,39 @@ func TestWriteErrors(t *testing.T) {
 		"token error after unknown outcome":    {[]error{timedOut, rpctypes.ErrGRPCInvalidAuthToken}, rpctypes.ErrTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startCluster(t, withoutTimeout, failWith(test.errs...))
-			_, err := cluster.Put(t.Context(), "key", "value")
-			require.ErrorIs(t, err, test.expected)
-			require.Len(t, cluster.getCalls(), len(test.errs))
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startCluster(t, withoutTimeout, failWith(test.errs...))
+				_, err := cluster.Put(t.Context(), "key", "value")
+				require.ErrorIs(t, err, test.expected)
+				require.Len(t, cluster.getCalls(), len(test.errs))
+			})
 		})
 	}
 }
 
 func TestStaleReadCarriesHighestRevision(t *testing.T) {
-	revisions := []int64{40, 30, 50, 60}
-	cluster := startCluster(t, withoutTimeout, func(_ context.Context, callIndex int) (int64, error) { return revisions[callIndex], nil })
-	_, err := cluster.Put(t.Context(), "key", "value")
-	require.NoError(t, err)
-	_, err = cluster.Get(t.Context(), "key")
-	require.NoError(t, err)
-	for range 2 {
-		_, err = cluster.Get(t.Context(), "key", clientv3.WithSerializable())
+	synctest.Test(t, func(t *testing.T) {
+		revisions := []int64{40, 30, 50, 60}
+		cluster := startCluster(t, withoutTimeout, func(_ context.Context, callIndex int) (int64, error) { return revisions[callIndex], nil })
+		_, err := cluster.Put(t.Context(), "key", "value")
 		require.NoError(t, err)
-	}
-	calls := cluster.getCalls()
-	require.Empty(t, calls[1].metadata[client.MinRevisionKey])
-	require.Equal(t, []string{"40"}, calls[2].metadata[client.MinRevisionKey])
-	require.Equal(t, []string{"50"}, calls[3].metadata[client.MinRevisionKey])
+		_, err = cluster.Get(t.Context(), "key")
+		require.NoError(t, err)
+		for range 2 {
+			_, err = cluster.Get(t.Context(), "key", clientv3.WithSerializable())
+			require.NoError(t, err)
+		}
+		calls := cluster.getCalls()
+		require.Empty(t, calls[1].metadata[client.MinRevisionKey])
+		require.Equal(t, []string{"40"}, calls[2].metadata[client.MinRevisionKey])
+		require.Equal(t, []string{"50"}, calls[3].metadata[client.MinRevisionKey])
+	})
 }
 
 func TestRequestWithoutEncodingFailsAtOnce(t *testing.T) {
-	cluster := startCluster(t, withoutTimeout, failWith())
-	_, err := cluster.RoleAdd(t.Context(), "\xff")
-	require.ErrorContains(t, err, "invalid UTF-8")
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, withoutTimeout, failWith())
+		_, err := cluster.RoleAdd(t.Context(), "\xff")
+		require.ErrorContains(t, err, "invalid UTF-8")
+	})
 }

@@ -33,9 +33,11 @@ type memberHealth struct {
 	failedAt    time.Time
 	// lateAttempts has one bit for each of the last attempts, the newest lowest.
 	lateAttempts uint8
-	// heardAt is the time of the last response or stream message, and silentAt that at
-	// which the member was last found to be silent while another answered.
-	heardAt, silentAt time.Time
+	// heardAt is the time of the last response or stream message.
+	heardAt time.Time
+	// isSilent lasts from a call or probe that only another member answered until this one sends anything.
+	// isUnready lasts from a probe that showed it as lagging or not ready until one shows it as healthy.
+	isSilent, isUnready bool
 	// skippedCount calls have gone to other members since the last trial, at triedAt.
 	skippedCount, trialInterval int
 	triedAt                     time.Time
@@ -56,7 +58,9 @@ type healthStatus struct {
 const (
 	normalRank = iota
 	slowRank
+	// A member of failedRank had a fault recently, and one of unhealthyRank is known to have it still.
 	failedRank
+	unhealthyRank
 	avoidedRank
 )
 
@@ -66,6 +70,8 @@ func (h *memberHealth) getStatus(now time.Time) healthStatus {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	switch {
+	case h.isSilent || h.isUnready:
+		return healthStatus{unhealthyRank, h.description}
 	case now.Sub(h.failedAt) <= exclusionPeriod:
 		return healthStatus{failedRank, h.description}
 	case h.isSlow():
@@ -89,7 +95,7 @@ func (h *memberHealth) takeTrial(now time.Time) bool {
 func (h *memberHealth) observeAnswer(now time.Time, isLate bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.heardAt = now
+	h.heardAt, h.isSilent = now, false
 	h.recordAttempt(now, isLate)
 }
 
@@ -114,16 +120,16 @@ func (h *memberHealth) observeOvertaken(now, startTime time.Time) {
 	defer h.mutex.Unlock()
 	h.recordAttempt(now, true)
 	if h.isSlow() && h.heardAt.Before(startTime) {
-		h.silentAt = now
+		h.isSilent = true
 		h.endStreams()
+		notify(h.wakeup)
 	}
 }
 
-// isSilent reports whether the member has sent nothing since it was found to be silent.
-func (h *memberHealth) isSilent() bool {
+func (h *memberHealth) isKnownSilent() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.silentAt.After(h.heardAt)
+	return h.isSilent
 }
 
 // observeFailure records a timeout or Unavailable.
@@ -134,18 +140,19 @@ func (h *memberHealth) observeFailure(now time.Time) {
 	notify(h.wakeup)
 }
 
-// observeMessage records a message of a stream.
+// observeMessage records a message of a stream, or the response to the probe of another monitor.
 func (h *memberHealth) observeMessage(now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.heardAt = now
+	h.heardAt, h.isSilent = now, false
 }
 
 // observeProbe records the response to a probe. A healthy member is no longer skipped once minExclusionPeriod has passed.
 func (h *memberHealth) observeProbe(now time.Time, described description, isHealthy bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.heardAt, h.description = now, described
+	h.heardAt, h.isSilent, h.description = now, false, described
+	h.isUnready = h.isUnready && !isHealthy
 	if isHealthy && described.memberID != 0 && now.Sub(h.failedAt) >= minExclusionPeriod {
 		h.failedAt = time.Time{}
 	}
@@ -155,9 +162,7 @@ func (h *memberHealth) observeProbe(now time.Time, described description, isHeal
 func (h *memberHealth) observeUnhealthy(now time.Time, isSilent bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.failedAt = now; isSilent {
-		h.silentAt = now
-	}
+	h.failedAt, h.isSilent, h.isUnready = now, isSilent, h.isUnready || !isSilent
 	h.endStreams()
 }
 

@@ -85,7 +85,7 @@ func (h *hedger) getDelay(kind callKind) time.Duration {
 // member is silent, because it then replaces the first copy instead of adding to it.
 func (h *hedger) takeCredit(member *memberHealth) bool {
 	cost := hedgeCost
-	if member.isSilent() {
+	if member.isKnownSilent() {
 		cost = 0
 	}
 	h.mutex.Lock()

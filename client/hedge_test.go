@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -16,20 +17,22 @@ import (
 var withHedging = client.Options{AttemptTimeout: time.Hour, MaxAttempts: 3}
 
 func TestLateWriteIsHedgedUnderOneID(t *testing.T) {
-	cluster := startCluster(t, withHedging, func(ctx context.Context, callIndex int) (int64, error) {
-		if callIndex == 0 {
-			<-ctx.Done()
-		}
-		return 7, ctx.Err()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, withHedging, func(ctx context.Context, callIndex int) (int64, error) {
+			if callIndex == 0 {
+				<-ctx.Done()
+			}
+			return 7, ctx.Err()
+		})
+		response, err := cluster.Put(t.Context(), "key", "value")
+		require.NoError(t, err)
+		calls := cluster.getCalls()
+		require.Len(t, calls, 2)
+		assert.NotEqual(t, calls[0].memberIndex, calls[1].memberIndex)
+		assert.Equal(t, calls[0].metadata[client.RequestIDKey], calls[1].metadata[client.RequestIDKey])
+		assert.EqualValues(t, calls[1].memberIndex, response.Header.MemberId)
+		assert.EqualValues(t, 7, response.Header.Revision)
 	})
-	response, err := cluster.Put(t.Context(), "key", "value")
-	require.NoError(t, err)
-	calls := cluster.getCalls()
-	require.Len(t, calls, 2)
-	assert.NotEqual(t, calls[0].memberIndex, calls[1].memberIndex)
-	assert.Equal(t, calls[0].metadata[client.RequestIDKey], calls[1].metadata[client.RequestIDKey])
-	assert.EqualValues(t, calls[1].memberIndex, response.Header.MemberId)
-	assert.EqualValues(t, 7, response.Header.Revision)
 }
 
 func TestRefusalOfOneCopyIsNotTheOutcome(t *testing.T) {
@@ -40,51 +43,56 @@ func TestRefusalOfOneCopyIsNotTheOutcome(t *testing.T) {
 		"the other copy times out":       {rpctypes.ErrGRPCTimeout, rpctypes.ErrTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
-			isRefused := make(chan struct{})
-			cluster := startCluster(t, withHedging, func(_ context.Context, callIndex int) (int64, error) {
-				switch callIndex {
-				case 0:
-					<-isRefused
-					time.Sleep(50 * time.Millisecond) // The refusal arrives first.
-					return 1, test.firstErr
-				case 1:
-					close(isRefused)
-				}
-				return 0, rpctypes.ErrGRPCNoSpace
+			synctest.Test(t, func(t *testing.T) {
+				isRefused := make(chan struct{})
+				cluster := startCluster(t, withHedging, func(_ context.Context, callIndex int) (int64, error) {
+					switch callIndex {
+					case 0:
+						<-isRefused
+						time.Sleep(50 * time.Millisecond) // The refusal arrives first.
+						return 1, test.firstErr
+					case 1:
+						close(isRefused)
+					}
+					return 0, rpctypes.ErrGRPCNoSpace
+				})
+				_, err := cluster.Put(t.Context(), "key", "value")
+				assert.ErrorIs(t, err, test.expected)
 			})
-			_, err := cluster.Put(t.Context(), "key", "value")
-			assert.ErrorIs(t, err, test.expected)
 		})
 	}
 }
 
 func TestOutageCausesFewHedges(t *testing.T) {
-	const callCount, savedHedgeCount = 200, 20
-	cluster := startCluster(t, withHedging, func(ctx context.Context, _ int) (int64, error) {
-		<-ctx.Done()
-		return 0, ctx.Err()
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, savedHedgeCount = 200, 20
+		cluster := startCluster(t, withHedging, func(ctx context.Context, _ int) (int64, error) {
+			<-ctx.Done()
+			return 0, ctx.Err()
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		var calls sync.WaitGroup
+		for range callCount {
+			calls.Go(func() { _, _ = cluster.Put(ctx, "key", "value") })
+		}
+		time.Sleep(5 * time.Second) // Any further hedge is due by now.
+		cancel()
+		calls.Wait()
+		assert.Len(t, cluster.getCalls(), callCount+savedHedgeCount)
 	})
-	ctx, cancel := context.WithCancel(t.Context())
-	var calls sync.WaitGroup
-	for range callCount {
-		calls.Go(func() { _, _ = cluster.Put(ctx, "key", "value") })
-	}
-	require.Eventually(t, func() bool { return len(cluster.getCalls()) >= callCount+savedHedgeCount }, time.Minute, time.Millisecond)
-	time.Sleep(500 * time.Millisecond) // Any further hedge is due by now.
-	cancel()
-	calls.Wait()
-	assert.Len(t, cluster.getCalls(), callCount+savedHedgeCount)
 }
 
 func TestRecordedErrorOfHedgeEndsCall(t *testing.T) {
-	cluster := startCluster(t, withHedging, func(ctx context.Context, callIndex int) (int64, error) {
-		if callIndex == 0 {
-			<-ctx.Done()
-		}
-		return 0, rpctypes.ErrGRPCLeaseNotFound
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, withHedging, func(ctx context.Context, callIndex int) (int64, error) {
+			if callIndex == 0 {
+				<-ctx.Done()
+			}
+			return 0, rpctypes.ErrGRPCLeaseNotFound
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := cluster.Put(ctx, "key", "value")
+		require.ErrorIs(t, err, rpctypes.ErrLeaseNotFound)
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	_, err := cluster.Put(ctx, "key", "value")
-	require.ErrorIs(t, err, rpctypes.ErrLeaseNotFound)
 }

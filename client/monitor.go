@@ -100,7 +100,7 @@ func (m *monitor) runChecks(ctx context.Context) {
 	hasAnswered := m.checkMember(ctx, false)
 	for checkedAt := time.Now(); ctx.Err() == nil; {
 		heardAt, hasStreams := health.getActivity()
-		isFailed := health.getStatus(time.Now()).rank == failedRank
+		isFailed := health.getStatus(time.Now()).rank >= failedRank
 		// Traffic shows that the member is not silent, but not that it keeps up.
 		lagCheckAt, dueAt := m.referenceAt.Add(lagProbeIntervals*m.interval), checkedAt.Add(m.interval)
 		if !isFailed && heardAt.After(checkedAt) && lagCheckAt.After(dueAt) {
@@ -172,7 +172,13 @@ func (m *monitor) probeOthers(ctx context.Context) probeResult {
 		var next <-chan time.Time
 		if len(others) > 0 {
 			other := others[0]
-			go func() { results <- other.sendProbe(ctx, m.interval) }()
+			go func() {
+				result := other.sendProbe(ctx, m.interval)
+				if result.hasAnswered {
+					other.health.observeMessage(time.Now())
+				}
+				results <- result
+			}()
 			others, runningCount, next = others[1:], runningCount+1, time.After(m.interval/8)
 		}
 		select {

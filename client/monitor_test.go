@@ -2,17 +2,15 @@ package client_test
 
 import (
 	"context"
-	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -20,6 +18,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 const probeInterval = 50 * time.Millisecond
@@ -66,63 +65,86 @@ func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
 }
 
 func startProbedCluster(t *testing.T, hasProbe bool) (conn *grpc.ClientConn, members []*probedMember, calls chan heldCall) {
-	t.Parallel()
 	calls = make(chan heldCall, 16)
-	var endpoints []string
+	var servers []*grpc.Server
 	for id := range uint64(3) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
 		member := &probedMember{id: id + 1, hasProbe: hasProbe, calls: calls}
-		server := grpc.NewServer(grpc.UnknownServiceHandler(member.serveCall))
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-		members, endpoints = append(members, member), append(endpoints, listener.Addr().String())
+		members, servers = append(members, member), append(servers, grpc.NewServer(grpc.UnknownServiceHandler(member.serveCall)))
 	}
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: endpoints, DialOptions: client.DialOptions(client.Options{ProbeInterval: probeInterval}), Logger: zap.NewNop()})
-	require.NoError(t, err)
-	t.Cleanup(func() { etcd.Close() })
-	etcd.ActiveConnection().Connect()
-	for _, member := range members {
-		require.Eventually(t, func() bool { return member.probeCount.Load() > 0 }, time.Minute, time.Millisecond)
-	}
-	return etcd.ActiveConnection(), members, calls
+	return connectInMemory(t, client.Options{ProbeInterval: probeInterval}, servers).ActiveConnection(), members, calls
+}
+
+var faultInjectors = map[string]func(*probedMember){
+	"silent":  func(member *probedMember) { member.isSilent.Store(true) },
+	"unready": func(member *probedMember) { member.isUnready.Store(true) },
+	"lagging": func(member *probedMember) { member.revision.Store(-1) },
 }
 
 func TestIdleStreamLeavesUnhealthyMember(t *testing.T) {
-	for name, injectFault := range map[string]func(*probedMember){
-		"silent":  func(member *probedMember) { member.isSilent.Store(true) },
-		"unready": func(member *probedMember) { member.isUnready.Store(true) },
-		"lagging": func(member *probedMember) { member.revision.Store(-1) },
-	} {
+	for name, injectFault := range faultInjectors {
 		t.Run(name, func(t *testing.T) {
-			conn, _, calls := startProbedCluster(t, true)
-			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-			defer cancel()
-			stream, err := pb.NewWatchClient(conn).Watch(ctx)
-			require.NoError(t, err)
-			faulty := (<-calls).member
-			injectFault(faulty)
-			_, err = stream.Recv()
-			require.Equal(t, codes.Unavailable, status.Code(err))
-			for range 3 {
-				_, err = pb.NewWatchClient(conn).Watch(ctx)
+			synctest.Test(t, func(t *testing.T) {
+				conn, _, calls := startProbedCluster(t, true)
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				stream, err := pb.NewWatchClient(conn).Watch(ctx)
 				require.NoError(t, err)
-				require.NotSame(t, faulty, (<-calls).member)
-			}
+				faulty := (<-calls).member
+				injectFault(faulty)
+				_, err = stream.Recv()
+				require.Equal(t, codes.Unavailable, status.Code(err))
+				for range 3 {
+					_, err = pb.NewWatchClient(conn).Watch(ctx)
+					require.NoError(t, err)
+					require.NotSame(t, faulty, (<-calls).member)
+				}
+			})
+		})
+	}
+}
+
+func TestRecoveredMembersPrecedeUnhealthyMember(t *testing.T) {
+	for name, injectFault := range faultInjectors {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				conn, members, calls := startProbedCluster(t, true)
+				for index, member := range members {
+					// Each member gets a stream and loses it. Only the last one keeps its fault.
+					var stream pb.Watch_WatchClient
+					for isSelected := false; !isSelected; isSelected = (<-calls).member == member {
+						stream = testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
+					}
+					isLast := index == len(members)-1
+					if member.isSilent.Store(!isLast); isLast {
+						injectFault(member)
+					}
+					_, err := stream.Recv()
+					require.Equal(t, codes.Unavailable, status.Code(err))
+					if !isLast {
+						member.isSilent.Store(false)
+					}
+				}
+				for range 6 {
+					testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
+					require.NotSame(t, members[2], (<-calls).member)
+				}
+			})
 		})
 	}
 }
 
 func TestStreamStaysWhileNoMemberIsHealthy(t *testing.T) {
-	conn, members, calls := startProbedCluster(t, true)
-	for _, member := range members {
-		member.isUnready.Store(true)
-	}
-	stream, err := pb.NewWatchClient(conn).Watch(t.Context())
-	require.NoError(t, err)
-	member := (<-calls).member
-	require.Eventually(t, func() bool { return member.probeCount.Load() > 10 }, time.Minute, time.Millisecond)
-	require.NoError(t, stream.Context().Err())
+	synctest.Test(t, func(t *testing.T) {
+		conn, members, calls := startProbedCluster(t, true)
+		for _, member := range members {
+			member.isUnready.Store(true)
+		}
+		stream, err := pb.NewWatchClient(conn).Watch(t.Context())
+		require.NoError(t, err)
+		member := (<-calls).member
+		require.Eventually(t, func() bool { return member.probeCount.Load() > 10 }, time.Minute, time.Millisecond)
+		require.NoError(t, stream.Context().Err())
+	})
 }
 
 func startLock(ctx context.Context, conn *grpc.ClientConn) <-chan error {
@@ -132,23 +154,27 @@ func startLock(ctx context.Context, conn *grpc.ClientConn) <-chan error {
 }
 
 func TestLockFailsOverWithIDsOfEarlierAttempts(t *testing.T) {
-	conn, _, calls := startProbedCluster(t, true)
-	startLock(t.Context(), conn)
-	first := <-calls
-	require.Eventually(t, func() bool { return first.member.probeCount.Load() > 10 }, time.Minute, time.Millisecond)
-	first.result <- rpctypes.ErrGRPCStopped
-	second := <-calls
-	require.NotSame(t, first.member, second.member)
-	require.Equal(t, first.metadata[client.RequestIDKey], second.metadata[client.RequestIDKey])
-	ids := strings.Split(second.metadata[client.LockAttemptsKey][0], ",")
-	require.Len(t, ids, 2)
-	require.Equal(t, first.metadata[client.LockAttemptsKey], ids[:1])
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedCluster(t, true)
+		startLock(t.Context(), conn)
+		first := <-calls
+		require.Eventually(t, func() bool { return first.member.probeCount.Load() > 10 }, time.Minute, time.Millisecond)
+		first.result <- rpctypes.ErrGRPCStopped
+		second := <-calls
+		require.NotSame(t, first.member, second.member)
+		require.Equal(t, first.metadata[client.RequestIDKey], second.metadata[client.RequestIDKey])
+		ids := strings.Split(second.metadata[client.LockAttemptsKey][0], ",")
+		require.Len(t, ids, 2)
+		require.Equal(t, first.metadata[client.LockAttemptsKey], ids[:1])
+	})
 }
 
 func TestLockDoesNotFailOverFromPreviousRelease(t *testing.T) {
-	conn, _, calls := startProbedCluster(t, false)
-	result := startLock(t.Context(), conn)
-	(<-calls).result <- rpctypes.ErrGRPCStopped
-	require.ErrorIs(t, <-result, rpctypes.ErrGRPCStopped)
-	require.Empty(t, calls)
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedCluster(t, false)
+		result := startLock(t.Context(), conn)
+		(<-calls).result <- rpctypes.ErrGRPCStopped
+		require.ErrorIs(t, <-result, rpctypes.ErrGRPCStopped)
+		require.Empty(t, calls)
+	})
 }

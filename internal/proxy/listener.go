@@ -111,11 +111,11 @@ func (q *connectionQueue) Close() error {
 
 func (q *connectionQueue) Addr() net.Addr { return q.address }
 
-// acceptConnections returns once source is closed.
+// acceptConnections returns once ctx has ended and source is closed.
 func (p *proxy) acceptConnections(ctx context.Context, source port, grpcQueue, httpQueue *connectionQueue) {
 	for {
 		conn, err := source.Accept()
-		if errors.Is(err, net.ErrClosed) {
+		if err != nil && ctx.Err() != nil {
 			return
 		}
 		if err != nil {

@@ -67,7 +67,10 @@ type proxy struct {
 }
 
 // Run serves until ctx ends.
-func Run(ctx context.Context, config Config) error {
+func Run(ctx context.Context, config Config) error { return runOnNetwork(ctx, config, openPort) }
+
+// runOnNetwork is Run with replaceable listeners and dialers.
+func runOnNetwork(ctx context.Context, config Config, listen func(url string) (port, error), dialOptions ...grpc.DialOption) error {
 	seeds, tlsConfig, err := config.parseEndpoints()
 	if err != nil {
 		return err
@@ -77,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	p.gate.requiresAuth, p.gate.opened = config.CertFile != "" && !config.ShareCertificate, make(chan struct{})
 	defer p.closePorts()
 	for _, text := range config.ListenURLs {
-		opened, err := openPort(text)
+		opened, err := listen(text)
 		if err != nil {
 			return fmt.Errorf("--listen-client-urls: %w", err)
 		}
@@ -88,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("--endpoints has %q, which is the proxy's own address in --listen-client-urls", config.Endpoints[index])
 		}
 	}
-	if p.conn, err = p.dialMembers(tlsConfig); err != nil {
+	if p.conn, err = p.dialMembers(tlsConfig, dialOptions); err != nil {
 		return err
 	}
 	defer p.conn.Close()
@@ -102,7 +105,7 @@ func (p *proxy) closePorts() {
 	}
 }
 
-func (p *proxy) dialMembers(tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+func (p *proxy) dialMembers(tlsConfig *tls.Config, dialOptions []grpc.DialOption) (*grpc.ClientConn, error) {
 	transportCredentials := insecure.NewCredentials()
 	if tlsConfig != nil {
 		transportCredentials = credentials.NewTLS(tlsConfig)
@@ -110,14 +113,14 @@ func (p *proxy) dialMembers(tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	p.members.resolver.InitialState(p.members.newResolverState(nil))
 	reconnection := backoff.DefaultConfig
 	reconnection.BaseDelay, reconnection.MaxDelay = maxReconnectDelay/10, maxReconnectDelay
-	return grpc.NewClient("tailrace:///members", append(
+	return grpc.NewClient("tailrace:///members", append(append(
 		client.DialOptions(client.Options{Zone: p.config.Zone, ProbeInterval: p.config.ProbeInterval, Revisions: &p.revisions}),
 		grpc.WithResolvers(p.members.resolver), grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithIdleTimeout(0),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: pingInterval}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingInterval}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.WaitForReady(true)),
-	)...)
+	), dialOptions...)...)
 }
 
 // serveCallers returns once ctx has ended, and the calls in flight have finished or timed out.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 	"net"
-	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -54,20 +55,27 @@ func (m *fakeMember) serveStream(stream grpc.ServerStream) error {
 	}
 }
 
+func newDialer(listener *bufconn.Listener) grpc.DialOption {
+	return grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })
+}
+
+// startProxy uses in-memory connections, so that it can run in a synctest bubble.
 func startProxy(t *testing.T) (member *fakeMember, dial func() *grpc.ClientConn) {
 	member = &fakeMember{t: t, streams: make(chan grpc.ServerStream, 8), errs: make(chan error)}
-	listener, server := testassert.RequireOK(net.Listen("tcp", "127.0.0.1:0"))(t), grpc.NewServer()
+	listener, server := bufconn.Listen(1<<20), grpc.NewServer()
 	pb.RegisterAuthServer(server, member)
 	pb.RegisterWatchServer(server, member)
 	pb.RegisterLeaseServer(server, member)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	config, result := DefaultConfig(), make(chan error)
-	config.Endpoints, config.ListenURLs = []string{listener.Addr().String()}, []string{"unix://" + filepath.Join(t.TempDir(), "s")}
-	go func() { result <- Run(t.Context(), config) }()
+	config.Endpoints = []string{"member.invalid:1"}
+	callerListener := bufconn.Listen(1 << 20)
+	listen := func(url string) (port, error) { return port{callerListener, url}, nil }
+	go func() { result <- runOnNetwork(t.Context(), config, listen, newDialer(listener)) }()
 	t.Cleanup(func() { require.NoError(t, <-result) })
 	return member, func() *grpc.ClientConn {
-		conn := testassert.RequireOK(grpc.NewClient(config.ListenURLs[0], grpc.WithTransportCredentials(insecure.NewCredentials()),
+		conn := testassert.RequireOK(grpc.NewClient("passthrough:///proxy", newDialer(callerListener), grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithDefaultCallOptions(grpc.WaitForReady(true))))(t)
 		t.Cleanup(func() { conn.Close() })
 		return conn
@@ -82,7 +90,6 @@ type watchFixture struct {
 }
 
 func startWatchFixture(t *testing.T) *watchFixture {
-	t.Parallel()
 	member, dial := startProxy(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
@@ -148,105 +155,119 @@ func (f *watchFixture) startWatch() (upstreamID int64) {
 }
 
 func TestFailureWithinFragmentsRepeatsNoEvent(t *testing.T) {
-	f := startWatchFixture(t)
-	id := f.startWatch()
-	f.sendEvents(id, false, 11)
-	f.sendEvents(id, true, 12)
-	f.failMember()
-	require.EqualValues(t, 11, f.acceptWatch(12).StartRevision)
-	f.sendEvents(id, true, 11, 12)
-	f.sendEvents(id, false, 12, 13)
-	for _, expected := range [][]int64{{11}, {12}, {12, 13}} {
-		require.Equal(t, expected, f.receiveRevisions())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		id := f.startWatch()
+		f.sendEvents(id, false, 11)
+		f.sendEvents(id, true, 12)
+		f.failMember()
+		require.EqualValues(t, 11, f.acceptWatch(12).StartRevision)
+		f.sendEvents(id, true, 11, 12)
+		f.sendEvents(id, false, 12, 13)
+		for _, expected := range [][]int64{{11}, {12}, {12, 13}} {
+			require.Equal(t, expected, f.receiveRevisions())
+		}
+	})
 }
 
 func TestLaggingMemberReplaysNothingThatWasSeen(t *testing.T) {
-	f := startWatchFixture(t)
-	f.requestWatch(&pb.WatchCreateRequest{})
-	id := f.acceptWatch(startRevision - 2).WatchId
-	require.EqualValues(t, startRevision, f.receiveResponse().Header.Revision)
-	require.NoError(t, f.caller.Send(progressRequest))
-	for _, revision := range []int64{startRevision - 1, startRevision} {
-		f.receiveUpstream(func(request *pb.WatchRequest) bool { return request.GetProgressRequest() != nil })
-		f.respond(revision, &pb.WatchResponse{WatchId: streamWatchID})
-	}
-	require.EqualValues(t, startRevision, f.receiveResponse().Header.Revision)
-	f.sendEvents(id, false, startRevision, startRevision+1)
-	require.Equal(t, []int64{startRevision + 1}, f.receiveRevisions())
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		f.requestWatch(&pb.WatchCreateRequest{})
+		id := f.acceptWatch(startRevision - 2).WatchId
+		require.EqualValues(t, startRevision, f.receiveResponse().Header.Revision)
+		require.NoError(t, f.caller.Send(progressRequest))
+		for _, revision := range []int64{startRevision - 1, startRevision} {
+			f.receiveUpstream(func(request *pb.WatchRequest) bool { return request.GetProgressRequest() != nil })
+			f.respond(revision, &pb.WatchResponse{WatchId: streamWatchID})
+		}
+		require.EqualValues(t, startRevision, f.receiveResponse().Header.Revision)
+		f.sendEvents(id, false, startRevision, startRevision+1)
+		require.Equal(t, []int64{startRevision + 1}, f.receiveRevisions())
+	})
 }
 
 func TestIdleWatchResumesAtProgressAndIsCompactedOnlyAfterIt(t *testing.T) {
-	f := startWatchFixture(t)
-	id := f.startWatch()
-	f.respond(50, &pb.WatchResponse{WatchId: streamWatchID})
-	f.failMember()
-	require.EqualValues(t, 50, f.acceptWatch(60).StartRevision)
-	f.respond(0, &pb.WatchResponse{WatchId: id, Canceled: true, CompactRevision: 51})
-	f.upstream = <-f.streams
-	require.EqualValues(t, 51, f.acceptWatch(60).StartRevision)
-	f.respond(0, &pb.WatchResponse{WatchId: id, Canceled: true, CompactRevision: 52})
-	require.EqualValues(t, 52, f.receiveResponse().CompactRevision)
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		id := f.startWatch()
+		f.respond(50, &pb.WatchResponse{WatchId: streamWatchID})
+		f.failMember()
+		require.EqualValues(t, 50, f.acceptWatch(60).StartRevision)
+		f.respond(0, &pb.WatchResponse{WatchId: id, Canceled: true, CompactRevision: 51})
+		f.upstream = <-f.streams
+		require.EqualValues(t, 51, f.acceptWatch(60).StartRevision)
+		f.respond(0, &pb.WatchResponse{WatchId: id, Canceled: true, CompactRevision: 52})
+		require.EqualValues(t, 52, f.receiveResponse().CompactRevision)
+	})
 }
 
 func TestUnansweredRequestsKeepOrderAndIDsAcrossFailure(t *testing.T) {
-	f := startWatchFixture(t)
-	f.requestWatch(&pb.WatchCreateRequest{WatchId: 1})
-	f.requestWatch(&pb.WatchCreateRequest{WatchId: 1})
-	f.requestWatch(&pb.WatchCreateRequest{})
-	f.requestWatch(&pb.WatchCreateRequest{})
-	require.NoError(t, f.caller.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: 1}}}))
-	f.receiveUpstream(func(*pb.WatchRequest) bool { return true })
-	f.failMember()
-	for range 4 {
-		f.acceptWatch(startRevision)
-	}
-	type answer struct {
-		id                    int64
-		isCreated, isCanceled bool
-	}
-	for _, expected := range []answer{{1, true, false}, {streamWatchID, true, true}, {0, true, false}, {2, true, false}, {1, false, true}} {
-		response := f.receiveResponse()
-		require.Equal(t, expected, answer{response.WatchId, response.Created, response.Canceled})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		f.requestWatch(&pb.WatchCreateRequest{WatchId: 1})
+		f.requestWatch(&pb.WatchCreateRequest{WatchId: 1})
+		f.requestWatch(&pb.WatchCreateRequest{})
+		f.requestWatch(&pb.WatchCreateRequest{})
+		require.NoError(t, f.caller.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: 1}}}))
+		f.receiveUpstream(func(*pb.WatchRequest) bool { return true })
+		f.failMember()
+		for range 4 {
+			f.acceptWatch(startRevision)
+		}
+		type answer struct {
+			id                    int64
+			isCreated, isCanceled bool
+		}
+		for _, expected := range []answer{{1, true, false}, {streamWatchID, true, true}, {0, true, false}, {2, true, false}, {1, false, true}} {
+			response := f.receiveResponse()
+			require.Equal(t, expected, answer{response.WatchId, response.Created, response.Canceled})
+		}
+	})
 }
 
 func TestRefusedResumptionEndsStream(t *testing.T) {
-	f := startWatchFixture(t)
-	f.startWatch()
-	f.failMember()
-	f.respond(startRevision, &pb.WatchResponse{WatchId: streamWatchID, Created: true, Canceled: true})
-	_, err := f.caller.Recv()
-	require.Equal(t, codes.Unavailable, status.Code(err))
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		f.startWatch()
+		f.failMember()
+		f.respond(startRevision, &pb.WatchResponse{WatchId: streamWatchID, Created: true, Canceled: true})
+		_, err := f.caller.Recv()
+		require.Equal(t, codes.Unavailable, status.Code(err))
+	})
 }
 
 func TestUnansweredRenewalsAreRepeated(t *testing.T) {
-	member, dial := startProxy(t)
-	caller := testassert.RequireOK(pb.NewLeaseClient(dial()).LeaseKeepAlive(t.Context()))(t)
-	for id := range int64(3) {
-		require.NoError(t, caller.Send(&pb.LeaseKeepAliveRequest{ID: id}))
-	}
-	require.NoError(t, caller.CloseSend())
-	for id := range int64(3) {
-		upstream, request := <-member.streams, new(pb.LeaseKeepAliveRequest)
-		require.NoError(t, upstream.RecvMsg(request))
-		require.NoError(t, upstream.SendMsg(&pb.LeaseKeepAliveResponse{ID: request.ID}))
-		require.Equal(t, id, testassert.RequireOK(caller.Recv())(t).ID)
-		if id < 2 {
-			member.errs <- rpctypes.ErrGRPCTimeout
+	synctest.Test(t, func(t *testing.T) {
+		member, dial := startProxy(t)
+		caller := testassert.RequireOK(pb.NewLeaseClient(dial()).LeaseKeepAlive(t.Context()))(t)
+		for id := range int64(3) {
+			require.NoError(t, caller.Send(&pb.LeaseKeepAliveRequest{ID: id}))
 		}
-	}
-	_, err := caller.Recv()
-	require.ErrorIs(t, err, io.EOF)
+		require.NoError(t, caller.CloseSend())
+		for id := range int64(3) {
+			upstream, request := <-member.streams, new(pb.LeaseKeepAliveRequest)
+			require.NoError(t, upstream.RecvMsg(request))
+			require.NoError(t, upstream.SendMsg(&pb.LeaseKeepAliveResponse{ID: request.ID}))
+			require.Equal(t, id, testassert.RequireOK(caller.Recv())(t).ID)
+			if id < 2 {
+				member.errs <- rpctypes.ErrGRPCTimeout
+			}
+		}
+		_, err := caller.Recv()
+		require.ErrorIs(t, err, io.EOF)
+	})
 }
 
 func TestMembersCanTellConnectionsApart(t *testing.T) {
-	member, dial := startProxy(t)
-	getNumber := func(conn *grpc.ClientConn) []string {
-		testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
-		return metadata.ValueFromIncomingContext((<-member.streams).Context(), callerKey)
-	}
-	first := dial()
-	require.Equal(t, getNumber(first), getNumber(first))
-	require.NotEqual(t, getNumber(first), getNumber(dial()))
+	synctest.Test(t, func(t *testing.T) {
+		member, dial := startProxy(t)
+		getNumber := func(conn *grpc.ClientConn) []string {
+			testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
+			return metadata.ValueFromIncomingContext((<-member.streams).Context(), callerKey)
+		}
+		first := dial()
+		require.Equal(t, getNumber(first), getNumber(first))
+		require.NotEqual(t, getNumber(first), getNumber(dial()))
+	})
 }
