@@ -1,11 +1,9 @@
 package main
 
 import (
-	"log/slog"
-
 	"github.com/spf13/cobra"
 
-	"github.com/nilvane/tailrace/internal/member"
+	"github.com/nilvane/tailrace"
 )
 
 func newServeCommand() *cobra.Command {
@@ -16,19 +14,14 @@ func newServeCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	flags := addStoreFlags(command)
-	config := member.DefaultConfig(getVersion())
+	config := tailrace.DefaultConfig()
 	config.AddFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		store, err := flags.openStore(command.Context())
-		if err != nil {
+		config.Store = tailrace.Store{URL: flags.options.URL, Endpoint: flags.options.Endpoint}
+		if err := tailrace.TuneRuntime(command.Context(), config); err != nil {
 			return err
 		}
-		memory, err := config.DivideMemory()
-		if err != nil {
-			return err
-		}
-		go member.TuneGarbageCollector(command.Context(), memory)
-		return member.Run(command.Context(), config, store, slog.Default())
+		return tailrace.Run(command.Context(), config)
 	}
 	return command
 }

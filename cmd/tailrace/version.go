@@ -1,16 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
-)
 
-// releaseVersion is set by release builds, with -ldflags "-X main.releaseVersion=...".
-var releaseVersion string
+	"github.com/nilvane/tailrace"
+)
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
@@ -25,13 +22,5 @@ func newVersionCommand() *cobra.Command {
 }
 
 func formatVersion() string {
-	return fmt.Sprintf("tailrace %s %s %s/%s", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-}
-
-func getVersion() string {
-	moduleVersion := "unknown"
-	if info, ok := debug.ReadBuildInfo(); ok {
-		moduleVersion = info.Main.Version
-	}
-	return cmp.Or(releaseVersion, moduleVersion)
+	return fmt.Sprintf("tailrace %s %s %s/%s", tailrace.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

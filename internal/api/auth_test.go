@@ -18,9 +18,9 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/dynamicpb"
 
+	"github.com/nilvane/tailrace/internal/api/schema"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -99,7 +99,7 @@ func TestEveryMethodRefusesAnonymousCalls(t *testing.T) {
 			if exempt[method.Name] {
 				continue
 			}
-			descriptor := testassert.RequireOK(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(service + "." + method.Name)))(t).(protoreflect.MethodDescriptor)
+			descriptor := testassert.RequireOK(schema.Files.FindDescriptorByName(protoreflect.FullName(service + "." + method.Name)))(t).(protoreflect.MethodDescriptor)
 			stream := testassert.RequireOK(conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, "/"+service+"/"+method.Name))(t)
 			require.NoError(t, stream.SendMsg(newRequestWithKeys(descriptor.Input())))
 			if err := stream.RecvMsg(dynamicpb.NewMessage(descriptor.Output())); status.Code(err) != codes.Unimplemented {

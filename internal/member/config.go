@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/spf13/pflag"
-
 	"github.com/nilvane/tailrace/internal/api"
 	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/log"
@@ -23,7 +21,7 @@ const (
 	minUploadRate = 1 << 20
 )
 
-// Config holds the settings of a member. AddFlags describes each field.
+// Config holds the settings of a member. The root package describes each field.
 type Config struct {
 	Version          string
 	DataDirectory    string
@@ -37,6 +35,8 @@ type Config struct {
 	Checkpoints      checkpoint.Policy
 	LogRetention     time.Duration
 	API              api.Config
+	// OnServing, unless it is nil, is called whenever the member begins to serve clients.
+	OnServing func(clientURLs []string)
 }
 
 // DefaultConfig returns the defaults of every setting but DataDirectory.
@@ -49,22 +49,6 @@ func DefaultConfig(version string) Config {
 		LogRetention:  retention.DefaultLogRetention,
 		API:           api.DefaultConfig(),
 	}
-}
-
-// AddFlags binds a flag to each field, with the field's value as its default.
-func (c *Config) AddFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "`directory` for the local copy of the state, which may be wiped at any time (required)")
-	flags.StringVar(&c.Name, "name", c.Name, "unique `name` of this member (default: host name and client port)")
-	flags.StringVar(&c.Zone, "zone", c.Zone, "failure `zone` of this member; racers are chosen from different zones")
-	flags.StringVar(&c.ListenPeerURL, "listen-peer-urls", c.ListenPeerURL, "`URL` on which to accept other members; port 0 selects a free port")
-	flags.StringVar(&c.AdvertisePeerURL, "advertise-peer-urls", c.AdvertisePeerURL, "`URL` at which other members reach this one (default: --listen-peer-urls)")
-	flags.Int64Var(&c.MemoryMiB, "memory-mib", c.MemoryMiB, "memory budget in `MiB` (default: the cgroup's limit, but at most three quarters of the machine)")
-	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB` (default: up to half of --memory-mib, and at most 4096)")
-	flags.IntVar(&c.Tuning.PutBudget, "put-budget", c.Tuning.PutBudget, "PUT `requests` per second for the whole cluster; fewer cost less and add latency")
-	flags.DurationVar(&c.Checkpoints.Interval, "checkpoint-interval", c.Checkpoints.Interval, "longest time between checkpoints while the log grows")
-	flags.Int64Var(&c.Checkpoints.UploadRate, "checkpoint-upload-rate", c.Checkpoints.UploadRate, "`bytes` per second for uploading a checkpoint, and as many for reading it back")
-	flags.DurationVar(&c.LogRetention, "log-retention", c.LogRetention, "least time that log entries are kept, and how long a silent member holds the log back")
-	c.API.AddFlags(flags)
 }
 
 func (c *Config) validate() error {

@@ -118,6 +118,9 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 		}
 		m.logger.Info("serving clients", "urls", m.listener.AdvertisedURLs(), "position", g.State().Position(),
 			"revision", g.State().Revision(), "startup_time", time.Since(startedAt).Round(time.Millisecond))
+		if m.config.OnServing != nil {
+			m.config.OnServing(m.listener.AdvertisedURLs())
+		}
 		stop := server.Stop
 		if g.lag.waitForMustLeave(servingCtx, true) {
 			stop, startedAt = server.StopAsLeaderless, time.Now()

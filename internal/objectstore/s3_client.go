@@ -1,9 +1,11 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"time"
@@ -13,7 +15,6 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go/logging"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -37,6 +38,8 @@ type S3Options struct {
 	Endpoint string
 	// Credentials replaces the standard AWS credential chain unless it is nil.
 	Credentials aws.CredentialsProvider
+	// Logger receives the SDK's warnings. Nil selects slog.Default.
+	Logger *slog.Logger
 }
 
 // OpenS3 resolves the region and the credentials. It sends no request to the store.
@@ -47,7 +50,7 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 	}
 	loadOptions := []func(*config.LoadOptions) error{
 		config.WithCredentialsProvider(options.Credentials),
-		config.WithLogger(logging.LoggerFunc(logSDKWarning)),
+		config.WithLogger(newSDKLogger(cmp.Or(options.Logger, slog.Default()))),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 			transport.MaxIdleConns = idleConnectionCount
 			transport.MaxIdleConnsPerHost = idleConnectionCount

@@ -36,9 +36,11 @@ func (s *S3) invalidateRejectedCredentials(err error) {
 	}
 }
 
-// logSDKWarning is the SDK's logger. It reports a failed refresh of credentials only there.
-func logSDKWarning(level logging.Classification, format string, arguments ...any) {
-	if level == logging.Warn {
-		slog.Warn("the AWS SDK reports a problem", "message", fmt.Sprintf(format, arguments...))
+// newSDKLogger passes on the SDK's warnings. It reports a failed refresh of credentials only there.
+func newSDKLogger(logger *slog.Logger) logging.LoggerFunc {
+	return func(level logging.Classification, format string, arguments ...any) {
+		if level == logging.Warn {
+			logger.Warn("the AWS SDK reports a problem", "message", fmt.Sprintf(format, arguments...))
+		}
 	}
 }

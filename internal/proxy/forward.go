@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/api/schema"
 )
 
 const (
@@ -32,13 +32,9 @@ type method struct {
 	requestType, responseType protoreflect.MessageType
 }
 
-// findMethod cannot fail, because generated code registers every descriptor and type.
 func findMethod(serviceName, methodName string) method {
-	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(serviceName + "." + methodName))
-	descriptor := found.(protoreflect.MethodDescriptor)
-	requestType, _ := protoregistry.GlobalTypes.FindMessageByName(descriptor.Input().FullName())
-	responseType, _ := protoregistry.GlobalTypes.FindMessageByName(descriptor.Output().FullName())
-	return method{"/" + serviceName + "/" + methodName, requestType, responseType}
+	found := schema.MustFindMethod(serviceName, methodName)
+	return method{"/" + serviceName + "/" + methodName, found.RequestType, found.ResponseType}
 }
 
 // newForwardingService returns service with handlers that forward each method.

@@ -19,10 +19,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/dynamicpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/nilvane/tailrace/internal/api/schema"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -87,7 +87,7 @@ func TestExtremeFieldsOfEveryRPCHarmNoMember(t *testing.T) {
 		"etcdserverpb.KV", "etcdserverpb.Watch", "etcdserverpb.Lease", "v3lockpb.Lock", "v3electionpb.Election",
 		"etcdserverpb.Cluster", "etcdserverpb.Auth", "etcdserverpb.Maintenance",
 	} {
-		methods := testassert.RequireOK(protoregistry.GlobalFiles.FindDescriptorByName(name))(t).(protoreflect.ServiceDescriptor).Methods()
+		methods := testassert.RequireOK(schema.Files.FindDescriptorByName(name))(t).(protoreflect.ServiceDescriptor).Methods()
 		for index := range methods.Len() {
 			method, errs := methods.Get(index), make(chan error)
 			for range callsPerMethod {

@@ -9,6 +9,7 @@
 package adminpb
 
 import (
+	schema "github.com/nilvane/tailrace/internal/api/schema"
 	_ "google.golang.org/genproto/googleapis/api/annotations"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -207,7 +208,9 @@ func file_admin_proto_init() {
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
+		TypeRegistry: schema.Types,
 		File: protoimpl.DescBuilder{
+			FileRegistry:  schema.Files,
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,

@@ -9,6 +9,7 @@
 package concurrencypb
 
 import (
+	schema "github.com/nilvane/tailrace/internal/api/schema"
 	etcdserverpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	mvccpb "go.etcd.io/etcd/api/v3/mvccpb"
 	_ "google.golang.org/genproto/googleapis/api/annotations"
@@ -583,7 +584,9 @@ func file_election_proto_init() {
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
+		TypeRegistry: schema.Types,
 		File: protoimpl.DescBuilder{
+			FileRegistry:  schema.Files,
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_election_proto_rawDesc), len(file_election_proto_rawDesc)),
 			NumEnums:      0,

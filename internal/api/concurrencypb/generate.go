@@ -1,11 +1,13 @@
 //go:build ignore
 
 // This program runs protoc on its arguments, with protoc-gen-go and protoc-gen-go-grpc
-// from PATH. It supplies the imported files from the descriptors in etcd's API module.
+// from PATH. It supplies the imported files from the descriptors in etcd's API module,
+// and makes the generated code register with package schema instead of the global registry.
 package main
 
 import (
 	"bytes"
+	"go/format"
 	"log"
 	"os"
 	"os/exec"
@@ -43,4 +45,24 @@ func main() {
 	if err := protoc.Run(); err != nil {
 		log.Fatal(err)
 	}
+	for _, protoPath := range os.Args[1:] {
+		if err := redirectRegistration(strings.TrimSuffix(protoPath, ".proto") + ".pb.go"); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+func redirectRegistration(sourcePath string) error {
+	source, err := os.ReadFile(sourcePath)
+	if err != nil {
+		return err
+	}
+	source, err = format.Source([]byte(strings.NewReplacer(
+		"import (\n", "import (\nschema \"github.com/nilvane/tailrace/internal/api/schema\"\n",
+		"File: protoimpl.DescBuilder{\n", "TypeRegistry: schema.Types,\nFile: protoimpl.DescBuilder{\nFileRegistry: schema.Files,\n",
+	).Replace(string(source))))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(sourcePath, source, 0o644)
 }

@@ -9,6 +9,7 @@
 package concurrencypb
 
 import (
+	schema "github.com/nilvane/tailrace/internal/api/schema"
 	etcdserverpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	_ "google.golang.org/genproto/googleapis/api/annotations"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -278,7 +279,9 @@ func file_lock_proto_init() {
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
+		TypeRegistry: schema.Types,
 		File: protoimpl.DescBuilder{
+			FileRegistry:  schema.Files,
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lock_proto_rawDesc), len(file_lock_proto_rawDesc)),
 			NumEnums:      0,

@@ -25,8 +25,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"github.com/nilvane/tailrace/internal/api/schema"
 	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
@@ -69,22 +69,15 @@ func New(codec Codec, maxMessageBytes int64, metadataKeys []string) *Gateway {
 // RegisterService adds the paths in the google.api.http options of a service.
 func (g *Gateway) RegisterService(description *grpc.ServiceDesc, service any) {
 	for _, method := range description.Methods {
-		g.addRoutes(description.ServiceName+"."+method.MethodName, route{service: service, unary: method.Handler})
+		g.addRoutes(schema.MustFindMethod(description.ServiceName, method.MethodName), route{service: service, unary: method.Handler})
 	}
 	for _, stream := range description.Streams {
-		g.addRoutes(description.ServiceName+"."+stream.StreamName, route{service: service, stream: stream})
+		g.addRoutes(schema.MustFindMethod(description.ServiceName, stream.StreamName), route{service: service, stream: stream})
 	}
 }
 
-func (g *Gateway) addRoutes(methodName string, target route) {
-	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(methodName))
-	if err != nil {
-		panic(err) // Generated code registers every descriptor.
-	}
-	method := descriptor.(protoreflect.MethodDescriptor)
-	if target.responseType, err = protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName()); err != nil {
-		panic(err)
-	}
+func (g *Gateway) addRoutes(method schema.Method, target route) {
+	target.responseType = method.ResponseType
 	rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
 	for _, binding := range append([]*annotations.HttpRule{rule}, rule.GetAdditionalBindings()...) {
 		if suffix, found := strings.CutPrefix(binding.GetPost(), "/v3/"); found {

@@ -1,0 +1,52 @@
+package tailrace
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+// ErrAlreadyInitialized is returned by [Initialize] for a prefix that belongs to a cluster.
+var ErrAlreadyInitialized = cluster.ErrAlreadyInitialized
+
+// Store selects the bucket prefix that holds a cluster.
+type Store struct {
+	// URL has the form s3://BUCKET/PREFIX.
+	URL string
+	// Endpoint is the URL of an S3-compatible server. Empty selects AWS.
+	Endpoint string
+	// Credentials replaces the standard AWS credential chain unless it is nil.
+	Credentials aws.CredentialsProvider
+}
+
+func (s Store) open(ctx context.Context, logger *slog.Logger) (*objectstore.S3, error) {
+	return objectstore.OpenS3(ctx, objectstore.S3Options{URL: s.URL, Endpoint: s.Endpoint, Credentials: s.Credentials, Logger: logger})
+}
+
+// Initialize creates a cluster with the default settings under an empty prefix, as
+// `tailrace init` does. Of several concurrent calls, exactly one succeeds.
+//
+// Do not call it on every start. After a mistake in the URL, or the deletion of the prefix,
+// the program would then serve a new, empty cluster instead of reporting the error.
+func Initialize(ctx context.Context, store Store) error {
+	identity, err := cluster.NewIdentity(cluster.DefaultSegmentSize)
+	if err != nil {
+		return err
+	}
+	bucket, err := store.open(ctx, slog.Default())
+	if err != nil {
+		return err
+	}
+	if err := objectstore.RunSelfTest(ctx, bucket); err != nil {
+		return err
+	}
+	if err := cluster.Initialize(ctx, bucket, identity); err != nil {
+		return fmt.Errorf("%s: %w", bucket.Location(), err)
+	}
+	return nil
+}
