@@ -66,6 +66,8 @@ type Generation struct {
 	ClusterID uint64
 	MemberID  uint64
 	Zone      string
+	// SendToPeers, unless nil, sends a message to every peer without blocking.
+	SendToPeers func(message []byte)
 }
 
 // Server serves one Generation on the ports of a Listener.
@@ -77,6 +79,8 @@ type Server struct {
 	hub       *watch.Hub
 	clusterID uint64
 	memberID  uint64
+	// sendToPeers may be nil.
+	sendToPeers func(message []byte)
 
 	grpc    *transport.Server
 	gateway *gateway.Gateway
@@ -107,7 +111,7 @@ type Server struct {
 func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
-		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID,
+		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers,
 		health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second},
 	}

@@ -84,6 +84,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 	}()
 	m.peers.setLog(g.Log())
 	defer m.peers.setLog(nil)
+	m.peers.listener.Store(m.listener)
 
 	// The replica outlives ctx, so that it can finish the calls in flight.
 	replicaCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
@@ -112,7 +113,9 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 	defer cancel()
 	defer context.AfterFunc(replicaCtx, cancel)()
 	for g.lag.waitForMustLeave(servingCtx, false) {
-		server, err := m.listener.Serve(api.Generation{Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id, Zone: m.config.Zone})
+		server, err := m.listener.Serve(api.Generation{
+			Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id, Zone: m.config.Zone, SendToPeers: m.peers.sendToAll,
+		})
 		if err != nil {
 			return err
 		}

@@ -44,6 +44,8 @@ func listenForPeers(config Config) (net.Listener, string, error) {
 type peerLinks struct {
 	log    atomic.Pointer[log.Log]
 	tagKey tagKeySharing
+	// listener gets the messages between the members' API servers.
+	listener atomic.Pointer[api.Listener]
 
 	// mutex orders the updates of the log's peers.
 	mutex     sync.Mutex
@@ -56,6 +58,10 @@ func (p *peerLinks) start(config peer.Config, onConnect func()) (err error) {
 	config.OnMessage = func(memberID uint64, message []byte) {
 		if api.IsTagKeyMessage(message) {
 			p.tagKey.receiveMessage(memberID, message)
+		} else if api.IsPeerMessage(message) {
+			if listener := p.listener.Load(); listener != nil {
+				listener.ReceivePeerMessage(memberID, message)
+			}
 		} else if log := p.log.Load(); log != nil {
 			log.Receive(memberID, message)
 		}
@@ -88,6 +94,12 @@ func (p *peerLinks) setLiveMembers(live []registry.Member) {
 func (p *peerLinks) setLog(log *log.Log) {
 	p.log.Store(log)
 	p.publishPeers()
+}
+
+func (p *peerLinks) sendToAll(message []byte) {
+	for _, member := range p.transport.ListPeers() {
+		p.transport.Send(member.ID, message)
+	}
 }
 
 func (p *peerLinks) publishPeers() {
