@@ -16,12 +16,17 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
 	simulatePackage = "./internal/testing/simulation/simulate"
 	// maxFailedSeeds bounds the search for the expected property after another one has failed.
 	maxFailedSeeds = 10
+	// workersPerBuild sets how many bugs are tested at once. A build mostly uses one core.
+	workersPerBuild = 10
 )
 
 var (
@@ -35,21 +40,27 @@ func main() {
 	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run at once")
 	flag.Parse()
 
-	bugCount, caughtCount := 0, 0
+	var bugCount, caughtCount atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(max(1, *workerCount/workersPerBuild))
 	for _, candidate := range bugs {
 		if !strings.Contains(candidate.name, *nameFilter) {
 			continue
 		}
-		bugCount++
-		if violation, err := detectBug(candidate, *seedCount, *workerCount); err != nil {
-			fmt.Printf("FAIL    %s: %v\n", candidate.name, err)
-		} else {
-			caughtCount++
-			fmt.Printf("caught  %s: %.160s\n", candidate.name, violation)
-		}
+		bugCount.Add(1)
+		group.Go(func() error {
+			if violation, err := detectBug(candidate, *seedCount, *workerCount); err != nil {
+				fmt.Printf("FAIL    %s: %v\n", candidate.name, err)
+			} else {
+				caughtCount.Add(1)
+				fmt.Printf("caught  %s: %.160s\n", candidate.name, violation)
+			}
+			return nil
+		})
 	}
-	fmt.Printf("%d of %d bugs caught\n", caughtCount, bugCount)
-	if bugCount == 0 || caughtCount < bugCount {
+	_ = group.Wait() // Each result is printed and counted.
+	fmt.Printf("%d of %d bugs caught\n", caughtCount.Load(), bugCount.Load())
+	if bugCount.Load() == 0 || caughtCount.Load() < bugCount.Load() {
 		os.Exit(1)
 	}
 }
