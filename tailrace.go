@@ -97,6 +97,6 @@ func TuneRuntime(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	go member.TuneGarbageCollector(ctx, memory)
+	member.TuneGarbageCollector(ctx, memory)
 	return nil
 }

@@ -20,8 +20,8 @@ const (
 	trimInterval       = 2 * time.Second
 )
 
-// TuneGarbageCollector keeps the whole process within memory until ctx ends. It
-// is for a process that runs one member and nothing else, and Run does not call it.
+// TuneGarbageCollector prepares the heap, and starts a goroutine that keeps the whole process within
+// memory until ctx ends. It is for a process that runs one member and nothing else, and Run does not call it.
 // The runtime's own variables take precedence.
 //
 // Collections are rare, because each one slows every request for longer than a PUT takes.
@@ -30,9 +30,15 @@ func TuneGarbageCollector(ctx context.Context, memory budget.Memory) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	if os.Getenv("GOMEMLIMIT") != "" {
-		return
+	// A huge page can be resident while the runtime counts it as released, so the advice ends at the lowest limit.
+	adviseHugePages(min(selectHeapLimit(memory, 0, 0), debug.SetMemoryLimit(-1)))
+	if os.Getenv("GOMEMLIMIT") == "" {
+		go adjustHeapLimit(ctx, memory)
 	}
+}
+
+// adjustHeapLimit follows the live heap and the memory of the C allocator until ctx ends.
+func adjustHeapLimit(ctx context.Context, memory budget.Memory) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
