@@ -75,7 +75,7 @@ func (p *protocol) resolveMissingEntry() {
 		}
 	case s.position <= t.proof.Position:
 		// The next GET follows the proof, and decides.
-	case s.position <= t.record.Position:
+	case s.position <= t.record.Position && p.isStarting():
 		if p.isDue(missing.foundAt + startingStopDelay) {
 			p.failOnMissingEntry(s, fmt.Sprintf("%s says that its member applied position %d (delete that record to accept the loss)", t.record.Key, t.record.Position))
 		}

@@ -276,6 +276,40 @@ func TestWrongRecordDoesNotStopServingMembers(t *testing.T) {
 	requireAllCompleted(t, c.members)
 }
 
+func TestStartContinuesOnceARecordIsContradicted(t *testing.T) {
+	c := newTestCluster(t, 14)
+	c.storeLog(10)
+	surveyCount := 0
+	c.adjustConfig = func(config *Config) {
+		config.ListWitnesses = func(context.Context) ([]Witness, error) {
+			if surveyCount++; surveyCount == 1 {
+				return []Witness{{Position: 20}}, nil
+			}
+			return []Witness{{Position: 10}}, nil
+		}
+	}
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.members[0].startRead()
+		c.sleep(ctx, 2*refutationDelay)
+	})
+	requireAllCompleted(t, c.members)
+}
+
+func TestRecordStopsCountingOnceTheMemberServes(t *testing.T) {
+	c := newTestCluster(t, 15)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.runLoad(ctx, time.Second, 20, 20)
+		c.witnesses = []Witness{{Position: 1000}}
+		c.startMembers(ctx, 1)
+		// The new member's first read passes with a token that its peer commits.
+		c.runLoad(ctx, 2*time.Second, 20, 20)
+		c.sleep(ctx, 3*refutationDelay)
+	})
+	requireAllCompleted(t, c.members)
+}
+
 func TestDelayedHeartbeatDoesNotOverruleARecord(t *testing.T) {
 	c := newTestCluster(t, 12)
 	c.storeLog(10)

@@ -42,7 +42,7 @@ type tailCheck struct {
 	// seenAt is when the member last saw a vacant position, or the end of a race.
 	seenAt time.Duration
 	// proof is the highest witness with IsProof. record is the highest other one
-	// that was found before the member served its first read.
+	// of the last survey before the member served its first read.
 	proof, record Witness
 
 	isSurveying bool
@@ -118,6 +118,10 @@ func (p *protocol) checkTail() {
 func (p *protocol) handleSurveyResult(result surveyResult) {
 	t := &p.tail
 	t.isSurveying, t.surveyedAt, t.gap = false, result.startedAt, 0
+	if p.isStarting() {
+		// Serving members may have contradicted the record since the last survey.
+		t.record = Witness{}
+	}
 	for _, witness := range result.witnesses {
 		if witness.IsProof || p.isStarting() {
 			p.addWitness(witness)
