@@ -103,4 +103,4 @@ The command never required the expected checker to be the first: it accepted any
 |---|---|---|---|
 | b243fe7 | 42,000 | 21 of the request budget | [Retries and probes beside other groups](peer-faults.md) |
 | | | 1 of lease safety, seed 36001089 | After a timeout, `retry.Store` waited up to 4 s for its probe of the store. A stall of 1.6 s swallowed both requests, so a pin took 5 s, and then a survey. The member could not renew meanwhile. The probe now runs beside the next attempt |
-| 9cdbaaa | The same | 1 beside a wrong member record, seed 34004791 | A starting member keeps the highest record of all its surveys, although a later survey finds it contradicted. It stops and restores, which surveys anew. Letting each survey replace the record would avoid that, and was not tried |
+| 9cdbaaa | The same | 1 beside a wrong member record, seed 34004791 | The first guess was that a starting member keeps the highest record of all its surveys. Letting each survey replace it did not fix the seed: the member had already served, through a token that its peer committed, and the record still counted. Both are fixed, each with a test |
