@@ -11,6 +11,9 @@ const (
 	// putRetryInterval is how long a member whose PUTs fail leaves the races to its peers.
 	putRetryInterval = 5 * time.Second
 	putLogInterval   = 10 * time.Second
+	// Failing PUTs are logged once one was sent putLogDelay after the first, and has had no
+	// answer for as long. That excludes a short stall of the store, and any pause of this process.
+	putLogDelay = time.Second
 )
 
 // writeProgress tracks whether this member can get writes committed, and
@@ -23,14 +26,16 @@ type writeProgress struct {
 
 	unansweredRequests
 	lastClaimAt time.Duration
-	lastError   error
+	// retriedAt is the time of the first unanswered claim after putLogDelay, or distantFuture.
+	retriedAt time.Duration
+	lastError error
 	// isFailureLogged lasts from the first message about failing PUTs until they succeed.
 	isFailureLogged bool
 	loggedAt        time.Duration
 }
 
 func newWriteProgress() writeProgress {
-	return writeProgress{committedAt: distantPast, waitingSince: distantFuture, lastClaimAt: distantPast, loggedAt: distantPast}
+	return writeProgress{committedAt: distantPast, waitingSince: distantFuture, lastClaimAt: distantPast, retriedAt: distantFuture, loggedAt: distantPast}
 }
 
 func (w *writeProgress) startWaiting(now time.Duration) {
@@ -40,7 +45,11 @@ func (w *writeProgress) startWaiting(now time.Duration) {
 func (w *writeProgress) observeClaim(now time.Duration) {
 	w.observeRequest(now)
 	w.startWaiting(now)
-	w.lastClaimAt = now
+	if w.lastClaimAt = now; now < w.unansweredSince+putLogDelay {
+		w.retriedAt = distantFuture
+	} else {
+		w.retriedAt = min(w.retriedAt, now)
+	}
 }
 
 func (w *writeProgress) observeClaimResult(isAnswer bool, err error) {
@@ -78,7 +87,7 @@ func (p *protocol) trackWrites(hasRecords bool) {
 		w.startWaiting(p.now)
 	}
 	switch isFailing := p.isPutFailing(); {
-	case isFailing && p.now >= w.loggedAt+putLogInterval && w.lastClaimAt > w.loggedAt:
+	case isFailing && p.now-putLogDelay >= w.retriedAt && p.now >= w.loggedAt+putLogInterval && w.lastClaimAt > w.loggedAt:
 		w.isFailureLogged, w.loggedAt = true, p.now
 		var cause any = "no response"
 		if w.lastError != nil {

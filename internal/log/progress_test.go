@@ -61,6 +61,27 @@ func TestWriteStallLastsExactlyAsLongAsPutsFail(t *testing.T) {
 	}
 }
 
+func TestShortWriteStallIsNotLogged(t *testing.T) {
+	for _, outcome := range []*simstore.Outcome{refusedWrite, {DropRequest: true, DropResponse: true}} {
+		var output bytes.Buffer
+		c := newTestCluster(t, 1)
+		c.adjustConfig = func(config *Config) { config.Logger = slog.New(slog.NewTextHandler(&output, nil)) }
+		c.run(func(ctx context.Context) {
+			c.startMembers(ctx, 3)
+			c.runLoad(ctx, time.Second, 200, 20)
+			for _, member := range c.members {
+				member.failWrites(outcome)
+			}
+			c.runLoad(ctx, 500*time.Millisecond, 200, 20)
+			for _, member := range c.members {
+				member.failWrites(nil)
+			}
+			c.runLoad(ctx, 2*putRetryInterval, 200, 20)
+		})
+		require.NotContains(t, output.String(), "log writes")
+	}
+}
+
 func TestMemberThatWritesThroughPeersIsNotStalled(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.run(func(ctx context.Context) {

@@ -224,14 +224,13 @@ func TestHealthShowsRefusedWrites(t *testing.T) {
 	}
 
 	setOutage(writer.Name)
-	testassert.WaitUntil(t, "the member's own PUTs count as failing", func() bool {
+	testassert.WaitUntil(t, "the member's own PUTs count as failing, and are logged", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := client.Put(ctx, "key", "through peers")
-		return err == nil && getGauge(t, writer, "store_puts_failing") == 1
+		return err == nil && getGauge(t, writer, "store_puts_failing") == 1 && strings.Contains(writer.ReadLog(), "does not accept this member's log writes")
 	})
 	require.True(t, writer.IsReady())
-	require.Contains(t, writer.ReadLog(), "does not accept this member's log writes")
 
 	setOutage(devstore.AllClients)
 	_, err := client.Put(t.Context(), "key", "refused")
