@@ -32,7 +32,10 @@ const (
 	recentRecordAge = 15 * time.Second
 )
 
-var errLagging = errors.New("the member cannot keep up with the log")
+var (
+	errLagging    = errors.New("the member cannot keep up with the log")
+	errCatchingUp = errors.New("the member is catching up with the log")
+)
 
 // lagState is what runLagMonitor has found.
 type lagState struct {
@@ -108,15 +111,18 @@ func (m *member) runLagSamples(ctx context.Context, g *generation) {
 // runLagDecisions sets mustLeave. A member counts the others only after its own mark is in the
 // bucket. Of several that decide at once, the last thus sees all the marks, and at most half leave.
 func (m *member) runLagDecisions(ctx context.Context, g *generation) {
-	var isMarkVisible, hasWarned bool
+	var isMarkVisible bool
+	var trend backlogTrend
+	// reason is the last one that was logged, or nil.
+	var reason error
 	var readAt time.Time
 	for sleep(ctx, lagSampleInterval) {
 		if !g.lag.isLagging.Load() {
-			if hasWarned {
+			if reason != nil {
 				m.logger.Info("this member has caught up with the log")
 			}
-			isMarkVisible, hasWarned = false, false
-			m.setMustLeave(g, false)
+			isMarkVisible, trend, reason = false, backlogTrend{}, nil
+			m.setMustLeave(g, false, nil)
 			continue
 		}
 		if time.Since(readAt) < censusInterval {
@@ -127,10 +133,12 @@ func (m *member) runLagDecisions(ctx context.Context, g *generation) {
 		err := m.registry.Refresh(readCtx)
 		cancel()
 		if err != nil {
-			m.setMustLeave(g, false) // Without the store, this member's stale reads are as good as any.
+			m.setMustLeave(g, false, nil) // Without the store, this member's stale reads are as good as any.
 			continue
 		}
-		census := takeCensus(m.registry.GetRecords(), m.id, m.store.EstimateTime(), g.State().Position(), g.Log().Status().GroupSize)
+		records, applied, status := m.registry.GetRecords(), g.State().Position(), g.Log().Status()
+		census := takeCensus(records, m.id, m.store.EstimateTime(), applied, status.GroupSize)
+		isShrinking := trend.observeBacklog(time.Now(), measureBacklog(records, status.Frontier, applied))
 		canLeave := isMarkVisible && census.healthyCount >= census.laggingCount
 		isMarkVisible = census.isMarkVisible
 		lag, hasLeft := g.lag.getLag(), g.lag.mustLeave.Load()
@@ -139,22 +147,56 @@ func (m *member) runLagDecisions(ctx context.Context, g *generation) {
 		}
 		// The clients of an overloaded member would only overload the next one.
 		mustLeave := canLeave && (hasLeft || !g.lag.isOverloaded.Load())
-		if !hasWarned || mustLeave != hasLeft {
-			hasWarned = true
-			m.logLag(g, mustLeave, census)
+		previousReason := reason
+		if lag >= maxLag && !isShrinking {
+			reason = errLagging
+		} else if reason == nil {
+			reason = errCatchingUp
 		}
-		m.setMustLeave(g, mustLeave)
+		if !errors.Is(reason, previousReason) || mustLeave != hasLeft {
+			m.logLag(g, reason, mustLeave, census)
+		}
+		m.setMustLeave(g, mustLeave, reason)
 	}
 }
 
-func (m *member) logLag(g *generation, mustLeave bool, census lagCensus) {
+// measureBacklog returns the number of entries that are known and not applied. Without peer links, only the records show them all.
+func measureBacklog(records []registry.Record, frontier, applied uint64) uint64 {
+	for _, record := range records {
+		frontier = max(frontier, record.AppliedPosition)
+	}
+	return max(frontier, applied) - applied
+}
+
+// backlogTrend tells a member that catches up, as after a pause, from one whose backlog grows.
+type backlogTrend struct {
+	hasSample  bool
+	minBacklog uint64
+	shrunkAt   time.Time
+}
+
+// observeBacklog reports whether the backlog has reached a new minimum within maxLag.
+func (t *backlogTrend) observeBacklog(now time.Time, backlog uint64) (isShrinking bool) {
+	if !t.hasSample {
+		t.hasSample, t.minBacklog = true, backlog
+	} else if backlog < t.minBacklog {
+		t.minBacklog, t.shrunkAt = backlog, now
+	}
+	return now.Sub(t.shrunkAt) < maxLag
+}
+
+func (m *member) logLag(g *generation, reason error, mustLeave bool, census lagCensus) {
+	status, applied := g.Log().Status(), g.State().Position()
+	if errors.Is(reason, errCatchingUp) {
+		m.logger.Info(reason.Error(), "is_serving", !mustLeave, "applied_position", applied, "known_position", status.Frontier)
+		return
+	}
 	action := "it goes on serving, because too few other members keep up"
 	if mustLeave {
 		action = "it sends its clients to the other members until it has caught up"
 	} else if g.lag.isOverloaded.Load() {
 		action = "it goes on serving, because its clients would overload another member"
 	}
-	status, applied := g.Log().Status(), g.State().Position()
 	cause := "entries arrive late: check the network to the store and the peers"
 	if time.Duration(g.lag.applyLag.Load()) >= caughtUpLag {
 		cause = "apply is slow or stalled: check the disk of --data-dir, and the CPU"
@@ -163,16 +205,14 @@ func (m *member) logLag(g *generation, mustLeave bool, census lagCensus) {
 		"applied_position", applied, "committed_position", status.Committed, "healthy_members", census.healthyCount, "lagging_members", census.laggingCount)
 }
 
-func (m *member) setMustLeave(g *generation, mustLeave bool) {
-	if g.lag.mustLeave.Load() == mustLeave {
+func (m *member) setMustLeave(g *generation, mustLeave bool, reason error) {
+	if !mustLeave {
+		reason = nil
+	}
+	m.listener.SetStopReason(reason)
+	if g.lag.mustLeave.Swap(mustLeave) == mustLeave {
 		return
 	}
-	if mustLeave {
-		m.listener.SetStopReason(errLagging)
-	} else {
-		m.listener.SetStopReason(nil)
-	}
-	g.lag.mustLeave.Store(mustLeave)
 	select {
 	case g.lag.changed <- struct{}{}:
 	default:

@@ -33,6 +33,28 @@ func TestCensusCountsOnlyMembersThatAreKnownToKeepUp(t *testing.T) {
 	}
 }
 
+func TestOnlyAShrinkingBacklogCountsAsCatchingUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		backlogs []uint64 // One for each second.
+		expected bool
+	}{
+		"resumed after a pause":       {[]uint64{6000, 5500, 5000}, true},
+		"resumed, with a short stall": {[]uint64{6000, 5500, 5550, 5600}, true},
+		"resumed, and then stalled":   {[]uint64{6000, 5500, 5550, 5600, 5650}, false},
+		"stalled beside a busy log":   {[]uint64{50, 100, 150}, false},
+		"stalled beside an idle log":  {[]uint64{50, 50, 50}, false},
+		"slow, in bursts":             {[]uint64{50, 100, 80, 130, 110}, false},
+	} {
+		var trend backlogTrend
+		var isShrinking bool
+		for second, backlog := range c.backlogs {
+			isShrinking = trend.observeBacklog(time.Unix(int64(second), 0), backlog)
+		}
+		require.Equal(t, c.expected, isShrinking, name)
+	}
+	require.EqualValues(t, 900, measureBacklog([]registry.Record{{Progress: registry.Progress{AppliedPosition: 1000}}}, 164, 100))
+}
+
 func TestSlowValueReturnsPreviousValueWhileReadBlocks(t *testing.T) {
 	var value slowValue
 	for value.get(func() int64 { return 7 }) != 7 {
