@@ -132,7 +132,7 @@ linters:
             - pkg: github.com/nilvane/tailrace/
               desc: programs that use the client do not link the server
         product:
-          files: ["**/internal/**", "**/cmd/tailrace/*.go", "**/client/*.go", "!$test", "!**/internal/{testing,state/command/commandtest}/**"]
+          files: ["**/internal/**", "**/cmd/tailrace*/*.go", "**/client/*.go", "!$test", "!**/internal/{testing,state/command/commandtest}/**"]
           deny:
             - pkg: go.etcd.io/etcd/server/
             - pkg: go.etcd.io/raft/

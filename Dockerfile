@@ -5,11 +5,11 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG VERSION=development
-RUN scripts/build-static "$VERSION" /tailrace && mkdir /data
+RUN scripts/build-static "$VERSION" /tailrace && scripts/build-static "$VERSION" /tailrace-proxy tailrace-proxy && mkdir /data
 
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
-COPY --from=build /tailrace /tailrace
+COPY --from=build /tailrace /tailrace-proxy /
 COPY --from=build --chown=65532:65532 /data /data
 USER 65532:65532
 WORKDIR /data

@@ -2,13 +2,10 @@
 package main
 
 import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/spf13/cobra"
+
+	"github.com/nilvane/tailrace/internal/base/commandline"
+	"github.com/nilvane/tailrace/internal/proxy"
 )
 
 func newRootCommand() *cobra.Command {
@@ -17,29 +14,14 @@ func newRootCommand() *cobra.Command {
 		Short: "A key-value store with the etcd v3 API whose state lives in object storage",
 		Long: "Tailrace is a key-value store with the etcd v3 API whose state lives in object storage.\n\n" +
 			"Every flag has an environment variable: --data-dir is TAILRACE_DATA_DIR.",
-		Version:           formatVersion(),
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return configureCommand(command) },
+		Version: formatVersion(),
 	}
-	root.SetVersionTemplate("{{.Version}}\n")
-	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		return fmt.Errorf("%w (see `%s --help`)", err, command.CommandPath())
-	})
-	addLogFlags(root.PersistentFlags())
+	commandline.ConfigureRoot(root)
 	root.AddCommand(
-		newDevCommand(), newInitCommand(), newServeCommand(), newProxyCommand(), newStatusCommand(), newVerifyCommand(), newSettingsCommand(), newLogCommand(),
+		newDevCommand(), newInitCommand(), newServeCommand(), proxy.NewCommand(), newStatusCommand(), newVerifyCommand(), newSettingsCommand(), newLogCommand(),
 		newRestoreCommand(), newImportCommand(), newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
 	return root
 }
 
-func main() {
-	// The first signal cancels the command's context; the second ends the process.
-	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, restoreSignals)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "tailrace:", err)
-		os.Exit(1)
-	}
-}
+func main() { commandline.ExecuteRoot(newRootCommand()) }

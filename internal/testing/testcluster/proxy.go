@@ -32,8 +32,8 @@ func (c *Cluster) StartProxy(endpoints []string, flags ...string) *Proxy {
 	c.t.Helper()
 	p := &Proxy{Address: teststore.ReserveAddress(c.t), cluster: c}
 	p.spec = devcluster.ProcessSpec{
-		Name: "proxy", Executable: testtool.BuildTailrace(c.t), LogPath: c.layout.GetLogPath("proxy"), ReadyURL: p.Endpoint() + "/readyz",
-		Arguments: slices.Concat([]string{"proxy", "--endpoints", strings.Join(endpoints, ","), "--listen-client-urls", p.Endpoint()}, flags),
+		Name: "proxy", Executable: testtool.BuildProxy(c.t), LogPath: c.layout.GetLogPath("proxy"), ReadyURL: p.Endpoint() + "/readyz",
+		Arguments: slices.Concat([]string{"--endpoints", strings.Join(endpoints, ","), "--listen-client-urls", p.Endpoint()}, flags),
 	}
 	c.t.Cleanup(func() {
 		if p.process != nil {

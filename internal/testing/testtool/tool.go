@@ -23,7 +23,12 @@ var findModuleRoot = sync.OnceValues(func() (string, error) {
 	return strings.TrimSpace(string(output)), err
 })
 
-var buildTailrace = sync.OnceValues(func() (string, error) {
+var (
+	buildTailrace = sync.OnceValues(func() (string, error) { return buildCommand("tailrace") })
+	buildProxy    = sync.OnceValues(func() (string, error) { return buildCommand("tailrace-proxy") })
+)
+
+func buildCommand(name string) (string, error) {
 	root, err := findModuleRoot()
 	if err != nil {
 		return "", err
@@ -34,14 +39,22 @@ var buildTailrace = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	executable := filepath.Join(root, ".tools", "tailrace", "tailrace")
-	return executable, installLocked(root, executable, "./cmd/tailrace", false)
-})
+	executable := filepath.Join(root, ".tools", name, name)
+	return executable, installLocked(root, executable, "./cmd/"+name, false)
+}
 
 // BuildTailrace returns the path of the tailrace binary, built once per test process.
 func BuildTailrace(t testing.TB) string {
 	t.Helper()
 	executable, err := buildTailrace()
+	require.NoError(t, err)
+	return executable
+}
+
+// BuildProxy is BuildTailrace for tailrace-proxy.
+func BuildProxy(t testing.TB) string {
+	t.Helper()
+	executable, err := buildProxy()
 	require.NoError(t, err)
 	return executable
 }

@@ -1,15 +1,41 @@
-package main
+// Package commandline has what the executables share: log flags, environment variables, signals and errors.
+package commandline
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
+
+// ConfigureRoot adds the log flags to root, and sets how it and its subcommands read flags and report errors.
+func ConfigureRoot(root *cobra.Command) {
+	root.SilenceUsage, root.SilenceErrors = true, true
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return configureCommand(command) }
+	root.SetVersionTemplate("{{.Version}}\n")
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see `%s --help`)", err, command.CommandPath())
+	})
+	addLogFlags(root.PersistentFlags())
+}
+
+// ExecuteRoot runs root, and ends the process after an error.
+func ExecuteRoot(root *cobra.Command) {
+	// The first signal cancels the command's context; the second ends the process.
+	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, restoreSignals)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
+		os.Exit(1)
+	}
+}
 
 // configureCommand runs before every subcommand. It fills unset flags from
 // the environment and installs the default logger.
