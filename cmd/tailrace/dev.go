@@ -33,6 +33,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.ClientPort, "client-port", 2379, "client `port` of member 0; member i listens on this port + i")
 	flags.IntVar(&options.StorePort, "store-port", 0, "`port` of the store (default: a free one)")
 	settings := addSettingsFlags(flags, true)
+	settings.values.RecoveryWindow, flags.Lookup("recovery-window").DefValue = devcluster.RecoveryWindow, devcluster.RecoveryWindow.String()
 
 	// Each behaviour flag of `tailrace store` appears here with a prefix.
 	storeFlagSet := pflag.NewFlagSet("store", pflag.ContinueOnError)

@@ -49,6 +49,7 @@ func writeSettings(writer io.Writer, settings command.Settings) error {
 	if limits := settings.WorkLimits.WithDefaults(); settings.FeatureVersion >= command.FeatureBoundedApply {
 		fmt.Fprintf(table, "max-command-keys\t%d\nmax-command-size\t%s\nmax-entry-keys\t%d\nmax-entry-size\t%s\nmax-key-size\t%s\n",
 			limits.CommandKeys, formatSize(limits.CommandBytes), limits.EntryKeys, formatSize(limits.EntryBytes), formatSize(limits.KeyBytes))
+		fmt.Fprintf(table, "recovery-window\t%v\n", settings.RecoveryWindow)
 	}
 	return table.Flush()
 }

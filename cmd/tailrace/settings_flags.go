@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
@@ -9,6 +10,8 @@ import (
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
+
+const defaultRecoveryWindow = 24 * time.Hour
 
 // settingsFlags holds the flags for command.Settings.
 type settingsFlags struct {
@@ -22,13 +25,14 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 	f := &settingsFlags{flags: flags}
 	if showsDefaults {
 		f.values = command.DefaultSettings()
-		f.values.WorkLimits = f.values.WorkLimits.WithDefaults()
+		f.values.WorkLimits, f.values.RecoveryWindow = f.values.WorkLimits.WithDefaults(), defaultRecoveryWindow
 	}
 	v := &f.values
 	flags.BoolVar(&v.AutoCompaction, "auto-compaction", v.AutoCompaction, "compact history automatically; use --auto-compaction=false for kube-apiserver")
 	flags.DurationVar(&v.HistoryRetention, "history-retention", v.HistoryRetention, "least `time` for which automatic compaction keeps history")
 	flags.Var((*sizeValue)(&v.HistoryBytes), "history-size", "`size` up to which automatic compaction keeps older history too")
 	flags.Var((*sizeValue)(&v.QuotaBytes), "quota", "`size` of keys, values and history at which growth is refused")
+	flags.DurationVar(&v.RecoveryWindow, "recovery-window", v.RecoveryWindow, "`time` for which the bucket keeps every state, deleted values included, for restore, revert and history")
 	limits := &v.WorkLimits
 	flags.Int64Var(&limits.CommandKeys, "max-command-keys", limits.CommandKeys, "`number` of keys that one write may examine before it is refused")
 	flags.Var((*sizeValue)(&limits.CommandBytes), "max-command-size", "`size` of stored data that one write may compare or copy before it is refused")
@@ -58,7 +62,15 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 			proto.Merge(update, field)
 		}
 	}
+	// The default window of a new cluster applies unless its feature version has none.
+	if f.flags.Changed("recovery-window") || f.values.RecoveryWindow != 0 && f.values.FeatureVersion >= command.FeatureBoundedApply {
+		update.RecoveryWindowNanoseconds = new(f.values.RecoveryWindow.Nanoseconds())
+	}
 	switch settings := update.ApplyTo(command.DefaultSettings()); {
+	case settings.RecoveryWindow < 0:
+		return nil, fmt.Errorf("--recovery-window must not be negative, but is %v", settings.RecoveryWindow)
+	case settings.RecoveryWindow != 0 && settings.FeatureVersion < command.FeatureBoundedApply:
+		return nil, fmt.Errorf("--recovery-window needs --feature-version %d, not %d", command.FeatureBoundedApply, settings.FeatureVersion)
 	case settings.HistoryRetention < 0:
 		return nil, fmt.Errorf("--history-retention must not be negative, but is %v", settings.HistoryRetention)
 	case settings.QuotaBytes == 0:

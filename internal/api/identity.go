@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 var errAuthDisabled = status.Error(codes.PermissionDenied, "tailrace: authentication is disabled, so this member serves only loopback clients")
@@ -98,4 +100,15 @@ func isLoopbackCall(ctx context.Context) bool {
 	}
 	address, ok := client.LocalAddr.(*net.TCPAddr)
 	return ok && address.IP.IsLoopback()
+}
+
+// getRecordedAddress returns the ClientAddress for proposal. A renewal changes no key, so it has none.
+func (s *Server) getRecordedAddress(ctx context.Context, proposal *command.Command) netip.AddrPort {
+	client, found := peer.FromContext(ctx)
+	if !found || proposal.LeaseRenew != nil || s.state.Settings().FeatureVersion < command.FeatureBoundedApply {
+		return netip.AddrPort{}
+	}
+	remote, _ := client.Addr.(*net.TCPAddr)
+	address := remote.AddrPort()
+	return netip.AddrPortFrom(address.Addr().Unmap().WithZone(""), address.Port())
 }

@@ -159,6 +159,7 @@ func (s *Server) registerServices(registrar grpc.ServiceRegistrar) {
 	concurrencypb.RegisterLockServer(registrar, &lockService{s})
 	concurrencypb.RegisterElectionServer(registrar, &electionService{s})
 	adminpb.RegisterAdminServer(registrar, &adminService{s})
+	adminpb.RegisterHistoryServer(registrar, &historyService{s})
 	grpc_health_v1.RegisterHealthServer(registrar, s.health)
 }
 

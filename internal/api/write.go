@@ -39,7 +39,7 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 	if proposal.LeaseRenew == nil {
 		demand = getWriteDemand(proposal)
 	}
-	w.applyCost = demand[admission.Apply]
+	w.applyCost, w.proposal.ClientAddress = demand[admission.Apply], call.server.getRecordedAddress(call.Context, proposal)
 	w.admit(demand, admission.StoreSlots, w)
 	return nil
 }

@@ -50,7 +50,8 @@ const (
 
 var services = []*grpc.ServiceDesc{
 	&pb.KV_ServiceDesc, &pb.Watch_ServiceDesc, &pb.Lease_ServiceDesc, &pb.Cluster_ServiceDesc, &pb.Maintenance_ServiceDesc, &pb.Auth_ServiceDesc,
-	&concurrencypb.Lock_ServiceDesc, &concurrencypb.Election_ServiceDesc, &adminpb.Admin_ServiceDesc, &grpc_health_v1.Health_ServiceDesc,
+	&concurrencypb.Lock_ServiceDesc, &concurrencypb.Election_ServiceDesc, &adminpb.Admin_ServiceDesc, &adminpb.History_ServiceDesc,
+	&grpc_health_v1.Health_ServiceDesc,
 }
 
 type proxy struct {

@@ -42,6 +42,9 @@ type applier struct {
 	holds     historyHolds
 	// eventLimit bounds the memory of the events of one call of Apply.
 	eventLimit int64
+	// revisionLimit is 0 unless SetRevisionLimit has set it.
+	revisionLimit int64
+	origins       originList
 
 	// The fields below are valid during one call of Apply.
 	batch        *mvcc.Batch
@@ -54,6 +57,8 @@ type applier struct {
 	entryResponseBytes int64
 	// hasDeletionStep is set if this entry has a DeletionStep.
 	hasDeletionStep bool
+	// revisionCounts becomes the Origins.RevisionCounts of this entry.
+	revisionCounts codec.Writer
 	// uncommittedStepCount counts the steps of deferred deletions in batch.
 	uncommittedStepCount int
 
@@ -155,11 +160,16 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if err := a.compactHistory(); err != nil {
 		return err
 	}
+	baseRevision := a.batch.Stats().Revision
+	a.revisionCounts = a.revisionCounts[:0]
 	for i := range entry.Batches {
 		batch := &entry.Batches[i]
 		outcome, err := a.applyBatch(batch)
 		if err != nil {
 			return err
+		}
+		if outcome.Status != BatchApplied {
+			a.revisionCounts.WriteCount(0)
 		}
 		a.updateHash(int64(batch.Incarnation), int64(batch.Sequence), int64(outcome.Status))
 		if batch.NeedsResults {
@@ -174,6 +184,9 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	}
 	a.chunkCount += a.responses.finishEntry(a.batch, a.position)
 	stats := a.batch.Stats()
+	if stats.Revision > baseRevision {
+		a.origins.add(Origins{Position: a.position, Date: a.getDate(), BaseRevision: baseRevision, LastRevision: stats.Revision, RevisionCounts: a.revisionCounts})
+	}
 	a.updateHash(int64(a.position), a.logTime, stats.CompactedRevision, stats.KeyCount, a.getUsedBytes(stats), a.chunkCount)
 	return nil
 }
@@ -199,7 +212,12 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 		outcome.Results = make([]Result, len(commands))
 	}
 	revision := a.batch.Stats().Revision
+	a.revisionCounts.WriteCount(len(commands))
 	for i := range commands {
+		if a.isAtRevisionLimit(revision) {
+			a.revisionCounts.WriteUint(0)
+			continue
+		}
 		if i%prefetchedCommandCount == 0 {
 			var keys [prefetchedCommandCount][]byte
 			a.batch.PrefetchCacheLines(appendWrittenKeys(keys[:0], commands[i:min(i+prefetchedCommandCount, len(commands))]))
@@ -214,6 +232,7 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 		baseRevision := revision
 		revision = a.batch.EndTransaction()
 		a.updateHash(revision)
+		a.revisionCounts.WriteUint(uint64(revision - baseRevision))
 		if a.needsResult {
 			outcome.Results[i] = a.newResult(&commands[i], response, err, baseRevision, revision)
 		}

@@ -45,6 +45,14 @@ func (m *Machine) GetLogTime(timestamp int64) int64 { return m.committed.Load().
 // Date returns the date of the last applied entry, in Unix milliseconds.
 func (m *Machine) Date() int64 { return m.committed.Load().getDate() }
 
+// GetManifestBounds returns Revision and Date, or zeros while manifests have the format of release 0.1.2.
+func (m *Machine) GetManifestBounds() (revision, date int64) {
+	if m.Settings().FeatureVersion < command.FeatureBoundedApply {
+		return 0, 0
+	}
+	return m.Revision(), m.Date()
+}
+
 // mayHaveEvicted reports whether an ID with timestamp may have been applied and forgotten.
 func (c *calendar) mayHaveEvicted(timestamp int64) bool {
 	return timestamp < c.untrackedEnd ||

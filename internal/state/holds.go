@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -34,6 +35,8 @@ type historyHolds struct {
 	local   []localHold
 	// localTime is log time without its jumps.
 	localTime int64
+	// replayRevision is 0 unless RetainHistoryFrom has set it.
+	replayRevision int64
 }
 
 func (h *historyHolds) advanceTime(elapsedMillis int64) {
@@ -84,7 +87,7 @@ func (a *applier) holdLocally(d *DeferredResponse) {
 // retainHistory runs before each commit.
 func (a *applier) retainHistory() {
 	a.holds.local = slices.DeleteFunc(a.holds.local, func(hold localHold) bool { return hold.isReleased.Load() || hold.expiresAt < a.holds.localTime })
-	oldest := int64(mvcc.NoRetention)
+	oldest := cmp.Or(a.holds.replayRevision, mvcc.NoRetention)
 	for _, hold := range a.holds.local {
 		oldest = min(oldest, hold.revision)
 	}

@@ -232,7 +232,9 @@ func (a *applier) expireLeases(expiry *command.LeaseExpire) error {
 		} else if err != nil {
 			return err
 		}
-		a.batch.EndTransaction()
+		if a.isAtRevisionLimit(a.batch.EndTransaction()) {
+			return nil
+		}
 		if a.meter.allowance.exceeds(expiryWork) {
 			a.meter.allowance = expiryWork
 		}

@@ -140,6 +140,7 @@ func (m *Machine) load() error {
 	if a.auth, err = readAuth(view); err != nil {
 		return err
 	}
+	a.origins.startRevision, a.origins.startDate = view.Stats().Revision, a.getDate()
 	m.newestAuth.Store(a.auth)
 	m.committed.Store(new(a.snapshot))
 	return a.loadLeases(view)

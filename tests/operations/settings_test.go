@@ -30,7 +30,7 @@ func TestSettingsFromInitChangeAndSurviveWipe(t *testing.T) {
 	requireSuccess(t, store, "init", "--auto-compaction=false", "--quota", "1KiB")
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 2, InitializedStore: store})
 	expected := command.DefaultSettings()
-	expected.AutoCompaction, expected.QuotaBytes = false, 1024
+	expected.AutoCompaction, expected.QuotaBytes, expected.RecoveryWindow = false, 1024, 24*time.Hour
 	assert.Equal(t, expected, readSettings(t, c))
 
 	client := c.Members[1].NewClient()

@@ -38,8 +38,10 @@ type Settings struct {
 	MaxEntryKeys    *int64 `protobuf:"varint,8,opt,name=max_entry_keys,json=maxEntryKeys,proto3,oneof" json:"max_entry_keys,omitempty"`
 	MaxEntryBytes   *int64 `protobuf:"varint,9,opt,name=max_entry_bytes,json=maxEntryBytes,proto3,oneof" json:"max_entry_bytes,omitempty"`
 	MaxKeyBytes     *int64 `protobuf:"varint,10,opt,name=max_key_bytes,json=maxKeyBytes,proto3,oneof" json:"max_key_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// This needs feature version 3 too. Zero keeps only what members need.
+	RecoveryWindowNanoseconds *int64 `protobuf:"varint,11,opt,name=recovery_window_nanoseconds,json=recoveryWindowNanoseconds,proto3,oneof" json:"recovery_window_nanoseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -142,12 +144,19 @@ func (x *Settings) GetMaxKeyBytes() int64 {
 	return 0
 }
 
+func (x *Settings) GetRecoveryWindowNanoseconds() int64 {
+	if x != nil && x.RecoveryWindowNanoseconds != nil {
+		return *x.RecoveryWindowNanoseconds
+	}
+	return 0
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\xb0\x05\n" +
+	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\x95\x06\n" +
 	"\bSettings\x12,\n" +
 	"\x0ffeature_version\x18\x01 \x01(\x04H\x00R\x0efeatureVersion\x88\x01\x01\x12,\n" +
 	"\x0fauto_compaction\x18\x02 \x01(\bH\x01R\x0eautoCompaction\x88\x01\x01\x12G\n" +
@@ -160,7 +169,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x0emax_entry_keys\x18\b \x01(\x03H\aR\fmaxEntryKeys\x88\x01\x01\x12+\n" +
 	"\x0fmax_entry_bytes\x18\t \x01(\x03H\bR\rmaxEntryBytes\x88\x01\x01\x12'\n" +
 	"\rmax_key_bytes\x18\n" +
-	" \x01(\x03H\tR\vmaxKeyBytes\x88\x01\x01B\x12\n" +
+	" \x01(\x03H\tR\vmaxKeyBytes\x88\x01\x01\x12C\n" +
+	"\x1brecovery_window_nanoseconds\x18\v \x01(\x03H\n" +
+	"R\x19recoveryWindowNanoseconds\x88\x01\x01B\x12\n" +
 	"\x10_feature_versionB\x12\n" +
 	"\x10_auto_compactionB \n" +
 	"\x1e_history_retention_nanosecondsB\x10\n" +
@@ -170,7 +181,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x12_max_command_bytesB\x11\n" +
 	"\x0f_max_entry_keysB\x12\n" +
 	"\x10_max_entry_bytesB\x10\n" +
-	"\x0e_max_key_bytes2g\n" +
+	"\x0e_max_key_bytesB\x1e\n" +
+	"\x1c_recovery_window_nanoseconds2g\n" +
 	"\x05Admin\x12^\n" +
 	"\x0eUpdateSettings\x12\x14.tailracepb.Settings\x1a\x14.tailracepb.Settings\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v3/tailrace/settingsB2Z0github.com/nilvane/tailrace/internal/api/adminpbb\x06proto3"
 

@@ -7,7 +7,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-//go:generate go run ../concurrencypb/generate.go admin.proto
+//go:generate go run ../concurrencypb/generate.go admin.proto history.proto
 
 // NewSettings returns a message with every field of the feature version present.
 func NewSettings(settings command.Settings) *Settings {
@@ -21,6 +21,7 @@ func NewSettings(settings command.Settings) *Settings {
 		message.MaxCommandKeys, message.MaxCommandBytes = &limits.CommandKeys, &limits.CommandBytes
 		message.MaxEntryKeys, message.MaxEntryBytes = &limits.EntryKeys, &limits.EntryBytes
 		message.MaxKeyBytes = &limits.KeyBytes
+		message.RecoveryWindowNanoseconds = new(settings.RecoveryWindow.Nanoseconds())
 	}
 	return message
 }
@@ -32,6 +33,7 @@ func (x *Settings) ApplyTo(settings command.Settings) command.Settings {
 	assignIfPresent(&settings.HistoryRetention, (*time.Duration)(x.HistoryRetentionNanoseconds))
 	assignIfPresent(&settings.HistoryBytes, x.HistoryBytes)
 	assignIfPresent(&settings.QuotaBytes, x.QuotaBytes)
+	assignIfPresent(&settings.RecoveryWindow, (*time.Duration)(x.RecoveryWindowNanoseconds))
 	assignIfPresent(&settings.WorkLimits.CommandKeys, x.MaxCommandKeys)
 	assignIfPresent(&settings.WorkLimits.CommandBytes, x.MaxCommandBytes)
 	assignIfPresent(&settings.WorkLimits.EntryKeys, x.MaxEntryKeys)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,8 @@ import (
 const (
 	maxMemberCount = 64
 	storeName      = "store"
+	// RecoveryWindow is short, because the store is on the local disk.
+	RecoveryWindow = 15 * time.Minute
 )
 
 // Options configures Run.
@@ -127,7 +130,8 @@ func startStore(ctx context.Context, supervisor *supervisor, address string, opt
 	if err := InitializeStore(ctx, layout.StoreEndpoint, cluster.DefaultSegmentSize, options.Settings); !errors.Is(err, cluster.ErrAlreadyInitialized) {
 		return process, err
 	}
-	if options.Settings != command.DefaultSettings() {
+	defaults := command.DefaultSettings()
+	if defaults.RecoveryWindow = RecoveryWindow; options.Settings != defaults {
 		fmt.Fprintf(options.Output, "%s already holds a cluster, which keeps its settings; `tailrace settings` changes them\n", options.Directory)
 	}
 	return process, nil

@@ -143,7 +143,7 @@ func (c *Collector) findExpiredEnd(ctx context.Context, floorSegment uint64) (ui
 	}
 	end := min(floorSegment, c.nextSegment+max(pageSize/size, 1))
 	// The listing runs from the last entry of the first segment to that of the last.
-	objects, err := listPage(ctx, c.store, log.KeyPrefix, log.FormatKey((c.nextSegment+1)*size-2), int((end-c.nextSegment-1)*size+1))
+	objects, err := c.store.ListAfter(ctx, log.KeyPrefix, log.FormatKey((c.nextSegment+1)*size-2), int((end-c.nextSegment-1)*size+1))
 	if err != nil {
 		return 0, err
 	}
@@ -218,7 +218,7 @@ func (c *Collector) findPins(ctx context.Context, segments []segmentObjects) (ma
 		if current.segment < decidedEnd {
 			continue
 		}
-		pins, err := listPage(ctx, c.store, pinPrefix, strings.TrimSuffix(formatPinPrefix(current.segment), "/"), pageSize)
+		pins, err := c.store.ListAfter(ctx, pinPrefix, strings.TrimSuffix(formatPinPrefix(current.segment), "/"), pageSize)
 		if err != nil {
 			return nil, err
 		}

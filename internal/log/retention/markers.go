@@ -25,7 +25,7 @@ func IsRetired(ctx context.Context, store retry.Store, segment uint64) (bool, er
 	if segment > 0 {
 		afterKey = formatRetiredKey(segment - 1)
 	}
-	markers, err := listPage(ctx, store, markerPrefix, afterKey, 1)
+	markers, err := store.ListAfter(ctx, markerPrefix, afterKey, 1)
 	return len(markers) > 0, err
 }
 
@@ -66,13 +66,4 @@ func hasMarker(ctx context.Context, store retry.Store, segment uint64) (bool, er
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// listPage returns the first limit objects under prefix whose keys are above afterKey.
-func listPage(ctx context.Context, store retry.Store, prefix, afterKey string, limit int) (objects []objectstore.ObjectInfo, err error) {
-	err = store.Do(ctx, prefix, func(ctx context.Context) error {
-		objects, err = store.Store.ListAfter(ctx, prefix, afterKey, limit)
-		return err
-	})
-	return objects, err
 }

@@ -75,7 +75,7 @@ func (c *Collector) endPass(hasReachedEnd bool) bool {
 
 // sweepPage clears the retired part of the next page, and reports whether no retired object lies beyond it.
 func (c *Collector) sweepPage(ctx context.Context) (hasReachedEnd bool, err error) {
-	objects, err := listPage(ctx, c.store, log.KeyPrefix, log.FormatKey(c.sweep.position), pageSize)
+	objects, err := c.store.ListAfter(ctx, log.KeyPrefix, log.FormatKey(c.sweep.position), pageSize)
 	if err != nil {
 		return false, err
 	}

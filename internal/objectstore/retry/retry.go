@@ -23,6 +23,8 @@ const (
 	probeTimeout = 4 * time.Second
 	// warningPeriod is the number of failed attempts for each warning.
 	warningPeriod = 10
+	// keysPerRequest is S3's limit for a LIST and a DELETE.
+	keysPerRequest = 1000
 )
 
 // Store sends idempotent requests. Its methods return only nil,
@@ -104,9 +106,37 @@ func (s Store) List(ctx context.Context, prefix string, limit int) (objects []ob
 	return objects, err
 }
 
+// ListAfter is List without the keys up to and including afterKey.
+func (s Store) ListAfter(ctx context.Context, prefix, afterKey string, limit int) (objects []objectstore.ObjectInfo, err error) {
+	err = s.Do(ctx, prefix, func(ctx context.Context) error {
+		objects, err = s.Store.ListAfter(ctx, prefix, afterKey, limit)
+		return err
+	})
+	return objects, err
+}
+
+// Scan visits the objects under prefix whose keys are above afterKey, in order,
+// until visit returns false. Each page has its own timeout and attempts.
+func (s Store) Scan(ctx context.Context, prefix, afterKey string, visit func(objectstore.ObjectInfo) bool) error {
+	for {
+		objects, err := s.ListAfter(ctx, prefix, afterKey, keysPerRequest)
+		if err != nil {
+			return err
+		}
+		for _, object := range objects {
+			if !visit(object) {
+				return nil
+			}
+		}
+		if len(objects) < keysPerRequest {
+			return nil
+		}
+		afterKey = objects[len(objects)-1].Key
+	}
+}
+
 // Delete removes the keys, in requests that each have their own timeout.
 func (s Store) Delete(ctx context.Context, keys ...string) error {
-	const keysPerRequest = 1000
 	for len(keys) > 0 {
 		count := min(len(keys), keysPerRequest)
 		if err := s.Do(ctx, keys[0], func(ctx context.Context) error { return s.Store.Delete(ctx, keys[:count]...) }); err != nil {

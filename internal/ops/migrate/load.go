@@ -99,8 +99,8 @@ func uploadState(ctx context.Context, options Options, machine *state.Machine) e
 	_, err := checkpoint.UploadSeed(ctx, checkpoint.Config{
 		Scheduler: scheduler.System{}, Logger: options.Logger, FS: vfs.Default, Directory: filepath.Join(options.Directory, "checkpoint"),
 		Repository:    checkpoint.NewRepository(scheduler.System{}, store, options.Identity.ClusterID, options.Logger),
-		WriteSnapshot: machine.Checkpoint,
-		ValidateFile:  func(path string) error { return mvcc.ValidateFile(vfs.Default, path) },
+		WriteSnapshot: machine.Checkpoint, GetRevisionAndDate: machine.GetManifestBounds,
+		ValidateFile: func(path string) error { return mvcc.ValidateFile(vfs.Default, path) },
 	})
 	if err != nil {
 		return cmp.Or(ctx.Err(), err)

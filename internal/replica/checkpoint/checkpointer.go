@@ -45,6 +45,8 @@ type Config struct {
 	WriteSnapshot func(directory string) (position, hash uint64, err error)
 	// GetEntryChecksum, if set, returns the Manifest.EntryChecksum for a position.
 	GetEntryChecksum func(position uint64) uint32
+	// GetRevisionAndDate, if set, returns Manifest.MaxRevision and Manifest.MaxDate.
+	GetRevisionAndDate func() (revision, date int64)
 	// ValidateFile checks the internal checksums of an immutable database file.
 	ValidateFile func(path string) error
 	// GetPeerIDs returns the other members that appear to serve.

@@ -41,11 +41,11 @@ func (r *Repository) describeListed(ctx context.Context) ([]Description, error) 
 	if err != nil {
 		return nil, err
 	}
-	chunks, err := r.store.List(ctx, dataPrefix, 0)
+	listing, err := r.listData(ctx, "", 0)
 	if err != nil {
 		return nil, err
 	}
-	descriptions, sizes := []Description{}, indexSizes(chunks)
+	descriptions := []Description{}
 	for _, object := range objects {
 		id, isValid := parseOwnerID(object.Key, verifiedPrefix)
 		if !isValid {
@@ -57,7 +57,7 @@ func (r *Repository) describeListed(ctx context.Context) ([]Description, error) 
 		}
 		descriptions = append(descriptions, Description{
 			ID: id, VerifiedAt: object.LastModified, Position: manifest.Position, ProvenPosition: manifest.GetProvenPosition(), Bytes: manifest.GetSize(),
-			IsDamaged: err != nil || sizes.checkFiles(manifest.Files...) != nil,
+			IsDamaged: err != nil || listing.checkFiles(manifest.Files...) != nil,
 		})
 	}
 	return descriptions, nil

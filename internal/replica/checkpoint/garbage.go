@@ -11,6 +11,7 @@ import (
 // Reconcile makes the bucket match current, which may be out of date: it lists
 // each usable checkpoint for restores, and deletes every object that
 // catalog.Catalog proves unreferenced, including those that late PUTs recreated.
+// With retained checkpoints, each call covers the next part of the objects.
 //
 // If it finds a manifest damaged or a chunk missing, it reports that through log, deletes nothing
 // and returns ErrDamaged. After nil, current's usable checkpoints were listed.
@@ -19,15 +20,15 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 	if err != nil {
 		return err
 	}
-	objects, err := r.store.List(ctx, dataPrefix, 0)
+	listing, err := r.listNextData(ctx, current)
 	if err != nil {
 		return err
 	}
-	referencedKeys, objectSizes := map[string]bool{}, indexSizes(objects)
+	referencedKeys := map[string]bool{}
 	for _, checkpoint := range current.Verified {
 		manifest, err := r.ReadManifest(ctx, checkpoint.ID)
 		if err == nil && !checkpoint.IsDamaged {
-			err = objectSizes.checkFiles(manifest.Files...)
+			err = listing.checkFiles(manifest.Files...)
 		}
 		if err == nil && !checkpoint.IsDamaged && manifest.EntryChecksum != 0 {
 			// A copy of the prefix uses the same IDs, so its checkpoint can overwrite this one.
@@ -60,14 +61,17 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 	}
 
 	isFinished := func(id uint64) bool { return id <= current.LastID && id != current.Pending.ID }
-	var garbageKeys []string
+	garbageKeys, isRetained, err := r.reconcileRetained(ctx, current, isFinished)
+	if err != nil {
+		return err
+	}
 	for _, id := range listedIDs {
 		if isFinished(id) && !current.Contains(id) {
 			garbageKeys = append(garbageKeys, FormatVerifiedKey(id))
 		}
 	}
-	for _, object := range objects {
-		if id, isValid := parseOwnerID(object.Key, dataPrefix); isValid && isFinished(id) && !referencedKeys[object.Key] {
+	for _, object := range listing.objects {
+		if id, isValid := parseOwnerID(object.Key, dataPrefix); isValid && isFinished(id) && !referencedKeys[object.Key] && !isRetained(object.Key) {
 			garbageKeys = append(garbageKeys, object.Key)
 		}
 	}

@@ -25,6 +25,9 @@ type Manifest struct {
 	Files     []File `json:"files"`
 	// EntryChecksum is that of the log entry at Position, or 0 if it is unknown.
 	EntryChecksum uint32 `json:"entry_checksum,omitempty"`
+	// MaxRevision and MaxDate, in Unix milliseconds, are the author's just after the snapshot, or 0 if they are unknown.
+	MaxRevision int64 `json:"max_revision,omitempty"`
+	MaxDate     int64 `json:"max_date,omitempty"`
 }
 
 // File is a database file, stored as one object for each chunk.

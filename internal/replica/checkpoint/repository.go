@@ -23,6 +23,7 @@ import (
 const (
 	dataPrefix     = "checkpoints/data/"
 	verifiedPrefix = "checkpoints/verified/"
+	retainedPrefix = "checkpoints/retained/"
 	requestTimeout = 5 * time.Second
 )
 
@@ -35,6 +36,9 @@ func formatManifestKey(id uint64) string { return formatDataPrefix(id) + "manife
 
 // FormatVerifiedKey returns the key that lists checkpoint id for restores.
 func FormatVerifiedKey(id uint64) string { return fmt.Sprintf("%s%020d", verifiedPrefix, id) }
+
+// FormatRetainedKey returns the key that lists checkpoint id for readers of the recovery window.
+func FormatRetainedKey(id uint64) string { return fmt.Sprintf("%s%020d", retainedPrefix, id) }
 
 func (f File) formatChunkKey(index int) string {
 	return fmt.Sprintf("%s%s.%d", formatDataPrefix(f.OwnerID), f.Name, index)
@@ -53,6 +57,7 @@ type Repository struct {
 	store     retry.Store
 	clusterID uint64
 	buffers   sync.Pool
+	window    windowCache
 }
 
 // NewRepository returns the repository of cluster clusterID.
@@ -66,10 +71,19 @@ func NewRepository(scheduler scheduler.Scheduler, store objectstore.Store, clust
 
 // ListVerified returns the IDs of the verified checkpoints, newest first.
 func (r *Repository) ListVerified(ctx context.Context) ([]uint64, error) {
-	objects, err := r.store.List(ctx, verifiedPrefix, 0)
+	return r.listIDs(ctx, verifiedPrefix)
+}
+
+// ListRetained returns the IDs of the retained checkpoints, newest first.
+func (r *Repository) ListRetained(ctx context.Context) ([]uint64, error) {
+	return r.listIDs(ctx, retainedPrefix)
+}
+
+func (r *Repository) listIDs(ctx context.Context, prefix string) ([]uint64, error) {
+	objects, err := r.store.List(ctx, prefix, 0)
 	var ids []uint64
 	for _, object := range slices.Backward(objects) {
-		if id, isValid := parseOwnerID(object.Key, verifiedPrefix); isValid {
+		if id, isValid := parseOwnerID(object.Key, prefix); isValid {
 			ids = append(ids, id)
 		}
 	}
@@ -78,8 +92,17 @@ func (r *Repository) ListVerified(ctx context.Context) ([]uint64, error) {
 
 // ReadManifest returns the first intact copy of the manifest of checkpoint id.
 func (r *Repository) ReadManifest(ctx context.Context, id uint64) (Manifest, error) {
+	return r.readFirstManifest(ctx, id, formatManifestKey(id), FormatVerifiedKey(id))
+}
+
+// ReadRetainedManifest is ReadManifest for a checkpoint that may be retained.
+func (r *Repository) ReadRetainedManifest(ctx context.Context, id uint64) (Manifest, error) {
+	return r.readFirstManifest(ctx, id, formatManifestKey(id), FormatRetainedKey(id), FormatVerifiedKey(id))
+}
+
+func (r *Repository) readFirstManifest(ctx context.Context, id uint64, keys ...string) (Manifest, error) {
 	damage := ErrDamaged
-	for _, key := range []string{formatManifestKey(id), FormatVerifiedKey(id)} {
+	for _, key := range keys {
 		manifest, err := r.readManifestCopy(ctx, key, id)
 		if err == nil || ctx.Err() != nil {
 			return manifest, err

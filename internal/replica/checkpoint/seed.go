@@ -12,7 +12,7 @@ const SeedID = 1
 
 // UploadSeed uploads and reads back a snapshot at full speed, and lists it as
 // verified. The prefix must have no members yet. It uses only the Scheduler,
-// Repository, Logger, FS, Directory, WriteSnapshot and ValidateFile of config.
+// Repository, Logger, FS, Directory, WriteSnapshot, GetRevisionAndDate and ValidateFile of config.
 func UploadSeed(ctx context.Context, config Config) (Manifest, error) {
 	config.Policy = config.applyDefaults()
 	transfer := &upload{

@@ -90,6 +90,9 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 	if u.config.GetEntryChecksum != nil {
 		manifest.EntryChecksum = u.config.GetEntryChecksum(manifest.Position)
 	}
+	if u.config.GetRevisionAndDate != nil {
+		manifest.MaxRevision, manifest.MaxDate = u.config.GetRevisionAndDate()
+	}
 	names, err := fs.List(directory)
 	if err != nil {
 		return Manifest{}, err
@@ -112,8 +115,8 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 	return manifest, u.config.Repository.writeManifest(ctx, u.writeObject, formatManifestKey(pending.ID), manifest)
 }
 
-// loadStoredFiles sets storedFiles. It returns the objects of all checkpoints,
-// unless there is no file to reuse.
+// loadStoredFiles sets storedFiles. It returns the objects of at least the parent
+// and all later checkpoints, unless there is no file to reuse.
 func (u *upload) loadStoredFiles(ctx context.Context, parentID uint64) ([]objectstore.ObjectInfo, error) {
 	files := u.progress.listFiles()
 	if parentID != 0 {
@@ -127,13 +130,17 @@ func (u *upload) loadStoredFiles(ctx context.Context, parentID uint64) ([]object
 	if len(files) == 0 {
 		return nil, nil
 	}
-	objects, err := u.config.Repository.store.List(ctx, dataPrefix, 0)
+	// A recovery window holds many times as many objects. Reconcile checks the older ones in rotation.
+	afterKey := ""
+	if len(u.config.Log.GetCatalog().Retained) > 0 {
+		afterKey = formatDataPrefix(parentID)
+	}
+	listing, err := u.config.Repository.listData(ctx, afterKey, 0)
 	if err != nil {
 		return nil, err
 	}
-	sizes := indexSizes(objects)
-	u.storedFiles = indexFiles(slices.DeleteFunc(files, func(file File) bool { return sizes.checkFiles(file) != nil }))
-	return objects, nil
+	u.storedFiles = indexFiles(slices.DeleteFunc(files, func(file File) bool { return listing.checkFiles(file) != nil }))
+	return listing.objects, nil
 }
 
 func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64) (File, error) {

@@ -8,7 +8,9 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
 
 // This file compares the log with what the member has applied. It reads without
@@ -17,8 +19,8 @@ import (
 const (
 	// auditInterval bounds how long a busy member overlooks the loss of the newest entries.
 	auditInterval = 5 * time.Second
-	// listingTimeout allows for a log of 100 pages in one attempt.
-	listingTimeout = 30 * time.Second
+	// minComparedCount covers the default log retention at the reference load.
+	minComparedCount = 1 << 15
 )
 
 // entryCondition is what the store holds at a committed position.
@@ -55,27 +57,34 @@ func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondi
 	return condition, nil
 }
 
-// listPositions returns the positions above basePosition that hold an object other than an empty one, in order.
-func (m *Manager) listPositions(ctx context.Context, basePosition uint64) (positions []uint64, err error) {
-	var objects []objectstore.ObjectInfo
-	store := m.store
-	store.Timeout = listingTimeout
-	err = store.Do(ctx, log.KeyPrefix, func(ctx context.Context) (err error) {
-		objects, err = m.config.Store.ListAfter(ctx, log.KeyPrefix, log.FormatKey(basePosition), 0)
-		return err
+// scanPositions visits the positions above basePosition that hold an object other than
+// an empty one, in order, until visit returns false.
+func (m *Manager) scanPositions(ctx context.Context, basePosition uint64, visit func(position uint64) bool) error {
+	return m.store.Scan(ctx, log.KeyPrefix, log.FormatKey(basePosition), func(object objectstore.ObjectInfo) bool {
+		position, isEntry := log.ParseKey(object.Key)
+		return !isEntry || object.Size == 0 || visit(position)
 	})
-	for _, object := range objects {
-		if position, isEntry := log.ParseKey(object.Key); isEntry && object.Size > 0 {
+}
+
+// listPositions returns those of scanPositions up to lastPosition.
+func (m *Manager) listPositions(ctx context.Context, basePosition, lastPosition uint64) (positions []uint64, err error) {
+	err = m.scanPositions(ctx, basePosition, func(position uint64) bool {
+		if position <= lastPosition {
 			positions = append(positions, position)
 		}
-	}
+		return position < lastPosition
+	})
 	return positions, err
 }
 
 // hasDataFrom reports whether a checkpoint or an entry of this cluster is at or above position.
 func (m *Manager) hasDataFrom(ctx context.Context, position uint64) (bool, error) {
-	positions, err := m.listPositions(ctx, position-1)
-	if err != nil || slices.ContainsFunc(positions, func(listed uint64) bool { return m.isEntryOfCluster(ctx, listed) }) {
+	hasEntry := false
+	err := m.scanPositions(ctx, position-1, func(listed uint64) bool {
+		hasEntry = m.isEntryOfCluster(ctx, listed)
+		return !hasEntry
+	})
+	if err != nil || hasEntry {
 		return true, err
 	}
 	// This comes second, so that it covers the entries that were collected meanwhile.
@@ -130,9 +139,38 @@ func (m *Manager) checkLocalState(ctx context.Context, statePosition uint64) err
 	return err
 }
 
-// checkAppliedEntries returns a stop if any retained entry differs from the one that was applied.
+// findFirstComparedPosition skips the tombstones of dead members, and the part
+// of the recovery window that neither is recent nor can be replayed by a member.
+func (m *Manager) findFirstComparedPosition(ctx context.Context, lastPosition uint64) (uint64, error) {
+	ids, err := m.repository.ListVerified(ctx)
+	var oldest checkpoint.Manifest
+	if len(ids) > 0 {
+		oldest, err = m.repository.ReadManifest(ctx, ids[len(ids)-1])
+	}
+	if err != nil && !errors.Is(err, checkpoint.ErrDamaged) {
+		return 0, err
+	}
+	position := max(min(oldest.Position, lastPosition-min(lastPosition, minComparedCount)), lastPosition-min(lastPosition, appliedSlotCount), 1)
+	for ; position < lastPosition; position++ {
+		if _, isKnown := m.applied.getChecksum(position); isKnown {
+			break
+		}
+	}
+	if isRetired, err := m.isTruncatedAbove(ctx, position-1); err != nil || !isRetired {
+		return position, err
+	}
+	retiredCount, err := retention.CountRetired(ctx, m.store)
+	return max(position, retiredCount*m.config.Identity.SegmentSize), err
+}
+
+// checkAppliedEntries returns a stop if any recent entry differs from the one that was applied.
 func (m *Manager) checkAppliedEntries(ctx context.Context) error {
-	positions, err := m.listPositions(ctx, 0)
+	lastPosition := m.applied.getLastPosition()
+	firstPosition, err := m.findFirstComparedPosition(ctx, lastPosition)
+	if err != nil {
+		return err
+	}
+	positions, err := m.listPositions(ctx, firstPosition-1, lastPosition)
 	if err != nil {
 		return err
 	}

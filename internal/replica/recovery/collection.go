@@ -22,6 +22,9 @@ const (
 	maximumSweepInterval = time.Hour
 )
 
+// maxOperationsPerStep bounds a step after the recovery window was shortened. Each operation waits for a commit.
+const maxOperationsPerStep = 16
+
 // restoreReportDelay allows for the time until a downloaded chunk shows in a
 // record: it is sampled, and then waits for a heartbeat and its PUT.
 const restoreReportDelay = 5 * time.Second
@@ -94,7 +97,8 @@ func (c *collection) collectGarbage(ctx context.Context) (hasMoreWork bool, err 
 		}
 	}
 	current, isSweepDue := c.log.GetCatalog(), !c.isSweeping && c.config.Scheduler.Now() >= c.nextSweepTime
-	if isSweepDue || !slices.Equal(current.Verified, c.reconciled.Verified) || countFinished(current) != countFinished(c.reconciled) {
+	if isSweepDue || !slices.Equal(current.Verified, c.reconciled.Verified) || !slices.Equal(current.Retained, c.reconciled.Retained) ||
+		countFinished(current) != countFinished(c.reconciled) {
 		if err := c.repository.Reconcile(ctx, c.log, current); err != nil {
 			return false, err
 		}
@@ -161,17 +165,30 @@ func (m *Manager) isProgressing(record registry.Record) bool {
 // and the new one is ever the oldest.
 func (c *collection) findDrops() (operations []catalog.Operation) {
 	current := c.log.GetCatalog()
-	agreedID := c.findAgreedCheckpoint(current).ID
+	agreedID, plan := c.findAgreedCheckpoint(current).ID, c.planWindow(current)
 	for _, verified := range slices.Backward(current.Verified) {
-		if verified.ID < agreedID && current.IsDroppable(verified.ID) {
+		switch {
+		case verified.ID >= agreedID || !current.IsDroppable(verified.ID):
+		case plan.Needs(verified.ID):
+			operations = append(operations, catalog.Operation{Kind: catalog.Retain, ID: verified.ID})
+		default:
 			operations = append(operations, catalog.Operation{Kind: catalog.Drop, ID: verified.ID})
+		}
+	}
+	for _, retained := range current.Retained {
+		if !plan.Needs(retained.ID) && len(operations) < maxOperationsPerStep {
+			operations = append(operations, catalog.Operation{Kind: catalog.Release, ID: retained.ID})
 		}
 	}
 	return operations
 }
 
+func (c *collection) planWindow(current catalog.Catalog) catalog.WindowPlan {
+	return current.PlanWindow(c.machine.Settings().RecoveryWindow, c.config.Store.EstimateTime())
+}
+
 // computeFloor returns the position below which neither of two listed
-// checkpoints, nor the anchor, nor any progressing member needs the log.
+// checkpoints, nor the anchor, nor the recovery window, nor any progressing member needs the log.
 func (c *collection) computeFloor() uint64 {
 	floor := c.findAgreedCheckpoint(c.reconciled).Position
 	for _, record := range c.config.Registry.GetRecords() {
@@ -179,5 +196,5 @@ func (c *collection) computeFloor() uint64 {
 			floor = min(floor, record.DurablePosition)
 		}
 	}
-	return floor
+	return min(floor, c.planWindow(c.reconciled).Floor)
 }

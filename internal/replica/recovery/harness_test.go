@@ -46,11 +46,13 @@ var identity = cluster.Identity{ClusterID: 1, SegmentSize: 8}
 // fixture runs replicas on simulated time.
 type fixture struct {
 	*simscheduler.Simulation
-	t          *testing.T
+	t          testing.TB
 	ctx        context.Context
 	bucket     *simstore.Bucket
 	members    []*testMember
 	writeCount int64
+	// initialSettings are those of the identity.
+	initialSettings command.Settings
 	// checkpointInterval and logRetention apply to members that start afterwards.
 	checkpointInterval, logRetention time.Duration
 }
@@ -105,6 +107,10 @@ func runFixture(t *testing.T, memberCount int, test func(f *fixture)) {
 
 func runSeed(t *testing.T, seed uint64, memberCount int, test func(f *fixture)) {
 	t.Parallel()
+	runSimulation(t, seed, memberCount, test)
+}
+
+func runSimulation(t testing.TB, seed uint64, memberCount int, test func(f *fixture)) {
 	simulation := simscheduler.New(seed)
 	defer simulation.Close()
 	require.NoError(t, simulation.Run(func(ctx context.Context) {
@@ -163,6 +169,7 @@ func (f *fixture) startMember(member *testMember) {
 			return nil
 		})),
 	}
+	config.Identity.InitialSettings = f.initialSettings
 	config.Registry = registry.New(registry.Config{
 		Scheduler: member.process, Store: member.client, Logger: config.Logger,
 		ClusterID: identity.ClusterID, Member: registry.Member{ID: config.MemberID, Name: member.name}, LogRetention: f.logRetention,

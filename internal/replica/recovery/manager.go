@@ -245,7 +245,7 @@ func (m *Manager) newCheckpointer(log catalogLog) *checkpoint.Checkpointer {
 		CatalogChanged:   m.checkpointerWakeup,
 		RestoredFiles:    m.restoredFiles,
 		WriteSnapshot:    m.machine.Checkpoint,
-		GetEntryChecksum: m.getManifestChecksum,
+		GetEntryChecksum: m.getManifestChecksum, GetRevisionAndDate: m.machine.GetManifestBounds,
 		ValidateFile:     func(path string) error { return mvcc.ValidateFile(m.directory.fs, path) },
 		IsStoreReachable: log.replica.IsStoreReachable, GetDamagedPosition: m.getDamagedPosition,
 		GetPeerIDs: func() (ids []uint64) {

@@ -17,7 +17,7 @@ import (
 // checkpoints above the damage, and a member that needs the objects waits for one.
 
 const (
-	// The survey lists the retained log once in a retention period, within these limits.
+	// The survey lists the log that a restore needs once in a retention period, within these limits.
 	minimumSurveyInterval = 5 * time.Second
 	maximumSurveyInterval = 5 * time.Minute
 	// While a member has been starting for less than startPeriod, the others read
@@ -118,7 +118,7 @@ func (m *Manager) findMissingPosition(ctx context.Context, basePosition, lastPos
 	if lastPosition <= basePosition {
 		return 0, nil
 	}
-	positions, err := m.listPositions(ctx, basePosition)
+	positions, err := m.listPositions(ctx, basePosition, lastPosition)
 	for position := lastPosition; position > basePosition && err == nil; position-- {
 		if _, isListed := slices.BinarySearch(positions, position); !isListed {
 			return position, nil

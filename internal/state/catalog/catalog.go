@@ -23,10 +23,16 @@ const (
 	MarkDamaged
 	// Drop removes a checkpoint that is older than two usable ones.
 	Drop
+	// Retain is Drop, except that the checkpoint's objects stay for the recovery window.
+	// It and Release need feature version 3.
+	Retain
+	// Release removes a retained checkpoint.
+	Release
 )
 
 var kindNames = map[Kind]string{
 	Start: "Start", Progress: "Progress", Publish: "Publish", Verify: "Verify", Abort: "Abort", MarkDamaged: "MarkDamaged", Drop: "Drop",
+	Retain: "Retain", Release: "Release",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -67,7 +73,7 @@ type Checkpoint struct {
 // reused. Only the pending checkpoint adds references, and only to its own
 // objects or those of its parent, which stays in Verified meanwhile. So an
 // object of a checkpoint up to LastID that is neither pending nor referenced
-// from Verified stays unreferenced, however old the snapshot that shows it.
+// from Verified or Retained stays unreferenced, however old the snapshot that shows it.
 //
 // A checkpoint never has the lineage of its predecessor. The two newest thus
 // share no object, and one damaged object cannot destroy both.
@@ -76,6 +82,8 @@ type Catalog struct {
 	Pending Checkpoint
 	// Verified is in ascending order of ID and of position.
 	Verified []Checkpoint
+	// Retained, in the same order, serves only readers of earlier states. Members never restore one.
+	Retained []RetainedCheckpoint
 }
 
 // Apply executes operation at date, and reports whether its precondition held.
@@ -98,7 +106,11 @@ func (c *Catalog) Apply(operation Operation, date int64) bool {
 	case operation.Kind == MarkDamaged && c.Contains(operation.ID):
 		c.markDamaged(c.Find(operation.ID).Lineage)
 	case operation.Kind == Drop && c.IsDroppable(operation.ID):
-		c.Verified = slices.DeleteFunc(slices.Clone(c.Verified), func(checkpoint Checkpoint) bool { return checkpoint.ID == operation.ID })
+		c.drop(operation.ID)
+	case operation.Kind == Retain && c.IsDroppable(operation.ID):
+		c.retain(c.Find(operation.ID))
+	case operation.Kind == Release && c.IsRetained(operation.ID):
+		c.Retained = slices.DeleteFunc(slices.Clone(c.Retained), func(retained RetainedCheckpoint) bool { return retained.ID == operation.ID })
 	default:
 		return false
 	}
@@ -111,6 +123,10 @@ func (c *Catalog) start(operation Operation, date int64) {
 	if parent := c.GetFallback(); parent.ID != 0 {
 		c.Pending.ParentID, c.Pending.Lineage = parent.ID, parent.Lineage
 	}
+}
+
+func (c *Catalog) drop(id uint64) {
+	c.Verified = slices.DeleteFunc(slices.Clone(c.Verified), func(checkpoint Checkpoint) bool { return checkpoint.ID == id })
 }
 
 func (c *Catalog) markDamaged(lineage uint64) {

@@ -54,7 +54,7 @@ func TestSupersededAuthorCannotPublish(t *testing.T) {
 func TestInvariantsHoldForAnyOperations(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var catalog Catalog
-		kinds := []Kind{Start, Start, Progress, Publish, Publish, Publish, Verify, Verify, Verify, Abort, MarkDamaged, Drop, Drop}
+		kinds := []Kind{Start, Start, Progress, Publish, Publish, Publish, Verify, Verify, Verify, Abort, MarkDamaged, Drop, Drop, Retain, Release}
 		for step := range uint64(200) {
 			operation := Operation{Kind: rapid.SampledFrom(kinds).Draw(t, "kind"), ID: catalog.LastID, Position: step}
 			if operation.Kind == Start || operation.Kind >= MarkDamaged {
@@ -68,7 +68,7 @@ func TestInvariantsHoldForAnyOperations(t *testing.T) {
 			if parentID := catalog.Pending.ParentID; parentID != 0 {
 				require.True(t, catalog.Contains(parentID) && !catalog.Find(parentID).IsDamaged)
 			}
-			if operation.Kind == Drop {
+			if operation.Kind >= Drop {
 				require.Equal(t, snapshot.GetNewest(), catalog.GetNewest())
 				require.Equal(t, snapshot.GetFallback(), catalog.GetFallback())
 			}
@@ -97,6 +97,7 @@ func FuzzDecodeOperation(f *testing.F) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add(Catalog{LastID: 2, Pending: Checkpoint{ID: 2}, Verified: []Checkpoint{{ID: 1, IsPublished: true}}}.Encode())
+	f.Add(Catalog{LastID: 9, Retained: []RetainedCheckpoint{{ID: 4, Position: 7, StartedAt: 1}}}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if catalog, err := Decode(data); err == nil {
 			decoded, err := Decode(catalog.Encode())

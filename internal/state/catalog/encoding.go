@@ -10,6 +10,10 @@ import (
 // fixed width, big-endian. Changing a field needs a new version.
 const formatVersion = 1
 
+// A catalog with retained checkpoints has retainedFormatVersion: the version byte, their
+// number in 4 bytes and the checkpoints precede the encoding of formatVersion.
+const retainedFormatVersion = 2
+
 type catalogHeader struct {
 	LastID  uint64
 	Pending Checkpoint
@@ -29,7 +33,7 @@ func DecodeOperation(data []byte) (Operation, error) {
 		return Operation{}, fmt.Errorf("decode checkpoint operation: %w", err)
 	case len(remainder) != 0:
 		return Operation{}, fmt.Errorf("decode checkpoint operation: %d trailing bytes", len(remainder))
-	case operation.Kind < Start || operation.Kind > Drop:
+	case operation.Kind < Start || operation.Kind > Release:
 		return Operation{}, fmt.Errorf("decode checkpoint operation: unknown kind %d", operation.Kind)
 	}
 	return operation, nil
@@ -37,17 +41,24 @@ func DecodeOperation(data []byte) (Operation, error) {
 
 // Encode returns the catalog's stored encoding.
 func (c Catalog) Encode() []byte {
-	return appendFields(appendFields([]byte{formatVersion}, catalogHeader{c.LastID, c.Pending}), c.Verified)
+	var buffer []byte
+	if len(c.Retained) > 0 {
+		buffer = appendFields(appendFields([]byte{retainedFormatVersion}, uint32(len(c.Retained))), c.Retained)
+	}
+	return appendFields(appendFields(append(buffer, formatVersion), catalogHeader{c.LastID, c.Pending}), c.Verified)
 }
 
 // Decode is the inverse of Catalog.Encode.
 func Decode(data []byte) (Catalog, error) {
 	var header catalogHeader
-	remainder, err := decodeHeader(data, &header)
+	retained, remainder, err := decodeRetained(data)
+	if err == nil {
+		remainder, err = decodeHeader(remainder, &header)
+	}
 	if err != nil {
 		return Catalog{}, fmt.Errorf("decode checkpoint catalog: %w", err)
 	}
-	catalog := Catalog{LastID: header.LastID, Pending: header.Pending}
+	catalog := Catalog{LastID: header.LastID, Pending: header.Pending, Retained: retained}
 	for len(remainder) > 0 {
 		var checkpoint Checkpoint
 		size, err := binary.Decode(remainder, binary.BigEndian, &checkpoint)
@@ -57,6 +68,20 @@ func Decode(data []byte) (Catalog, error) {
 		catalog.Verified, remainder = append(catalog.Verified, checkpoint), remainder[size:]
 	}
 	return catalog, nil
+}
+
+func decodeRetained(data []byte) (retained []RetainedCheckpoint, remainder []byte, err error) {
+	const headerSize = 1 + 4
+	if len(data) < headerSize || data[0] != retainedFormatVersion {
+		return nil, data, nil
+	}
+	count, data := int64(binary.BigEndian.Uint32(data[1:])), data[headerSize:]
+	if count == 0 || count > int64(len(data)/binary.Size(RetainedCheckpoint{})) {
+		return nil, nil, fmt.Errorf("%d bytes cannot hold %d retained checkpoints", len(data), count)
+	}
+	retained = make([]RetainedCheckpoint, count)
+	size, err := binary.Decode(data, binary.BigEndian, retained)
+	return retained, data[size:], err
 }
 
 func appendFields(buffer []byte, value any) []byte {

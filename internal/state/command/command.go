@@ -4,6 +4,7 @@ package command
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,6 +20,9 @@ type Command struct {
 	RequestID string
 	// Identity is the sender. Its permissions are checked at apply time.
 	Identity auth.Identity
+	// ClientAddress is the remote end of the sender's connection. It needs
+	// FeatureBoundedApply, and is recorded only for `tailrace history`.
+	ClientAddress netip.AddrPort
 
 	Put         *pb.PutRequest
 	DeleteRange *pb.DeleteRangeRequest
@@ -104,9 +108,12 @@ type Settings struct {
 	DeferredDeletionKeys uint32 `json:"deferred_deletion_keys,omitzero"`
 	// WorkLimits needs FeatureBoundedApply, unless it is zero.
 	WorkLimits WorkLimits `json:"work_limits,omitzero"`
+	// RecoveryWindow is how long the bucket keeps every state restorable. It needs FeatureBoundedApply, unless it is zero.
+	RecoveryWindow time.Duration `json:"recovery_window_nanoseconds,omitzero"`
 }
 
-// DefaultSettings returns the settings of a new cluster.
+// DefaultSettings returns the settings of a new cluster, except for the recovery
+// window, whose default depends on the command that creates the cluster.
 func DefaultSettings() Settings {
 	settings := FallbackSettings()
 	settings.FeatureVersion = FeatureVersion

@@ -2,11 +2,13 @@ package command_test
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -26,13 +28,15 @@ var (
 func TestEncodingRoundTrips(t *testing.T) {
 	generator := commandtest.NewGenerator(1)
 	kinds := map[command.Kind]bool{}
+	addresses := []netip.AddrPort{{}, netip.MustParseAddrPort("192.0.2.1:65535"), netip.MustParseAddrPort("[2001:db8::1]:1")}
 	for range 500 {
 		original := generator.DrawCommand()
+		original.ClientAddress = addresses[generator.IntN(len(addresses))]
 		kinds[original.Kind()] = true
 		encoded := command.Encode(original)
 		decoded, err := command.Decode(encoded)
 		require.NoError(t, err)
-		require.Empty(t, cmp.Diff(original, decoded, protocmp.Transform()))
+		require.Empty(t, cmp.Diff(original, decoded, protocmp.Transform(), cmpopts.EquateComparable(netip.AddrPort{})))
 
 		_, err = command.Decode(encoded[:generator.IntN(len(encoded))])
 		require.Error(t, err, "truncated")
@@ -44,9 +48,9 @@ func TestEncodingRoundTrips(t *testing.T) {
 
 func TestDecodeRefusesUnknownVersions(t *testing.T) {
 	encoded := command.Encode(command.Command{Put: newPut("k", "v", 0)})
-	encoded[0] = 3
+	encoded[0] = 5
 	_, err := command.Decode(encoded)
-	require.ErrorContains(t, err, "unknown format version 3")
+	require.ErrorContains(t, err, "unknown format version 5")
 
 	_, err = command.Decode(command.Encode(command.Command{Settings: &command.Settings{FeatureVersion: command.FeatureVersion + 1}}))
 	require.ErrorContains(t, err, "feature version")

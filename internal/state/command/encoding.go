@@ -2,6 +2,8 @@ package command
 
 import (
 	"fmt"
+	"math"
+	"net/netip"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,17 +18,23 @@ import (
 // unknown fields into the log, where a later build might give them a meaning.
 const formatVersion = 1
 
-// proofFormatVersion is formatVersion with a CompareProof at the end.
-const proofFormatVersion = 2
+// Each optional part at the end of a command adds its flag to formatVersion.
+const (
+	proofFlag   = 1
+	addressFlag = 2
+)
 
 // Encode returns the log encoding of c.
 func Encode(c Command) []byte {
 	w := make(codec.Writer, 0, estimateSize(&c))
-	if c.CompareProof == nil {
-		w.WriteUint(formatVersion)
-	} else {
-		w.WriteUint(proofFormatVersion)
+	version := uint64(formatVersion)
+	if c.CompareProof != nil {
+		version += proofFlag
 	}
+	if c.ClientAddress.IsValid() {
+		version += addressFlag
+	}
+	w.WriteUint(version)
 	w.WriteString(c.RequestID)
 	w.WriteString(c.Identity.User)
 	w.WriteUint(c.Identity.CredentialRevision)
@@ -34,13 +42,36 @@ func Encode(c Command) []byte {
 	if c.CompareProof != nil {
 		c.CompareProof.encode(&w)
 	}
+	if c.ClientAddress.IsValid() {
+		writeAddress(&w, c.ClientAddress)
+	}
 	return w
+}
+
+// writeAddress omits the zone of an IPv6 address.
+func writeAddress(w *codec.Writer, address netip.AddrPort) {
+	octets := address.Addr().As16()
+	if address.Addr().Is4() {
+		w.WriteBytes(octets[12:])
+	} else {
+		w.WriteBytes(octets[:])
+	}
+	w.WriteUint(uint64(address.Port()))
+}
+
+func readAddress(r *codec.Reader) netip.AddrPort {
+	host, isValid := netip.AddrFromSlice(r.ReadBytes())
+	port := r.ReadUint()
+	if !isValid || port > math.MaxUint16 {
+		r.Fail(fmt.Errorf("client address %v with port %d is invalid", host, port))
+	}
+	return netip.AddrPortFrom(host, uint16(port))
 }
 
 // estimateSize returns a capacity that fits the common commands.
 func estimateSize(c *Command) int {
-	const overhead = 32
-	size := overhead + len(c.RequestID) + len(c.Identity.User) + len(c.Put.GetKey()) + len(c.Put.GetValue()) +
+	const overhead, maxAddressSize = 32, 20
+	size := overhead + maxAddressSize + len(c.RequestID) + len(c.Identity.User) + len(c.Put.GetKey()) + len(c.Put.GetValue()) +
 		len(c.DeleteRange.GetKey()) + len(c.DeleteRange.GetRangeEnd())
 	for _, compare := range c.Txn.GetCompare() {
 		size += overhead + len(compare.GetKey()) + len(compare.GetValue())
@@ -111,7 +142,7 @@ func (c *Command) EncodePayload(w *codec.Writer) {
 func Decode(data []byte) (Command, error) {
 	r := codec.NewReader(data)
 	version := r.ReadUint()
-	if version != formatVersion && version != proofFormatVersion {
+	if version < formatVersion || version > formatVersion+proofFlag+addressFlag {
 		r.Fail(fmt.Errorf("unknown format version %d", version))
 	}
 	c := Command{RequestID: r.ReadString(), Identity: auth.Identity{User: r.ReadString(), CredentialRevision: r.ReadUint()}}
@@ -156,8 +187,11 @@ func Decode(data []byte) (Command, error) {
 	default:
 		r.Fail(fmt.Errorf("unknown kind %d", kind))
 	}
-	if version == proofFormatVersion {
+	if (version-formatVersion)&proofFlag != 0 {
 		c.CompareProof = decodeCompareProof(r)
+	}
+	if (version-formatVersion)&addressFlag != 0 {
+		c.ClientAddress = readAddress(r)
 	}
 	if err := r.Finish(); err != nil {
 		return Command{}, fmt.Errorf("decode command: %w", err)
@@ -177,6 +211,7 @@ func (s *Settings) Encode(w *codec.Writer) {
 	}
 	if s.FeatureVersion >= FeatureBoundedApply {
 		s.WorkLimits.encode(w)
+		w.WriteInt(int64(s.RecoveryWindow))
 	}
 }
 
@@ -196,6 +231,7 @@ func DecodeSettings(r *codec.Reader) Settings {
 	}
 	if settings.FeatureVersion >= FeatureBoundedApply {
 		settings.WorkLimits = decodeWorkLimits(r)
+		settings.RecoveryWindow = time.Duration(r.ReadInt())
 	}
 	return settings
 }

@@ -299,6 +299,10 @@ func ValidateSettings(s Settings) error {
 	if s.WorkLimits != (WorkLimits{}) && s.FeatureVersion < FeatureBoundedApply {
 		return status.Errorf(codes.InvalidArgument, "tailrace: the limits on commands and entries need feature version %d, not %d", FeatureBoundedApply, s.FeatureVersion)
 	}
+	if s.RecoveryWindow < 0 || s.RecoveryWindow != 0 && s.FeatureVersion < FeatureBoundedApply {
+		return status.Errorf(codes.InvalidArgument, "tailrace: the recovery window must not be negative and needs feature version %d, but is %v at version %d",
+			FeatureBoundedApply, s.RecoveryWindow, s.FeatureVersion)
+	}
 	if err := s.WorkLimits.Validate(); err != nil {
 		return status.Errorf(codes.InvalidArgument, "tailrace: %v", err)
 	}

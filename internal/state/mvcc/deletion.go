@@ -144,7 +144,7 @@ func (s *Store) ScanDeletedKeys(event Event, query Query, visit func(*mvccpb.Key
 		return err
 	}
 	defer current.release()
-	if event.Kv.ModRevision < current.getCollectableRevision() {
+	if event.Kv.ModRevision < current.getRetainedRevision() {
 		return ErrCompacted
 	}
 	keys := newKeyRange(event.Kv.Key, event.RangeEnd).intersect(newKeyRange(query.Key, query.End))

@@ -1,0 +1,49 @@
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+// dataListing holds the checkpoint objects of a range of keys, in order.
+type dataListing struct {
+	objects []objectstore.ObjectInfo
+	// The range excludes afterKey and includes lastKey. An empty key is no bound.
+	afterKey, lastKey string
+}
+
+// listData lists the first limit objects above afterKey, or all if limit is 0.
+func (r *Repository) listData(ctx context.Context, afterKey string, limit int) (dataListing, error) {
+	listing := dataListing{afterKey: afterKey}
+	err := r.store.Scan(ctx, dataPrefix, afterKey, func(object objectstore.ObjectInfo) bool {
+		if listing.objects = append(listing.objects, object); len(listing.objects) == limit {
+			listing.lastKey = object.Key
+		}
+		return listing.lastKey == ""
+	})
+	return listing, err
+}
+
+// checkFiles returns ErrDamaged for the first chunk within the listed range that is missing or has another size.
+func (l dataListing) checkFiles(files ...File) error {
+	for _, file := range files {
+		for index := range file.countChunks() {
+			key := file.formatChunkKey(index)
+			if key <= l.afterKey || l.lastKey != "" && key > l.lastKey {
+				continue
+			}
+			_, length := file.getChunkBounds(index)
+			objectIndex, exists := slices.BinarySearchFunc(l.objects, key, func(object objectstore.ObjectInfo, key string) int { return cmp.Compare(object.Key, key) })
+			if !exists {
+				return fmt.Errorf("%w: %s is missing", ErrDamaged, key)
+			} else if size := l.objects[objectIndex].Size; size != length {
+				return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, key, size, length)
+			}
+		}
+	}
+	return nil
+}
