@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,7 +50,7 @@ func (failoverBuilder) ParseConfig(text json.RawMessage) (serviceconfig.LoadBala
 }
 
 func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
-	wrapped := &failoverConn{ClientConn: conn}
+	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount)}
 	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
 	return failoverBalancer{endpointsharding.NewBalancer(wrapped, options, balancer.Get(pickfirst.Name).Build, endpointsharding.Options{}), wrapped}
 }
@@ -79,10 +80,12 @@ type failoverConn struct {
 	config   atomic.Pointer[balancerConfig]
 	picker   atomic.Pointer[failoverPicker]
 	monitors map[balancer.SubConn]*monitor
+	// watchTargets has a member for each watch stream that was ended to balance the load, and is not yet open again.
+	watchTargets chan *memberHealth
 }
 
 func (c *failoverConn) UpdateState(state balancer.State) {
-	picker, monitors := &failoverPicker{zone: c.config.Load().Zone}, map[balancer.SubConn]*monitor{}
+	picker, monitors := &failoverPicker{conn: c, zone: c.config.Load().Zone}, map[balancer.SubConn]*monitor{}
 	picker.nextIndex.Store(rand.Uint32())
 	for _, child := range endpointsharding.ChildStatesFromPicker(state.Picker) {
 		if child.State.ConnectivityState != connectivity.Ready {
@@ -94,7 +97,7 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 		}
 		current := c.monitors[picked.SubConn]
 		if current == nil {
-			current = c.startMonitor(readyMember{picked.SubConn, newMemberHealth()})
+			current = c.startMonitor(readyMember{picked.SubConn, child.Endpoint.Addresses[0].Addr, newMemberHealth()})
 		}
 		delete(c.monitors, picked.SubConn)
 		monitors[picked.SubConn], picker.members = current, append(picker.members, current.member)
@@ -111,11 +114,13 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 }
 
 type readyMember struct {
-	conn   balancer.SubConn
-	health *memberHealth
+	conn    balancer.SubConn
+	address string
+	health  *memberHealth
 }
 
 type failoverPicker struct {
+	conn *failoverConn
 	// zone is the client's own, or empty.
 	zone      string
 	members   []readyMember
@@ -128,6 +133,9 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 		selected = new(selection)
 	}
 	member := p.selectMember(selected)
+	if selected.placement != nil {
+		member = selected.placement.placeStream(p, member)
+	}
 	if selected.needsDescription && !member.health.isDescribed() {
 		return balancer.PickResult{}, errNoLockFailover
 	}
@@ -139,15 +147,41 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	return balancer.PickResult{SubConn: member.conn}, nil
 }
 
-// selectMember returns the next member of the best rank. Within a rank it prefers the
-// client's zone, or any zone but that of the avoided member.
-func (p *failoverPicker) selectMember(selected *selection) readyMember {
-	now, statuses, slowCount := time.Now(), make([]healthStatus, len(p.members)), 0
+// rankMembers returns the status of each member. If most are slow, skipping them would overload
+// the rest, so only those stay slow that are late over twice as often as the median one.
+func (p *failoverPicker) rankMembers(now time.Time) []healthStatus {
+	statuses, slowCount, servingCount := make([]healthStatus, len(p.members)), 0, 0
 	for index, member := range p.members {
 		if statuses[index] = member.health.getStatus(now); statuses[index].rank == slowRank {
 			slowCount++
 		}
+		if statuses[index].rank <= slowRank {
+			servingCount++
+		}
 	}
+	if slowCount <= servingCount/2 {
+		return statuses
+	}
+	var lateCounts []int
+	for _, status := range statuses {
+		if status.rank <= slowRank {
+			lateCounts = append(lateCounts, status.lateCount)
+		}
+	}
+	slices.Sort(lateCounts)
+	for index, status := range statuses {
+		if status.rank == slowRank && status.lateCount <= 2*lateCounts[servingCount/2] {
+			statuses[index].rank = normalRank
+		}
+	}
+	return statuses
+}
+
+// selectMember returns the next member of the best rank. Within a rank it prefers the
+// client's zone, or any zone but that of the avoided member.
+func (p *failoverPicker) selectMember(selected *selection) readyMember {
+	now := time.Now()
+	statuses := p.rankMembers(now)
 	var avoided description
 	if selected.avoided != nil {
 		avoided = selected.avoided.getStatus(now).description
@@ -166,11 +200,7 @@ func (p *failoverPicker) selectMember(selected *selection) readyMember {
 		// Two endpoints can lead to one member.
 		case member.health == selected.avoided, avoided.memberID != 0 && status.memberID == avoided.memberID:
 			status.rank = avoidedRank
-		case status.rank != slowRank:
-		case slowCount > len(p.members)/2:
-			// The cluster is slow, and skipping most of it would overload the rest.
-			status.rank = normalRank
-		case selected.allowsTrial && zoneRank == 0 && member.health.takeTrial(now):
+		case status.rank == slowRank && selected.allowsTrial && zoneRank == 0 && member.health.takeTrial(now):
 			return member
 		}
 		if best < 0 || cmp.Or(cmp.Compare(status.rank, statuses[best].rank), cmp.Compare(zoneRank, bestZoneRank)) < 0 {
@@ -191,6 +221,8 @@ type selection struct {
 	allowsTrial bool
 	// needsDescription excludes the members that have not answered a probe, such as those of release 0.1.
 	needsDescription bool
+	// placement is set for a watch stream.
+	placement *watchPlacement
 
 	// The picker sets these to its choice, and to whether it had one.
 	health         atomic.Pointer[memberHealth]

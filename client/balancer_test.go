@@ -49,6 +49,34 @@ func TestSlowMemberGetsOnlyTrialsUntilItRecovers(t *testing.T) {
 	})
 }
 
+func TestMemberThatIsSometimesLateGetsFewCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, lateInterval = 10_000, 10
+		picker, count := newPicker(5, 0), 0
+		for range callCount {
+			health := picker.selectMember(&selection{allowsTrial: true}).health
+			isFirst := health == picker.members[0].health
+			if isFirst {
+				count++
+			}
+			health.observeAnswer(time.Now(), isFirst && count%lateInterval == 0)
+		}
+		assert.Less(t, count, callCount/20)
+	})
+}
+
+func TestSlowestMemberIsSkippedAmongSlowMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		picker := newPicker(5, 4)
+		for range 10 {
+			picker.members[0].health.observeAnswer(time.Now(), true)
+		}
+		for range 10 {
+			assert.NotSame(t, picker.members[0].health, picker.selectMember(new(selection)).health)
+		}
+	})
+}
+
 func TestSlowMajorityKeepsItsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		assert.Equal(t, []int{100, 100, 100, 100, 100}, newPicker(5, 3).countCalls(500, 3))
@@ -90,14 +118,18 @@ func TestFailedMembersShareCallsUntilProbesPass(t *testing.T) {
 func TestHedgesFromSilentMemberNeedNoCredit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		exhausted, member := &hedger{debt: maxHedgeCredit}, newMemberHealth()
-		assert.False(t, exhausted.takeCredit(member))
+		takeCredit := func() bool {
+			isSilent, _ := member.getSilence()
+			return exhausted.takeCredit(isSilent)
+		}
+		assert.False(t, takeCredit())
 		now := time.Now()
 		for range slowLateCount {
-			member.observeOvertaken(now, now)
+			member.observeOvertaken(now, initialHedgeDelay)
 		}
-		assert.True(t, exhausted.takeCredit(member))
+		assert.True(t, takeCredit())
 		member.observeMessage(now.Add(time.Millisecond))
-		assert.False(t, exhausted.takeCredit(member))
+		assert.False(t, takeCredit())
 	})
 }
 

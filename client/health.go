@@ -11,10 +11,14 @@ const (
 	// exclusionPeriod is how long a member is skipped after a failed attempt, unless a probe finds it healthy.
 	exclusionPeriod    = 10 * time.Second
 	minExclusionPeriod = time.Second
-	// A member is slow while slowLateCount of its last eight attempts were late.
+	// A member is slow from slowLateCount late attempts in eight, until recoveryCount consecutive ones are prompt.
 	slowLateCount = 2
-	// recoveryCount consecutive prompt attempts make a slow member normal again.
 	recoveryCount = 4
+	// It is also slow while chronicLateCount of its last 64 were late, as when it is short of CPU.
+	chronicLateCount = 5
+	// streamSilenceTimeout is how long streams stay with a member that calls have found to be silent. Calls
+	// notice 10 ms of silence, and moving streams that often would collect them on the least disturbed member.
+	streamSilenceTimeout = 200 * time.Millisecond
 	// A slow member gets one trial call in minTrialInterval. Each late trial multiplies that by
 	// trialBackoffFactor, up to maxTrialInterval, which keeps trials out of the 99th percentile.
 	// It gets at least one in each exclusionPeriod.
@@ -25,19 +29,22 @@ const (
 
 // memberHealth is what this client knows of one member. It lasts as long as the connection.
 type memberHealth struct {
-	// wakeup tells the monitor that the member has failed, or has a new stream.
+	// wakeup tells the monitor that the member has failed, is silent, or has a new stream.
 	wakeup chan struct{}
 
 	mutex       sync.Mutex
 	description description
 	failedAt    time.Time
 	// lateAttempts has one bit for each of the last attempts, the newest lowest.
-	lateAttempts uint8
+	lateAttempts uint64
 	// heardAt is the time of the last response or stream message.
 	heardAt time.Time
 	// isSilent lasts from a call or probe that only another member answered until this one sends anything.
 	// isUnready lasts from a probe that showed it as lagging or not ready until one shows it as healthy.
 	isSilent, isUnready bool
+	// silenced is closed while isSilent is set. needsProbe asks the monitor to check at once.
+	silenced   chan struct{}
+	needsProbe bool
 	// skippedCount calls have gone to other members since the last trial, at triedAt.
 	skippedCount, trialInterval int
 	triedAt                     time.Time
@@ -46,12 +53,14 @@ type memberHealth struct {
 }
 
 func newMemberHealth() *memberHealth {
-	return &memberHealth{wakeup: make(chan struct{}, 1), streams: map[*context.CancelCauseFunc]struct{}{}}
+	return &memberHealth{wakeup: make(chan struct{}, 1), silenced: make(chan struct{}), streams: map[*context.CancelCauseFunc]struct{}{}}
 }
 
 // healthStatus orders members: a lower rank is better.
 type healthStatus struct {
 	rank int
+	// lateCount is the number of late attempts among the last 64.
+	lateCount int
 	description
 }
 
@@ -64,20 +73,35 @@ const (
 	avoidedRank
 )
 
-func (h *memberHealth) isSlow() bool { return bits.OnesCount8(h.lateAttempts) >= slowLateCount }
+func (h *memberHealth) isSlow() bool {
+	return bits.OnesCount8(uint8(h.lateAttempts)) >= slowLateCount && h.lateAttempts&(1<<recoveryCount-1) != 0 ||
+		bits.OnesCount64(h.lateAttempts) >= chronicLateCount
+}
+
+func (h *memberHealth) setSilent(isSilent bool) {
+	switch {
+	case isSilent == h.isSilent:
+	case isSilent:
+		close(h.silenced)
+	default:
+		h.silenced = make(chan struct{})
+	}
+	h.isSilent = isSilent
+}
 
 func (h *memberHealth) getStatus(now time.Time) healthStatus {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	status := healthStatus{normalRank, bits.OnesCount64(h.lateAttempts), h.description}
 	switch {
 	case h.isSilent || h.isUnready:
-		return healthStatus{unhealthyRank, h.description}
+		status.rank = unhealthyRank
 	case now.Sub(h.failedAt) <= exclusionPeriod:
-		return healthStatus{failedRank, h.description}
+		status.rank = failedRank
 	case h.isSlow():
-		return healthStatus{slowRank, h.description}
+		status.rank = slowRank
 	}
-	return healthStatus{normalRank, h.description}
+	return status
 }
 
 // takeTrial counts a call that skips this slow member, and reports whether it should try the member instead.
@@ -95,7 +119,8 @@ func (h *memberHealth) takeTrial(now time.Time) bool {
 func (h *memberHealth) observeAnswer(now time.Time, isLate bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.heardAt, h.isSilent = now, false
+	h.heardAt = now
+	h.setSilent(false)
 	h.recordAttempt(now, isLate)
 }
 
@@ -107,29 +132,46 @@ func (h *memberHealth) recordAttempt(now time.Time, isLate bool) {
 		if h.skippedCount, h.triedAt = 0, now; h.isSlow() {
 			h.trialInterval = min(max(h.trialInterval*trialBackoffFactor, minTrialInterval), maxTrialInterval)
 		}
-	case h.lateAttempts&(1<<recoveryCount-1) == 0:
-		h.lateAttempts, h.trialInterval = 0, 0
 	case h.isSlow():
 		h.skippedCount = h.trialInterval // The next trial follows at once, so that the member returns quickly.
+	default:
+		h.trialInterval = 0
 	}
 }
 
-// observeOvertaken records that another member answered first what this one was sent at startTime.
-func (h *memberHealth) observeOvertaken(now, startTime time.Time) {
+// observeOvertaken records that another member answered first a call that was hedged after hedgeDelay.
+func (h *memberHealth) observeOvertaken(now time.Time, hedgeDelay time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.recordAttempt(now, true)
-	if h.isSlow() && h.heardAt.Before(startTime) {
-		h.isSilent = true
-		h.endStreams()
-		notify(h.wakeup)
+	if h.isSilent || !h.isSlow() || now.Sub(h.heardAt) < hedgeDelay {
+		return
 	}
+	h.setSilent(true)
+	h.needsProbe = true
+	notify(h.wakeup)
+	silenced := h.silenced
+	time.AfterFunc(streamSilenceTimeout, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		if h.silenced == silenced {
+			h.endStreams()
+		}
+	})
 }
 
-func (h *memberHealth) isKnownSilent() bool {
+// getSilence also returns a channel that is closed once the member is silent.
+func (h *memberHealth) getSilence() (isSilent bool, silenced <-chan struct{}) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.isSilent
+	return h.isSilent, h.silenced
+}
+
+func (h *memberHealth) takeProbeRequest() (needsProbe bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	needsProbe, h.needsProbe = h.needsProbe, false
+	return needsProbe
 }
 
 // observeFailure records a timeout or Unavailable.
@@ -144,15 +186,16 @@ func (h *memberHealth) observeFailure(now time.Time) {
 func (h *memberHealth) observeMessage(now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.heardAt, h.isSilent = now, false
+	h.heardAt = now
+	h.setSilent(false)
 }
 
 // observeProbe records the response to a probe. A healthy member is no longer skipped once minExclusionPeriod has passed.
 func (h *memberHealth) observeProbe(now time.Time, described description, isHealthy bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.heardAt, h.isSilent, h.description = now, false, described
-	h.isUnready = h.isUnready && !isHealthy
+	h.heardAt, h.description, h.isUnready = now, described, h.isUnready && !isHealthy
+	h.setSilent(false)
 	if isHealthy && described.memberID != 0 && now.Sub(h.failedAt) >= minExclusionPeriod {
 		h.failedAt = time.Time{}
 	}
@@ -162,7 +205,8 @@ func (h *memberHealth) observeProbe(now time.Time, described description, isHeal
 func (h *memberHealth) observeUnhealthy(now time.Time, isSilent bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.failedAt, h.isSilent, h.isUnready = now, isSilent, h.isUnready || !isSilent
+	h.failedAt, h.isUnready = now, h.isUnready || !isSilent
+	h.setSilent(isSilent)
 	h.endStreams()
 }
 

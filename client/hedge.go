@@ -81,11 +81,11 @@ func (h *hedger) getDelay(kind callKind) time.Duration {
 	return initialHedgeDelay
 }
 
-// takeCredit reports whether a late call to member may be hedged. A hedge is free if
-// member is silent, because it then replaces the first copy instead of adding to it.
-func (h *hedger) takeCredit(member *memberHealth) bool {
+// takeCredit reports whether a late call may be hedged. A hedge is free if the call's member
+// isSilent, because it then replaces the first copy instead of adding to it.
+func (h *hedger) takeCredit(isSilent bool) bool {
 	cost := hedgeCost
-	if member.isKnownSilent() {
+	if isSilent {
 		cost = 0
 	}
 	h.mutex.Lock()
@@ -138,15 +138,30 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 	delay := h.getDelay(kind)
 	hedgeTimer := time.NewTimer(delay)
 	defer hedgeTimer.Stop()
+	// silenced is set while a late call lacks the credit for a hedge.
+	var silenced <-chan struct{}
+	tryHedge := func() {
+		silenced = nil
+		if first.hasAlternative.Load() {
+			isSilent, signal := first.health.Load().getSilence()
+			if h.takeCredit(isSilent) {
+				hedgeTimer.Stop()
+				startCopy(&callCopy{selection: selection{avoided: first.health.Load()}, response: response.ProtoReflect().New().Interface()})
+				return
+			}
+			if !isSilent {
+				silenced = signal
+			}
+		}
+		hedgeTimer.Reset(min(delay, hedgeRecheckInterval))
+	}
 
 	for runningCount > 0 {
 		select {
 		case <-hedgeTimer.C:
-			if first.hasAlternative.Load() && h.takeCredit(first.health.Load()) {
-				startCopy(&callCopy{selection: selection{avoided: first.health.Load()}, response: response.ProtoReflect().New().Interface()})
-			} else {
-				hedgeTimer.Reset(min(delay, hedgeRecheckInterval))
-			}
+			tryHedge()
+		case <-silenced:
+			tryHedge()
 		case c := <-finished:
 			runningCount--
 			h.recordCopy(ctx, kind, c, delay)
@@ -157,7 +172,7 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 				continue
 			}
 			if c != first && runningCount > 0 {
-				first.health.Load().observeOvertaken(time.Now(), first.startTime)
+				first.health.Load().observeOvertaken(time.Now(), delay)
 			}
 			// The other copy uses the caller's request and call options, so it must end first.
 			for cancel(); runningCount > 0; runningCount-- {

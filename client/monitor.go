@@ -106,6 +106,9 @@ func (m *monitor) runChecks(ctx context.Context) {
 		if !isFailed && heardAt.After(checkedAt) && lagCheckAt.After(dueAt) {
 			dueAt = slices.MinFunc([]time.Time{heardAt.Add(m.interval), lagCheckAt}, time.Time.Compare)
 		}
+		if health.takeProbeRequest() {
+			dueAt = checkedAt
+		}
 		var due <-chan time.Time
 		if hasStreams || isFailed || !hasAnswered {
 			if !time.Now().Before(dueAt) {

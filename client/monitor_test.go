@@ -2,12 +2,16 @@ package client_test
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -21,16 +25,21 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
-const probeInterval = 50 * time.Millisecond
+const (
+	probeInterval = 50 * time.Millisecond
+	putLatency    = 50 * time.Millisecond
+)
 
-// probedMember answers probes. It reports every other call to calls, and holds it until the test ends it.
+// probedMember answers probes and puts. It reports every other call to calls, and holds it until the test ends it.
 type probedMember struct {
 	id                  uint64
 	hasProbe            bool
 	revision            atomic.Int64
 	isSilent, isUnready atomic.Bool
 	probeCount          atomic.Int64
-	calls               chan heldCall
+	// pausedUntil is in Unix nanoseconds.
+	pausedUntil atomic.Int64
+	calls       chan heldCall
 }
 
 type heldCall struct {
@@ -41,7 +50,18 @@ type heldCall struct {
 
 func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
 	ctx := stream.Context()
-	if method, _ := grpc.Method(ctx); method != "/tailrace.Member/Probe" {
+	if delay := time.Until(time.Unix(0, m.pausedUntil.Load())); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	method, _ := grpc.Method(ctx)
+	if method == pb.KV_Put_FullMethodName {
+		time.Sleep(putLatency)
+		return stream.SendMsg(new(pb.PutResponse))
+	}
+	if method != "/tailrace.Member/Probe" {
 		incoming, _ := metadata.FromIncomingContext(ctx)
 		held := heldCall{m, incoming, make(chan error, 1)}
 		m.calls <- held
@@ -61,17 +81,22 @@ func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
 	case m.isUnready.Load():
 		_ = stream.SetHeader(metadata.Pairs("tailrace-unready", "true"))
 	}
+	_ = stream.SetHeader(metadata.Pairs("tailrace-zone-bin", fmt.Sprint("zone", m.id)))
 	return stream.SendMsg(&pb.ResponseHeader{MemberId: m.id, Revision: m.revision.Load()})
 }
 
 func startProbedCluster(t *testing.T, hasProbe bool) (conn *grpc.ClientConn, members []*probedMember, calls chan heldCall) {
+	return startProbedClusterWithOptions(t, hasProbe, client.Options{ProbeInterval: probeInterval})
+}
+
+func startProbedClusterWithOptions(t *testing.T, hasProbe bool, options client.Options) (conn *grpc.ClientConn, members []*probedMember, calls chan heldCall) {
 	calls = make(chan heldCall, 16)
 	var servers []*grpc.Server
 	for id := range uint64(3) {
 		member := &probedMember{id: id + 1, hasProbe: hasProbe, calls: calls}
 		members, servers = append(members, member), append(servers, grpc.NewServer(grpc.UnknownServiceHandler(member.serveCall)))
 	}
-	return connectInMemory(t, client.Options{ProbeInterval: probeInterval}, servers).ActiveConnection(), members, calls
+	return connectInMemory(t, options, servers).ActiveConnection(), members, calls
 }
 
 var faultInjectors = map[string]func(*probedMember){
@@ -145,6 +170,43 @@ func TestStreamStaysWhileNoMemberIsHealthy(t *testing.T) {
 		require.Eventually(t, func() bool { return member.probeCount.Load() > 10 }, time.Minute, time.Millisecond)
 		require.NoError(t, stream.Context().Err())
 	})
+}
+
+// measureSlowestPut sends 2,000 puts a second for duration.
+func measureSlowestPut(t *testing.T, conn *grpc.ClientConn, duration time.Duration) time.Duration {
+	const interval = time.Millisecond / 2
+	var puts sync.WaitGroup
+	latencies := make([]time.Duration, duration/interval)
+	for index := range latencies {
+		puts.Go(func() {
+			startTime := time.Now()
+			_, err := pb.NewKVClient(conn).Put(t.Context(), new(pb.PutRequest))
+			assert.NoError(t, err)
+			latencies[index] = time.Since(startTime)
+		})
+		time.Sleep(interval)
+	}
+	puts.Wait()
+	return slices.Max(latencies)
+}
+
+// The times are those of the fake clock.
+func TestPauseCostsCallsOneHedgeAndMovesStreamsOnlyIfLong(t *testing.T) {
+	for pause, expectsMove := range map[time.Duration]bool{250 * time.Millisecond: false, time.Second: true} {
+		t.Run(pause.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				conn, _, calls := startProbedClusterWithOptions(t, true, client.Options{})
+				stream := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
+				member := (<-calls).member
+				measureSlowestPut(t, conn, 20*time.Millisecond)
+				member.pausedUntil.Store(time.Now().Add(pause).UnixNano())
+				// The member holds more calls than the saved hedges cover. The rest follow once two hedges show that it is silent.
+				const hedgeDelay = putLatency*3/2 + 10*time.Millisecond
+				require.Less(t, measureSlowestPut(t, conn, 400*time.Millisecond), hedgeDelay+putLatency*8/5)
+				require.Equal(t, expectsMove, stream.Context().Err() != nil)
+			})
+		})
+	}
 }
 
 func startLock(ctx context.Context, conn *grpc.ClientConn) <-chan error {

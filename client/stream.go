@@ -33,8 +33,8 @@ func invokeMovable(ctx context.Context, selected *selection, response proto.Mess
 
 // convertMovableError also records an error that shows that the member has lost the store.
 func convertMovableError(ctx context.Context, selected *selection, err error) error {
-	if status.Code(err) == codes.Canceled && errors.Is(context.Cause(ctx), errMemberUnhealthy) {
-		return errMemberUnhealthy
+	if cause := context.Cause(ctx); status.Code(err) == codes.Canceled && (errors.Is(cause, errMemberUnhealthy) || errors.Is(cause, errRebalanced)) {
+		return cause
 	}
 	if health := selected.health.Load(); health != nil && (errors.Is(err, rpctypes.ErrGRPCNoLeader) || errors.Is(err, rpctypes.ErrGRPCTimeout)) {
 		health.observeFailure(time.Now())
@@ -50,6 +50,9 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 		return open(ctx, description, conn, method, options...)
 	}
 	selected := new(selection)
+	if method == pb.Watch_Watch_FullMethodName {
+		selected.placement = new(watchPlacement)
+	}
 	streamCtx, cancel := newMovableContext(ctx, selected)
 	stream, err := open(streamCtx, description, conn, method, options...)
 	if err != nil {
@@ -57,6 +60,9 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 		return nil, convertMovableError(streamCtx, selected, err)
 	}
 	context.AfterFunc(stream.Context(), func() { cancel(nil) })
+	if selected.placement != nil {
+		go selected.placement.runRebalancing(streamCtx, cancel)
+	}
 	return movableStream{stream, streamCtx, selected}, nil
 }
 
@@ -72,6 +78,9 @@ func (s movableStream) RecvMsg(response any) error {
 	}
 	if health := s.selected.health.Load(); health != nil {
 		health.observeMessage(time.Now())
+	}
+	if watch, isWatch := response.(*pb.WatchResponse); isWatch && watch.WatchId == streamWatchID && !watch.Created {
+		s.selected.placement.observeProgress()
 	}
 	return nil
 }

@@ -1,0 +1,81 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/client"
+)
+
+const streamCount = 300
+
+// startWatchStreams opens streams that resume as those of clientv3 do, while the first member is out of
+// service, and then lets it return. countStreams waits for delay, and returns the streams that each member has received since.
+func startWatchStreams(t *testing.T, zone string, downtime time.Duration) (countStreams func(delay time.Duration) [3]int) {
+	conn, members, calls := startProbedClusterWithOptions(t, true, client.Options{Zone: zone})
+	members[0].isUnready.Store(true)
+	countStreams = func(delay time.Duration) (counts [3]int) {
+		for timeout := time.After(delay); ; {
+			select {
+			case call := <-calls:
+				counts[call.member.id-1]++
+			case <-timeout:
+				return counts
+			}
+		}
+	}
+	// The client probes only members with streams.
+	ctx, cancel := context.WithCancel(t.Context())
+	for range members {
+		go keepWatching(ctx, conn)
+	}
+	countStreams(3 * time.Second)
+	cancel()
+	for range streamCount {
+		go keepWatching(t.Context(), conn)
+	}
+	require.Zero(t, countStreams(downtime)[0])
+	members[0].isUnready.Store(false)
+	return countStreams
+}
+
+func keepWatching(ctx context.Context, conn *grpc.ClientConn) {
+	for err := status.Error(codes.Unavailable, ""); status.Code(err) == codes.Unavailable && ctx.Err() == nil; {
+		var stream pb.Watch_WatchClient
+		if stream, err = pb.NewWatchClient(conn).Watch(ctx); err == nil {
+			_, err = stream.Recv()
+		}
+	}
+}
+
+func TestWatchStreamsSpreadOntoReturnedMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		countStreams := startWatchStreams(t, "", 5*time.Second)
+		early, late := countStreams(8*time.Second), countStreams(time.Minute)
+		// Both bounds are six standard deviations from the mean.
+		require.InDelta(t, streamCount/3, early[0]+late[0], streamCount/6)
+		require.Less(t, early[0], streamCount/7, "streams return gradually")
+		require.Zero(t, early[1]+early[2]+late[1]+late[2])
+		require.Zero(t, countStreams(2*time.Minute))
+	})
+}
+
+func TestWatchStreamsReturnToOwnZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Equal(t, [3]int{streamCount, 0, 0}, startWatchStreams(t, "zone1", 5*time.Second)(time.Minute))
+	})
+}
+
+func TestWatchStreamStaysIfItsRevisionMayBeCompacted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Zero(t, startWatchStreams(t, "", 4*time.Minute)(time.Minute))
+	})
+}
