@@ -27,8 +27,6 @@ const (
 	maxHedgeCredit = 20 * hedgeCost
 	// overloadPause is how long no call is hedged after a member has reported overload.
 	overloadPause = time.Second
-	// hedgeRecheckInterval is how often a late call that could not be hedged tries again.
-	hedgeRecheckInterval = 50 * time.Millisecond
 )
 
 // latencyWindow holds the latencies of the last answered calls of one kind.
@@ -153,7 +151,8 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 				silenced = signal
 			}
 		}
-		hedgeTimer.Reset(min(delay, hedgeRecheckInterval))
+		// The interval grows, because thousands of calls wait in an outage of the store.
+		hedgeTimer.Reset(time.Since(first.startTime) / 2)
 	}
 
 	for runningCount > 0 {
