@@ -77,6 +77,8 @@ type APIConfig struct {
 	// LockDeadlinePercentile is the percentile of write latency below which the deadline of a
 	// client-side lock attempt times out without a write.
 	LockDeadlinePercentile int
+	// SlowRequestDuration is the time from which a call is logged as slow. Zero logs none.
+	SlowRequestDuration time.Duration
 
 	// KeepaliveMinTime is the shortest time between a client's pings.
 	KeepaliveMinTime time.Duration

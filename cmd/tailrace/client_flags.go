@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,6 +32,12 @@ func addClientFlags(flags *pflag.FlagSet, defaultEndpoints []string, endpointsUs
 	return f
 }
 
+func (f *clientFlags) hasTLSFiles() bool { return f.tls.TrustedCAFile != "" || !f.tls.Empty() }
+
+func (f *clientFlags) usesTLS() bool {
+	return f.hasTLSFiles() || slices.ContainsFunc(f.config.Endpoints, func(url string) bool { return strings.HasPrefix(url, "https://") })
+}
+
 // connect returns a client that has received a response.
 func (f *clientFlags) connect(ctx context.Context) (client *clientv3.Client, err error) {
 	config := f.config
@@ -41,7 +48,7 @@ func (f *clientFlags) connect(ctx context.Context) (client *clientv3.Client, err
 	if (config.Username == "") != (config.Password == "") {
 		return nil, fmt.Errorf("--user %q and --password must be set together", config.Username)
 	}
-	if f.tls.TrustedCAFile != "" || !f.tls.Empty() {
+	if f.hasTLSFiles() {
 		if config.TLS, err = f.tls.ClientConfig(); err != nil {
 			return nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // loader holds what `restore` and `import` share.
@@ -77,6 +78,9 @@ func (l *loader) loadContents(ctx context.Context, source state.Contents) error 
 		return err
 	}
 	l.options.Identity.InitialSettings = update.ApplyTo(summary.Settings)
+	if err := command.ValidateSettings(l.options.Identity.InitialSettings); err != nil {
+		return err
+	}
 	revision, err := migrate.Load(ctx, l.options, source)
 	if err != nil {
 		return err

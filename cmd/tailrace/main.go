@@ -18,7 +18,7 @@ func newRootCommand() *cobra.Command {
 	}
 	commandline.ConfigureRoot(root)
 	root.AddCommand(
-		newDevCommand(), newInitCommand(), newServeCommand(), proxy.NewCommand(), newStatusCommand(), newVerifyCommand(), newSettingsCommand(), newLogCommand(),
+		newDevCommand(), newInitCommand(), newServeCommand(), proxy.NewCommand(), newStatusCommand(), newTopCommand(), newVerifyCommand(), newSettingsCommand(), newLogCommand(),
 		newRestoreCommand(), newImportCommand(), newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
 	return root

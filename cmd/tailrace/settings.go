@@ -3,6 +3,9 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strconv"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -51,5 +54,14 @@ func writeSettings(writer io.Writer, settings command.Settings) error {
 			limits.CommandKeys, formatSize(limits.CommandBytes), limits.EntryKeys, formatSize(limits.EntryBytes), formatSize(limits.KeyBytes))
 		fmt.Fprintf(table, "recovery-window\t%v\n", settings.RecoveryWindow)
 	}
+	writeLimits(table, "user-rate", settings.UserRates, func(rate int64) string { return strconv.FormatInt(rate, 10) })
+	writeLimits(table, "prefix-quota", settings.PrefixQuotas, formatSize)
 	return table.Flush()
+}
+
+func writeLimits(writer io.Writer, flagName string, table command.LimitTable, formatLimit func(int64) string) {
+	limits := table.ToMap()
+	for _, name := range slices.Sorted(maps.Keys(limits)) {
+		fmt.Fprintf(writer, "%s\t%q=%s\n", flagName, name, formatLimit(limits[name]))
+	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -17,6 +18,8 @@ const defaultRecoveryWindow = 24 * time.Hour
 type settingsFlags struct {
 	flags  *pflag.FlagSet
 	values command.Settings
+
+	userRates, prefixQuotas limitFlag
 }
 
 // addSettingsFlags shows the defaults only if showsDefaults is set, because
@@ -39,13 +42,16 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 	flags.Int64Var(&limits.EntryKeys, "max-entry-keys", limits.EntryKeys, "`number` of keys that costly writes may examine in 50 ms before further ones wait")
 	flags.Var((*sizeValue)(&limits.EntryBytes), "max-entry-size", "`size` of stored data that costly writes may touch in 50 ms before further ones wait")
 	flags.Var((*sizeValue)(&limits.KeyBytes), "max-key-size", "`size` above which a new key is refused")
+	f.userRates.parseLimit, f.prefixQuotas.parseLimit = parseRate, parseByteCount
+	flags.Var(&f.userRates, "user-rate", "calls per second of a user over all members, as `USER=RATE`; 0 removes the limit; may be repeated")
+	flags.Var(&f.prefixQuotas, "prefix-quota", "size of the keys, values and history under a prefix, as `PREFIX=SIZE`; 0 removes the quota; may be repeated")
 	flags.Uint64Var(&v.FeatureVersion, "feature-version", v.FeatureVersion, "`version` of the apply rules; raise it only once all members are upgraded")
 	return f
 }
 
 // buildUpdate returns the settings whose flags were given.
 func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
-	values, update := adminpb.NewSettings(f.values), &adminpb.Settings{}
+	values, update := adminpb.NewSettings(f.values), &adminpb.Settings{UserRates: f.userRates.limits, PrefixQuotas: f.prefixQuotas.limits}
 	for name, field := range map[string]*adminpb.Settings{
 		"auto-compaction":   {AutoCompaction: values.AutoCompaction},
 		"history-retention": {HistoryRetentionNanoseconds: values.HistoryRetentionNanoseconds},
@@ -80,7 +86,7 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 	case settings.FeatureVersion < command.FeatureBoundedApply && settings.WorkLimits != command.WorkLimits{}:
 		return nil, fmt.Errorf("the --max-command, --max-entry and --max-key-size flags need --feature-version %d, not %d", command.FeatureBoundedApply, settings.FeatureVersion)
 	default:
-		return update, settings.WorkLimits.Validate()
+		return update, cmp.Or(settings.WorkLimits.Validate(), settings.ValidateClientLimits())
 	}
 }
 

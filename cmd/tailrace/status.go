@@ -11,7 +11,7 @@ import (
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show members, the log, checkpoints and the request cost, from the bucket alone",
+		Short: "Show members, the log, quotas, alarms, checkpoints and the request cost, from the bucket alone",
 		Args:  cobra.NoArgs,
 	}
 	flags, output := addStoreFlags(command), addOutputFlag(command.Flags())

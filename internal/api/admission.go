@@ -56,6 +56,7 @@ func (s *Server) waitForAdmission(ctx context.Context, demand admission.Demand) 
 	if s.admission.TryAdmit(&demand) {
 		return nil
 	}
+	s.recordThrottling(ctx, nil)
 	return convertAdmissionError(s.admission.Wait(ctx, s.getCaller(ctx), demand))
 }
 

@@ -32,6 +32,8 @@ var maxInitialWorkerCount = max(1, runtime.GOMAXPROCS(0)/2)
 type asyncCall struct {
 	context.Context
 	server *Server
+	// request is nil until it is decoded.
+	request any
 
 	// transport, metrics and startedAt are those of a call from newAsyncHandler.
 	transport *transport.Call
@@ -65,6 +67,7 @@ func newAsyncHandler[Request any](s *Server, metrics *methodMetrics, start start
 			err = convertDepthError(transport.Decode(request))
 		}
 		if err == nil {
+			call.request = request
 			err = start(call, request)
 		}
 		if err != nil {
@@ -77,7 +80,7 @@ func newAsyncHandler[Request any](s *Server, metrics *methodMetrics, start start
 // the backend's timeout, not with ctx, so no step runs after it returns.
 func runAsyncCall[Response response, Request any](ctx context.Context, s *Server, start startFunction[Request], request *Request) (none Response, err error) {
 	outcomes := make(chan callOutcome, 1)
-	if err := start(asyncCall{Context: ctx, server: s, outcome: outcomes, isStep: ctx.Value(admittedKey{}) != nil}, request); err != nil {
+	if err := start(asyncCall{Context: ctx, server: s, request: request, outcome: outcomes, isStep: ctx.Value(admittedKey{}) != nil}, request); err != nil {
 		return none, err
 	}
 	outcome := <-outcomes
@@ -95,6 +98,14 @@ type admittedStep interface {
 
 // admit runs next once the call has passed the gates of demand, and holds a slot. It finishes a refused call.
 func (c *asyncCall) admit(demand admission.Demand, slot admission.Resource, next admittedStep) {
+	if !c.isStep && c.server.mustWaitForRate(c.Context) {
+		c.admitAfterRate(demand, slot, next)
+	} else {
+		c.passGates(demand, slot, next)
+	}
+}
+
+func (c *asyncCall) passGates(demand admission.Demand, slot admission.Resource, next admittedStep) {
 	if c.isStep {
 		demand[admission.Serving] = 0
 	} else {
@@ -108,6 +119,9 @@ func (c *asyncCall) admit(demand admission.Demand, slot admission.Resource, next
 	if c.server.admission.TryAdmit(&demand) {
 		c.runAdmitted(next, nil)
 		return
+	}
+	if !c.wasQueued {
+		c.server.recordThrottling(c.Context, c.request)
 	}
 	c.wasQueued = true
 	c.server.admission.Enqueue(c.Context, c.server.getCaller(c.Context), demand, func(err error) {
@@ -143,10 +157,11 @@ func (c *asyncCall) finish(result response, err error) {
 		c.outcome <- callOutcome{result, err}
 	case err == errTooManyRequests: //nolint:errorlint // Only this value has a prepared encoding.
 		c.metrics.refused().Inc()
+		c.server.recordCall(c.Context, &finishedCall{request: c.request, err: err})
 		c.transport.Finish(nil, err)
 	default:
 		err = convertError(err)
-		c.metrics.observeUnary(c.startedAt, err)
+		c.server.observeCall(c.Context, c.metrics, c.startedAt, &finishedCall{c.request, result, err})
 		c.transport.Finish(result, err)
 	}
 }

@@ -72,6 +72,9 @@ func (s *Server) canReadWithoutReservation(ctx context.Context, key []byte) bool
 
 // runChunkedCall runs a short call that streams its response.
 func (s *Server) runChunkedCall(ctx context.Context, run func(context.Context) error) error {
+	if err := s.waitForRate(ctx); err != nil {
+		return err
+	}
 	return s.runShortCall(ctx, admission.StoreSlots, func(ctx context.Context) error {
 		account := &budget.GetClient(ctx).Responses
 		if err := account.Reserve(ctx, chunkBytes); err != nil {

@@ -31,6 +31,7 @@ type Config struct {
 	MaxInflightRequests         int64
 	WatchProgressNotifyInterval time.Duration
 	LockDeadlinePercentile      int
+	SlowRequestDuration         time.Duration
 
 	KeepaliveMinTime  time.Duration
 	KeepaliveInterval time.Duration
@@ -47,6 +48,7 @@ func DefaultConfig() Config {
 		AuthTokenTTLSeconds:         300,
 		WatchProgressNotifyInterval: 10 * time.Minute,
 		LockDeadlinePercentile:      90,
+		SlowRequestDuration:         300 * time.Millisecond,
 		KeepaliveMinTime:            5 * time.Second,
 		KeepaliveInterval:           2 * time.Hour,
 		KeepaliveTimeout:            20 * time.Second,
@@ -69,6 +71,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Int64Var(&c.MaxInflightRequests, "max-inflight-requests", c.MaxInflightRequests, "`number` of calls that wait for the store at once; further calls queue for up to 4 s (default: 20,000, or more with over 1 GiB of memory)")
 	flags.DurationVar(&c.WatchProgressNotifyInterval, "watch-progress-notify-interval", c.WatchProgressNotifyInterval, "time between periodic watch progress notifications")
 	flags.IntVar(&c.LockDeadlinePercentile, "lock-deadline-percentile", c.LockDeadlinePercentile, "`percentile` of write latency below which the deadline of a client-side lock attempt times out without a write; 0 starts all")
+	flags.DurationVar(&c.SlowRequestDuration, "warning-unary-request-duration", c.SlowRequestDuration, "time from which a call is logged as slow; 0 logs none")
 	flags.DurationVar(&c.KeepaliveMinTime, "grpc-keepalive-min-time", c.KeepaliveMinTime, "shortest time between a client's pings")
 	flags.DurationVar(&c.KeepaliveInterval, "grpc-keepalive-interval", c.KeepaliveInterval, "idle time after which the server pings a client")
 	flags.DurationVar(&c.KeepaliveTimeout, "grpc-keepalive-timeout", c.KeepaliveTimeout, "time after which an unanswered ping closes the connection")
@@ -92,6 +95,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--max-inflight-requests must not be negative, but is %d", c.MaxInflightRequests)
 	case c.LockDeadlinePercentile < 0 || c.LockDeadlinePercentile > 100:
 		return fmt.Errorf("--lock-deadline-percentile must be from 0 to 100, not %d", c.LockDeadlinePercentile)
+	case c.SlowRequestDuration < 0:
+		return fmt.Errorf("--warning-unary-request-duration must not be negative, but is %s", c.SlowRequestDuration)
 	case c.WatchProgressNotifyInterval <= 0:
 		return fmt.Errorf("--watch-progress-notify-interval must be positive, not %s", c.WatchProgressNotifyInterval)
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 )
@@ -30,18 +31,22 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		handler := method.Handler
 		switch "/" + description.ServiceName + "/" + method.MethodName {
 		case concurrencypb.Lock_Lock_FullMethodName, concurrencypb.Election_Campaign_FullMethodName:
-			handler = r.wrapLongCall(handler)
+			handler = r.limitRate(r.wrapLongCall(handler))
 		case pb.Auth_Authenticate_FullMethodName: // Logins have their own bound, so they cause no refusal of other calls.
 			handler = r.wrapLongCall(handler)
 		case grpc_health_v1.Health_Check_FullMethodName: // Overload is no reason to restart a member.
 		case pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName:
 			handler = r.wrapKVCall(handler)
 		case pb.Maintenance_Status_FullMethodName, pb.Cluster_MemberList_FullMethodName:
+			handler = r.limitRate(r.wrapShortCall(handler, admission.LocalSlots))
+		case adminpb.Admin_GetUsage_FullMethodName: // No rate keeps an operator from seeing the load, or from changing that rate.
 			handler = r.wrapShortCall(handler, admission.LocalSlots)
-		default:
+		case adminpb.Admin_UpdateSettings_FullMethodName:
 			handler = r.wrapShortCall(handler, admission.StoreSlots)
+		default:
+			handler = r.limitRate(r.wrapShortCall(handler, admission.StoreSlots))
 		}
-		wrapped.Methods[index].Handler = measureUnary(handler, r.listener.metrics.resolveUnary(description.ServiceName, method.MethodName))
+		wrapped.Methods[index].Handler = r.measureUnary(handler, r.listener.metrics.resolveUnary(description.ServiceName, method.MethodName))
 	}
 	for index, stream := range wrapped.Streams {
 		handler, run := stream.Handler, r.runLongCall
@@ -51,19 +56,26 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		case pb.Watch_Watch_FullMethodName:
 			handler = r.guardWatch(handler)
 		}
-		wrapped.Streams[index].Handler = wrapStream(handler, run, r.listener.metrics.resolveStream(description.ServiceName, stream))
+		wrapped.Streams[index].Handler = wrapStream(r.recordStream(handler), run, r.listener.metrics.resolveStream(description.ServiceName, stream))
 	}
 	r.grpc.RegisterService(&wrapped, service)
 	r.gateway.RegisterService(&wrapped, service)
 }
 
-func measureUnary(handler grpc.MethodHandler, metrics *methodMetrics) grpc.MethodHandler {
+func (s *Server) measureUnary(handler grpc.MethodHandler, metrics *methodMetrics) grpc.MethodHandler {
 	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		start := time.Now()
-		response, err := handler(service, ctx, decode, nil)
-		err = convertError(err)
-		metrics.observeUnary(start, err)
-		return response, err
+		var call finishedCall
+		call.response, call.err = handler(service, ctx, func(request any) error {
+			err := decode(request)
+			if err == nil {
+				call.request = request
+			}
+			return err
+		}, nil)
+		call.err = convertError(call.err)
+		s.observeCall(ctx, metrics, start, &call)
+		return call.response, call.err
 	}
 }
 

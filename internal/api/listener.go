@@ -71,7 +71,7 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 		config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer), tagKey: newTagKey(time.Now()),
 		budget: options.Clients, clients: clientport.NewRouter(options.Logger, options.Clients), monitoring: clientport.NewRouter(options.Logger, options.Monitors),
 	}
-	options.Registerer.MustRegister(admissionCollector{l})
+	options.Registerer.MustRegister(admissionCollector{l}, usageCollector{l})
 	if err := l.openPorts(); err != nil {
 		l.Close()
 		return nil, err

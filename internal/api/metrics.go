@@ -14,9 +14,9 @@ import (
 type metrics struct {
 	handled  *prometheus.CounterVec
 	duration *prometheus.HistogramVec
-	// loginHashes has no equivalent in etcd.
-	loginHashes prometheus.Counter
-	stages      *stageMetrics
+	// loginHashes and slowCalls have no equivalent in etcd.
+	loginHashes, slowCalls prometheus.Counter
+	stages                 *stageMetrics
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -30,13 +30,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Buckets: []float64{.001, .01, .025, .05, .075, .1, .15, .25, .5, 1, 5},
 		}, []string{"grpc_type", "grpc_service", "grpc_method"}),
 		loginHashes: prometheus.NewCounter(prometheus.CounterOpts{Name: "tailrace_login_hashes_total", Help: "Logins that computed a password hash."}),
+		slowCalls:   prometheus.NewCounter(prometheus.CounterOpts{Name: "tailrace_slow_requests_total", Help: "Calls that took longer than --warning-unary-request-duration."}),
 	}
-	registerer.MustRegister(m.handled, m.duration, m.loginHashes)
+	registerer.MustRegister(m.handled, m.duration, m.loginHashes, m.slowCalls)
 	return m
 }
 
 // methodMetrics resolves labels once, so that a successful call needs no lookup.
 type methodMetrics struct {
+	method    string
 	handled   *prometheus.CounterVec
 	succeeded prometheus.Counter
 	refused   func() prometheus.Counter // The series exists from its first use.
@@ -59,14 +61,14 @@ func (m *metrics) resolveStream(service string, stream grpc.StreamDesc) *methodM
 func (m *metrics) resolveMethod(callType, service, method string) *methodMetrics {
 	handled := m.handled.MustCurryWith(prometheus.Labels{"grpc_type": callType, "grpc_service": service, "grpc_method": method})
 	return &methodMetrics{
-		handled: handled, succeeded: handled.WithLabelValues(codes.OK.String()),
+		method: method, handled: handled, succeeded: handled.WithLabelValues(codes.OK.String()),
 		refused: sync.OnceValue(func() prometheus.Counter { return handled.WithLabelValues(status.Code(errTooManyRequests).String()) }),
 	}
 }
 
-func (m *methodMetrics) observeUnary(start time.Time, err error) {
+func (m *methodMetrics) observeUnary(duration time.Duration, err error) {
 	m.countResult(err)
-	m.duration.Observe(time.Since(start).Seconds())
+	m.duration.Observe(duration.Seconds())
 }
 
 func (m *methodMetrics) countResult(err error) {

@@ -1,6 +1,10 @@
 package api
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/nilvane/tailrace/internal/api/admission"
+)
 
 // peerMessagePrefix starts the messages that the Servers of a cluster send each other. The log's
 // peer protocol has no such message, so a member that lacks this code ignores it.
@@ -10,6 +14,8 @@ const peerMessagePrefix = "\x7fapi/"
 type peerTopic byte
 
 const topicHeavyWrites peerTopic = 1
+
+const topicUserDemands peerTopic = 2
 
 // IsPeerMessage reports whether a message from a peer is for Listener.ReceivePeerMessage.
 func IsPeerMessage(message []byte) bool {
@@ -23,6 +29,8 @@ func (l *Listener) ReceivePeerMessage(memberID uint64, message []byte) {
 		return
 	}
 	switch topic, payload := peerTopic(message[len(peerMessagePrefix)]), message[len(peerMessagePrefix)+1:]; topic {
+	case topicUserDemands:
+		server.admission.SetPeerDemands(memberID, admission.DecodeUserDemands(payload))
 	case topicHeavyWrites:
 		_ = payload
 	}

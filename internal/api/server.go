@@ -19,6 +19,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/api/gateway"
 	"github.com/nilvane/tailrace/internal/api/transport"
+	"github.com/nilvane/tailrace/internal/api/usage"
 	"github.com/nilvane/tailrace/internal/api/watch"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/lease"
@@ -88,6 +89,10 @@ type Server struct {
 	tokens  *tokenCache
 	waiting waitingCalls
 
+	usage *usage.Recorder
+	// slowCallCount counts the slow calls in the present window of usage.
+	slowCallCount atomic.Int64
+
 	admission *admission.Controller
 	httpCalls sync.WaitGroup
 	tasks     sync.WaitGroup
@@ -112,7 +117,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers,
-		health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
+		usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second},
 	}
 	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {
@@ -138,6 +143,8 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	endLeadership := s.renewLeaderContext()
 	s.tasks.Go(func() { s.monitorStore(endLeadership) })
 	s.tasks.Go(func() { s.tokens.runEviction(s.drainCtx) })
+	s.tasks.Go(func() { s.runUsageWindows(s.drainCtx) })
+	s.startUserRates()
 	s.admissionTask.Go(func() { s.admission.Run(s.abortCtx) })
 	if err := s.grpc.Start(l.clients.NewGRPCListener()); err != nil {
 		s.drain()

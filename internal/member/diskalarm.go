@@ -38,6 +38,7 @@ func (m *member) startDiskAlarm(ctx context.Context, g *generation) (stop func()
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { m.runAlarmUpdates(ctx, g) })
+	tasks.Go(func() { m.runSpaceMonitor(ctx, g) })
 	tasks.Go(func() { m.runAlarmCompactions(ctx, g) })
 	tasks.Go(func() { m.runReclaims(ctx, g.State().Store()) })
 	return func() {

@@ -54,7 +54,7 @@ func (r *Replica) applyEntries(logEntries []log.Entry) error {
 		r.config.OnApplied(entries, applied)
 	}
 	r.expirer.Observe(applied.Leases)
-	if r.machine.Store().HasPendingDeletions() {
+	if r.machine.HasPendingSteps() {
 		r.deletionPending.Notify()
 	}
 	if r.config.OnEvents != nil && len(applied.Events) > 0 {

@@ -40,6 +40,8 @@ type applier struct {
 	responses responseStore
 	meter     workMeter
 	holds     historyHolds
+	accounts  prefixAccounts
+	churn     churnSketch
 	// eventLimit bounds the memory of the events of one call of Apply.
 	eventLimit int64
 	// revisionLimit is 0 unless SetRevisionLimit has set it.
@@ -66,6 +68,8 @@ type applier struct {
 	query       query
 	identity    auth.Identity
 	needsResult bool
+	// plannedPutBytes is the size of the puts that checkChurn has admitted.
+	plannedPutBytes int64
 	// hasPrepaidDeletions is set if checkDeletionBacklog has paid for deleting the small ranges key by key.
 	hasPrepaidDeletions bool
 	// repeated is set if the command is a retry whose response is deferred.
@@ -102,6 +106,7 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	defer batch.Close()
 	a := &m.applier
 	a.batch, a.query.reader, a.uncommittedStepCount = batch, batch, 0
+	a.observeSizes()
 	batch.ReserveEvents(countCommands(entries))
 	batch.LimitEvents(a.eventLimit - a.eventBytes)
 	for i, responseBytes := 0, int64(0); i < len(entries) && responseBytes < maxCommitResponseBytes && a.uncommittedStepCount < maxUncommittedSteps; i++ {
@@ -116,6 +121,8 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	if a.meter.isEnabled {
 		writeRecord(batch, []byte{prefixDebt}, a.meter.encodeDebt)
 	}
+	a.storePrefixAccounts()
+	a.storeChurn()
 	a.retainHistory()
 	m.newestAuth.Store(a.auth)
 	events, err := batch.Commit()
@@ -177,6 +184,9 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 		}
 	}
 	if err := a.advanceDeletions(); err != nil {
+		return err
+	}
+	if err := a.measurePrefixes(); err != nil {
 		return err
 	}
 	if a.meter.debt != (work{}) {
@@ -241,7 +251,7 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 }
 
 func (a *applier) applyCommand(c *command.Command) (proto.Message, error) {
-	a.identity = c.Identity
+	a.identity, a.plannedPutBytes = c.Identity, 0
 	err := c.Validate()
 	if err == nil {
 		err = a.authorize(c)
@@ -309,6 +319,8 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 		}
 		a.settings = *c.Settings
 		a.meter.configure(&a.settings)
+		a.configurePrefixQuotas()
+		a.setCompactionRequest(compactionRequest{})
 		a.writeHashedRecord([]byte{prefixSettings}, a.settings.Encode)
 	case command.KindCheckpoint:
 		if a.catalog.Apply(*c.Checkpoint, a.getDate()) {

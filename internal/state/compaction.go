@@ -21,7 +21,7 @@ func (a *applier) compactHistory() error {
 	for len(a.marks) != 0 {
 		oldest, stats := a.marks[0], a.batch.Stats()
 		if a.settings.AutoCompaction && oldest.revision > stats.CompactedRevision {
-			isOversized := stats.HistoryBytes > a.settings.HistoryBytes || a.isQuotaExhausted(stats)
+			isOversized := stats.HistoryBytes > a.settings.HistoryBytes || a.isShortOfSpace(stats)
 			if !isOversized || a.logTime-oldest.logTime < a.settings.HistoryRetention.Milliseconds() {
 				break
 			}
@@ -54,7 +54,11 @@ func (a *applier) needsMark(stats mvcc.Stats) bool {
 		}
 		growth = stats.TotalHistoryBytes - newest.totalHistoryBytes
 	}
-	return growth > a.settings.HistoryBytes/markCount || growth > 0 && a.isQuotaExhausted(stats)
+	return growth > a.settings.HistoryBytes/markCount || growth > 0 && a.isShortOfSpace(stats)
+}
+
+func (a *applier) isShortOfSpace(stats mvcc.Stats) bool {
+	return a.isQuotaExhausted(stats) || a.compactionRequest.getCauses(stats.CompactedRevision) != 0
 }
 
 func (a *applier) encodeMarks(w *codec.Writer) {

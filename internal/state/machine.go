@@ -42,6 +42,9 @@ type snapshot struct {
 	auth     *auth.State
 	catalog  catalog.Catalog
 	calendar calendar
+
+	compactionRequest   compactionRequest
+	isMeasuringPrefixes bool
 }
 
 // Machine is the state of one member. Apply and SnapshotLeases belong to one
@@ -129,6 +132,8 @@ func (m *Machine) load() error {
 		{prefixHolds, a.holds.decode},
 		{prefixAlarms, a.decodeAlarms},
 		{prefixCatalog, a.decodeCatalog},
+		{prefixChurn, a.churn.decode},
+		{prefixCompactionRequest, a.compactionRequest.decode},
 		{prefixSettings, func(r *codec.Reader) { a.settings = command.DecodeSettings(r) }},
 	} {
 		if _, err := readRecord(view, []byte{record.prefix}, record.decode); err != nil {
@@ -141,6 +146,10 @@ func (m *Machine) load() error {
 		return err
 	}
 	a.origins.startRevision, a.origins.startDate = view.Stats().Revision, a.getDate()
+	if a.accounts, err = readPrefixAccounts(view, a.settings.PrefixQuotas.ToMap()); err != nil {
+		return err
+	}
+	a.isMeasuringPrefixes = a.accounts.isMeasuring()
 	m.newestAuth.Store(a.auth)
 	m.committed.Store(new(a.snapshot))
 	return a.loadLeases(view)

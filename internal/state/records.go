@@ -23,12 +23,16 @@ const (
 	prefixSettings   = 'S'
 	prefixAuth       = 'U'
 	prefixDebt       = 'W'
+	prefixChurn      = 'N'
 	prefixRequestID  = 'i'                   // + hash of the ID
 	prefixAttachment = mvcc.AttachmentPrefix // + lease ID + key
 	prefixLease      = 'l'                   // + lease ID
+	prefixQuota      = 'q'                   // + key prefix
 	prefixResponses  = 'r'                   // + bucket + position
 	prefixLeaseTick  = 't'                   // + position
 	prefixAuthRecord = 'u'                   // + key of an auth.Record; these replace prefixAuth
+
+	prefixCompactionRequest = 'O'
 )
 
 // progress holds the scalars that nearly every entry changes.

@@ -31,6 +31,12 @@ func (a *applier) checkPut(request *pb.PutRequest) error {
 			return err
 		}
 	}
+	if err := a.checkPrefixQuotas(request.Key); err != nil {
+		return err
+	}
+	if err := a.checkChurn(request.Key, int64(len(request.Value))+cost.bytes); err != nil {
+		return err
+	}
 	return a.meter.reserveCopy(cost)
 }
 
@@ -72,6 +78,7 @@ func (a *applier) executePut(request *pb.PutRequest) (*pb.PutResponse, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.recordChurn(request.Key, int64(len(value)))
 	if previous.GetLease() != leaseID {
 		a.batch.DetachKey(previous.GetLease(), request.Key)
 		a.batch.AttachKey(leaseID, request.Key)

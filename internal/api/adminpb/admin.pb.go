@@ -40,8 +40,11 @@ type Settings struct {
 	MaxKeyBytes     *int64 `protobuf:"varint,10,opt,name=max_key_bytes,json=maxKeyBytes,proto3,oneof" json:"max_key_bytes,omitempty"`
 	// This needs feature version 3 too. Zero keeps only what members need.
 	RecoveryWindowNanoseconds *int64 `protobuf:"varint,11,opt,name=recovery_window_nanoseconds,json=recoveryWindowNanoseconds,proto3,oneof" json:"recovery_window_nanoseconds,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// These need feature version 3 too. A request changes only the names that it has, and zero removes a limit.
+	UserRates     map[string]int64 `protobuf:"bytes,20,rep,name=user_rates,json=userRates,proto3" json:"user_rates,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	PrefixQuotas  map[string]int64 `protobuf:"bytes,21,rep,name=prefix_quotas,json=prefixQuotas,proto3" json:"prefix_quotas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -151,12 +154,250 @@ func (x *Settings) GetRecoveryWindowNanoseconds() int64 {
 	return 0
 }
 
+func (x *Settings) GetUserRates() map[string]int64 {
+	if x != nil {
+		return x.UserRates
+	}
+	return nil
+}
+
+func (x *Settings) GetPrefixQuotas() map[string]int64 {
+	if x != nil {
+		return x.PrefixQuotas
+	}
+	return nil
+}
+
+type UsageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// prefix_depth is the number of directories by which keys are grouped. Zero selects 2.
+	PrefixDepth   uint32 `protobuf:"varint,1,opt,name=prefix_depth,json=prefixDepth,proto3" json:"prefix_depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRequest) Reset() {
+	*x = UsageRequest{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRequest) ProtoMessage() {}
+
+func (x *UsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
+func (*UsageRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UsageRequest) GetPrefixDepth() uint32 {
+	if x != nil {
+		return x.PrefixDepth
+	}
+	return 0
+}
+
+// UsageResponse holds estimates from a sample of calls. Each list has the heaviest sources by each rate.
+type UsageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Total         *UsageRow              `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	Users         []*UsageRow            `protobuf:"bytes,3,rep,name=users,proto3" json:"users,omitempty"`
+	Hosts         []*UsageRow            `protobuf:"bytes,4,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Prefixes      []*UsageRow            `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageResponse) Reset() {
+	*x = UsageResponse{}
+	mi := &file_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageResponse) ProtoMessage() {}
+
+func (x *UsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
+func (*UsageResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UsageResponse) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *UsageResponse) GetTotal() *UsageRow {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *UsageResponse) GetUsers() []*UsageRow {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *UsageResponse) GetHosts() []*UsageRow {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *UsageResponse) GetPrefixes() []*UsageRow {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+// UsageRow holds the rates of one source, per second.
+type UsageRow struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Calls  float64                `protobuf:"fixed64,2,opt,name=calls,proto3" json:"calls,omitempty"`
+	Writes float64                `protobuf:"fixed64,3,opt,name=writes,proto3" json:"writes,omitempty"`
+	Reads  float64                `protobuf:"fixed64,4,opt,name=reads,proto3" json:"reads,omitempty"`
+	Bytes  float64                `protobuf:"fixed64,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Events float64                `protobuf:"fixed64,6,opt,name=events,proto3" json:"events,omitempty"`
+	// throttled counts the calls that waited for their share or rate, and refused those that got ResourceExhausted.
+	Throttled     float64 `protobuf:"fixed64,7,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	Refused       float64 `protobuf:"fixed64,8,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRow) Reset() {
+	*x = UsageRow{}
+	mi := &file_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRow) ProtoMessage() {}
+
+func (x *UsageRow) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
+func (*UsageRow) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UsageRow) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *UsageRow) GetCalls() float64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *UsageRow) GetWrites() float64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *UsageRow) GetReads() float64 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *UsageRow) GetBytes() float64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *UsageRow) GetEvents() float64 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
+func (x *UsageRow) GetThrottled() float64 {
+	if x != nil {
+		return x.Throttled
+	}
+	return 0
+}
+
+func (x *UsageRow) GetRefused() float64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\x95\x06\n" +
+	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\xa5\b\n" +
 	"\bSettings\x12,\n" +
 	"\x0ffeature_version\x18\x01 \x01(\x04H\x00R\x0efeatureVersion\x88\x01\x01\x12,\n" +
 	"\x0fauto_compaction\x18\x02 \x01(\bH\x01R\x0eautoCompaction\x88\x01\x01\x12G\n" +
@@ -171,7 +412,16 @@ const file_admin_proto_rawDesc = "" +
 	"\rmax_key_bytes\x18\n" +
 	" \x01(\x03H\tR\vmaxKeyBytes\x88\x01\x01\x12C\n" +
 	"\x1brecovery_window_nanoseconds\x18\v \x01(\x03H\n" +
-	"R\x19recoveryWindowNanoseconds\x88\x01\x01B\x12\n" +
+	"R\x19recoveryWindowNanoseconds\x88\x01\x01\x12B\n" +
+	"\n" +
+	"user_rates\x18\x14 \x03(\v2#.tailracepb.Settings.UserRatesEntryR\tuserRates\x12K\n" +
+	"\rprefix_quotas\x18\x15 \x03(\v2&.tailracepb.Settings.PrefixQuotasEntryR\fprefixQuotas\x1a<\n" +
+	"\x0eUserRatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
+	"\x11PrefixQuotasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x12\n" +
 	"\x10_feature_versionB\x12\n" +
 	"\x10_auto_compactionB \n" +
 	"\x1e_history_retention_nanosecondsB\x10\n" +
@@ -182,9 +432,27 @@ const file_admin_proto_rawDesc = "" +
 	"\x0f_max_entry_keysB\x12\n" +
 	"\x10_max_entry_bytesB\x10\n" +
 	"\x0e_max_key_bytesB\x1e\n" +
-	"\x1c_recovery_window_nanoseconds2g\n" +
+	"\x1c_recovery_window_nanoseconds\"1\n" +
+	"\fUsageRequest\x12!\n" +
+	"\fprefix_depth\x18\x01 \x01(\rR\vprefixDepth\"\xe2\x01\n" +
+	"\rUsageResponse\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
+	"\x05total\x18\x02 \x01(\v2\x14.tailracepb.UsageRowR\x05total\x12*\n" +
+	"\x05users\x18\x03 \x03(\v2\x14.tailracepb.UsageRowR\x05users\x12*\n" +
+	"\x05hosts\x18\x04 \x03(\v2\x14.tailracepb.UsageRowR\x05hosts\x120\n" +
+	"\bprefixes\x18\x05 \x03(\v2\x14.tailracepb.UsageRowR\bprefixes\"\xc8\x01\n" +
+	"\bUsageRow\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05calls\x18\x02 \x01(\x01R\x05calls\x12\x16\n" +
+	"\x06writes\x18\x03 \x01(\x01R\x06writes\x12\x14\n" +
+	"\x05reads\x18\x04 \x01(\x01R\x05reads\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x01R\x05bytes\x12\x16\n" +
+	"\x06events\x18\x06 \x01(\x01R\x06events\x12\x1c\n" +
+	"\tthrottled\x18\a \x01(\x01R\tthrottled\x12\x18\n" +
+	"\arefused\x18\b \x01(\x01R\arefused2\xc7\x01\n" +
 	"\x05Admin\x12^\n" +
-	"\x0eUpdateSettings\x12\x14.tailracepb.Settings\x1a\x14.tailracepb.Settings\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v3/tailrace/settingsB2Z0github.com/nilvane/tailrace/internal/api/adminpbb\x06proto3"
+	"\x0eUpdateSettings\x12\x14.tailracepb.Settings\x1a\x14.tailracepb.Settings\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v3/tailrace/settings\x12^\n" +
+	"\bGetUsage\x12\x18.tailracepb.UsageRequest\x1a\x19.tailracepb.UsageResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v3/tailrace/usageB2Z0github.com/nilvane/tailrace/internal/api/adminpbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -198,18 +466,31 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_admin_proto_goTypes = []any{
-	(*Settings)(nil), // 0: tailracepb.Settings
+	(*Settings)(nil),      // 0: tailracepb.Settings
+	(*UsageRequest)(nil),  // 1: tailracepb.UsageRequest
+	(*UsageResponse)(nil), // 2: tailracepb.UsageResponse
+	(*UsageRow)(nil),      // 3: tailracepb.UsageRow
+	nil,                   // 4: tailracepb.Settings.UserRatesEntry
+	nil,                   // 5: tailracepb.Settings.PrefixQuotasEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	0, // 0: tailracepb.Admin.UpdateSettings:input_type -> tailracepb.Settings
-	0, // 1: tailracepb.Admin.UpdateSettings:output_type -> tailracepb.Settings
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: tailracepb.Settings.user_rates:type_name -> tailracepb.Settings.UserRatesEntry
+	5, // 1: tailracepb.Settings.prefix_quotas:type_name -> tailracepb.Settings.PrefixQuotasEntry
+	3, // 2: tailracepb.UsageResponse.total:type_name -> tailracepb.UsageRow
+	3, // 3: tailracepb.UsageResponse.users:type_name -> tailracepb.UsageRow
+	3, // 4: tailracepb.UsageResponse.hosts:type_name -> tailracepb.UsageRow
+	3, // 5: tailracepb.UsageResponse.prefixes:type_name -> tailracepb.UsageRow
+	0, // 6: tailracepb.Admin.UpdateSettings:input_type -> tailracepb.Settings
+	1, // 7: tailracepb.Admin.GetUsage:input_type -> tailracepb.UsageRequest
+	0, // 8: tailracepb.Admin.UpdateSettings:output_type -> tailracepb.Settings
+	2, // 9: tailracepb.Admin.GetUsage:output_type -> tailracepb.UsageResponse
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -226,7 +507,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Admin_UpdateSettings_FullMethodName = "/tailracepb.Admin/UpdateSettings"
+	Admin_GetUsage_FullMethodName       = "/tailracepb.Admin/GetUsage"
 )
 
 // AdminClient is the client API for Admin service.
@@ -30,6 +31,8 @@ const (
 type AdminClient interface {
 	// UpdateSettings changes the fields that are present, and returns all settings.
 	UpdateSettings(ctx context.Context, in *Settings, opts ...grpc.CallOption) (*Settings, error)
+	// GetUsage returns the heaviest sources of this member's load in the last seconds.
+	GetUsage(ctx context.Context, in *UsageRequest, opts ...grpc.CallOption) (*UsageResponse, error)
 }
 
 type adminClient struct {
@@ -50,12 +53,24 @@ func (c *adminClient) UpdateSettings(ctx context.Context, in *Settings, opts ...
 	return out, nil
 }
 
+func (c *adminClient) GetUsage(ctx context.Context, in *UsageRequest, opts ...grpc.CallOption) (*UsageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UsageResponse)
+	err := c.cc.Invoke(ctx, Admin_GetUsage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations should embed UnimplementedAdminServer
 // for forward compatibility.
 type AdminServer interface {
 	// UpdateSettings changes the fields that are present, and returns all settings.
 	UpdateSettings(context.Context, *Settings) (*Settings, error)
+	// GetUsage returns the heaviest sources of this member's load in the last seconds.
+	GetUsage(context.Context, *UsageRequest) (*UsageResponse, error)
 }
 
 // UnimplementedAdminServer should be embedded to have
@@ -67,6 +82,9 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) UpdateSettings(context.Context, *Settings) (*Settings, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateSettings not implemented")
+}
+func (UnimplementedAdminServer) GetUsage(context.Context, *UsageRequest) (*UsageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUsage not implemented")
 }
 func (UnimplementedAdminServer) testEmbeddedByValue() {}
 
@@ -106,6 +124,24 @@ func _Admin_UpdateSettings_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetUsage(ctx, req.(*UsageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -116,6 +152,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateSettings",
 			Handler:    _Admin_UpdateSettings_Handler,
+		},
+		{
+			MethodName: "GetUsage",
+			Handler:    _Admin_GetUsage_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -22,6 +22,7 @@ func NewSettings(settings command.Settings) *Settings {
 		message.MaxEntryKeys, message.MaxEntryBytes = &limits.EntryKeys, &limits.EntryBytes
 		message.MaxKeyBytes = &limits.KeyBytes
 		message.RecoveryWindowNanoseconds = new(settings.RecoveryWindow.Nanoseconds())
+		message.UserRates, message.PrefixQuotas = settings.UserRates.ToMap(), settings.PrefixQuotas.ToMap()
 	}
 	return message
 }
@@ -39,6 +40,7 @@ func (x *Settings) ApplyTo(settings command.Settings) command.Settings {
 	assignIfPresent(&settings.WorkLimits.EntryKeys, x.MaxEntryKeys)
 	assignIfPresent(&settings.WorkLimits.EntryBytes, x.MaxEntryBytes)
 	assignIfPresent(&settings.WorkLimits.KeyBytes, x.MaxKeyBytes)
+	settings.UserRates, settings.PrefixQuotas = settings.UserRates.Update(x.UserRates), settings.PrefixQuotas.Update(x.PrefixQuotas)
 	return settings
 }
 

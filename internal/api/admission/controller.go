@@ -93,6 +93,7 @@ type Config struct {
 // Controller holds the gates of one member. It is safe for concurrent use.
 type Controller struct {
 	gates [resourceCount]gate
+	users userGates
 	// hasWaiters wakes runDispatcher.
 	hasWaiters chan struct{}
 	// dispatchedAt is the time.Duration from createdAt to the last dispatch by Enqueue.
@@ -137,6 +138,7 @@ func (c *Controller) Run(ctx context.Context) {
 	})
 	c.runDispatcher(ctx)
 	tasks.Wait()
+	c.users.stop()
 	for resource := range resourceCount {
 		for _, w := range c.gates[resource].stop() {
 			w.resume(ErrStopped)
@@ -250,6 +252,7 @@ func (c *Controller) runDispatcher(ctx context.Context) {
 
 // dispatch resumes the calls that can pass or must be refused, and reports whether any still wait.
 func (c *Controller) dispatch(now time.Time) (hasWaiters bool) {
+	hasWaiters = c.users.dispatch(now)
 	for resource := range resourceCount {
 		g := &c.gates[resource]
 		if g.waitingCount.Load() == 0 {

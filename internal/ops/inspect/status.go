@@ -26,6 +26,8 @@ type Status struct {
 	Log         LogStatus                `json:"log"`
 	Checkpoints []checkpoint.Description `json:"checkpoints"`
 	Requests    RequestStatus            `json:"requests"`
+	// Space is nil until a member has served.
+	Space *registry.Space `json:"space,omitempty"`
 	// Stops are the reports of members that found the store contradicting itself.
 	Stops []Problem `json:"stops,omitempty"`
 	// ServingByZone counts the serving members of each zone.
@@ -116,6 +118,7 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 		return Status{}, err
 	}
 	status.summarizeLog(objects)
+	status.Space = selectSpace(records)
 	for _, record := range records {
 		status.addMember(record, objects)
 	}

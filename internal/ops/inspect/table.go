@@ -26,6 +26,7 @@ func (s Status) WriteTable(output io.Writer) error {
 	if s.Log.EntryCount > 0 {
 		fmt.Fprintf(table, ", from position %d (%s)", s.Log.FirstPosition, s.formatAge(s.Log.OldestAt))
 	}
+	writeSpace(table, s.Space)
 	for _, gap := range s.Log.Gaps {
 		fmt.Fprintf(table, "\nGap\t%s; run `tailrace verify`", gap)
 	}

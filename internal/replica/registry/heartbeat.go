@@ -34,7 +34,7 @@ func (r *Registry) adoptPreviousRecord(ctx context.Context) error {
 }
 
 func (r *Registry) runHeartbeats(ctx context.Context) error {
-	isRequested := func() bool { return r.getProgress().hasOtherPhase(r.lastRecord.Progress) }
+	isRequested := func() bool { return r.isSpaceUrgent.Load() || r.getProgress().hasOtherPhase(r.lastRecord.Progress) }
 	for {
 		if err := r.waitUntilDue(ctx, r.heartbeatRequested, idleHeartbeatInterval, isRequested); err != nil {
 			return err
@@ -77,7 +77,8 @@ func (r *Registry) checkDuplicate(ctx context.Context) error {
 
 func (r *Registry) writeRecord(ctx context.Context, isStopped bool) error {
 	record := r.lastRecord
-	record.IsStopped = isStopped
+	r.isSpaceUrgent.Store(false)
+	record.IsStopped, record.Space = isStopped, r.GetSpace()
 	if r.config.GetStatistics != nil {
 		record.Statistics = r.config.GetStatistics()
 	}

@@ -115,8 +115,10 @@ type Record struct {
 	CommittedPosition uint64 `json:"committed_position,omitempty"`
 	// Statistics holds named figures for `tailrace status`.
 	Statistics map[string]float64 `json:"statistics,omitempty"`
-	IsStopped  bool               `json:"stopped,omitempty"`
-	WrittenAt  time.Time          `json:"written_at"`
+	// Space is nil until the member has served. Releases up to 0.1.2 omit it.
+	Space     *Space    `json:"space,omitempty"`
+	IsStopped bool      `json:"stopped,omitempty"`
+	WrittenAt time.Time `json:"written_at"`
 	// ProgressedAt is when Progress last changed.
 	ProgressedAt time.Time `json:"progressed_at"`
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -53,6 +54,9 @@ type Registry struct {
 	store              retry.Store
 	heartbeatRequested scheduler.Signal
 	refreshRequested   scheduler.Signal
+
+	space         atomic.Pointer[Space]
+	isSpaceUrgent atomic.Bool
 
 	mutex       sync.Mutex
 	progress    Progress

@@ -70,7 +70,7 @@ type LeaseTick struct {
 	ElapsedMillis uint32
 }
 
-// DeletionStep makes its entry do more of the work of deferred deletions. Every
+// DeletionStep makes its entry do more of the work of deferred deletions and new prefix quotas. Every
 // entry does some, so members propose it only while the log is idle.
 type DeletionStep struct{}
 
@@ -110,6 +110,9 @@ type Settings struct {
 	WorkLimits WorkLimits `json:"work_limits,omitzero"`
 	// RecoveryWindow is how long the bucket keeps every state restorable. It needs FeatureBoundedApply, unless it is zero.
 	RecoveryWindow time.Duration `json:"recovery_window_nanoseconds,omitzero"`
+	// UserRates holds calls per second by user, and PrefixQuotas bytes by key prefix. Both need FeatureBoundedApply, unless they are empty.
+	UserRates    LimitTable `json:"user_rates,omitzero"`
+	PrefixQuotas LimitTable `json:"prefix_quotas,omitzero"`
 }
 
 // DefaultSettings returns the settings of a new cluster, except for the recovery

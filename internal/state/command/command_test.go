@@ -36,7 +36,7 @@ func TestEncodingRoundTrips(t *testing.T) {
 		encoded := command.Encode(original)
 		decoded, err := command.Decode(encoded)
 		require.NoError(t, err)
-		require.Empty(t, cmp.Diff(original, decoded, protocmp.Transform(), cmpopts.EquateComparable(netip.AddrPort{})))
+		require.Empty(t, cmp.Diff(original, decoded, protocmp.Transform(), cmpopts.EquateComparable(netip.AddrPort{}, command.LimitTable{})))
 
 		_, err = command.Decode(encoded[:generator.IntN(len(encoded))])
 		require.Error(t, err, "truncated")

@@ -212,6 +212,8 @@ func (s *Settings) Encode(w *codec.Writer) {
 	if s.FeatureVersion >= FeatureBoundedApply {
 		s.WorkLimits.encode(w)
 		w.WriteInt(int64(s.RecoveryWindow))
+		w.WriteString(s.UserRates.encoded)
+		w.WriteString(s.PrefixQuotas.encoded)
 	}
 }
 
@@ -232,6 +234,7 @@ func DecodeSettings(r *codec.Reader) Settings {
 	if settings.FeatureVersion >= FeatureBoundedApply {
 		settings.WorkLimits = decodeWorkLimits(r)
 		settings.RecoveryWindow = time.Duration(r.ReadInt())
+		settings.UserRates, settings.PrefixQuotas = decodeLimitTable(r), decodeLimitTable(r)
 	}
 	return settings
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -303,7 +304,7 @@ func ValidateSettings(s Settings) error {
 		return status.Errorf(codes.InvalidArgument, "tailrace: the recovery window must not be negative and needs feature version %d, but is %v at version %d",
 			FeatureBoundedApply, s.RecoveryWindow, s.FeatureVersion)
 	}
-	if err := s.WorkLimits.Validate(); err != nil {
+	if err := cmp.Or(s.WorkLimits.Validate(), s.ValidateClientLimits()); err != nil {
 		return status.Errorf(codes.InvalidArgument, "tailrace: %v", err)
 	}
 	return nil

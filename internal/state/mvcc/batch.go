@@ -38,6 +38,8 @@ type Batch struct {
 	// lateRows and lateTombstones hold what AdvanceDeletions has written.
 	lateRows       pebble.Batch
 	lateTombstones []keyVersion
+	// observeSize is the argument of ObserveSizes, or nil.
+	observeSize func(key []byte, change SizeChange)
 }
 
 var _ Reader = (*Batch)(nil)
@@ -198,6 +200,7 @@ func (b *Batch) updateStats(key []byte, current, previous *version) {
 	historyBytes := getHistoryBytes(key, current, previous)
 	b.stats.HistoryBytes += historyBytes
 	b.stats.TotalHistoryBytes += historyBytes
+	b.reportSize(key, current, previous)
 }
 
 func (w *writeBuffers) findPending(key []byte) (version, bool) {

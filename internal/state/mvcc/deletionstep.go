@@ -67,6 +67,7 @@ func (b *Batch) advanceDeletions(
 		oldest.subrevision++
 		historyBytes += getHistoryBytes(key, &tombstone, &previous)
 		b.stats.LiveBytes -= int64(len(key)) + int64(previous.valueSize)
+		b.reportSize(key, &tombstone, &previous)
 		b.lateTombstones, deleted = append(b.lateTombstones, keyVersion{key, tombstone}), append(deleted, previous.toKeyValue(key, true))
 
 		rowKey = appendHeader(appendRowPrefix(rowKey[:0], key), &tombstone)
