@@ -41,6 +41,8 @@ type Config struct {
 	CatalogChanged scheduler.Signal
 	// RestoredFiles are the files from which the open database was restored, if any.
 	RestoredFiles []File
+	// IsDatabaseNew is set if the open database was restored or was empty, and so has no file of an earlier upload.
+	IsDatabaseNew bool
 	// WriteSnapshot creates a copy of the database, and reads position and hash from the copy.
 	WriteSnapshot func(directory string) (position, hash uint64, err error)
 	// GetEntryChecksum, if set, returns the Manifest.EntryChecksum for a position.
@@ -52,6 +54,8 @@ type Config struct {
 	// GetPeerIDs returns the other members that appear to serve.
 	GetPeerIDs       func() []uint64
 	IsStoreReachable func() bool
+	// IsRestoring reports whether a member appears to be replacing its database.
+	IsRestoring func(memberID uint64) bool
 	// GetDamagedPosition returns the highest applied position that a restore cannot read, or 0.
 	GetDamagedPosition func() uint64
 }
@@ -135,9 +139,11 @@ func (c *Checkpointer) advance(ctx context.Context) error {
 // getSilenceTimeout returns how long pending may show no progress. An author gets
 // time for a restart while its upload has averaged half of the upload rate, since
 // a takeover discards that work. The age is in log time, so that restarts of this
-// member cannot extend the wait for an author that never returns.
+// member cannot extend the wait for an author that never returns. An author that
+// restores has lost that work already.
 func (c *Checkpointer) getSilenceTimeout(pending catalog.Checkpoint) time.Duration {
-	if !pending.IsPublished && c.measureAge(pending) < 2*c.config.estimateUploadTime(pending.Size) {
+	isResumable := !pending.IsPublished && !c.config.IsRestoring(pending.AuthorID)
+	if isResumable && c.measureAge(pending) < 2*c.config.estimateUploadTime(pending.Size) {
 		return restartTimeoutFactor * c.config.getStallTimeout()
 	}
 	return c.config.getStallTimeout()
@@ -216,6 +222,11 @@ func (c *Checkpointer) takeCheckpoint(ctx context.Context, id uint64) error {
 }
 
 func (c *Checkpointer) resumeCheckpoint(ctx context.Context, pending catalog.Checkpoint) error {
+	// A new database numbers its files anew, so their chunks would conflict with the uploaded ones.
+	if c.config.IsDatabaseNew {
+		c.config.Logger.Info("cancelling a checkpoint whose database was replaced", "checkpoint_id", pending.ID)
+		return c.config.Log.ProposeOperation(ctx, catalog.Operation{Kind: catalog.Abort, ID: pending.ID})
+	}
 	progress := c.config.Repository.loadProgressRecord(ctx, pending.ID)
 	if progress == nil {
 		c.unresumableID = pending.ID

@@ -45,6 +45,8 @@ type testMember struct {
 	hashOffset    uint64
 	validationErr error
 	runErr        error
+
+	isDatabaseNew, isRestoring bool
 }
 
 type testLog struct {
@@ -104,7 +106,8 @@ func (c *testCluster) startMember(ctx context.Context, member *testMember) {
 			}
 			return ids
 		},
-		IsStoreReachable: func() bool { return true },
+		IsStoreReachable: func() bool { return true }, IsDatabaseNew: member.isDatabaseNew,
+		IsRestoring: func(memberID uint64) bool { return c.members[memberID-1].isRestoring },
 	})
 	member.process.Go(func() {
 		_, _ = repository.ListVerified(ctx) // The response sets the store's time.

@@ -94,6 +94,35 @@ func TestRestartingMembersReplaceAuthorThatNeverReturns(t *testing.T) {
 	})
 }
 
+func TestWipedAuthorCancelsItsUploadAtOnce(t *testing.T) {
+	runCluster(t, 1, 1, func(ctx context.Context, cluster *testCluster) {
+		author := cluster.interruptUpload(ctx)
+		// Only the last uploaded files conflict, so a continued upload would fail late.
+		for name, content := range author.files {
+			if name > "000100.sst" {
+				author.files[name] = slices.Concat(content[1:], content[:1])
+			}
+		}
+		author.isDatabaseNew = true
+		cluster.startMember(ctx, author)
+		cluster.sleepFor(ctx, time.Second)
+		require.NotEqualValues(t, 1, cluster.catalog.Pending.ID)
+		require.NoError(t, cluster.restoreCheckpoint(ctx, cluster.waitForCheckpoint(ctx)))
+		cluster.collectGarbage(ctx)
+		cluster.requireNoGarbage(ctx)
+	})
+}
+
+func TestMembersDoNotWaitForAuthorThatRestores(t *testing.T) {
+	for isRestoring, expectedLastID := range map[bool]uint64{false: 1, true: 2} {
+		runCluster(t, 1, 2, func(ctx context.Context, cluster *testCluster) {
+			cluster.interruptUpload(ctx).isRestoring = isRestoring
+			cluster.sleepFor(ctx, testPolicy.getStallTimeout()*3/2)
+			assert.Equal(t, expectedLastID, cluster.catalog.LastID, "isRestoring is %t", isRestoring)
+		})
+	}
+}
+
 func TestUploadStartsOverIfItsObjectsAreUnusable(t *testing.T) {
 	for name, change := range map[string]func(cluster *testCluster, author *testMember){
 		"other content under the same names": func(_ *testCluster, author *testMember) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,6 +80,8 @@ type Manager struct {
 	history    *checkpoint.History
 	// restoredFiles are the files of the checkpoint that Open restored, if any.
 	restoredFiles []checkpoint.File
+	// isDatabaseNew is set if Open restored the database or found it empty.
+	isDatabaseNew bool
 	// wasRestoreForced is set if the previous state was found damaged or wrong.
 	wasRestoreForced bool
 	// hasDiverged is set if the previous state was found wrong.
@@ -244,10 +247,16 @@ func (m *Manager) newCheckpointer(log catalogLog) *checkpoint.Checkpointer {
 		Logger: m.config.Logger, MemberID: m.config.MemberID, FS: m.directory.fs, Directory: m.directory.getPath(snapshotName),
 		CatalogChanged:   m.checkpointerWakeup,
 		RestoredFiles:    m.restoredFiles,
+		IsDatabaseNew:    m.isDatabaseNew,
 		WriteSnapshot:    m.machine.Checkpoint,
 		GetEntryChecksum: m.getManifestChecksum, GetRevisionAndDate: m.machine.GetManifestBounds,
 		ValidateFile:     func(path string) error { return mvcc.ValidateFile(m.directory.fs, path) },
 		IsStoreReachable: log.replica.IsStoreReachable, GetDamagedPosition: m.getDamagedPosition,
+		IsRestoring: func(memberID uint64) bool {
+			return slices.ContainsFunc(m.config.Registry.GetRecords(), func(record registry.Record) bool {
+				return record.ID == memberID && record.RestoringCheckpointID != 0
+			})
+		},
 		GetPeerIDs: func() (ids []uint64) {
 			for _, peer := range m.getServingPeers() {
 				ids = append(ids, peer.ID)

@@ -71,6 +71,7 @@ func (m *Manager) openState(ctx context.Context) error {
 			m.config.Logger.Warn("discarding a local state that does not open", "error", err)
 		default:
 			position = m.machine.Position()
+			m.isDatabaseNew = position == 0
 		}
 	}
 	if err := m.checkLocalState(ctx, position); err != nil {
@@ -249,7 +250,7 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 		m.config.Logger.Info("restored a checkpoint", "checkpoint_id", manifest.ID, "position", manifest.Position,
 			"total_bytes", manifest.GetSize(), "duration", m.config.Scheduler.Now()-startTime)
 	}
-	m.restoredFiles = manifest.Files
+	m.restoredFiles, m.isDatabaseNew = manifest.Files, true
 	return nil
 }
 
