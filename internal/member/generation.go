@@ -103,7 +103,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 
 // serveClients serves g once it has caught up, until ctx or replicaCtx ends.
 func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, startedAt time.Time) error {
-	m.logger.Info("catching up", "name", m.config.Name, "position", g.State().Position())
+	m.logger.Info("catching up", "name", m.config.Name, "position", g.State().Position(), "revision", g.State().Revision())
 	if err := g.WaitReady(ctx); err != nil {
 		return err
 	}

@@ -22,12 +22,13 @@ import (
 )
 
 const (
-	startTimeout = 2 * time.Minute
+	startTimeout = 20 * time.Minute
 	pollInterval = 50 * time.Millisecond
 )
 
 var (
 	storeEndpoint = "http://" + formatAddress(outerHost, storePort)
+	memberName    = devcluster.FormatMemberName(0)
 	metricsURL    = "http://" + formatAddress(memberHost, metricsPort)
 )
 
@@ -45,19 +46,41 @@ type bed struct {
 	// clientURL and clientFlags connect to the measured member.
 	clientURL   string
 	clientFlags []string
-	httpClient  http.Client
-	cleanups    []func() error
+	// loginFlags is set once authentication is enabled.
+	loginFlags []string
+	httpClient http.Client
+	// limitPrefix and networkPrefix run a program under the member's caps and in its namespace.
+	limitPrefix, networkPrefix []string
+	cleanups                   []func() error
 }
 
-// run builds the bed, passes the result of each scale to report, and removes the bed.
-func (b *bed) run(ctx context.Context, report func(result) error) (err error) {
+// run builds the bed, reports the result of each scale and each fault, and removes the bed.
+func (b *bed) run(ctx context.Context, report func(result) error, reportRecovery func(recoveryResult) error) (err error) {
 	defer func() {
 		for _, cleanUp := range slices.Backward(b.cleanups) {
 			err = errors.Join(err, cleanUp())
 		}
 	}()
 	b.servers = map[string]*devcluster.Process{}
-	for _, step := range []func(context.Context) error{b.createDirectories, b.startCluster, b.prepareData} {
+	injectFaults := func(ctx context.Context, isAfterPreload bool) error {
+		for _, fault := range b.faults {
+			if (fault == faultWipeAfterPreload) != isAfterPreload {
+				continue
+			}
+			r, err := b.measureRecovery(ctx, fault)
+			if err == nil {
+				err = reportRecovery(r)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for _, step := range []func(context.Context) error{
+		b.createDirectories, b.startCluster, b.preloadData, func(ctx context.Context) error { return injectFaults(ctx, true) },
+		b.applyLimits, b.enableAuthentication, b.warmHeap,
+	} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -71,12 +94,14 @@ func (b *bed) run(ctx context.Context, report func(result) error) (err error) {
 			return err
 		}
 	}
-	return nil
+	return injectFaults(ctx, false)
 }
 
 func (b *bed) addCleanup(cleanUp func() error) { b.cleanups = append(b.cleanups, cleanUp) }
 
 func (b *bed) getStoreDirectory() string { return filepath.Join(b.directory, "store") }
+
+func (b *bed) getMemberDirectory() string { return filepath.Join(b.directory, memberName) }
 
 func (b *bed) getLogPath(name string) string { return filepath.Join(b.outputDirectory, name+".log") }
 
@@ -164,13 +189,11 @@ func pinCommand(cores coreList, command ...string) []string {
 	return append([]string{"taskset", "--cpu-list", string(cores)}, command...)
 }
 
-func (b *bed) startCluster(ctx context.Context) error {
-	limitPrefix, err := b.createLimits()
-	if err != nil {
+func (b *bed) startCluster(ctx context.Context) (err error) {
+	if b.limitPrefix, err = b.createLimits(); err != nil {
 		return err
 	}
-	networkPrefix, err := b.createNetwork(ctx)
-	if err != nil {
+	if b.networkPrefix, err = b.createNetwork(ctx); err != nil {
 		return err
 	}
 	b.store, err = b.startServer(ctx, "store", storeEndpoint+"/_control/stats", pinCommand(b.storeCores,
@@ -185,9 +208,34 @@ func (b *bed) startCluster(ctx context.Context) error {
 	if err := b.startLogOnlyMembers(ctx); err != nil {
 		return err
 	}
-	if err := b.startMember(ctx, append(limitPrefix, networkPrefix...)); err != nil {
+	if b.preloadCores == "" {
+		err = b.startMember(ctx, b.limitPrefix, b.memberCores)
+	} else {
+		err = b.startMember(ctx, nil, b.preloadCores)
+	}
+	if err != nil {
 		return err
 	}
+	return b.waitForLinks(ctx)
+}
+
+// applyLimits starts a member that has preloaded on --preload-cores again, on its own cores and under its caps.
+func (b *bed) applyLimits(ctx context.Context) error {
+	if b.preloadCores == "" {
+		return nil
+	}
+	delete(b.servers, memberName)
+	// The cached pages would not count toward the member's memory.
+	if err := errors.Join(b.member.Stop(startTimeout), evictFiles(b.getMemberDirectory())); err != nil {
+		return err
+	}
+	if err := b.startMember(ctx, b.limitPrefix, b.memberCores); err != nil {
+		return err
+	}
+	return b.waitForLinks(ctx)
+}
+
+func (b *bed) waitForLinks(ctx context.Context) error {
 	return b.waitUntil(ctx, "the member has linked with every log-only member", startTimeout, func() bool {
 		metrics, err := b.readMetrics(ctx)
 		return err == nil && metrics[groupSizeMetric] == memberCount
@@ -219,7 +267,7 @@ func (b *bed) startLogOnlyMembers(ctx context.Context) error {
 	for index := 1; index < memberCount; index++ {
 		name := devcluster.FormatMemberName(index)
 		spec, err := json.Marshal(logOnlySpec{
-			Index: index, PutBudget: b.putBudget, Load: b.load, StoreEndpoint: storeEndpoint, DataDirectory: filepath.Join(b.directory, name),
+			Index: index, PutBudget: b.putBudget, UsesAuthentication: b.usesAuthentication, Load: b.load, StoreEndpoint: storeEndpoint, DataDirectory: filepath.Join(b.directory, name),
 			PeerURL: "https://" + formatAddress(outerHost, peerPort+index), ControlAddress: formatAddress(outerHost, controlPort+index),
 		})
 		if err != nil {
@@ -235,7 +283,7 @@ func (b *bed) startLogOnlyMembers(ctx context.Context) error {
 	return b.waitUntil(ctx, "the log-only members run", startTimeout, func() bool { return b.setLogOnlyScale(ctx, 0) == nil })
 }
 
-func (b *bed) startMember(ctx context.Context, prefix []string) (err error) {
+func (b *bed) startMember(ctx context.Context, limitPrefix []string, cores coreList) (err error) {
 	flags := []string{
 		"--listen-peer-urls", "https://" + formatAddress(memberHost, peerPort), "--listen-metrics-urls", metricsURL,
 		"--allow-insecure", "--enable-pprof", "--put-budget", strconv.Itoa(b.putBudget),
@@ -251,9 +299,8 @@ func (b *bed) startMember(ctx context.Context, prefix []string) (err error) {
 		flags = append(flags, "--cert-file", certificatePath, "--key-file", keyPath)
 		b.clientURL, b.clientFlags, transport.TLSClientConfig = "https://"+address, append(b.clientFlags, "--cacert", certificatePath), &tls.Config{RootCAs: authorities}
 	}
-	name := devcluster.FormatMemberName(0)
-	serve := pinCommand(b.memberCores, b.executable, "serve", "--store", devcluster.StoreURL, "--s3-endpoint", storeEndpoint,
-		"--data-dir", filepath.Join(b.directory, name), "--name", name, "--zone", devcluster.FormatZone(0), "--listen-client-urls", b.clientURL)
-	b.member, err = b.startServer(ctx, name, metricsURL+"/readyz", slices.Concat(prefix, serve, flags, strings.Fields(b.memberFlags))...)
+	serve := pinCommand(cores, b.executable, "serve", "--store", devcluster.StoreURL, "--s3-endpoint", storeEndpoint,
+		"--data-dir", b.getMemberDirectory(), "--name", memberName, "--zone", devcluster.FormatZone(0), "--listen-client-urls", b.clientURL)
+	b.member, err = b.startServer(ctx, memberName, metricsURL+"/readyz", slices.Concat(limitPrefix, b.networkPrefix, serve, flags, strings.Fields(b.memberFlags))...)
 	return err
 }

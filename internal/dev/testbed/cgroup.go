@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,6 +62,21 @@ func (b *bed) createCgroup(controller string) (string, error) {
 		}
 	}
 	return "", fmt.Errorf("--memory-limit, --disk-rate and --disk-iops need cgroup v1, but its %s controller is not mounted", controller)
+}
+
+// evictFiles drops the files below directory, which must be synced, from the page cache.
+func evictFiles(directory string) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	})
 }
 
 // findDisk returns MAJOR:MINOR of the whole disk that holds directory.

@@ -37,7 +37,7 @@ type benchRun struct {
 }
 
 func (b *bed) startBench(name string, cores coreList, arguments ...string) (benchRun, error) {
-	process, err := b.startProcess(name, "", pinCommand(cores, slices.Concat([]string{b.tool, "bench"}, arguments, b.clientFlags)...)...)
+	process, err := b.startProcess(name, "", pinCommand(cores, slices.Concat([]string{b.tool, "bench"}, arguments, b.clientFlags, b.loginFlags)...)...)
 	return benchRun{name, process}, err
 }
 
@@ -49,8 +49,8 @@ func (b *bed) formatDataFlags() []string {
 	return []string{"--keys", strconv.Itoa(b.load.KeyCount), "--value-size", strconv.Itoa(b.load.ValueSize)}
 }
 
-// prepareData writes the keys of the load and of the probe, and warms the member's heap.
-func (b *bed) prepareData(ctx context.Context) error {
+// preloadData writes the keys of the load and of the probe.
+func (b *bed) preloadData(ctx context.Context) error {
 	probe := workload.NewProbeConfig()
 	for _, flags := range [][]string{
 		b.formatDataFlags(),
@@ -64,6 +64,23 @@ func (b *bed) prepareData(ctx context.Context) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// enableAuthentication gives each of the generator's clients a user.
+func (b *bed) enableAuthentication(ctx context.Context) error {
+	if !b.usesAuthentication {
+		return nil
+	}
+	b.loginFlags = []string{"--password", "testbed", "--users", strconv.Itoa(b.load.ClientCount / memberCount)}
+	setup, err := b.startBench("enable-auth", b.generatorCores, "enable-auth")
+	if err != nil {
+		return err
+	}
+	return b.waitForExit(ctx, setup.name, setup.process, drainTimeout)
+}
+
+func (b *bed) warmHeap(ctx context.Context) error {
 	if b.heapWarmUpScale == 0 {
 		return nil
 	}

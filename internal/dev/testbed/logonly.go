@@ -22,6 +22,7 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/workload"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/member"
+	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -39,6 +40,8 @@ type logOnlySpec struct {
 	Index                                                 int
 	PutBudget                                             int
 	StoreEndpoint, PeerURL, ControlAddress, DataDirectory string
+	// UsesAuthentication sends the commands as one of the users of `tailrace bench enable-auth`.
+	UsesAuthentication bool
 	// Load is the whole cluster's at 1x.
 	Load workload.Config
 }
@@ -49,6 +52,7 @@ type writeCounts struct{ Appended, Refused int64 }
 // injector appends one member's share of the load to the log.
 type injector struct {
 	load                        workload.Config
+	identity                    auth.Identity
 	scale                       atomic.Pointer[float64]
 	appendedCount, refusedCount atomic.Int64
 }
@@ -75,6 +79,9 @@ func runLogOnlyMember(ctx context.Context, arguments []string) error {
 		}
 		defer listener.Close()
 		i := &injector{load: spec.Load}
+		if spec.UsesAuthentication {
+			i.identity.User = "bench-" + strconv.Itoa(spec.Index)
+		}
 		i.scale.Store(new(0.0))
 		go func() { _ = http.Serve(listener, i) }() // It ends with the listener.
 		return i.appendLoad(ctx, sharedLog)
@@ -97,7 +104,7 @@ func (i *injector) appendLoad(ctx context.Context, sharedLog *log.Log) error {
 	firstLeaseID, leaseCount := 1+rand.Int64N(1<<62), int64(i.load.LeaseCount/memberCount)
 	for index := range leaseCount {
 		grant := &pb.LeaseGrantRequest{ID: firstLeaseID + index, TTL: int64(i.load.LeaseTTL.Seconds())}
-		if _, err := sharedLog.Append(command.Encode(command.Command{LeaseGrant: grant})); err != nil {
+		if _, err := sharedLog.Append(command.Encode(command.Command{Identity: i.identity, LeaseGrant: grant})); err != nil {
 			return fmt.Errorf("grant a lease: %w", err)
 		}
 	}
@@ -107,14 +114,14 @@ func (i *injector) appendLoad(ctx context.Context, sharedLog *log.Log) error {
 		now, writeRate := time.Now(), *i.scale.Load()*i.load.WriteRate/memberCount
 		for ; renewalDue.Before(now); renewalDue, renewalCount = renewalDue.Add(renewalInterval), renewalCount+1 {
 			// A renewal that is refused under overload is repeated within the TTL.
-			_, _ = sharedLog.Append(command.Encode(command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: firstLeaseID + renewalCount%leaseCount}}))
+			_, _ = sharedLog.Append(command.Encode(command.Command{Identity: i.identity, LeaseRenew: &pb.LeaseKeepAliveRequest{ID: firstLeaseID + renewalCount%leaseCount}}))
 		}
 		if writeRate == 0 {
 			writeDue = now
 			continue
 		}
 		for ; writeDue.Before(now); writeDue = writeDue.Add(time.Duration(rand.ExpFloat64() / writeRate * float64(time.Second))) {
-			if _, err := sharedLog.Append(command.Encode(drawCommand(source, firstLeaseID+rand.Int64N(leaseCount)))); err == nil {
+			if _, err := sharedLog.Append(command.Encode(i.drawCommand(source, firstLeaseID+rand.Int64N(leaseCount)))); err == nil {
 				i.appendedCount.Add(1)
 			} else if errors.Is(err, log.ErrOverloaded) {
 				i.refusedCount.Add(1)
@@ -127,7 +134,8 @@ func (i *injector) appendLoad(ctx context.Context, sharedLog *log.Log) error {
 	return ctx.Err()
 }
 
-func drawCommand(source *workload.WriteSource, leaseID int64) (drawn command.Command) {
+func (i *injector) drawCommand(source *workload.WriteSource, leaseID int64) command.Command {
+	drawn := command.Command{Identity: i.identity}
 	switch request := source.DrawWrite(leaseID).(type) {
 	case *pb.PutRequest:
 		drawn.Put = request

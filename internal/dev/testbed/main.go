@@ -64,6 +64,7 @@ func runCommand(ctx context.Context, arguments []string) (err error) {
 // runRounds alternates the members. Each gets a new cluster in each round.
 func runRounds(ctx context.Context, o options, directory string) error {
 	var results []result
+	var recoveries []recoveryResult
 	var wrongAnswerCount uint64
 	for round := range o.roundCount {
 		for index, executable := range o.members {
@@ -72,8 +73,11 @@ func runRounds(ctx context.Context, o options, directory string) error {
 			err := b.run(ctx, func(r result) error {
 				fmt.Print(r.format())
 				results, wrongAnswerCount = append(results, r), wrongAnswerCount+r.WrongAnswerCount
-				encoded, err := json.MarshalIndent(results, "", "  ")
-				return errors.Join(err, os.WriteFile(filepath.Join(o.outputDirectory, "results.json"), encoded, 0o644))
+				return writeJSON(filepath.Join(o.outputDirectory, "results.json"), results)
+			}, func(r recoveryResult) error {
+				fmt.Print(r.format())
+				recoveries = append(recoveries, r)
+				return writeJSON(filepath.Join(o.outputDirectory, "recoveries.json"), recoveries)
 			})
 			if err != nil {
 				return err
@@ -84,6 +88,11 @@ func runRounds(ctx context.Context, o options, directory string) error {
 		return fmt.Errorf("%d wrong answers", wrongAnswerCount)
 	}
 	return nil
+}
+
+func writeJSON(path string, value any) error {
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	return errors.Join(err, os.WriteFile(path, encoded, 0o644))
 }
 
 // runProgram includes the program's output in its error.

@@ -33,11 +33,13 @@ type options struct {
 	scales                           []float64
 	duration, warmUp, profileTime    time.Duration
 	heapWarmUpScale                  float64
+	faults                           []string
+	downtime                         time.Duration
 
 	featureVersion, putBudget         int
 	storeLatency, latencyPlacement    string
 	unknownRate                       float64
-	usesTLS                           bool
+	usesTLS, usesAuthentication       bool
 	initFlags, memberFlags, loadFlags string
 	// load is the whole cluster's at 1x.
 	load workload.Config
@@ -45,7 +47,7 @@ type options struct {
 	memoryLimit, diskRate byteSize
 	diskIOPS              int
 
-	memberCores, probeCores, storeCores, logOnlyCores, generatorCores coreList
+	memberCores, probeCores, storeCores, logOnlyCores, generatorCores, preloadCores coreList
 }
 
 func parseOptions(arguments []string) (options, error) {
@@ -63,6 +65,8 @@ func parseOptions(arguments []string) (options, error) {
 	flags.DurationVar(&o.duration, "duration", 20*time.Second, "length of each measurement")
 	flags.DurationVar(&o.warmUp, "warm-up", 5*time.Second, "unmeasured load before each measurement")
 	flags.Float64Var(&o.heapWarmUpScale, "heap-warm-up-scale", 4, "scale of 10 s of unmeasured load that makes the member's heap resident; 0 skips it")
+	flags.StringSliceVar(&o.faults, "faults", nil, "`faults` after which to time the member's start: "+strings.Join(faultNames, ", "))
+	flags.DurationVar(&o.downtime, "downtime", time.Minute, "time for which the fault restart keeps the member down")
 	flags.IntVar(&o.featureVersion, "feature-version", 0, "feature `version` of the cluster (default: that of each --member)")
 	flags.StringVar(&o.storeLatency, "store-latency", "uniform:20ms-80ms", "`distribution` of the store's latency, as for tailrace store")
 	flags.StringVar(&o.latencyPlacement, "store-latency-placement", "before", "where the latency falls relative to the commit: before, after or split")
@@ -72,6 +76,7 @@ func parseOptions(arguments []string) (options, error) {
 	flags.IntVar(&o.load.ValueSize, "value-size", o.load.ValueSize, "mean value size in bytes")
 	flags.Float64Var(&o.load.Skew, "skew", o.load.Skew, "Zipf exponent of key popularity; 0 is uniform")
 	flags.BoolVar(&o.usesTLS, "tls", false, "use TLS between the clients and the member")
+	flags.BoolVar(&o.usesAuthentication, "auth", false, "enable authentication, with a user for each client")
 	flags.Var(&o.memoryLimit, "memory-limit", "cap on the member's memory, page cache included")
 	flags.Var(&o.diskRate, "disk-rate", "cap on the bytes per second that the member reads, and on those that it writes")
 	flags.IntVar(&o.diskIOPS, "disk-iops", 0, "cap on the member's disk reads per second, and on its writes")
@@ -79,6 +84,7 @@ func parseOptions(arguments []string) (options, error) {
 	flags.StringVar(&o.memberFlags, "member-flags", "", "further `flags` of the measured member's tailrace serve")
 	flags.StringVar(&o.loadFlags, "load-flags", "", "further `flags` of the generator's tailrace bench")
 	flags.Var(&o.memberCores, "member-cores", "cores of the measured member")
+	flags.Var(&o.preloadCores, "preload-cores", "preload with the member on these cores and without caps, and then restart it")
 	flags.Var(&o.probeCores, "probe-cores", "cores of the probe")
 	flags.Var(&o.storeCores, "store-cores", "cores of the store")
 	flags.Var(&o.logOnlyCores, "log-only-cores", "cores that the log-only members share")
@@ -106,6 +112,9 @@ func (o *options) validate() error {
 	}
 	require(o.roundCount > 0, "--rounds is %d, expected at least 1", o.roundCount)
 	require(!slices.ContainsFunc(o.scales, func(scale float64) bool { return !(scale > 0) }), "--scales is %v, expected numbers above 0", o.scales)
+	for _, fault := range o.faults {
+		require(slices.Contains(faultNames, fault), "--faults has %q, expected any of %q", fault, faultNames)
+	}
 	require(o.warmUp >= minWarmUp, "--warm-up is %v, expected at least %v", o.warmUp, minWarmUp)
 	require(o.diskIOPS >= 0 && o.heapWarmUpScale >= 0, "--disk-iops and --heap-warm-up-scale must not be negative")
 	require(o.profileTime >= 0 && o.profileTime%time.Second == 0, "--profile is %v, expected whole seconds", o.profileTime)
@@ -116,7 +125,7 @@ func (o *options) validate() error {
 	}
 	var available unix.CPUSet
 	problems = append(problems, unix.SchedGetaffinity(0, &available))
-	for _, list := range []coreList{o.memberCores, o.probeCores, o.storeCores, o.logOnlyCores, o.generatorCores} {
+	for _, list := range []coreList{o.memberCores, o.probeCores, o.storeCores, o.logOnlyCores, o.generatorCores, o.preloadCores} {
 		cores, _ := list.expand() // Set has accepted it.
 		require(!slices.ContainsFunc(cores, func(core int) bool { return !available.IsSet(core) }),
 			"cores %s are not all among the %d of this machine; set the --*-cores flags", list, available.Count())

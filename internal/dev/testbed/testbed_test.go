@@ -109,11 +109,22 @@ func TestBadOptionsAreRefused(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"--member-cores 7-0": "expected cores", "--probe-cores 1023": "cores 1023 are not all", "--scales 1,0": "--scales is",
 		"--data-size much": "expected a size", "--member ./absent": "./absent", "--profile 5s": "needs --output-dir",
-		"--store-latency slow": "slow", "--value-size 1": "value-size is 1", "8": "unexpected argument",
+		"--store-latency slow": "slow", "--value-size 1": "value-size is 1", "8": "unexpected argument", "--faults pause": "--faults has",
 	} {
 		_, err := parseOptions(append(formatCoreFlags(t), strings.Fields(arguments)...))
 		assert.ErrorContains(t, err, expected, arguments)
 	}
+}
+
+func TestStartIsReadFromMemberLog(t *testing.T) {
+	const startLog = `time=2027-01-08T12:00:01.000Z level=INFO msg="catching up" name=member-0 position=7 revision=1000
+time=2027-01-08T12:00:02.000Z level=INFO msg="replaying the log" position=90
+time=2027-01-08T12:00:03.000Z level=INFO msg="serving clients" urls=[http://a] position=99 revision=181000 startup_time=3s
+`
+	b, r := &bed{options: options{load: workload.NewReferenceConfig()}}, recoveryResult{}
+	require.NoError(t, b.describeStart(t.Context(), startLog, &r))
+	assert.Equal(t, recoveryResult{ReplayTime: 2, ReplayedWrites: 180_000, ReplayScale: 10}, r)
+	assert.ErrorContains(t, b.describeStart(t.Context(), "", &r), "does not show its replay")
 }
 
 func TestCPUTimesAreParsed(t *testing.T) {

@@ -73,6 +73,23 @@ func (m Manifest) CheckState(position, hash uint64) error {
 	return nil
 }
 
+// Chunk is one object of a checkpoint.
+type Chunk struct {
+	Key  string
+	Size int64
+}
+
+// ListChunks returns the objects that hold the files.
+func (m Manifest) ListChunks() (chunks []Chunk) {
+	for _, file := range m.Files {
+		for index := range file.countChunks() {
+			_, length := file.getChunkBounds(index)
+			chunks = append(chunks, Chunk{file.formatChunkKey(index), length})
+		}
+	}
+	return chunks
+}
+
 func (f File) countChunks() int {
 	if f.Size == 0 {
 		return 0
