@@ -9,6 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // ErrAlreadyInitialized is returned by [Initialize] for a prefix that belongs to a cluster.
@@ -38,6 +39,7 @@ func Initialize(ctx context.Context, store Store) error {
 	if err != nil {
 		return err
 	}
+	identity.InitialSettings.RecoveryWindow = command.DefaultRecoveryWindow
 	bucket, err := store.open(ctx, slog.Default())
 	if err != nil {
 		return err

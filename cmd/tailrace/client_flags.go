@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,9 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+
+	"github.com/nilvane/tailrace/internal/base/commandline"
+	"github.com/nilvane/tailrace/internal/ops/migrate"
 )
 
 // clientFlags holds etcdctl's connection flags.
@@ -18,17 +22,23 @@ type clientFlags struct {
 	config clientv3.Config
 	tls    transport.TLSInfo
 	user   string
+	prefix string
 }
 
 func addClientFlags(flags *pflag.FlagSet, defaultEndpoints []string, endpointsUsage string) *clientFlags {
-	f := &clientFlags{config: clientv3.Config{Logger: zap.NewNop()}}
-	flags.StringSliceVar(&f.config.Endpoints, "endpoints", defaultEndpoints, endpointsUsage)
-	flags.StringVar(&f.tls.TrustedCAFile, "cacert", "", "PEM `file` with the CAs that verify the server")
-	flags.StringVar(&f.tls.CertFile, "cert", "", "PEM `file` with the client certificate")
-	flags.StringVar(&f.tls.KeyFile, "key", "", "PEM `file` with the key of --cert")
-	flags.StringVar(&f.user, "user", "", "`name[:password]` of a user with the root role")
-	flags.StringVar(&f.config.Password, "password", "", "`password` of --user; prefer TAILRACE_PASSWORD")
-	flags.DurationVar(&f.config.DialTimeout, "dial-timeout", 10*time.Second, "`timeout` for the first response")
+	return addPrefixedClientFlags(flags, "", defaultEndpoints, endpointsUsage)
+}
+
+// addPrefixedClientFlags is for a command's second connection.
+func addPrefixedClientFlags(flags *pflag.FlagSet, prefix string, defaultEndpoints []string, endpointsUsage string) *clientFlags {
+	f := &clientFlags{prefix: prefix, config: clientv3.Config{Logger: zap.NewNop()}}
+	flags.StringSliceVar(&f.config.Endpoints, prefix+"endpoints", defaultEndpoints, endpointsUsage)
+	flags.StringVar(&f.tls.TrustedCAFile, prefix+"cacert", "", "PEM `file` with the CAs that verify the server")
+	flags.StringVar(&f.tls.CertFile, prefix+"cert", "", "PEM `file` with the client certificate")
+	flags.StringVar(&f.tls.KeyFile, prefix+"key", "", "PEM `file` with the key of --"+prefix+"cert")
+	flags.StringVar(&f.user, prefix+"user", "", "`name[:password]` of a user with the root role")
+	flags.StringVar(&f.config.Password, prefix+"password", "", "`password` of --"+prefix+"user; prefer "+commandline.FormatVariableName(prefix+"password"))
+	flags.DurationVar(&f.config.DialTimeout, prefix+"dial-timeout", 10*time.Second, "`timeout` for the first response")
 	return f
 }
 
@@ -46,11 +56,11 @@ func (f *clientFlags) connect(ctx context.Context) (client *clientv3.Client, err
 		config.Username, config.Password, _ = strings.Cut(f.user, ":")
 	}
 	if (config.Username == "") != (config.Password == "") {
-		return nil, fmt.Errorf("--user %q and --password must be set together", config.Username)
+		return nil, fmt.Errorf("--%suser %q and --%[1]spassword must be set together", f.prefix, config.Username)
 	}
 	if f.hasTLSFiles() {
 		if config.TLS, err = f.tls.ClientConfig(); err != nil {
-			return nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
+			return nil, fmt.Errorf("load --%[1]scacert, --%[1]scert and --%[1]skey: %w", f.prefix, err)
 		}
 	}
 	if client, err = clientv3.New(config); err == nil {
@@ -61,5 +71,10 @@ func (f *clientFlags) connect(ctx context.Context) (client *clientv3.Client, err
 		}
 		client.Close()
 	}
-	return nil, fmt.Errorf("connect to %s (check --endpoints, the TLS flags and --user): %w", strings.Join(config.Endpoints, ","), err)
+	return nil, fmt.Errorf("connect to %s (check --%sendpoints, the TLS flags and --%[2]suser): %w", strings.Join(config.Endpoints, ","), f.prefix, err)
+}
+
+func (f *clientFlags) connectEtcd(ctx context.Context) (migrate.Etcd, error) {
+	client, err := f.connect(ctx)
+	return migrate.Etcd{Client: client, Logger: slog.Default()}, err
 }

@@ -5,13 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nilvane/tailrace/internal/ops/etcdsnapshot"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 type importer struct {
@@ -34,22 +38,31 @@ func newImportCommand() *cobra.Command {
 		ignoresLaterWrites: command.Flags().Bool("ignore-later-writes", false,
 			"accept that etcd has writes after the snapshot: lose them, and start above their revisions"),
 	}
+	follows := command.Flags().Bool("follow", false, "keep up with the running etcd at --endpoints, with its history, until SIGUSR1 requests the cut-over")
+	var fileOptions etcdsnapshot.Options
+	command.Flags().BoolVar(&fileOptions.SkipsHashCheck, "skip-hash-check", false, "accept a file without a checksum, such as the db file of a stopped etcd member")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		if (len(arguments) == 0) == (len(i.connection.config.Endpoints) == 0) {
-			return errors.New("give either a snapshot file or --endpoints")
-		}
 		i.options.BumpsRevision = *i.ignoresLaterWrites
-		if len(arguments) == 0 {
-			return i.run(i.importRunningEtcd)
+		switch hasFile := len(arguments) > 0; {
+		case hasFile == (len(i.connection.config.Endpoints) > 0):
+			return errors.New("give either a snapshot file or --endpoints")
+		case *follows && (hasFile || *i.ignoresLaterWrites):
+			return errors.New("--follow needs --endpoints, and excludes --ignore-later-writes")
+		case fileOptions.SkipsHashCheck && !hasFile:
+			return errors.New("--skip-hash-check needs a file")
+		case hasFile:
+			return i.run(func(ctx context.Context) error { return useSnapshot(ctx, arguments[0], fileOptions, i.loadContents) })
+		case *follows:
+			return i.followRunningEtcd()
 		}
-		return i.run(func(ctx context.Context) error { return useSnapshot(ctx, arguments[0], i.loadContents) })
+		return i.run(i.importRunningEtcd)
 	}
 	return command
 }
 
-func useSnapshot(ctx context.Context, path string, use func(context.Context, state.Contents) error) error {
+func useSnapshot(ctx context.Context, path string, options etcdsnapshot.Options, use func(context.Context, state.Contents) error) error {
 	slog.Info("verifying and indexing the snapshot")
-	snapshot, err := etcdsnapshot.Open(path)
+	snapshot, err := etcdsnapshot.Open(path, options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -58,16 +71,16 @@ func useSnapshot(ctx context.Context, path string, use func(context.Context, sta
 }
 
 func (i importer) importRunningEtcd(ctx context.Context) error {
-	client, err := i.connection.connect(ctx)
+	etcd, err := i.connection.connectEtcd(ctx)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
-	etcd, path := migrate.Etcd{Client: client, Logger: slog.Default()}, filepath.Join(i.options.Directory, "etcd.db")
+	defer etcd.Client.Close()
+	path := filepath.Join(i.options.Directory, "etcd.db")
 	if err := etcd.SaveSnapshot(ctx, path); err != nil {
 		return err
 	}
-	return useSnapshot(ctx, path, func(ctx context.Context, snapshot state.Contents) error {
+	return useSnapshot(ctx, path, etcdsnapshot.Options{}, func(ctx context.Context, snapshot state.Contents) error {
 		revision := snapshot.GetSummary().Revision
 		checkRevision := func() error {
 			if *i.ignoresLaterWrites {
@@ -85,5 +98,30 @@ func (i importer) importRunningEtcd(ctx context.Context) error {
 			return checkRevision()
 		}
 		return i.loadContents(ctx, snapshot)
+	})
+}
+
+func (i importer) followRunningEtcd() error {
+	cutOverRequests := make(chan os.Signal, 1)
+	signal.Notify(cutOverRequests, syscall.SIGUSR1)
+	return i.run(func(ctx context.Context) error {
+		etcd, err := i.connection.connectEtcd(ctx)
+		if err != nil {
+			return err
+		}
+		defer etcd.Client.Close()
+		if err := i.selectSettings(command.DefaultSettings()); err != nil {
+			return err
+		}
+		summary, revision, err := migrate.Follow(ctx, migrate.FollowOptions{
+			Options: i.options, Source: etcd, CutOverRequests: cutOverRequests,
+			OnCaughtUp: func() {
+				fmt.Fprintf(i.command.OutOrStdout(), "Caught up with etcd. To cut over, stop its writers and run: kill -USR1 %d\n", os.Getpid())
+			},
+		})
+		if err != nil {
+			return err
+		}
+		return i.printSummary(summary, revision)
 	})
 }

@@ -73,20 +73,29 @@ func (l *loader) run(load func(ctx context.Context) error) (err error) {
 // loadContents creates the cluster and prints what it holds.
 func (l *loader) loadContents(ctx context.Context, source state.Contents) error {
 	summary := source.GetSummary()
-	update, err := l.settings.buildUpdate()
-	if err != nil {
-		return err
-	}
-	l.options.Identity.InitialSettings = update.ApplyTo(summary.Settings)
-	if err := command.ValidateSettings(l.options.Identity.InitialSettings); err != nil {
+	if err := l.selectSettings(summary.Settings); err != nil {
 		return err
 	}
 	revision, err := migrate.Load(ctx, l.options, source)
 	if err != nil {
 		return err
 	}
+	return l.printSummary(summary, revision)
+}
+
+// selectSettings gives the new cluster the source's settings, as changed by the flags.
+func (l *loader) selectSettings(sourceSettings command.Settings) error {
+	update, err := l.settings.buildUpdate()
+	if err != nil {
+		return err
+	}
+	l.options.Identity.InitialSettings = update.ApplyTo(sourceSettings)
+	return command.ValidateSettings(l.options.Identity.InitialSettings)
+}
+
+func (l *loader) printSummary(summary state.Summary, revision int64) error {
 	userCount, roleCount := summary.Auth.CountAccounts()
-	_, err = fmt.Fprintf(l.command.OutOrStdout(),
+	_, err := fmt.Fprintf(l.command.OutOrStdout(),
 		"Loaded and compared %d keys, %d leases, %d users and %d roles of revision %d in %v (authentication enabled: %t)\n"+
 			"Initialised cluster %x at %s with revision %d\n",
 		summary.KeyCount, len(summary.LeaseTTLs), userCount, roleCount, summary.Revision, time.Since(l.startedAt).Round(time.Millisecond),

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
@@ -11,8 +10,6 @@ import (
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
-
-const defaultRecoveryWindow = 24 * time.Hour
 
 // settingsFlags holds the flags for command.Settings.
 type settingsFlags struct {
@@ -28,7 +25,7 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 	f := &settingsFlags{flags: flags}
 	if showsDefaults {
 		f.values = command.DefaultSettings()
-		f.values.WorkLimits, f.values.RecoveryWindow = f.values.WorkLimits.WithDefaults(), defaultRecoveryWindow
+		f.values.WorkLimits, f.values.RecoveryWindow = f.values.WorkLimits.WithDefaults(), command.DefaultRecoveryWindow
 	}
 	v := &f.values
 	flags.BoolVar(&v.AutoCompaction, "auto-compaction", v.AutoCompaction, "compact history automatically; use --auto-compaction=false for kube-apiserver")

@@ -36,6 +36,8 @@ var (
 	// errIncomplete reports a prefix whose import or restore has not finished.
 	errIncomplete = errors.New("store prefix holds an import or restore that has not finished " +
 		"(wait for it or, if it was interrupted, delete the prefix's objects or choose another prefix, and run it again)")
+	// ErrAwaitingCutOver reports a prefix that `tailrace import --follow` will activate.
+	ErrAwaitingCutOver = fmt.Errorf("the cut-over of `tailrace import --follow` is pending: %w", errIncomplete)
 	// errUnknownVersion reports an identity object in another format.
 	errUnknownVersion = errors.New("unknown format version (upgrade tailrace)")
 )
@@ -56,6 +58,8 @@ type identityObject struct {
 	FormatVersion int `json:"format_version"`
 	// IsIncomplete reserves the prefix while its contents are uploaded.
 	IsIncomplete bool `json:"incomplete,omitempty"`
+	// IsAwaited accompanies IsIncomplete.
+	IsAwaited StartPolicy `json:"awaited,omitempty"`
 	Identity
 }
 
@@ -91,10 +95,19 @@ func Initialize(ctx context.Context, store objectstore.Store, identity Identity)
 	return createIdentity(ctx, store, identityObject{Identity: identity})
 }
 
+// StartPolicy says what a member does that starts before its prefix is complete.
+type StartPolicy bool
+
+// The start policies.
+const (
+	MembersFail StartPolicy = false
+	MembersWait StartPolicy = true
+)
+
 // InitializeWithContents is Initialize for a cluster whose first objects
 // writeContents stores. Load fails until that has succeeded.
-func InitializeWithContents(ctx context.Context, store objectstore.Store, identity Identity, writeContents func() error) error {
-	if err := createIdentity(ctx, store, identityObject{IsIncomplete: true, Identity: identity}); err != nil {
+func InitializeWithContents(ctx context.Context, store objectstore.Store, identity Identity, policy StartPolicy, writeContents func() error) error {
+	if err := createIdentity(ctx, store, identityObject{IsIncomplete: true, IsAwaited: policy, Identity: identity}); err != nil {
 		return err
 	}
 	if err := writeContents(); err != nil {
@@ -196,7 +209,9 @@ func decodeIdentity(body []byte) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	if object.IsIncomplete {
+	if object.IsIncomplete && object.IsAwaited == MembersWait {
+		return Identity{}, ErrAwaitingCutOver
+	} else if object.IsIncomplete {
 		return Identity{}, errIncomplete
 	}
 	return object.Identity, object.validate()

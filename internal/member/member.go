@@ -18,14 +18,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/nilvane/tailrace/internal/api"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
-// shutdownTimeout bounds each step of a graceful stop.
-const shutdownTimeout = 5 * time.Second
+const (
+	// shutdownTimeout bounds each step of a graceful stop.
+	shutdownTimeout     = 5 * time.Second
+	cutOverPollInterval = 200 * time.Millisecond
+)
 
 // member holds what outlives a generation.
 type member struct {
@@ -115,15 +119,25 @@ func deriveName(clientURL string) (string, error) {
 }
 
 // waitForStore loads the cluster identity and tests the store. It waits out an
-// outage, and fails on any error that waiting cannot fix.
+// outage and a live import, and fails on any error that waiting cannot fix.
 func (m *member) waitForStore(ctx context.Context) error {
-	for {
+	for isAwaitingCutOver := false; ; {
 		var err error
 		if m.identity, err = cluster.Load(ctx, m.store); err == nil {
 			err = objectstore.RunSelfTest(ctx, m.store)
 		}
 		if err == nil {
 			return m.confirmStoreDate(ctx)
+		}
+		if errors.Is(err, cluster.ErrAwaitingCutOver) {
+			if !isAwaitingCutOver {
+				isAwaitingCutOver = true
+				m.logger.Info("waiting for the cut-over of `tailrace import --follow`", "store", m.store.Location().String())
+			}
+			if err := (scheduler.System{}).Sleep(ctx, cutOverPollInterval); err != nil {
+				return err
+			}
+			continue
 		}
 		if !errors.Is(err, objectstore.ErrUnavailable) || ctx.Err() != nil {
 			return fmt.Errorf("%s: %w", m.store.Location(), err)

@@ -15,7 +15,7 @@ import (
 type Seed struct {
 	Position uint64
 	LogTime  int64
-	// Revision is above that of the contents. Older revisions count as compacted.
+	// Revision is above that of the contents, unless a Mirror continues from it. Older revisions count as compacted.
 	Revision int64
 	// CheckpointID is the checkpoint that will hold the state.
 	CheckpointID uint64
@@ -64,7 +64,7 @@ func Create(options Options, seed Seed, contents Contents) error {
 }
 
 // loadLeases gives each lease its full TTL, as etcd does after a restart.
-func loadLeases(loader *mvcc.Loader, ttls map[int64]int64, position uint64, logTime int64) error {
+func loadLeases(loader metadataLoader, ttls map[int64]int64, position uint64, logTime int64) error {
 	for id, ttl := range ttls {
 		if id == 0 || ttl <= 0 {
 			return fmt.Errorf("lease has ID %x and TTL %d, expected a non-zero ID and a positive TTL", id, ttl)
@@ -77,7 +77,11 @@ func loadLeases(loader *mvcc.Loader, ttls map[int64]int64, position uint64, logT
 	return nil
 }
 
-func loadRecord(loader *mvcc.Loader, key []byte, encode func(*codec.Writer)) error {
+type metadataLoader interface {
+	SetMetadata(key, value []byte) error
+}
+
+func loadRecord(loader metadataLoader, key []byte, encode func(*codec.Writer)) error {
 	var w codec.Writer
 	encode(&w)
 	return loader.SetMetadata(key, w)

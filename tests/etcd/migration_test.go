@@ -126,7 +126,7 @@ func TestImportNoticesChangesInEtcd(t *testing.T) {
 	revision := testassert.RequireOK(etcd.Client.Put(ctx, "key", "first"))(t).Header.Revision
 	path := filepath.Join(t.TempDir(), "snapshot")
 	require.NoError(t, etcd.SaveSnapshot(ctx, path))
-	snapshot := testassert.RequireOK(etcdsnapshot.Open(path))(t)
+	snapshot := testassert.RequireOK(etcdsnapshot.Open(path, etcdsnapshot.Options{}))(t)
 	defer snapshot.Close()
 	require.NoError(t, etcd.CheckRevision(ctx, revision))
 

@@ -33,7 +33,7 @@ func startTailrace(t *testing.T) *testcluster.Cluster {
 }
 
 // startEtcd starts one etcd member in this process and returns its endpoint.
-func startEtcd(t *testing.T) string {
+func startEtcd(t testing.TB) string {
 	ephemeral := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config := embed.NewConfig()
 	config.Dir = t.TempDir()
@@ -42,6 +42,7 @@ func startEtcd(t *testing.T) string {
 	config.InitialCluster = config.InitialClusterFromName(config.Name)
 	config.EnableGRPCGateway = false
 	config.UnsafeNoFsync = true
+	config.QuotaBackendBytes = 8 << 30
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
 	server, err := embed.StartEtcd(config)
 	require.NoError(t, err)

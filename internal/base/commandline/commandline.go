@@ -46,10 +46,15 @@ func configureCommand(command *cobra.Command) error {
 	return installLogger(command)
 }
 
+// FormatVariableName returns the environment variable of a flag.
+func FormatVariableName(flagName string) string {
+	return "TAILRACE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := "TAILRACE_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		variable := FormatVariableName(flag.Name)
 		if value := os.Getenv(variable); value != "" && !flag.Changed {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("%s: %w", variable, err))

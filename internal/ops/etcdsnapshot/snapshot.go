@@ -5,10 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 
 	"go.etcd.io/bbolt"
@@ -19,7 +16,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
-	"github.com/nilvane/tailrace/internal/state/backup"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -43,39 +39,39 @@ type Snapshot struct {
 	database *bbolt.DB
 	summary  state.Summary
 	// heads is in key order.
-	heads []head
+	heads        []head
+	historyCount int64
+}
+
+// Options configures Open.
+type Options struct {
+	// SkipsHashCheck accepts a file without a valid checksum, such as a member's own database.
+	SkipsHashCheck bool
+	// SeparatesHistory selects the keys at the oldest revision that is not compacted,
+	// instead of the newest. ScanHistory has the later changes.
+	SeparatesHistory bool
 }
 
 // Open verifies the checksum of the file and indexes it.
-func Open(path string) (*Snapshot, error) {
-	if err := verifyFile(path); err != nil {
-		return nil, err
-	}
-	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true})
+func Open(path string, options Options) (_ *Snapshot, err error) {
+	s := &Snapshot{summary: state.Summary{Revision: 1, Settings: command.DefaultSettings(), LeaseTTLs: map[int64]int64{}}}
+	s.database, err = readDatabase(path, options.SkipsHashCheck, func(tx *bbolt.Tx) error {
+		return cmp.Or(s.readCompactedRevision(tx), s.indexKeys(tx, options.SeparatesHistory), s.readLeases(tx), s.readAuth(tx))
+	})
 	if err != nil {
-		return nil, fmt.Errorf("file is not an etcd snapshot: %w", err)
-	}
-	s := &Snapshot{database: database, summary: state.Summary{Revision: 1, Settings: command.DefaultSettings(), LeaseTTLs: map[int64]int64{}}}
-	if err := database.View(func(tx *bbolt.Tx) error { return cmp.Or(s.indexKeys(tx), s.readLeases(tx), s.readAuth(tx)) }); err != nil {
-		return nil, errors.Join(err, database.Close())
+		return nil, err
 	}
 	return s, nil
 }
 
-func verifyFile(path string) error {
-	file, err := os.Open(path)
+// ReadAuth returns only the users and roles of a snapshot.
+func ReadAuth(path string) (*auth.State, error) {
+	var s Snapshot
+	database, err := readDatabase(path, false, s.readAuth)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer file.Close()
-	if backup.HasMagic(file) {
-		return errors.New("file is a Tailrace backup (`tailrace restore` reads those)")
-	}
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	return backup.VerifyChecksum(io.NewSectionReader(file, 0, info.Size()))
+	return s.summary.Auth, database.Close()
 }
 
 // Close releases the file.
@@ -93,23 +89,24 @@ func scanBucket(tx *bbolt.Tx, name string, visit func(key, value []byte) error) 
 	return nil
 }
 
-func (s *Snapshot) indexKeys(tx *bbolt.Tx) error {
+func (s *Snapshot) indexKeys(tx *bbolt.Tx, separatesHistory bool) error {
 	if tx.Bucket([]byte(keyBucket)) == nil {
 		return fmt.Errorf("file is not an etcd snapshot: it has no bucket %q", keyBucket)
 	}
 	changeIDs := map[string][changeIDSize]byte{}
 	var keyValue mvccpb.KeyValue
 	if err := scanBucket(tx, keyBucket, func(changeID, value []byte) error {
-		isTombstone := len(changeID) == changeIDSize+1 && changeID[changeIDSize] == tombstoneMark
-		if len(changeID) != changeIDSize && !isTombstone {
-			return fmt.Errorf("malformed revision %x", changeID)
-		}
-		if err := proto.Unmarshal(value, &keyValue); err != nil {
+		event, err := decodeChange(changeID, value, &keyValue)
+		if err != nil {
 			return err
 		}
-		s.summary.Revision = int64(binary.BigEndian.Uint64(changeID))
+		if separatesHistory && keyValue.ModRevision > s.summary.Revision {
+			s.historyCount++
+			return nil
+		}
+		s.summary.Revision = max(s.summary.Revision, keyValue.ModRevision)
 		// `etcdutl snapshot restore --bump-revision` leaves a change without a key.
-		if isTombstone || len(keyValue.Key) == 0 {
+		if event.Type == mvccpb.Event_DELETE || len(keyValue.Key) == 0 {
 			delete(changeIDs, string(keyValue.Key))
 		} else {
 			changeIDs[string(keyValue.Key)] = [changeIDSize]byte(changeID)
@@ -123,7 +120,11 @@ func (s *Snapshot) indexKeys(tx *bbolt.Tx) error {
 		s.heads = append(s.heads, head{key, changeID})
 	}
 	slices.SortFunc(s.heads, func(a, b head) int { return cmp.Compare(a.key, b.key) })
-	// A compaction may have removed the last change, if it was a deletion.
+	return nil
+}
+
+// readCompactedRevision also finds the newest revision if a compaction has removed its change, a deletion.
+func (s *Snapshot) readCompactedRevision(tx *bbolt.Tx) error {
 	return scanBucket(tx, "meta", func(name, value []byte) error {
 		if (string(name) == "scheduledCompactRev" || string(name) == "finishedCompactRev") && len(value) >= changeIDSize {
 			s.summary.Revision = max(s.summary.Revision, int64(binary.BigEndian.Uint64(value)))

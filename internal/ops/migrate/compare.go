@@ -42,7 +42,7 @@ func compareContents(source, loaded state.Contents) error {
 	return nil
 }
 
-var errMismatch = errors.New("loaded state differs from its source")
+var errMismatch = errors.New("the copy differs from its source")
 
 type cancelableWriter struct {
 	ctx    context.Context

@@ -19,10 +19,10 @@ import (
 // comparisonPageBytes is the approximate size of one Range response from etcd.
 const comparisonPageBytes = 4 << 20
 
-// ErrSourceChanged reports writes that etcd accepted after its snapshot.
-var ErrSourceChanged = errors.New("etcd accepted writes that the import would lose (stop its clients, or pass --ignore-later-writes)")
+// ErrSourceChanged reports writes that the source accepted after its snapshot.
+var ErrSourceChanged = errors.New("the source accepted writes that the copy would lose (stop its clients, or pass --ignore-later-writes)")
 
-// Etcd is a running etcd cluster.
+// Etcd is a running cluster with etcd's API.
 type Etcd struct {
 	Client *clientv3.Client
 	Logger *slog.Logger
@@ -46,10 +46,10 @@ func (e Etcd) SaveSnapshot(ctx context.Context, path string) error {
 		if errors.Is(err, io.EOF) {
 			return file.Close()
 		} else if err != nil {
-			return fmt.Errorf("download etcd's snapshot, which needs the root role: %w", err)
+			return fmt.Errorf("download a snapshot, which needs the root role: %w", err)
 		}
 		if download == nil {
-			download = newProgress(e.Logger, "downloading etcd's snapshot", "bytes", int64(response.RemainingBytes)+int64(len(response.Blob)))
+			download = newProgress(e.Logger, "downloading a snapshot", "bytes", int64(response.RemainingBytes)+int64(len(response.Blob)))
 		}
 		download.addCount(len(response.Blob))
 		if _, err := file.Write(response.Blob); err != nil {
@@ -60,9 +60,9 @@ func (e Etcd) SaveSnapshot(ctx context.Context, path string) error {
 
 // CheckRevision returns ErrSourceChanged unless revision is etcd's current one.
 func (e Etcd) CheckRevision(ctx context.Context, revision int64) error {
-	response, err := e.Client.Get(ctx, "\x00", clientv3.WithCountOnly())
-	if err == nil && response.Header.Revision != revision {
-		return fmt.Errorf("%w: it is at revision %d, its snapshot at %d", ErrSourceChanged, response.Header.Revision, revision)
+	currentRevision, err := e.readRevision(ctx)
+	if err == nil && currentRevision != revision {
+		return fmt.Errorf("%w: it is at revision %d, its snapshot at %d", ErrSourceChanged, currentRevision, revision)
 	}
 	return err
 }
@@ -70,6 +70,10 @@ func (e Etcd) CheckRevision(ctx context.Context, revision int64) error {
 // CompareKeys compares loaded with what etcd's API returns at revision. The
 // check is thus independent of how the snapshot was parsed.
 func (e Etcd) CompareKeys(ctx context.Context, loaded state.Contents, revision int64) error {
+	return e.compareKeys(ctx, loaded, revision, func(a, b *mvccpb.KeyValue) bool { return proto.Equal(a, b) })
+}
+
+func (e Etcd) compareKeys(ctx context.Context, loaded state.Contents, revision int64, isEqual func(loaded, fromEtcd *mvccpb.KeyValue) bool) error {
 	var page []*mvccpb.KeyValue
 	start, pageBytes := "\x00", 0
 	// Each request is bounded by a key and not by a limit, because etcd counts the whole range.
@@ -82,7 +86,7 @@ func (e Etcd) CompareKeys(ctx context.Context, loaded state.Contents, revision i
 			return fmt.Errorf("%w: it has %d keys from %q to %q, etcd has %d", errMismatch, len(page), start, end, response.Count)
 		}
 		for index, expected := range response.Kvs {
-			if !proto.Equal(page[index], expected) {
+			if !isEqual(page[index], expected) {
 				return fmt.Errorf("%w: at etcd's key %q", errMismatch, expected.Key)
 			}
 		}

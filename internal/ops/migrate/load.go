@@ -50,35 +50,51 @@ type Options struct {
 // then reserves the prefix, uploads the state as a checkpoint, and activates
 // the identity last, so members refuse the prefix unless all of it succeeded.
 func Load(ctx context.Context, options Options, source state.Contents) (revision int64, err error) {
-	summary, now := source.GetSummary(), options.Store.EstimateTime()
-	seed := state.Seed{Position: options.Identity.SegmentSize, LogTime: now.UnixMilli(), Revision: summary.Revision + 1, CheckpointID: checkpoint.SeedID}
+	summary := source.GetSummary()
+	revision = summary.Revision + 1
 	var activationTime time.Time
 	if options.BumpsRevision {
-		seed.Revision, activationTime = computeStartRevision(summary, now), time.Now().Add(clockResolution)
+		revision, activationTime = computeStartRevision(summary, options.Store.EstimateTime()), time.Now().Add(clockResolution)
 	}
+	machine, err := createState(ctx, options, revision, source)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, machine.Close()) }()
+	// A later restore must not see an earlier time than this one, although its estimate may lag.
+	if err := (scheduler.System{}).Sleep(ctx, time.Until(activationTime)); err != nil {
+		return 0, err
+	}
+	return revision, cluster.InitializeWithContents(ctx, options.Store, options.Identity, cluster.MembersFail, func() error {
+		upload := newSeedUpload(options, machine)
+		if err := upload.stage(ctx); err != nil {
+			return err
+		}
+		return upload.publish(ctx)
+	})
+}
+
+// createState builds a local state with source at revision, and verifies it.
+func createState(ctx context.Context, options Options, revision int64, source state.Contents) (*state.Machine, error) {
+	seed := state.Seed{Position: options.Identity.SegmentSize, LogTime: options.Store.EstimateTime().UnixMilli(), Revision: revision, CheckpointID: checkpoint.SeedID}
 	stateOptions := state.Options{
 		ClusterID: options.Identity.ClusterID, InitialSettings: options.Identity.InitialSettings,
 		Directory: filepath.Join(options.Directory, "state"), CacheSize: cacheSize,
 	}
 	if err := state.Create(stateOptions, seed, trackProgress(ctx, source, options.Logger, "loading keys")); err != nil {
-		return 0, err
+		return nil, err
 	}
 	machine, err := state.Open(stateOptions)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	defer func() { err = errors.Join(err, machine.Close()) }()
 	if usedBytes, quotaBytes := machine.UsedBytes(), machine.Settings().QuotaBytes; usedBytes >= quotaBytes {
 		options.Logger.Warn("the data exceeds the quota, so puts fail until `tailrace settings --quota` raises it", "used_bytes", usedBytes, "quota_bytes", quotaBytes)
 	}
 	if err := verifyState(ctx, options, source, machine); err != nil {
-		return 0, err
+		return nil, errors.Join(err, machine.Close())
 	}
-	// A later restore must not see an earlier time than this one, although its estimate may lag.
-	if err := (scheduler.System{}).Sleep(ctx, time.Until(activationTime)); err != nil {
-		return 0, err
-	}
-	return seed.Revision, cluster.InitializeWithContents(ctx, options.Store, options.Identity, func() error { return uploadState(ctx, options, machine) })
+	return machine, nil
 }
 
 func verifyState(ctx context.Context, options Options, source state.Contents, machine *state.Machine) error {
@@ -93,17 +109,38 @@ func verifyState(ctx context.Context, options Options, source state.Contents, ma
 	return options.Verify(ctx, loaded)
 }
 
-func uploadState(ctx context.Context, options Options, machine *state.Machine) error {
-	totalBytes := machine.Store().DiskBytes()
-	store := &uploadTracker{Store: options.Store, progress: newProgress(options.Logger, "uploading the checkpoint", "bytes", totalBytes)}
-	_, err := checkpoint.UploadSeed(ctx, checkpoint.Config{
+func (o Options) newRetryingStore() retry.Store {
+	return retry.Store{Scheduler: scheduler.System{}, Store: o.Store, Logger: o.Logger, Timeout: requestTimeout}
+}
+
+// seedUpload stores a local state as the first checkpoint of a reserved prefix.
+type seedUpload struct {
+	checkpoint *checkpoint.SeedUpload
+	store      retry.Store
+	progress   *progress
+}
+
+func newSeedUpload(options Options, machine *state.Machine) *seedUpload {
+	store := &uploadTracker{Store: options.Store, progress: newProgress(options.Logger, "uploading the checkpoint", "bytes", machine.Store().DiskBytes())}
+	return &seedUpload{store: options.newRetryingStore(), progress: store.progress, checkpoint: checkpoint.NewSeedUpload(checkpoint.Config{
 		Scheduler: scheduler.System{}, Logger: options.Logger, FS: vfs.Default, Directory: filepath.Join(options.Directory, "checkpoint"),
 		Repository:    checkpoint.NewRepository(scheduler.System{}, store, options.Identity.ClusterID, options.Logger),
 		WriteSnapshot: machine.Checkpoint, GetRevisionAndDate: machine.GetManifestBounds,
 		ValidateFile: func(path string) error { return mvcc.ValidateFile(vfs.Default, path) },
-	})
-	if err != nil {
+	})}
+}
+
+func (u *seedUpload) stage(ctx context.Context) error {
+	defer u.progress.finish() // Its total describes only the first snapshot.
+	if err := u.checkpoint.Stage(ctx); err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
-	return retention.RetireFirstSegment(ctx, retry.Store{Scheduler: scheduler.System{}, Store: options.Store, Logger: options.Logger, Timeout: requestTimeout})
+	return nil
+}
+
+func (u *seedUpload) publish(ctx context.Context) error {
+	if _, err := u.checkpoint.Publish(ctx); err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return retention.RetireFirstSegment(ctx, u.store)
 }

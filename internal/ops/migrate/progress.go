@@ -22,6 +22,7 @@ type progress struct {
 	mutex        sync.Mutex
 	count, total int64
 	loggedAt     time.Time
+	isFinished   bool
 }
 
 func newProgress(logger *slog.Logger, message, unit string, total int64) *progress {
@@ -33,10 +34,16 @@ func newProgress(logger *slog.Logger, message, unit string, total int64) *progre
 func (p *progress) addCount(count int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.count += int64(count); time.Since(p.loggedAt) >= progressInterval {
+	if p.count += int64(count); !p.isFinished && time.Since(p.loggedAt) >= progressInterval {
 		p.loggedAt = time.Now()
 		p.logger.Info(p.message, p.unit, p.count, "total_"+p.unit, p.total)
 	}
+}
+
+func (p *progress) finish() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isFinished = true
 }
 
 // trackedContents reports the progress of ScanKeys, and ends it with ctx.

@@ -115,6 +115,9 @@ type Settings struct {
 	PrefixQuotas LimitTable `json:"prefix_quotas,omitzero"`
 }
 
+// DefaultRecoveryWindow is that of a new cluster for production.
+const DefaultRecoveryWindow = 24 * time.Hour
+
 // DefaultSettings returns the settings of a new cluster, except for the recovery
 // window, whose default depends on the command that creates the cluster.
 func DefaultSettings() Settings {

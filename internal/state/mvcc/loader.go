@@ -11,8 +11,8 @@ import (
 
 // Loader fills a new store with keys that keep their own revisions.
 //
-// The store is compacted at a revision above every key, so no read needs an
-// event for them, and the event log stays empty.
+// The store is compacted at its revision, and the event log stays empty. If a key has that
+// revision, the caller must compact further before a watch can ask for its event.
 type Loader struct {
 	store   *Store
 	rows    *pebble.Batch
@@ -54,8 +54,8 @@ func (l *Loader) AddKey(keyValue *mvccpb.KeyValue) error {
 	if bytes.Compare(key, l.lastKey) <= 0 {
 		return fmt.Errorf("key %q is empty or not greater than its predecessor %q", key, l.lastKey)
 	}
-	if keyValue.Version < 1 || keyValue.CreateRevision < 1 || keyValue.CreateRevision > keyValue.ModRevision || keyValue.ModRevision >= l.stats.Revision {
-		return fmt.Errorf("key %q has version %d, create revision %d and mod revision %d, which is invalid below revision %d",
+	if keyValue.Version < 1 || keyValue.CreateRevision < 1 || keyValue.CreateRevision > keyValue.ModRevision || keyValue.ModRevision > l.stats.Revision {
+		return fmt.Errorf("key %q has version %d, create revision %d and mod revision %d, which is invalid at revision %d",
 			key, keyValue.Version, keyValue.CreateRevision, keyValue.ModRevision, l.stats.Revision)
 	}
 	if l.buckets[len(l.buckets)-1].weight == l.store.limits.bucketWeight {
@@ -73,6 +73,9 @@ func (l *Loader) AddKey(keyValue *mvccpb.KeyValue) error {
 	l.stats.LiveBytes += int64(len(key) + len(keyValue.Value))
 	return l.setRow(l.rowKey, keyValue.Value)
 }
+
+// SkipRevision adds a revision without events, at which a loaded store can be compacted.
+func (b *Batch) SkipRevision() { b.stats.Revision++ }
 
 // SetMetadata writes a record of the layer above.
 func (l *Loader) SetMetadata(key, value []byte) error {

@@ -83,6 +83,16 @@ func Start(t testing.TB, options Options) *Cluster {
 		store = teststore.Start(t, options.Store)
 		initializeStore(t, store, executable, options)
 	}
+	c := newCluster(t, store, executable, options)
+	for range cmp.Or(options.MemberCount, defaultMemberCount) {
+		c.AddMember()
+	}
+	c.WaitReady()
+	return c
+}
+
+func newCluster(t testing.TB, store *teststore.Server, executable string, options Options) *Cluster {
+	t.Helper()
 	if options.Faults != nil {
 		store.UpdateFaults(t, func(faults *devstore.Faults) { *faults = *options.Faults })
 	}
@@ -93,10 +103,6 @@ func Start(t testing.TB, options Options) *Cluster {
 		layout: devcluster.Layout{Executable: executable, Directory: directory, StoreEndpoint: store.Endpoint},
 	}
 	t.Cleanup(c.shutDown)
-	for range cmp.Or(options.MemberCount, defaultMemberCount) {
-		c.AddMember()
-	}
-	c.WaitReady()
 	return c
 }
 

@@ -1,0 +1,140 @@
+package migrate
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// The limits of one transaction are below etcd's defaults of 128 operations and 1.5 MiB.
+const (
+	maxTxnPuts     = 100
+	maxTxnBytes    = 512 << 10
+	txnConcurrency = 16
+)
+
+// CheckEmpty fails if etcd has a key.
+func (e Etcd) CheckEmpty(ctx context.Context) error {
+	response, err := e.Client.Get(ctx, "\x00", clientv3.WithFromKey(), clientv3.WithCountOnly())
+	if err == nil && response.Count > 0 {
+		return fmt.Errorf("the destination has %d keys, expected none (export into a new etcd, or delete them first)", response.Count)
+	}
+	return err
+}
+
+// WriteContents copies the keys and leases of source into an empty etcd, and compares the result with source.
+// It renews the leases until it returns.
+func (e Etcd) WriteContents(ctx context.Context, source state.Contents) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	leaseTTLs := source.GetSummary().LeaseTTLs
+	if err := e.grantLeases(ctx, leaseTTLs); err != nil {
+		return err
+	}
+	candidates, err := e.writeKeys(ctx, trackProgress(ctx, source, e.Logger, "writing keys"), leaseTTLs)
+	if err != nil {
+		return err
+	}
+	// The oldest candidate of a lock or election holds it, so each needs its own revision, in the same order.
+	slices.SortStableFunc(candidates, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.CreateRevision, b.CreateRevision) })
+	for _, candidate := range candidates {
+		if err := e.commitPuts(ctx, []clientv3.Op{newPut(candidate, leaseTTLs)}); err != nil {
+			return err
+		}
+	}
+
+	written, err := e.readStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for id := range leaseTTLs {
+		if written.leaseTTLs[id] < leaseTTLs[id] { // etcd raises a TTL to its own minimum.
+			return fmt.Errorf("%w: lease %x has TTL %d, expected %d", errMismatch, id, written.leaseTTLs[id], leaseTTLs[id])
+		}
+	}
+	return e.compareKeys(ctx, source, written.revision, func(exported, actual *mvccpb.KeyValue) bool {
+		return bytes.Equal(exported.Key, actual.Key) && bytes.Equal(exported.Value, actual.Value) && selectLease(exported, leaseTTLs) == actual.Lease
+	})
+}
+
+func (e Etcd) grantLeases(ctx context.Context, ttls map[int64]int64) error {
+	// clientv3's Grant cannot choose the ID.
+	lessor := pb.NewLeaseClient(e.Client.ActiveConnection())
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(leaseConcurrency)
+	for id, ttl := range ttls {
+		group.Go(func() error {
+			_, err := lessor.LeaseGrant(groupCtx, &pb.LeaseGrantRequest{ID: id, TTL: ttl})
+			if errors.Is(err, rpctypes.ErrGRPCLeaseExist) {
+				err = nil // It is from an earlier export, or from before an import. WriteContents checks its TTL.
+			}
+			if err == nil {
+				_, err = e.Client.KeepAlive(ctx, clientv3.LeaseID(id)) // The client drops the responses that nobody reads.
+			}
+			if err != nil {
+				return fmt.Errorf("grant lease %x: %w", id, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// writeKeys writes all keys but the candidates of locks and elections, which it returns.
+func (e Etcd) writeKeys(ctx context.Context, source state.Contents, leaseTTLs map[int64]int64) (candidates []*mvccpb.KeyValue, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(txnConcurrency)
+	var puts []clientv3.Op
+	putBytes := 0
+	startTxn := func() {
+		if txnPuts := puts; len(txnPuts) > 0 {
+			group.Go(func() error { return e.commitPuts(ctx, txnPuts) })
+		}
+		puts, putBytes = nil, 0
+	}
+	err = source.ScanKeys(func(keyValue *mvccpb.KeyValue) error {
+		if keyValue.Lease != 0 && bytes.HasSuffix(keyValue.Key, fmt.Appendf(nil, "%x", keyValue.Lease)) {
+			candidates = append(candidates, proto.CloneOf(keyValue))
+			return nil
+		}
+		size := len(keyValue.Key) + len(keyValue.Value)
+		if len(puts) == maxTxnPuts || putBytes+size > maxTxnBytes {
+			startTxn()
+		}
+		puts, putBytes = append(puts, newPut(keyValue, leaseTTLs)), putBytes+size
+		return ctx.Err()
+	})
+	startTxn()
+	return candidates, cmp.Or(group.Wait(), err)
+}
+
+// selectLease returns 0 for a key whose lease is missing, which only an import can have left.
+func selectLease(keyValue *mvccpb.KeyValue, leaseTTLs map[int64]int64) int64 {
+	if leaseTTLs[keyValue.Lease] == 0 {
+		return 0
+	}
+	return keyValue.Lease
+}
+
+func newPut(keyValue *mvccpb.KeyValue, leaseTTLs map[int64]int64) clientv3.Op {
+	return clientv3.OpPut(string(keyValue.Key), string(keyValue.Value), clientv3.WithLease(clientv3.LeaseID(selectLease(keyValue, leaseTTLs))))
+}
+
+func (e Etcd) commitPuts(ctx context.Context, puts []clientv3.Op) error {
+	if _, err := e.Client.Txn(ctx).Then(puts...).Commit(); err != nil {
+		return fmt.Errorf("write %d keys from %q on (check etcd's --quota-backend-bytes and --max-request-bytes): %w", len(puts), puts[0].KeyBytes(), err)
+	}
+	return nil
+}

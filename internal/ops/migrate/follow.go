@@ -1,0 +1,264 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/ops/etcdsnapshot"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
+)
+
+const (
+	// maintenanceInterval is the time between two looks at what etcd's events do not carry.
+	maintenanceInterval = 2 * time.Second
+	// maxUnstagedBytes bounds the changes that remain to be uploaded during the cut-over.
+	maxUnstagedBytes = 16 << 20
+	cleanUpTimeout   = time.Minute
+)
+
+// FollowOptions configures Follow.
+type FollowOptions struct {
+	Options
+	Source Etcd
+	// Each value from CutOverRequests asks Follow to finish.
+	CutOverRequests <-chan os.Signal
+	// OnCaughtUp is called once, when a cut-over would first be short.
+	OnCaughtUp func()
+}
+
+// follower copies a running etcd into a local state, and that state into the bucket.
+type follower struct {
+	FollowOptions
+	mirror  *state.Mirror
+	upload  *seedUpload
+	changes clientv3.WatchChan
+	// permissions are those of the last snapshot.
+	permissions   *auth.State
+	unstagedBytes int
+}
+
+// Follow creates a cluster from an etcd that keeps running, with the history that etcd has.
+// It returns what etcd held at the cut-over, when it no longer changed, and the cluster's revision.
+//
+// Members wait for the prefix until then. After an error, the prefix is empty again.
+func Follow(ctx context.Context, options FollowOptions) (summary state.Summary, revision int64, err error) {
+	f := &follower{FollowOptions: options}
+	var final sourceStatus
+	isActivating := false
+	err = cluster.InitializeWithContents(ctx, options.Store, options.Identity, cluster.MembersWait, func() (err error) {
+		if final, err = f.followUntilCutOver(ctx); err != nil {
+			return errors.Join(err, f.deleteObjects(ctx))
+		}
+		isActivating = true
+		return nil
+	})
+	if err != nil {
+		if isActivating {
+			err = fmt.Errorf("activate the prefix, with an unknown outcome (the import is complete if `tailrace status` succeeds): %w", err)
+		}
+		return summary, 0, err
+	}
+	// No check can close the interval before the operator fences etcd, but this one reports a writer that was only pausing.
+	if status, err := f.Source.readStatus(ctx); err != nil {
+		f.Logger.Warn("cannot check etcd once more after the cut-over", "error", err)
+	} else if difference := final.describeDifference(status); difference != "" {
+		return summary, 0, fmt.Errorf("the cluster is active, but lacks a change that etcd has accepted since the cut-over: %s", difference)
+	}
+	return state.Summary{Revision: final.revision, KeyCount: final.keyCount, LeaseTTLs: final.leaseTTLs, Auth: f.permissions}, f.mirror.GetStats().Revision, nil
+}
+
+func (f *follower) followUntilCutOver(ctx context.Context) (final sourceStatus, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The watch precedes the snapshot, so that no compaction can separate them. The client buffers its events meanwhile.
+	revision, err := f.Source.readRevision(ctx)
+	if err != nil {
+		return final, err
+	}
+	f.changes = f.Source.Client.Watch(clientv3.WithRequireLeader(ctx), "\x00", clientv3.WithFromKey(), clientv3.WithRev(revision+1), clientv3.WithFragment())
+	machine, err := f.loadSnapshot(ctx)
+	if err != nil {
+		return final, err
+	}
+	defer func() { err = errors.Join(err, machine.Close()) }()
+	f.upload = newSeedUpload(f.Options, machine)
+	// The second round uploads what has arrived during the first, which is the long one.
+	for range 2 {
+		if err := f.catchUpAndStage(ctx); err != nil {
+			return final, err
+		}
+	}
+	f.OnCaughtUp()
+
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for loggedAt := time.Now(); err == nil; {
+		select {
+		case response, isOpen := <-f.changes:
+			err = f.applyResponse(ctx, response, isOpen)
+		case <-ticker.C:
+			if err = f.runMaintenance(ctx); time.Since(loggedAt) >= progressInterval {
+				loggedAt = time.Now()
+				stats := f.mirror.GetStats()
+				f.Logger.Info("following etcd", "revision", stats.Revision, "compacted_revision", stats.CompactedRevision, "keys", stats.KeyCount)
+			}
+		case <-f.CutOverRequests:
+			if final, err = f.prepareCutOver(ctx); err == nil {
+				return final, f.publishCheckpoint(ctx)
+			} else if errors.Is(err, errSourceUnsettled) {
+				f.Logger.Error("refusing the cut-over, and following on (stop etcd's writers, and request it again)", "error", err)
+				err = nil
+			}
+		}
+	}
+	return final, err
+}
+
+// downloadSnapshot passes a new snapshot to use, and deletes it afterwards.
+func (f *follower) downloadSnapshot(ctx context.Context, use func(path string) error) error {
+	path := filepath.Join(f.Directory, "etcd.db")
+	defer os.Remove(path)
+	if err := f.Source.SaveSnapshot(ctx, path); err != nil {
+		return err
+	}
+	return use(path)
+}
+
+// loadSnapshot creates the state at etcd's oldest revision, and replays the snapshot's history on it.
+func (f *follower) loadSnapshot(ctx context.Context) (machine *state.Machine, err error) {
+	err = f.downloadSnapshot(ctx, func(path string) error {
+		snapshot, err := etcdsnapshot.Open(path, etcdsnapshot.Options{SeparatesHistory: true})
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		summary := snapshot.GetSummary()
+		if machine, err = createState(ctx, f.Options, summary.Revision, snapshot); err != nil {
+			return err
+		}
+		f.mirror, f.permissions = state.NewMirror(machine), summary.Auth
+		replay := newProgress(f.Logger, "replaying etcd's history", "events", snapshot.CountHistory())
+		return snapshot.ScanHistory(func(events []*mvccpb.Event) error {
+			replay.addCount(len(events))
+			return errors.Join(ctx.Err(), f.mirror.ApplyEvents(events))
+		})
+	})
+	if err != nil && machine != nil {
+		return nil, errors.Join(err, machine.Close())
+	}
+	return machine, err
+}
+
+func (f *follower) applyResponse(ctx context.Context, response clientv3.WatchResponse, isOpen bool) error {
+	if err := errors.Join(ctx.Err(), response.Err()); err != nil {
+		return fmt.Errorf("watch etcd after revision %d: %w", f.mirror.GetStats().Revision, err)
+	} else if !isOpen {
+		return errors.New("etcd has closed the watch")
+	}
+	var events []*mvccpb.Event
+	appliedRevision := f.mirror.GetStats().Revision
+	for _, event := range response.Events {
+		if event.Kv.ModRevision > appliedRevision { // The snapshot has the others.
+			events = append(events, event)
+			f.unstagedBytes += len(event.Kv.Key) + len(event.Kv.Value)
+		}
+	}
+	if len(events) == 0 {
+		return nil
+	}
+	return f.mirror.ApplyEvents(events)
+}
+
+// applyThrough applies events until the mirror has revision.
+func (f *follower) applyThrough(ctx context.Context, revision int64) error {
+	for f.mirror.GetStats().Revision < revision {
+		response, isOpen := <-f.changes
+		if err := f.applyResponse(ctx, response, isOpen); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *follower) catchUpAndStage(ctx context.Context) error {
+	revision, err := f.Source.readRevision(ctx)
+	if err != nil {
+		return err
+	}
+	if err := f.applyThrough(ctx, revision); err != nil {
+		return err
+	}
+	return f.stageCheckpoint(ctx)
+}
+
+func (f *follower) stageCheckpoint(ctx context.Context) error {
+	f.unstagedBytes = 0
+	return f.upload.stage(ctx)
+}
+
+// runMaintenance does ahead of the cut-over what would lengthen it. etcd may be unreachable
+// meanwhile, because the watch resumes by itself and the cut-over asks again.
+func (f *follower) runMaintenance(ctx context.Context) error {
+	compactedRevision, sourceErr := f.Source.findCompactedRevision(ctx, f.mirror.GetStats())
+	if sourceErr == nil {
+		if err := f.mirror.Compact(compactedRevision); err != nil {
+			return err
+		}
+		var status authStatus
+		if status, sourceErr = f.Source.readAuthStatus(ctx); sourceErr == nil && status.hasRevision && !status.isDescribing(f.permissions) {
+			sourceErr = f.reloadAuth(ctx)
+		}
+	}
+	if sourceErr != nil && ctx.Err() == nil {
+		f.Logger.Warn("cannot read etcd's compaction or users, and will try again", "error", sourceErr)
+	}
+	if f.unstagedBytes < maxUnstagedBytes {
+		return nil
+	}
+	return f.stageCheckpoint(ctx)
+}
+
+// reloadAuth needs a whole snapshot, because no other call returns password hashes.
+func (f *follower) reloadAuth(ctx context.Context) error {
+	f.Logger.Info("reading etcd's users and roles from a new snapshot")
+	return f.downloadSnapshot(ctx, func(path string) error {
+		permissions, err := etcdsnapshot.ReadAuth(path)
+		if err == nil {
+			f.permissions = permissions
+		}
+		return err
+	})
+}
+
+// deleteObjects empties the reserved prefix. The identity goes last, so that the prefix stays reserved until then.
+func (f *follower) deleteObjects(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
+	defer cancel()
+	store := f.newRetryingStore()
+	objects, err := store.List(ctx, "", 0)
+	var keys []string
+	for _, object := range objects {
+		if object.Key != cluster.IdentityKey {
+			keys = append(keys, object.Key)
+		}
+	}
+	if err == nil && len(keys) > 0 {
+		err = store.Delete(ctx, keys...)
+	}
+	if err == nil {
+		err = store.Delete(ctx, cluster.IdentityKey)
+	}
+	if err != nil {
+		return fmt.Errorf("delete the objects of the unfinished import (delete them before using the prefix again): %w", err)
+	}
+	return nil
+}
