@@ -139,7 +139,8 @@ func TestFollowOfIdleCompactedEtcdHidesItsOldestRevision(t *testing.T) {
 	member.WaitReady()
 
 	imported := connectAs(t, "", member.Endpoint())
-	require.ErrorIs(t, (<-imported.Watch(ctx, "key", clientv3.WithRev(revision))).Err(), rpctypes.ErrCompacted)
+	response := <-imported.Watch(ctx, "key", clientv3.WithRev(revision))
+	require.ErrorIs(t, response.Err(), rpctypes.ErrCompacted)
 	putRevision := testassert.RequireOK(imported.Put(ctx, "key", "next"))(t).Header.Revision
 	events := readEvents(t, imported, revision+1, putRevision)
 	require.Len(t, events, 1)

@@ -80,10 +80,12 @@ func (f *fixture) seedBucket(age bucketAge) uint64 {
 	machine, err := state.Open(options)
 	require.NoError(f.t, err)
 	logger := slog.New(slog.DiscardHandler)
-	_, err = checkpoint.UploadSeed(f.ctx, checkpoint.Config{
+	upload := checkpoint.NewSeedUpload(checkpoint.Config{
 		Scheduler: f.Process, Repository: checkpoint.NewRepository(f.Process, f.bucket.NewClient(f.Process), identity.ClusterID, logger), Logger: logger,
 		FS: options.FS, Directory: "snapshot", WriteSnapshot: machine.Checkpoint, ValidateFile: func(string) error { return nil },
 	})
+	require.NoError(f.t, upload.Stage(f.ctx))
+	_, err = upload.Publish(f.ctx)
 	require.NoError(f.t, err)
 	require.NoError(f.t, machine.Close())
 
