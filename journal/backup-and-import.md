@@ -78,3 +78,29 @@ the file 6 and with etcd 22, upload at 20-80 ms 9.
 
 The upload's progress total was 20 times too small: Pebble v2.1.7 leaves the blob files that exist at Open out of
 `DiskSpaceUsage`. `Store.DiskBytes` now corrects that.
+
+## Following a running etcd
+
+The cut-over must take under 10 s with 2 GB, where a whole import takes over a minute.
+
+| Option | Verdict |
+|---|---|
+| Replay etcd's events through running members that refuse clients (not built) | Members would be warm at the cut-over. But apply would need commands that bypass limits, quota and permissions, and a logged "not serving" state, for good. |
+| Upload the first state, and write the changes as log entries (not built) | The same commands, and members would replay all of them in the pause. |
+| Keep the local database current, and upload its new files as they appear | **Chosen.** Apply is unchanged. The pause has one small upload, and the members' download. |
+
+Only immutable files are uploaded ahead. Pebble's manifest keeps its name between snapshots, so a late PUT of an earlier one could
+overwrite the final one. The watch starts before the snapshot, because etcd may compact during the load.
+
+The state starts at etcd's compaction revision and replays the snapshot's history, instead of starting at its newest revision. A watcher
+of a quiet key resumes from a revision that may be much older than the import, and would otherwise get "compacted" where etcd gave none.
+
+What starts the cut-over: a quiet period alone was rejected, because an etcd at night is quiet too. A signal needs no terminal and no
+further object. What counts as a change: etcd's Raft index would cover everything, but logins and the health checks of 3.4 move it,
+so the revision, the leases and the auth revision are compared instead.
+
+## Export
+
+etcd cannot be given revisions through its API. Writing its bbolt file would keep them, but ties the export to etcd's storage version
+and needs a new etcd cluster from a restore (not built). Puts in batches give several lock candidates one create revision, and each
+would then hold the lock, so keys that end with their lease ID are written last, one by one, in their old order.

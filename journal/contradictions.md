@@ -66,3 +66,10 @@ The old member's entries in the new log cannot be deleted: a late DELETE would r
 - The survey warned of incomplete checkpoints in 56 of 1,500 simulation seeds. All had been dropped while they were read.
 - Reading the repair showed that it would mark every checkpoint of a rolled-back bucket as damaged, and then delete the older ones that the rollback had
   brought back, before a new one existed. Nothing is deleted now while no checkpoint is usable.
+
+## A 0.1.2 directory from a fork of the same second
+
+The date check failed once in a loaded test run, and the member served the fork's keys. Timestamps come from a `Date` header with a
+resolution of one second, so a fork whose writes all fall in the second of the copy keeps the date of the common part, and the
+search found that entry. The state also records which batches it has applied, and each process has a random incarnation. The
+check now asks that set about the batches of the last entries, which needs no clock while they have not expired.

@@ -23,18 +23,31 @@ type batchSet struct {
 	runs []batchRun
 }
 
+// findRun returns the index of the first run that is not wholly before the batch.
+func (s *batchSet) findRun(incarnation, sequence uint64) (index int, containsBatch bool) {
+	index, _ = slices.BinarySearchFunc(s.runs, batchRun{incarnation: incarnation, last: sequence}, func(run, target batchRun) int {
+		return cmp.Or(cmp.Compare(run.incarnation, target.incarnation), cmp.Compare(run.last, target.last))
+	})
+	return index, index < len(s.runs) && s.runs[index].incarnation == incarnation && s.runs[index].first <= sequence
+}
+
+// LacksBatch reports whether the state cannot have applied an entry with this batch. It
+// cannot tell for a batch that has expired. It must not run concurrently with Apply.
+func (m *Machine) LacksBatch(incarnation, sequence uint64, expiresAt int64) bool {
+	_, containsBatch := m.applier.batches.findRun(incarnation, sequence)
+	return !containsBatch && expiresAt >= m.LogTime()
+}
+
 // insert adds a batch and reports whether it was absent.
 func (s *batchSet) insert(incarnation, sequence uint64, expiresAt int64) bool {
 	added := batchRun{incarnation: incarnation, first: sequence, last: sequence, expiresAt: expiresAt}
-	index, _ := slices.BinarySearchFunc(s.runs, added, func(run, target batchRun) int {
-		return cmp.Or(cmp.Compare(run.incarnation, target.incarnation), cmp.Compare(run.last, target.last))
-	})
+	index, containsBatch := s.findRun(incarnation, sequence)
+	if containsBatch {
+		return false
+	}
 	start, end := index, index
 	if index < len(s.runs) && s.runs[index].incarnation == incarnation {
 		next := s.runs[index]
-		if next.first <= sequence {
-			return false
-		}
 		if next.first == sequence+1 {
 			added.last, added.expiresAt = next.last, max(added.expiresAt, next.expiresAt)
 			end++

@@ -138,6 +138,15 @@ func TestEmptyMemberBesideRunningOnesNeverTakesGapForTail(t *testing.T) {
 			empty.Executable = testtool.BuildTailrace(t)
 			empty.Start()
 			stop := sendRequests(t, empty)
+			if options.UsePreviousRelease {
+				// Those peers supply the entry only if they connect in time, and write no checkpoint for a gap.
+				testassert.WaitUntil(t, "the member serves or waits for a checkpoint", func() bool {
+					return empty.IsReady() || strings.Contains(empty.ReadLog(), "not serving until a running member has written a checkpoint")
+				})
+				if !empty.IsReady() {
+					c.Members[1].Upgrade()
+				}
+			}
 			empty.WaitReady()
 			stop()
 			for _, member := range c.Members {

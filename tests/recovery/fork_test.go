@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -42,7 +44,8 @@ func (f *fixture) startFork(serveFlags ...string) *fixture {
 	fork := &fixture{t: f.t, bucket: store.Open(f.t, devcluster.StoreURL), expectedValues: map[string]write{}, nextKeyIndex: 1 << 20}
 	fork.writeObjects(f.readObjects(""))
 	fork.Cluster = testcluster.Start(f.t, testcluster.Options{
-		MemberCount: 1, InitializedStore: store, ServeFlags: serveFlags, UsePreviousRelease: f.Members[0].Executable != testtool.BuildTailrace(f.t),
+		MemberCount: 1, InitializedStore: store, ServeFlags: serveFlags, Faults: new(f.Store.Devstore.GetFaults()),
+		UsePreviousRelease: f.Members[0].Executable != testtool.BuildTailrace(f.t),
 	})
 	fork.putKeys(fork.Members[0], 10)
 	return fork
@@ -108,7 +111,17 @@ func TestRunningMemberReplacesCheckpointThatForkOverwrote(t *testing.T) {
 }
 
 func TestDirectoryOfForkWithoutChecksumsIsRestored(t *testing.T) {
+	checkDirectoryOfForkWithoutChecksums(t, 0)
+}
+
+// With a lagging date, both histories keep the log time of their common part, as they do within its second.
+func TestDirectoryOfForkWithSameDateIsRestored(t *testing.T) {
+	checkDirectoryOfForkWithoutChecksums(t, -7*time.Second)
+}
+
+func checkDirectoryOfForkWithoutChecksums(t *testing.T, dateOffset time.Duration) {
 	f := startDefaultFixture(t, testcluster.Options{MemberCount: 1, UsePreviousRelease: true})
+	f.Store.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = dateOffset })
 	fork, original := f.startFork(), f.Members[0]
 	fork.Members[0].Stop()
 	original.Restart()

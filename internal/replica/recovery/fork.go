@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -66,10 +67,11 @@ func (m *Manager) getManifestChecksum(position uint64) uint32 {
 	return checksum
 }
 
-// hasForeignDate reports whether no entry up to the state's position has set the state's date. That
+// hasForeignHistory reports whether no entry up to the state's position has set the state's date, or the state
+// lacks a batch of one of the last entries, which tells forks apart within the date's resolution of a second. That
 // identifies the history of a state whose checksums are unknown, as after release 0.1.
 // A wrong date of the store can cause true too, so it justifies a restore and not a stop.
-func (m *Manager) hasForeignDate(ctx context.Context) (bool, error) {
+func (m *Manager) hasForeignHistory(ctx context.Context) (bool, error) {
 	date, lastPosition := m.machine.Date(), m.machine.Position()
 	for readCount := uint64(0); readCount < min(lastPosition, maxDateEntryCount); {
 		// The last entry usually decides.
@@ -82,6 +84,9 @@ func (m *Manager) hasForeignDate(ctx context.Context) (bool, error) {
 		}
 		for _, entry := range entries {
 			switch {
+			case slices.ContainsFunc(entry.Batches, m.lacksBatch):
+				isRetired, err := m.isTruncatedAbove(ctx, entry.Position-1)
+				return !isRetired, err
 			case entry.Position == 0, entry.Timestamp == date: // An unreadable entry is no evidence.
 				return false, nil
 			case entry.IsStray():
@@ -95,6 +100,10 @@ func (m *Manager) hasForeignDate(ctx context.Context) (bool, error) {
 	return lastPosition > 0 && lastPosition <= maxDateEntryCount, nil
 }
 
+func (m *Manager) lacksBatch(batch log.Batch) bool {
+	return len(batch.Payload) > 0 && m.machine.LacksBatch(batch.ID.Incarnation, batch.ID.Sequence, batch.ExpiresAt)
+}
+
 // discardForeignState has the open state restored, and kept as a diverged one, if it may be from another history.
 func (m *Manager) discardForeignState(ctx context.Context) error {
 	if m.machine == nil || m.machine.Position() <= m.applied.getLastPosition() {
@@ -104,10 +113,10 @@ func (m *Manager) discardForeignState(ctx context.Context) error {
 	if m.directory.contains(ownerName) {
 		return nil
 	}
-	if isForeign, err := m.hasForeignDate(ctx); err != nil || !isForeign {
+	if isForeign, err := m.hasForeignHistory(ctx); err != nil || !isForeign {
 		return err
 	}
-	m.config.Logger.Warn("restoring, because the log does not confirm the date of the local state, which may be from a copy of this prefix", "position", m.machine.Position())
+	m.config.Logger.Warn("restoring, because the log does not confirm the local state, which may be from a copy of this prefix", "position", m.machine.Position())
 	err := m.directory.requireRestoreFrom(getAnchorID(m.machine.Catalog()))
 	m.closeState()
 	m.wasRestoreForced = true
