@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -35,6 +36,59 @@ func TestIntactRingAllocationsHoldTheirValues(t *testing.T) {
 	})
 }
 
+func isCached(cache *headCache, key fingerprint) bool {
+	isCached, _ := cache.classifyKey(key)
+	return isCached
+}
+
+func TestHeadCacheCallsNoWrittenKeyAbsent(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		// The shard grows by uneven steps, and then evicts.
+		cache := newHeadCache(rapid.Int64Range(1, 23).Draw(t, "setCount")*int64(unsafe.Sizeof(headSet{})), 1<<10, rapid.Int64Range(0, 30).Draw(t, "keyCount"))
+		cache.isPreloaded.Store(true)
+		random, written := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), map[fingerprint]bool{}
+		for revision := range rapid.Int64Range(1, 400).Draw(t, "writeCount") {
+			key, ticket := cache.computeFingerprint(formatTestKey(random.IntN(500))), cache.takeTicket()
+			switch stored := (version{revision: revision + 2, number: 1}); random.IntN(40) {
+			case 0:
+				cache.update(key, &version{revision: stored.revision})
+			case 1:
+				cache.update(key, &version{revision: stored.revision, number: math.MaxUint32 + 1})
+			case 2:
+				cache.fill(key, &head{version: stored}, ticket-min(ticket, 50))
+			default:
+				cache.update(key, &stored)
+			}
+			written[key] = true
+		}
+		for key := range written {
+			require.False(t, cache.isAbsent(key))
+		}
+	})
+}
+
+func TestCreationsSearchNoTableAfterPreload(t *testing.T) {
+	store := openTestStore(t, Options{Deterministic: true})
+	putKeys(t, store, 0, 1000)
+	require.NoError(t, store.Close())
+	store = openTestStore(t, store.options)
+	before := store.database.Metrics().Filter
+	view, absentCount := openTestView(t, store), 0
+	for index := range 1000 {
+		// These keys lie between the stored ones.
+		key := append(formatTestKey(index), 'x')
+		if store.heads.isAbsent(store.heads.computeFingerprint(key)) {
+			absentCount++
+			store.Prefetch(key)
+			found, err := view.Get(key, false)
+			require.NoError(t, err)
+			require.Nil(t, found)
+		}
+	}
+	require.Greater(t, absentCount, 990)
+	require.Equal(t, before, store.database.Metrics().Filter)
+}
+
 func TestHeadCacheEvictsFewKeysBelowItsCapacity(t *testing.T) {
 	cache := newHeadCache(4<<20, 1<<20, 0)
 	keyCount, evictedCount := cache.getMaxHeadCount()*4/5, 0
@@ -42,7 +96,7 @@ func TestHeadCacheEvictsFewKeysBelowItsCapacity(t *testing.T) {
 		cache.update(cache.computeFingerprint(formatTestKey(index)), &version{revision: 2, number: 1})
 	}
 	for index := range keyCount {
-		if !cache.contains(cache.computeFingerprint(formatTestKey(index))) {
+		if !isCached(cache, cache.computeFingerprint(formatTestKey(index))) {
 			evictedCount++
 		}
 	}
@@ -53,11 +107,11 @@ func TestHeadCacheOmitsVersionNumberAbove32Bits(t *testing.T) {
 	cache := newHeadCache(1<<20, 1<<20, 0)
 	key, large := cache.computeFingerprint([]byte("key")), version{revision: 3, number: math.MaxUint32 + 1}
 	cache.update(key, &version{revision: 2, number: math.MaxUint32})
-	require.True(t, cache.contains(key))
+	require.True(t, isCached(cache, key))
 	cache.update(key, &large)
 	cache.update(key, &large)
 	cache.fill(key, &head{version: large}, cache.takeTicket())
-	require.False(t, cache.contains(key))
+	require.False(t, isCached(cache, key))
 }
 
 func TestHeadCacheIgnoresValueOfSupersededVersion(t *testing.T) {

@@ -51,12 +51,17 @@ type fingerprint struct {
 // A reader that misses takes a ticket, waits for an insertion that has updated the
 // set, and reads Pebble. fill refuses a ticket that predates an update of the set,
 // so a slow reader cannot insert a stale head.
+//
+// Once the preload has offered it every key, a miss proves that the key has no row, unless
+// the key's set has lost a head. That saves each creation a search in every level of Pebble.
 type headCache struct {
 	salt   [16]byte
 	shards []headShard
 	// shardSets repeats the sets of each shard for prefetchSlot, which takes no mutex.
 	shardSets   []atomic.Pointer[[]headSet]
 	maxSetCount int
+	// isPreloaded is set once each key that has a row is cached, or its primary set has hasLoss.
+	isPreloaded atomic.Bool
 	_           [64]byte // Keeps updateCount off the cache line of the fields above.
 	updateCount atomic.Uint64
 }
@@ -80,8 +85,10 @@ type headSet struct {
 	clockHand      uint8
 	// maxProbe bounds the probe of each key whose primary set this is.
 	maxProbe uint8
-	_        [16]byte // Aligns each slot with a cache line.
-	slots    [slotsPerSet]headSlot
+	// hasLoss is set once a key whose primary set this is has been evicted or refused.
+	hasLoss bool
+	_       [16]byte // Aligns each slot with a cache line.
+	slots   [slotsPerSet]headSlot
 }
 
 type headSlot struct {
@@ -228,12 +235,20 @@ func (c *headCache) lookup(key fingerprint, withValue bool, valueBuffer []byte) 
 	return cached, true
 }
 
-// contains reports whether lookup would find key.
-func (c *headCache) contains(key fingerprint) bool {
+// isAbsent reports whether key is known to have no row. Like a cached head, the answer is not older than a published revision.
+func (c *headCache) isAbsent(key fingerprint) bool {
+	_, isAbsent := c.classifyKey(key)
+	return isAbsent
+}
+
+// classifyKey reports whether lookup would find key, and else whether key is known to have no row.
+func (c *headCache) classifyKey(key fingerprint) (isCached, isAbsent bool) {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	_, index := shard.findSlot(key)
-	return index >= 0
+	if _, index := shard.findSlot(key); index >= 0 {
+		return true, false
+	}
+	return false, c.isPreloaded.Load() && !shard.getSet(key.setHash, 0).hasLoss
 }
 
 // takeTicket must precede the Pebble read whose result is passed to fill.
@@ -255,6 +270,8 @@ func (c *headCache) fill(key fingerprint, loaded *head, ticket uint64) {
 		shard.completeSlot(&set.slots[index], &loaded.version)
 	} else if shard.getSet(key.setHash, 0).lastUpdate <= ticket && loaded.number <= math.MaxUint32 {
 		shard.completeSlot(c.insertSlot(shard, key.tag, newHeadSlot(key, loaded)), &loaded.version)
+	} else if loaded.revision != 0 {
+		shard.recordLoss(key.setHash)
 	}
 }
 
@@ -301,13 +318,19 @@ func (c *headCache) update(key fingerprint, written *version) {
 	case index >= 0:
 		set.tags[index] = 0
 		shard.occupiedCount--
+		shard.recordLoss(key.setHash)
 	case fitsSlot && written.isLive():
 		if isSmall {
 			slot.value = shard.values.storeValue(0, written.value)
 		}
 		c.insertSlot(shard, key.tag, slot)
+	default:
+		shard.recordLoss(key.setHash)
 	}
 }
+
+// recordLoss notes that a key which may have a row is not cached.
+func (s *headShard) recordLoss(setHash uint32) { s.getSet(setHash, 0).hasLoss = true }
 
 // insertSlot requires the key of slot to be absent.
 func (c *headCache) insertSlot(shard *headShard, tag uint16, slot headSlot) *headSlot {
@@ -317,6 +340,8 @@ func (c *headCache) insertSlot(shard *headShard, tag uint16, slot headSlot) *hea
 	set, index := shard.chooseSlot(slot.setHash)
 	if set.tags[index] == 0 {
 		shard.occupiedCount++
+	} else if evicted := &set.slots[index]; evicted.revision != 0 {
+		shard.recordLoss(evicted.setHash)
 	}
 	set.tags[index], set.slots[index] = tag, slot
 	return &set.slots[index]
@@ -331,6 +356,10 @@ func (c *headCache) growSets(shard *headShard) {
 	}
 	for setIndex := range oldSets {
 		set := &oldSets[setIndex]
+		// The keys of a set move to the sets that cover the same hashes.
+		for index := setIndex * len(shard.sets) / len(oldSets); set.hasLoss && index*len(oldSets) < (setIndex+1)*len(shard.sets); index++ {
+			shard.sets[index].hasLoss = true
+		}
 		for index, tag := range &set.tags {
 			if tag != 0 {
 				c.insertSlot(shard, tag, set.slots[index])

@@ -10,7 +10,7 @@ var prefetchBuffers = sync.Pool{New: func() any { return new(ReadBuffer) }}
 // Prefetch loads what writes to keys will read. Any goroutine may call it.
 func (s *Store) Prefetch(keys ...[]byte) {
 	s.heads.visitFingerprints(len(keys), func(index int) []byte { return keys[index] }, func(index int, key fingerprint) {
-		if !s.heads.contains(key) {
+		if isCached, isAbsent := s.heads.classifyKey(key); !isCached && !isAbsent {
 			s.prefetchHead(keys[index])
 		}
 	})
@@ -45,6 +45,9 @@ func (s *Store) loadHead(key []byte, keysOnly bool, valueBuffer []byte) (head, e
 		s.heads.complete(keyFingerprint, &newest.version)
 		return newest, nil
 	}
+	if !found && s.heads.isAbsent(keyFingerprint) {
+		return s.newAbsentHead(), nil
+	}
 	ticket := s.heads.takeTicket()
 	if last := s.lastInsertion.Load(); s.heads.isUpdatedSince(keyFingerprint, last.ticket) {
 		if _, err := last.wait(); err != nil {
@@ -57,12 +60,14 @@ func (s *Store) loadHead(key []byte, keysOnly bool, valueBuffer []byte) (head, e
 	}
 	newest = head{version: loaded, validFrom: loaded.revision}
 	if loaded.revision == 0 {
-		// The collector may have removed a tombstone below the compacted revision.
-		newest.validFrom = max(s.CompactedRevision()-1, 0)
+		newest = s.newAbsentHead()
 	}
 	s.heads.fill(keyFingerprint, &newest, ticket)
 	return newest, nil
 }
+
+// newAbsentHead is the head of a key without a row. The collector may have removed a tombstone below the compacted revision.
+func (s *Store) newAbsentHead() head { return head{validFrom: max(s.CompactedRevision()-1, 0)} }
 
 // updateHeads records changes whose rows are in Pebble or in the last insertion.
 func (s *Store) updateHeads(changes []keyVersion) {

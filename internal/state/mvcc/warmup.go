@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -44,24 +45,34 @@ func (u *headUpdates) applyHeads() {
 // store closes. It cuts the keys into up to workerCount ranges at the buckets of counts.
 func (s *Store) preloadHeads(counts *countNode, workerCount int) error {
 	var workers errgroup.Group
+	var isPartial atomic.Bool
+	var remainingCount atomic.Int64
+	remainingCount.Store(int64(s.heads.getMaxHeadCount()))
 	buckets := counts.appendBuckets(nil)
 	ranges := groupBuckets(buckets, (len(buckets)+workerCount-1)/workerCount)
 	for _, keys := range ranges {
-		workers.Go(func() error { return s.preloadRange(keys, s.heads.getMaxHeadCount()/len(ranges)) })
+		workers.Go(func() error {
+			hasMore, err := s.preloadRange(keys, &remainingCount)
+			isPartial.CompareAndSwap(false, hasMore)
+			return err
+		})
 	}
-	return workers.Wait()
+	err := workers.Wait()
+	s.heads.isPreloaded.Store(err == nil && !isPartial.Load())
+	return err
 }
 
-func (s *Store) preloadRange(remaining keyRange, maxCount int) error {
-	for count, hasMore := 0, true; hasMore && count < maxCount && !s.isClosed.Load(); {
+// preloadRange subtracts the keys that it reads from remainingCount, and reports whether it has left any.
+func (s *Store) preloadRange(remaining keyRange, remainingCount *atomic.Int64) (hasMore bool, err error) {
+	for hasMore = true; hasMore && remainingCount.Load() > 0 && !s.isClosed.Load(); {
 		// Each step has a new iterator and ticket, so that fill refuses few heads.
-		ticket, stepEnd := s.heads.takeTicket(), count+s.limits.preloadStepKeys
+		ticket, count := s.heads.takeTicket(), 0
 		hasMore = false
 		var key []byte
 		updates := headUpdates{cache: s.heads, apply: func(key fingerprint, newest *head) { s.heads.fill(key, newest, ticket) }}
 		err := scanHeads(s.newWaitingSource(s.database), remaining, math.MaxInt64, func(cursor *indexCursor) (bool, error) {
 			key = appendKey(key[:0], cursor.prefix)
-			if hasMore = count == stepEnd; hasMore {
+			if hasMore = count == s.limits.preloadStepKeys; hasMore {
 				return false, nil
 			}
 			count++
@@ -72,12 +83,13 @@ func (s *Store) preloadRange(remaining keyRange, maxCount int) error {
 			return true, err
 		})
 		if err != nil {
-			return err
+			return true, err
 		}
 		updates.applyHeads()
 		remaining.start = key
+		remainingCount.Add(int64(-count))
 	}
-	return nil
+	return hasMore, nil
 }
 
 // noteFlush runs under Pebble's mutex, so it drops the flush if the queue is full.
