@@ -253,6 +253,7 @@ func (b *Batch) releasePending() {
 	}
 	clear(b.pending)
 	b.pending = b.pending[:0]
+	b.store.counter.clearUnspilled()
 	b.counts = b.store.counter.shareRoot()
 }
 
@@ -263,6 +264,7 @@ func (b *Batch) spillInBackground() error {
 	}
 	rows, changes := b.rows, b.pending
 	b.rows, b.pending = b.store.newRowBatch(), make([]keyVersion, 0, len(changes))
+	b.store.counter.clearUnspilled()
 	b.counts = b.store.counter.shareRoot()
 	return b.pipeline.submit(rows, changes)
 }
@@ -314,6 +316,11 @@ func (b *Batch) commit() error {
 	b.closeMetadataIterator()
 	if err := store.Err(); err != nil {
 		return err
+	}
+	if len(counter.oversized) > 0 && len(counter.leases.tracked) == 0 && len(b.deletions) == 0 {
+		if err := counter.splitBeforeSpill(&b.reader); err != nil {
+			return err
+		}
 	}
 	if len(counter.oversized) > 0 {
 		if err := b.spill(); err != nil {

@@ -15,6 +15,8 @@ type counter struct {
 	leases   leaseCounter
 	// oversized holds the starts of the buckets to split at the next Commit.
 	oversized [][]byte
+	// unspilled holds the changes to the tree whose rows are not in Pebble yet.
+	unspilled []countChange
 	// eventCount is the number of events recorded since the tree was loaded.
 	eventCount int
 
@@ -26,6 +28,14 @@ type counter struct {
 	needsMerge atomic.Bool
 	// removedRevision is the revision below which the collector has removed the rows of deleted keys.
 	removedRevision atomic.Int64
+}
+
+// countChange is the creation or the deletion of a key.
+type countChange struct {
+	key   []byte
+	added bucketStats
+	// slot identifies the bucket.
+	slot *keyListSlot
 }
 
 // loadCounter returns the counter as of state.
@@ -42,7 +52,10 @@ func loadCounter(source rowSource, state committedState, limits *limits, keyList
 	c.replaceBuckets(keyRange{}, buckets)
 	// The tree is not exact yet, so the scans get one bucket that they never skip.
 	replay := reader{source: source, metadataSource: source, committedState: state, counts: (&countNode{bucket: bucket{bucketStats: bucketStats{count: 1}}}).updateSubtree()}
-	if err := replay.scanCountChanges(c.savedRevision+1, state.stats.Revision, func(entry *logEntry) { c.recordEvent(entry, false) }); err != nil {
+	if err := replay.scanCountChanges(c.savedRevision+1, state.stats.Revision, func(entry *logEntry) {
+		c.recordEvent(entry, false)
+		c.clearUnspilled()
+	}); err != nil {
 		return nil, err
 	}
 	return c, c.splitOversized(&replay)
@@ -63,13 +76,43 @@ func (c *counter) recordEvent(entry *logEntry, isInWeight bool) {
 	if change > 0 && !isInWeight {
 		added.weight = 1
 	}
-	changed := c.addToBucket(entry.key, added)
-	if change > 0 {
-		c.keyLists.recordCreation(changed.keys, entry.key, added.lastChange)
+	c.applyChange(entry.key, added)
+}
+
+func (c *counter) applyChange(key []byte, added bucketStats) {
+	changed := c.addToBucket(key, added)
+	c.unspilled = append(c.unspilled, countChange{key, added, changed.keys})
+	if added.count > 0 {
+		c.keyLists.recordCreation(changed.keys, key, added.lastChange)
 	}
 	if added.weight > 0 && changed.weight == 2*c.limits.bucketWeight {
 		c.oversized = append(c.oversized, changed.start)
 	}
+}
+
+func (c *counter) clearUnspilled() {
+	clear(c.unspilled)
+	c.unspilled = c.unspilled[:0]
+}
+
+// splitBeforeSpill is splitOversized for a reader that lacks the unspilled rows. It cuts the buckets
+// as Pebble has them and repeats their changes, so that the writer need not wait for an insertion.
+// It leaves the buckets that those changes make oversized again, and requires that no lease is tracked.
+func (c *counter) splitBeforeSpill(r *reader) error {
+	slots := make(map[*keyListSlot]bool, len(c.oversized))
+	for _, start := range c.oversized {
+		node, _ := c.root.findNode(start)
+		slots[node.keys] = true
+	}
+	if err := c.splitOversized(r); err != nil {
+		return err
+	}
+	for _, change := range c.unspilled {
+		if slots[change.slot] {
+			c.applyChange(change.key, change.added)
+		}
+	}
+	return nil
 }
 
 // splitOversized scans each oversized bucket and cuts it into buckets of at

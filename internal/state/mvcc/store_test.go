@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -109,6 +110,23 @@ func TestHashKVAtOldRevisionIgnoresLaterWrites(t *testing.T) {
 	require.Equal(t, expected, actual)
 	_, err = view.HashKV(t.Context(), 19)
 	require.ErrorIs(t, err, ErrCompacted)
+}
+
+func TestBucketSplitsBeforeItsRowsAreSpilled(t *testing.T) {
+	store := openTestStore(t, Options{Deterministic: true})
+	putKeys(t, store, 1, 8)
+	commitBatch(t, store, func(batch *Batch) {
+		_, putErr := batch.Put(formatTestKey(0), nil, 0, false)
+		_, deleteErr := batch.DeleteRange(formatTestKey(7), nil, false, nil)
+		require.NoError(t, errors.Join(putErr, deleteErr))
+		require.Len(t, store.counter.oversized, 1)
+		require.NoError(t, store.counter.splitBeforeSpill(&batch.reader))
+		require.Empty(t, store.counter.oversized)
+		require.Len(t, batch.pending, 2)
+	})
+	buckets := store.counter.root.appendBuckets(nil)
+	require.Len(t, buckets, 2)
+	require.Equal(t, [...]int64{5, 5, 2, 3}, [...]int64{buckets[0].count, buckets[0].weight, buckets[1].count, buckets[1].weight})
 }
 
 func TestCountTreeShrinksAfterDeletion(t *testing.T) {
