@@ -93,7 +93,7 @@ func checkImports(t *testing.T, executable string) {
 		requireContents(testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store}).Members[0])
 	}
 	snapshotPath, databasePath := filepath.Join(t.TempDir(), "snapshot"), filepath.Join(directory, "member", "snap", "db")
-	snapshot := testassert.RequireOK(io.ReadAll(testassert.RequireOK(etcd.Snapshot(ctx))(t)))(t) //nolint:staticcheck // etcd 3.4 reports no version.
+	snapshot := testassert.RequireOK(io.ReadAll(testassert.RequireOK(etcd.Snapshot(ctx))(t)))(t)
 	require.NoError(t, os.WriteFile(snapshotPath, snapshot, 0o600))
 	requireImport(snapshotPath)
 	_, output, _ := importFile(databasePath, "--skip-hash-check")
