@@ -65,13 +65,25 @@ type Machine struct {
 }
 
 // Open opens or creates the state in options.Directory.
-func Open(options Options) (*Machine, error) {
-	store, err := openStore(options, false)
+func Open(options Options) (*Machine, error) { return openMachine(options, false) }
+
+// OpenReadOnly opens the existing state in options.Directory for reading,
+// whichever cluster it belongs to. It ignores options.ClusterID.
+func OpenReadOnly(options Options) (*Machine, error) { return openMachine(options, true) }
+
+func openMachine(options Options, readOnly bool) (*Machine, error) {
+	store, err := openStore(options, readOnly)
 	if err != nil {
 		return nil, err
 	}
 	m := &Machine{options: options, store: store, scanSlots: newScanSlots()}
-	if err := m.load(); err != nil {
+	if readOnly {
+		err = m.adoptClusterID()
+	}
+	if err == nil {
+		err = m.load()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open state in %s: %w", options.Directory, err), store.Close())
 	}
 	return m, nil
@@ -107,6 +119,18 @@ func readProgress(reader mvcc.Reader, clusterID uint64) (progress, error) {
 		return progress{}, fmt.Errorf("%w: it has cluster ID %x, expected %x", ErrWrongCluster, stored.clusterID, clusterID)
 	}
 	return stored, nil
+}
+
+func (m *Machine) adoptClusterID() error {
+	view, err := m.store.NewView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	var stored progress
+	_, err = readRecord(view, []byte{prefixProgress}, stored.decodeProgress)
+	m.options.ClusterID = stored.clusterID
+	return err
 }
 
 func (m *Machine) load() error {
