@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/api/watch"
 )
 
 // The codes and texts are etcd's.
@@ -155,16 +156,18 @@ func (s *electionService) observeTenure(
 	if err != nil {
 		return 0, err
 	}
-	watch := &pb.WatchCreateRequest{Key: tracker.keys.Key, RangeEnd: tracker.keys.End, StartRevision: first.Header.Revision + 1}
+	request := &pb.WatchCreateRequest{Key: tracker.keys.Key, RangeEnd: tracker.keys.End, StartRevision: first.Header.Revision + 1}
 	if first.Kv != nil {
-		watch.Key, watch.RangeEnd = first.Kv.Key, nil
+		request.Key, request.RangeEnd = first.Kv.Key, nil
 		if err := send(first); err != nil {
 			return 0, err
 		}
 	}
 	for {
-		events, err := s.hub.WaitForEvents(ctx, watch)
-		if err != nil {
+		events, err := s.hub.WaitForEvents(ctx, request)
+		if large := (watch.LargeRevisionError{}); errors.As(err, &large) {
+			return large.Revision, nil
+		} else if err != nil {
 			return 0, err
 		}
 		s.candidates.examinedCount.Add(int64(len(events)))
@@ -175,7 +178,7 @@ func (s *electionService) observeTenure(
 			if err := send(&concurrencypb.LeaderResponse{Header: s.newHeader(event.Kv.ModRevision), Kv: event.Kv}); err != nil {
 				return 0, err
 			}
-			watch.StartRevision = event.Kv.ModRevision + 1
+			request.StartRevision = event.Kv.ModRevision + 1
 		}
 	}
 }

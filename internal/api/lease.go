@@ -57,7 +57,7 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTim
 	}
 	var response *pb.LeaseTimeToLiveResponse
 	if err := runRead(ctx, func(maxBytes int64) (err error) {
-		response, err = s.state.LeaseTimeToLive(identity, request, maxBytes)
+		response, err = s.state.LeaseTimeToLive(ctx, identity, request, maxBytes)
 		return err
 	}); err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func (s *leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest
 	}
 	var response *pb.LeaseLeasesResponse
 	if err := runRead(ctx, func(maxBytes int64) (err error) {
-		response, err = s.state.LeaseLeases(identity, maxBytes)
+		response, err = s.state.LeaseLeases(ctx, identity, maxBytes)
 		return err
 	}); err != nil {
 		return nil, err

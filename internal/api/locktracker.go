@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sort"
@@ -14,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/nilvane/tailrace/internal/api/watch"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
@@ -149,7 +149,9 @@ func (s *Server) followCandidates(ctx context.Context, tracker *candidateTracker
 	tracker.replaceQueue(queue, revision)
 	for {
 		events, err := s.hub.WaitForEvents(ctx, &pb.WatchCreateRequest{Key: tracker.keys.Key, RangeEnd: tracker.keys.End, StartRevision: revision + 1})
-		if err != nil {
+		if errors.As(err, new(watch.LargeRevisionError)) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		s.candidates.examinedCount.Add(int64(len(events)))
@@ -167,12 +169,12 @@ func (s *Server) scanCandidates(ctx context.Context, keys keyrange.Range) (queue
 	}
 	defer view.Close()
 	queue = newCandidateQueue(maxQueueBytes)
-	err = view.Scan(mvcc.Query{Key: keys.Key, End: keys.End, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
+	err = s.state.ScanPaced(ctx, view, mvcc.Query{Key: keys.Key, End: keys.End, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
 		s.candidates.examinedCount.Add(1)
 		queue.addCandidate(candidate{keyValue.CreateRevision, string(keyValue.Key)})
-		return ctx.Err() == nil
+		return true
 	})
-	return queue, view.Stats().Revision, cmp.Or(err, ctx.Err())
+	return queue, view.Stats().Revision, err
 }
 
 func (t *candidateTracker) replaceQueue(queue *candidateQueue, revision int64) {

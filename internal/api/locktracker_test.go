@@ -144,3 +144,21 @@ func TestWaiterLearnsAtOnceThatItsLeaseEnded(t *testing.T) {
 		return len(f.server.candidates.byPrefix) == 0
 	})
 }
+
+// The events of the deletion would take memory in proportion to the number of keys.
+func TestLargeDeletionOfCandidatesIsNotReadAsEvents(t *testing.T) {
+	const keyCount = 3000
+	f, ctx, query := startFixture(t), t.Context(), &concurrencypb.LeaderRequest{Name: []byte("name")}
+	f.backend.commitElsewhere(newFeatureCommand(command.FeatureBoundedApply))
+	for index := range keyCount {
+		f.backend.commitElsewhere(newPutCommand(fmt.Sprint("name/a", index, strings.Repeat("-", 2<<10)), ""))
+	}
+	f.backend.commitElsewhere(newPutCommand("name/b", ""))
+	observer := testassert.RequireOK(concurrencypb.NewElectionClient(f.dial()).Observe(ctx, query))(t)
+	testassert.RequireOK(observer.Recv())(t)
+	examinedCount := f.server.candidates.examinedCount.Load()
+	f.backend.commitElsewhere(command.Command{DeleteRange: &pb.DeleteRangeRequest{Key: []byte("name/a"), RangeEnd: []byte("name/b")}})
+	require.NoError(t, f.backend.Barrier(ctx))
+	require.Equal(t, "name/b", string(testassert.RequireOK(observer.Recv())(t).Kv.Key))
+	require.Less(t, f.server.candidates.examinedCount.Load()-examinedCount, int64(keyCount/10))
+}

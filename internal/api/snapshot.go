@@ -19,12 +19,12 @@ func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenan
 	if err != nil {
 		return err
 	}
-	contents, err := s.state.Export(identity)
+	contents, err := s.state.ExportPaced(stream.Context(), identity)
 	if err != nil {
 		return err
 	}
 	defer contents.Close()
-	return backup.Write(snapshotWriter{stream, s.newHeader(contents.GetSummary().Revision)}, contents)
+	return backup.Write(contents.WrapOutput(snapshotWriter{stream, s.newHeader(contents.GetSummary().Revision)}), contents)
 }
 
 type snapshotWriter struct {

@@ -73,13 +73,13 @@ func TestReadsNeedPermission(t *testing.T) {
 	h := newAuthHarness(t)
 	_, err := h.Range(alice, newRange("own", ""), 0)
 	assert.NoError(t, err)
-	_, err = h.LeaseTimeToLive(alice, &pb.LeaseTimeToLiveRequest{ID: 1}, 0)
+	_, err = h.LeaseTimeToLive(h.t.Context(), alice, &pb.LeaseTimeToLiveRequest{ID: 1}, 0)
 	assert.NoError(t, err)
 
 	_, rangeErr := h.Range(alice, newRange("inbox", ""), 0)
 	_, txnErr := h.Txn(alice, newTxn(newRange("secret", "")), 0)
-	_, keysErr := h.LeaseTimeToLive(alice, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}, 0)
-	_, listErr := h.LeaseLeases(alice, 0)
+	_, keysErr := h.LeaseTimeToLive(h.t.Context(), alice, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}, 0)
+	_, listErr := h.LeaseLeases(h.t.Context(), alice, 0)
 	streamErr := h.RangeStream(alice, newRange("own", "z"), nil)
 	for i, err := range []error{rangeErr, txnErr, keysErr, listErr, streamErr} {
 		assert.Equal(t, rpctypes.ErrGRPCPermissionDenied, err, "read %d", i)

@@ -1,13 +1,9 @@
 package state
 
 import (
-	"context"
 	"math"
-	"runtime"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-
-	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 const (
@@ -16,8 +12,6 @@ const (
 	// noResponse is the limit of a command whose response nobody reads.
 	noResponse int64 = -1
 	noKeyLimit int64 = math.MaxInt64
-	// sliceKeys is the work, about a millisecond, after which a read lets others run.
-	sliceKeys = 2048
 	// bytesPerKey converts the bytes that a read touches into keys examined. It is an apply rule.
 	bytesPerKey = 1 << 10
 )
@@ -45,7 +39,7 @@ func (b *responseBudget) examine(count int64) bool {
 
 // examineKeyValue is examine for one step of a scan.
 func (b *responseBudget) examineKeyValue(keyValue *mvccpb.KeyValue) bool {
-	return b.examine(1 + int64(len(keyValue.Key)+len(keyValue.Value))/bytesPerKey)
+	return b.examine(getStepCost(keyValue.Key, keyValue.Value))
 }
 
 // exhaust ends the read.
@@ -68,59 +62,5 @@ func getSize(keyValue *mvccpb.KeyValue) int64 {
 	return int64(keyValueOverhead + len(keyValue.Key) + len(keyValue.Value))
 }
 
-// newScanSlots leaves three quarters of the processors to short reads, the log and apply.
-func newScanSlots() chan struct{} { return make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)) }
-
-// readPacer makes a long read cancellable, and makes it share a few processors
-// with the other long reads, round-robin. The first slice of a read never waits.
-type readPacer struct {
-	ctx      context.Context
-	slots    chan struct{}
-	hasSlot  bool
-	keyCount int64
-	err      error
-}
-
-// newStreamPacer returns the pacer of a read that ends when it cannot send or has no more memory, and needs no context.
-func (m *Machine) newStreamPacer() *readPacer {
-	return &readPacer{ctx: context.Background(), slots: m.scanSlots}
-}
-
-// pacedRecords is a Reader whose scans of metadata take turns with the other long reads.
-type pacedRecords struct {
-	mvcc.Reader
-	pacer *readPacer
-}
-
-func (r pacedRecords) ScanMetadata(start, end []byte, visit func(key, value []byte) bool) error {
-	return r.Reader.ScanMetadata(start, end, func(key, value []byte) bool { return r.pacer.advance(1) && visit(key, value) })
-}
-
-// advance accounts for count keys examined, and returns false once ctx has ended.
-func (p *readPacer) advance(count int64) bool {
-	if p.keyCount += count; p.keyCount < sliceKeys || p.err != nil {
-		return p.err == nil
-	}
-	p.keyCount = 0
-	p.releaseSlot()
-	select {
-	case p.slots <- struct{}{}:
-		p.hasSlot = true
-	case <-p.ctx.Done():
-	}
-	p.err = p.ctx.Err()
-	return p.err == nil
-}
-
-// advanceScan accounts for the rows that the store stepped over, which are cheaper than visited keys.
-func (p *readPacer) advanceScan() bool {
-	const keysPerCall = 64
-	return p.advance(keysPerCall)
-}
-
-func (p *readPacer) releaseSlot() {
-	if p.hasSlot {
-		p.hasSlot = false
-		<-p.slots
-	}
-}
+// getStepCost returns the cost of one step of a scan, in keys examined.
+func getStepCost(key, value []byte) int64 { return 1 + int64(len(key)+len(value))/bytesPerKey }

@@ -2,7 +2,9 @@ package state
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
+	"io"
 	"maps"
 	"slices"
 
@@ -41,31 +43,46 @@ type Summary struct {
 type Export struct {
 	view    *mvcc.View
 	summary Summary
-	machine *Machine
+	// reader is view, under pacer if that is set.
+	reader mvcc.Reader
+	pacer  *readPacer
 }
 
 // Export returns the current contents, if identity has the root role.
-func (m *Machine) Export(identity auth.Identity) (*Export, error) {
+func (m *Machine) Export(identity auth.Identity) (*Export, error) { return m.openExport(identity, nil) }
+
+// ExportPaced is Export for a serving member. Its scans must not run concurrently. They take turns with
+// the other long reads, as does the caller's work on each key, and they stop when ctx ends.
+// The caller must wait for a client only within a writer from WrapOutput.
+func (m *Machine) ExportPaced(ctx context.Context, identity auth.Identity) (*Export, error) {
+	return m.openExport(identity, m.newPacer(ctx))
+}
+
+func (m *Machine) openExport(identity auth.Identity, pacer *readPacer) (*Export, error) {
 	view, err := m.openView(func(permissions *auth.State, _ mvcc.Reader) error { return permissions.CheckAdmin(identity) })
 	if err != nil {
 		return nil, err
 	}
+	e := &Export{view: view, reader: view, pacer: pacer}
+	if pacer != nil {
+		e.reader = pacer.wrapReader(view)
+	}
 	// Every field comes from the view, because Apply may have advanced since it was opened.
-	summary := Summary{
+	e.summary = Summary{
 		Revision: view.Stats().Revision, KeyCount: view.Stats().KeyCount, LeaseTTLs: map[int64]int64{},
 		Settings: m.getInitialSettings(),
 	}
-	_, settingsErr := readRecord(view, []byte{prefixSettings}, func(r *codec.Reader) { summary.Settings = command.DecodeSettings(r) })
-	permissions, authErr := readAuth(view)
-	leasesErr := scanLeases(view, func(lease Lease) { summary.LeaseTTLs[lease.ID] = lease.TTL })
+	_, settingsErr := readRecord(view, []byte{prefixSettings}, func(r *codec.Reader) { e.summary.Settings = command.DecodeSettings(r) })
+	permissions, authErr := readAuth(e.reader)
+	leasesErr := scanLeases(e.reader, func(lease Lease) { e.summary.LeaseTTLs[lease.ID] = lease.TTL })
 	var floorErr error
-	summary.RequestFloor, floorErr = findRequestCeiling(view, m.options.ClusterID)
+	e.summary.RequestFloor, floorErr = findRequestCeiling(e.reader, m.options.ClusterID)
 	if err := cmp.Or(settingsErr, authErr, leasesErr, floorErr); err != nil {
-		view.Close()
+		e.Close()
 		return nil, err
 	}
-	summary.Auth = permissions.RedactTokenKey()
-	return &Export{view: view, summary: summary, machine: m}, nil
+	e.summary.Auth = permissions.RedactTokenKey()
+	return e, nil
 }
 
 // findRequestCeiling returns the end of the bucket of the log's date or, if a
@@ -88,41 +105,46 @@ func findRequestCeiling(reader mvcc.Reader, clusterID uint64) (int64, error) {
 }
 
 // Close releases the export.
-func (e *Export) Close() { e.view.Close() }
+func (e *Export) Close() {
+	if e.pacer != nil {
+		e.pacer.releaseSlot()
+	}
+	e.view.Close()
+}
+
+// WrapOutput returns a writer that gives up the turn of a paced export while output blocks.
+func (e *Export) WrapOutput(output io.Writer) io.Writer { return pacedWriter{output, e.pacer} }
+
+type pacedWriter struct {
+	output io.Writer
+	pacer  *readPacer
+}
+
+func (w pacedWriter) Write(data []byte) (int, error) {
+	w.pacer.releaseSlot()
+	count, err := w.output.Write(data)
+	if err == nil && !w.pacer.advance(sliceKeys) {
+		err = w.pacer.err
+	}
+	return count, err
+}
 
 // GetSummary implements Contents.
 func (e *Export) GetSummary() Summary { return e.summary }
 
 // ScanKeys implements Contents.
 func (e *Export) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
-	const maxPageBytes = 256 << 10
-	var page []*mvccpb.KeyValue
-	var pageBytes int64
 	var visitErr error
-	pacer := e.machine.newStreamPacer()
-	// visit may wait for a client, so it runs without the slot of a long read.
-	visitPage := func() bool {
-		pacer.releaseSlot()
-		for index := 0; index < len(page) && visitErr == nil; index++ {
-			visitErr = visit(page[index])
-		}
-		page, pageBytes = page[:0], 0
+	err := e.reader.Scan(mvcc.Query{Key: []byte{0}, End: []byte{0}}, func(keyValue *mvccpb.KeyValue) bool {
+		visitErr = visit(keyValue)
 		return visitErr == nil
-	}
-	err := e.view.Scan(mvcc.Query{Key: []byte{0}, End: []byte{0}}, func(keyValue *mvccpb.KeyValue) bool {
-		if !pacer.hasSlot {
-			pacer.advance(sliceKeys)
-		}
-		page, pageBytes = append(page, keyValue), pageBytes+getSize(keyValue)
-		return pageBytes < maxPageBytes || visitPage()
 	})
-	visitPage()
 	return cmp.Or(err, visitErr)
 }
 
 // ScanRequestIDs implements Contents.
 func (e *Export) ScanRequestIDs(visit func(id, record []byte) error) error {
-	return scanRecords(e.view, []byte{prefixRequestID}, []byte{prefixRequestID + 1}, func(key, value []byte) error { return visit(key[1:], value) })
+	return scanRecords(e.reader, []byte{prefixRequestID}, []byte{prefixRequestID + 1}, func(key, value []byte) error { return visit(key[1:], value) })
 }
 
 // Encode appends the summary to w. Equal summaries have equal encodings.

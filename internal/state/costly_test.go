@@ -171,7 +171,7 @@ func (r *costlyRun) checkStreams() {
 		return context.Canceled
 	}), context.Canceled)
 
-	lease, err := r.origin.LeaseTimeToLive(commandtest.Root, &pb.LeaseTimeToLiveRequest{ID: 1 + r.generator.Int64N(3), Keys: true}, pageBytes)
+	lease, err := r.origin.LeaseTimeToLive(r.origin.t.Context(), commandtest.Root, &pb.LeaseTimeToLiveRequest{ID: 1 + r.generator.Int64N(3), Keys: true}, pageBytes)
 	require.True(t, errors.Is(err, ErrResponseTooLarge) || err == nil && proto.Size(lease) < pageBytes, err)
 	require.Empty(t, r.origin.scanSlots)
 }

@@ -32,7 +32,7 @@ func (h *harness) observeState(request *pb.RangeRequest) []string {
 	root := auth.Identity{User: "root"}
 	observed := []string{fmt.Sprint(h.Range(root, request, 0))}
 	for id := int64(-1); id <= 3; id++ {
-		observed = append(observed, fmt.Sprint(h.LeaseTimeToLive(root, &pb.LeaseTimeToLiveRequest{ID: id, Keys: true}, 0)))
+		observed = append(observed, fmt.Sprint(h.LeaseTimeToLive(h.t.Context(), root, &pb.LeaseTimeToLiveRequest{ID: id, Keys: true}, 0)))
 	}
 	view, err := h.store.NewView()
 	require.NoError(h.t, err)

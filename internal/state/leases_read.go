@@ -1,6 +1,7 @@
 package state
 
 import (
+	"context"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,14 +18,14 @@ const (
 
 // LeaseTimeToLive describes a lease. TTL is -1 if it is missing, and otherwise the granted
 // TTL: only the member's timers know the remaining time. maxBytes is as in Range.
-func (m *Machine) LeaseTimeToLive(identity auth.Identity, request *pb.LeaseTimeToLiveRequest, maxBytes int64) (*pb.LeaseTimeToLiveResponse, error) {
-	pacer := m.newStreamPacer()
+func (m *Machine) LeaseTimeToLive(ctx context.Context, identity auth.Identity, request *pb.LeaseTimeToLiveRequest, maxBytes int64) (*pb.LeaseTimeToLiveResponse, error) {
+	pacer := m.newPacer(ctx)
 	defer pacer.releaseSlot()
 	view, err := m.openView(func(permissions *auth.State, reader mvcc.Reader) error {
 		if !request.Keys {
 			return permissions.CheckAuthenticated(identity)
 		}
-		return authorizeAttachedKeys(permissions, identity, pacedRecords{reader, pacer}, getAttachmentRange(request.ID), permissions.CheckRead)
+		return authorizeAttachedKeys(permissions, identity, pacer.wrapReader(reader), getAttachmentRange(request.ID), permissions.CheckRead)
 	})
 	if err != nil {
 		return nil, err
@@ -41,7 +42,7 @@ func (m *Machine) LeaseTimeToLive(identity auth.Identity, request *pb.LeaseTimeT
 		return response, nil
 	}
 	var byteCount int64
-	return response, scanAttachedKeys(pacedRecords{view, pacer}, getAttachmentRange(request.ID), func(key []byte) error {
+	return response, scanAttachedKeys(pacer.wrapReader(view), getAttachmentRange(request.ID), func(key []byte) error {
 		if byteCount += int64(len(key)) + listedKeyBytes; maxBytes != 0 && byteCount > maxBytes {
 			return ErrResponseTooLarge
 		}
@@ -51,20 +52,20 @@ func (m *Machine) LeaseTimeToLive(identity auth.Identity, request *pb.LeaseTimeT
 }
 
 // LeaseLeases lists all leases. maxBytes is as in Range.
-func (m *Machine) LeaseLeases(identity auth.Identity, maxBytes int64) (*pb.LeaseLeasesResponse, error) {
+func (m *Machine) LeaseLeases(ctx context.Context, identity auth.Identity, maxBytes int64) (*pb.LeaseLeasesResponse, error) {
 	expectedCount := m.LeaseCount()
 	if maxBytes != 0 && expectedCount*listedLeaseBytes > maxBytes {
 		return nil, ErrResponseTooLarge
 	}
-	pacer := m.newStreamPacer()
+	pacer := m.newPacer(ctx)
 	defer pacer.releaseSlot()
 	view, err := m.openView(func(permissions *auth.State, reader mvcc.Reader) error {
-		return authorizeAttachedKeys(permissions, identity, pacedRecords{reader, pacer}, allAttachments, permissions.CheckRead)
+		return authorizeAttachedKeys(permissions, identity, pacer.wrapReader(reader), allAttachments, permissions.CheckRead)
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
 	response := &pb.LeaseLeasesResponse{Header: &pb.ResponseHeader{Revision: view.Stats().Revision}, Leases: make([]*pb.LeaseStatus, 0, expectedCount)}
-	return response, scanLeases(pacedRecords{view, pacer}, func(lease Lease) { response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID}) })
+	return response, scanLeases(pacer.wrapReader(view), func(lease Lease) { response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID}) })
 }

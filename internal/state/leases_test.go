@@ -34,7 +34,7 @@ func TestGrantAndRenew(t *testing.T) {
 	assert.EqualValues(t, 60, results[4].Response.(*pb.LeaseKeepAliveResponse).TTL)
 	assert.Zero(t, results[5].Response.(*pb.LeaseKeepAliveResponse).TTL)
 	assert.Equal(t, rpctypes.ErrGRPCLeaseNotFound, results[6].Err)
-	leases, err := h.LeaseLeases(anonymous, 0)
+	leases, err := h.LeaseLeases(h.t.Context(), anonymous, 0)
 	require.NoError(t, err)
 	assert.Len(t, leases.Leases, 2)
 }
@@ -47,14 +47,14 @@ func TestRevocationDeletesAttachedKeysInOneRevision(t *testing.T) {
 			newPutCommand("detached", "", 0), newPutCommand("moved", "", 2))
 		h.restart()
 		request := &pb.LeaseTimeToLiveRequest{ID: id, Keys: true}
-		response, err := h.LeaseTimeToLive(anonymous, request, 0)
+		response, err := h.LeaseTimeToLive(h.t.Context(), anonymous, request, 0)
 		require.NoError(t, err)
 		assert.Equal(t, [][]byte{[]byte("a"), []byte("c")}, response.Keys)
 
 		h.requireApplied(newPutCommand("b", "", id), newRevokeCommand(id))
 		assert.Equal(t, []string{"PUT b@8", "DELETE a@9", "DELETE b@9", "DELETE c@9"}, h.listEvents())
 		assert.Equal(t, []string{"detached=", "moved="}, h.listKeys())
-		response, err = h.LeaseTimeToLive(anonymous, request, 0)
+		response, err = h.LeaseTimeToLive(h.t.Context(), anonymous, request, 0)
 		require.NoError(t, err)
 		assert.EqualValues(t, -1, response.TTL)
 	}
@@ -179,9 +179,9 @@ func TestLeaseRecordVersions(t *testing.T) {
 func TestLeaseListsRespectMaxBytes(t *testing.T) {
 	h := newHarness(t)
 	h.requireApplied(newGrantCommand(1), newGrantCommand(2), newPutCommand("a", "", 1), newPutCommand("b", "", 1))
-	_, err := h.LeaseLeases(anonymous, listedLeaseBytes)
+	_, err := h.LeaseLeases(h.t.Context(), anonymous, listedLeaseBytes)
 	assert.ErrorIs(t, err, ErrResponseTooLarge)
-	_, err = h.LeaseTimeToLive(anonymous, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}, listedKeyBytes+1)
+	_, err = h.LeaseTimeToLive(h.t.Context(), anonymous, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}, listedKeyBytes+1)
 	assert.ErrorIs(t, err, ErrResponseTooLarge)
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -197,44 +196,6 @@ func TestTombstoneOmitsLongBounds(t *testing.T) {
 	keys := h.listKeys()
 	require.Len(t, keys, keyCount-20)
 	require.Equal(t, []string{formatIndexedKey(9) + "=", formatIndexedKey(20) + "="}, keys[9:11])
-}
-
-func TestStreamsAndLeaseListsTakeTurnsWithLongReads(t *testing.T) {
-	const keyCount = 8 * sliceKeys
-	h := newDiskHarness(t)
-	h.putLeasedKeys(keyCount, keyCount)
-	// Without a buffer, this test sees each slot that a read takes and returns.
-	h.scanSlots = make(chan struct{})
-	for name, read := range map[string]func() error{
-		"RangeStream": func() error {
-			return h.RangeStream(anonymous, newRange("key/", "key0"), func(*pb.RangeResponse) error { return nil })
-		},
-		"LeaseTimeToLive": func() error {
-			_, err := h.LeaseTimeToLive(anonymous, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}, 0)
-			return err
-		},
-		"Export": func() error {
-			export, err := h.Export(anonymous)
-			if err != nil {
-				return err
-			}
-			defer export.Close()
-			return export.ScanKeys(func(*mvccpb.KeyValue) error { return nil })
-		},
-	} {
-		finished := make(chan error)
-		go func() { finished <- read() }()
-		for turnCount, isFinished := 0, false; !isFinished; turnCount++ {
-			select {
-			case <-h.scanSlots:
-				h.scanSlots <- struct{}{}
-			case err := <-finished:
-				isFinished = true
-				require.NoError(t, err, name)
-				require.Positive(t, turnCount, name)
-			}
-		}
-	}
 }
 
 func newDeletionWithID(unixMillis int64, index int) command.Command {

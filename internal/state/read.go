@@ -158,7 +158,7 @@ func (m *Machine) RangeStream(identity auth.Identity, request *pb.RangeRequest, 
 		}
 		return send(response)
 	}
-	stream, pacer := rangeStream{request: request, remaining: newStoreQuery(request)}, m.newStreamPacer()
+	stream, pacer := rangeStream{request: request, remaining: newStoreQuery(request)}, m.newPacer(context.Background())
 	for {
 		view, err := m.openRangeView(identity, request)
 		if err != nil {

@@ -124,6 +124,9 @@ func (r *largeRevision) measure(ctx context.Context, limit int) (byteCount, page
 
 // deliverLargeRevision sends w's events at revision.
 func (s *stream) deliverLargeRevision(ctx context.Context, w *watcher, revision int64) error {
+	if s.connection.refusesLargeRevisions {
+		return LargeRevisionError{revision}
+	}
 	large := s.hub.acquireLargeRevision(w, revision)
 	defer large.release()
 	limit := maxMessageBytes

@@ -42,6 +42,8 @@ type Connection struct {
 	ProgressInterval time.Duration
 	// FragmentBytes is the size at which the responses of watchers with the fragment option are split.
 	FragmentBytes int
+	// refusesLargeRevisions ends the stream with a LargeRevisionError, before it reads such a revision.
+	refusesLargeRevisions bool
 }
 
 // stream is the set of watchers of one Connection. One goroutine handles its requests and sends all

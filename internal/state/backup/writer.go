@@ -30,6 +30,8 @@ const (
 	blockSize     = 512
 	// writeBytes is the usual size of one write to the output.
 	writeBytes = 256 << 10
+	// windowBytes keeps the memory of Write within the 4 MiB that a member reserves for a Snapshot call.
+	windowBytes = 512 << 10
 )
 
 // The record types, in the order in which they occur.
@@ -48,7 +50,8 @@ func Write(output io.Writer, contents state.Contents) error {
 		return err
 	}
 	// One goroutine leaves the other cores to clients.
-	compressor, err := zstd.NewWriter(body, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false))
+	compressor, err := zstd.NewWriter(body,
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(windowBytes))
 	if err != nil {
 		return err
 	}

@@ -163,7 +163,7 @@ func (c *client) runTimeToLiveReads(ctx context.Context) error {
 				return false
 			}
 			for _, id := range slices.Sorted(maps.Keys(w.oracle.reference.leases)) {
-				if stored, err := g.State().LeaseTimeToLive(auth.Identity{}, &pb.LeaseTimeToLiveRequest{ID: id}, 0); err == nil && stored.TTL > 0 {
+				if stored, err := g.State().LeaseTimeToLive(ctx, auth.Identity{}, &pb.LeaseTimeToLiveRequest{ID: id}, 0); err == nil && stored.TTL > 0 {
 					w.checker.leases.checkRemainingTTL(g, id, time.Duration(stored.GrantedTTL)*time.Second)
 				}
 			}
