@@ -56,7 +56,8 @@ func (a *applier) measureAttachedKeys(id int64) (attachedKeys, error) {
 	const keyCost = lookupCost + writeCost
 	countLimit := min(int64(a.getDeferredDeletionKeys()), a.meter.commandLimit.keys/keyCost/2)
 	byteLimit := min(maxImmediateKeyBytes, a.meter.commandLimit.bytes/2)
-	count, keyBytes, firstKey, err := a.batch.MeasureAttachments(id, countLimit, byteLimit)
+	// Either way costs at least 2 for each key, so a longer scan could only confirm that the command must wait.
+	count, keyBytes, firstKey, err := a.batch.MeasureAttachments(id, min(countLimit, a.meter.allowance.keys/2+1), byteLimit)
 	if count >= countLimit || keyBytes >= byteLimit {
 		return attachedKeys{isDeferred: true, cost: work{keys: 2*count + leaseTombstoneCost, bytes: min(keyBytes, byteLimit)}}, err
 	}

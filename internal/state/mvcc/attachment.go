@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 )
 
@@ -69,6 +70,40 @@ func (b *Batch) DetachKey(lease int64, key []byte) {
 	}
 	b.DeleteMetadata(formatAttachment(lease, key))
 	b.store.counter.leases.countAttachment(lease, -1)
+	if b.detachments == nil {
+		b.detachments = map[int64]detachedSpan{}
+	}
+	b.detachments[lease] = b.detachments[lease].extend(key)
+}
+
+// detachedSpan describes the attachments that a batch has removed from one lease.
+type detachedSpan struct {
+	first, last []byte
+	count       int64
+}
+
+func (s detachedSpan) extend(key []byte) detachedSpan {
+	if s.count == 0 || bytes.Compare(key, s.first) < 0 {
+		s.first = append(s.first[:0], key...)
+	}
+	if bytes.Compare(key, s.last) > 0 {
+		s.last = append(s.last[:0], key...)
+	}
+	s.count++
+	return s
+}
+
+// findAttachmentGaps scans where the batch has removed many attachments, so that no later scan has to
+// step over all that a large deletion has removed. Its work is in proportion to the removals.
+func (b *Batch) findAttachmentGaps() {
+	maps.DeleteFunc(b.detachments, func(_ int64, span detachedSpan) bool { return span.count < b.gaps.minStepCount })
+	for _, lease := range slices.Sorted(maps.Keys(b.detachments)) {
+		span := b.detachments[lease]
+		_ = b.store.fail(b.scanAttachments(lease, keyRange{start: span.first}, func(key []byte) (bool, error) { // Commit returns the failure.
+			span.count--
+			return span.count > 0 && bytes.Compare(key, span.last) < 0, nil
+		}))
+	}
 }
 
 // MeasureAttachments returns the number of records of lease and the bytes of their

@@ -31,6 +31,9 @@ type Batch struct {
 	// subrevision is the number of changes in the open transaction.
 	subrevision uint32
 	isClosed    bool
+	isCommitted bool
+	// detachments holds what DetachKey has removed from each lease.
+	detachments map[int64]detachedSpan
 	// pipeline is set during a range deletion.
 	pipeline *spillPipeline
 	// queue is what deletions becomes at Commit, once lateTombstones have their rows.
@@ -58,6 +61,7 @@ type writeBuffers struct {
 	previousBuffer ReadBuffer
 	work           WriterWork
 	hiddenRows     hiddenRows
+	gaps           *gapSet
 }
 
 type keyVersion struct {
@@ -78,7 +82,7 @@ func (s *Store) NewBatch() (*Batch, error) {
 	}
 	defer current.release()
 	b := &Batch{writeBuffers: &s.writeBuffers, queue: current.deletions}
-	b.reader = reader{store: s, source: writerSource{s.newWaitingSource(s.database), s}, committedState: current.committedState, counts: current.counts, batch: b}
+	b.reader = reader{store: s, source: writerSource{s.newWaitingSource(s.database), b}, committedState: current.committedState, counts: current.counts, batch: b}
 	b.resetMetadata()
 	return b, nil
 }
@@ -151,6 +155,9 @@ func (b *Batch) writeVersion(key []byte, current, previous version) error {
 	}
 
 	b.rowKey = appendRowPrefix(b.rowKey[:0], key)
+	if !previous.isLive() {
+		b.gaps.noteInsertion(b.rowKey)
+	}
 	headerStart := len(b.rowKey)
 	b.rowKey = appendHeader(b.rowKey, &current)
 	if err := b.rows.Set(b.rowKey, current.value, nil); err != nil {
@@ -292,7 +299,9 @@ func (b *Batch) Compact(revision int64) error {
 // SetMetadata writes a record of the layer above. It copies key and value.
 func (b *Batch) SetMetadata(key, value []byte) {
 	b.countWork(1, len(key)+len(value))
-	b.finishMetadataWrite(b.metadata.Set(formatMetadataKey(key), value, nil))
+	key = formatMetadataKey(key)
+	b.gaps.noteInsertion(key)
+	b.finishMetadataWrite(b.metadata.Set(key, value, nil))
 }
 
 // DeleteMetadata deletes a record of the layer above, if it exists.
@@ -308,11 +317,14 @@ func (b *Batch) Commit() ([]Event, error) {
 	if err := b.store.fail(b.commit()); err != nil {
 		return nil, err
 	}
+	b.isCommitted = true
 	return b.takeEvents(), nil
 }
 
 func (b *Batch) commit() error {
 	store, counter := b.store, b.store.counter
+	b.addSurveyedGaps()
+	b.findAttachmentGaps()
 	b.closeMetadataIterator()
 	if err := store.Err(); err != nil {
 		return err
@@ -360,7 +372,9 @@ func (b *Batch) Close() {
 	if b.isClosed {
 		return
 	}
-	b.isClosed = true
+	if b.isClosed = true; !b.isCommitted {
+		b.gaps.clear() // They may rest on its changes.
+	}
 	if b.hasSpilledMetadata || b.stats.Revision != b.store.Revision() {
 		_ = b.store.fail(errAbandonedBatch) // The failure is reported through Err.
 	}

@@ -88,7 +88,7 @@ func (s *Store) collectGarbage(entryLimit int) (hasMore bool, err error) {
 // runCollector removes compacted rows in the background until the store closes or fails.
 func (s *Store) runCollector() {
 	for {
-		hasMore, err := s.collectGarbage(s.limits.collectionEntries)
+		hasMore, err := s.runMaintenance(s.limits.collectionEntries)
 		if s.fail(err) != nil {
 			return
 		}
@@ -116,6 +116,6 @@ func (s *Store) scheduleMaintenance(eventCount int) error {
 		s.wakeCollector()
 		return nil
 	}
-	_, err := s.collectGarbage(s.limits.collectionEntries + eventCount)
+	_, err := s.runMaintenance(s.limits.collectionEntries + eventCount)
 	return err
 }

@@ -88,19 +88,23 @@ func (b *Batch) DeleteLeaseDeferred(lease int64) (int64, error) {
 // findAttachedRange returns the smallest range with all attachments of lease, which must have one.
 func (b *Batch) findAttachedRange(lease int64) (keys keyRange, err error) {
 	records := getAttachmentRange(lease, keyRange{})
-	iterator, err := b.metadataSource.NewIter(&pebble.IterOptions{LowerBound: formatMetadataKey(records.start), UpperBound: formatMetadataKey(records.end)})
+	bounds := pebble.IterOptions{LowerBound: formatMetadataKey(records.start), UpperBound: formatMetadataKey(records.end)}
+	bounds.UpperBound = b.gaps.skipBackward(bounds.UpperBound, bounds.LowerBound)
+	iterator, err := b.metadataSource.NewIter(&bounds)
 	if err != nil {
 		return keys, err
 	}
 	defer closeIterator(iterator, &err)
-	if iterator.First() {
-		keys.start = bytes.Clone(iterator.Key()[1+attachmentKeyOffset:])
-	}
 	if !iterator.Last() {
 		return keys, fmt.Errorf("lease %x has keys, but no attachment", lease)
 	}
 	keys.end = getSuccessor(iterator.Key()[1+attachmentKeyOffset:])
-	return keys, nil
+	err = b.scanAttachments(lease, keyRange{}, func(key []byte) (bool, error) {
+		keys.start = bytes.Clone(key)
+		return false, nil
+	})
+	// This scan finds nothing, but records the removed attachments that the backward step passed as a gap.
+	return keys, errors.Join(err, b.scanAttachments(lease, keyRange{start: keys.end}, func([]byte) (bool, error) { return false, nil }))
 }
 
 // addDeletion queues a tombstone for count keys, and emits its range event from key to end.

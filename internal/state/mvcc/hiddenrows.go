@@ -19,6 +19,7 @@ const (
 // and an iterator steps over each. That work differs between members, so no limit of apply can count
 // it, and a cheap command can repeat it. So the writer starts a flush once it has wasted
 // about as much as one costs. Pebble then compacts the tables that are dense with tombstones.
+// A gapSet saves most such steps, but not the first pass over rows that it does not know, nor short runs.
 type hiddenRows struct {
 	// stepCount is the waste since the last flush ended.
 	stepCount int
@@ -26,10 +27,10 @@ type hiddenRows struct {
 	flushed <-chan struct{}
 }
 
-// writerSource is the rowSource of a Batch, whose scans call noteHiddenRows.
+// writerSource is the rowSource of a Batch, whose scans skip its gaps and call noteHiddenRows.
 type writerSource struct {
 	rowSource
-	store *Store
+	batch *Batch
 }
 
 // noteHiddenRows records the steps of one of the writer's scans, and reports whether it met many removed rows.

@@ -64,16 +64,20 @@ func scanRows(source rowSource, keys keyRange, step func(*indexCursor) (bool, er
 		return nil
 	}
 	var cursor indexCursor
-	if cursor.iterator, err = source.NewIter(keys.getIndexBounds()); err != nil {
+	var gaps *gapScan
+	bounds := keys.getIndexBounds()
+	if cursor.iterator, err = source.NewIter(bounds); err != nil {
 		return err
 	}
 	defer closeIterator(cursor.iterator, &err)
 	if writer, isWriter := source.(writerSource); isWriter {
-		defer writer.store.noteHiddenRows(cursor.iterator)
+		defer writer.batch.store.noteHiddenRows(cursor.iterator)
+		gaps = writer.batch.newGapScan(cursor.iterator, bounds)
 	}
-	for valid, stepCount := cursor.iterator.First(), 1; valid && err == nil; stepCount++ {
+	for valid, stepCount := gaps.seekFirst(cursor.iterator), 1; valid && err == nil; stepCount++ {
 		if err = cursor.parseRow(); err == nil {
 			valid, err = step(&cursor)
+			valid = gaps.finishStep(valid)
 		}
 		if err == nil && stepCount%pacedRows == 0 {
 			err = paceScan(source)

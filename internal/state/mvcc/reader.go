@@ -283,7 +283,8 @@ func (r *reader) scanMetadataRows(keys keyRange, keysOnly bool, visit func(key, 
 		return err
 	}
 	defer r.releaseMetadataIterator(iterator, source, &err)
-	for valid := iterator.First(); valid; valid = iterator.Next() {
+	gaps := r.batch.newGapScan(iterator, &bounds)
+	for valid := gaps.seekFirst(iterator); valid; valid = gaps.finishStep(iterator.Next()) {
 		var value []byte
 		if !keysOnly {
 			value, err = iterator.ValueAndErr()

@@ -44,6 +44,7 @@ type Store struct {
 	collectorCursor   []byte
 	collectorWakeup   chan struct{}
 	collectedRevision atomic.Int64
+	gapSurvey         gapSurvey
 
 	backgroundTasks sync.WaitGroup
 
@@ -146,6 +147,7 @@ func (s *Store) recoverState() error {
 		}
 	}
 	s.writeBuffers = writeBuffers{rows: s.newRowBatch(), committedRows: s.newRowBatch(), pendingIndexes: map[string]int{}}
+	s.writeBuffers.gaps = newGapSet(s.options.CacheSize*gapCachePercent/100, s.limits.getMinGapSteps())
 	s.startInsertion(s.writeBuffers.committedRows)
 	s.publish(state)
 	return nil
