@@ -192,7 +192,9 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if a.meter.debt != (work{}) {
 		a.updateHash(a.meter.debt.keys, a.meter.debt.bytes)
 	}
-	a.chunkCount += a.responses.finishEntry(a.batch, a.position)
+	if err := a.finishResponses(); err != nil {
+		return err
+	}
 	stats := a.batch.Stats()
 	if stats.Revision > baseRevision {
 		a.origins.add(Origins{Position: a.position, Date: a.getDate(), BaseRevision: baseRevision, LastRevision: stats.Revision, RevisionCounts: a.revisionCounts})

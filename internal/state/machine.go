@@ -31,6 +31,9 @@ type Options struct {
 	Deterministic bool
 	Logger        *slog.Logger
 	OnFailure     func(error)
+
+	// bucketLimits lets tests reach those limits.
+	bucketLimits bucketLimits
 }
 
 // snapshot is the part of the state that readers get from memory. A copy shares
@@ -81,7 +84,7 @@ func openMachine(options Options, readOnly bool) (*Machine, error) {
 		err = m.adoptClusterID()
 	}
 	if err == nil {
-		err = m.load()
+		err = m.load(readOnly)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open state in %s: %w", options.Directory, err), store.Close())
@@ -133,7 +136,7 @@ func (m *Machine) adoptClusterID() error {
 	return err
 }
 
-func (m *Machine) load() error {
+func (m *Machine) load(readOnly bool) error {
 	view, err := m.store.NewView()
 	if err != nil {
 		return err
@@ -141,7 +144,7 @@ func (m *Machine) load() error {
 	defer view.Close()
 	a := &m.applier
 	a.settings, a.leases = m.getInitialSettings(), map[int64]*leaseState{}
-	a.responses, a.query.compareBuffer = newResponseStore(), new(mvcc.ReadBuffer)
+	a.responses, a.query.compareBuffer = newResponseStore(cmp.Or(m.options.bucketLimits, defaultBucketLimits)), new(mvcc.ReadBuffer)
 	if a.progress, err = readProgress(view, m.options.ClusterID); err != nil {
 		return err
 	}
@@ -176,6 +179,11 @@ func (m *Machine) load() error {
 	a.isMeasuringPrefixes = a.accounts.isMeasuring()
 	m.newestAuth.Store(a.auth)
 	m.committed.Store(new(a.snapshot))
+	if !readOnly {
+		if err := a.responses.loadResidents(view); err != nil {
+			return err
+		}
+	}
 	return a.loadLeases(view)
 }
 

@@ -91,7 +91,7 @@ func (g meteredGenerator) drawTxn(depth int) *pb.TxnRequest {
 func (g meteredGenerator) drawCommand() (c command.Command) {
 	c.Identity.User = []string{"root", "root", "lower", "upper"}[g.IntN(4)]
 	if g.IntN(2) == 0 {
-		c.RequestID = []string{fmt.Sprint(g.Uint64()), commandtest.FormatUUIDv7(g.LogTime-g.Int64N(600_000), g.Uint64N(1<<48))}[g.IntN(2)]
+		c.RequestID = []string{fmt.Sprint(g.Uint64()), commandtest.FormatUUIDv7(g.LogTime-g.Int64N(600_000)>>g.IntN(16), g.Uint64N(1<<48))}[g.IntN(2)]
 	}
 	switch choice := g.IntN(40); {
 	case choice < 10:
@@ -142,7 +142,10 @@ func listAuthSetup() (commands []command.Command) {
 
 // newSettingsHarness has the small buckets and buffers of simulation if isDeterministic is set, and otherwise those of production.
 func newSettingsHarness(t testing.TB, settings command.Settings, isDeterministic bool) *harness {
-	machine, err := Open(Options{ClusterID: 1, Directory: "state", FS: vfs.NewMem(), Deterministic: isDeterministic, CacheSize: 8 << 20, InitialSettings: settings})
+	machine, err := Open(Options{
+		ClusterID: 1, Directory: "state", FS: vfs.NewMem(), Deterministic: isDeterministic, CacheSize: 8 << 20, InitialSettings: settings,
+		bucketLimits: bucketLimits{resident: 400, full: 16, entryLoad: 40},
+	})
 	require.NoError(t, err)
 	h := &harness{Machine: machine, t: t, now: startTime}
 	t.Cleanup(func() { require.NoError(t, h.Close()) })

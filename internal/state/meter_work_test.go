@@ -106,17 +106,54 @@ func TestDeletionStepCountsDeletedKeys(t *testing.T) {
 	require.Zero(t, testassert.RequireOK(h.Range(anonymous, newRange("key/", "key0"), 0))(t).Count)
 }
 
-func TestRemovedAttachmentsAreNotScannedForever(t *testing.T) {
+// maxHiddenRowCount allows for what one step of a deletion removes.
+const maxHiddenRowCount = 3 * defaultDeferredDeletionKeys
+
+func TestRemovedAttachmentsAreNotScanned(t *testing.T) {
 	t.Parallel()
-	const keyCount = 50_000
+	const keyCount = 100_000
 	h := newDiskHarness(t)
 	h.putLeasedKeys(keyCount, keyCount)
 	h.requireApplied(newRevokeCommand(1))
+	// The new attachments are before, among and after the removed ones.
+	var commands []command.Command
+	for _, key := range []string{"a", formatIndexedKey(keyCount / 2), "z"} {
+		commands = append(commands, newGrantCommand(1), newPutCommand(key, "", 1), newRevokeCommand(1), newGrantCommand(1), newRevokeCommand(1))
+	}
+	for stepCount := 1; stepCount <= 2*keyCount/defaultDeferredDeletionKeys; stepCount++ {
+		if h.requireApplied(command.Command{DeletionStep: &command.DeletionStep{}}); stepCount%6 == 0 {
+			_, done := h.measureEntry(slices.Repeat(commands, 10)...)
+			require.LessOrEqual(t, done.HiddenRowCount, int64(maxHiddenRowCount), "after %d steps", stepCount)
+		}
+	}
+}
+
+func TestDeferredRevocationsScanLittle(t *testing.T) {
+	t.Parallel()
+	const keyCount = 20_000
+	h := newDiskHarness(t)
+	h.putLeasedKeys(keyCount, keyCount)
+	h.requireApplied(newRevokeCommand(1))
+	_, done := h.measureEntry(slices.Repeat([]command.Command{newGrantCommand(1), newRevokeCommand(1)}, 500)...)
+	require.LessOrEqual(t, done.RowCount, int64(maxEntryRowCount))
+}
+
+// The collector cannot run while an entry is applied, so the compaction's own entry finds all rows.
+func TestCompactedRowsAreNotScanned(t *testing.T) {
+	t.Parallel()
+	const keyCount, spacing = 50_000, 250
+	h := newDiskHarness(t)
+	h.putLeasedKeys(keyCount, spacing)
+	h.requireApplied(newRevokeCommand(1), newPutCommand("result", "", 0))
 	h.finishDeletions()
-	testassert.WaitUntil(t, "a revocation steps over no removed rows", func() bool {
-		_, done := h.measureEntry(slices.Repeat([]command.Command{newGrantCommand(1), newRevokeCommand(1)}, 4)...)
-		return done.HiddenRowCount == 0
-	})
+	request := &pb.TxnRequest{Compare: []*pb.Compare{newUnchangedCompare(h.Revision())}, Success: commandtest.NewOperations(newPut("result", "", 0))}
+	commands := slices.Repeat([]command.Command{{Txn: request}}, 400)
+	for _, first := range []command.Command{{Compact: &pb.CompactionRequest{Revision: h.Revision()}}, newPutCommand("result", "", 0)} {
+		results, done := h.measureEntry(append([]command.Command{first}, commands...)...)
+		require.True(t, results[1].Response.(*pb.TxnResponse).Succeeded)
+		require.LessOrEqual(t, done.RowCount+done.HiddenRowCount, int64(maxEntryRowCount))
+		testassert.WaitUntil(t, "the collector has removed the rows", func() bool { return h.store.GetCollectedRevision() == h.store.CompactedRevision() })
+	}
 }
 
 func TestLeaseCheckBesidePendingDeletionIsMetered(t *testing.T) {
@@ -196,54 +233,6 @@ func TestTombstoneOmitsLongBounds(t *testing.T) {
 	keys := h.listKeys()
 	require.Len(t, keys, keyCount-20)
 	require.Equal(t, []string{formatIndexedKey(9) + "=", formatIndexedKey(20) + "="}, keys[9:11])
-}
-
-func newDeletionWithID(unixMillis int64, index int) command.Command {
-	return command.Command{RequestID: commandtest.FormatUUIDv7(unixMillis, uint64(index)), DeleteRange: newDelete("none", "")}
-}
-
-func TestLargeBucketOfRequestIDsIsNotLoadedByEveryEntry(t *testing.T) {
-	const idCount = 4 * loadCostPerEntry
-	h := newSettingsHarness(t, command.DefaultSettings(), true)
-	h.applier.responses.indexLimit = idCount / 2
-	for first := 0; first < idCount; first += 256 {
-		var commands []command.Command
-		for index := range 256 {
-			commands = append(commands, newDeletionWithID(startTime, first+index))
-		}
-		h.requireApplied(commands...)
-	}
-	for index := range 10 {
-		_, done := h.measureEntry(newDeletionWithID(startTime, idCount+index))
-		require.Less(t, done.RowCount, int64(idCount/256))
-	}
-	for range 2 * idCount / loadCostPerEntry {
-		h.applyBatches()
-	}
-	require.Empty(t, h.applier.responses.buckets)
-}
-
-func TestEntryLoadsFewDistantBucketsOfRequestIDs(t *testing.T) {
-	const bucketCount = 200
-	h := newSettingsHarness(t, command.DefaultSettings(), true)
-	var distant, recent []command.Command
-	for index := range bucketCount {
-		distant = append(distant, newDeletionWithID(startTime-2*distantMillis-int64(index)*bucketMillis, 0))
-		recent = append(recent, newDeletionWithID(startTime-int64(index)*bucketMillis, 0))
-	}
-	h.requireApplied(recent...)
-	for len(distant) > 0 {
-		h.restart()
-		var deferred []command.Command
-		for index, result := range h.applyCommands(distant...) {
-			if result.Err != nil {
-				require.ErrorIs(t, result.Err, ErrDeferred)
-				deferred = append(deferred, distant[index])
-			}
-		}
-		require.Len(t, h.applier.responses.buckets, min(len(distant), maxDistantBuckets))
-		distant = deferred
-	}
 }
 
 func TestLongKeyIsRefusedUnlessItExists(t *testing.T) {

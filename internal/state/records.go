@@ -24,6 +24,8 @@ const (
 	prefixAuth       = 'U'
 	prefixDebt       = 'W'
 	prefixChurn      = 'N'
+	prefixResident   = 'R'                   // + bucket
+	prefixOverflow   = 'o'                   // + bucket + request key
 	prefixRequestID  = 'i'                   // + hash of the ID
 	prefixAttachment = mvcc.AttachmentPrefix // + lease ID + key
 	prefixLease      = 'l'                   // + lease ID

@@ -130,14 +130,14 @@ func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, 
 	case id.timestamp-a.getDate() > RequestWindow.Milliseconds():
 		return false, ErrRequestIDInFuture
 	}
-	if a.meter.isEnabled && !a.responses.admitBucket(id.timestamp, a.getDate()) {
-		return false, ErrDeferred
+	if err := a.admitBucket(id.timestamp); err != nil {
+		return false, err
 	}
-	bucket, err := a.responses.openBucket(a.batch, id.timestamp, a.position)
+	bucket, err := a.useBucket(id.timestamp)
 	if err != nil {
 		return false, err
 	}
-	encoded, err := bucket.findRecord(a.batch, id.key, &a.meter)
+	encoded, err := a.findResponseRecord(bucket, id.key)
 	if err != nil || encoded == nil {
 		return found, err
 	}
@@ -219,13 +219,13 @@ func (a *applier) recordResponse(c *command.Command, id requestID, response prot
 }
 
 func (a *applier) storeRequest(id requestID, record *requestRecord) error {
-	bucket, err := a.responses.openBucket(a.batch, id.timestamp, a.position)
+	bucket, err := a.useBucket(id.timestamp)
 	if err != nil {
 		return err
 	}
 	a.scratch = a.scratch[:0]
 	record.encode(&a.scratch)
-	a.responses.addRecord(bucket, id.key, a.scratch)
+	a.addResponseRecord(bucket, id.key, a.scratch)
 	a.updateHash(hashBytes(id.key[:]), record.fingerprint, a.entryResponseBytes)
 	return nil
 }

@@ -15,20 +15,13 @@ import (
 const (
 	// bucketMillis is the span of request timestamps in one bucket, and the step of the floor.
 	bucketMillis = 100
-	// defaultIndexLimit is the number of request keys in memory, at about 50 bytes each.
+	// defaultIndexLimit is the weight of the buckets in memory below FeatureBoundedApply. A request key takes about 50 bytes.
 	defaultIndexLimit = 1 << 20
 	// bucketWeight is the memory of an empty bucket, in request keys.
 	bucketWeight = 8
-	// loadCostPerEntry is the cost of loading a bucket that keeps it in memory for one more entry after its
-	// last use, even above the index limit. So no client can make every entry load a large bucket again.
+	// loadCostPerEntry is the weight that keeps a bucket in memory for one more entry after its last use, even above
+	// the index limit. So no client can make every entry load a large bucket again. It applies below FeatureBoundedApply.
 	loadCostPerEntry = 4096
-)
-
-// From FeatureBoundedApply, an entry uses at most maxDistantBuckets that are more
-// than distantMillis from the date. These are apply rules.
-const (
-	distantMillis     = 30_000
-	maxDistantBuckets = 32
 )
 
 // requestKey is a UUIDv7, or the hash of any other request ID.
@@ -38,16 +31,15 @@ type requestKey [16]byte
 //
 // The records that one entry adds to one bucket form a chunk, which is a single
 // metadata record, so a new request costs no lookup or write of its own in the
-// store (journal/request-ids.md). The in-memory index of a bucket is a cache that
-// is loaded whole from its chunks, so it never changes a decision.
+// store (journal/request-ids.md). The in-memory index of a bucket is loaded
+// whole from its chunks. Below FeatureBoundedApply it is a cache; see residency for later versions.
 type responseStore struct {
 	buckets map[int64]*responseBucket
 	// changed lists the buckets that the current entry has added to.
 	changed []*responseBucket
-	// distantBuckets lists the buckets far from the date that the current entry has used.
-	distantBuckets []int64
 	// indexSize is the weight of buckets, which trimIndex keeps within indexLimit.
 	indexSize, indexLimit int
+	residency
 }
 
 type responseBucket struct {
@@ -55,14 +47,16 @@ type responseBucket struct {
 	// positions maps each request to the entry whose chunk holds it.
 	positions    map[requestKey]uint64
 	usedPosition uint64
-	// chunkBytes is the size of the bucket's chunks.
+	// isResident is set if the bucket has a record under prefixResident.
+	isResident bool
+	// chunkBytes is the size of the bucket's chunks, including the open one.
 	chunkBytes int
 	// openChunk is the chunk of the current entry.
 	openChunk codec.Writer
 }
 
-func newResponseStore() responseStore {
-	return responseStore{buckets: map[int64]*responseBucket{}, indexLimit: defaultIndexLimit}
+func newResponseStore(limits bucketLimits) responseStore {
+	return responseStore{buckets: map[int64]*responseBucket{}, indexLimit: defaultIndexLimit, residency: residency{limits: limits}}
 }
 
 func formatChunkKey(bucket int64, position uint64) []byte {
@@ -84,18 +78,9 @@ func scanChunk(chunk []byte, visit func(key requestKey, record []byte)) error {
 	return nil
 }
 
-// admitBucket reports whether the current entry may use the bucket of a timestamp. The log
-// does not decide which buckets are in memory, so it limits those that probably are not.
-func (s *responseStore) admitBucket(unixMillis, date int64) bool {
-	number := unixMillis / bucketMillis
-	if max(unixMillis-date, date-unixMillis) <= distantMillis || slices.Contains(s.distantBuckets, number) {
-		return true
-	}
-	if len(s.distantBuckets) == maxDistantBuckets {
-		return false
-	}
-	s.distantBuckets = append(s.distantBuckets, number)
-	return true
+// getWeight measures the bucket's memory, and the work of loading it.
+func (b *responseBucket) getWeight() int {
+	return bucketWeight + len(b.positions) + b.chunkBytes/bytesPerKey
 }
 
 // openBucket returns the bucket of a timestamp for use by the entry at position.
@@ -112,7 +97,7 @@ func (s *responseStore) openBucket(reader mvcc.Reader, unixMillis int64, positio
 			return nil, err
 		}
 		s.buckets[number] = bucket
-		s.indexSize += bucketWeight + len(bucket.positions)
+		s.indexSize += bucket.getWeight()
 	}
 	bucket.usedPosition = position
 	return bucket, nil
@@ -149,34 +134,36 @@ func (s *responseStore) addRecord(bucket *responseBucket, key requestKey, record
 	if len(bucket.openChunk) == 0 {
 		s.changed = append(s.changed, bucket)
 	}
+	previousWeight, previousBytes := bucket.getWeight(), len(bucket.openChunk)
 	bucket.openChunk.WriteBytes(key[:])
 	bucket.openChunk.WriteBytes(record)
 	bucket.positions[key] = bucket.usedPosition
-	s.indexSize++
+	bucket.chunkBytes += len(bucket.openChunk) - previousBytes
+	s.indexSize += bucket.getWeight() - previousWeight
 }
 
 // finishEntry writes the open chunks and returns their number.
-func (s *responseStore) finishEntry(batch *mvcc.Batch, position uint64) (chunkCount int64) {
+func (s *responseStore) finishEntry(batch *mvcc.Batch) (chunkCount int64) {
 	for _, bucket := range s.changed {
 		batch.SetMetadata(formatChunkKey(bucket.number, bucket.usedPosition), bucket.openChunk)
-		bucket.chunkBytes, bucket.openChunk = bucket.chunkBytes+len(bucket.openChunk), nil
+		bucket.openChunk = nil
 	}
-	chunkCount, s.changed, s.distantBuckets = int64(len(s.changed)), nil, s.distantBuckets[:0]
-	if s.indexSize > s.indexLimit {
-		s.trimIndex(position)
-	}
+	chunkCount, s.changed = int64(len(s.changed)), nil
 	return chunkCount
 }
 
-// trimIndex drops a quarter of the index, least recently used buckets first.
+// trimIndex drops a quarter of a full index, least recently used buckets first. It runs below FeatureBoundedApply.
 func (s *responseStore) trimIndex(position uint64) {
+	if s.indexSize <= s.indexLimit {
+		return
+	}
 	for _, bucket := range slices.SortedFunc(maps.Values(s.buckets), func(a, b *responseBucket) int {
 		return cmp.Or(cmp.Compare(a.usedPosition, b.usedPosition), cmp.Compare(a.number, b.number))
 	}) {
 		if s.indexSize <= s.indexLimit/4*3 {
 			return
 		}
-		if loadCost := len(bucket.positions) + bucket.chunkBytes/bytesPerKey; position-bucket.usedPosition >= uint64(loadCost/loadCostPerEntry) {
+		if position-bucket.usedPosition >= uint64(bucket.getWeight()/loadCostPerEntry) {
 			s.dropIndex(bucket.number)
 		}
 	}
@@ -184,7 +171,7 @@ func (s *responseStore) trimIndex(position uint64) {
 
 func (s *responseStore) dropIndex(number int64) {
 	if bucket := s.buckets[number]; bucket != nil {
-		s.indexSize -= bucketWeight + len(bucket.positions)
+		s.indexSize -= bucket.getWeight()
 		delete(s.buckets, number)
 	}
 }
@@ -198,7 +185,7 @@ func (s *responseStore) evict(batch *mvcc.Batch, previousFloor, floor int64, chu
 			floor = number * bucketMillis
 			return false
 		}
-		s.dropIndex(number)
+		s.dropBucket(batch, number)
 		batch.DeleteMetadata(key)
 		buckets = append(buckets, number)
 		return true
