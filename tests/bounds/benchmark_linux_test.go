@@ -4,8 +4,11 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -20,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -40,6 +44,7 @@ var (
 	benchmarkKeyCount = flag.Int("keys", 1_000_000, "number of keys in BenchmarkProbeBesideCostlyRequests")
 	disturbanceTime   = flag.Duration("disturbance", 5*time.Second, "time for which BenchmarkProbeBesideCostlyRequests sends each kind of request")
 	disturbanceFilter = flag.String("cases", "", "regular expression for the kinds of request that BenchmarkProbeBesideCostlyRequests sends")
+	profileDirectory  = flag.String("profiles", "", "directory for a CPU profile of the first member in each case of BenchmarkProbeBesideCostlyRequests")
 )
 
 // generatedContents has keyCount keys with values of 16 bytes. In their upper half, all but one in 250 have largeLeaseID.
@@ -162,9 +167,21 @@ func nestOperations(width int, newOperation func(index int) clientv3.Op) (txns [
 	return txns
 }
 
+// compactionCase needs finished deletions, because a compaction frees no key of an unfinished one.
+const compactionCase = "compaction, then those comparisons"
+
+// waitForDeletions returns once the steps of deferred deletions no longer change the size of the database. A fast store shortens the wait.
+func (f *fixture) waitForDeletions() {
+	f.Store.UpdateFaults(f.t, func(faults *devstore.Faults) { *faults = devstore.Faults{} })
+	defer f.Store.UpdateFaults(f.t, func(faults *devstore.Faults) { *faults = *testcluster.NewReferenceFaults(f.t) })
+	for previous, size := int64(-1), int64(0); size != previous; time.Sleep(2 * time.Second) {
+		previous, size = size, testassert.RequireOK(f.client.Status(f.ctx, f.Members[0].Endpoint()))(f.t).DbSize
+	}
+}
+
 // BenchmarkProbeBesideCostlyRequests runs on three members and the store of the reference load. Use -benchtime 1x.
 func BenchmarkProbeBesideCostlyRequests(b *testing.B) {
-	f := newFixture(b, testcluster.Options{InitializedStore: restoreGeneratedStore(b)}, 2*time.Hour)
+	f := newFixture(b, testcluster.Options{InitializedStore: restoreGeneratedStore(b), ServeFlags: []string{"--enable-pprof"}}, 2*time.Hour)
 	f.putKeys(valuePrefix, 100, largeValue)
 	f.Store.UpdateFaults(b, func(faults *devstore.Faults) { *faults = *testcluster.NewReferenceFaults(b) })
 	put, newest := clientv3.OpPut("result", ""), clientv3.OpGet(keyPrefix, clientv3.WithLastRev()...)
@@ -188,10 +205,12 @@ func BenchmarkProbeBesideCostlyRequests(b *testing.B) {
 		{"4,096 nested counts", 20, false, f.newTxnSender(nil, nestOperations(64, func(index int) clientv3.Op {
 			return clientv3.OpGet(formatKey(keyPrefix, index*100), clientv3.WithRange(formatKey(keyPrefix, index*200+1000)), clientv3.WithCountOnly())
 		})...)},
+		{"request IDs with one timestamp", 1000, false, f.newSameTimestampSender()},
 		{"128 range deletions", 1, true, f.newTxnSender(nil, rangeDeletions...)},
 		{"revocation of half of the keys", 1, true, func(ctx context.Context) error { return dropResponse(f.client.Revoke(ctx, largeLeaseID)) }},
 		{"comparisons over deleted keys", 100, false, f.newTxnSender([]clientv3.Cmp{sparseCompare}, put)},
 		{"grants and revocations of that ID", 100, false, f.regrantLease},
+		{compactionCase, 100, false, newSenderAfter(f.compactHistory, f.newTxnSender([]clientv3.Cmp{sparseCompare}, put))},
 		{"deletion of all with prev_kv", 1, true, func(ctx context.Context) error {
 			_, err := f.client.Delete(withRequestID(ctx, "deletion"), keyPrefix, clientv3.WithPrefix(), clientv3.WithPrevKV())
 			return err
@@ -200,6 +219,9 @@ func BenchmarkProbeBesideCostlyRequests(b *testing.B) {
 		if !regexp.MustCompile(*disturbanceFilter).MatchString(disturbance.name) {
 			continue
 		}
+		if disturbance.name == compactionCase {
+			f.waitForDeletions()
+		}
 		duration := *disturbanceTime
 		if disturbance.isSentOnce {
 			duration = 0
@@ -207,11 +229,29 @@ func BenchmarkProbeBesideCostlyRequests(b *testing.B) {
 		var outcomes map[string]int
 		var elapsed time.Duration
 		maxLatencies, errorCount := f.probeDuring(func() {
+			defer f.startProfile(disturbance.name)()
 			start := time.Now()
 			outcomes, elapsed = f.sendRepeatedly(disturbance.senderCount, duration, disturbance.send), time.Since(start)
 		})
 		fmt.Printf("%-34s %4.0f ms, %d errors; %.1f s %v\n", disturbance.name, maxLatencies, errorCount, elapsed.Seconds(), outcomes)
 	}
+}
+
+// startProfile records the first member for -disturbance, if -profiles is set. wait returns once the file is written.
+func (f *fixture) startProfile(name string) (wait func()) {
+	var download errgroup.Group
+	if *profileDirectory != "" {
+		download.Go(func() error {
+			response, err := http.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", f.Members[0].Address, disturbanceTime.Seconds()))
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			profile, err := io.ReadAll(response.Body)
+			return errors.Join(err, os.WriteFile(filepath.Join(*profileDirectory, strings.ReplaceAll(name, " ", "-")+".pprof"), profile, 0o644))
+		})
+	}
+	return func() { require.NoError(f.t, download.Wait()) }
 }
 
 // waitUntilApplied returns once the first member has applied all that it has accepted.

@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"strconv"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 )
 
 const (
@@ -79,7 +83,37 @@ func (f *fixture) listServiceDisturbances() []disturbance {
 
 // regrantLease is cheap by every limit, but its revocation scans the lease's former attachments.
 func (f *fixture) regrantLease(ctx context.Context) error {
+	// Without the delay, all grants share one entry and all revocations the next, so that only one of each succeeds.
+	time.Sleep(rand.N(100 * time.Millisecond))
 	// The grant fails if another sender was first.
 	_, _ = pb.NewLeaseClient(f.client.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: largeLeaseID, TTL: 600})
 	return dropResponse(f.client.Revoke(ctx, clientv3.LeaseID(largeLeaseID)))
+}
+
+// newSameTimestampSender returns puts whose request IDs are all in one bucket.
+func (f *fixture) newSameTimestampSender() func(context.Context) error {
+	getTimestamp := sync.OnceValue(func() int64 { return time.Now().UnixMilli() })
+	var callCount atomic.Uint64
+	return func(ctx context.Context) error {
+		return dropResponse(f.client.Put(withRequestID(ctx, commandtest.FormatUUIDv7(getTimestamp(), callCount.Add(1))), "result", ""))
+	}
+}
+
+// newSenderAfter returns send, whose calls wait until prepare has run once.
+func newSenderAfter(prepare func() error, send func(context.Context) error) func(context.Context) error {
+	prepare = sync.OnceValue(prepare)
+	return func(ctx context.Context) error {
+		if err := prepare(); err != nil {
+			return err
+		}
+		return send(ctx)
+	}
+}
+
+func (f *fixture) compactHistory() error {
+	response, err := f.client.Put(f.ctx, "result", "")
+	if err != nil {
+		return err
+	}
+	return dropResponse(f.client.Compact(f.ctx, response.Header.Revision))
 }
