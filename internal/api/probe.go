@@ -5,6 +5,8 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/nilvane/tailrace/internal/api/transport"
 )
 
 // The response metadata of a probe. A zone can be any text, so its key is a binary one.
@@ -21,6 +23,8 @@ func (s *Server) registerProbe(zone string) {
 		if err := stream.RecvMsg(new(emptypb.Empty)); err != nil {
 			return err
 		}
+		// Package client chooses members itself, and would not probe a connection that takes no new calls.
+		transport.ExemptFromShedding(stream)
 		fields := metadata.Pairs(zoneKey, zone)
 		if health, _ := s.health.Check(stream.Context(), &grpc_health_v1.HealthCheckRequest{}); health.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
 			fields.Set(unreadyKey, "true")

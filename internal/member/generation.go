@@ -112,6 +112,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 	servingCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(replicaCtx, cancel)()
+	go m.runShedding(servingCtx)
 	for g.lag.waitForMustLeave(servingCtx, false) {
 		server, err := m.listener.Serve(api.Generation{
 			Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id, Zone: m.config.Zone, SendToPeers: m.peers.sendToAll,

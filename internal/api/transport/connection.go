@@ -77,7 +77,8 @@ type connection struct {
 	consumedWindow int
 
 	writer
-	pings pingState
+	pings    pingState
+	shedding shedState
 }
 
 func newConnection(server *Server, conn net.Conn, client *budget.Client) (*connection, error) {
@@ -94,8 +95,9 @@ func newConnection(server *Server, conn net.Conn, client *budget.Client) (*conne
 	c := &connection{
 		server: server, socket: socket, client: client, ctx: peer.NewContext(budget.WithClient(context.Background(), client), remote),
 		phaseDeadline: now.Add(server.config.HandshakeTimeout), streams: map[uint32]*Call{},
-		writer: writer{sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes},
-		pings:  pingState{lastInputAt: now},
+		writer:   writer{sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes},
+		pings:    pingState{lastInputAt: now},
+		shedding: shedState{openedAt: now},
 	}
 	c.changed.L = &c.mutex
 	c.reader.initialize()

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -51,8 +52,17 @@ func main() {
 	usesExtensions := flag.Bool("extensions", false, "use package client; without it the client is a stock one")
 	probeInterval := flag.Duration("probe-interval", client.DefaultProbeInterval, "ProbeInterval of package client")
 	rate := flag.Float64("rate", 200, "puts, default reads and stale reads a second, each")
+	caFile := flag.String("cacert", "", "use TLS, and trust the CAs in this PEM file")
+	user := flag.String("user", "", "NAME:PASSWORD of a user who may write below /client-probe/")
 	flag.Parse()
 	config := clientv3.Config{Endpoints: strings.Split(*endpoints, ","), Logger: zap.NewNop()}
+	config.Username, config.Password, _ = strings.Cut(*user, ":")
+	if *caFile != "" {
+		var err error
+		if config.TLS, err = (transport.TLSInfo{TrustedCAFile: *caFile}).ClientConfig(); err != nil {
+			log.Fatal(err)
+		}
+	}
 	if *usesExtensions {
 		config.DialOptions = client.DialOptions(client.Options{ProbeInterval: *probeInterval})
 	}

@@ -1,0 +1,44 @@
+package transport
+
+import (
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+// shedState decides whether ShedConnections may select a connection.
+type shedState struct {
+	openedAt time.Time
+	isExempt bool
+}
+
+func (c *connection) canShed() bool { return c.phase == phaseOpen && !c.shedding.isExempt }
+
+// ExemptFromShedding keeps ShedConnections from the connection of stream, which this package passed to a handler.
+func ExemptFromShedding(stream grpc.ServerStream) {
+	c := stream.(*serverStream).call.conn
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.shedding.isExempt = true
+}
+
+// CountSheddableConnections counts the connections that take new calls and are not exempt.
+func (s *Server) CountSheddableConnections() (count int) {
+	s.visitConnections(func(c *connection) {
+		if c.canShed() {
+			count++
+		}
+	})
+	return count
+}
+
+// ShedConnections tells the clients of up to maxCount connections, opened before openedBefore, to
+// connect again for their next call. Their calls and streams go on, and each connection closes after its last one.
+func (s *Server) ShedConnections(maxCount int, openedBefore time.Time) {
+	s.visitConnections(func(c *connection) {
+		if maxCount > 0 && c.canShed() && c.shedding.openedAt.Before(openedBefore) {
+			maxCount--
+			c.startDrain()
+		}
+	})
+}
