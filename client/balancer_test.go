@@ -117,10 +117,10 @@ func TestFailedMembersShareCallsUntilProbesPass(t *testing.T) {
 
 func TestHedgesFromSilentMemberNeedNoCredit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		exhausted, member := &hedger{debt: maxHedgeCredit}, newMemberHealth()
+		exhausted, member := &hedger{storeDebt: maxHedgeCredit}, newMemberHealth()
 		takeCredit := func() bool {
 			isSilent, _ := member.getSilence()
-			return exhausted.takeCredit(isSilent)
+			return exhausted.takeCredit(write, isSilent)
 		}
 		assert.False(t, takeCredit())
 		now := time.Now()

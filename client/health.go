@@ -29,7 +29,7 @@ const (
 
 // memberHealth is what this client knows of one member. It lasts as long as the connection.
 type memberHealth struct {
-	// wakeup tells the monitor that the member has failed, is silent, or has a new stream.
+	// wakeup tells the monitor that the member has failed, is slow or silent, or has a new stream.
 	wakeup chan struct{}
 
 	mutex       sync.Mutex
@@ -115,6 +115,13 @@ func (h *memberHealth) takeTrial(now time.Time) bool {
 	return true
 }
 
+// wasRecentlyTried is false once the client has stopped calling.
+func (h *memberHealth) wasRecentlyTried(now time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return now.Sub(h.triedAt) < exclusionPeriod
+}
+
 // observeAnswer records a response, which isLate if it took longer than the hedge delay.
 func (h *memberHealth) observeAnswer(now time.Time, isLate bool) {
 	h.mutex.Lock()
@@ -131,6 +138,7 @@ func (h *memberHealth) recordAttempt(now time.Time, isLate bool) {
 		h.lateAttempts |= 1
 		if h.skippedCount, h.triedAt = 0, now; h.isSlow() {
 			h.trialInterval = min(max(h.trialInterval*trialBackoffFactor, minTrialInterval), maxTrialInterval)
+			notify(h.wakeup)
 		}
 	case h.isSlow():
 		h.skippedCount = h.trialInterval // The next trial follows at once, so that the member returns quickly.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -27,6 +29,8 @@ const (
 	maxHedgeCredit = 20 * hedgeCost
 	// overloadPause is how long no call is hedged after a member has reported overload.
 	overloadPause = time.Second
+	// outageFailureCount consecutive failures of calls that need the store, on whichever members, count as its outage.
+	outageFailureCount = 32
 )
 
 // latencyWindow holds the latencies of the last answered calls of one kind.
@@ -58,6 +62,8 @@ const (
 	callKindCount
 )
 
+func (k callKind) needsStore() bool { return k != staleRead && k != staleRangeRead }
+
 // hedger sends a late call to a second member. Only answers earn hedges, so an
 // outage of the store, in which nothing answers, adds no more than the saved ones.
 type hedger struct {
@@ -65,9 +71,25 @@ type hedger struct {
 
 	mutex     sync.Mutex
 	latencies [callKindCount]latencyWindow
-	// debt is the part of maxHedgeCredit that hedges have used.
-	debt         int
-	overloadedAt time.Time
+	// The debts are the parts of maxHedgeCredit that hedges have used. Stale reads have their own, because they go on in an outage.
+	storeDebt, staleDebt int
+	overloadedAt         time.Time
+	// failureCount counts the consecutive failures of calls that need the store.
+	failureCount int
+}
+
+func (h *hedger) selectDebt(kind callKind) *int {
+	if kind.needsStore() {
+		return &h.storeDebt
+	}
+	return &h.staleDebt
+}
+
+// isInOutage reports whether another member would probably not answer a call of kind either.
+func (h *hedger) isInOutage(kind callKind) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return kind.needsStore() && h.failureCount >= outageFailureCount
 }
 
 func (h *hedger) getDelay(kind callKind) time.Duration {
@@ -81,17 +103,18 @@ func (h *hedger) getDelay(kind callKind) time.Duration {
 
 // takeCredit reports whether a late call may be hedged. A hedge is free if the call's member
 // isSilent, because it then replaces the first copy instead of adding to it.
-func (h *hedger) takeCredit(isSilent bool) bool {
+func (h *hedger) takeCredit(kind callKind, isSilent bool) bool {
 	cost := hedgeCost
 	if isSilent {
 		cost = 0
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.isDisabled || h.debt+cost > maxHedgeCredit || time.Since(h.overloadedAt) < overloadPause {
+	debt := h.selectDebt(kind)
+	if h.isDisabled || *debt+cost > maxHedgeCredit || time.Since(h.overloadedAt) < overloadPause {
 		return false
 	}
-	h.debt += cost
+	*debt += cost
 	return true
 }
 
@@ -100,9 +123,17 @@ func (h *hedger) observeResult(kind callKind, latency time.Duration, err error) 
 	defer h.mutex.Unlock()
 	if err == nil {
 		h.latencies[kind].observe(latency)
-		h.debt = max(h.debt-1, 0)
+		debt := h.selectDebt(kind)
+		*debt = max(*debt-1, 0)
 	} else if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		h.overloadedAt = time.Now()
+	}
+	switch outcome := classifyOutcome(err); {
+	case !kind.needsStore(), status.Code(err) == codes.Canceled:
+	case outcome == unknownOutcome, outcome == transientRefusal:
+		h.failureCount++
+	default:
+		h.failureCount = 0
 	}
 }
 
@@ -142,7 +173,7 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		silenced = nil
 		if first.hasAlternative.Load() {
 			isSilent, signal := first.health.Load().getSilence()
-			if h.takeCredit(isSilent) {
+			if h.takeCredit(kind, isSilent) {
 				hedgeTimer.Stop()
 				startCopy(&callCopy{selection: selection{avoided: first.health.Load()}, response: response.ProtoReflect().New().Interface()})
 				return

@@ -10,8 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 var withHedging = client.Options{AttemptTimeout: time.Hour, MaxAttempts: 3}
@@ -79,6 +82,32 @@ func TestOutageCausesFewHedges(t *testing.T) {
 		cancel()
 		calls.Wait()
 		assert.Len(t, cluster.getCalls(), callCount+savedHedgeCount)
+	})
+}
+
+func TestOutageAddsNoAttemptsOnceItIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 100
+		cluster := startCluster(t, client.Options{}, func(ctx context.Context, _ int) (int64, error) {
+			if len(metadata.ValueFromIncomingContext(ctx, client.RequestIDKey)) > 0 {
+				<-ctx.Done()
+			}
+			return 1, ctx.Err()
+		})
+		countWriteAttempts := func() int {
+			startCount := len(cluster.getCalls())
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			var calls sync.WaitGroup
+			for range callCount {
+				calls.Go(func() { _, _ = cluster.Put(ctx, "key", "value") })
+				testassert.RequireOK(cluster.Get(ctx, "key", clientv3.WithSerializable()))(t)
+			}
+			calls.Wait()
+			return len(cluster.getCalls()) - startCount - callCount
+		}
+		require.Greater(t, countWriteAttempts(), callCount)
+		require.Equal(t, callCount, countWriteAttempts())
 	})
 }
 

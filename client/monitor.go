@@ -97,14 +97,19 @@ func (c *failoverConn) startMonitor(member readyMember) *monitor {
 func (m *monitor) runChecks(ctx context.Context) {
 	health := m.member.health
 	m.referenceAt = time.Now()
-	hasAnswered := m.checkMember(ctx, false)
+	hasAnswered := m.checkMember(ctx, m.interval, false)
 	for checkedAt := time.Now(); ctx.Err() == nil; {
 		heardAt, hasStreams := health.getActivity()
-		isFailed := health.getStatus(time.Now()).rank >= failedRank
+		rank, interval := health.getStatus(time.Now()).rank, m.interval
+		isFailed := rank >= failedRank
+		// A slow member gets too few calls for them to show that it is silent.
+		if rank == slowRank && health.wasRecentlyTried(time.Now()) {
+			interval = min(interval, streamSilenceTimeout)
+		}
 		// Traffic shows that the member is not silent, but not that it keeps up.
-		lagCheckAt, dueAt := m.referenceAt.Add(lagProbeIntervals*m.interval), checkedAt.Add(m.interval)
+		lagCheckAt, dueAt := m.referenceAt.Add(lagProbeIntervals*m.interval), checkedAt.Add(interval)
 		if !isFailed && heardAt.After(checkedAt) && lagCheckAt.After(dueAt) {
-			dueAt = slices.MinFunc([]time.Time{heardAt.Add(m.interval), lagCheckAt}, time.Time.Compare)
+			dueAt = slices.MinFunc([]time.Time{heardAt.Add(interval), lagCheckAt}, time.Time.Compare)
 		}
 		if health.takeProbeRequest() {
 			dueAt = checkedAt
@@ -112,7 +117,7 @@ func (m *monitor) runChecks(ctx context.Context) {
 		var due <-chan time.Time
 		if hasStreams || isFailed || !hasAnswered {
 			if !time.Now().Before(dueAt) {
-				hasAnswered, checkedAt = m.checkMember(ctx, !time.Now().Before(lagCheckAt)), time.Now()
+				hasAnswered, checkedAt = m.checkMember(ctx, interval, !time.Now().Before(lagCheckAt)), time.Now()
 				continue
 			}
 			due = time.After(time.Until(dueAt))
@@ -130,12 +135,12 @@ func (m *monitor) runChecks(ctx context.Context) {
 }
 
 // checkMember reports whether the member has answered.
-func (m *monitor) checkMember(ctx context.Context, renewsReference bool) bool {
+func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renewsReference bool) bool {
 	health, startTime := m.member.health, time.Now()
 	if renewsReference {
 		m.required, m.referenceAt = m.reference, startTime
 	}
-	own := m.member.sendProbe(ctx, m.interval)
+	own := m.member.sendProbe(ctx, timeout)
 	isHealthy := own.isReady && (own.clusterID != m.required.clusterID || own.revision >= m.required.revision)
 	if own.hasAnswered {
 		described := own.description

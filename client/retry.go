@@ -21,6 +21,10 @@ import (
 const (
 	backoffUnit = 10 * time.Millisecond
 	maxBackoff  = time.Second
+	// In an outage of the store, a call backs off as after outageAttemptCount more attempts, and has a longer
+	// attempt timeout. Its attempts would otherwise multiply the load, and delay the stale reads.
+	outageAttemptCount  = 7
+	outageTimeoutFactor = 8
 )
 
 // retryPolicy repeats calls. Every attempt of a write carries the
@@ -58,9 +62,14 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 
 	var member *memberHealth
 	timeout, mayHaveApplied := p.attemptTimeout, false
+	kind := classifyCall(request, policy.isWrite)
 	for attempt := 1; ; attempt++ {
+		backoffStep := attempt
+		if p.hedger.isInOutage(kind) {
+			timeout, backoffStep = max(timeout, outageTimeoutFactor*p.attemptTimeout), attempt+outageAttemptCount
+		}
 		if policy.strategy == hedge {
-			member, err = p.hedger.invoke(ctx, classifyCall(request, policy.isWrite), timeout, member, response.(proto.Message), send)
+			member, err = p.hedger.invoke(ctx, kind, timeout, member, response.(proto.Message), send)
 		} else {
 			member, err = invokeMovable(ctx, &selection{avoided: member}, response.(proto.Message), send)
 		}
@@ -79,7 +88,7 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 			}
 			return err
 		}
-		if err := waitForBackoff(ctx, attempt); err != nil {
+		if err := waitForBackoff(ctx, backoffStep); err != nil {
 			return err
 		}
 	}
