@@ -82,7 +82,7 @@ type monitor struct {
 	interval time.Duration
 	stop     context.CancelFunc
 
-	// reference is the result of another member at referenceAt. It becomes required after lagProbeIntervals.
+	// reference is the result of another member at referenceAt. It becomes required at the next check of the lag.
 	reference, required probeResult
 	referenceAt         time.Time
 }
@@ -100,14 +100,14 @@ func (m *monitor) runChecks(ctx context.Context) {
 	hasAnswered := m.checkMember(ctx, m.interval, false)
 	for checkedAt := time.Now(); ctx.Err() == nil; {
 		heardAt, hasStreams := health.getActivity()
-		rank, interval := health.getStatus(time.Now()).rank, m.interval
+		rank, interval, maxLag := health.getStatus(time.Now()).rank, m.interval, lagProbeIntervals*m.interval
 		isFailed := rank >= failedRank
-		// A slow member gets too few calls for them to show that it is silent.
+		// A slow member gets too few calls for them to show that it is silent or has stopped applying.
 		if rank == slowRank && health.wasRecentlyTried(time.Now()) {
-			interval = min(interval, streamSilenceTimeout)
+			interval, maxLag = min(interval, streamSilenceTimeout), min(maxLag, streamSilenceTimeout)
 		}
 		// Traffic shows that the member is not silent, but not that it keeps up.
-		lagCheckAt, dueAt := m.referenceAt.Add(lagProbeIntervals*m.interval), checkedAt.Add(interval)
+		lagCheckAt, dueAt := m.referenceAt.Add(maxLag), checkedAt.Add(interval)
 		if !isFailed && heardAt.After(checkedAt) && lagCheckAt.After(dueAt) {
 			dueAt = slices.MinFunc([]time.Time{heardAt.Add(interval), lagCheckAt}, time.Time.Compare)
 		}

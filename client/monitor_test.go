@@ -209,20 +209,24 @@ func TestPauseCostsCallsOneHedgeAndMovesStreamsOnlyIfLong(t *testing.T) {
 	}
 }
 
-func TestStreamLeavesSlowMemberThatFallsSilent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		conn, _, calls := startProbedClusterWithOptions(t, true, client.Options{})
-		stream := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
-		member := (<-calls).member
-		measureSlowestPut(t, conn, 20*time.Millisecond)
-		member.pausedUntil.Store(time.Now().Add(100 * time.Millisecond).UnixNano())
-		measureSlowestPut(t, conn, 20*time.Millisecond)
-		time.Sleep(100 * time.Millisecond)
-		require.NoError(t, stream.Context().Err())
-		member.pausedUntil.Store(time.Now().Add(time.Minute).UnixNano())
-		time.Sleep(450 * time.Millisecond)
-		require.Error(t, stream.Context().Err())
-	})
+func TestStreamLeavesSlowMemberSoonAfterAFault(t *testing.T) {
+	for name, injectFault := range faultInjectors {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				conn, _, calls := startProbedClusterWithOptions(t, true, client.Options{})
+				stream := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
+				member := (<-calls).member
+				measureSlowestPut(t, conn, 20*time.Millisecond)
+				member.pausedUntil.Store(time.Now().Add(100 * time.Millisecond).UnixNano())
+				measureSlowestPut(t, conn, 20*time.Millisecond)
+				time.Sleep(500 * time.Millisecond)
+				require.NoError(t, stream.Context().Err())
+				injectFault(member)
+				time.Sleep(450 * time.Millisecond)
+				require.Error(t, stream.Context().Err())
+			})
+		})
+	}
 }
 
 func startLock(ctx context.Context, conn *grpc.ClientConn) <-chan error {
