@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -10,18 +13,19 @@ import (
 
 func newLogCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "log",
+		Use:   "log [KEY]",
 		Short: "Decode log entries, for debugging",
 		Long: "Decode log entries, for debugging. They hold what was proposed: members may have refused a\n" +
-			"command when they applied it, and they skip a batch that has expired or occurs again.",
-		Args: cobra.NoArgs,
+			"command when they applied it, and they skip a batch that has expired or occurs again.\n" +
+			"`tailrace history` lists what took effect. With a filter, only the commands that may write a selected key are shown.",
+		Args: cobra.MaximumNArgs(1),
 	}
 	flags, output := addStoreFlags(command), addOutputFlag(command.Flags())
+	filter := addFilterFlags(command.Flags())
 	var query inspect.LogQuery
-	command.Flags().Uint64Var(&query.From, "from", 0, "first `position` (default: the last --count entries)")
-	command.Flags().IntVar(&query.Count, "count", 20, "`number` of entries")
-	command.Flags().BoolVar(&query.ShowsValues, "show-values", false, "print values, which may be secret, instead of their sizes")
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	command.Flags().Uint64Var(&query.From, "from", 0, "first `position` (default: --since with a filter, else the last --count entries)")
+	command.Flags().IntVar(&query.Count, "count", 20, "`number` of entries to show; unlimited by default with a filter")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if query.Count < 1 {
 			return fmt.Errorf("--count must be positive, not %d", query.Count)
 		}
@@ -29,7 +33,19 @@ func newLogCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return bucket.ScanLog(command.Context(), query, func(entry inspect.Entry) error {
+		isChanged := command.Flags().Changed
+		if isChanged("from") && isChanged("since") {
+			return errors.New("give either --from or --since, not both")
+		}
+		if query.ShowsValues = *filter.showsValues; len(arguments) > 0 || slices.ContainsFunc([]string{"prefix", "since", "until", "by-user"}, isChanged) {
+			if query.Filter, err = filter.buildFilter(bucket.Source, arguments); err != nil {
+				return err
+			}
+			if !isChanged("count") {
+				query.Count = math.MaxInt
+			}
+		}
+		return bucket.ListEntries(command.Context(), query, func(entry inspect.Entry) error {
 			return output.write(command.OutOrStdout(), entry, entry.WriteText)
 		})
 	}

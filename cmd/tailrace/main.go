@@ -19,7 +19,7 @@ func newRootCommand() *cobra.Command {
 	commandline.ConfigureRoot(root)
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), proxy.NewCommand(), newStatusCommand(), newTopCommand(), newVerifyCommand(), newSettingsCommand(), newLogCommand(),
-		newRestoreCommand(), newImportCommand(), newExportCommand(), newBenchCommand(), newStoreCommand(), newVersionCommand(),
+		newHistoryCommand(), newRevertCommand(), newRestoreCommand(), newImportCommand(), newExportCommand(), newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
 	return root
 }

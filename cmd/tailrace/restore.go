@@ -23,8 +23,9 @@ const sourceCacheSize = 64 << 20
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore [FILE]",
-		Short: "Create a cluster under an empty prefix from a backup or a member's data directory",
-		Long: "Create a cluster under an empty prefix from a file that `etcdctl snapshot save` got from Tailrace, or from --from-data-dir.\n" +
+		Short: "Create a cluster under an empty prefix from a bucket, a backup or a member's data directory",
+		Long: "Create a cluster under an empty prefix from the bucket at --from, from a file that `etcdctl snapshot save` got from Tailrace,\n" +
+			"or from --from-data-dir. The source is only read, and its cluster may be running.\n" +
 			"Its revision is above all that the old cluster issued, and older history counts as compacted.\n" +
 			"Settings whose flags are omitted are those of the source.",
 		Args: cobra.MaximumNArgs(1),
@@ -32,10 +33,16 @@ func newRestoreCommand() *cobra.Command {
 	loader := addLoadFlags(command, false)
 	loader.options.BumpsRevision = true
 	dataDirectory := command.Flags().String("from-data-dir", "", "data `directory` of a stopped member to restore instead of a file; its database is only read")
+	bucket := addBucketSourceFlags(command.Flags())
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		hasBucket := bucket.store.options.URL != ""
 		switch {
-		case (len(arguments) == 0) == (*dataDirectory == ""):
-			return errors.New("give either a backup file or --from-data-dir")
+		case hasBucket && len(arguments) == 0 && *dataDirectory == "":
+			return loader.run(func(ctx context.Context) error { return restoreBucket(ctx, loader, bucket) })
+		case hasBucket || (len(arguments) == 0) == (*dataDirectory == ""):
+			return errors.New("give either a backup file, --from or --from-data-dir")
+		case bucket.point.isSet() || bucket.acceptsGap:
+			return errors.New("--at, --revision and --accept-gap need --from")
 		case len(arguments) == 0:
 			return restoreDataDirectory(loader, *dataDirectory)
 		}

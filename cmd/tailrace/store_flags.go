@@ -9,6 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
+	"github.com/nilvane/tailrace/internal/ops/replay"
 )
 
 // storeFlags holds --store and --s3-endpoint.
@@ -26,14 +27,19 @@ func (f *storeFlags) openStore(ctx context.Context) (*objectstore.S3, error) {
 	return objectstore.OpenS3(ctx, f.options)
 }
 
-func (f *storeFlags) openBucket(ctx context.Context) (*inspect.Bucket, error) {
+func (f *storeFlags) openSource(ctx context.Context) (*replay.Source, error) {
 	store, err := f.openStore(ctx)
 	if err != nil {
 		return nil, err
 	}
-	bucket, err := inspect.Open(ctx, store, slog.Default())
+	source, err := replay.OpenSource(ctx, store, slog.Default())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", store.Location(), err)
 	}
-	return bucket, nil
+	return source, nil
+}
+
+func (f *storeFlags) openBucket(ctx context.Context) (*inspect.Bucket, error) {
+	source, err := f.openSource(ctx)
+	return &inspect.Bucket{Source: source}, err
 }

@@ -36,6 +36,8 @@ type S3Options struct {
 	// Endpoint is the base URL of an S3-compatible server, which is addressed
 	// in path style. Empty selects AWS.
 	Endpoint string
+	// Region and Profile, if set, replace those of the environment.
+	Region, Profile string
 	// Credentials replaces the standard AWS credential chain unless it is nil.
 	Credentials aws.CredentialsProvider
 	// Logger receives the SDK's warnings. Nil selects slog.Default.
@@ -49,7 +51,7 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 		return nil, err
 	}
 	loadOptions := []func(*config.LoadOptions) error{
-		config.WithCredentialsProvider(options.Credentials),
+		config.WithCredentialsProvider(options.Credentials), config.WithRegion(options.Region), config.WithSharedConfigProfile(options.Profile),
 		config.WithLogger(newSDKLogger(cmp.Or(options.Logger, slog.Default()))),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 			transport.MaxIdleConns = idleConnectionCount

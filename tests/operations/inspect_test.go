@@ -99,7 +99,7 @@ func TestNoSecretReachesLogsMetricsOrCommands(t *testing.T) {
 	identity := testassert.RequireOK(cluster.Load(ctx, store))(t)
 	secrets := []string{value, rootPassword, wrongPassword, token, "$2a$", devcluster.SecretKey, strings.Split(identity.PeerCA.PrivateKey, "\n")[1]}
 	decodedLog := requireSuccess(t, c.Store, "log", "--count", "1000")
-	assert.Regexp(t, `(?m)^ +Auth Enable$`, decodedLog, "the token key must not follow")
+	assert.Regexp(t, `(?m)^ +Auth Enable address=127.0.0.1:\d+$`, decodedLog, "the token key must not follow")
 	assert.Contains(t, decodedLog, `Auth UserAdd name="root"`)
 	for name, output := range map[string]string{
 		"metrics": fetchMetrics(t, member.Endpoint()), "member log": member.ReadLog(), "decoded log": decodedLog,

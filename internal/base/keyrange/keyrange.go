@@ -21,6 +21,19 @@ func (r Range) IsEmpty() bool {
 	return len(r.End) != 0 && !r.IsUnbounded() && bytes.Compare(r.Key, r.End) >= 0
 }
 
+// Contains reports whether key lies in the range.
+func (r Range) Contains(key []byte) bool {
+	if len(r.End) == 0 {
+		return bytes.Equal(key, r.Key)
+	}
+	return bytes.Compare(key, r.Key) >= 0 && (r.IsUnbounded() || bytes.Compare(key, r.End) < 0)
+}
+
+// Overlaps reports whether a key lies in both ranges.
+func (r Range) Overlaps(other Range) bool {
+	return !r.IsEmpty() && !other.IsEmpty() && (r.Contains(other.Key) || other.Contains(r.Key))
+}
+
 // Set is an immutable union of ranges.
 type Set struct {
 	// ranges are sorted, have a non-empty End, and neither overlap nor touch.

@@ -17,6 +17,9 @@ func (d describer) describeCommand(c *command.Command) string {
 	if c.Identity.User != "" {
 		text += fmt.Sprintf(" user=%q", c.Identity.User)
 	}
+	if c.ClientAddress.IsValid() {
+		text += fmt.Sprintf(" address=%v", c.ClientAddress)
+	}
 	if c.RequestID != "" {
 		text += fmt.Sprintf(" request-id=%q", c.RequestID)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/retention"
@@ -21,13 +20,13 @@ type Problem struct {
 	Description string `json:"description"`
 	// Position is that of a log object.
 	Position uint64 `json:"position,omitempty"`
-	// IsSuperseded is set if newer checkpoints have made the object unnecessary.
+	// IsSuperseded is set if newer checkpoints have made the object unnecessary for the current state.
 	IsSuperseded bool `json:"superseded"`
 }
 
 func (p Problem) String() string {
 	if p.IsSuperseded {
-		return p.Key + " " + p.Description + " (no restore needs it)"
+		return p.Key + " " + p.Description + " (only an earlier state can need it)"
 	}
 	return p.Key + " " + p.Description
 }
@@ -50,6 +49,13 @@ func findRestorePoints(descriptions []checkpoint.Description) (points restorePoi
 // gap is a run of positions without an entry.
 type gap struct{ first, last uint64 }
 
+func (g gap) describe() string {
+	if g.last > g.first {
+		return fmt.Sprintf("and the next %d entries are missing or empty", g.last-g.first)
+	}
+	return "is missing or empty"
+}
+
 // listGaps returns the runs from first through last that objects lack. An empty object is no entry.
 func listGaps(objects []logObject, first, last uint64) (gaps []gap) {
 	for _, object := range objects {
@@ -67,32 +73,17 @@ func listGaps(objects []logObject, first, last uint64) (gaps []gap) {
 	return gaps
 }
 
-// readOwnEntry returns the entry at position, if it is intact and of this cluster.
-func (b *Bucket) readOwnEntry(ctx context.Context, position uint64) (entry log.Entry, isValid bool) {
-	object, err := b.store.Get(ctx, log.FormatKey(position))
-	if err == nil {
-		entry, err = log.DecodeEntry(object, b.identity.ClusterID, position)
-	}
-	return entry, err == nil && !entry.IsStray()
-}
-
 // findWitness returns the highest position that checkpoints, member records or the last entry show as committed.
 func (b *Bucket) findWitness(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logObject) log.Witness {
-	witnesses := []log.Witness{{}}
-	for _, object := range slices.Backward(objects) {
-		if entry, isValid := b.readOwnEntry(ctx, object.position); isValid {
-			witnesses[0] = log.Witness{Position: entry.GetProvenPosition(), Key: object.Key}
-			break
-		}
-	}
+	var witnesses []log.Witness
 	for _, described := range descriptions {
 		witnesses = append(witnesses, log.Witness{Position: described.ProvenPosition, Key: checkpoint.FormatVerifiedKey(described.ID)})
 	}
-	witnesses = append(witnesses, recovery.FindRecordWitness(records, b.identity.ClusterID, b.store.Store.EstimateTime(), func(position uint64) bool {
-		_, isValid := b.readOwnEntry(ctx, position)
-		return isValid
-	}))
-	return slices.MaxFunc(witnesses, func(a, b log.Witness) int { return cmp.Compare(a.Position, b.Position) })
+	positions := make([]uint64, len(objects))
+	for index, object := range objects {
+		positions[index] = object.position
+	}
+	return b.FindWitness(ctx, witnesses, records, positions)
 }
 
 // errCollected reports that the collector has removed what a check was reading.
@@ -109,7 +100,7 @@ func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Descrip
 	if len(objects) > 0 {
 		first = min(first, objects[0].position)
 	}
-	if isTruncated, err := b.isRetired(ctx, points.newest.Position+1); err != nil {
+	if isTruncated, err := b.IsRetired(ctx, points.newest.Position+1); err != nil {
 		return nil, err
 	} else if isTruncated {
 		return b.reportTruncation(ctx, descriptions, points.newest.Position+1)
@@ -118,7 +109,7 @@ func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Descrip
 	if len(listGaps(objects, first, witness.Position)) == 0 {
 		return problems, ctx.Err()
 	}
-	objects, err := b.listLog(ctx)
+	objects, err := b.listLog(ctx, descriptions)
 	if err != nil {
 		return nil, err
 	}
@@ -128,13 +119,9 @@ func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Descrip
 		} else if missing.first > missing.last {
 			continue
 		}
-		description := "is missing or empty"
-		if missing.last > missing.first {
-			description = fmt.Sprintf("and the next %d entries are missing or empty", missing.last-missing.first)
-		}
 		problems = append(problems, Problem{
 			Key: log.FormatKey(missing.first), Position: missing.first, IsSuperseded: missing.last <= points.fallback.Position,
-			Description: fmt.Sprintf("%s, but %s shows that position %d is committed", description, witness.Key, witness.Position),
+			Description: fmt.Sprintf("%s, but %s shows that position %d is committed", missing.describe(), witness.Key, witness.Position),
 		})
 	}
 	return problems, nil
@@ -145,7 +132,7 @@ func (b *Bucket) skipRetired(ctx context.Context, missing gap) (uint64, error) {
 	low, high := missing.first, missing.last+1
 	for low < high {
 		middle := low + (high-low)/2
-		isRetired, err := b.isRetired(ctx, middle)
+		isRetired, err := b.IsRetired(ctx, middle)
 		switch {
 		case err != nil:
 			return 0, err
@@ -160,20 +147,20 @@ func (b *Bucket) skipRetired(ctx context.Context, missing gap) (uint64, error) {
 
 // reportTruncation is for a retired position that no usable checkpoint in descriptions covers.
 func (b *Bucket) reportTruncation(ctx context.Context, descriptions []checkpoint.Description, position uint64) ([]Problem, error) {
-	ids, err := b.repository.ListVerified(ctx)
+	ids, err := b.Repository.ListVerified(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if len(ids) > 0 && (len(descriptions) == 0 || ids[0] > descriptions[len(descriptions)-1].ID) {
 		return nil, errCollected
 	}
-	markerKey, err := retention.FindLastMarker(ctx, b.store)
+	markerKey, err := retention.FindLastMarker(ctx, b.Store)
 	return []Problem{{Key: log.FormatKey(position), Position: position, Description: "is truncated, and no usable checkpoint replaces it (the last retirement marker is " + markerKey + ")"}}, err
 }
 
 // findStops returns a problem for each member that reports a stop.
 func (b *Bucket) findStops(ctx context.Context) (problems []Problem, err error) {
-	reports, err := recovery.ReadStopReports(ctx, b.store, b.identity.ClusterID)
+	reports, err := recovery.ReadStopReports(ctx, b.Store, b.Identity.ClusterID)
 	for _, report := range reports {
 		problems = append(problems, Problem{Key: report.Key, Description: report.Describe()})
 	}

@@ -2,20 +2,26 @@ package inspect
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sort"
 	"strings"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/log"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // LogQuery selects entries.
 type LogQuery struct {
-	// From is the first position. Zero selects the last Count entries.
+	// Filter selects all commands if its Keys and User are empty.
+	replay.Filter
+	// From is the first position. Zero selects Filter.Since or, without that, the last Count entries.
 	From  uint64
 	Count int
 	// ShowsValues prints values instead of their sizes. Password hashes and token keys are never printed.
@@ -39,60 +45,117 @@ type Batch struct {
 	Commands []string `json:"commands"`
 }
 
-// ScanLog visits the selected positions in order, and ends at the tail.
-func (b *Bucket) ScanLog(ctx context.Context, query LogQuery, visit func(Entry) error) error {
-	objects, err := b.listLog(ctx)
-	if err != nil || len(objects) == 0 {
+// ListEntries visits the selected entries in order, and ends at the tail.
+func (b *Bucket) ListEntries(ctx context.Context, query LogQuery, visit func(Entry) error) error {
+	first, last, err := b.selectPositions(ctx, query)
+	if err != nil {
 		return err
 	}
-	first, tail := objects[0].position, objects[len(objects)-1].position
-	if query.From == 0 {
-		query.From = objects[max(len(objects)-query.Count, 0)].position
-	}
-	if query.From < first || query.From > tail {
-		return fmt.Errorf("position %d is outside the retained log, %d to %d", query.From, first, tail)
-	}
-	for position := query.From; position <= tail && position-query.From < uint64(query.Count); position++ {
-		object, err := b.store.Get(ctx, log.FormatKey(position))
-		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-			return err
+	remainingCount, hasStarted := query.Count, query.From != 0 || query.Since.IsZero()
+	return b.ReadLog(ctx, replay.ListPositions(first, last), nil, func(record *replay.Record) (bool, error) {
+		if !query.Until.IsZero() && record.Entry.Timestamp > query.Until.UnixMilli() {
+			return false, nil
 		}
-		entry := Entry{Position: position, Bytes: len(object), Batches: []Batch{}}
-		if err == nil {
-			err = entry.decode(object, b.identity.ClusterID, describer{query.ShowsValues})
+		if hasStarted = hasStarted || record.Entry.Timestamp > query.Since.UnixMilli(); !hasStarted {
+			return true, nil
 		}
-		if err != nil {
+		entry := Entry{Position: record.Position, Bytes: record.Size, Batches: []Batch{}}
+		if err := entry.describeRecord(record, query); err != nil {
 			entry.Error = err.Error()
+		} else if query.filtersCommands() && len(entry.Batches) == 0 {
+			return true, nil
 		}
-		if err := visit(entry); err != nil {
-			return err
+		remainingCount--
+		return remainingCount > 0, visit(entry)
+	})
+}
+
+func (b *Bucket) selectPositions(ctx context.Context, query LogQuery) (first, last uint64, err error) {
+	tail, err := b.FindTail(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	if first, err = b.FindFirstPosition(ctx); err != nil {
+		return 0, 0, err
+	}
+	// The first position of a restored cluster has no entry.
+	retiredEnd := first
+	first, last = tail.Position+1, tail.Position
+	err = b.ScanLog(ctx, retiredEnd, func(position uint64, _ objectstore.ObjectInfo) bool {
+		first = position
+		return false
+	})
+	switch {
+	case err != nil || first > last:
+	case query.From != 0 && (query.From < first || query.From > last):
+		err = fmt.Errorf("position %d is outside the retained log, %d to %d", query.From, first, last)
+	case query.From != 0:
+		first = query.From
+	case query.Since.IsZero():
+		first = last + 1 - min(uint64(query.Count), last+1-first)
+	default:
+		// Timestamps rise only up to the differences between the members' estimates.
+		earliest := query.Since.Add(-objectstore.MaxClockStep)
+		first += uint64(sort.Search(int(last+1-first), func(offset int) bool { return b.isAfter(ctx, first+uint64(offset), last, earliest) }))
+	}
+	return first, last, err
+}
+
+// isAfter compares instant with the first readable entry from position on.
+func (b *Bucket) isAfter(ctx context.Context, position, last uint64, instant time.Time) bool {
+	const maxAttemptCount = 8
+	for position := range replay.ListPositions(position, min(position+maxAttemptCount, last)) {
+		if entry, isValid := b.ReadEntry(ctx, position); isValid {
+			return entry.Timestamp > instant.UnixMilli()
+		}
+	}
+	return true
+}
+
+func (e *Entry) describeRecord(record *replay.Record, query LogQuery) error {
+	if record.Err != nil {
+		return record.Err
+	}
+	e.Time, e.Claimant = time.UnixMilli(record.Entry.Timestamp).UTC(), fmt.Sprintf("%x", record.Entry.ClaimantID)
+	decodedIndex := 0
+	for _, batch := range record.Entry.Batches {
+		described := Batch{ID: fmt.Sprintf("%x/%d", batch.ID.Incarnation, batch.ID.Sequence), Commands: []string{}}
+		if len(batch.Payload) > 0 {
+			commands, err := record.GetCommands(decodedIndex)
+			if decodedIndex++; err != nil {
+				return err
+			}
+			for index := range commands {
+				if query.selectsCommand(&commands[index]) {
+					described.Commands = append(described.Commands, describer{query.ShowsValues}.describeCommand(&commands[index]))
+				}
+			}
+		}
+		if len(described.Commands) > 0 || !query.filtersCommands() {
+			e.Batches = append(e.Batches, described)
 		}
 	}
 	return nil
 }
 
-func (e *Entry) decode(object []byte, clusterID uint64, d describer) error {
-	decoded, err := log.DecodeEntry(object, clusterID, e.Position)
-	if err != nil {
-		return err
+func (q *LogQuery) filtersCommands() bool { return q.Keys.Key != nil || q.User != "" }
+
+func (q *LogQuery) selectsCommand(c *command.Command) bool {
+	return (q.User == "" || c.Identity.User == q.User) && (q.Keys.Key == nil || q.mayWriteKey(c.Put, c.DeleteRange, c.Txn))
+}
+
+// mayWriteKey takes the requests of a command or an operation, of which at most one is set.
+func (q *LogQuery) mayWriteKey(put *pb.PutRequest, deletion *pb.DeleteRangeRequest, txn *pb.TxnRequest) bool {
+	switch {
+	case put != nil:
+		return q.Keys.Contains(put.Key)
+	case deletion != nil:
+		return q.Keys.Overlaps(keyrange.Range{Key: deletion.Key, End: deletion.RangeEnd})
 	}
-	e.Time, e.Claimant = time.UnixMilli(decoded.Timestamp).UTC(), fmt.Sprintf("%x", decoded.ClaimantID)
-	for _, batch := range decoded.Batches {
-		records, err := batch.DecodeRecords()
-		if err != nil {
-			return err
-		}
-		commands := make([]string, len(records))
-		for index, record := range records {
-			c, err := command.Decode(record)
-			if err != nil {
-				return err
-			}
-			commands[index] = d.describeCommand(&c)
-		}
-		e.Batches = append(e.Batches, Batch{ID: fmt.Sprintf("%x/%d", batch.ID.Incarnation, batch.ID.Sequence), Commands: commands})
+	mayWrite := func(operation *pb.RequestOp) bool {
+		return q.mayWriteKey(operation.GetRequestPut(), operation.GetRequestDeleteRange(), operation.GetRequestTxn())
 	}
-	return nil
+	return slices.ContainsFunc(txn.GetSuccess(), mayWrite) || slices.ContainsFunc(txn.GetFailure(), mayWrite)
 }
 
 // WriteText prints one line for the entry, each batch and each command.
@@ -101,7 +164,7 @@ func (e Entry) WriteText(output io.Writer) error {
 	if e.Error != "" {
 		fmt.Fprintf(&text, "%d  error: %s\n", e.Position, escapeText(e.Error))
 	} else {
-		fmt.Fprintf(&text, "%d  %s  claimant=%s  bytes=%d\n", e.Position, e.Time.Format("2006-01-02T15:04:05.000Z"), e.Claimant, e.Bytes)
+		fmt.Fprintf(&text, "%d  %s  claimant=%s  bytes=%d\n", e.Position, replay.FormatTime(e.Time), e.Claimant, e.Bytes)
 	}
 	for _, batch := range e.Batches {
 		if len(batch.Commands) == 0 {

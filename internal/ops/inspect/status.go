@@ -15,8 +15,8 @@ import (
 
 const secondsPerMonth = 30 * 24 * 60 * 60
 
-// Prices are in dollars for 1,000 requests. A LIST costs as much as a PUT.
-type Prices struct{ Put, Get float64 }
+// Prices are in dollars, for 1,000 requests and for storing a GiB for a month. A LIST costs as much as a PUT.
+type Prices struct{ Put, Get, Storage float64 }
 
 // Status is the state of a cluster at Time, on the store's clock.
 type Status struct {
@@ -25,6 +25,7 @@ type Status struct {
 	Members     []MemberStatus           `json:"members"`
 	Log         LogStatus                `json:"log"`
 	Checkpoints []checkpoint.Description `json:"checkpoints"`
+	Recovery    RecoveryStatus           `json:"recovery"`
 	Requests    RequestStatus            `json:"requests"`
 	// Space is nil until a member has served.
 	Space *registry.Space `json:"space,omitempty"`
@@ -59,7 +60,7 @@ type MemberStatus struct {
 	SlowReason string `json:"slow_reason,omitempty"`
 }
 
-// LogStatus describes the retained log.
+// LogStatus describes the retained log. Beyond 16,000 entries, EntryCount and Bytes are estimated from samples.
 type LogStatus struct {
 	// Tail is the highest occupied position.
 	Tail          uint64    `json:"tail"`
@@ -85,23 +86,25 @@ func (b *Bucket) ReadStatus(ctx context.Context, prices Prices) (Status, error) 
 
 func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Status, err error) {
 	status = Status{
-		ClusterID: fmt.Sprintf("%x", b.identity.ClusterID), Time: b.store.Store.EstimateTime(),
+		ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Time: b.Store.Store.EstimateTime(),
 		Members: []MemberStatus{}, ServingByZone: map[string]int{},
 	}
 	var records []registry.Record
 	var objects []logObject
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		records, err = registry.ReadRecords(groupContext, b.store)
+		records, err = registry.ReadRecords(groupContext, b.Store)
 		return err
 	})
 	group.Go(func() (err error) {
-		objects, err = b.listLog(groupContext)
-		return err
-	})
-	group.Go(func() (err error) {
-		status.Checkpoints, err = b.repository.DescribeVerified(groupContext)
-		return err
+		inventory, err := b.Repository.TakeInventory(groupContext)
+		if status.Checkpoints = inventory.Verified; err != nil {
+			return err
+		}
+		if objects, err = b.listLog(groupContext, status.Checkpoints); err != nil {
+			return err
+		}
+		return b.describeWindow(groupContext, &status, inventory)
 	})
 	group.Go(func() (err error) {
 		status.Stops, err = b.findStops(groupContext)
@@ -112,12 +115,13 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 	}
 	// A record of another cluster is left from one that had the same prefix.
 	records = slices.DeleteFunc(records, func(record registry.Record) bool {
-		return record.ClusterID != 0 && record.ClusterID != b.identity.ClusterID
+		return record.ClusterID != 0 && record.ClusterID != b.Identity.ClusterID
 	})
 	if status.Log.Gaps, err = b.findGaps(ctx, status.Checkpoints, records, objects); err != nil {
 		return Status{}, err
 	}
 	status.summarizeLog(objects)
+	status.Recovery.addCost(status.Log.Bytes, prices)
 	status.Space = selectSpace(records)
 	for _, record := range records {
 		status.addMember(record, objects)
@@ -129,6 +133,7 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 	return status, nil
 }
 
+// summarizeLog adds objects to what describeWindow has found below them.
 func (s *Status) summarizeLog(objects []logObject) {
 	// A restored cluster has a checkpoint before it has an entry.
 	for _, described := range s.Checkpoints {
@@ -138,7 +143,7 @@ func (s *Status) summarizeLog(objects []logObject) {
 		s.Log.Tail = max(s.Log.Tail, object.position)
 		s.Log.Bytes += object.Size
 	}
-	if s.Log.EntryCount = len(objects); len(objects) > 0 {
+	if s.Log.EntryCount += len(objects); len(objects) > 0 && s.Log.FirstPosition == 0 {
 		s.Log.FirstPosition, s.Log.OldestAt = objects[0].position, objects[0].LastModified
 	}
 }

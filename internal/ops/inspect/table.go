@@ -27,6 +27,7 @@ func (s Status) WriteTable(output io.Writer) error {
 		fmt.Fprintf(table, ", from position %d (%s)", s.Log.FirstPosition, s.formatAge(s.Log.OldestAt))
 	}
 	writeSpace(table, s.Space)
+	s.writeRecovery(table)
 	for _, gap := range s.Log.Gaps {
 		fmt.Fprintf(table, "\nGap\t%s; run `tailrace verify`", gap)
 	}

@@ -47,16 +47,17 @@ type verifier struct {
 	*Bucket
 	Verification
 	directory string
+	inventory checkpoint.Inventory
 	// machine is restored from the newest usable checkpoint, or empty.
 	machine *state.Machine
 }
 
 // Verify reads every checkpoint and the log that a restore may need. To find the
 // revision, it restores the newest usable checkpoint to directory and replays the log.
-// Members may run meanwhile.
+// The rest of the recovery window is checked by listings. Members may run meanwhile.
 func (b *Bucket) Verify(ctx context.Context, directory string) (Verification, error) {
 	return repeatWhileCollected(func() (Verification, error) {
-		v := &verifier{Bucket: b, directory: directory, Verification: Verification{ClusterID: fmt.Sprintf("%x", b.identity.ClusterID), Problems: []Problem{}}}
+		v := &verifier{Bucket: b, directory: directory, Verification: Verification{ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Problems: []Problem{}}}
 		err := v.run(ctx)
 		if v.machine != nil {
 			err = errors.Join(err, v.machine.Close())
@@ -69,11 +70,11 @@ func (v *verifier) run(ctx context.Context) error {
 	if err := v.verifyCheckpoints(ctx); err != nil {
 		return err
 	}
-	records, err := registry.ReadRecords(ctx, v.store)
+	records, err := registry.ReadRecords(ctx, v.Store)
 	if err != nil {
 		return err
 	}
-	objects, err := v.listLog(ctx)
+	objects, err := v.listLog(ctx, v.Checkpoints)
 	if err != nil {
 		return err
 	}
@@ -85,7 +86,11 @@ func (v *verifier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v.Problems = append(append(v.Problems, gaps...), stops...)
+	windowProblems, err := v.findWindowProblems(ctx, v.inventory)
+	if err != nil {
+		return err
+	}
+	v.Problems = append(v.Problems, slices.Concat(gaps, stops, windowProblems)...)
 	if err := v.verifyEntries(ctx, objects); err != nil {
 		return err
 	}
@@ -99,12 +104,13 @@ func (v *verifier) run(ctx context.Context) error {
 
 // verifyCheckpoints sets Checkpoints and machine.
 func (v *verifier) verifyCheckpoints(ctx context.Context) (err error) {
-	if v.Checkpoints, err = v.repository.DescribeVerified(ctx); err != nil {
+	if v.inventory, err = v.Repository.TakeInventory(ctx); err != nil {
 		return err
 	}
+	v.Checkpoints = slices.Clone(v.inventory.Verified)
 	usableCount := 0
 	for index, described := range slices.Backward(v.Checkpoints) {
-		v.store.Logger.Info("reading a checkpoint", "checkpoint_id", described.ID, "total_bytes", described.Bytes)
+		v.Store.Logger.Info("reading a checkpoint", "checkpoint_id", described.ID, "total_bytes", described.Bytes)
 		damage := v.verifyCheckpoint(ctx, described.ID)
 		if v.Checkpoints[index].IsDamaged = damage != nil; damage == nil {
 			usableCount++
@@ -113,7 +119,7 @@ func (v *verifier) verifyCheckpoints(ctx context.Context) (err error) {
 			return damage
 		}
 		// A checkpoint that was dropped meanwhile has missing objects too.
-		switch ids, err := v.repository.ListVerified(ctx); {
+		switch ids, err := v.Repository.ListVerified(ctx); {
 		case err != nil:
 			return err
 		case slices.Contains(ids, described.ID):
@@ -133,9 +139,9 @@ func (v *verifier) verifyCheckpoints(ctx context.Context) (err error) {
 }
 
 func (v *verifier) verifyCheckpoint(ctx context.Context, id uint64) error {
-	manifest, err := v.repository.ReadManifest(ctx, id)
+	manifest, err := v.Repository.ReadManifest(ctx, id)
 	if err == nil {
-		err = recovery.CheckCheckpointEntry(ctx, v.store, v.identity, manifest)
+		err = recovery.CheckCheckpointEntry(ctx, v.Store, v.Identity, manifest)
 	}
 	switch contradiction, isContradiction := errors.AsType[*objectstore.ContradictionError](err); {
 	case isContradiction:
@@ -145,18 +151,18 @@ func (v *verifier) verifyCheckpoint(ctx context.Context, id uint64) error {
 	case v.machine == nil:
 		return v.restoreCheckpoint(ctx, manifest)
 	}
-	return v.repository.Verify(ctx, manifest, new(atomic.Int64))
+	return v.Repository.Verify(ctx, manifest, new(atomic.Int64))
 }
 
 func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Manifest) error {
 	if err := os.RemoveAll(v.directory); err != nil {
 		return err
 	}
-	if err := v.repository.Download(ctx, manifest, vfs.Default, v.directory, new(atomic.Int64)); err != nil {
+	if err := v.Repository.Download(ctx, manifest, vfs.Default, v.directory, new(atomic.Int64)); err != nil {
 		return err
 	}
 	machine, err := state.Open(state.Options{
-		ClusterID: v.identity.ClusterID, InitialSettings: v.identity.InitialSettings, Directory: v.directory, CacheSize: replayCacheSize,
+		ClusterID: v.Identity.ClusterID, InitialSettings: v.Identity.InitialSettings, Directory: v.directory, CacheSize: replayCacheSize,
 	})
 	if err != nil {
 		return fmt.Errorf("open checkpoint %d: %w", manifest.ID, err)
@@ -170,13 +176,13 @@ func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Ma
 
 // readEntry reads a listed entry. It returns errCollected, or damage for an object that cannot be decoded.
 func (v *verifier) readEntry(ctx context.Context, position uint64) (entry log.Entry, damage, err error) {
-	object, err := v.store.Get(ctx, log.FormatKey(position))
+	object, err := v.Store.Get(ctx, log.FormatKey(position))
 	if errors.Is(err, objectstore.ErrNotFound) || err == nil && len(object) == 0 {
 		return entry, nil, errCollected
 	} else if err != nil {
 		return entry, nil, err
 	}
-	entry, damage = log.DecodeEntry(object, v.identity.ClusterID, position)
+	entry, damage = log.DecodeEntry(object, v.Identity.ClusterID, position)
 	return entry, damage, nil
 }
 
@@ -185,9 +191,9 @@ func (v *verifier) readEntry(ctx context.Context, position uint64) (entry log.En
 func (v *verifier) verifyEntries(ctx context.Context, objects []logObject) error {
 	points := findRestorePoints(v.Checkpoints)
 	objects = slices.DeleteFunc(slices.Clone(objects), func(object logObject) bool { return object.position <= points.fallback.Position || object.Size == 0 })
-	v.store.Logger.Info("reading the log", "entry_count", len(objects))
+	v.Store.Logger.Info("reading the log", "entry_count", len(objects))
 	entries, damages := make([]log.Entry, len(objects)), make([]error, len(objects))
-	err := scheduler.ForEach(ctx, v.store.Scheduler, len(objects), readConcurrency, func(ctx context.Context, index int) (err error) {
+	err := scheduler.ForEach(ctx, v.Store.Scheduler, len(objects), readConcurrency, func(ctx context.Context, index int) (err error) {
 		entry, damage, err := v.readEntry(ctx, objects[index].position)
 		if errors.Is(err, errCollected) && objects[index].position <= points.newest.Position {
 			return nil
@@ -231,7 +237,7 @@ func (v *verifier) replayLog(ctx context.Context, objects []logObject) error {
 	}
 	for position := first; position <= last; position += readConcurrency {
 		entries := make([]state.Entry, min(last-position+1, readConcurrency))
-		if err := scheduler.ForEach(ctx, v.store.Scheduler, len(entries), len(entries), func(ctx context.Context, index int) error {
+		if err := scheduler.ForEach(ctx, v.Store.Scheduler, len(entries), len(entries), func(ctx context.Context, index int) error {
 			entry, damage, err := v.readEntry(ctx, position+uint64(index))
 			if err = cmp.Or(err, damage); err == nil {
 				entries[index], err = replica.DecodeEntry(entry)
@@ -246,7 +252,7 @@ func (v *verifier) replayLog(ctx context.Context, objects []logObject) error {
 	}
 	// Without a pin, the entries are the original ones only if they are still not retired.
 	if last >= first {
-		if isRetired, err := v.isRetired(ctx, first); err != nil || isRetired {
+		if isRetired, err := v.IsRetired(ctx, first); err != nil || isRetired {
 			return cmp.Or(err, errCollected)
 		}
 	}

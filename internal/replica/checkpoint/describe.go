@@ -5,6 +5,9 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 // Description is what the bucket says about a verified checkpoint.
@@ -19,33 +22,42 @@ type Description struct {
 	ProvenPosition uint64 `json:"-"`
 }
 
-// DescribeVerified returns the verified checkpoints, oldest first. It reads
-// their manifests and lists their chunks, so it does not see damaged content.
-func (r *Repository) DescribeVerified(ctx context.Context) ([]Description, error) {
+// Inventory is what listings show of a bucket's checkpoints. They do not show damaged content.
+type Inventory struct {
+	// Verified is in ascending order of ID, and RetainedIDs in descending order.
+	Verified    []Description
+	RetainedIDs []uint64
+	// Bytes is the size of all checkpoints' objects.
+	Bytes   int64
+	listing dataListing
+}
+
+// TakeInventory reads the manifests of the verified checkpoints, and lists all chunks.
+func (r *Repository) TakeInventory(ctx context.Context) (Inventory, error) {
 	for {
-		descriptions, err := r.describeListed(ctx)
-		if err != nil || !slices.ContainsFunc(descriptions, func(described Description) bool { return described.IsDamaged }) {
-			return descriptions, err
+		inventory, err := r.describeListed(ctx)
+		if err != nil || !slices.ContainsFunc(inventory.Verified, func(described Description) bool { return described.IsDamaged }) {
+			return inventory, err
 		}
 		// A checkpoint that was dropped meanwhile has missing objects too.
 		ids, err := r.ListVerified(ctx)
-		descriptions = slices.DeleteFunc(descriptions, func(described Description) bool { return !slices.Contains(ids, described.ID) })
-		if err != nil || len(descriptions) > 0 {
-			return descriptions, err
+		inventory.Verified = slices.DeleteFunc(inventory.Verified, func(described Description) bool { return !slices.Contains(ids, described.ID) })
+		if err != nil || len(inventory.Verified) > 0 {
+			return inventory, err
 		}
 	}
 }
 
-func (r *Repository) describeListed(ctx context.Context) ([]Description, error) {
+func (r *Repository) describeListed(ctx context.Context) (inventory Inventory, err error) {
 	objects, err := r.store.List(ctx, verifiedPrefix, 0)
 	if err != nil {
-		return nil, err
+		return Inventory{}, err
 	}
-	listing, err := r.listData(ctx, "", 0)
-	if err != nil {
-		return nil, err
+	if inventory.RetainedIDs, err = r.ListRetained(ctx); err != nil {
+		return Inventory{}, err
 	}
-	descriptions := []Description{}
+	manifests := make([]Manifest, 0, len(objects))
+	inventory.Verified = []Description{}
 	for _, object := range objects {
 		id, isValid := parseOwnerID(object.Key, verifiedPrefix)
 		if !isValid {
@@ -53,12 +65,63 @@ func (r *Repository) describeListed(ctx context.Context) ([]Description, error) 
 		}
 		manifest, err := r.ReadManifest(ctx, id)
 		if err != nil && !errors.Is(err, ErrDamaged) {
-			return nil, err
+			return Inventory{}, err
 		}
-		descriptions = append(descriptions, Description{
+		manifests, inventory.Verified = append(manifests, manifest), append(inventory.Verified, Description{
 			ID: id, VerifiedAt: object.LastModified, Position: manifest.Position, ProvenPosition: manifest.GetProvenPosition(), Bytes: manifest.GetSize(),
-			IsDamaged: err != nil || listing.checkFiles(manifest.Files...) != nil,
+			IsDamaged: err != nil,
 		})
 	}
-	return descriptions, nil
+	inventory.listing, err = r.listAllData(ctx, inventory.RetainedIDs)
+	for index, manifest := range manifests {
+		inventory.Verified[index].IsDamaged = inventory.Verified[index].IsDamaged || inventory.listing.checkFiles(manifest.Files...) != nil
+	}
+	for _, object := range inventory.listing.objects {
+		inventory.Bytes += object.Size
+	}
+	return inventory, err
+}
+
+// listAllData lists ranges of a few retained checkpoints in parallel.
+func (r *Repository) listAllData(ctx context.Context, retainedIDs []uint64) (dataListing, error) {
+	const checkpointsPerRange, concurrency = 8, 32
+	bounds := []string{""}
+	for index := len(retainedIDs) - checkpointsPerRange; index >= 0; index -= checkpointsPerRange {
+		bounds = append(bounds, formatDataPrefix(retainedIDs[index]))
+	}
+	ranges := make([][]objectstore.ObjectInfo, len(bounds))
+	err := scheduler.ForEach(ctx, r.store.Scheduler, len(bounds), concurrency, func(ctx context.Context, index int) error {
+		return r.store.Scan(ctx, dataPrefix, bounds[index], func(object objectstore.ObjectInfo) bool {
+			isInRange := index == len(bounds)-1 || object.Key <= bounds[index+1]
+			if isInRange {
+				ranges[index] = append(ranges[index], object)
+			}
+			return isInRange
+		})
+	})
+	return dataListing{objects: slices.Concat(ranges...)}, err
+}
+
+// CheckRetained returns, by ID, an ErrDamaged for each retained checkpoint of inventory that lacks an object.
+func (r *Repository) CheckRetained(ctx context.Context, inventory Inventory) (map[uint64]error, error) {
+	damages := make([]error, len(inventory.RetainedIDs))
+	err := scheduler.ForEach(ctx, r.store.Scheduler, len(damages), manifestConcurrency, func(ctx context.Context, index int) error {
+		manifest, err := r.ReadRetainedManifest(ctx, inventory.RetainedIDs[index])
+		if damages[index] = err; err == nil {
+			damages[index] = inventory.listing.checkFiles(manifest.Files...)
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A checkpoint that was released meanwhile has missing objects too.
+	currentIDs, err := r.ListRetained(ctx)
+	damagesByID := map[uint64]error{}
+	for index, id := range inventory.RetainedIDs {
+		if damages[index] != nil && slices.Contains(currentIDs, id) {
+			damagesByID[id] = damages[index]
+		}
+	}
+	return damagesByID, err
 }

@@ -90,6 +90,9 @@ func (m Manifest) ListChunks() (chunks []Chunk) {
 	return chunks
 }
 
+// IsImmutable reports whether an open database never changes the file.
+func (f File) IsImmutable() bool { return isImmutable(f.Name) }
+
 func (f File) countChunks() int {
 	if f.Size == 0 {
 		return 0

@@ -69,8 +69,8 @@ func (emptyContents) ScanRequestIDs(func(_, _ []byte) error) error { return nil 
 type bucketAge struct{ deadMemberCount, retainedCount uint64 }
 
 // seedBucket gives each dead member three retired segments, with its pins and tombstones in two of them.
-// The retained entries follow, and then a checkpoint, whose position it returns.
-func (f *fixture) seedBucket(age bucketAge) uint64 {
+// The retained entries follow, and then a checkpoint.
+func (f *fixture) seedBucket(age bucketAge) {
 	retiredCount := 3*age.deadMemberCount + 1
 	firstPosition := retiredCount * identity.SegmentSize
 	seed := state.Seed{Position: firstPosition + age.retainedCount, LogTime: f.bucket.Now().UnixMilli(), Revision: 1, CheckpointID: checkpoint.SeedID}
@@ -105,7 +105,6 @@ func (f *fixture) seedBucket(age bucketAge) uint64 {
 	for segment := range retiredCount {
 		f.bucket.Set(fmt.Sprintf("retired/%020d", segment), nil)
 	}
-	return seed.Position
 }
 
 // startCost is the simulated time and the requests until a member serves.

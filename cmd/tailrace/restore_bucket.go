@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/pflag"
+
+	"github.com/nilvane/tailrace/internal/ops/replay"
+	"github.com/nilvane/tailrace/internal/state/auth"
+)
+
+// bucketSourceFlags holds the flags of `restore --from`.
+type bucketSourceFlags struct {
+	store      storeFlags
+	point      *pointFlags
+	acceptsGap bool
+}
+
+func addBucketSourceFlags(flags *pflag.FlagSet) *bucketSourceFlags {
+	f := &bucketSourceFlags{point: addPointFlags(flags)}
+	options := &f.store.options
+	flags.StringVar(&options.URL, "from", "", "bucket and prefix of the source cluster or of a copy, as `s3://BUCKET/PREFIX`")
+	flags.StringVar(&options.Endpoint, "from-s3-endpoint", "", "`URL` of the server of --from; \"\" selects AWS (default: --s3-endpoint)")
+	flags.StringVar(&options.Region, "from-region", "", "AWS `region` of --from (default: that of --store)")
+	flags.StringVar(&options.Profile, "from-profile", "", "AWS `profile` with the credentials for --from (default: those for --store)")
+	flags.BoolVar(&f.acceptsGap, "accept-gap", false, "if the log of --from has a gap, restore the last whole revision and lose the later writes")
+	return f
+}
+
+func restoreBucket(ctx context.Context, loader *loader, flags *bucketSourceFlags) error {
+	if !loader.command.Flags().Changed("from-s3-endpoint") {
+		flags.store.options.Endpoint = loader.store.options.Endpoint
+	}
+	source, err := flags.store.openSource(ctx)
+	if err != nil {
+		return fmt.Errorf("--from: %w", err)
+	}
+	point, err := flags.point.buildPoint(source)
+	if err != nil {
+		return err
+	}
+	replayed, err := source.Open(ctx, loader.options.Directory, point)
+	if replayed == nil {
+		return err
+	}
+	defer replayed.Close()
+	output := loader.command.OutOrStdout()
+	if gap, isGap := errors.AsType[*replay.GapError](err); isGap && !flags.acceptsGap {
+		return fmt.Errorf("%w (nothing was created; --accept-gap restores that revision and loses the later writes)", gap)
+	} else if isGap {
+		fmt.Fprintf(output, "Stopped at a gap: %v\n", gap)
+	}
+	fmt.Fprintf(output, "Replayed cluster %x to revision %d of %s (log position %d)\n",
+		source.Identity.ClusterID, replayed.Revision(), replay.FormatTime(replayed.GetTime()), replayed.Position())
+	contents, err := replayed.Export(auth.Identity{User: auth.RootName})
+	if err != nil {
+		return err
+	}
+	defer contents.Close()
+	return loader.loadContents(ctx, contents)
+}

@@ -1,0 +1,91 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/nilvane/tailrace/internal/ops/replay"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
+)
+
+// Query selects changes, and receives them.
+type Query struct {
+	replay.Filter
+	IncludesValues bool
+	// Visit receives the changes in order of revision.
+	Visit func(Change) error
+}
+
+// List takes the changes from the members behind client, if that is set and they
+// still hold all of them. Otherwise it replays the log, in a directory below directory.
+func List(ctx context.Context, source *replay.Source, client *clientv3.Client, directory string, query Query) error {
+	if client != nil {
+		err := listFromMembers(ctx, source, client, query)
+		if !errors.Is(err, errNotHeld) {
+			return err
+		}
+		source.Store.Logger.Info("replaying the bucket's log instead of asking the members", "reason", err)
+	}
+	for {
+		// The window's start moves on while a replay runs.
+		err := listFromBucket(ctx, source, directory, query)
+		if !errors.Is(err, replay.ErrOutsideWindow) && !errors.Is(err, replay.ErrTruncated) {
+			return err
+		}
+		start, startErr := source.FindWindowStart(ctx)
+		if startErr != nil || !start.Time.After(query.Since) || !query.Until.IsZero() && start.Time.After(query.Until) {
+			return cmp.Or(startErr, err)
+		}
+		source.Store.Logger.Warn("omitting the changes before the recovery window", "window_start", replay.FormatTime(start.Time))
+		query.Since = start.Time
+	}
+}
+
+func listFromBucket(ctx context.Context, source *replay.Source, directory string, query Query) (err error) {
+	replayed, err := source.Open(ctx, directory, replay.Point{Time: query.Since})
+	if replayed != nil {
+		defer func() { err = errors.Join(err, replayed.Close()) }()
+	}
+	if err != nil {
+		return err
+	}
+	replayed.SetEventLimit(math.MaxInt64)
+	return replayed.Advance(ctx, replay.Point{Time: query.Until}, func(record *replay.Record, applied state.Applied) error {
+		return reportEntry(replayed.Machine, &query, record, applied.Events)
+	})
+}
+
+// reportEntry reports the events of the entry that machine has just applied.
+func reportEntry(machine *state.Machine, query *Query, record *replay.Record, events []mvcc.Event) (err error) {
+	var entry *attributor
+	for _, event := range events {
+		if event.RangeEnd == nil && !query.Keys.Contains(event.Kv.Key) {
+			continue
+		}
+		if entry == nil {
+			origins, _ := machine.ListOrigins(event.Kv.ModRevision-1, math.MinInt64, 1)
+			if entry, err = newAttributor(origins[0], record); err != nil {
+				return err
+			}
+		}
+		if event.RangeEnd == nil {
+			err = entry.reportEvent(query, event.Type, event.Kv)
+		} else {
+			scanErr := machine.Store().ScanDeletedKeys(event, mvcc.Query{Key: query.Keys.Key, End: query.Keys.End, KeysOnly: true}, func(deleted *mvccpb.KeyValue) bool {
+				err = entry.reportEvent(query, mvccpb.DELETE, &mvccpb.KeyValue{Key: deleted.Key, ModRevision: event.Kv.ModRevision})
+				return err == nil
+			})
+			err = cmp.Or(err, scanErr)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

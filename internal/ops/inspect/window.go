@@ -1,0 +1,155 @@
+package inspect
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/ops/replay"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+)
+
+// This file covers the log below the oldest verified checkpoint, and the retained checkpoints.
+
+const (
+	// sampleCount pages estimate the size of that log.
+	sampleCount = 16
+	pageLength  = 1000
+)
+
+// RecoveryStatus describes the recovery window.
+type RecoveryStatus struct {
+	// OldestAt is zero if nothing can be restored. OldestRevision is 0 if it is unknown.
+	OldestAt            time.Time `json:"oldest_at,omitzero"`
+	OldestRevision      int64     `json:"oldest_revision,omitzero"`
+	RetainedCheckpoints int       `json:"retained_checkpoints"`
+	// Bytes and DollarsPerMonth are for storing the log and all checkpoints.
+	Bytes           int64   `json:"bytes"`
+	DollarsPerMonth float64 `json:"dollars_per_month"`
+}
+
+func (r *RecoveryStatus) addCost(logBytes int64, prices Prices) {
+	r.Bytes += logBytes
+	r.DollarsPerMonth = float64(r.Bytes) / (1 << 30) * prices.Storage
+}
+
+// writeRecovery starts its row with a line break.
+func (s Status) writeRecovery(table io.Writer) {
+	start := "nothing"
+	if oldest := s.Recovery.OldestAt; !oldest.IsZero() {
+		start = fmt.Sprintf("from %s (%s)", replay.FormatTime(oldest), s.formatAge(oldest))
+	}
+	if s.Recovery.OldestRevision != 0 {
+		start += fmt.Sprint(", revision ", s.Recovery.OldestRevision)
+	}
+	fmt.Fprintf(table, "\nRecoverable\t%s; the log and %d checkpoints take %s: about $%.2f a month",
+		start, s.Recovery.RetainedCheckpoints+len(s.Checkpoints), humanize.IBytes(uint64(s.Recovery.Bytes)), s.Recovery.DollarsPerMonth)
+}
+
+// listRuns divides the positions from first up to end into runs of length, and lists the first page of each in parallel.
+func (b *Bucket) listRuns(ctx context.Context, first, end, length uint64, visit func(index int, run gap, objects []logObject)) error {
+	return scheduler.ForEach(ctx, b.Store.Scheduler, countRuns(first, end, length), readConcurrency, func(ctx context.Context, index int) error {
+		run := gap{first: first + uint64(index)*length, last: min(first+uint64(index+1)*length, end) - 1}
+		var objects []logObject
+		err := b.ScanLog(ctx, run.first, func(position uint64, object objectstore.ObjectInfo) bool {
+			if position <= run.last {
+				objects = append(objects, logObject{object, position})
+			}
+			return position < run.last && len(objects) < pageLength
+		})
+		visit(index, run, objects)
+		return err
+	})
+}
+
+func countRuns(first, end, length uint64) int {
+	return int((end - min(first, end) + length - 1) / length)
+}
+
+// describeWindow sets status.Recovery, and starts status.Log with the entries that listLog omits.
+func (b *Bucket) describeWindow(ctx context.Context, status *Status, inventory checkpoint.Inventory) error {
+	start, err := b.FindWindowStart(ctx)
+	if err != nil {
+		return err
+	}
+	status.Recovery = RecoveryStatus{OldestAt: start.Time.UTC(), OldestRevision: start.Revision, RetainedCheckpoints: len(inventory.RetainedIDs), Bytes: inventory.Bytes}
+	first, err := b.FindFirstPosition(ctx)
+	if err != nil {
+		return err
+	}
+	end := getListedStart(inventory.Verified)
+	var samples [sampleCount]LogStatus
+	err = b.listRuns(ctx, first, end, max((end-min(first, end))/sampleCount+1, pageLength), func(index int, run gap, objects []logObject) {
+		if len(objects) == 0 {
+			return
+		}
+		sample := LogStatus{FirstPosition: objects[0].position, OldestAt: objects[0].LastModified, EntryCount: len(objects)}
+		for _, object := range objects {
+			sample.Bytes += object.Size
+		}
+		if len(objects) == pageLength {
+			sample.EntryCount = int(run.last - run.first + 1)
+			sample.Bytes = sample.Bytes * int64(sample.EntryCount) / pageLength
+		}
+		samples[index] = sample
+	})
+	for _, sample := range samples {
+		if status.Log.FirstPosition == 0 {
+			status.Log.FirstPosition, status.Log.OldestAt = sample.FirstPosition, sample.OldestAt
+		}
+		status.Log.EntryCount, status.Log.Bytes = status.Log.EntryCount+sample.EntryCount, status.Log.Bytes+sample.Bytes
+	}
+	return err
+}
+
+// findWindowProblems returns the objects that only earlier states need, and that listings lack.
+func (b *Bucket) findWindowProblems(ctx context.Context, inventory checkpoint.Inventory) (problems []Problem, err error) {
+	damages, err := b.Repository.CheckRetained(ctx, inventory)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range slices.Sorted(maps.Keys(damages)) {
+		problems = append(problems, Problem{Key: checkpoint.FormatRetainedKey(id), Description: "cannot be restored: " + damages[id].Error(), IsSuperseded: true})
+	}
+	gaps, err := b.findWindowGaps(ctx, getListedStart(inventory.Verified))
+	for _, missing := range gaps {
+		problems = append(problems, Problem{Key: log.FormatKey(missing.first), Position: missing.first, Description: missing.describe(), IsSuperseded: true})
+	}
+	return problems, err
+}
+
+// findWindowGaps returns the gaps below position end, all of which a checkpoint shows as committed.
+func (b *Bucket) findWindowGaps(ctx context.Context, end uint64) (gaps []gap, err error) {
+	first, err := b.FindFirstPosition(ctx)
+	if err != nil {
+		return nil, err
+	}
+	b.Store.Logger.Info("listing the log of the recovery window", "entry_count", end-min(first, end))
+	gapsByRun := make([][]gap, countRuns(first, end, pageLength))
+	if err := b.listRuns(ctx, first, end, pageLength, func(index int, run gap, objects []logObject) {
+		gapsByRun[index] = listGaps(objects, run.first, run.last)
+	}); err != nil {
+		return nil, err
+	}
+	// No replay needs an entry up to the window's start, which may have advanced meanwhile.
+	start, err := b.FindWindowStart(ctx)
+	if start.Time.IsZero() {
+		return nil, err
+	}
+	for _, missing := range slices.Concat(gapsByRun...) {
+		if missing.first = max(missing.first, start.Position+1); len(gaps) > 0 && gaps[len(gaps)-1].last+1 == missing.first {
+			gaps[len(gaps)-1].last = missing.last
+		} else if missing.first <= missing.last {
+			gaps = append(gaps, missing)
+		}
+	}
+	return gaps, err
+}

@@ -1,0 +1,116 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+const (
+	// The caches take an eighth of the checkpoint's size, within these limits.
+	minCacheSize, maxCacheSize = 64 << 20, 2 << 30
+	// maxAttemptCount bounds the attempts that a running cluster overtakes.
+	maxAttemptCount = 10
+
+	stateName = "state"
+	cacheName = "files"
+)
+
+// errTooNew reports a checkpoint whose manifest did not reveal that it is later than the point.
+var errTooNew = errors.New("the checkpoint is later than the point")
+
+// Open returns the state at point, in a new directory below parentDirectory. With a *GapError
+// it also returns the state before the gap. The caller closes any state that it gets.
+func (s *Source) Open(ctx context.Context, parentDirectory string, point Point) (*State, error) {
+	directory, err := os.MkdirTemp(parentDirectory, "tailrace-replay-")
+	if err != nil {
+		return nil, err
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		opened, err := s.openBase(ctx, directory, point)
+		if err == nil {
+			err = errors.Join(os.RemoveAll(filepath.Join(directory, cacheName)), opened.Advance(ctx, point, nil))
+			if _, isGap := errors.AsType[*GapError](err); err == nil || isGap {
+				return opened, err
+			}
+			_ = opened.Machine.Close() // The directory is deleted.
+		}
+		if !errors.Is(err, ErrTruncated) || attemptCount == maxAttemptCount {
+			return nil, errors.Join(err, os.RemoveAll(directory))
+		}
+		s.Store.Logger.Warn("starting again from a later checkpoint", "error", err)
+	}
+}
+
+// openBase opens the newest usable checkpoint up to point, or else the empty state.
+func (s *Source) openBase(ctx context.Context, directory string, point Point) (*State, error) {
+	listedIDs, err := s.listCheckpoints(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ids, _, err := s.splitCheckpoints(ctx, listedIDs, func(manifest checkpoint.Manifest) bool { return point.isBelow(manifest.MaxRevision, manifest.MaxDate) })
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range slices.Backward(append([]uint64{0}, ids...)) {
+		opened, err := s.openCheckpoint(ctx, directory, id, point)
+		_, isContradiction := errors.AsType[*objectstore.ContradictionError](err)
+		if errors.Is(err, ErrTruncated) {
+			break
+		}
+		if errors.Is(err, checkpoint.ErrDamaged) || isContradiction {
+			s.Store.Logger.Warn("skipping a checkpoint that is incomplete, damaged or deleted", "checkpoint_id", id, "error", err)
+		} else if !errors.Is(err, errTooNew) {
+			return opened, err
+		}
+	}
+	if currentIDs, err := s.listCheckpoints(ctx); err != nil {
+		return nil, err
+	} else if !slices.Equal(currentIDs, listedIDs) {
+		return nil, fmt.Errorf("%w and replaced its checkpoints (raise --recovery-window with `tailrace settings`)", ErrTruncated)
+	}
+	return nil, s.newOutsideWindowError(ctx, point)
+}
+
+// openCheckpoint opens checkpoint id, where 0 stands for the empty state.
+func (s *Source) openCheckpoint(ctx context.Context, directory string, id uint64, point Point) (_ *State, err error) {
+	var manifest checkpoint.Manifest
+	if id != 0 {
+		if manifest, err = s.Repository.ReadRetainedManifest(ctx, id); err != nil {
+			return nil, err
+		}
+		s.Store.Logger.Info("starting from a checkpoint", "checkpoint_id", id, "position", manifest.Position, "total_bytes", manifest.GetSize())
+	}
+	if isRetired, err := s.IsRetired(ctx, manifest.Position+1); err != nil {
+		return nil, err
+	} else if isRetired {
+		return nil, ErrTruncated
+	}
+	stateDirectory := filepath.Join(directory, stateName)
+	if err := errors.Join(recovery.CheckCheckpointEntry(ctx, s.Store, s.Identity, manifest), os.RemoveAll(stateDirectory)); err != nil {
+		return nil, err
+	}
+	if err := s.downloadCheckpoint(ctx, manifest, stateDirectory, filepath.Join(directory, cacheName)); err != nil {
+		return nil, err
+	}
+	cacheSize := min(max(manifest.GetSize()/8, minCacheSize), maxCacheSize)
+	machine, err := state.Open(state.Options{ClusterID: s.Identity.ClusterID, InitialSettings: s.Identity.InitialSettings, Directory: stateDirectory, CacheSize: cacheSize})
+	if err != nil {
+		return nil, fmt.Errorf("open checkpoint %d: %w", id, err)
+	}
+	if err = manifest.CheckState(machine.Position(), machine.Hash()); err == nil && point.isBelow(machine.Revision(), machine.Date()) {
+		err = errTooNew
+	}
+	if err != nil {
+		return nil, errors.Join(err, machine.Close())
+	}
+	return &State{Machine: machine, source: s, directory: directory}, nil
+}

@@ -1,0 +1,129 @@
+// Package replay rebuilds the state at any point of the recovery window from a
+// checkpoint and the log above it. It only reads the bucket, so the cluster may run meanwhile.
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+)
+
+const requestTimeout = 10 * time.Second
+
+// Source is the prefix of one cluster, or a copy of it.
+type Source struct {
+	Store      retry.Store
+	Identity   cluster.Identity
+	Repository *checkpoint.Repository
+}
+
+// OpenSource reads the cluster's identity.
+func OpenSource(ctx context.Context, store objectstore.Store, logger *slog.Logger) (*Source, error) {
+	identity, err := cluster.Load(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	return &Source{
+		Identity: identity, Repository: checkpoint.NewRepository(scheduler.System{}, store, identity.ClusterID, logger),
+		Store: retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: logger, Timeout: requestTimeout},
+	}, nil
+}
+
+// IsRetired reports whether the segment of position is retired.
+func (s *Source) IsRetired(ctx context.Context, position uint64) (bool, error) {
+	return retention.IsRetired(ctx, s.Store, position/s.Identity.SegmentSize)
+}
+
+// FindFirstPosition returns the lowest position that is not retired.
+func (s *Source) FindFirstPosition(ctx context.Context) (uint64, error) {
+	retiredCount, err := retention.CountRetired(ctx, s.Store)
+	return max(retiredCount*s.Identity.SegmentSize, 1), err
+}
+
+// ScanLog visits the log's objects from position first on, in order, until visit returns false.
+func (s *Source) ScanLog(ctx context.Context, first uint64, visit func(position uint64, object objectstore.ObjectInfo) bool) error {
+	return s.Store.Scan(ctx, log.KeyPrefix, log.FormatKey(first-1), func(object objectstore.ObjectInfo) bool {
+		position, isEntry := log.ParseKey(object.Key)
+		return !isEntry || visit(position, object)
+	})
+}
+
+// ReadEntry returns the entry at position, if it is intact and of this cluster. Its segment may be retired.
+func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry log.Entry, isValid bool) {
+	object, err := s.Store.Get(ctx, log.FormatKey(position))
+	if err == nil {
+		entry, err = log.DecodeEntry(object, s.Identity.ClusterID, position)
+	}
+	return entry, err == nil && !entry.IsStray()
+}
+
+// FindWitness returns the highest position that witnesses, member records or the
+// last entry among positions, which are in ascending order, show as committed.
+func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, records []registry.Record, positions []uint64) log.Witness {
+	var lastEntry log.Witness
+	for _, position := range slices.Backward(positions) {
+		if entry, isValid := s.ReadEntry(ctx, position); isValid {
+			lastEntry = log.Witness{Position: entry.GetProvenPosition(), Key: log.FormatKey(position)}
+			break
+		}
+	}
+	record := recovery.FindRecordWitness(records, s.Identity.ClusterID, s.Store.Store.EstimateTime(), func(position uint64) bool {
+		_, isValid := s.ReadEntry(ctx, position)
+		return isValid
+	})
+	return slices.MaxFunc(slices.Concat([]log.Witness{lastEntry}, witnesses, []log.Witness{record}), func(a, b log.Witness) int { return cmp.Compare(a.Position, b.Position) })
+}
+
+// Tail is the end of the log at one moment.
+type Tail struct {
+	// Position is the highest that is occupied or committed.
+	Position uint64
+	// Committed bounds the positions at which a missing entry is a gap. Positions
+	// are claimed in parallel, so a higher one may just not have been written yet.
+	Committed log.Witness
+}
+
+// FindTail lists only the log above the newest checkpoint.
+func (s *Source) FindTail(ctx context.Context) (Tail, error) {
+	newest, err := s.findNewestManifest(ctx)
+	if err != nil {
+		return Tail{}, err
+	}
+	records, err := registry.ReadRecords(ctx, s.Store)
+	if err != nil {
+		return Tail{}, err
+	}
+	tail := Tail{Position: newest.Position}
+	var positions []uint64
+	err = s.ScanLog(ctx, newest.Position+1, func(position uint64, _ objectstore.ObjectInfo) bool {
+		positions, tail.Position = append(positions, position), position
+		return true
+	})
+	tail.Committed = s.FindWitness(ctx, []log.Witness{{Position: newest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(newest.ID)}}, records, positions)
+	tail.Position = max(tail.Position, tail.Committed.Position)
+	return tail, cmp.Or(err, ctx.Err())
+}
+
+// findNewestManifest returns the newest intact manifest, or the zero value.
+func (s *Source) findNewestManifest(ctx context.Context) (checkpoint.Manifest, error) {
+	ids, err := s.listCheckpoints(ctx)
+	for _, id := range slices.Backward(ids) {
+		if manifest, err := s.Repository.ReadRetainedManifest(ctx, id); !errors.Is(err, checkpoint.ErrDamaged) {
+			return manifest, err
+		}
+	}
+	return checkpoint.Manifest{}, err
+}

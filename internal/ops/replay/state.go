@@ -1,0 +1,111 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/state"
+)
+
+// checksumCount exceeds the distance of an entry from the predecessor that it names.
+const checksumCount = 256
+
+// GapError reports a committed entry that is missing or cannot be decoded.
+type GapError struct {
+	Position uint64
+	// Description completes the sentence that starts with the entry's key.
+	Description string
+	// Revision and Time are those of the state before the gap.
+	Revision int64
+	Time     time.Time
+}
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("%s %s; the last whole revision is %d, of %s", log.FormatKey(e.Position), e.Description, e.Revision, FormatTime(e.Time))
+}
+
+// State is a private copy of a cluster's state, in a temporary directory.
+type State struct {
+	*state.Machine
+	source    *Source
+	directory string
+	// checksums has the last applied entries, indexed by position modulo its length.
+	checksums [checksumCount]log.Predecessor
+}
+
+// Close deletes the state.
+func (s *State) Close() error { return errors.Join(s.Machine.Close(), os.RemoveAll(s.directory)) }
+
+// GetTime returns the date of the last applied entry.
+func (s *State) GetTime() time.Time { return time.UnixMilli(s.Date()) }
+
+// Advance applies the log up to point, and passes each applied entry to observe, if that is set. It includes every write
+// up to point that was acknowledged before the call. A revision can end within an entry, so no other call may follow one with it.
+func (s *State) Advance(ctx context.Context, point Point, observe func(*Record, state.Applied) error) error {
+	tail, err := s.source.FindTail(ctx)
+	if err != nil || point.Revision == s.Revision() {
+		return err
+	}
+	s.SetRevisionLimit(point.Revision)
+	defer reportProgress(func() {
+		s.source.Store.Logger.Info("replaying the log", "position", s.Position(), "revision", s.Revision(), "log_time", FormatTime(s.GetTime()), "target", point.String())
+	})()
+	err = s.source.ReadLog(ctx, ListPositions(s.Position()+1, tail.Position), s.prefetchKeys, func(record *Record) (bool, error) {
+		if record.Err != nil {
+			return false, s.classifyUnreadable(record, tail)
+		}
+		if point.isBelow(0, s.Date()+s.GetLogTime(record.Entry.Timestamp)-s.LogTime()) {
+			return false, nil
+		}
+		applied, err := s.applyRecord(record)
+		if err == nil && observe != nil {
+			err = observe(record, applied)
+		}
+		return s.Revision() != point.Revision, err
+	})
+	if err == nil && s.Revision() < point.Revision {
+		return fmt.Errorf("%v does not exist yet: the log ends at revision %d", point, s.Revision())
+	}
+	return err
+}
+
+func (s *State) prefetchKeys(record *Record) {
+	for _, batch := range record.Decoded.Batches {
+		s.Prefetch(batch.Commands)
+	}
+}
+
+// classifyUnreadable returns nil if record is the end of the log.
+func (s *State) classifyUnreadable(record *Record, tail Tail) error {
+	gap := &GapError{Position: record.Position, Description: "cannot be decoded: " + record.Err.Error(), Revision: s.Revision(), Time: s.GetTime()}
+	if errors.Is(record.Err, objectstore.ErrNotFound) {
+		if record.Position > tail.Committed.Position {
+			return nil
+		}
+		gap.Description = fmt.Sprintf("is missing, but %s shows that position %d is committed", tail.Committed.Key, tail.Committed.Position)
+	}
+	return gap
+}
+
+// applyRecord turns a panic into an error, because a replay is the way out after an entry that crashes the members.
+func (s *State) applyRecord(record *Record) (applied state.Applied, err error) {
+	named := record.Entry.Predecessor
+	if known := s.checksums[named.Position%checksumCount]; named.Checksum != 0 && known.Position == named.Position && known != named {
+		return applied, fmt.Errorf("%s has checksum %08x, but %s follows an entry with checksum %08x (see `tailrace verify`)",
+			log.FormatKey(named.Position), known.Checksum, log.FormatKey(record.Position), named.Checksum)
+	}
+	s.checksums[record.Position%checksumCount] = log.Predecessor{Position: record.Position, Checksum: record.Entry.Checksum}
+	revision := s.Revision()
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s crashes apply (%v); --revision %d selects the state before it", log.FormatKey(record.Position), cause, revision)
+		}
+	}()
+	s.RetainHistoryFrom(revision)
+	return s.Apply([]state.Entry{record.Decoded})
+}

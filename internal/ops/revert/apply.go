@@ -1,0 +1,183 @@
+package revert
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+)
+
+// A revert writes about 2,000 keys a second on a store at 20-80 ms, which is a fraction of the reference load.
+const (
+	transactionConcurrency = 4
+	maxTransactionKeys     = 32
+	maxTransactionBytes    = 256 << 10
+
+	maxAttemptCount  = 10
+	attemptTimeout   = 30 * time.Second
+	retryDelay       = time.Second
+	progressInterval = 5 * time.Second
+)
+
+// Outcome counts the keys of Plan.Apply.
+type Outcome struct {
+	Written int `json:"written"`
+	// AlreadyReverted had the target's state, as after an interrupted run.
+	AlreadyReverted int `json:"already_reverted"`
+	// Changed were skipped, because they have changed since the preview.
+	Changed int `json:"changed"`
+}
+
+// transactionSize divides steps into transactions.
+type transactionSize struct{ keyCount, byteCount int }
+
+// addStep reports whether step ends a transaction and starts the next.
+func (t *transactionSize) addStep(step Step) (isFull bool) {
+	// The key appears in the comparison and in both branches.
+	size := 3*len(step.Key) + len(step.Target.GetValue())
+	if isFull = t.keyCount == maxTransactionKeys || t.keyCount > 0 && t.byteCount+size > maxTransactionBytes; isFull {
+		*t = transactionSize{}
+	}
+	t.keyCount, t.byteCount = t.keyCount+1, t.byteCount+size
+	return isFull
+}
+
+// writer is one call of Plan.Apply.
+type writer struct {
+	options      *Options
+	reportChange func(Step) error
+	// liveLeases says whether each lease of the target still exists.
+	liveLeases map[int64]bool
+
+	mutex    sync.Mutex
+	outcome  Outcome
+	loggedAt time.Time
+}
+
+// Apply writes each key only if it has not changed since the preview, and passes the others to
+// reportChange. That condition also makes it safe to repeat a transaction, or the whole plan.
+func (p *Plan) Apply(ctx context.Context, reportChange func(Step) error) (Outcome, error) {
+	w := &writer{options: &p.options, reportChange: reportChange, liveLeases: map[int64]bool{}, loggedAt: time.Now()}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(transactionConcurrency)
+	var steps []Step
+	var transaction transactionSize
+	flush := func() {
+		if flushed := steps; len(flushed) > 0 {
+			group.Go(func() error { return w.writeSteps(ctx, flushed) })
+		}
+		steps = nil
+	}
+	err := p.ScanSteps(func(step Step) error {
+		if step.Action == SkipLeased {
+			return nil
+		}
+		if transaction.addStep(step) {
+			flush()
+		}
+		steps = append(steps, step)
+		return cmp.Or(ctx.Err(), w.detachEndedLease(ctx, step.Target))
+	})
+	if err == nil {
+		flush()
+	}
+	err = cmp.Or(group.Wait(), err)
+	return w.outcome, err
+}
+
+// detachEndedLease removes the lease from target if that lease no longer exists.
+func (w *writer) detachEndedLease(ctx context.Context, target *mvccpb.KeyValue) error {
+	id := target.GetLease()
+	if id == 0 {
+		return nil
+	}
+	if _, isKnown := w.liveLeases[id]; !isKnown {
+		response, err := w.options.Client.TimeToLive(ctx, clientv3.LeaseID(id))
+		if err != nil {
+			return err
+		}
+		w.liveLeases[id] = response.TTL >= 0
+	}
+	if !w.liveLeases[id] {
+		target.Lease = 0
+	}
+	return nil
+}
+
+func newOperation(step Step) clientv3.Op {
+	key := string(step.Key)
+	write := clientv3.OpDelete(key)
+	if step.Target != nil {
+		write = clientv3.OpPut(key, string(step.Target.Value), clientv3.WithLease(clientv3.LeaseID(step.Target.Lease)))
+	}
+	// A key that does not exist has revision 0.
+	isUnchanged := clientv3.Compare(clientv3.ModRevision(key), "=", step.Preview.GetModRevision())
+	return clientv3.OpTxn([]clientv3.Cmp{isUnchanged}, []clientv3.Op{write}, []clientv3.Op{clientv3.OpGet(key)})
+}
+
+func (w *writer) writeSteps(ctx context.Context, steps []Step) error {
+	operations := make([]clientv3.Op, len(steps))
+	for index, step := range steps {
+		operations[index] = newOperation(step)
+	}
+	response, err := w.commitWithRetry(ctx, operations)
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index, step := range steps {
+		nested := response.Responses[index].GetResponseTxn()
+		var current *mvccpb.KeyValue
+		if found := nested.Responses[0].GetResponseRange().GetKvs(); len(found) > 0 {
+			current = found[0]
+		}
+		switch {
+		case nested.Succeeded:
+			w.outcome.Written++
+		case isEquivalent(current, step.Target):
+			w.outcome.AlreadyReverted++
+		default:
+			w.outcome.Changed++
+			step.Action = SkipChanged
+			err = cmp.Or(err, w.reportChange(step))
+		}
+	}
+	if time.Since(w.loggedAt) >= progressInterval {
+		w.loggedAt = time.Now()
+		w.options.Source.Store.Logger.Info("reverting keys", "written_count", w.outcome.Written)
+	}
+	return err
+}
+
+func (w *writer) commitWithRetry(ctx context.Context, operations []clientv3.Op) (*clientv3.TxnResponse, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		response, err := w.options.Client.Txn(attemptContext).Then(operations...).Commit()
+		cancel()
+		if err == nil || !isTransient(err) || attemptCount == maxAttemptCount {
+			return response, err
+		}
+		if err := (scheduler.System{}).Sleep(ctx, retryDelay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func isTransient(err error) bool {
+	code := status.Code(err)
+	if etcdError, isEtcdError := errors.AsType[rpctypes.EtcdError](err); isEtcdError {
+		code = etcdError.Code()
+	}
+	return code == codes.Unavailable || errors.Is(err, rpctypes.ErrTooManyRequests) || errors.Is(err, context.DeadlineExceeded)
+}
