@@ -63,6 +63,29 @@ func TestEachAccountLeavesMemoryForTheNext(t *testing.T) {
 	require.Zero(t, small.GetStallTimeout())
 }
 
+func TestManyConnectionsOfOneHostLeaveMemoryToOtherHosts(t *testing.T) {
+	clients, noisyHost := newTestClients(1001), netip.MustParseAddr("192.0.2.1")
+	var accounts []*Account
+	for range 1000 {
+		accounts = append(accounts, &clients.Admit(noisyHost, nil).Responses)
+		fillAccount(accounts[len(accounts)-1])
+	}
+	require.True(t, clients.Admit(netip.MustParseAddr("192.0.2.2"), nil).Responses.TryCharge(testPoolBytes/24))
+	for _, account := range accounts {
+		account.Release(account.heldBytes.Load())
+	}
+	require.Zero(t, clients.hosts[noisyHost].responseBytes.Load())
+}
+
+func TestLargeRequestsLeaveRoomForSmallOnesOfTheirConnection(t *testing.T) {
+	account := &newTestClients(1).Admit(netip.Addr{}, nil).Requests
+	fillAccount(account)
+	for range 1000 {
+		require.True(t, account.TryCharge(maxSmallChargeBytes))
+	}
+	require.False(t, account.TryCharge(2*maxSmallChargeBytes))
+}
+
 func TestWaitingReservationShortensStallTimeouts(t *testing.T) {
 	clients := newTestClients(2)
 	holder, waiter := &clients.Admit(netip.Addr{}, nil).Responses, &clients.Admit(netip.Addr{}, nil).Responses

@@ -37,15 +37,30 @@ type Clients struct {
 	mutex sync.Mutex
 	// connections holds each *Client, oldest first.
 	connections list.List
-	hostCounts  map[netip.Addr]int
+	hosts       map[netip.Addr]*hostUsage
+}
+
+// hostUsage is what the connections of one host hold.
+type hostUsage struct {
+	connectionCount                          int
+	requestBytes, streamBytes, responseBytes atomic.Int64
+}
+
+func (c *Clients) countConnections(host netip.Addr) int {
+	if usage := c.hosts[host]; usage != nil {
+		return usage.connectionCount
+	}
+	return 0
 }
 
 // NewClients returns empty pools.
 func NewClients(limits ClientLimits) *Clients {
-	return &Clients{
-		limits: limits, hostCounts: map[netip.Addr]int{},
+	c := &Clients{
+		limits: limits, hosts: map[netip.Addr]*hostUsage{},
 		requests: newPool(limits.RequestBytes), streams: newPool(limits.StreamBytes), responses: newPool(limits.ResponseBytes),
 	}
+	c.requests.prefersSmallCharges = true
+	return c
 }
 
 // Client is one connection's part of the budget.
@@ -80,11 +95,16 @@ func (c *Clients) Admit(host netip.Addr, closeConnection func()) *Client {
 	}
 	defer c.mutex.Unlock()
 	client := &Client{owner: c, host: host, closeConnection: closeConnection}
-	client.Requests.initialize(c.requests)
-	client.Streams.initialize(c.streams)
-	client.Responses.initialize(c.responses)
+	usage := c.hosts[host]
+	if usage == nil {
+		usage = new(hostUsage)
+		c.hosts[host] = usage
+	}
+	usage.connectionCount++
+	client.Requests.initialize(c.requests, &usage.requestBytes)
+	client.Streams.initialize(c.streams, &usage.streamBytes)
+	client.Responses.initialize(c.responses, &usage.responseBytes)
 	client.element = c.connections.PushBack(client)
-	c.hostCounts[host]++
 	return client
 }
 
@@ -92,10 +112,10 @@ func (c *Clients) Admit(host netip.Addr, closeConnection func()) *Client {
 // that has never made a call, then one without an open call, and then the
 // oldest. One with an open call yields only to a host that has fewer connections.
 func (c *Clients) selectVictim(newHost netip.Addr) (victim *Client) {
-	bestRank, newHostCount := 0, c.hostCounts[newHost]
+	bestRank, newHostCount := 0, c.countConnections(newHost)
 	for element := c.connections.Front(); element != nil; element = element.Next() {
 		client := element.Value.(*Client)
-		hostCount := c.hostCounts[client.host]
+		hostCount := c.countConnections(client.host)
 		rank := 3 * hostCount
 		switch {
 		case hostCount < newHostCount:
@@ -117,8 +137,9 @@ func (c *Clients) selectVictim(newHost netip.Addr) (victim *Client) {
 func (c *Clients) remove(client *Client) {
 	c.connections.Remove(client.element)
 	client.element = nil
-	if c.hostCounts[client.host]--; c.hostCounts[client.host] == 0 {
-		delete(c.hostCounts, client.host)
+	usage := c.hosts[client.host]
+	if usage.connectionCount--; usage.connectionCount == 0 {
+		delete(c.hosts, client.host)
 	}
 }
 

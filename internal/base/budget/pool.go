@@ -12,6 +12,13 @@ const (
 	// pays for it, so small calls do not touch the pool's shared counter.
 	allowanceBytes = 16 << 10
 
+	// The accounts of one host may grow while they hold at most hostShareFactor times what is free, so
+	// that many connections leave memory to other hosts. One that holds nothing may go to twice that.
+	hostShareFactor = 7
+
+	// maxSmallChargeBytes covers the overhead of a call, and a request without a value.
+	maxSmallChargeBytes = 1 << 10
+
 	// contendedStallTimeout applies while other connections may need the memory,
 	// and ownStallTimeout while only the connection's own calls wait for it.
 	contendedStallTimeout = 2 * time.Second
@@ -22,6 +29,8 @@ const (
 type pool struct {
 	capacityBytes int64
 	usedBytes     atomic.Int64
+	// prefersSmallCharges gives them a quarter more of a share, so that a connection's large requests do not cause the refusal of its small ones.
+	prefersSmallCharges bool
 	// waiterCount counts the accounts with a waiting Reserve, and starvedCount
 	// those of them that are within their share.
 	waiterCount, starvedCount atomic.Int64
@@ -59,11 +68,15 @@ func (p *pool) wakeWaiters() {
 type Account struct {
 	pool      *pool
 	heldBytes atomic.Int64
+	// hostBytes is what all accounts of the connection's host hold of the pool.
+	hostBytes *atomic.Int64
 	// turn lets one Reserve at a time wait on the pool.
 	turn chan struct{}
 }
 
-func (a *Account) initialize(source *pool) { a.pool, a.turn = source, make(chan struct{}, 1) }
+func (a *Account) initialize(source *pool, hostBytes *atomic.Int64) {
+	a.pool, a.hostBytes, a.turn = source, hostBytes, make(chan struct{}, 1)
+}
 
 func getPooledBytes(heldBytes int64) int64 { return max(heldBytes-allowanceBytes, 0) }
 
@@ -71,10 +84,18 @@ func isWithinShare(heldBytes, freeBytes int64) bool {
 	return getPooledBytes(heldBytes) <= max(freeBytes, 0)/2
 }
 
+func (a *Account) isHostWithinShare(heldBytes, freeBytes int64) bool {
+	if heldBytes <= allowanceBytes {
+		freeBytes *= 2
+	}
+	return a.hostBytes.Load()/hostShareFactor <= freeBytes
+}
+
 // Charge accounts for memory that already exists, whether or not it fits.
 func (a *Account) Charge(byteCount int64) {
 	heldBytes := a.heldBytes.Add(byteCount)
 	if change := getPooledBytes(heldBytes) - getPooledBytes(heldBytes-byteCount); change != 0 {
+		a.hostBytes.Add(change)
 		a.pool.usedBytes.Add(change)
 		if change < 0 {
 			a.pool.wakeWaiters()
@@ -92,7 +113,12 @@ func (a *Account) TryCharge(byteCount int64) bool {
 		change := getPooledBytes(heldBytes+byteCount) - getPooledBytes(heldBytes)
 		if change > 0 {
 			usedBytes := a.pool.usedBytes.Load()
-			if freeBytes := a.pool.capacityBytes - usedBytes; change > freeBytes || !isWithinShare(heldBytes, freeBytes) {
+			freeBytes := a.pool.capacityBytes - usedBytes
+			sharedBytes := freeBytes
+			if a.pool.prefersSmallCharges && byteCount <= maxSmallChargeBytes {
+				sharedBytes += freeBytes / 4
+			}
+			if change > freeBytes || !isWithinShare(heldBytes, sharedBytes) || !a.isHostWithinShare(heldBytes, sharedBytes) {
 				return false
 			}
 			if !a.pool.usedBytes.CompareAndSwap(usedBytes, usedBytes+change) {
@@ -100,6 +126,9 @@ func (a *Account) TryCharge(byteCount int64) bool {
 			}
 		}
 		if a.heldBytes.CompareAndSwap(heldBytes, heldBytes+byteCount) {
+			if change != 0 {
+				a.hostBytes.Add(change)
+			}
 			return true
 		}
 		a.pool.usedBytes.Add(-change)
