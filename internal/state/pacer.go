@@ -13,15 +13,19 @@ import (
 // sliceKeys is the work, about a millisecond, after which a read lets others run.
 const sliceKeys = 2048
 
-// newScanSlots leaves three quarters of the processors to short reads, the log and apply.
-func newScanSlots() chan struct{} { return make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)) }
+// GetScanSlotCount returns the number of long reads that run at once. It leaves three quarters of the processors to short reads, the log and apply.
+func GetScanSlotCount() int { return max(runtime.GOMAXPROCS(0)/4, 1) }
+
+func newScanSlots() chan struct{} { return make(chan struct{}, GetScanSlotCount()) }
 
 // readPacer makes a long read cancellable, and makes it share a few processors
 // with the other long reads, round-robin. The first slice of a read never waits.
 type readPacer struct {
-	ctx      context.Context
-	slots    chan struct{}
-	hasSlot  bool
+	ctx     context.Context
+	slots   chan struct{}
+	hasSlot bool
+	// turns is set while the read has a turn from the ScanTurns of ctx.
+	turns    ScanTurns
 	keyCount int64
 	err      error
 }
@@ -66,7 +70,9 @@ func (p *readPacer) advance(count int64) bool {
 		return p.err == nil
 	}
 	p.keyCount = 0
-	p.releaseSlot()
+	if p.releaseSlot(); !p.startTurn() {
+		return false
+	}
 	select {
 	case p.slots <- struct{}{}:
 		p.hasSlot = true
@@ -87,4 +93,5 @@ func (p *readPacer) releaseSlot() {
 		p.hasSlot = false
 		<-p.slots
 	}
+	p.finishTurn()
 }

@@ -71,6 +71,8 @@ func (q *query) executeRange(request *pb.RangeRequest) (*pb.RangeResponse, error
 		if len(keys.End) == 0 || q.budget.examine(countCost) {
 			response.Count, err = q.reader.Count(keys)
 		}
+	case q.budget.pacer != nil && isLimitedDescent(request):
+		err = q.collectLastKeys(request, response)
 	case !command.IsKeyOrdered(request) || command.HasRevisionFilter(request):
 		err = q.collectSorted(request, response)
 	case len(keys.End) == 0 && keys.Revision <= 0:

@@ -151,14 +151,19 @@ func (q *query) readTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 // Only the last has Header, Count and More. No view is open during send, so a
 // slow client holds nothing back, and a compaction may end its stream.
 func (m *Machine) RangeStream(identity auth.Identity, request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
+	return m.RangeStreamContext(context.Background(), identity, request, send)
+}
+
+// RangeStreamContext is RangeStream, except that it stops when ctx ends.
+func (m *Machine) RangeStreamContext(ctx context.Context, identity auth.Identity, request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
 	if request.CountOnly || len(request.RangeEnd) == 0 {
-		response, err := m.Range(identity, request, 0)
+		response, err := m.RangeContext(ctx, identity, request, 0)
 		if err != nil {
 			return err
 		}
 		return send(response)
 	}
-	stream, pacer := rangeStream{request: request, remaining: newStoreQuery(request)}, m.newPacer(context.Background())
+	stream, pacer := rangeStream{request: request, remaining: newStoreQuery(request)}, m.newPacer(ctx)
 	for {
 		view, err := m.openRangeView(identity, request)
 		if err != nil {
@@ -168,7 +173,7 @@ func (m *Machine) RangeStream(identity auth.Identity, request *pb.RangeRequest, 
 		pacer.releaseSlot()
 		view.Close()
 		if err != nil {
-			return err
+			return cmp.Or(pacer.err, err)
 		}
 		isLast := chunk.Header != nil
 		if err := send(chunk); err != nil || isLast {
