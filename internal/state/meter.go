@@ -73,6 +73,9 @@ type workMeter struct {
 	copyBytes int64
 	// exempted is the part of command that others caused. It counts toward the debt alone.
 	exempted work
+	// putKeys is the part of command that its first MaxTxnOperations puts cost. It adds no debt, because
+	// it is proportional to their size in the log, which admission control bounds without a second proposal.
+	putKeys int64
 	// debt is the work of costly commands that log time has yet to repay. It keeps
 	// consecutive entries, each within its limit, from building a backlog.
 	debt work
@@ -103,7 +106,7 @@ func (m *workMeter) startEntry(elapsedMillis int64) {
 }
 
 func (m *workMeter) startCommand() {
-	m.command, m.exempted, m.copyBytes = work{}, work{}, 0
+	m.command, m.exempted, m.copyBytes, m.putKeys = work{}, work{}, 0, 0
 	switch {
 	case m.isEntryExhausted():
 		m.allowance = trivialWork
@@ -118,7 +121,7 @@ func (m *workMeter) finishCommand(hasFailed bool) {
 	if hasFailed {
 		m.add(work{bytes: -m.copyBytes})
 	}
-	if total := m.command.plus(m.exempted); m.isEnabled && total.exceeds(smallWork) {
+	if total := m.command.plus(m.exempted).plus(work{keys: -m.putKeys}); m.isEnabled && total.exceeds(smallWork) {
 		m.debt = m.debt.plus(total)
 	}
 }
@@ -186,6 +189,15 @@ func (m *workMeter) reserveCopy(needed work) error {
 	err := m.reserve(needed)
 	if err == nil {
 		m.copyBytes += needed.bytes
+	}
+	return err
+}
+
+// reservePut is reserveCopy for a put.
+func (m *workMeter) reservePut(needed work) error {
+	err := m.reserveCopy(needed)
+	if err == nil {
+		m.putKeys = min(m.putKeys+writeCost, command.MaxTxnOperations*writeCost)
 	}
 	return err
 }

@@ -37,7 +37,7 @@ func (a *applier) checkPut(request *pb.PutRequest) error {
 	if err := a.checkChurn(request.Key, int64(len(request.Value))+cost.bytes); err != nil {
 		return err
 	}
-	return a.meter.reserveCopy(cost)
+	return a.meter.reservePut(cost)
 }
 
 // checkKeySize refuses a long key unless it exists, so that lowering the limit leaves stored keys usable.
