@@ -6,15 +6,14 @@ import (
 	"net"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/peer"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
-	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 var errTooManyRequests = transport.PrepareError(rpctypes.ErrGRPCRequestTooManyRequests)
@@ -35,6 +34,8 @@ func getDefaultSlotCount(limits budget.ClientLimits) int64 {
 func (s *Server) newAdmissionController() (*admission.Controller, error) {
 	return admission.New(admission.Config{
 		SlotCount:        s.config.MaxInflightRequests,
+		ScanCount:        int64(state.GetScanSlotCount()),
+		Broadcast:        func(payload []byte) { s.broadcast(topicHeavyWrites, payload) },
 		MeasureLinkDelay: func() time.Duration { return s.grpc.MeasureLinkDelay() },
 		GetIntakeLevel: func() (waitingBytes, batchBytes int64) {
 			progress := s.backend.GetApplyProgress()
@@ -53,11 +54,12 @@ func (s *Server) newAdmissionController() (*admission.Controller, error) {
 
 // waitForAdmission blocks until the call of ctx has passed the gates of demand.
 func (s *Server) waitForAdmission(ctx context.Context, demand admission.Demand) error {
-	if s.admission.TryAdmit(&demand) {
+	caller := s.getCaller(ctx)
+	if s.admission.Classify(caller, &demand); s.admission.TryAdmit(&demand) {
 		return nil
 	}
 	s.recordThrottling(ctx, nil)
-	return convertAdmissionError(s.admission.Wait(ctx, s.getCaller(ctx), demand))
+	return convertAdmissionError(s.admission.Wait(ctx, caller, demand))
 }
 
 // waitForHandshake paces the TLS handshakes of the present Server, if there is one.
@@ -102,62 +104,19 @@ func getHostClient(address net.Addr) admission.Client {
 	return admission.Client{}
 }
 
-// chargeRead charges the caller for what a read cost beyond one small key, which its admission paid for.
-func (s *Server) chargeRead(ctx context.Context, result response) {
-	if cost := getReadCost(result) - admission.GetCost(1, 0); cost > admission.GetCost(1, 0) {
-		s.admission.Charge(cost, func() admission.Caller { return s.getCaller(ctx) })
-	}
+// scanTurns gives the slices of one call's long reads their turns, fairly between clients.
+type scanTurns struct {
+	server *Server
+	ctx    context.Context
 }
 
-// countedKeysPerOperation is the number of keys that a range counts in the time in which it returns one.
-const countedKeysPerOperation = 32
-
-func getReadCost(result response) (cost int64) {
-	switch result := result.(type) {
-	case *pb.RangeResponse:
-		cost = admission.GetCost(int(result.GetCount()/countedKeysPerOperation), 0)
-		for _, pair := range result.GetKvs() {
-			cost += admission.GetCost(1, len(pair.Key)+len(pair.Value))
-		}
-	case *pb.TxnResponse:
-		for _, operation := range result.GetResponses() {
-			cost += getReadCost(operation.GetResponseRange()) + getReadCost(operation.GetResponseTxn())
-		}
-	}
-	return cost
+// withScanTurns returns the context for a read that may be long.
+func (s *Server) withScanTurns(ctx context.Context) context.Context {
+	return state.WithScanTurns(ctx, scanTurns{s, ctx})
 }
 
-// getWriteDemand estimates the work of logging and applying proposal.
-func getWriteDemand(proposal *command.Command) admission.Demand {
-	operationCount, byteCount := 1, 0
-	if proposal.Put != nil {
-		byteCount = len(proposal.Put.Key) + len(proposal.Put.Value)
-	} else if proposal.Txn != nil {
-		operationCount, byteCount = measureTxn(proposal.Txn)
-	}
-	cost := admission.GetCost(operationCount, byteCount)
-	return admission.Demand{admission.Serving: cost, admission.Apply: cost, admission.LogSpace: int64(commandOverheadBytes*operationCount + byteCount)}
+func (t scanTurns) StartScan(keyCount int) error {
+	return convertAdmissionError(t.server.admission.StartScan(t.ctx, t.server.getCaller(t.ctx), getScanCost(keyCount)))
 }
 
-// commandOverheadBytes is about the size of a command in the log, without its keys and values.
-const commandOverheadBytes = 32
-
-// measureTxn counts the comparisons or the operations of the longer branch, whichever are
-// more. It counts the values of both branches, because the log holds both.
-func measureTxn(request *pb.TxnRequest) (operationCount, byteCount int) {
-	operationCount = max(len(request.Compare), len(request.Success), len(request.Failure), 1)
-	for _, branch := range command.GetBranches(request) {
-		for _, operation := range branch {
-			if put := operation.GetRequestPut(); put != nil {
-				byteCount += len(put.Key) + len(put.Value)
-			} else if nested := operation.GetRequestTxn(); nested != nil {
-				nestedCount, nestedBytes := measureTxn(nested)
-				operationCount, byteCount = operationCount+nestedCount, byteCount+nestedBytes
-			}
-		}
-	}
-	for _, compare := range request.Compare {
-		byteCount += len(compare.Key) + len(compare.GetValue())
-	}
-	return operationCount, byteCount
-}
+func (t scanTurns) FinishScan() { t.server.admission.FinishScan() }

@@ -58,9 +58,13 @@ type callOutcome struct {
 type startFunction[Request any] func(asyncCall, *Request) error
 
 // newAsyncHandler serves a call of the gRPC transport without a goroutine.
-func newAsyncHandler[Request any](s *Server, metrics *methodMetrics, start startFunction[Request]) transport.AsyncHandler {
+func newAsyncHandler[Request any](s *Server, metrics *methodMetrics, isRead bool, start startFunction[Request]) transport.AsyncHandler {
 	return func(transport *transport.Call) {
 		call := asyncCall{Context: transport, server: s, transport: transport, metrics: metrics, startedAt: time.Now()}
+		if isRead && s.admission.MustRefuseRead(func() any { return getCallerConnection(transport) }) {
+			call.finish(nil, errTooManyRequests)
+			return
+		}
 		request := new(Request)
 		err := s.checkLeader(transport)
 		if err == nil {
@@ -116,7 +120,8 @@ func (c *asyncCall) passGates(demand admission.Demand, slot admission.Resource, 
 		return
 	}
 	c.slot = slot
-	if c.server.admission.TryAdmit(&demand) {
+	caller := c.server.getCaller(c.Context)
+	if c.server.admission.Classify(caller, &demand); c.server.admission.TryAdmit(&demand) {
 		c.runAdmitted(next, nil)
 		return
 	}
@@ -124,7 +129,7 @@ func (c *asyncCall) passGates(demand admission.Demand, slot admission.Resource, 
 		c.server.recordThrottling(c.Context, c.request)
 	}
 	c.wasQueued = true
-	c.server.admission.Enqueue(c.Context, c.server.getCaller(c.Context), demand, func(err error) {
+	c.server.admission.Enqueue(c.Context, caller, demand, func(err error) {
 		c.runAdmitted(next, convertAdmissionError(err))
 	})
 }
@@ -202,12 +207,12 @@ func (c asyncCall) resumeAfter(pending replica.Pending, next continuation) {
 		batch = &callBatch{calls: make([]continuation, 0, w.previousLength), createdAt: time.Now(), latency: &w.latency}
 		w.stall.startWait(batch.createdAt)
 		w.batches[pending] = batch
-		go w.runBatch(c.server.abortCtx, pending, batch)
+		go w.runBatch(c.server.abortCtx, c.server.admission, pending, batch)
 	}
 	batch.calls = append(batch.calls, next)
 }
 
-func (w *waitingCalls) runBatch(ctx context.Context, pending replica.Pending, batch *callBatch) {
+func (w *waitingCalls) runBatch(ctx context.Context, controller *admission.Controller, pending replica.Pending, batch *callBatch) {
 	batch.results, batch.err = pending.Wait(ctx)
 	if batch.err == nil {
 		w.stall.recordSuccess()
@@ -226,6 +231,9 @@ func (w *waitingCalls) runBatch(ctx context.Context, pending replica.Pending, ba
 	batch.releasedAt, batch.initialWorkerCount = time.Now(), int64(min(1+len(batch.calls)/callsPerWorker, maxInitialWorkerCount))
 	batch.workerCount.Store(1)
 	batch.runWorker()
+	if stages := &batch.stages; batch.hasStages && !stages.IsBarrier {
+		controller.RecordCommit(stages.Gather + stages.Store + stages.Apply + time.Since(batch.releasedAt))
+	}
 }
 
 // callBatch is the calls that one outcome releases.

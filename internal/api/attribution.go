@@ -105,7 +105,7 @@ func describeRequest(request any) (class usage.Class, key []byte, byteCount int6
 		if class = usage.Writes; command.IsReadOnlyTxn(request) {
 			class = usage.Reads
 		}
-		_, size := measureTxn(request)
+		size := measureTxn(request).byteCount
 		return class, findFirstKey(request), int64(size)
 	case *pb.WatchRequest:
 		return usage.OtherCalls, request.GetCreateRequest().GetKey(), 0

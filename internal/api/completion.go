@@ -25,9 +25,9 @@ const (
 func (s *Server) completeResult(ctx context.Context, proposal command.Command, result state.Result) (_ state.Result, err error) {
 	for backoff := minDeferralBackoff; result.NeedsProposal(); backoff = min(2*backoff, maxDeferralBackoff) {
 		if errors.Is(result.Err, state.ErrProofRequired) {
-			proposal.CompareProof, err = s.state.ProveCompares(ctx, proposal.Txn, nil)
+			proposal.CompareProof, err = s.state.ProveCompares(s.withScanTurns(ctx), proposal.Txn, nil)
 		} else if err = (scheduler.System{}).Sleep(ctx, rand.N(backoff)); err == nil && proposal.CompareProof != nil {
-			proposal.CompareProof, err = s.state.ProveCompares(ctx, proposal.Txn, proposal.CompareProof)
+			proposal.CompareProof, err = s.state.ProveCompares(s.withScanTurns(ctx), proposal.Txn, proposal.CompareProof)
 		}
 		if err == nil {
 			err = s.waitForAdmission(ctx, getWriteDemand(&proposal))
@@ -46,7 +46,7 @@ func (s *Server) completeResult(ctx context.Context, proposal command.Command, r
 	defer deferred.Release()
 	result = state.Result{}
 	err = runRead(ctx, func(maxBytes int64) (err error) {
-		result.Response, err = s.state.ReadResponse(ctx, deferred, maxBytes)
+		result.Response, err = s.state.ReadResponse(s.withScanTurns(ctx), deferred, maxBytes)
 		return err
 	})
 	// The write has taken effect, so its error must not look like a refusal.

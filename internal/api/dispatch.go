@@ -119,7 +119,7 @@ func (s *Server) runShortCall(ctx context.Context, slot admission.Resource, run 
 	if slot == admission.StoreSlots && s.mustKeepHeadroom(ctx) {
 		return errTooManyRequests
 	}
-	demand := admission.Demand{admission.Serving: admission.GetCost(1, 0)}
+	demand := getReadDemand(admission.GetCost(1, 0))
 	demand[slot] = 1
 	if err := s.waitForAdmission(ctx, demand); err != nil {
 		return err

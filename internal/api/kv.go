@@ -29,9 +29,11 @@ func (s *kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStre
 	if err != nil {
 		return err
 	}
+	meter := s.admission.NewMeter(s.getCaller(stream.Context()))
 	// Only the first chunk can have a future revision, so a second attempt repeats nothing.
 	return s.confirmFutureRevision(stream.Context(), func() error {
-		return s.state.RangeStream(identity, request, func(chunk *pb.RangeResponse) error {
+		return s.state.RangeStreamContext(s.withScanTurns(stream.Context()), identity, request, func(chunk *pb.RangeResponse) error {
+			meter.Pay(stream.Context(), getResponseCost(chunk))
 			if chunk.Header != nil {
 				s.completeHeader(chunk.Header)
 			}
@@ -76,7 +78,7 @@ func executeRead[Request any, Response response](ctx context.Context, s *Server,
 ) (none Response, err error) {
 	var result Response
 	err = runRead(ctx, func(maxBytes int64) (err error) {
-		result, err = read(s.state, ctx, identity, request, maxBytes)
+		result, err = read(s.state, s.withScanTurns(ctx), identity, request, maxBytes)
 		return err
 	})
 	if err != nil {

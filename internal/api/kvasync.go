@@ -26,7 +26,7 @@ func (s *Server) registerAsyncMethods() {
 
 func registerAsyncMethod[Request any](s *Server, name string, start startFunction[Request]) {
 	service := pb.KV_ServiceDesc.ServiceName
-	s.grpc.RegisterAsync("/"+service+"/"+name, newAsyncHandler(s, s.listener.metrics.resolveUnary(service, name), start))
+	s.grpc.RegisterAsync("/"+service+"/"+name, newAsyncHandler(s, s.listener.metrics.resolveUnary(service, name), name == "Range", start))
 }
 
 func startRangeCall(call asyncCall, request *pb.RangeRequest) error {
@@ -85,9 +85,10 @@ func (r *asyncRead) start(allowsStale bool) (err error) {
 		slot = admission.LocalSlots
 	}
 	if r.txnRequest != nil {
-		cost = admission.GetCost(measureTxn(r.txnRequest))
+		size := measureTxn(r.txnRequest)
+		cost = admission.GetCost(size.operationCount, size.byteCount)
 	}
-	r.admit(admission.Demand{admission.Serving: cost}, slot, r)
+	r.admit(getReadDemand(cost), slot, r)
 	return nil
 }
 

@@ -57,12 +57,13 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTim
 	}
 	var response *pb.LeaseTimeToLiveResponse
 	if err := runRead(ctx, func(maxBytes int64) (err error) {
-		response, err = s.state.LeaseTimeToLive(ctx, identity, request, maxBytes)
+		response, err = s.state.LeaseTimeToLive(s.withScanTurns(ctx), identity, request, maxBytes)
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	response.TTL = min(response.TTL, s.backend.Leases().GetRemainingTTL(request.ID))
+	s.chargeRead(ctx, response)
 	s.completeHeader(response.Header)
 	return response, nil
 }
@@ -74,11 +75,12 @@ func (s *leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest
 	}
 	var response *pb.LeaseLeasesResponse
 	if err := runRead(ctx, func(maxBytes int64) (err error) {
-		response, err = s.state.LeaseLeases(ctx, identity, maxBytes)
+		response, err = s.state.LeaseLeases(s.withScanTurns(ctx), identity, maxBytes)
 		return err
 	}); err != nil {
 		return nil, err
 	}
+	s.chargeRead(ctx, response)
 	s.completeHeader(response.Header)
 	return response, nil
 }

@@ -32,7 +32,7 @@ func (l *Listener) ReceivePeerMessage(memberID uint64, message []byte) {
 	case topicUserDemands:
 		server.admission.SetPeerDemands(memberID, admission.DecodeUserDemands(payload))
 	case topicHeavyWrites:
-		_ = payload
+		server.admission.ReceiveReport(memberID, payload)
 	}
 }
 

@@ -19,7 +19,7 @@ func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenan
 	if err != nil {
 		return err
 	}
-	contents, err := s.state.ExportPaced(stream.Context(), identity)
+	contents, err := s.state.ExportPaced(s.withScanTurns(stream.Context()), identity)
 	if err != nil {
 		return err
 	}

@@ -35,9 +35,13 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	message := new(watchMessage) // SendMsg does not retain it.
+	meter := s.server.admission.NewMeter(s.server.getCaller(ctx))
 	return s.server.hub.Serve(ctx, watch.Connection{
 		Requests: receiveRequests(ctx, cancel, func() (*pb.WatchRequest, error) { return s.receiveRequest(ctx, stream) }),
 		Send: func(response *watch.Response) error {
+			if _, byteCount := response.MeasureEvents(); meter.Pay(ctx, getWatchResponseCost(byteCount)) {
+				s.server.recordThrottling(ctx, nil)
+			}
 			message.response, message.header.Revision = response, response.Revision
 			s.server.completeHeader(&message.header)
 			return stream.SendMsg(message)

@@ -121,5 +121,7 @@ func (w *asyncWrite) finishResult(result state.Result) {
 		go w.proposeAfterAuthorization()
 		return
 	}
-	w.finish(getResponse[response](result))
+	answer, err := getResponse[response](result)
+	w.server.chargeRead(w.Context, answer)
+	w.finish(answer, err)
 }

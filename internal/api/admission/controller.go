@@ -5,6 +5,9 @@
 // connections of one client. A call is refused only when its connection's demand has stayed above
 // its share for seconds. The capacity of each gate follows delays that the member measures.
 //
+// Heavy callers pass a gate of their own first. It keeps the resources far enough from saturation that light callers
+// wait for none of them, and opens fully while there are no light callers.
+//
 // Lease renewals pass no gate, so they go ahead of every waiting call.
 // journal/admission.md has the alternatives and the measurements.
 package admission
@@ -13,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +39,10 @@ const (
 	Handshakes Resource = iota
 	// WatchCreations does the same for new watches.
 	WatchCreations
+	// HeavyReads is what heavy callers may use of the processors and the link. Its unit is that of GetCost.
+	HeavyReads
+	// HeavyWrites is what they may use of the cluster's log and apply. Its unit is that of GetWriteCost.
+	HeavyWrites
 	// Serving is the processors and the network link. Its unit is that of GetCost.
 	Serving
 	// Apply is the cluster's capacity to apply writes. Its unit is that of GetCost.
@@ -42,6 +50,8 @@ const (
 	// LogSpace is the room in this member's next batch, in bytes. The log takes commands in order of
 	// arrival, so any more that waited there would delay the writes and renewals of all clients.
 	LogSpace
+	// Scans counts the long reads that run. It never refuses.
+	Scans
 	// StoreSlots counts the calls in flight that wait for the object store. Slots come last, so a refused call holds none.
 	StoreSlots
 	// LocalSlots counts the other calls in flight, so that an outage of the store takes nothing from them.
@@ -50,7 +60,9 @@ const (
 )
 
 func (r Resource) String() string {
-	return [resourceCount]string{"handshakes", "watch_creations", "serving", "apply", "log_space", "store_slots", "local_slots"}[r]
+	return [resourceCount]string{
+		"handshakes", "watch_creations", "heavy_reads", "heavy_writes", "serving", "apply", "log_space", "scans", "store_slots", "local_slots",
+	}[r]
 }
 
 // Demand holds the cost of a call at each gate. Zero skips the gate.
@@ -62,6 +74,14 @@ const operationBytes = 8 << 10
 // GetCost returns the cost of operationCount reads or writes of one key, which move byteCount bytes in all.
 func GetCost(operationCount, byteCount int) int64 {
 	return int64(operationCount)*operationBytes + int64(byteCount)
+}
+
+// writeBytes is the number of bytes that take as long to log and apply as one small write. Every member and several PUTs get each byte.
+const writeBytes = 1 << 10
+
+// GetWriteCost is GetCost for the gate HeavyWrites.
+func GetWriteCost(operationCount, byteCount int) int64 {
+	return int64(operationCount)*writeBytes + int64(byteCount)
 }
 
 // Client is the unit of fairness: a user, or the host of calls without one.
@@ -81,6 +101,10 @@ type Caller struct {
 type Config struct {
 	// SlotCount is the capacity of StoreSlots, and of LocalSlots.
 	SlotCount int64
+	// ScanCount is the capacity of Scans.
+	ScanCount int64
+	// Broadcast, unless nil, passes payload to ReceiveReport on every peer. It does not block.
+	Broadcast func(payload []byte)
 	// MeasureLinkDelay returns how long output waits in a queue that most clients share.
 	MeasureLinkDelay func() time.Duration
 	GetApplyProgress func() ApplyProgress
@@ -102,6 +126,11 @@ type Controller struct {
 	probe        delayProbe
 	regulator    *regulator
 	inputDelay   DecayingMean
+	classifier   classifier
+	cluster      *clusterWriters
+	commits      commitLatencies
+	// refusedAt holds, for the slot of each connection, one more than classifier.now at its last refusal on arrival.
+	refusedAt [meterSlotCount]atomic.Int64
 }
 
 // New returns a Controller. The caller must call Run.
@@ -116,7 +145,8 @@ func New(config Config) (*Controller, error) {
 }
 
 func newController(config Config, now time.Time) *Controller {
-	c := &Controller{hasWaiters: make(chan struct{}, 1), createdAt: now}
+	c := &Controller{hasWaiters: make(chan struct{}, 1), createdAt: now, cluster: newClusterWriters(config.Broadcast, now)}
+	c.classifier.initialize(runtime.GOMAXPROCS(0))
 	for resource := range resourceCount {
 		c.gates[resource].initialize(resource, config)
 	}
@@ -144,6 +174,26 @@ func (c *Controller) Run(ctx context.Context) {
 			w.resume(ErrStopped)
 		}
 	}
+}
+
+// Classify counts the costs at HeavyReads and HeavyWrites, and removes each from demand unless the caller is heavy there.
+func (c *Controller) Classify(caller Caller, demand *Demand) {
+	for _, resource := range [...]Resource{HeavyReads, HeavyWrites} {
+		if demand[resource] > 0 && !c.classifier.addCost(resource, caller, demand[resource]) {
+			demand[resource] = 0
+		}
+	}
+	if demand[HeavyWrites] > 0 {
+		c.cluster.addClient(caller.Client)
+	}
+}
+
+// RecordCommit takes the time from the proposal of one of this member's batches until its calls were answered.
+func (c *Controller) RecordCommit(latency time.Duration) { c.commits.add(latency) }
+
+// ReceiveReport takes what a peer has passed to Config.Broadcast. It ignores an invalid payload.
+func (c *Controller) ReceiveReport(memberID uint64, payload []byte) {
+	c.cluster.receiveReport(time.Now(), memberID, payload)
 }
 
 // TryAdmit passes the gates that are open, and removes their costs from demand.
@@ -187,13 +237,12 @@ func (c *Controller) StartWrite(cost int64) { c.gates[Apply].window.startedCost.
 // FinishWrite undoes StartWrite.
 func (c *Controller) FinishWrite(cost int64) { c.gates[Apply].window.finishedCost.Add(cost) }
 
-// Charge adds a cost of Serving that was unknown when the call was admitted. Under
-// contention it calls getCaller, and the connection's next calls wait until the cost is paid.
-func (c *Controller) Charge(cost int64, getCaller func() Caller) {
-	if !c.gates[Serving].tryPass(cost) {
-		debt := newWaiter(context.Background(), getCaller(), Demand{Serving: cost}, func(error) {}, time.Now())
-		debt.isDebt = true
-		c.advance(debt)
+// Charge adds a cost of a read that was unknown when the call was admitted.
+// Under contention, the connection's next calls wait until the cost is paid.
+func (c *Controller) Charge(caller Caller, cost int64) {
+	demand := Demand{HeavyReads: cost, Serving: cost}
+	if c.Classify(caller, &demand); !c.TryAdmit(&demand) {
+		c.advance(newDebt(context.Background(), caller, demand, func(error) {}))
 	}
 }
 
@@ -226,8 +275,14 @@ func (c *Controller) advance(w *waiter) {
 	for w.demand[resource] == 0 {
 		resource++
 	}
+	if w.spread = 1; resource == HeavyWrites {
+		w.spread = c.cluster.getSpread(w.caller.Client)
+	}
 	isFirst, err := c.gates[resource].enqueue(w)
 	if err != nil {
+		if !w.isWrite && !w.isDebt {
+			c.rememberRefusal(w.caller.Connection)
+		}
 		w.resume(err)
 	} else if isFirst {
 		select {
@@ -254,19 +309,25 @@ func (c *Controller) runDispatcher(ctx context.Context) {
 func (c *Controller) dispatch(now time.Time) (hasWaiters bool) {
 	hasWaiters = c.users.dispatch(now)
 	for resource := range resourceCount {
-		g := &c.gates[resource]
-		if g.waitingCount.Load() == 0 {
-			continue
-		}
-		for _, w := range g.release(now) {
-			if w.err != nil {
-				w.resume(w.err)
-			} else {
-				w.demand[resource] = 0
-				c.advance(w)
-			}
-		}
-		hasWaiters = hasWaiters || g.waitingCount.Load() > 0
+		c.dispatchGate(now, resource)
+		hasWaiters = hasWaiters || c.gates[resource].waitingCount.Load() > 0
 	}
 	return hasWaiters
+}
+
+func (c *Controller) dispatchGate(now time.Time, resource Resource) {
+	g := &c.gates[resource]
+	if g.waitingCount.Load() == 0 {
+		return
+	}
+	for _, w := range g.release(now) {
+		if w.err != nil {
+			w.resume(w.err)
+			continue
+		}
+		if w.demand[resource] = 0; g.isForHeavyCallers() {
+			w.arrivedAt, w.maxWait = now, w.maxWait-now.Sub(w.arrivedAt)
+		}
+		c.advance(w)
+	}
 }

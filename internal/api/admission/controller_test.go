@@ -24,7 +24,9 @@ type memberModel struct {
 	resource Resource
 	// isLink makes the bottleneck of Serving the link instead of the processors.
 	isLink bool
-	now    time.Time
+	// isClassified makes the calls pass HeavyReads too.
+	isClassified bool
+	now          time.Time
 	// capacity is in cost per second. externalDelay is a delay that no call causes.
 	capacity      float64
 	externalDelay time.Duration
@@ -60,7 +62,7 @@ type clientModel struct {
 
 func newTestConfig(slotCount int64) Config {
 	return Config{
-		SlotCount: slotCount, MeasureLinkDelay: func() time.Duration { return 0 }, CountConnections: func() int { return 100 },
+		SlotCount: slotCount, ScanCount: 1, MeasureLinkDelay: func() time.Duration { return 0 }, CountConnections: func() int { return 100 },
 		GetApplyProgress: func() ApplyProgress { return ApplyProgress{} }, GetIntakeLevel: func() (int64, int64) { return 0, 1 << 20 },
 	}
 }
@@ -109,7 +111,10 @@ func (m *memberModel) sendCall(client *clientModel) {
 	call := &modelCall{client: client, sentAt: m.now, remainingCost: float64(client.cost)}
 	var demand Demand
 	demand[m.resource] = client.cost
-	client.inFlightCount++
+	if client.inFlightCount++; m.isClassified {
+		demand[HeavyReads] = client.cost
+		m.Classify(client.caller, &demand)
+	}
 	m.advance(newWaiter(context.Background(), client.caller, demand, func(err error) {
 		if err != nil {
 			client.inFlightCount--
@@ -369,7 +374,7 @@ func TestChargeDelaysOnlyItsConnection(t *testing.T) {
 	m.now = time.Now()
 	m.gates[Serving].setRate(m.now, m.capacity)
 	scanner, light := m.addClient("", clientModel{}), m.addClient("", clientModel{})
-	m.Charge(int64(m.capacity/20), func() Caller { return scanner.caller })
+	m.Charge(scanner.caller, int64(m.capacity/20))
 	m.sendCall(scanner)
 	m.sendCall(light)
 	m.run(80 * time.Millisecond)

@@ -64,10 +64,10 @@ func (q *fairQueue) selectFlow() *flow {
 }
 
 func (f *flow) getNextCost() int64 {
-	if f.head != nil {
-		return f.head.getInstallment()
+	if f.head == nil {
+		f = f.active[0]
 	}
-	return f.active[0].head.getInstallment()
+	return f.head.getInstallment() * f.head.spread
 }
 
 // push appends w to a connection.

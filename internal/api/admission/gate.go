@@ -11,7 +11,9 @@ import (
 const (
 	// maxBurstWait is how long a call waits before it is refused. It is below etcd's request timeout of 7 s.
 	maxBurstWait = 4 * time.Second
-	// maxSheddingWait replaces it on a connection that had a refusal within the last sheddingPeriod.
+	// maxHeavyWait replaces it at the gates for heavy callers, which are narrow by choice. A loader is to be slowed there, not refused.
+	maxHeavyWait = 30 * time.Second
+	// maxSheddingWait replaces both on a connection that had a refusal within the last sheddingPeriod.
 	// That connection's demand does not slow down with the delay, so a long queue would only add latency.
 	maxSheddingWait = 100 * time.Millisecond
 	sheddingPeriod  = 2 * time.Second
@@ -29,27 +31,35 @@ type waiter struct {
 	caller Caller
 	demand Demand
 	resume func(error)
-	// arrivedAt is the start of its wait at any gate, and maxWait the limit of that wait.
+	// arrivedAt is the start of its wait, and maxWait what its deadline allows. They start again after a gate for heavy callers.
 	arrivedAt time.Time
 	maxWait   time.Duration
 	// cost is what it has yet to pay at the present gate, and next the connection's next waiter there.
 	cost int64
 	next *waiter
+	// spread multiplies the cost in the queue's order. It is the number of members on which the client has a share.
+	spread int64
 	// err is the reason of a refusal.
 	err error
 	// isDebt marks a waiter that only pays for a call that has already run.
 	isDebt bool
+	// isWrite marks a call whose refusal a client is unlikely to recover from.
+	isWrite bool
 }
 
 func (w *waiter) getInstallment() int64 { return min(w.cost, maxInstallment) }
 
 func newWaiter(ctx context.Context, caller Caller, demand Demand, resume func(error), now time.Time) *waiter {
-	w := &waiter{ctx: ctx, caller: caller, demand: demand, resume: resume, arrivedAt: now, maxWait: maxBurstWait}
+	w := &waiter{ctx: ctx, caller: caller, demand: demand, resume: resume, arrivedAt: now, maxWait: maxHeavyWait, spread: 1, isWrite: demand[LogSpace] > 0}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// A call that started just before its deadline would do its work for nothing.
-		w.maxWait = min(max(deadline.Sub(now)/5*4, maxSheddingWait), maxBurstWait)
+		w.maxWait = min(max(deadline.Sub(now)/5*4, maxSheddingWait), maxHeavyWait)
 	}
 	return w
+}
+
+func newDebt(ctx context.Context, caller Caller, demand Demand, resume func(error)) *waiter {
+	return &waiter{ctx: ctx, caller: caller, demand: demand, resume: resume, arrivedAt: time.Now(), maxWait: maxBurstWait, isDebt: true}
 }
 
 // gate is a limit with a fair queue in front.
@@ -62,13 +72,14 @@ type gate struct {
 	window applyWindow
 
 	waitingCount, delayedCount, refusedCount atomic.Int64
-	// unservedCost is the total cost of the calls that wait or have left without passing.
-	unservedCost atomic.Int64
+	// waitingCost is what the waiters have yet to pay. unservedCost also has the cost of those
+	// that have left without passing, and servedCost the total that waiters have paid.
+	waitingCost, unservedCost, servedCost atomic.Int64
 
 	mutex   sync.Mutex
 	queue   fairQueue
 	sweptAt time.Time
-	// sheddingUntil applies to every connection.
+	// sheddingUntil applies to the reads of every connection.
 	sheddingUntil time.Time
 	isStopped     bool
 }
@@ -79,6 +90,9 @@ func (g *gate) initialize(resource Resource, config Config) {
 	case StoreSlots, LocalSlots:
 		g.limit = &g.slots
 		g.slots.capacity.Store(config.SlotCount)
+	case Scans:
+		g.limit = &g.slots
+		g.slots.capacity.Store(config.ScanCount)
 	case Apply:
 		g.window.guaranteed, g.limit = &g.bucket, &g.window
 		g.window.size.Store(math.MaxInt64)
@@ -90,7 +104,11 @@ func (g *gate) initialize(resource Resource, config Config) {
 	}
 }
 
-func (g *gate) canRefuse() bool { return g.resource != Handshakes && g.resource != WatchCreations }
+func (g *gate) canRefuse() bool {
+	return g.resource != Handshakes && g.resource != WatchCreations && g.resource != Scans
+}
+
+func (g *gate) isForHeavyCallers() bool { return g.resource == HeavyReads || g.resource == HeavyWrites }
 
 func (g *gate) tryPass(cost int64) bool { return g.waitingCount.Load() == 0 && g.limit.tryTake(cost) }
 
@@ -102,7 +120,13 @@ func (g *gate) setRate(now time.Time, rate float64) {
 	g.bucket.setRate(rate)
 }
 
-// shedUntil limits every wait to maxSheddingWait until end.
+func (g *gate) isShedding(now time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return now.Before(g.sheddingUntil)
+}
+
+// shedUntil limits the waits of all reads to maxSheddingWait, and their number to maxSheddingBacklog for each connection.
 func (g *gate) shedUntil(end time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -119,11 +143,13 @@ func (g *gate) enqueue(w *waiter) (isFirst bool, err error) {
 	g.unservedCost.Add(w.cost)
 	connection := g.queue.getFlow(w.caller)
 	// Each client leaves more room than it takes, and so does each of its connections.
-	if g.canRefuse() && connection.waitingCount+connection.parent.waitingCount >= maxWaitingCount-g.queue.root.waitingCount {
+	isFull := connection.waitingCount+connection.parent.waitingCount >= maxWaitingCount-g.queue.root.waitingCount
+	if g.canRefuse() && (isFull || connection.waitingCount >= maxSheddingBacklog && g.isShed(w, w.arrivedAt)) {
 		g.countRefusal(connection, w, w.arrivedAt)
 		return false, ErrOverloaded
 	}
 	connection.push(w)
+	g.waitingCost.Add(w.cost)
 	g.delayedCount.Add(1)
 	return g.waitingCount.Add(1) == 1, nil
 }
@@ -133,6 +159,7 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.limit.refill(now)
+	var paidCost, abandonedCost int64
 	for connection := g.queue.selectFlow(); connection != nil; connection = g.queue.selectFlow() {
 		w := connection.head
 		if w.err = w.ctx.Err(); w.err != nil {
@@ -146,8 +173,8 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 		if w.cost -= installment; w.cost == 0 {
 			released = append(released, connection.pop())
 		}
-		connection.serve(installment)
-		g.unservedCost.Add(-installment)
+		connection.serve(installment * w.spread)
+		paidCost += installment
 	}
 	if now.Sub(g.sweptAt) >= sweepInterval {
 		g.sweptAt = now
@@ -157,6 +184,12 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 			}
 		})
 	}
+	for _, w := range released {
+		abandonedCost += w.cost
+	}
+	g.servedCost.Add(paidCost)
+	g.unservedCost.Add(-paidCost)
+	g.waitingCost.Add(-paidCost - abandonedCost)
 	g.waitingCount.Add(-int64(len(released)))
 	return released
 }
@@ -165,8 +198,10 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 func (g *gate) checkExpiry(connection *flow, now time.Time) bool {
 	w := connection.head
 	maxWait := w.maxWait
-	if now.Before(g.sheddingUntil) || connection.isShedding(now) {
+	if g.isShed(w, now) || connection.isShedding(now) {
 		maxWait = maxSheddingWait
+	} else if !g.isForHeavyCallers() {
+		maxWait = min(maxWait, maxBurstWait)
 	}
 	if w.err = w.ctx.Err(); w.err == nil && g.canRefuse() && now.Sub(w.arrivedAt) > maxWait {
 		w.err = ErrOverloaded
@@ -175,12 +210,17 @@ func (g *gate) checkExpiry(connection *flow, now time.Time) bool {
 	return w.err != nil
 }
 
+// isShed reports whether a general overload applies to w.
+func (g *gate) isShed(w *waiter, now time.Time) bool {
+	return !w.isWrite && !w.isDebt && now.Before(g.sheddingUntil)
+}
+
 func (g *gate) countRefusal(connection *flow, w *waiter, now time.Time) {
 	if w.isDebt {
 		return
 	}
-	// A call with a short deadline says nothing about the connection's other calls.
-	if w.maxWait >= maxBurstWait/8 || connection.isShedding(now) {
+	// A call with a short deadline says nothing about the connection's other calls, nor does a read in a general overload.
+	if w.maxWait >= maxBurstWait/8 && !g.isShed(w, now) || connection.isShedding(now) {
 		connection.sheddingUntil = now.Add(sheddingPeriod)
 	}
 	g.refusedCount.Add(1)
@@ -204,6 +244,17 @@ func (g *gate) countWaitingConnections() (count int) {
 		count += len(client.active)
 	}
 	return count
+}
+
+// visitWaitingCallers passes each connection that has a waiter, with the arrival of its oldest.
+func (g *gate) visitWaitingCallers(visit func(caller Caller, arrivedAt time.Time)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, client := range g.queue.root.active {
+		for _, connection := range client.active {
+			visit(connection.head.caller, connection.head.arrivedAt)
+		}
+	}
 }
 
 // stop returns all waiters.

@@ -22,6 +22,9 @@ type tokenBucket struct {
 	// capacity is the number of tokens in a full bucket.
 	capacity atomic.Int64
 
+	// minCapacity is set before the first use.
+	minCapacity int64
+
 	rate       float64
 	refilledAt time.Time
 }
@@ -53,7 +56,7 @@ func (b *tokenBucket) setRate(rate float64) {
 		b.earned.Store(math.MaxInt64)
 		return
 	}
-	b.capacity.Store(max(int64(rate*burstPeriod.Seconds()), 1))
+	b.capacity.Store(max(int64(rate*burstPeriod.Seconds()), b.minCapacity, 1))
 	if wasUnlimited || rate == 0 {
 		b.earned.Store(b.spent.Load())
 	}

@@ -91,6 +91,12 @@ func (l *rateLimit) getThroughput() (passedRate, excessRate float64) {
 	return (latest.passed - earlier.passed) / seconds, float64(latest.unserved-earlier.unserved) / seconds
 }
 
+// getQueuedCost returns the admitted cost that has yet to leave the bottleneck.
+func (l *rateLimit) getQueuedCost() float64 {
+	latest := l.history[historyLength-1]
+	return float64(latest.admitted) - latest.passed
+}
+
 // adjustRate follows record. A limit starts once the delay has lasted onsetTime, and is at least guaranteedRate.
 func (l *rateLimit) adjustRate(target, onsetTime time.Duration, guaranteedRate float64) float64 {
 	throughput, _ := l.getThroughput()
@@ -105,8 +111,7 @@ func (l *rateLimit) adjustRate(target, onsetTime time.Duration, guaranteedRate f
 		l.rate = max(l.rate, throughput) * probingFactor
 	default:
 		// Acting on the age alone would overshoot, because it goes on rising after the queue has begun to shrink.
-		latest := l.history[historyLength-1]
-		excessCost := float64(latest.admitted) - latest.passed - target.Seconds()*throughput
+		excessCost := l.getQueuedCost() - target.Seconds()*throughput
 		l.rate = max(throughput-excessCost/drainTime.Seconds(), throughput/2)
 	}
 	l.rate = max(l.rate, guaranteedRate, minRate)

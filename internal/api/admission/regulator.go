@@ -24,12 +24,10 @@ const (
 	processorOnsetDelay = 100 * time.Millisecond
 	processorOnsetTime  = 800 * time.Millisecond
 	// The processors count as saturated from saturatedUtilization. Once that has lasted saturationTime,
-	// which lets a burst pass, only saturatedSlotCount calls wait for the store, and no others wait long.
-	saturatedUtilization = 0.93
-	saturationTime       = 3 * time.Second
+	// which lets a burst pass, only saturatedSlotCount calls wait for the store.
+	saturatedUtilization = 0.9
+	saturationTime       = 300 * time.Millisecond
 	saturatedSlotCount   = 20_000
-	// generalWaitingShare is the part of the connections that must wait for the processors to make an overload general.
-	generalWaitingShare = 0.5
 	// guaranteedShare is the part of its measured capacity that a gate passes whatever the delay. A delay that
 	// remains at that rate has another cause. guaranteedBatchingShare goes with maxBatchingDelay at the
 	// processors, because refusing a small read takes them almost as long as answering it.
@@ -72,6 +70,8 @@ type sample struct {
 // regulator sets the rates of the gates. One goroutine uses it.
 type regulator struct {
 	gates          *[resourceCount]gate
+	classifier     *classifier
+	createdAt      time.Time
 	config         Config
 	processorCount float64
 	applyMonitor   ApplyMonitor
@@ -80,10 +80,16 @@ type regulator struct {
 
 	// The shortest delays since the last adjustment. An age is negative before the first sample.
 	inputQueue, linkQueue, applyQueue queueDelay
+	// inputDelaySum and sampleCount cover the same samples.
+	inputDelaySum time.Duration
+	sampleCount   int
 	// windows holds the sample of each adjustment in the last throughputWindow, oldest first.
 	windows []timedSample
 
-	serving *rateLimit
+	serving     *rateLimit
+	heavyReads  *heavyRate
+	heavyWrites writeRegulator
+	overloads   [resourceCount]overloadDetector
 	// unsaturatedAt is when the processors were last below saturatedUtilization.
 	unsaturatedAt time.Time
 	// usualWriteRate is this member's own, or an equal share of the cluster's, while apply keeps up.
@@ -102,8 +108,12 @@ type timedSample struct {
 
 func newRegulator(c *Controller, config Config, now time.Time) *regulator {
 	r := &regulator{
-		gates: &c.gates, config: config, processorCount: float64(runtime.GOMAXPROCS(0)), serving: newRateLimit(now), unsaturatedAt: now,
+		gates: &c.gates, classifier: &c.classifier, createdAt: now, config: config,
+		processorCount: float64(runtime.GOMAXPROCS(0)), serving: newRateLimit(now), unsaturatedAt: now,
 	}
+	r.heavyReads = newHeavyRate(&r.gates[HeavyReads], now, startReadRatePerCore*r.processorCount, minReadRatePerCore*r.processorCount)
+	r.gates[HeavyWrites].bucket.minCapacity = minWriteBurst
+	r.heavyWrites = writeRegulator{heavyRate: newHeavyRate(&r.gates[HeavyWrites], now, startWriteRate, minWriteRate), gates: r.gates, latencies: &c.commits, cluster: c.cluster, unlimitedAt: now}
 	r.resetDelays()
 	for resource := range r.setupRates {
 		r.adjustSetupRate(now, Resource(resource), false)
@@ -123,6 +133,7 @@ func (r *regulator) takeSample(now time.Time, inputDelay time.Duration) sample {
 
 func (r *regulator) resetDelays() {
 	r.inputQueue, r.linkQueue, r.applyQueue = queueDelay{-1, maxInputDelay}, queueDelay{-1, maxLinkDelay}, queueDelay{-1, maxApplyDelay}
+	r.inputDelaySum, r.sampleCount = 0, 0
 }
 
 func (d *queueDelay) keepShortest(age time.Duration) {
@@ -133,6 +144,8 @@ func (d *queueDelay) keepShortest(age time.Duration) {
 
 // observe adjusts the rates once in each adjustInterval.
 func (r *regulator) observe(now time.Time, latest sample) {
+	r.classifier.now.Store(int64(now.Sub(r.createdAt)))
+	r.inputDelaySum, r.sampleCount = r.inputDelaySum+latest.inputDelay, r.sampleCount+1
 	r.inputQueue.keepShortest(latest.inputDelay)
 	r.linkQueue.keepShortest(latest.linkDelay)
 	r.applyQueue.keepShortest(r.applyMonitor.MeasureDelay(now, latest.apply.CommittedPosition, latest.apply.AppliedPosition))
@@ -142,14 +155,17 @@ func (r *regulator) observe(now time.Time, latest sample) {
 	if r.windows = append(r.windows, timedSample{latest, now}); len(r.windows) == 1 {
 		return
 	}
+	latestUtilization := r.measureUtilization(r.windows[len(r.windows)-2])
+	r.adjustHeavyRates(now, latestUtilization)
 	earlier := r.windows[0]
 	if len(r.windows) > int(throughputWindow/adjustInterval) {
 		r.windows = r.windows[1:]
 	}
 	seconds := now.Sub(earlier.time).Seconds()
-	utilization := (latest.processorTime - earlier.processorTime).Seconds() / seconds / r.processorCount
+	utilization := r.measureUtilization(earlier)
 	r.adjustServingRate(now, utilization)
-	r.adjustSlotCount(now, utilization)
+	r.adjustSlotCount(now, latestUtilization)
+	r.shedGeneralOverload(now)
 	r.adjustApplyWindow(now, float64(latest.apply.Cost-earlier.apply.Cost)/seconds, latest.apply.MemberCount)
 
 	// Input that waits while most processors are idle waits for something else than this process.
@@ -161,6 +177,47 @@ func (r *regulator) observe(now time.Time, latest sample) {
 		r.gates[resource].maintain(now)
 	}
 	r.resetDelays()
+}
+
+// measureUtilization returns the part of the processors that the member has used since an earlier adjustment.
+func (r *regulator) measureUtilization(earlier timedSample) float64 {
+	latest := r.windows[len(r.windows)-1]
+	return (latest.processorTime - earlier.processorTime).Seconds() / latest.time.Sub(earlier.time).Seconds() / r.processorCount
+}
+
+func (r *regulator) adjustHeavyRates(now time.Time, utilization float64) {
+	for _, resource := range [...]Resource{HeavyReads, HeavyWrites} {
+		r.gates[resource].visitWaitingCallers(func(caller Caller, arrivedAt time.Time) {
+			if resource == HeavyWrites {
+				r.heavyWrites.cluster.addClient(caller.Client)
+			}
+			if now.Sub(arrivedAt) >= adjustInterval/2 {
+				r.classifier.keepHeavy(resource, caller)
+			}
+		})
+	}
+	hasLightCallers := r.classifier.hasLightCallers()
+	r.heavyReads.measure(now)
+	r.heavyReads.adjust(getReadLoad(utilization, r.inputDelaySum/time.Duration(r.sampleCount), r.linkQueue.age, hasLightCallers))
+	r.heavyReads.setGateRate(1)
+	r.heavyWrites.adjustRate(now, r.applyQueue.age, hasLightCallers)
+}
+
+// shedGeneralOverload spares a member that is taking over the clients of another, whose burst ends by itself.
+func (r *regulator) shedGeneralOverload(now time.Time) {
+	isTakingClients := r.gates[Handshakes].waitingCount.Load()+r.gates[WatchCreations].waitingCount.Load() >= minWaitingConnections
+	for _, resource := range [...]Resource{HeavyReads, Serving, StoreSlots, LocalSlots} {
+		// Slots that run out while the processors are idle wait for the store, whose pause may end at any moment.
+		isOwnLimit := resource != StoreSlots || r.unsaturatedAt != now
+		g := &r.gates[resource]
+		admittedCost := float64(g.slots.usedCount.Load())
+		if resource == Serving {
+			admittedCost = r.serving.getQueuedCost()
+		}
+		if r.overloads[resource].isGeneral(now, g, admittedCost, r.config.CountConnections()) && isOwnLimit && !isTakingClients {
+			g.shedUntil(now.Add(sheddingPeriod))
+		}
+	}
 }
 
 func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
@@ -180,9 +237,6 @@ func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
 	onsetTime, isAtProcessors := overloadPeriod, capacity == &r.processorCapacity
 	if isAtProcessors && math.IsInf(r.serving.rate, 1) {
 		onsetTime, delay.threshold = processorOnsetTime, processorOnsetDelay
-	}
-	if isAtProcessors && waitingShare >= generalWaitingShare {
-		g.shedUntil(now.Add(sheddingPeriod))
 	}
 
 	r.serving.record(now, g, delay)
@@ -205,11 +259,10 @@ func (r *regulator) adjustSlotCount(now time.Time, utilization float64) {
 	g, count := &r.gates[StoreSlots], r.config.SlotCount
 	if utilization < saturatedUtilization {
 		r.unsaturatedAt = now
-	} else if now.Sub(r.unsaturatedAt) >= saturationTime {
+	}
+	// The limit itself may lower the utilization, so it lasts while calls are refused.
+	if now.Sub(r.unsaturatedAt) >= saturationTime || g.isShedding(now) {
 		count = min(count, saturatedSlotCount)
-		if r.getWaitingShare(g) >= generalWaitingShare {
-			g.shedUntil(now.Add(sheddingPeriod))
-		}
 	}
 	g.slots.capacity.Store(count)
 }

@@ -1,0 +1,329 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// applyCapacity is in writes of 1 KiB per second.
+	applyCapacity    = 50_000
+	positionInterval = 22 * time.Millisecond
+)
+
+// clusterModel is members that share one log and its apply, in simulated time.
+type clusterModel struct {
+	members []*Controller
+	writers []*writerModel
+	random  *rand.Rand
+	now     time.Time
+	// storeDelay is added to the latency of each PUT.
+	storeDelay                time.Duration
+	open                      []*modelWrite
+	entries                   []*modelEntry
+	appliedAt                 time.Time
+	committedCount, stepCount int
+	progress                  ApplyProgress
+	reportCount               int
+}
+
+type modelEntry struct {
+	writes                  []*modelWrite
+	proposedAt, committedAt time.Time
+}
+
+type modelWrite struct {
+	writer *writerModel
+	sentAt time.Time
+}
+
+// writerModel is one connection. Each of its calls has putCount puts.
+type writerModel struct {
+	clientModel
+	member   *Controller
+	putCount int
+}
+
+func newClusterModel(memberCount int) *clusterModel {
+	m := &clusterModel{now: time.Unix(1e9+1, 0), random: rand.New(rand.NewPCG(5, 6)), progress: ApplyProgress{MemberCount: memberCount}}
+	for index := range memberCount {
+		config := newTestConfig(1)
+		config.Broadcast = func(payload []byte) {
+			m.reportCount++
+			for peerIndex, peer := range m.members {
+				if peerIndex != index {
+					peer.cluster.receiveReport(m.now, uint64(index), payload)
+				}
+			}
+		}
+		m.members = append(m.members, newController(config, m.now))
+	}
+	return m
+}
+
+func (m *clusterModel) addWriter(user string, memberIndex, putCount int, client clientModel) *writerModel {
+	client.caller = Caller{Client: Client{User: user}, Connection: len(m.writers)}
+	w := &writerModel{client, m.members[memberIndex], putCount}
+	m.writers = append(m.writers, w)
+	return w
+}
+
+// run discards the writers' earlier results.
+func (m *clusterModel) run(duration time.Duration) {
+	for _, w := range m.writers {
+		w.latencies, w.refusalTimes = nil, nil
+	}
+	for range duration / modelStep {
+		for _, w := range m.writers {
+			for w.dueCount += w.rate * modelStep.Seconds(); w.dueCount >= 1; w.dueCount-- {
+				m.sendWrite(w)
+			}
+			for range w.concurrency - w.inFlightCount {
+				m.sendWrite(w)
+			}
+		}
+		m.now, m.stepCount = m.now.Add(modelStep), m.stepCount+1
+		m.advanceLog()
+		for _, member := range m.members {
+			if member.dispatch(m.now); m.stepCount%int(probeInterval/modelStep) == 0 {
+				member.regulator.observe(m.now, sample{apply: m.progress})
+			}
+		}
+	}
+}
+
+func (w *writerModel) getApplyCost() int64 { return GetCost(w.putCount, w.putCount<<10) }
+
+func (m *clusterModel) sendWrite(w *writerModel) {
+	write, demand := &modelWrite{w, m.now}, Demand{HeavyWrites: GetWriteCost(w.putCount, w.putCount<<10), Apply: w.getApplyCost()}
+	w.inFlightCount++
+	w.member.Classify(w.caller, &demand)
+	w.member.advance(newWaiter(context.Background(), w.caller, demand, func(err error) {
+		if err != nil {
+			w.inFlightCount, w.refusalTimes = w.inFlightCount-1, append(w.refusalTimes, m.now.Sub(write.sentAt))
+			return
+		}
+		w.member.StartWrite(w.getApplyCost())
+		m.open = append(m.open, write)
+	}, m.now))
+}
+
+func (m *clusterModel) advanceLog() {
+	if m.stepCount%int(positionInterval/modelStep) == 0 {
+		latency := 20*time.Millisecond + time.Duration(m.random.ExpFloat64()*float64(10*time.Millisecond)) + m.storeDelay
+		m.entries, m.open = append(m.entries, &modelEntry{m.open, m.now, m.now.Add(latency)}), nil
+	}
+	for ; m.committedCount < len(m.entries) && !m.entries[m.committedCount].committedAt.After(m.now); m.committedCount++ {
+		m.entries[m.committedCount].committedAt = m.now
+		m.progress.CommittedPosition++
+	}
+	for m.committedCount > 0 {
+		entry, putCount := m.entries[0], 0
+		for _, write := range entry.writes {
+			putCount += write.writer.putCount
+		}
+		end := slices.MaxFunc([]time.Time{m.appliedAt, entry.committedAt}, time.Time.Compare).Add(time.Duration(putCount) * time.Second / applyCapacity)
+		if end.After(m.now) {
+			return
+		}
+		m.appliedAt, m.entries, m.committedCount = end, m.entries[1:], m.committedCount-1
+		m.finishEntry(entry)
+	}
+}
+
+func (m *clusterModel) finishEntry(entry *modelEntry) {
+	m.progress.AppliedPosition++
+	proposers := map[*Controller]struct{}{}
+	for _, write := range entry.writes {
+		w := write.writer
+		w.member.FinishWrite(w.getApplyCost())
+		w.inFlightCount, w.latencies = w.inFlightCount-1, append(w.latencies, m.now.Sub(write.sentAt))
+		m.progress.Cost, proposers[w.member] = m.progress.Cost+w.getApplyCost(), struct{}{}
+	}
+	for member := range proposers {
+		member.RecordCommit(m.now.Sub(entry.proposedAt))
+	}
+}
+
+func countPuts(writers ...*writerModel) (count float64) {
+	for _, w := range writers {
+		count += float64(len(w.latencies) * w.putCount)
+	}
+	return count
+}
+
+func TestHeavyWriterLeavesLightOneItsLatency(t *testing.T) {
+	for name, heavy := range map[string]struct{ user, member, connectionCount, concurrency, putCount int }{
+		"transactions":     {1, 0, 1, 1000, 128},
+		"small puts":       {1, 0, 1, 10_000, 1},
+		"same client":      {0, 0, 4, 100, 128},
+		"another member":   {1, 1, 1, 200, 128},
+		"many connections": {1, 0, 2000, 4, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newClusterModel(3)
+			light := m.addWriter("0", 0, 1, clientModel{rate: 200})
+			m.run(20 * time.Second)
+			undisturbed := getP99(light.latencies)
+			require.Zero(t, m.reportCount)
+			var connections []*writerModel
+			for range heavy.connectionCount {
+				connections = append(connections, m.addWriter(fmt.Sprint(heavy.user), heavy.member, heavy.putCount, clientModel{concurrency: heavy.concurrency}))
+			}
+			m.run(20 * time.Second)
+			require.Less(t, getP99(light.latencies), undisturbed*5/4)
+			require.Greater(t, countPuts(connections...), 0.15*20*applyCapacity)
+			for _, w := range m.writers {
+				require.Empty(t, w.refusalTimes)
+			}
+		})
+	}
+}
+
+func TestHeavyWriterAloneGetsAllCapacityUntilLightOneArrives(t *testing.T) {
+	m := newClusterModel(3)
+	var connections []*writerModel
+	for index := range m.members {
+		connections = append(connections, m.addWriter("bulk", index, 128, clientModel{concurrency: 64}))
+	}
+	m.run(10 * time.Second)
+	require.Greater(t, countPuts(connections...), 0.9*10*applyCapacity)
+	light := m.addWriter("light", 0, 1, clientModel{rate: 200})
+	m.run(3 * time.Second)
+	m.run(10 * time.Second)
+	require.Less(t, getP99(light.latencies), 110*time.Millisecond)
+}
+
+func TestClientGainsNothingFromSpreadingOverMembers(t *testing.T) {
+	for _, lightRate := range []float64{200, 0} {
+		m := newClusterModel(5)
+		m.addWriter("light", 0, 1, clientModel{rate: lightRate})
+		alone, beside := m.addWriter("alone", 4, 32, clientModel{concurrency: 200}), m.addWriter("beside", 0, 32, clientModel{concurrency: 200})
+		var spread []*writerModel
+		for index := range 4 {
+			spread = append(spread, m.addWriter("spread", index, 32, clientModel{concurrency: 200}))
+		}
+		m.run(10 * time.Second)
+		m.run(20 * time.Second)
+		require.InEpsilon(t, countPuts(alone), countPuts(spread...), 0.2, lightRate)
+		require.InEpsilon(t, countPuts(beside), countPuts(spread...), 0.2, lightRate)
+	}
+}
+
+// A fleet behind a proxy is one heavy connection, whose demand does not yield.
+func TestSteadyHeavyWriterIsNotPunishedForSlowStore(t *testing.T) {
+	m := newClusterModel(1)
+	m.addWriter("light", 0, 1, clientModel{rate: 200})
+	proxy := m.addWriter("proxy", 0, 1, clientModel{rate: applyCapacity / 8})
+	m.run(15 * time.Second)
+	m.storeDelay = 25 * time.Millisecond
+	m.run(20 * time.Second)
+	require.Empty(t, proxy.refusalTimes)
+	require.Less(t, getP99(proxy.latencies), 500*time.Millisecond)
+}
+
+func TestBaselineFollowsLatencyOfStore(t *testing.T) {
+	m := newClusterModel(1)
+	light := m.addWriter("light", 0, 1, clientModel{rate: 200})
+	m.run(20 * time.Second)
+	undisturbed := getP99(light.latencies)
+	bulk := m.addWriter("bulk", 0, 128, clientModel{concurrency: 64})
+	m.run(10 * time.Second)
+	m.run(10 * time.Second)
+	before := countPuts(bulk)
+	m.storeDelay = 60 * time.Millisecond
+	m.run(20 * time.Second)
+	m.run(10 * time.Second)
+	require.Greater(t, countPuts(bulk), 0.8*before)
+	m.storeDelay = 0
+	m.run(60 * time.Second)
+	m.run(20 * time.Second)
+	require.Less(t, getP99(light.latencies), undisturbed*5/4)
+}
+
+func TestHeavyReaderLeavesProcessorsToLightOne(t *testing.T) {
+	for _, lightRate := range []float64{200, 0} {
+		m := newMemberModel(Serving)
+		m.isClassified, m.capacity = true, 20_000*operationBytes*m.regulator.processorCount
+		light, heavy := m.addClient("same", clientModel{rate: lightRate}), m.addClient("same", clientModel{concurrency: 2000, cost: int64(m.capacity / 10_000)})
+		m.run(5 * time.Second)
+		require.Empty(t, heavy.refusalTimes)
+		if utilization := m.busyTime.Seconds() / 5; lightRate == 0 {
+			require.Greater(t, utilization, 0.9)
+		} else {
+			require.Greater(t, utilization, minBusyUtilization)
+			require.Less(t, getP99(light.latencies), 60*time.Millisecond)
+			require.Less(t, slices.Sorted(slices.Values(light.latencies))[len(light.latencies)/2], 5*time.Millisecond)
+		}
+	}
+}
+
+func TestManyLightClientsAreNotHeavyAndTakeNoMemory(t *testing.T) {
+	const clientCount = 100_000
+	c, connections, index := newController(newTestConfig(1), time.Now()), make([]int, clientCount), 0
+	require.Zero(t, testing.AllocsPerRun(10*clientCount, func() {
+		index++
+		c.classifier.now.Store(int64(index) * int64(time.Second/clientCount))
+		host := netip.AddrFrom4([4]byte{10, byte(index % clientCount >> 16), byte(index % clientCount >> 8), byte(index % clientCount)})
+		demand := Demand{HeavyReads: GetCost(1, 1000), HeavyWrites: GetWriteCost(1, 1000)}
+		if c.Classify(Caller{Client: Client{Host: host}, Connection: &connections[index%clientCount]}, &demand); demand != (Demand{}) {
+			t.Fatalf("call %d is heavy", index)
+		}
+	}))
+	for index := range clientCount {
+		c.Classify(Caller{Client: Client{User: fmt.Sprint(index)}}, &Demand{HeavyWrites: GetWriteCost(1, 1<<20)})
+	}
+	require.Len(t, c.cluster.ownClients, maxReportedClients)
+	require.Empty(t, c.cluster.getView(time.Now().Add(time.Second)).ownClients)
+}
+
+func TestScansTakeTurnsByClient(t *testing.T) {
+	c, err := New(newTestConfig(1))
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go c.Run(ctx)
+	require.NoError(t, c.StartScan(ctx, Caller{}, 1))
+	turns := make(chan string)
+	for index, user := range append(slices.Repeat([]string{"heavy"}, 100), "light") {
+		go func() {
+			if c.StartScan(ctx, Caller{Client: Client{User: user}}, 1) == nil {
+				turns <- user
+			}
+		}()
+		require.Eventually(t, func() bool { return c.gates[Scans].waitingCount.Load() > int64(index) }, time.Minute, time.Millisecond)
+	}
+	var order []string
+	for range 2 {
+		c.FinishScan()
+		order = append(order, <-turns)
+	}
+	require.Contains(t, order, "light")
+}
+
+func FuzzWriterReport(f *testing.F) {
+	f.Add((&writerReport{true, 1.5, true, 1e7, 5e6, []uint64{1, 1 << 63}}).encode())
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		now := time.Now()
+		c := newController(newTestConfig(1), now)
+		c.cluster.receiveReport(now, 1, payload)
+		c.cluster.addClient(Client{})
+		c.regulator.heavyWrites.adjustRate(now.Add(adjustInterval), 0, true)
+		require.GreaterOrEqual(t, c.regulator.heavyWrites.rate, float64(minWriteRate/2))
+	})
+}
+
+func BenchmarkClassify(b *testing.B) {
+	c, caller := newController(newTestConfig(1), time.Now()), Caller{Client: Client{Host: netip.IPv6Loopback()}, Connection: new(int)}
+	for b.Loop() {
+		c.Classify(caller, &Demand{HeavyReads: 1})
+	}
+}

@@ -1,0 +1,133 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// The first rate of the gate HeavyWrites on each member, and the lowest of the whole cluster.
+	startWriteRate = clientWriteRate
+	minWriteRate   = 4 << 20
+	// minWriteBurst lets the largest request pass at once on an idle member.
+	minWriteBurst = 2 << 20
+	// Heavy writes may raise the mean latency of a commit by allowedLatencyShare, or by minAllowedLatency if that is more.
+	allowedLatencyShare = 0.2
+	minAllowedLatency   = 5 * time.Millisecond
+	// The baseline is a mean over up to maxBaselineCount adjustments. It is unknown below minBaselineCount.
+	minBaselineCount = 3
+	maxBaselineCount = 50
+	// While heavy writers wait, samples are rare or the baseline is too low, so fewer count.
+	maxLimitedBaselineCount = 8
+	// In each baselinePeriod the gate has its lowest rate for baselineTime, so that a baseline that
+	// is too high does not last. Members do that together if their clocks agree.
+	baselinePeriod = 10 * time.Second
+	baselineTime   = 400 * time.Millisecond
+	// baselineTimeout ends the same for the first baseline. Without one, only the delay of apply counts.
+	baselineTimeout = 3 * time.Second
+	// Writes are sustainable at up to twice the baseline or, without one, at maxSustainedLatency.
+	maxSustainedLatency = 80 * time.Millisecond
+	// recentLatencyWeight gives a mean over about 0.5 s.
+	recentLatencyWeight = 0.2
+)
+
+// commitLatencies collects the times from the proposal of this member's batches until their calls are answered.
+type commitLatencies struct {
+	mutex sync.Mutex
+	sum   time.Duration
+	count int
+}
+
+func (l *commitLatencies) add(latency time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sum, l.count = l.sum+latency, l.count+1
+}
+
+// takeMean returns 0 if there was no batch since the last call.
+func (l *commitLatencies) takeMean() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	mean := l.sum / time.Duration(max(l.count, 1))
+	l.sum, l.count = 0, 0
+	return mean
+}
+
+// writeRegulator sets the rate of the gate HeavyWrites. Its signal is the latency of commits, against a baseline without
+// heavy writes. That covers every cost of a write at once: the links, the size of a PUT, apply and the disk.
+type writeRegulator struct {
+	*heavyRate
+	// gates has the later gates, where writes that have passed this one may still wait.
+	gates     *[resourceCount]gate
+	latencies *commitLatencies
+	cluster   *clusterWriters
+	// baseline and recentLatency are in seconds.
+	baseline, recentLatency float64
+	baselineCount           int
+	// wasQuiet describes the interval in which most of the latest commits were proposed.
+	wasQuiet bool
+	// suspendedRate is the rate to go on with after baselineTime, or 0.
+	suspendedRate float64
+	// unlimitedAt is when the gate last had nobody to limit, or nobody to protect.
+	unlimitedAt time.Time
+}
+
+func (r *writeRegulator) adjustRate(now time.Time, applyDelay time.Duration, hasLightCallers bool) {
+	r.measure(now)
+	view := r.cluster.getView(now)
+	hasBacklog := applyDelay > maxApplyDelay || r.gates[Apply].waitingCount.Load()+r.gates[LogSpace].waitingCount.Load() > 0
+	excess := max(r.measureExcess(view, hasBacklog), applyDelay.Seconds())
+	pressure := excess / max(allowedLatencyShare*r.baseline, minAllowedLatency.Seconds())
+	load := heavyLoad{pressure: max(pressure, view.pressure), needsLimit: true}
+	load.isSustainable = !hasBacklog && r.recentLatency < cmp.Or(2*r.baseline, maxSustainedLatency.Seconds())
+	if !hasLightCallers && !view.hasLightCallers {
+		// The other gates divide only this member's part. This one must stay the narrowest to make up for a client that has several.
+		load.pressure, load.needsLimit = excess/max(2*allowedLatencyShare*r.baseline, maxApplyDelay.Seconds()), view.hasUnequalSpreads
+	}
+	if !load.needsLimit || !r.isActive() {
+		r.unlimitedAt = now
+	}
+	needsBaseline := r.baselineCount < minBaselineCount && r.isActive() && now.Sub(r.unlimitedAt) < baselineTimeout
+	isBaselineDue := time.Duration(now.UnixNano())%baselinePeriod < baselineTime && (r.isLimiting || r.suspendedRate > 0)
+	if r.suspendedRate == 0 {
+		r.adjust(load)
+		r.rate = view.equalizeRate(r.rate, r.isLimiting)
+	}
+	switch {
+	case load.needsLimit && (isBaselineDue || needsBaseline):
+		r.suspendedRate, r.rate = cmp.Or(r.suspendedRate, min(r.rate, max(r.throughput, r.startRate))), 0
+	case r.suspendedRate > 0:
+		r.suspendedRate, r.rate = 0, r.suspendedRate
+	}
+	r.setGateRate(max(view.writerCount, 1))
+	r.cluster.publish(view, writerReport{hasLightCallers: hasLightCallers, pressure: pressure, isLimiting: r.isLimiting, rate: max(r.rate, r.suspendedRate), throughput: r.throughput})
+}
+
+// measureExcess returns the seconds by which the latest commits took longer than the baseline.
+func (r *writeRegulator) measureExcess(view clusterView, hasBacklog bool) float64 {
+	// A latency that remains at the lowest rate has another cause, and becomes the baseline.
+	latency, wasQuiet := r.latencies.takeMean().Seconds(), r.wasQuiet
+	r.wasQuiet = !hasBacklog && (r.throughput+view.peerThroughput <= 1.5*minWriteRate || r.rate <= r.getGuaranteedRate() || r.suspendedRate > 0)
+	if latency == 0 {
+		return 0
+	}
+	if r.recentLatency == 0 {
+		r.recentLatency = latency
+	}
+	r.recentLatency += recentLatencyWeight * (latency - r.recentLatency)
+	isHarmless := !r.isLimiting && !view.isPeerLimiting && !math.IsInf(r.rate, 1) && r.meanPressure < 1
+	if wasQuiet && r.wasQuiet || isHarmless && !hasBacklog {
+		if r.baselineCount = min(r.baselineCount+1, maxBaselineCount); r.isLimiting {
+			r.baselineCount = min(r.baselineCount, maxLimitedBaselineCount)
+		}
+		r.baseline += (latency - r.baseline) / float64(r.baselineCount)
+	}
+	if r.baselineCount < minBaselineCount {
+		return 0
+	}
+	// It falls at once when that cause ends, or heavy writes would take its place.
+	r.baseline = min(r.baseline, r.recentLatency*(1+allowedLatencyShare))
+	return latency - r.baseline
+}

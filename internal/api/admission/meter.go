@@ -1,0 +1,63 @@
+package admission
+
+import (
+	"context"
+	"time"
+)
+
+// minMeteredCost is the work that a Meter collects before it pays.
+const minMeteredCost = 16 * operationBytes
+
+// Meter paces the work of a long call, such as the events of a watch stream. One goroutine uses it.
+type Meter struct {
+	controller *Controller
+	caller     Caller
+	unpaidCost int64
+	// paidAt is a value of classifier.now.
+	paidAt int64
+}
+
+// NewMeter returns the Meter of one call.
+func (c *Controller) NewMeter(caller Caller) *Meter { return &Meter{controller: c, caller: caller} }
+
+// Pay counts cost as a read. It blocks while the caller is heavy and above its share, and reports whether it did. It never refuses.
+func (m *Meter) Pay(ctx context.Context, cost int64) (hasWaited bool) {
+	c := m.controller
+	now := c.classifier.now.Load()
+	// A small payment now and then shows that the member has a light caller.
+	if m.unpaidCost += cost; m.unpaidCost < minMeteredCost && now-m.paidAt < int64(time.Second) {
+		return false
+	}
+	demand := Demand{HeavyReads: m.unpaidCost}
+	m.unpaidCost, m.paidAt = 0, now
+	if c.Classify(m.caller, &demand); c.TryAdmit(&demand) {
+		return false
+	}
+	isPaid := make(chan struct{})
+	c.advance(newDebt(ctx, m.caller, demand, func(error) { close(isPaid) }))
+	<-isPaid
+	return true
+}
+
+// StartScan waits for the turn of one slice of a long read, which does about cost. FinishScan follows unless it fails.
+func (c *Controller) StartScan(ctx context.Context, caller Caller, cost int64) error {
+	demand := Demand{HeavyReads: cost, Scans: 1}
+	if c.Classify(caller, &demand); c.TryAdmit(&demand) {
+		return nil
+	}
+	for {
+		result := make(chan error, 1)
+		c.advance(newDebt(ctx, caller, demand, func(err error) { result <- err }))
+		// A read that has begun is not refused, so a cost that has expired is not paid.
+		if err := <-result; err != ErrOverloaded { //nolint:errorlint // The gates do not wrap it.
+			return err
+		}
+		demand[HeavyReads] = 0
+	}
+}
+
+// FinishScan passes the turn on at once, because a slice is as short as dispatchInterval.
+func (c *Controller) FinishScan() {
+	c.ReleaseSlot(Scans)
+	c.dispatchGate(time.Now(), Scans)
+}
