@@ -22,6 +22,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchMergeCommand(),
 		newBenchEnableAuthCommand(),
 		newBenchProbeCommand(),
+		newBenchNoisyCommand(),
 		newBenchRunCommand("services", "Register services through the stock client, and count lost leases", &benchFlags{config: workload.NewServicesConfig()}),
 		newBenchScenarioCommand(workload.ScenarioSequential, "Alternate writes and reads, one at a time", 1, 1000, 1000),
 		newBenchScenarioCommand(workload.ScenarioLargeValues, "Alternate writes and reads of 1 MB values", 4, 100, 100),

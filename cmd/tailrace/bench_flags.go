@@ -151,7 +151,7 @@ func (b *benchFlags) buildConfig(flags *pflag.FlagSet) (workload.Config, error) 
 	if flags.Lookup("leases") != nil && !flags.Changed("leases") {
 		config.LeaseCount = config.ClientCount
 	}
-	if config.Scenario == workload.ScenarioProbe && !flags.Changed("clients") {
+	if (config.Scenario == workload.ScenarioProbe || flags.Lookup("concurrency") != nil) && !flags.Changed("clients") {
 		config.ClientCount = len(config.Endpoints) * config.ShardCount
 	}
 	if !flags.Changed("seed") {

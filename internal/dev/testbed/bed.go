@@ -86,12 +86,14 @@ func (b *bed) run(ctx context.Context, report func(result) error, reportRecovery
 		}
 	}
 	for index, scale := range b.scales {
-		r, err := b.measureScale(ctx, fmt.Sprintf("%d-%gx", index, scale), scale)
-		if err == nil {
-			err = report(r)
-		}
-		if err != nil {
-			return err
+		for entryIndex, noisyEntry := range b.noisyEntries {
+			r, err := b.measureScale(ctx, fmt.Sprintf("%d-%gx", index*len(b.noisyEntries)+entryIndex, scale), scale, noisyEntry)
+			if err == nil {
+				err = report(r)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return injectFaults(ctx, false)

@@ -164,7 +164,10 @@ func (b *bed) setLogOnlyScale(ctx context.Context, scale float64) error {
 }
 
 // measureScale runs the load and the probe. label names their files.
-func (b *bed) measureScale(ctx context.Context, label string, scale float64) (result, error) {
+func (b *bed) measureScale(ctx context.Context, label string, scale float64, noisyEntry string) (result, error) {
+	if err := b.preloadNoisyClients(ctx, noisyEntry); err != nil {
+		return result{}, err
+	}
 	// The load outlasts the probe, so that the probe's last requests meet it too.
 	loadTime := b.duration + time.Second + b.profileTime
 	generator, start, err := b.startLoad(ctx, "load-"+label, scale, b.warmUp, loadTime)
@@ -173,6 +176,10 @@ func (b *bed) measureScale(ctx context.Context, label string, scale float64) (re
 	}
 	probe, err := b.startBench("probe-"+label, b.probeCores, "probe", "--memory-limit", "256MB", "--warm-up", probeWarmUp.String(), "--duration", b.duration.String(),
 		"--start-time", start.Add(-probeWarmUp).Format(time.RFC3339Nano), "--json", b.getReportPath("probe-"+label))
+	if err != nil {
+		return result{}, err
+	}
+	noisyRuns, err := b.startNoisyClients(noisyEntry, label, start)
 	if err != nil {
 		return result{}, err
 	}
@@ -198,7 +205,9 @@ func (b *bed) measureScale(ctx context.Context, label string, scale float64) (re
 	if err := errors.Join(probeErr, loadErr); err != nil {
 		return result{}, err
 	}
-	return b.newResult(scale, samples[0], samples[1], probeSummary, loadSummary), nil
+	r := b.newResult(scale, samples[0], samples[1], probeSummary, loadSummary)
+	err = b.collectNoisyClients(ctx, noisyEntry, noisyRuns, &r)
+	return r, err
 }
 
 func (b *bed) saveProfile(ctx context.Context, fileName string) error {

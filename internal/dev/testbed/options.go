@@ -48,12 +48,16 @@ type options struct {
 	diskIOPS              int
 
 	memberCores, probeCores, storeCores, logOnlyCores, generatorCores, preloadCores coreList
+
+	noisyEntries []string
+	// noisyCores is unused without a noisy client.
+	noisyCores coreList
 }
 
 func parseOptions(arguments []string) (options, error) {
 	o := options{
 		load:        workload.NewReferenceConfig(),
-		memberCores: "0-7", probeCores: "8", storeCores: "9-11", logOnlyCores: "12-23", generatorCores: "24-31",
+		memberCores: "0-7", probeCores: "8", storeCores: "9-11", logOnlyCores: "12-23", generatorCores: "24-31", noisyCores: "18-23",
 	}
 	dataSize := byteSize(1e9)
 	flags := pflag.NewFlagSet("testbed", pflag.ContinueOnError)
@@ -83,6 +87,8 @@ func parseOptions(arguments []string) (options, error) {
 	flags.StringVar(&o.initFlags, "init-flags", "", "further `flags` of tailrace init, separated by spaces")
 	flags.StringVar(&o.memberFlags, "member-flags", "", "further `flags` of the measured member's tailrace serve")
 	flags.StringVar(&o.loadFlags, "load-flags", "", "further `flags` of the generator's tailrace bench")
+	flags.StringSliceVar(&o.noisyEntries, "noisy", []string{noNoise}, "`subcommands` of tailrace bench noisy beside which each scale is measured in turn; + joins those that run together")
+	flags.Var(&o.noisyCores, "noisy-cores", "cores of the noisy clients")
 	flags.Var(&o.memberCores, "member-cores", "cores of the measured member")
 	flags.Var(&o.preloadCores, "preload-cores", "preload with the member on these cores and without caps, and then restart it")
 	flags.Var(&o.probeCores, "probe-cores", "cores of the probe")

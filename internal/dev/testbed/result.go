@@ -52,6 +52,8 @@ type result struct {
 	PutRate float64    `json:"store_puts_per_second"`
 	GetRate float64    `json:"store_gets_per_second"`
 
+	Noisy []noisyResult `json:"noisy,omitempty"`
+
 	// Shortfalls is empty if the member sustained the load.
 	Shortfalls []string `json:"shortfalls,omitempty"`
 }
@@ -132,7 +134,7 @@ func (r *result) format() string {
 	if len(r.Shortfalls) > 0 {
 		verdict = "NOT sustained (" + strings.Join(r.Shortfalls, "; ") + ")"
 	}
-	return fmt.Sprintf("%s at %gx: %s\n", r.Member, r.Scale, verdict) +
+	return fmt.Sprintf("%s at %gx: %s\n", r.Member, r.Scale, verdict) + formatNoisyClients(r.Noisy) +
 		fmt.Sprintf("  probe, p50 / p99 / p99.9 / max in ms: %s; %s; %s\n", formatLatency("write"), formatLatency("read"), formatLatency("stale-read")) +
 		formatStages("write", r.Stages["write"], r.Probe["write"].Mean) + formatStages("read", r.Stages["read"], r.Probe["read"].Mean) +
 		fmt.Sprintf("  per second: reads %v, writes %v, log-only writes %v, events %v; store %.0f PUT, %.0f GET\n", r.Reads, r.Writes, r.LogOnlyWrites, r.Events, r.PutRate, r.GetRate) +

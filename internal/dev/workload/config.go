@@ -72,6 +72,9 @@ type Config struct {
 	ExpireAt           time.Duration
 	ExpiringLeaseCount int
 
+	// Concurrency is positive only in a noisy scenario.
+	Concurrency int `json:",omitzero"`
+
 	Services ServiceOptions `json:",omitzero"`
 }
 
@@ -147,6 +150,7 @@ func (c *Config) Validate() error {
 	requireRange("lock-share", c.LockShare, 0, 1)
 	requireRange("the sum of cas-share, delete-share and lock-share", c.CASShare+c.DeleteShare+c.LockShare, 0, 1+1e-9)
 	requireRange("clients", float64(c.ClientCount), float64(c.ShardCount), 1e6)
+	requireRange("concurrency", float64(c.Concurrency), 0, 1e7)
 	requireRange("watches", float64(c.WatchCount), 0, 1e8)
 	requireRange("leases", float64(c.LeaseCount), 0, 1e7)
 	requireRange("locks", float64(c.LockCount), 1, 1e7)

@@ -31,12 +31,12 @@ type endpoint struct {
 	failover atomic.Pointer[chan struct{}]
 }
 
-func newControlConnection(address string, tlsConfig *tls.Config, user *account) (*grpc.ClientConn, error) {
+func newControlConnection(address string, tlsConfig *tls.Config, user *account, overrides ...grpc.DialOption) (*grpc.ClientConn, error) {
 	transport := insecure.NewCredentials()
 	if tlsConfig != nil {
 		transport = credentials.NewTLS(tlsConfig)
 	}
-	return grpc.NewClient("passthrough:///"+address,
+	return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(transport), grpc.WithPerRPCCredentials(user), grpc.WithUnaryInterceptor(user.interceptCall),
 		grpc.WithNoProxy(), grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
 		// Fixed windows disable bandwidth probes, which cost a ping for each response.
@@ -45,7 +45,8 @@ func newControlConnection(address string, tlsConfig *tls.Config, user *account) 
 			Backoff:           backoff.Config{BaseDelay: probeInterval, Multiplier: 1, MaxDelay: probeInterval},
 			MinConnectTimeout: 5 * time.Second,
 		}),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)))
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)),
+	}, overrides...)...)
 }
 
 func newEndpoint(address string, tlsConfig *tls.Config, root *account) (*endpoint, error) {

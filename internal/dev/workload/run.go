@@ -120,7 +120,9 @@ func openRun(ctx context.Context, config Config, progress io.Writer) (*run, erro
 	}
 	var failures []error
 	for _, e := range r.endpoints {
-		r.background.Go(func() { r.monitorEndpoint(r.backgroundContext, e) })
+		if config.Concurrency == 0 { // Beside a noisy client, these probes would be a light one that a member protects.
+			r.background.Go(func() { r.monitorEndpoint(r.backgroundContext, e) })
+		}
 	}
 	for _, e := range r.endpoints {
 		err := e.probe(ctx, config.RequestTimeout)
