@@ -57,8 +57,8 @@ type applier struct {
 	resultKeyCount, entryResponseKeyCount int64
 	// entryResponseBytes is the size of the keys and values in the responses that this entry stored.
 	entryResponseBytes int64
-	// hasDeletionStep is set if this entry has a DeletionStep.
-	hasDeletionStep bool
+	// hasDeletionStep and hasClientCommand describe the commands of this entry.
+	hasDeletionStep, hasClientCommand bool
 	// revisionCounts becomes the Origins.RevisionCounts of this entry.
 	revisionCounts codec.Writer
 	// uncommittedStepCount counts the steps of deferred deletions in batch.
@@ -157,7 +157,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	a.meter.startEntry(elapsedMillis)
 	a.holds.advanceTime(elapsedMillis)
 	a.position, a.logTime = entry.Position, a.getLogTime(entry.Timestamp)
-	a.entryResponseBytes, a.hasDeletionStep = 0, false
+	a.entryResponseBytes, a.hasDeletionStep, a.hasClientCommand = 0, false, false
 	a.resultKeyCount, a.entryResponseKeyCount = 0, 0
 	a.batches.removeExpired(a.logTime)
 	if err := a.evictResponses(); err != nil {
@@ -253,6 +253,7 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 }
 
 func (a *applier) applyCommand(c *command.Command) (proto.Message, error) {
+	a.hasClientCommand = a.hasClientCommand || c.Kind().IsFromClient()
 	a.identity, a.plannedPutBytes = c.Identity, 0
 	err := c.Validate()
 	if err == nil {

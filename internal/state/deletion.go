@@ -19,13 +19,15 @@ const (
 	// DeletionStep does the whole threshold.
 	busyStepDivisor = 32
 	// From FeatureBoundedApply, a step with more than backlogDeletionCount unfinished
-	// deletions uses backlogStepDivisor, and deletions below the threshold get no tombstone.
+	// deletions uses backlogStepDivisor while the debt is low, and deletions below the threshold get no tombstone.
 	backlogDeletionCount = 32
 	backlogStepDivisor   = 4
 	// From FeatureBoundedApply, a deletion of a large range waits while maxDeletionCount are unfinished.
 	maxDeletionCount = 256
 	// maxTombstoneBoundBytes is the length above which the key or range_end of a tombstone is replaced.
 	maxTombstoneBoundBytes = 1 << 10
+	// stepKeyCost is the debt for each key of a step with backlogStepDivisor. It allows 55,000 keys a second.
+	stepKeyCost = 24
 	// deletionStepCost is the keys of a step that each deletion takes beside its own.
 	deletionStepCost = 8
 )
@@ -172,6 +174,12 @@ func (a *applier) reserveImmediateDeletion(request *pb.DeleteRangeRequest, keyLi
 	return isReserved, err
 }
 
+// isIdleStep reports whether this entry does a large step of deferred work. From FeatureBoundedApply, a
+// client's command prevents that, because members can mistake a slow store for an idle log.
+func (a *applier) isIdleStep() bool {
+	return a.hasDeletionStep && (!a.meter.isEnabled || !a.hasClientCommand)
+}
+
 // advanceDeletions runs after each entry. The log paces it, not a local clock,
 // because it changes the used bytes, which decide refusals and compactions.
 func (a *applier) advanceDeletions() error {
@@ -180,8 +188,8 @@ func (a *applier) advanceDeletions() error {
 	}
 	keyLimit := a.getDeferredDeletionKeys()
 	switch {
-	case a.hasDeletionStep:
-	case a.hasDeletionBacklog():
+	case a.isIdleStep():
+	case a.hasDeletionBacklog() && a.meter.reserveBackground(work{keys: int64(keyLimit / backlogStepDivisor * stepKeyCost)}):
 		keyLimit = max(keyLimit/backlogStepDivisor, 1)
 	default:
 		keyLimit = max(keyLimit/busyStepDivisor, 1)

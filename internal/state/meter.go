@@ -160,6 +160,16 @@ func (m *workMeter) addStoredResponse(size int64) {
 	}
 }
 
+// reserveBackground adds work that nobody waits for to the debt, unless half of the entry limit is owed.
+// Log time thus paces it, however many entries there are in a second.
+func (m *workMeter) reserveBackground(needed work) bool {
+	if m.debt.times(2).exceeds(m.entryLimit) {
+		return false
+	}
+	m.debt = m.debt.plus(needed)
+	return true
+}
+
 // isThrottled reports whether the current command may use less than its limit.
 func (m *workMeter) isThrottled() bool { return m.isEnabled && m.allowance != m.commandLimit }
 

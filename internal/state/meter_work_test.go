@@ -106,6 +106,37 @@ func TestDeletionStepCountsDeletedKeys(t *testing.T) {
 	require.Zero(t, testassert.RequireOK(h.Range(anonymous, newRange("key/", "key0"), 0))(t).Count)
 }
 
+func TestDeletionStepsDoNotOverloadABusyLog(t *testing.T) {
+	t.Parallel()
+	const keyCount, rangeCount, rangeKeyCount, entryCount = 100_000, 2 * backlogDeletionCount, 256, 20
+	h := newDiskHarness(t)
+	h.putLeasedKeys(keyCount+rangeCount*rangeKeyCount, 1)
+	h.requireApplied(command.Command{DeleteRange: newDelete(formatIndexedKey(0), formatIndexedKey(keyCount))})
+	countStepKeys := func(commands ...command.Command) int64 {
+		before := h.store.Stats().LiveBytes
+		h.requireApplied(commands...)
+		return (before - h.store.Stats().LiveBytes) / int64(len(formatIndexedKey(0)))
+	}
+	step, write := command.Command{DeletionStep: &command.DeletionStep{}}, command.Command{DeleteRange: newDelete("none", "")}
+	require.EqualValues(t, defaultDeferredDeletionKeys, countStepKeys(step))
+	require.EqualValues(t, defaultDeferredDeletionKeys/busyStepDivisor, countStepKeys(step, write))
+
+	h.updateSettings(func(settings *command.Settings) { settings.DeferredDeletionKeys = rangeKeyCount })
+	for index := range rangeCount {
+		h.now += idleMillis
+		first := keyCount + index*rangeKeyCount
+		h.requireApplied(command.Command{DeleteRange: newDelete(formatIndexedKey(first), formatIndexedKey(first+rangeKeyCount))})
+	}
+	h.updateSettings(func(settings *command.Settings) { settings.DeferredDeletionKeys = 0 })
+	var total int64
+	for range entryCount {
+		total += countStepKeys(write)
+	}
+	// Log time stands still, so only its unused part pays for the larger steps of a backlog.
+	require.Greater(t, total, int64(entryCount*defaultDeferredDeletionKeys/busyStepDivisor))
+	require.Less(t, total, int64(entryCount*defaultDeferredDeletionKeys/backlogStepDivisor*3/4))
+}
+
 // maxHiddenRowCount allows for what one step of a deletion removes.
 const maxHiddenRowCount = 3 * defaultDeferredDeletionKeys
 

@@ -180,7 +180,7 @@ func (a *applier) measurePrefixes() error {
 		return nil
 	}
 	remainingCost := int64(busyMeasurementCost)
-	if a.hasDeletionStep {
+	if a.isIdleStep() {
 		remainingCost = idleMeasurementCost
 	}
 	for _, account := range a.accounts {
