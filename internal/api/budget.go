@@ -72,15 +72,20 @@ func (s *Server) canReadWithoutReservation(ctx context.Context, key []byte) bool
 
 // runChunkedCall runs a short call that streams its response.
 func (s *Server) runChunkedCall(ctx context.Context, run func(context.Context) error) error {
+	return s.runReservedCall(ctx, chunkBytes, run)
+}
+
+// runReservedCall is runChunkedCall for a call that holds byteCount bytes.
+func (s *Server) runReservedCall(ctx context.Context, byteCount int64, run func(context.Context) error) error {
 	if err := s.waitForRate(ctx); err != nil {
 		return err
 	}
 	return s.runShortCall(ctx, admission.StoreSlots, func(ctx context.Context) error {
 		account := &budget.GetClient(ctx).Responses
-		if err := account.Reserve(ctx, chunkBytes); err != nil {
+		if err := account.Reserve(ctx, byteCount); err != nil {
 			return err
 		}
-		defer account.Release(chunkBytes)
+		defer account.Release(byteCount)
 		return run(ctx)
 	})
 }

@@ -1,16 +1,27 @@
 package api
 
 import (
+	"context"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/backup"
 )
 
 // maxSnapshotBlobBytes is below the 4 MiB that gRPC clients accept by default.
 const maxSnapshotBlobBytes = 256 << 10
+
+// snapshotLeaseBytes is the memory of one lease in the summary of a backup, decoded and encoded.
+const snapshotLeaseBytes = 96
+
+// runSnapshotCall also reserves memory for the leases, which a backup lists at once.
+func (s *Server) runSnapshotCall(ctx context.Context, run func(context.Context) error) error {
+	leaseBytes := min(s.state.LeaseCount()*snapshotLeaseBytes, budget.GetClient(ctx).Responses.GetCapacity()/2)
+	return s.runReservedCall(ctx, chunkBytes+leaseBytes, run)
+}
 
 // Snapshot streams a backup that includes every write acknowledged before the
 // call. Its size is unknown in advance, so RemainingBytes stays 0.

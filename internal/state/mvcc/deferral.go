@@ -132,8 +132,8 @@ func (b *Batch) hasChangedInTransaction(keys keyRange) bool {
 func (b *Batch) clearCounts(keys keyRange, revision int64) error {
 	tree, edges := &b.store.counter.countTree, []keyRange{keys}
 	if inner, found := findWholeBuckets(b.counts, keys); found {
+		b.store.counter.leases.clearBuckets(tree.root, inner)
 		tree.root = tree.clearBuckets(tree.root, inner, b.stats.Revision)
-		b.store.counter.leases.clearBuckets(inner)
 		if edges[0].end = inner.start; keys.end != nil {
 			edges = append(edges, keyRange{inner.end, keys.end})
 		}

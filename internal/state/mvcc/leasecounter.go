@@ -3,6 +3,7 @@ package mvcc
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 )
 
 // leaseCounter knows how the keys of each large lease are spread over the buckets of
@@ -94,9 +95,24 @@ func (c *leaseCounter) forgetBucket(start []byte) {
 	}
 }
 
-// clearBuckets follows the deletion of all keys in the buckets that start in keys.
-func (c *leaseCounter) clearBuckets(keys keyRange) {
+// clearBuckets precedes the deletion of all keys in the buckets of root that start in keys.
+// For each lease it visits those buckets or the lease's own, whichever are fewer.
+func (c *leaseCounter) clearBuckets(root *countNode, keys keyRange) {
+	if len(c.tracked) == 0 {
+		return
+	}
+	var starts [][]byte
+	for start, found := root.skipEmptyBuckets(keys.start, math.MaxInt64); found && keys.endsAfter(start); {
+		starts = append(starts, start)
+		start, found = root.findOccupiedBucket(start, math.MaxInt64)
+	}
 	for _, counts := range c.tracked {
+		if len(starts) < len(counts) {
+			for _, start := range starts {
+				delete(counts, string(start))
+			}
+			continue
+		}
 		maps.DeleteFunc(counts, func(start string, _ int64) bool {
 			return start >= string(keys.start) && (keys.end == nil || start < string(keys.end))
 		})
