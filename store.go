@@ -21,12 +21,16 @@ type Store struct {
 	URL string
 	// Endpoint is the URL of an S3-compatible server. Empty selects AWS.
 	Endpoint string
+	// Encryption (AES256, aws:kms or aws:kms:dsse) and KMSKeyID are requested with each PUT, unless they are empty.
+	Encryption, KMSKeyID string
 	// Credentials replaces the standard AWS credential chain unless it is nil.
 	Credentials aws.CredentialsProvider
 }
 
 func (s Store) open(ctx context.Context, logger *slog.Logger) (*objectstore.S3, error) {
-	return objectstore.OpenS3(ctx, objectstore.S3Options{URL: s.URL, Endpoint: s.Endpoint, Credentials: s.Credentials, Logger: logger})
+	return objectstore.OpenS3(ctx, objectstore.S3Options{
+		URL: s.URL, Endpoint: s.Endpoint, Encryption: s.Encryption, KMSKeyID: s.KMSKeyID, Credentials: s.Credentials, Logger: logger,
+	})
 }
 
 // Initialize creates a cluster with the default settings under an empty prefix, as
@@ -44,7 +48,7 @@ func Initialize(ctx context.Context, store Store) error {
 	if err != nil {
 		return err
 	}
-	if err := objectstore.RunSelfTest(ctx, bucket); err != nil {
+	if err := bucket.CheckForNewCluster(ctx); err != nil {
 		return err
 	}
 	if err := cluster.Initialize(ctx, bucket, identity); err != nil {

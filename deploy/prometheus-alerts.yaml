@@ -57,6 +57,10 @@ groups:
         expr: max(tailrace_checkpoint_damaged) == 1
         labels: {severity: warning}
         annotations: {summary: "A checkpoint is damaged and is being replaced. Check the bucket's lifecycle rules."}
+      - alert: TailraceUnsafeLifecycleRule
+        expr: max(tailrace_bucket_lifecycle_unsafe) == 1
+        labels: {severity: critical}
+        annotations: {summary: "A lifecycle rule of the bucket will destroy the cluster's objects. Exclude the prefix from it."}
       - alert: TailraceMemberRestored
         expr: increase(tailrace_restores_total[1h]) > 0
         labels: {severity: warning}

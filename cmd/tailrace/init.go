@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 func newInitCommand() *cobra.Command {
@@ -31,7 +30,7 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := objectstore.RunSelfTest(ctx, store); err != nil {
+		if err := store.CheckForNewCluster(ctx); err != nil {
 			return err
 		}
 		if err := cluster.Initialize(ctx, store, identity); err != nil {

@@ -60,7 +60,7 @@ func (l *loader) run(load func(ctx context.Context) error) (err error) {
 	if err := cluster.CheckVacant(ctx, store); err != nil {
 		return fmt.Errorf("%s: %w", l.location, err)
 	}
-	if err := objectstore.RunSelfTest(ctx, store); err != nil {
+	if err := store.CheckForNewCluster(ctx); err != nil {
 		return err
 	}
 	if l.options.Directory, err = os.MkdirTemp(*l.workDirectory, "tailrace-load-"); err != nil {

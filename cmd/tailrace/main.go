@@ -18,8 +18,10 @@ func newRootCommand() *cobra.Command {
 	}
 	commandline.ConfigureRoot(root)
 	root.AddCommand(
-		newDevCommand(), newInitCommand(), newServeCommand(), proxy.NewCommand(), newStatusCommand(), newTopCommand(), newVerifyCommand(), newSettingsCommand(), newLogCommand(),
-		newHistoryCommand(), newRevertCommand(), newRestoreCommand(), newImportCommand(), newExportCommand(), newBenchCommand(), newStoreCommand(), newVersionCommand(),
+		newDevCommand(), newInitCommand(), newServeCommand(), proxy.NewCommand(),
+		newStatusCommand(), newTopCommand(), newSettingsCommand(), newVerifyCommand(), newCheckStoreCommand(), newLogCommand(), newHistoryCommand(),
+		newRevertCommand(), newRestoreCommand(), newImportCommand(), newExportCommand(),
+		newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
 	return root
 }

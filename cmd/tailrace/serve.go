@@ -17,7 +17,7 @@ func newServeCommand() *cobra.Command {
 	config := tailrace.DefaultConfig()
 	config.AddFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		config.Store = tailrace.Store{URL: flags.options.URL, Endpoint: flags.options.Endpoint}
+		config.Store = tailrace.Store{URL: flags.options.URL, Endpoint: flags.options.Endpoint, Encryption: flags.options.Encryption, KMSKeyID: flags.options.KMSKeyID}
 		if err := tailrace.TuneRuntime(command.Context(), config); err != nil {
 			return err
 		}

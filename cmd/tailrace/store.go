@@ -65,6 +65,7 @@ func addStoreBehaviourFlags(flags *pflag.FlagSet, defaultLatency string, default
 	b := &storeBehaviourFlags{}
 	flags.StringVar(&b.latency, "latency", defaultLatency, "`distribution` of request latency: none, fixed:30ms, uniform:20ms-80ms or lognormal:p50=70ms,p99=140ms")
 	flags.StringVar((*string)(&b.faults.Placement), "latency-placement", string(devstore.PlacementSplit), "`placement` of the latency relative to the commit: before, after or split")
+	flags.StringVar((*string)(&b.faults.Preset), "preset", "", fmt.Sprintf("`name` of a real store's behaviour, which replaces the latency and its placement: one of %v", latency.Presets))
 	flags.Float64Var(&b.faults.UnknownRate, "unknown-rate", defaultUnknownRate, "`probability` that a PUT or DELETE has an unknown outcome")
 	flags.StringSliceVar(&b.unknownOutcomes, "unknown-outcomes", nil, fmt.Sprintf("`kinds` of unknown outcome to inject, from %v (default: all)", devstore.UnknownOutcomes))
 	flags.DurationVar(&b.faults.MaxLateDelay, "max-late-delay", devstore.DefaultMaxLateDelay, "longest `time` from a failed response to its late commit")

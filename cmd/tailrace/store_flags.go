@@ -19,6 +19,8 @@ func addStoreFlags(command *cobra.Command) *storeFlags {
 	flags := &storeFlags{}
 	command.Flags().StringVar(&flags.options.URL, "store", "", "the cluster's bucket and prefix, as `s3://BUCKET/PREFIX` (required)")
 	command.Flags().StringVar(&flags.options.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server (default: AWS)")
+	command.Flags().StringVar(&flags.options.Encryption, "s3-encryption", "", "server-side `encryption` to request with each PUT: AES256, aws:kms or aws:kms:dsse (default: the bucket's)")
+	command.Flags().StringVar(&flags.options.KMSKeyID, "s3-kms-key-id", "", "KMS `key` to request with each PUT, for a bucket policy that requires one")
 	cobra.CheckErr(command.MarkFlagRequired("store"))
 	return flags
 }

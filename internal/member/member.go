@@ -47,8 +47,9 @@ type member struct {
 	// current is nil between generations.
 	current atomic.Pointer[generation]
 
-	restoreCount atomic.Uint64
-	requestRates requestRates
+	restoreCount       atomic.Uint64
+	hasUnsafeLifecycle atomic.Bool
+	requestRates       requestRates
 	// finalStatistics are those at the end of the previous generation, if any.
 	finalStatistics atomic.Pointer[map[string]float64]
 }

@@ -91,6 +91,7 @@ func (m *member) runMembership(ctx context.Context, peerListener net.Listener, p
 	group.Go(func() error { return m.registry.Run(groupCtx) })
 	group.Go(func() error { return m.followLog(groupCtx) })
 	group.Go(func() error { return m.runDiskMonitor(groupCtx) })
+	group.Go(func() error { return m.runLifecycleChecks(groupCtx) })
 	group.Go(func() error { return m.peers.runTagKeySharing(groupCtx) })
 	err = group.Wait()
 	if errors.Is(context.Cause(membershipCtx), errDuplicateID) && errors.Is(err, context.Canceled) {

@@ -27,6 +27,9 @@ var processStatistics = []statistic[*member]{
 	{registry.CallLatencyStatistic, "Recent mean time that batches of writes and default reads took; 0 if there were few.", func(m *member) float64 {
 		return m.listener.GetLoad().CallLatency.Seconds()
 	}},
+	{"bucket_lifecycle_unsafe", "1 if a lifecycle rule of the bucket expires or archives objects under the prefix.", func(m *member) float64 {
+		return convertBool(m.hasUnsafeLifecycle.Load())
+	}},
 	{"restores_total", "Restores that a running member needed, after damage, a wrong hash or truncation.", func(m *member) float64 { return float64(m.restoreCount.Load()) }},
 	{"peer_sent_bytes_total", "Bytes sent to peers.", func(m *member) float64 { return float64(m.peers.getStats().SentByteCount) }},
 	{"peer_received_bytes_total", "Bytes received from peers.", func(m *member) float64 { return float64(m.peers.getStats().ReceivedByteCount) }},

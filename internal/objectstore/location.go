@@ -6,12 +6,11 @@ import (
 	"strings"
 )
 
-// directoryBucketSuffix ends the name of every S3 Express One Zone bucket.
-const directoryBucketSuffix = "--x-s3"
-
 var (
-	bucketPattern        = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
-	prefixSegmentPattern = regexp.MustCompile(`^[A-Za-z0-9_.=@+-]+$`)
+	// directoryBucketPattern matches the name of an S3 Express One Zone bucket, or of its access point.
+	directoryBucketPattern = regexp.MustCompile(`--xa?-s3$`)
+	bucketPattern          = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+	prefixSegmentPattern   = regexp.MustCompile(`^[A-Za-z0-9_.=@+-]+$`)
 )
 
 // Location is a bucket and a key prefix.
@@ -31,7 +30,7 @@ func ParseLocation(storeURL string) (Location, error) {
 	if !bucketPattern.MatchString(bucket) {
 		return Location{}, fmt.Errorf("store URL %q: bucket name must be 3 to 63 lowercase letters, digits, dots or hyphens", storeURL)
 	}
-	if strings.HasSuffix(bucket, directoryBucketSuffix) {
+	if directoryBucketPattern.MatchString(bucket) {
 		return Location{}, fmt.Errorf("store URL %q: a directory bucket does not list keys in order; use a general purpose bucket", storeURL)
 	}
 	if prefix == "" {

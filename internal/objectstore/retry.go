@@ -28,7 +28,9 @@ func Retry(ctx context.Context, request func(ctx context.Context) error) error {
 		if isDefinite(err) {
 			return err
 		}
-		if attempt == retryAttemptCount {
+		if attempt == retryAttemptCount && errors.Is(err, errTokenRejected) {
+			return err
+		} else if attempt == retryAttemptCount {
 			return fmt.Errorf("%w after %d attempts (check the endpoint and the network): %w", ErrUnavailable, attempt, err)
 		}
 		select {
@@ -41,7 +43,7 @@ func Retry(ctx context.Context, request func(ctx context.Context) error) error {
 }
 
 func isDefinite(err error) bool {
-	for _, definite := range []error{ErrNotFound, ErrExists, ErrNoBucket, ErrAccessDenied} {
+	for _, definite := range []error{ErrNotFound, ErrExists, ErrNoBucket, ErrWrongRegion, ErrAccessDenied, ErrRejected} {
 		if errors.Is(err, definite) {
 			return true
 		}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,8 +30,12 @@ const maxKeysPerRequest = 1000
 
 // S3 is a Store on an S3-compatible service.
 type S3 struct {
-	client    *s3.Client
-	location  Location
+	client     *s3.Client
+	location   Location
+	logger     *slog.Logger
+	encryption types.ServerSideEncryption
+	// kmsKeyID is nil unless a key is selected.
+	kmsKeyID  *string
 	transport *datedClient
 	requests  *prometheus.HistogramVec
 
@@ -155,6 +161,7 @@ func (s *S3) putObject(ctx context.Context, key string, body []byte, ifNoneMatch
 	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &s.location.Bucket, Key: s.qualifyKey(key), Body: bytes.NewReader(body),
 		ChecksumCRC32: aws.String(base64.StdEncoding.EncodeToString(checksum)), IfNoneMatch: ifNoneMatch,
+		ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID,
 	})
 	return err
 }
@@ -236,8 +243,8 @@ func (s *S3) deleteObjects(ctx context.Context, keys []string) error {
 	}
 	if len(output.Errors) > 0 {
 		first := output.Errors[0]
-		return fmt.Errorf("%d of %d keys failed, first %q: %s: %s", len(output.Errors), len(keys),
-			aws.ToString(first.Key), aws.ToString(first.Code), aws.ToString(first.Message))
+		return fmt.Errorf("%d of %d keys failed, first %q: %w", len(output.Errors), len(keys),
+			aws.ToString(first.Key), &smithy.GenericAPIError{Code: aws.ToString(first.Code), Message: aws.ToString(first.Message)})
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -15,6 +16,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -42,6 +44,8 @@ type S3Options struct {
 	Credentials aws.CredentialsProvider
 	// Logger receives the SDK's warnings. Nil selects slog.Default.
 	Logger *slog.Logger
+	// Encryption and KMSKeyID, unless empty, are sent with each PUT. KMSKeyID alone selects aws:kms.
+	Encryption, KMSKeyID string
 }
 
 // OpenS3 resolves the region and the credentials. It sends no request to the store.
@@ -104,7 +108,24 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 		Help:    "Duration of object store requests, by operation and outcome.",
 		Buckets: prometheus.ExponentialBuckets(0.0025, 2, 12),
 	}, []string{"operation", "outcome"})
-	return &S3{client: client, location: location, transport: transport, requests: requests}, nil
+	store := &S3{client: client, location: location, logger: cmp.Or(options.Logger, slog.Default()), transport: transport, requests: requests}
+	if err := store.selectEncryption(types.ServerSideEncryption(options.Encryption), options.KMSKeyID); err != nil {
+		return nil, err
+	}
+	return store, nil
+}
+
+func (s *S3) selectEncryption(encryption types.ServerSideEncryption, kmsKeyID string) error {
+	allowed := []types.ServerSideEncryption{types.ServerSideEncryptionAwsKms, types.ServerSideEncryptionAwsKmsDsse}
+	if kmsKeyID == "" {
+		allowed = append(allowed, types.ServerSideEncryptionAes256)
+	} else {
+		encryption, s.kmsKeyID = cmp.Or(encryption, types.ServerSideEncryptionAwsKms), &kmsKeyID
+	}
+	if s.encryption = encryption; encryption != "" && !slices.Contains(allowed, encryption) {
+		return fmt.Errorf("with --s3-kms-key-id %q, --s3-encryption must be one of %v, not %q", kmsKeyID, allowed, encryption)
+	}
+	return nil
 }
 
 // datedClient feeds the Date header of the store's answers into a Clock. Other

@@ -1,16 +1,13 @@
 package objectstore
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"regexp"
 	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // rejectedTokenCodes are S3's errors for temporary credentials that are no longer valid.
@@ -21,17 +18,16 @@ var accessKeyPattern = regexp.MustCompile(`Credential=([^/]+)/`)
 // invalidateRejectedCredentials makes the next request fetch new credentials if err rejects
 // the cached ones. By itself, the SDK refreshes them only by their expiry on the local clock.
 func (s *S3) invalidateRejectedCredentials(err error) {
-	apiError, hasCode := errors.AsType[smithy.APIError](err)
-	if !hasCode || !slices.Contains(rejectedTokenCodes, apiError.ErrorCode()) {
+	if !slices.Contains(rejectedTokenCodes, getErrorCode(err)) {
 		return
 	}
-	failure, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
+	request := getResponse(err).Request
 	cache, isCached := s.client.Options().Credentials.(*aws.CredentialsCache)
-	if !hasResponse || !isCached {
+	if request == nil || !isCached {
 		return
 	}
 	// The key comes from the request, because the cache may already hold its successor.
-	if match := accessKeyPattern.FindStringSubmatch(failure.Response.Request.Header.Get("Authorization")); match != nil {
+	if match := accessKeyPattern.FindStringSubmatch(request.Header.Get("Authorization")); match != nil {
 		cache.InvalidateCredentials(aws.Credentials{AccessKeyID: match[1]})
 	}
 }

@@ -1,21 +1,38 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
+// Waiting does not fix these errors.
 var (
 	// ErrNoBucket reports that the bucket is missing, which says nothing about any key.
 	ErrNoBucket = errors.New("bucket does not exist (create it, or correct --store, --s3-endpoint or AWS_REGION)")
+	// ErrWrongRegion reports that the bucket is elsewhere.
+	ErrWrongRegion = errors.New("bucket is in another region")
 	// ErrAccessDenied reports that the store refused the credentials or the operation.
-	ErrAccessDenied = errors.New("access denied (the AWS credentials need s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket)")
+	ErrAccessDenied = errors.New("access denied (the AWS credentials need s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket, " +
+		"and a bucket policy may require --s3-encryption or --s3-kms-key-id)")
+	// ErrRejected reports that the store will never accept the request, for example because its KMS key is disabled.
+	ErrRejected = errors.New("object store rejects the request")
 )
+
+// errTokenRejected is worth a retry only because that may get new credentials.
+var errTokenRejected = errors.New("the AWS session token is expired or invalid (renew the credentials)")
+
+// transientBadRequestCodes have status 400, although a retry may succeed. The SDK
+// gives the code BadRequest to a response without an error document, as from a proxy.
+var transientBadRequestCodes = []string{"BadRequest", "RequestTimeout", "IncompleteBody", "BadDigest", "KMS.KMSInternalException", "KMS.DependencyTimeoutException"}
 
 // classifyError maps an SDK error to this package's errors, and names the
 // outcome for the request counter.
@@ -23,11 +40,8 @@ func classifyError(err error) (outcome string, classified error) {
 	if err == nil {
 		return "ok", nil
 	}
-	var code string
-	if apiError, ok := errors.AsType[smithy.APIError](err); ok {
-		code = apiError.ErrorCode()
-	}
-	status := getStatusCode(err)
+	code, status := getErrorCode(err), getStatusCode(err)
+	_, isThrottleCode := retry.DefaultThrottleErrorCodes[strings.TrimPrefix(code, "KMS.")]
 	switch {
 	// A 404 without this code may come from a proxy or a missing bucket, and
 	// must never pass for the tail of the log.
@@ -35,15 +49,24 @@ func classifyError(err error) (outcome string, classified error) {
 		return "not_found", ErrNotFound
 	case status == http.StatusPreconditionFailed:
 		return "exists", ErrExists
-	case code == "NoSuchBucket", code == "PermanentRedirect":
+	case status == http.StatusConflict:
+		return "conflict", fmt.Errorf("%w: %w", ErrConflict, err)
+	// S3 can report SlowDown with status 200, and KMS its throttling with 400.
+	case isThrottleCode, status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests:
+		return "throttled", fmt.Errorf("%w: %w", ErrThrottled, err)
+	case code == "NoSuchBucket":
 		return "error", fmt.Errorf("%w: %w", ErrNoBucket, err)
+	case code == "PermanentRedirect", code == "AuthorizationHeaderMalformed" && strings.Contains(err.Error(), "region"), findRedirect(err) != nil:
+		return "error", fmt.Errorf("%w (set AWS_REGION to %s): %w", ErrWrongRegion, describeRegion(err), err)
+	case slices.Contains(rejectedTokenCodes, code):
+		return "error", fmt.Errorf("%w: %w", errTokenRejected, err)
 	// The SDK signs later requests with the time of this response, so the 403 is transient.
 	case code == "RequestTimeTooSkewed":
 		return "error", err
 	case status == http.StatusForbidden, status == http.StatusUnauthorized:
 		return "error", fmt.Errorf("%w: %w", ErrAccessDenied, err)
-	case status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests:
-		return "throttled", fmt.Errorf("%w: %w", ErrThrottled, err)
+	case status == http.StatusBadRequest && !slices.Contains(transientBadRequestCodes, code), status == http.StatusMethodNotAllowed, status == http.StatusNotImplemented:
+		return "error", fmt.Errorf("%w: %w", ErrRejected, err)
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return "canceled", err
 	default:
@@ -51,10 +74,35 @@ func classifyError(err error) (outcome string, classified error) {
 	}
 }
 
-// getStatusCode returns the HTTP status that caused err, or 0.
-func getStatusCode(err error) int {
-	if responseError, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
-		return responseError.HTTPStatusCode()
+func getErrorCode(err error) string {
+	if apiError, ok := errors.AsType[smithy.APIError](err); ok {
+		return apiError.ErrorCode()
 	}
-	return 0
+	return ""
+}
+
+// getResponse returns the response that caused err, or an empty one.
+func getResponse(err error) *http.Response {
+	if responseError, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && responseError.Response.Response != nil {
+		return responseError.Response.Response
+	}
+	return new(http.Response)
+}
+
+func getStatusCode(err error) int { return getResponse(err).StatusCode }
+
+// findRedirect returns the redirect that caused err, or nil. The client follows
+// one for a GET, but without its signature, and is then denied access.
+func findRedirect(err error) *http.Response {
+	switch response := getResponse(err); {
+	case response.StatusCode == http.StatusMovedPermanently, response.StatusCode == http.StatusTemporaryRedirect:
+		return response
+	case response.StatusCode == http.StatusForbidden && response.Request != nil:
+		return response.Request.Response
+	}
+	return nil
+}
+
+func describeRegion(err error) string {
+	return cmp.Or(cmp.Or(findRedirect(err), getResponse(err)).Header.Get("X-Amz-Bucket-Region"), "the bucket's region")
 }

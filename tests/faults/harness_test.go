@@ -60,7 +60,9 @@ func startFixtureWith(t *testing.T, options testcluster.Options, requestRate int
 
 func startRecordedCluster(t *testing.T, options testcluster.Options, hasProxy bool, requestRate int, workloads ...historycheck.Workload) *fixture {
 	options.ProxyPeerLinks = true
-	options.Faults = &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01}
+	if options.Store == "" {
+		options.Faults = &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01}
+	}
 	options.ServeFlags = []string{"--checkpoint-interval", "500ms", "--log-retention", "1s"}
 	cluster := testcluster.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)

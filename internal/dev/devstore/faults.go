@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/dev/latency"
@@ -63,6 +64,8 @@ const (
 
 // Faults configures injection. The zero value injects nothing.
 type Faults struct {
+	// Preset, if set, replaces Latency and Placement.
+	Preset    latency.Preset       `json:"preset,omitempty"`
 	Latency   latency.Distribution `json:"latency"`
 	Placement Placement            `json:"latency_placement,omitempty"`
 	// UnknownRate is the probability that a PUT or DELETE has an unknown
@@ -80,12 +83,17 @@ type Faults struct {
 	ThrottleRate float64 `json:"throttle_rate"`
 	// DateOffset shifts the Date of responses, and the modification time of new objects.
 	DateOffset time.Duration `json:"date_offset_ns,omitempty"`
+	// BucketSettings holds the XML documents of the subresources "lifecycle" and "versioning", which have no effect.
+	BucketSettings map[string]string `json:"bucket_settings,omitempty"`
 	// Outages fails all requests of an access key, including those in flight.
 	Outages map[string]Failure `json:"outages,omitempty"`
 }
 
 // Validate reports the first invalid field.
 func (f *Faults) Validate() error {
+	if err := f.Preset.Validate(); err != nil {
+		return err
+	}
 	if !slices.Contains([]Placement{"", PlacementSplit, PlacementBefore, PlacementAfter}, f.Placement) {
 		return fmt.Errorf("latency placement %q must be split, before or after", f.Placement)
 	}
@@ -129,17 +137,41 @@ type plan struct {
 	rejection     *s3Error // Replaces the response.
 }
 
-func (f *Faults) samplePlan(operation operation, source rand.Source) plan {
-	random := rand.New(source)
+// presetModel is a latency.Model for concurrent requests.
+type presetModel struct {
+	mutex     sync.Mutex
+	model     latency.Model
+	startTime time.Time
+}
+
+func (m *presetModel) samplePlan(preset latency.Preset, request s3Request, source rand.Source) plan {
+	kind := map[operation]latency.RequestKind{operationPut: latency.Overwrite, operationCreate: latency.Create}[request.operation]
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.startTime = cmp.Or(m.startTime, time.Now())
+	delay, rejection := m.model.SampleRequest(preset, kind, request.URL.Path, time.Since(m.startTime), source)
+	return plan{
+		commitDelay: delay, responseDelay: delay, isDiscarded: rejection != 0,
+		rejection: map[latency.Rejection]*s3Error{latency.Conflict: errConflict, latency.TooManyRequests: errKeyRateLimit}[rejection],
+	}
+}
+
+func (f *Faults) sampleDelays(source rand.Source) plan {
 	sampled := plan{responseDelay: f.Latency.Sample(source)}
 	switch f.Placement {
 	case PlacementBefore:
 		sampled.commitDelay = sampled.responseDelay
 	case PlacementAfter:
 	default:
-		sampled.commitDelay = time.Duration(random.Float64() * float64(sampled.responseDelay))
+		sampled.commitDelay = time.Duration(rand.New(source).Float64() * float64(sampled.responseDelay))
 	}
-	switch {
+	return sampled
+}
+
+// addFailures injects the random failures into sampled.
+func (f *Faults) addFailures(sampled plan, operation operation, source rand.Source) plan {
+	switch random := rand.New(source); {
+	case sampled.isDiscarded:
 	case random.Float64() < f.ThrottleRate:
 		sampled.isDiscarded, sampled.rejection = true, errSlowDown
 	case operation == operationCreate && random.Float64() < f.ConflictRate:

@@ -51,6 +51,8 @@ func (s *Server) prepareAction(request s3Request) action {
 		return newFailedAction(errKeyTooLong)
 	case request.operation == operationGet:
 		return prepareGet(bucket, request)
+	case request.operation == operationGetSettings:
+		return prepareGetSettings(s.faults.Load().BucketSettings, request)
 	case request.operation == operationList:
 		return prepareList(bucket, request)
 	case request.operation == operationDelete && request.key == "":
@@ -82,6 +84,18 @@ func prepareGet(bucket *bucket, request s3Request) action {
 			_ = file.Close()
 		}
 	}
+	return prepared
+}
+
+func prepareGetSettings(settings map[string]string, request s3Request) action {
+	document := cmp.Or(settings["versioning"], "<VersioningConfiguration/>")
+	if request.URL.Query().Has("lifecycle") {
+		if document = settings["lifecycle"]; document == "" {
+			return newFailedAction(errNoLifecycle)
+		}
+	}
+	prepared := newAction(func() error { return nil })
+	prepared.respond = func(writer http.ResponseWriter) { _, _ = io.WriteString(writer, document) } // It fails only if the client is gone.
 	return prepared
 }
 

@@ -28,6 +28,8 @@ var (
 	errPreconditionFailed = newS3Error(http.StatusPreconditionFailed, "PreconditionFailed", "the key exists")
 	errConflict           = newS3Error(http.StatusConflict, "ConditionalRequestConflict", "injected conflict")
 	errSlowDown           = newS3Error(http.StatusServiceUnavailable, "SlowDown", "injected throttling")
+	errKeyRateLimit       = newS3Error(http.StatusTooManyRequests, "TooManyRequests", "a key accepts one write a second")
+	errNoLifecycle        = newS3Error(http.StatusNotFound, "NoSuchLifecycleConfiguration", "the bucket has no lifecycle rules")
 	errInjected           = newS3Error(http.StatusInternalServerError, "InternalError", "injected failure")
 	errBadDigest          = newS3Error(http.StatusBadRequest, "BadDigest", "the body does not match x-amz-checksum-crc32")
 	errInvalidBucketName  = newS3Error(http.StatusBadRequest, "InvalidBucketName", "the bucket name is not valid")
@@ -47,6 +49,7 @@ const (
 	operationList         operation = "list"
 	operationDelete       operation = "delete"
 	operationCreateBucket operation = "create_bucket"
+	operationGetSettings  operation = "get_settings"
 	operationUnsupported  operation = "unsupported"
 )
 
@@ -85,6 +88,8 @@ func (r s3Request) classify() operation {
 		return operationCreateBucket
 	case r.key == "" && r.Method == http.MethodGet && query.Get("list-type") == "2" && query.Get("delimiter") == "":
 		return operationList
+	case r.key == "" && r.Method == http.MethodGet && (query.Has("lifecycle") || query.Has("versioning")):
+		return operationGetSettings
 	case r.key == "" && r.Method == http.MethodPost && query.Has("delete"):
 		return operationDelete
 	case r.key == "" || !isPlain:

@@ -44,15 +44,16 @@ type Options struct {
 
 // Server is a running store.
 type Server struct {
-	options    Options
-	lock       io.Closer
-	listener   net.Listener
-	httpServer *http.Server
-	ctx        context.Context
-	cancel     context.CancelFunc
-	faults     atomic.Pointer[Faults]
-	counters   counters
-	requests   sync.WaitGroup // Handlers and late commits.
+	presetModel presetModel
+	options     Options
+	lock        io.Closer
+	listener    net.Listener
+	httpServer  *http.Server
+	ctx         context.Context
+	cancel      context.CancelFunc
+	faults      atomic.Pointer[Faults]
+	counters    counters
+	requests    sync.WaitGroup // Handlers and late commits.
 
 	mutex   sync.RWMutex
 	buckets map[string]*bucket
@@ -193,6 +194,6 @@ func (s *Server) GetFaults() Faults { return *s.faults.Load().clone() }
 func (f *Faults) clone() *Faults {
 	cloned := *f
 	cloned.UnknownOutcomes, cloned.Outages = slices.Clone(f.UnknownOutcomes), maps.Clone(f.Outages)
-	cloned.WriteOutages = maps.Clone(f.WriteOutages)
+	cloned.WriteOutages, cloned.BucketSettings = maps.Clone(f.WriteOutages), maps.Clone(f.BucketSettings)
 	return &cloned
 }

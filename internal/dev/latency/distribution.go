@@ -1,4 +1,4 @@
-// Package latency parses and samples latency distributions.
+// Package latency parses and samples latency distributions, and models kinds of real stores.
 package latency
 
 import (
@@ -66,11 +66,16 @@ func (d Distribution) Sample(source rand.Source) time.Duration {
 	case shapeUniform:
 		return d.low + time.Duration(rand.New(source).Int64N(int64(d.high-d.low)+1))
 	case shapeLognormal:
-		sigma := math.Log(float64(d.high)/float64(d.low)) / standardNormalP99
-		return time.Duration(min(float64(d.low)*math.Exp(sigma*rand.New(source).NormFloat64()), float64(maxLatency)))
+		return d.computeLognormal(rand.New(source).NormFloat64())
 	default:
 		return d.low
 	}
+}
+
+// computeLognormal returns the latency at a value of the standard normal distribution.
+func (d Distribution) computeLognormal(deviation float64) time.Duration {
+	sigma := math.Log(float64(d.high)/float64(d.low)) / standardNormalP99
+	return time.Duration(min(float64(d.low)*math.Exp(sigma*deviation), float64(maxLatency)))
 }
 
 // String returns the form that Parse accepts.

@@ -13,11 +13,6 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
-const secondsPerMonth = 30 * 24 * 60 * 60
-
-// Prices are in dollars, for 1,000 requests and for storing a GiB for a month. A LIST costs as much as a PUT.
-type Prices struct{ Put, Get, Storage float64 }
-
 // Status is the state of a cluster at Time, on the store's clock.
 type Status struct {
 	ClusterID   string                   `json:"cluster_id"`
@@ -129,7 +124,7 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 	slices.SortFunc(status.Members, func(a, b MemberStatus) int { return cmp.Compare(a.Name, b.Name) })
 	status.findSlowMembers()
 	requests := &status.Requests
-	requests.DollarsPerMonth = (requests.PutsPerSecond*prices.Put + requests.GetsPerSecond*prices.Get) / 1000 * secondsPerMonth
+	requests.DollarsPerMonth = prices.ComputeMonthlyCost(requests.PutsPerSecond, requests.GetsPerSecond)
 	return status, nil
 }
 

@@ -9,7 +9,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/testing/teststore"
 	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
@@ -46,7 +45,7 @@ func (m *Member) Start() {
 	require.Nil(m.cluster.t, m.process, "%s is already running", m.Name)
 	spec := m.cluster.layout.NewMemberSpec(m.index, m.Address, m.ServeFlags)
 	spec.Executable = m.Executable
-	if m.cluster.options.Store == teststore.Versity {
+	if m.cluster.Store.Devstore == nil {
 		spec.AccessKey = devcluster.AccessKey
 	}
 	process, err := devcluster.StartProcess(spec)

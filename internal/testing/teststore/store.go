@@ -3,8 +3,6 @@ package teststore
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 const startTimeout = time.Minute
@@ -26,9 +23,12 @@ const (
 	Devstore Kind = "devstore"
 	// Versity is versitygw, an independent implementation that verifies signatures.
 	Versity Kind = "versitygw"
+	// MinIO and SeaweedFS must be on PATH.
+	MinIO     Kind = "minio"
+	SeaweedFS Kind = "seaweedfs"
 )
 
-// Kinds lists every Kind.
+// Kinds lists every Kind that needs only Go.
 var Kinds = []Kind{Devstore, Versity}
 
 // Server is an S3 server with the bucket devcluster.Bucket. It stops when the test ends.
@@ -36,13 +36,15 @@ type Server struct {
 	Endpoint string
 	// Devstore is nil for another Kind.
 	Devstore *devstore.Server
+	// Process is nil for Devstore.
+	Process *devcluster.Process
 }
 
 // Start starts a server without faults.
 func Start(t testing.TB, kind Kind) *Server {
 	t.Helper()
-	if kind == Versity {
-		return startVersity(t)
+	if kind != "" && kind != Devstore {
+		return startExternal(t, kind)
 	}
 	server, err := devstore.Start(devstore.Options{
 		Directory: t.TempDir(), Address: "127.0.0.1:0", Buckets: []string{devcluster.Bucket}, DisableSync: true,
@@ -50,33 +52,6 @@ func Start(t testing.TB, kind Kind) *Server {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 	return &Server{Endpoint: server.Endpoint(), Devstore: server}
-}
-
-func startVersity(t testing.TB) *Server {
-	t.Helper()
-	executable := testtool.InstallTool(t, "github.com/versity/versitygw/cmd/versitygw", "v1.8.0")
-	address := ReserveAddress(t)
-	directory := t.TempDir()
-	dataDirectory := filepath.Join(directory, "data")
-	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
-	server := &Server{Endpoint: "http://" + address}
-	process, err := devcluster.StartProcess(devcluster.ProcessSpec{
-		Name:       string(Versity),
-		Executable: executable,
-		Arguments: []string{
-			"--port", address, "--access", devcluster.AccessKey, "--secret", devcluster.SecretKey,
-			"--health", "/health", "--keep-alive", "--quiet", "posix", dataDirectory,
-		},
-		LogPath:  filepath.Join(directory, "versitygw.log"),
-		ReadyURL: server.Endpoint + "/health",
-	})
-	require.NoError(t, err)
-	t.Cleanup(process.Kill)
-	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
-	defer cancel()
-	require.NoError(t, process.WaitReady(ctx))
-	require.NoError(t, server.Open(t, devcluster.StoreURL).CreateBucket(ctx))
-	return server
 }
 
 // Open returns a client for storeURL.

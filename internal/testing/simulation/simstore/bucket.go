@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/dev/latency"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
 )
@@ -55,6 +56,8 @@ type Bucket struct {
 	// SplitLatency puts the commit at a random point of the round trip
 	// instead of at its end.
 	SplitLatency bool
+	// Preset, if set, replaces the three fields above.
+	Preset latency.Preset
 	// Faults applies to every client.
 	Faults Faults
 	// Outage applies to every client that has no outage of its own.
@@ -72,6 +75,7 @@ type Bucket struct {
 	simulation *simscheduler.Simulation
 	objects    map[string]object
 	sortedKeys []string
+	model      latency.Model
 }
 
 // NewBucket returns an empty bucket with a uniform latency of 20-80 ms and no faults.
@@ -82,6 +86,24 @@ func NewBucket(simulation *simscheduler.Simulation) *Bucket {
 		simulation:   simulation,
 		objects:      map[string]object{},
 	}
+}
+
+// drawCourse returns the round-trip time of a request, when it commits, and the error with which a Preset refuses it.
+func (b *Bucket) drawCourse(operation Operation, key string) (roundTrip, commitTime time.Duration, err error) {
+	if b.Preset != "" {
+		kind := [operationCount]latency.RequestKind{OperationPut: latency.Overwrite, OperationCreate: latency.Create}[operation]
+		roundTrip, rejection := b.model.SampleRequest(b.Preset, kind, key, b.simulation.Now(), b.simulation)
+		return roundTrip, roundTrip, map[latency.Rejection]error{latency.Conflict: objectstore.ErrConflict, latency.TooManyRequests: objectstore.ErrThrottled}[rejection]
+	}
+	if operation == OperationGet && b.DrawGetLatency != nil {
+		roundTrip = b.DrawGetLatency()
+	} else {
+		roundTrip = b.DrawLatency()
+	}
+	if b.SplitLatency {
+		return roundTrip, b.simulation.DrawDuration(0, roundTrip), nil
+	}
+	return roundTrip, roundTrip, nil
 }
 
 // Now returns the store's true wall-clock time.

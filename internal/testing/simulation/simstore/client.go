@@ -179,14 +179,9 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 	bucket.RequestCounts[operation]++
 	c.RequestCounts[operation]++
 	outcome := c.chooseOutcome(operation, key)
-	drawLatency := bucket.DrawLatency
-	if operation == OperationGet && bucket.DrawGetLatency != nil {
-		drawLatency = bucket.DrawGetLatency
-	}
-	latency := drawLatency()
-	commitTime := latency
-	if bucket.SplitLatency {
-		commitTime = simulation.DrawDuration(0, latency)
+	latency, commitTime, rejection := bucket.drawCourse(operation, key)
+	if rejection != nil {
+		outcome.DropRequest, outcome.Err = true, cmp.Or(outcome.Err, rejection)
 	}
 	responseTime := latency + outcome.ResponseDelay
 	if outcome.Err == nil {

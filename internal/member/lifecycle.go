@@ -1,0 +1,32 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+// lifecycleCheckInterval is well below a day, the shortest expiry of a lifecycle rule.
+const lifecycleCheckInterval = time.Hour
+
+// runLifecycleChecks reports an unsafe lifecycle rule of the bucket. The member
+// keeps serving, because it may be the one that can repair the damage.
+func (m *member) runLifecycleChecks(ctx context.Context) error {
+	for {
+		switch err := m.store.CheckLifecycle(ctx); {
+		case errors.Is(err, objectstore.ErrUnsafeLifecycle):
+			m.hasUnsafeLifecycle.Store(true)
+			m.logger.Error("a lifecycle rule endangers the cluster's data", "error", err)
+		case err == nil:
+			m.hasUnsafeLifecycle.Store(false)
+		default:
+			m.logger.Debug("cannot read the bucket's lifecycle rules", "error", err)
+		}
+		if err := (scheduler.System{}).Sleep(ctx, lifecycleCheckInterval); err != nil {
+			return err
+		}
+	}
+}

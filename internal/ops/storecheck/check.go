@@ -1,0 +1,99 @@
+// Package storecheck tests whether an object store is safe for a cluster, and measures how fast it is.
+package storecheck
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/ops/inspect"
+)
+
+const cleanUpTimeout = time.Minute
+
+// racerCounts are the numbers of simultaneous create-only PUTs of one key that are measured.
+var racerCounts = []int{1, 2, 3, 5}
+
+// Options configures Run.
+type Options struct {
+	// RoundCount keys are written with each number of racers.
+	RoundCount int
+	Prices     inspect.Prices
+	Logger     *slog.Logger
+}
+
+// Report is the result of Run.
+type Report struct {
+	IsSafe bool `json:"safe"`
+	// Problems make the store unsafe. Notes do not.
+	Problems []string `json:"problems"`
+	Notes    []string `json:"notes"`
+	// Get is the latency of a GET of a vacant key, which is what a default read waits for.
+	Get       Latency    `json:"get,omitzero"`
+	Races     []Race     `json:"races,omitempty"`
+	Estimates []Estimate `json:"estimates,omitempty"`
+}
+
+// Run writes only below a random name among the self-test's keys, which a cluster
+// under the same prefix ignores, and deletes them. An error means that it has no verdict.
+func Run(ctx context.Context, store *objectstore.S3, options Options) (report Report, err error) {
+	report = Report{Problems: []string{}, Notes: []string{}}
+	options.Logger.Info("testing create-only PUTs and consistency")
+	if err = objectstore.RunSelfTest(ctx, store); err == nil {
+		err = report.measureStore(ctx, store, options)
+	}
+	if errors.Is(err, objectstore.ErrCreateOnlyViolated) || errors.Is(err, objectstore.ErrStaleRead) {
+		report.Problems = append(report.Problems, err.Error())
+	} else if err != nil {
+		return Report{}, err
+	}
+	report.addBucketSettings(ctx, store)
+	report.IsSafe = len(report.Problems) == 0
+	return report, ctx.Err()
+}
+
+func (r *Report) measureStore(ctx context.Context, store objectstore.Store, options Options) (err error) {
+	s := &scratchArea{store: store, prefix: objectstore.FormatSelfTestKey(rand.Text() + "/")}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
+		defer cancel()
+		if deleteErr := s.deleteKeys(ctx); deleteErr != nil {
+			err = errors.Join(err, fmt.Errorf("delete the objects under %s: %w", s.prefix, deleteErr))
+		}
+	}()
+	var getLatencies []time.Duration
+	for _, racerCount := range racerCounts {
+		options.Logger.Info("measuring races", "racers", racerCount, "keys", options.RoundCount)
+		rounds, err := s.runRounds(ctx, racerCount, options.RoundCount)
+		if err != nil {
+			return err
+		}
+		race, err := summarizeRounds(racerCount, rounds)
+		if err != nil {
+			return err
+		}
+		r.Races = append(r.Races, race)
+		for _, round := range rounds {
+			getLatencies = append(getLatencies, round.getLatency)
+		}
+	}
+	r.Get, r.Estimates = summarizeLatencies(getLatencies), estimateWrites(r.Races, options.Prices)
+	return s.checkListing(ctx)
+}
+
+func (r *Report) addBucketSettings(ctx context.Context, store *objectstore.S3) {
+	if err := store.CheckLifecycle(ctx); errors.Is(err, objectstore.ErrUnsafeLifecycle) {
+		r.Problems = append(r.Problems, err.Error())
+	} else if err != nil {
+		r.Notes = append(r.Notes, "the lifecycle rules cannot be read (s3:GetLifecycleConfiguration): make sure that none expires objects under the prefix")
+	}
+	if isVersioned, err := store.IsVersioned(ctx); isVersioned {
+		r.Notes = append(r.Notes, objectstore.VersioningAdvice)
+	} else if err != nil {
+		r.Notes = append(r.Notes, "the versioning setting cannot be read (s3:GetBucketVersioning): it should be off")
+	}
+}

@@ -1,0 +1,39 @@
+//go:build clients
+
+package faults
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/testing/historycheck"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
+)
+
+var pauseStore = fault{"pause the store", func(f *fixture, _ *member, _ []*member) {
+	require.NoError(f.t, f.Store.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(2 * drawFaultDuration())
+	require.NoError(f.t, f.Store.Process.Signal(syscall.SIGCONT))
+}}
+
+func TestFaultsOnRealStores(t *testing.T) {
+	for _, kind := range []teststore.Kind{teststore.MinIO, teststore.SeaweedFS} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, Store: kind}, 150, historycheck.Keys, historycheck.Locks)
+			defer f.checkHistory()
+			for _, fault := range append(selectFaults(t, "kill a member", "pause all members but one", "wipe all members",
+				"pause a member across a truncation", "cut all peer links"), pauseStore) {
+				f.runFault(fault)
+			}
+			output, err := testcluster.NewCommand(t, waitTimeout, "check-store", "--rounds", "20", "--store", devcluster.StoreURL, "--s3-endpoint", f.Store.Endpoint).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			t.Logf("\n%s", output)
+		})
+	}
+}
