@@ -106,7 +106,7 @@ func TestListRefusesIncompleteResponse(t *testing.T) {
 
 func TestDeleteReportsFailedKey(t *testing.T) {
 	store, _ := openScriptedStore(t, response{status: http.StatusOK, body: "<DeleteResult><Error><Key>dev/b</Key><Code>AccessDenied</Code></Error></DeleteResult>"})
-	assert.ErrorContains(t, store.Delete(t.Context(), "a", "b"), `1 of 2 keys failed, first "dev/b": AccessDenied`)
+	assert.ErrorContains(t, store.Delete(t.Context(), "a", "b"), `1 of 2 keys failed, first "dev/b": api error AccessDenied`)
 }
 
 func TestCollectorCountsByOperationAndOutcome(t *testing.T) {
