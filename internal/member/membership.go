@@ -82,7 +82,7 @@ func (m *member) runMembership(ctx context.Context, peerListener net.Listener, p
 	err := m.peers.start(peer.Config{
 		Identity: m.identity, Self: peer.Member{ID: m.id, Zone: m.config.Zone, URL: peerURL}, Listener: peerListener,
 		Store: m.store, Legacy: &legacyPolicy{member: m}, Logger: m.logger,
-	}, m.registry.RequestRefresh)
+	}, m.registry.RequestRecord)
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ type peerLinks struct {
 
 // start begins to accept connections, with the callbacks of config replaced.
 // onConnect is called for each peer that dials in.
-func (p *peerLinks) start(config peer.Config, onConnect func()) (err error) {
+func (p *peerLinks) start(config peer.Config, onConnect func(memberID uint64)) (err error) {
 	config.OnMessage = func(memberID uint64, message []byte) {
 		if api.IsTagKeyMessage(message) {
 			p.tagKey.receiveMessage(memberID, message)
@@ -69,7 +69,7 @@ func (p *peerLinks) start(config peer.Config, onConnect func()) (err error) {
 	config.OnPeer = func(member peer.Member) {
 		p.publishPeers()
 		p.tagKey.sendToPeer(p.transport, member.ID)
-		onConnect()
+		onConnect(member.ID)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

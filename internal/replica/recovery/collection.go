@@ -88,6 +88,7 @@ func (c *collection) collectGarbage(ctx context.Context) (hasMoreWork bool, err 
 	if err := c.proposeAll(ctx, c.findDamageReports()); err != nil || !c.isResponsible() {
 		return false, err
 	}
+	c.config.Registry.TrackAllRecords()
 	if len(c.findDrops()) > 0 || c.collector.IsDue(c.computeFloor()) {
 		if err := c.config.Registry.Refresh(ctx); err != nil { // A member may have begun a restore.
 			return false, err

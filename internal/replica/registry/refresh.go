@@ -21,24 +21,33 @@ const (
 type cachedRecord struct {
 	Record
 	object objectstore.ObjectInfo
-	// isReusable is set if the member was not running, and a newer version would have another LastModified.
-	isReusable bool
+	readAt time.Duration
+	// isSettled is set if a newer version would have another LastModified, and isReusable if also the member was not running.
+	isSettled, isReusable bool
 }
 
-// refreshRecords sends one GET for each running member, and one for a dead member's whole remaining lifetime.
+func (c cachedRecord) hasVersion(object objectstore.ObjectInfo) bool {
+	return c.object.Size == object.Size && c.object.LastModified.Equal(object.LastModified)
+}
+
+// refreshRecords sends at most one GET for each running member, and one for a dead member's whole remaining lifetime.
 func (r *Registry) refreshRecords(ctx context.Context) error {
 	r.mutex.Lock()
-	refreshed := r.nextRefresh
-	r.nextRefresh = nil
+	refreshed, requests := r.nextRefresh, r.rotation
+	r.nextRefresh, r.rotation = nil, rotation{allRecordsUntil: requests.allRecordsUntil}
 	r.mutex.Unlock()
 	objects, err := r.store.List(ctx, keyPrefix, 0)
 	if err != nil {
 		return err
 	}
 	selected, surplus := selectObjects(objects, r.config.Store.EstimateTime())
-	loaded := make([]cachedRecord, len(selected))
+	loaded, deferredKeys := make([]cachedRecord, len(selected)), r.selectDeferredKeys(selected, requests)
 	err = scheduler.ForEach(ctx, r.config.Scheduler, len(selected), readConcurrency, func(ctx context.Context, index int) (err error) {
-		loaded[index], err = r.loadRecord(ctx, selected[index])
+		if object := selected[index]; deferredKeys[object.Key] {
+			loaded[index] = r.deferRecord(object)
+		} else {
+			loaded[index], err = r.loadRecord(ctx, object)
+		}
 		return err
 	})
 	if err != nil {
@@ -72,13 +81,13 @@ func (r *Registry) loadRecord(ctx context.Context, object objectstore.ObjectInfo
 		return cachedRecord{Record: r.lastRecord, object: object}, nil
 	}
 	cached := r.cachedRecords[object.Key]
-	if cached.isReusable && cached.object.Size == object.Size && cached.object.LastModified.Equal(object.LastModified) {
+	if cached.isReusable && cached.hasVersion(object) {
 		return cached, nil
 	}
 	now := r.config.Store.EstimateTime()
 	record, err := readRecordAt(ctx, r.store, object.Key)
-	isReusable := record.ID != 0 && !record.IsLive(now) && measureAge(now, object.LastModified) > modificationTimeError
-	return cachedRecord{record, object, isReusable}, err
+	isSettled := record.ID != 0 && measureAge(now, object.LastModified) > modificationTimeError
+	return cachedRecord{record, object, r.config.Scheduler.Now(), isSettled, isSettled && !record.IsLive(now)}, err
 }
 
 func (r *Registry) publishRecords(loaded []cachedRecord) {

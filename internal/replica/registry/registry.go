@@ -65,6 +65,7 @@ type Registry struct {
 	// nextRefresh opens when the next refresh to start has finished. It is nil
 	// unless one was requested.
 	nextRefresh scheduler.Latch
+	rotation    rotation
 
 	// runningIDs are the members that have written a record since the first refresh.
 	runningIDs map[uint64]bool
@@ -73,9 +74,10 @@ type Registry struct {
 
 	// foreignRecord belongs to the heartbeat task; see checkDuplicate.
 	foreignRecord Record
-	// cachedRecords and warnedIDs belong to the refresh task. cachedRecords is nil before the first refresh.
-	cachedRecords map[string]cachedRecord
-	warnedIDs     map[uint64]bool
+	// cachedRecords, warnedIDs and nextRotationAt belong to the refresh task. cachedRecords is nil before the first refresh.
+	cachedRecords  map[string]cachedRecord
+	warnedIDs      map[uint64]bool
+	nextRotationAt time.Duration
 }
 
 // New returns a registry that lists only this member until Run has read the bucket.
@@ -124,7 +126,8 @@ func (r *Registry) GetLiveMembers() []Member {
 }
 
 // GetRecords returns the records of the last refresh in order of ID: all recent
-// ones, and the newest maxSilentRecordCount others. The caller must not modify the result.
+// ones, and the newest maxSilentRecordCount others. In a large cluster a healthy member's
+// Progress may be older (see rotation). The caller must not modify the result.
 func (r *Registry) GetRecords() []Record {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -145,13 +148,14 @@ func (r *Registry) FindRunningMember(memberID uint64) (Member, bool) {
 }
 
 // RequestRefresh makes Run read the bucket soon. Requests coalesce.
-func (r *Registry) RequestRefresh() { r.getNextRefresh() }
+func (r *Registry) RequestRefresh() { r.getNextRefresh(false) }
 
-// Refresh waits until Run has completed a refresh that began after the call.
-func (r *Registry) Refresh(ctx context.Context) error { return r.getNextRefresh().Wait(ctx) }
+// Refresh waits until Run has completed a refresh of all records that began after the call.
+func (r *Registry) Refresh(ctx context.Context) error { return r.getNextRefresh(true).Wait(ctx) }
 
-func (r *Registry) getNextRefresh() scheduler.Latch {
+func (r *Registry) getNextRefresh(needsAllRecords bool) scheduler.Latch {
 	r.mutex.Lock()
+	r.rotation.needsAllRecords = r.rotation.needsAllRecords || needsAllRecords
 	if r.nextRefresh == nil {
 		r.nextRefresh = r.config.Scheduler.NewLatch()
 	}
@@ -206,7 +210,7 @@ func (r *Registry) waitUntilDue(ctx context.Context, requested scheduler.Signal,
 			return err
 		}
 		progress, elapsed := r.getProgress(), r.config.Scheduler.Now()-startTime
-		isBusy := progress.RestoringCheckpointID != 0 || progress.AppliedPosition >= startPosition+busyPositionCount
+		isBusy := progress.RestoringCheckpointID != 0 || progress.AppliedPosition >= startPosition+busyPositionCount && r.hasBusyIntervalPassed(elapsed)
 		if elapsed >= idleInterval || isBusy || (elapsed >= reportInterval && progress.AppliedPosition != startPosition) {
 			break
 		}

@@ -40,7 +40,7 @@ func (f fixture) startMember(ctx context.Context, name string) *testMember {
 	member := &testMember{process: f.NewProcess(name)}
 	member.Registry = New(Config{
 		Scheduler: member.process, Store: f.bucket.NewClient(member.process), Logger: slog.New(slog.DiscardHandler),
-		Member: Member{ID: DeriveMemberID(name), Name: name}, LogRetention: 10 * time.Minute,
+		Member: Member{ID: DeriveMemberID(name), Name: name, FeatureVersion: unstatedFeatureVersion + 1}, LogRetention: 10 * time.Minute,
 		ClusterID: testClusterID, OnDuplicate: func(Member) { member.duplicateCount++ },
 		OnChange: func([]Member) { member.changeCount++ },
 	})
