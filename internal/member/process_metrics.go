@@ -32,6 +32,7 @@ var processStatistics = []statistic[*member]{
 	}},
 	{"restores_total", "Restores that a running member needed, after damage, a wrong hash or truncation.", func(m *member) float64 { return float64(m.restoreCount.Load()) }},
 	{"peer_sent_bytes_total", "Bytes sent to peers.", func(m *member) float64 { return float64(m.peers.getStats().SentByteCount) }},
+	{"peer_cross_zone_bytes_total", "Bytes sent to peers in other zones.", func(m *member) float64 { return float64(m.peers.getStats().CrossZoneByteCount) }},
 	{"peer_received_bytes_total", "Bytes received from peers.", func(m *member) float64 { return float64(m.peers.getStats().ReceivedByteCount) }},
 	{sheddableConnectionsStatistic, "gRPC connections that may be asked to connect again when another member returns.", func(m *member) float64 { return float64(m.listener.CountSheddableConnections()) }},
 	{"peer_dropped_messages_total", "Messages for peers that were unreachable or slow.", func(m *member) float64 { return float64(m.peers.getStats().DroppedMessageCount) }},

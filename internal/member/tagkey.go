@@ -13,6 +13,9 @@ import (
 // tagKeyInterval is the time between repetitions, because any peer message may be lost.
 const tagKeyInterval = time.Second
 
+// tagKeyReceiverCount peers get each repetition, in turn, so that its cost does not grow with the cluster.
+const tagKeyReceiverCount = 6
+
 // tagKeySharing exchanges the key of password tags with the members that have a live record.
 type tagKeySharing struct {
 	key *api.TagKey
@@ -55,16 +58,20 @@ func (s *tagKeySharing) sendToPeers(transport *peer.Transport) {
 	}
 }
 
-// runTagKeySharing sends the key of password tags to all peers until ctx ends.
+// runTagKeySharing sends the key of password tags to its peers until ctx ends.
 func (p *peerLinks) runTagKeySharing(ctx context.Context) error {
 	ticker := time.NewTicker(tagKeyInterval)
 	defer ticker.Stop()
-	for {
+	for nextIndex := 0; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			p.tagKey.sendToPeers(p.transport)
+			members := p.transport.ListPeers()
+			for range min(len(members), tagKeyReceiverCount) {
+				nextIndex = (nextIndex + 1) % len(members)
+				p.tagKey.sendToPeer(p.transport, members[nextIndex].ID)
+			}
 		}
 	}
 }

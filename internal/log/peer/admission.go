@@ -24,6 +24,7 @@ var errUnproven = errors.New("peer cannot prove its bucket prefix")
 type inbound struct {
 	Member
 	isLegacy bool
+	socket   *idleTimeoutConn
 }
 
 // admitPeer returns nil if messages may pass over s, whose other end is member.

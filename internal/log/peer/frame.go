@@ -3,6 +3,7 @@ package peer
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -13,10 +14,13 @@ const (
 	maxMessageSize = 32 << 20
 
 	// A frame is a big-endian uint32 length and that many bytes. heartbeatLength
-	// marks a frame without a message.
+	// marks a frame without a message, and dormantLength the last frame before a connection is dormant.
 	frameHeaderSize = 4
 	heartbeatLength = math.MaxUint32
+	dormantLength   = math.MaxUint32 - 1
 )
+
+var errDormant = errors.New("peer has made the connection dormant")
 
 // The write functions leave errors to the Flush that follows them.
 
@@ -40,6 +44,9 @@ func readMessage(reader *bufio.Reader, maxSize uint32) ([]byte, error) {
 		_, _ = reader.Discard(frameHeaderSize) // Cannot fail after Peek.
 		if length == heartbeatLength {
 			continue
+		}
+		if length == dormantLength {
+			return nil, errDormant
 		}
 		if length > maxSize {
 			return nil, fmt.Errorf("message of %d bytes exceeds the limit of %d", length, maxSize)

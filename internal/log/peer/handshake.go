@@ -14,7 +14,7 @@ import (
 
 const (
 	// protocolName carries the protocol version through ALPN, which refuses any other.
-	// Version 2 adds the proof of the prefix after the hello.
+	// Version 2 adds the proof of the prefix after the hello, and dormant connections.
 	protocolName       = "tailrace-peer/2"
 	legacyProtocolName = "tailrace-peer/1"
 	maxHelloSize       = 4 << 10

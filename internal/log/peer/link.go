@@ -97,7 +97,8 @@ func (t *Transport) runConnection(ctx context.Context, link *link) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	stream, err := t.handshaker.openStream(idleTimeoutConn{socket, t.config.IdleTimeout}, link.member.ID)
+	connection := &idleTimeoutConn{Conn: socket, timeout: t.config.IdleTimeout}
+	stream, err := t.handshaker.openStream(connection, link.member.ID)
 	if err != nil {
 		return err
 	}
@@ -115,12 +116,12 @@ func (t *Transport) runConnection(ctx context.Context, link *link) error {
 		_, err := readMessage(stream.reader, 0)
 		cancel(err)
 	})
-	return errors.Join(t.writeMessages(ctx, stream, link), context.Cause(ctx))
+	return errors.Join(t.writeMessages(ctx, connection, stream, link), context.Cause(ctx))
 }
 
 // writeMessages writes everything that queued up during the previous write
 // with one flush. With a nil link it writes only heartbeats.
-func (t *Transport) writeMessages(ctx context.Context, stream stream, link *link) error {
+func (t *Transport) writeMessages(ctx context.Context, connection *idleTimeoutConn, stream stream, link *link) error {
 	heartbeats := time.NewTicker(t.config.IdleTimeout / heartbeatsPerTimeout)
 	defer heartbeats.Stop()
 	var wake <-chan struct{}
@@ -128,17 +129,33 @@ func (t *Transport) writeMessages(ctx context.Context, stream stream, link *link
 		wake = link.wake
 	}
 	var messages [][]byte
-	for {
+	for unusedPeriodCount := 0; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-heartbeats.C:
-			writeHeader(stream.writer, heartbeatLength)
+			switch unusedPeriodCount++; {
+			case connection.isDormant():
+			// By now a peer that has not received the last message would have timed out.
+			case link != nil && !stream.isLegacy && unusedPeriodCount > heartbeatsPerTimeout+1:
+				connection.setDormant(true)
+				writeHeader(stream.writer, dormantLength)
+			default:
+				writeHeader(stream.writer, heartbeatLength)
+			}
 		case <-wake:
+			if unusedPeriodCount = 0; connection.isDormant() {
+				connection.setDormant(false)
+				// The queue may be empty, and the peer must wake too.
+				writeHeader(stream.writer, heartbeatLength)
+			}
 			messages = link.swapQueue(messages)
 			for _, message := range messages {
 				writeMessage(stream.writer, message)
 				t.sentByteCount.Add(uint64(len(message)))
+				if link.member.Zone != t.config.Self.Zone {
+					t.crossZoneByteCount.Add(uint64(len(message)))
+				}
 			}
 			clear(messages)
 		}

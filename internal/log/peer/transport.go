@@ -66,6 +66,8 @@ type Config struct {
 // Stats holds counters since New.
 type Stats struct {
 	SentByteCount, ReceivedByteCount, DroppedMessageCount uint64
+	// CrossZoneByteCount is the part of SentByteCount that went to other zones.
+	CrossZoneByteCount uint64
 }
 
 // Transport implements log.Transport.
@@ -77,7 +79,7 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	sentByteCount, receivedByteCount, droppedMessageCount atomic.Uint64
+	sentByteCount, receivedByteCount, droppedMessageCount, crossZoneByteCount atomic.Uint64
 
 	mutex    sync.RWMutex
 	links    map[uint64]*link
@@ -128,11 +130,12 @@ func (t *Transport) Send(memberID uint64, message []byte) {
 
 // Stats returns the current counters.
 func (t *Transport) Stats() Stats {
-	return Stats{t.sentByteCount.Load(), t.receivedByteCount.Load(), t.droppedMessageCount.Load()}
+	return Stats{t.sentByteCount.Load(), t.receivedByteCount.Load(), t.droppedMessageCount.Load(), t.crossZoneByteCount.Load()}
 }
 
 // SetPeers replaces the set of members to dial. A member with an open inbound
 // connection stays, with the URL from its hello, which is newer than any listing.
+// A dormant connection does not show that its member runs, so an unlisted one has to dial again.
 func (t *Transport) SetPeers(members []Member) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -144,7 +147,13 @@ func (t *Transport) SetPeers(members []Member) {
 		}
 	}
 	for id, link := range t.links {
-		if !isListed[id] && len(t.inbounds[id]) == 0 {
+		if isListed[id] {
+			continue
+		}
+		if !slices.ContainsFunc(t.inbounds[id], func(connection *inbound) bool { return !connection.socket.isDormant() }) {
+			for _, connection := range t.inbounds[id] {
+				_ = connection.socket.Close()
+			}
 			link.cancel()
 			delete(t.links, id)
 		}
@@ -191,7 +200,8 @@ func (t *Transport) serveConnection(socket net.Conn) {
 
 	// The idle timeout alone would let an unauthenticated client send single bytes forever.
 	handshakeTimer := time.AfterFunc(2*t.config.IdleTimeout, cancel)
-	stream, dialer, err := t.handshaker.acceptStream(idleTimeoutConn{socket, t.config.IdleTimeout})
+	timedSocket := &idleTimeoutConn{Conn: socket, timeout: t.config.IdleTimeout}
+	stream, dialer, err := t.handshaker.acceptStream(timedSocket)
 	handshakeTimer.Stop()
 	if err == nil {
 		err = t.admitPeer(ctx, stream, dialer)
@@ -200,17 +210,24 @@ func (t *Transport) serveConnection(socket net.Conn) {
 		t.config.Logger.Debug("refused a peer connection", "address", socket.RemoteAddr().String(), "error", err)
 		return
 	}
-	connection := &inbound{Member: dialer, isLegacy: stream.isLegacy}
+	connection := &inbound{Member: dialer, isLegacy: stream.isLegacy, socket: timedSocket}
 	t.addInbound(connection)
 	defer t.removeInbound(connection)
 	t.goroutines.Go(func() {
-		_ = t.writeMessages(ctx, stream, nil) // The read below reports the failure.
+		_ = t.writeMessages(ctx, timedSocket, stream, nil) // The read below reports the failure.
 		cancel()
 	})
 	t.config.Logger.Info("peer connected", "peer", dialer)
 	t.config.OnPeer(dialer)
 	for {
 		message, err := readMessage(stream.reader, maxMessageSize)
+		if errors.Is(err, errDormant) {
+			timedSocket.setDormant(true)
+			if _, err = stream.reader.Peek(1); err == nil {
+				timedSocket.setDormant(false)
+				continue
+			}
+		}
 		if err == nil && stream.isLegacy && t.config.Legacy.IsProofRequired() {
 			err = errUnproven
 		}

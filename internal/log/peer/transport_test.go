@@ -104,6 +104,36 @@ func TestMessageThatEndsWithFullRecordNeedsNoHeartbeat(t *testing.T) {
 	require.Equal(t, message, receive(t, receiver.deliveries).message)
 }
 
+func TestUnusedConnectionIsDormantUntilTheNextMessage(t *testing.T) {
+	const idleTimeout = 600 * time.Millisecond
+	identity := generateIdentity(t)
+	sender, receiver := startPeer(t, identity, 1, idleTimeout), startPeer(t, identity, 2, idleTimeout)
+	sender.SetPeers([]Member{receiver.self})
+	findDormantInbound := func() (found *inbound) {
+		require.Eventually(t, func() bool {
+			receiver.mutex.RLock()
+			defer receiver.mutex.RUnlock()
+			if connections := receiver.inbounds[1]; len(connections) == 1 && connections[0].socket.isDormant() {
+				found = connections[0]
+			}
+			return found != nil
+		}, waitTimeout, time.Millisecond)
+		return found
+	}
+	dormant := findDormantInbound()
+	time.Sleep(2 * idleTimeout)
+	require.Same(t, dormant, findDormantInbound(), "a dormant connection has no idle timeout")
+	require.Eventually(t, func() bool {
+		sender.Send(2, []byte("message"))
+		return len(receiver.deliveries) > 0
+	}, waitTimeout, 10*time.Millisecond)
+
+	// The sender runs, so it connects again after the receiver has dropped it as unlisted.
+	dormant = findDormantInbound()
+	receiver.SetPeers(nil)
+	require.Eventually(t, func() bool { return findDormantInbound() != dormant }, waitTimeout, time.Millisecond)
+}
+
 func TestSendDropsOversizedMessageAndUnknownPeer(t *testing.T) {
 	_, sender, receiver := startPair(t)
 	sender.Send(3, nil)
