@@ -122,7 +122,7 @@ func (p *protocol) postponeSelfTest() {
 }
 
 func (p *protocol) drawSelfTestTime() time.Duration {
-	return p.now + time.Duration(float64(selfTestInterval)*float64(len(p.members))*(0.75+p.random.Float64()/2))
+	return p.now + time.Duration(float64(selfTestInterval)*float64(p.countGroupMembers())*(0.75+p.random.Float64()/2))
 }
 
 func (p *protocol) handleAuditResult(result auditResult) {

@@ -42,11 +42,14 @@ func (p *protocol) updatePlan() {
 		HasForeignSchedule: p.schedule.HasFollowers(),
 		PutLatency:         p.health.putLatency.p95, PeerDelay: p.group.usualDelay,
 	}
+	if !p.role.isFollower {
+		snapshot.FollowerCount = max(p.countGroupMembers()-len(p.members), 0)
+	}
 	p.group.self.idealRacerCount = snapshot.ComputeIdealRacerCount()
 	for _, member := range p.members {
 		snapshot.Members = append(snapshot.Members, pacing.Member{
 			ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim, Slowdown: member.slowdown, IdealRacerCount: member.idealRacerCount,
-			IsOldRelease: member != &p.group.self && p.now-member.link.reportedAt > foreignClaimantTimeout,
+			IsOldRelease: member != &p.group.self && member.isOldRelease(p.now),
 		})
 	}
 	p.budget.snapshot, p.budget.plan = snapshot, snapshot.ComputePlan()

@@ -30,10 +30,10 @@ func (p *protocol) resolvePositions() {
 		if position < p.frontier && !s.isPassed {
 			s.isPassed, s.passedAt = true, p.now
 		}
-		if !s.isOccupied && position <= p.committed+claimWindow && p.tail.isVerified {
+		if !s.isOccupied && position <= p.committed+claimWindow && !p.role.isFollower && p.tail.isVerified {
 			p.claimIfDue(s)
 		}
-		if position <= fetchLimit && !p.isPolled(s) && p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
+		if position <= fetchLimit && (s.isOccupied || !p.reliesOnParent()) && !p.isPolled(s) && p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
 			isPrefixOnly := s.isUnidentified() && len(s.candidates) > 0 && p.prefersFingerprints()
 			p.fetch(s, isPrefixOnly)
 			if isPrefixOnly {
@@ -139,6 +139,7 @@ func (p *protocol) recordClaim(s *slot, ids []BatchID) {
 			byteCount += len(batch.Payload)
 		}
 	}
+	p.observeClaim()
 	s.claimedBatchIDs = append(s.claimedBatchIDs, ids)
 	s.lastClaimAt, s.claimedBytes = p.now, max(s.claimedBytes, byteCount)
 }

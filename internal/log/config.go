@@ -45,6 +45,9 @@ type Tuning struct {
 	// LargeEntryBytes is the mean size of entries from which probes read only
 	// fingerprints. Tests lower it to reach that mode with small entries.
 	LargeEntryBytes int
+	// CoreSize members of a group race, and each member is the parent of up to FanOut others.
+	// Tests lower both to reach deep trees with few members, and raise CoreSize for a full mesh.
+	CoreSize, FanOut int
 }
 
 // Delivery is the next part of the log.

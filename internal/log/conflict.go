@@ -77,7 +77,7 @@ func (p *protocol) suspectConflict(position uint64) {
 	if p.now >= a.suspendedAt+suspensionInterval {
 		p.logger.Error("members know different entries at one log position; checking the store", "key", FormatKey(position))
 		a.isSuspended, a.suspendedAt = true, p.now
-		p.broadcast(checkRequest{position: position, isConflict: true})
+		p.sendToAll(checkRequest{position: position, isConflict: true})
 	}
 	p.requestAudit(position)
 	a.selfTestAt = p.now

@@ -26,6 +26,15 @@ type contention struct {
 	groupSeenAt map[uint64]time.Duration
 }
 
+func newContention() contention {
+	return contention{seenAt: map[uint64]time.Duration{}, groupSeenAt: map[uint64]time.Duration{}, lastSeenAt: distantPast}
+}
+
+// isForeign is false for a follower, which leaves foreign claimants to the core.
+func (p *protocol) isForeign(claimantID uint64) bool {
+	return !p.role.isFollower && p.group.isForeign(claimantID, p.now)
+}
+
 func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
 	c.seenAt[claimantID], c.lastSeenAt = now, now
 }

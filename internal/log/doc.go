@@ -31,6 +31,9 @@
 // leads back: a 404 for an occupied slot is a missingEntry. checkInvariants
 // asserts the order of these states after each step.
 //
+// In a large group only a core of members claims, and the others follow it through
+// trees (see role and package topology). The rules above are the same in both roles.
+//
 // Everything else decides only who sends which request when, and so affects
 // latency and cost alone. Package pacing computes those times and counts from
 // a snapshot, the protocol type applies them without I/O, and Log sends the requests.

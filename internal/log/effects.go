@@ -10,14 +10,16 @@ import (
 )
 
 // perform carries out the effects of one step without blocking.
-func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effects, peers []*peerState) {
+func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effects, peersByID map[uint64]*peerState) {
 	for _, request := range effects.claims {
 		group.Go(func() error { l.sendClaim(ctx, request); return nil })
 	}
-	l.broadcast(effects.broadcasts, peers)
+	for _, m := range effects.multicasts {
+		l.sendMulticast(m)
+	}
 	for _, u := range effects.unicasts {
-		if index := slices.IndexFunc(peers, func(peer *peerState) bool { return peer.ID == u.receiverID }); index >= 0 {
-			l.sendMessage(peers[index], u.message, encodeMessage(u.message))
+		if peer := peersByID[u.receiverID]; peer != nil {
+			l.sendMessage(peer, u.message, encodeMessage(u.message))
 		}
 	}
 	if l.config.Prefetch != nil {
@@ -58,12 +60,10 @@ func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effec
 	}
 }
 
-func (l *Log) broadcast(messages []message, peers []*peerState) {
-	for _, m := range messages {
-		data := encodeMessage(m)
-		for _, peer := range peers {
-			l.sendMessage(peer, m, data)
-		}
+func (l *Log) sendMulticast(m multicast) {
+	data := encodeMessage(m.message)
+	for _, peer := range m.receivers {
+		l.sendMessage(peer, m.message, data)
 	}
 }
 

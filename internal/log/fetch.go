@@ -51,9 +51,9 @@ type fetchResult struct {
 	decodeError error
 }
 
-// follower finds entries that no peer announces, during replay and when
+// tailReader finds entries that no peer announces, during replay and when
 // claimants are foreign.
-type follower struct {
+type tailReader struct {
 	// readAhead is how many positions beyond the frontier are polled. It grows
 	// with each entry found there and shrinks with each 404.
 	readAhead      uint64
@@ -66,12 +66,12 @@ func (p *protocol) computeFetchLimit() uint64 {
 	budgetBytes := min(fetchBudgetBytes, cmp.Or(p.tuning.BufferBytes, fetchBudgetBytes))
 	// An entry's size is unknown until it has arrived, so with little memory the mean is not trusted.
 	window := min(cmp.Or(p.tuning.BufferBytes/assumedEntryBytes, fetchWindow), fetchWindow)
-	return p.committed + uint64(max(min(budgetBytes/(p.follower.meanEntryBytes+1), window), 8))
+	return p.committed + uint64(max(min(budgetBytes/(p.tailReader.meanEntryBytes+1), window), 8))
 }
 
 // computeFetchTime returns when this member should next fetch s, at or below the frontier.
 func (p *protocol) computeFetchTime(s *slot) time.Duration {
-	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.follower.meanEntryBytes))
+	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.tailReader.meanEntryBytes))
 	switch {
 	case s.isOccupied && s.fetches.lastSentAt < s.fetchAt, s.isOccupied && s.fetches.count == 0:
 		return s.fetchAt
@@ -102,19 +102,19 @@ func (p *protocol) followTail() {
 	isFailing := p.health.isFailing(p.now)
 	// Polling slows down as the last foreign entry ages.
 	interval := min(max((p.now-p.contention.lastSeenAt)/4, p.health.getLatency.getHedgeDelay()/2), idlePollInterval)
-	pollAt := p.follower.lastPollAt + interval
+	pollAt := p.tailReader.lastPollAt + interval
 	switch {
 	case isFailing:
-		pollAt = p.follower.lastPollAt + idlePollInterval/4
+		pollAt = p.tailReader.lastPollAt + idlePollInterval/4
 	case interval == idlePollInterval:
 		pollAt = max(pollAt, p.confirmedAt+interval)
 	}
 	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) && p.acquireFetch(s) {
 		p.fetch(s, false)
-		p.follower.lastPollAt = p.now
+		p.tailReader.lastPollAt = p.now
 		p.scheduleStep(p.now + min(interval, idlePollInterval/4))
 	}
-	for offset := uint64(1); offset <= p.follower.readAhead && !isFailing; offset++ {
+	for offset := uint64(1); offset <= p.tailReader.readAhead && !isFailing; offset++ {
 		s := p.getTailSlot(offset)
 		if s == nil {
 			return
@@ -207,7 +207,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 			p.failure = describeUndecodableObject(s.position, result.decodeError)
 		}
 	default:
-		p.follower.meanEntryBytes += (len(result.body) - p.follower.meanEntryBytes) / 8
+		p.tailReader.meanEntryBytes += (len(result.body) - p.tailReader.meanEntryBytes) / 8
 		p.decide(s, result.entry)
 		p.shareEntry(s, result.body)
 	}
@@ -222,10 +222,10 @@ func describeUndecodableObject(position uint64, cause error) error {
 
 func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {
 	switch {
-	case isVacant && p.follower.readAhead > 0:
-		p.follower.readAhead--
-	case result.err != nil:
+	case isVacant && p.tailReader.readAhead > 0:
+		p.tailReader.readAhead--
+	case result.err != nil, p.reliesOnParent():
 	case p.slots[result.position] != nil && !p.slots[result.position].isOpen:
-		p.follower.readAhead = min(p.follower.readAhead+1, fetchWindow)
+		p.tailReader.readAhead = min(p.tailReader.readAhead+1, fetchWindow)
 	}
 }

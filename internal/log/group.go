@@ -1,10 +1,11 @@
 package log
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log/pacing"
+	"github.com/nilvane/tailrace/internal/log/topology"
 )
 
 const (
@@ -18,12 +19,17 @@ const (
 
 type peerState struct {
 	Peer
+	// heardAt is when the peer last sent a message as a member of a core.
 	heardAt time.Duration
+	// referredAt is when another peer last named this one as a member of a core.
+	referredAt time.Duration
+	isInMesh   bool
 	// isRefuted means that the store did not confirm the peer's committed position.
 	// The peer is ignored until it reports another one that this member has reached.
 	isRefuted bool
-	// The next five fields come from the peer's last heartbeat.
+	// The next six fields come from the peer's last heartbeat, and committed also from a parentReport.
 	committed       uint64
+	heardIDs        []uint64
 	hearsUs         bool
 	canClaim        bool
 	slowdown        float64
@@ -36,6 +42,16 @@ type peerState struct {
 	link         link
 	// roundTrip is from the last roundTripReport.
 	roundTrip, roundTripExpiresAt time.Duration
+
+	parent   parentLink
+	follower followerLink
+}
+
+func newPeerState() *peerState {
+	return &peerState{
+		heardAt: distantPast, referredAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast},
+		parent: parentLink{reportedAt: distantPast, askedAt: distantFuture},
+	}
 }
 
 func (s *peerState) isHeard(now time.Duration) bool {
@@ -46,36 +62,98 @@ func (s *peerState) isInGroup(now time.Duration) bool {
 	return s.hearsUs && s.isHeard(now)
 }
 
-// group is this member's view of its peers. The members that it exchanges
-// messages with in both directions share positions with it; all others are
-// foreign. Views may disagree, which costs only requests.
+// isOldRelease is also true of a peer that has only just been heard.
+func (s *peerState) isOldRelease(now time.Duration) bool {
+	return now-s.link.reportedAt > foreignClaimantTimeout
+}
+
+// group is this member's view of its peers. The core members that it exchanges
+// messages with in both directions share positions with it; all other claimants
+// are foreign. Views may disagree, which costs only requests.
 type group struct {
-	self  peerState
-	peers []*peerState
+	self      peerState
+	peers     []*peerState
+	peersByID map[uint64]*peerState
+	// zoneMembers are the peers in this member's zone.
+	zoneMembers []topology.Member
+	// mesh holds the peers that a core member broadcasts to, in the order of peers.
+	// It is replaced on each change, because effects refer to it.
+	mesh []*peerState
+	// coreSize is Tuning.CoreSize.
+	coreSize int
+	// nextBeaconIndex is the index in peers at which listBeaconReceivers continues.
+	nextBeaconIndex int
 	// usualDelay is the median delay of the peers in the group.
 	usualDelay time.Duration
 }
 
-func (g *group) findPeer(id uint64) *peerState {
-	for _, peer := range g.peers {
-		if peer.ID == id {
-			return peer
-		}
-	}
-	return nil
-}
+func (g *group) findPeer(id uint64) *peerState { return g.peersByID[id] }
 
 func (g *group) setPeers(peers []Peer) {
-	var states []*peerState
+	previous := g.peersByID
+	g.peers, g.peersByID, g.zoneMembers = nil, make(map[uint64]*peerState, len(peers)), nil
 	for _, peer := range peers {
 		if peer.ID == g.self.ID {
 			continue
 		}
-		state := cmp.Or(g.findPeer(peer.ID), &peerState{heardAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast}})
-		state.Peer = peer
-		states = append(states, state)
+		state := previous[peer.ID]
+		if state == nil {
+			state = newPeerState()
+		}
+		state.Peer, g.peersByID[peer.ID] = peer, state
+		g.peers = append(g.peers, state)
+		if peer.Zone == g.self.Zone {
+			g.zoneMembers = append(g.zoneMembers, topology.Member{ID: peer.ID, Zone: peer.Zone})
+		}
 	}
-	g.peers = states
+}
+
+// updateMesh selects all peers if they fit into one core, and otherwise those that are known to be in a core.
+func (g *group) updateMesh(now time.Duration) {
+	g.mesh = make([]*peerState, 0, len(g.mesh)+1)
+	for _, peer := range g.peers {
+		if peer.isInMesh = len(g.peers) < g.coreSize || peer.isHeard(now) || now-peer.referredAt < silenceTimeout; peer.isInMesh {
+			g.mesh = append(g.mesh, peer)
+		} else {
+			peer.link.via = nil
+		}
+	}
+}
+
+func (g *group) clearMesh() {
+	for _, peer := range g.mesh {
+		peer.isInMesh, peer.link.via = false, nil
+	}
+	g.mesh = nil
+}
+
+// addContacts adds the members of a core to the mesh, and reports whether one was missing.
+func (g *group) addContacts(ids []uint64, now time.Duration) (isChanged bool) {
+	for _, id := range ids {
+		if peer := g.findPeer(id); peer != nil {
+			peer.referredAt, isChanged = now, isChanged || !peer.isInMesh
+		}
+	}
+	if isChanged {
+		g.updateMesh(now)
+	}
+	return isChanged
+}
+
+// listBeaconReceivers returns the next peers outside the mesh that get a heartbeat, so
+// that cores find each other. Any one of another group answers, so a full core needs few.
+func (g *group) listBeaconReceivers(isCoreFull bool) (receivers []*peerState) {
+	maxCount := g.coreSize
+	if isCoreFull {
+		maxCount = 1
+	}
+	for count := 0; count < len(g.peers) && len(receivers) < maxCount; count++ {
+		g.nextBeaconIndex = (g.nextBeaconIndex + 1) % len(g.peers)
+		if peer := g.peers[g.nextBeaconIndex]; !peer.isInMesh {
+			receivers = append(receivers, peer)
+		}
+	}
+	return receivers
 }
 
 func (g *group) isForeign(id uint64, now time.Duration) bool {
@@ -83,10 +161,10 @@ func (g *group) isForeign(id uint64, now time.Duration) bool {
 	return id != g.self.ID && (peer == nil || !peer.isInGroup(now))
 }
 
-// listMembers appends the members of the group, this one first, to buffer.
+// listMembers appends the core members of the group, this one first, to buffer.
 func (g *group) listMembers(buffer []*peerState, now time.Duration) []*peerState {
 	buffer = append(buffer, &g.self)
-	for _, peer := range g.peers {
+	for _, peer := range g.mesh {
 		if peer.isInGroup(now) {
 			buffer = append(buffer, peer)
 		}
@@ -96,10 +174,23 @@ func (g *group) listMembers(buffer []*peerState, now time.Duration) []*peerState
 
 func (g *group) listHeardIDs(now time.Duration) []uint64 {
 	var ids []uint64
-	for _, peer := range g.peers {
+	for _, peer := range g.mesh {
 		if peer.isHeard(now) {
 			ids = append(ids, peer.ID)
 		}
 	}
 	return ids
+}
+
+// setPeers also forgets every use of a peer that is no longer one.
+func (p *protocol) setPeers(peers []Peer) {
+	p.group.setPeers(peers)
+	if !p.role.isFollower {
+		p.group.updateMesh(p.now)
+	}
+	isRemoved := func(peer *peerState) bool { return p.group.findPeer(peer.ID) != peer }
+	p.downstream.followers = slices.DeleteFunc(slices.Clone(p.downstream.followers), isRemoved)
+	if p.upstream.candidates = nil; p.upstream.parent != nil && isRemoved(p.upstream.parent) {
+		p.setParent(nil)
+	}
 }

@@ -54,6 +54,7 @@ type testMember struct {
 	process          *simscheduler.Process
 	store            *simstore.Client
 	runErr           error
+	isKilled         bool
 	damagedPositions []uint64
 
 	position       uint64

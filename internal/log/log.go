@@ -71,7 +71,7 @@ func (l *Log) SetPeers(peers []Peer) {
 	l.post(func(p *protocol) {
 		p.budget.peerCount = len(peers)
 		if l.config.Transport != nil {
-			p.group.setPeers(peers)
+			p.setPeers(peers)
 		}
 	})
 }
@@ -166,14 +166,16 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 			effects = p.step()
 		}
 		if p.failure != nil {
-			l.broadcast(p.finalMessages, p.group.peers)
+			for _, m := range p.finalMessages {
+				l.sendMulticast(multicast{p.group.peers, m})
+			}
 			return p.failure
 		}
 		l.mutex.Lock()
 		l.status = p.getStatus()
 		l.mutex.Unlock()
 		l.timelines.observeStep(p, effects.delivery)
-		l.perform(ctx, group, effects, p.group.peers)
+		l.perform(ctx, group, effects, p.group.peersByID)
 
 		if err := l.hasInput.Wait(ctx, max(effects.wakeAt-l.config.Scheduler.Now(), 0)); err != nil {
 			return err

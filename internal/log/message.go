@@ -208,6 +208,8 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = proofResponse{r.ReadUint(), r.ReadUint()}
 	case kindLinkReport, kindForwardRequest, kindForwarded, kindBatchRequest, kindBatchResponse:
 		decoded = readLinkMessage(r, kind)
+	case kindFollowerReport, kindParentReport, kindSubmission, kindOpening, kindUpdate:
+		decoded = readTreeMessage(r, kind)
 	default:
 		return nil, fmt.Errorf("peer message has unknown kind %d", kind)
 	}

@@ -60,11 +60,11 @@ func (p *protocol) resolveMissingEntry() {
 	}
 	if p.isDue(missing.checkRequestedAt + checkRequestInterval) {
 		missing.checkRequestedAt = p.now
-		p.broadcast(checkRequest{position: s.position})
+		p.sendToAll(checkRequest{position: s.position})
 	}
 	witnessCount := 0
-	for _, peer := range p.members[1:] {
-		if peer.committed >= s.position {
+	for _, peer := range p.group.peers {
+		if peer.committed >= s.position && (peer.isInGroup(p.now) || p.now-peer.parent.reportedAt < silenceTimeout && !peer.isRefuted) {
 			witnessCount++
 		}
 	}

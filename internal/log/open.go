@@ -42,12 +42,13 @@ func (p *protocol) observeOpening(position uint64) {
 		p.opener.highestOpen, p.opener.lastOpenAt = position, p.now
 		p.schedule.ObserveOpening(position, p.now)
 		p.opener.pacedUntil = max(p.opener.pacedUntil, p.now+p.budget.plan.Interval)
+		p.forwardOpening(position)
 	}
 }
 
 // openPosition joins a position that a peer has opened, or opens the next one
-// if this member has something to write.
-func (p *protocol) openPosition(hasRecords bool, requestedEpoch uint64) {
+// if this member or a follower has something to write.
+func (p *protocol) openPosition(hasDemand bool, requestedEpoch uint64) {
 	limit := p.committed + claimWindow
 	if target := p.opener.highestOpen; target > max(p.group.self.proposedThrough, p.committed) {
 		if target <= limit {
@@ -59,7 +60,7 @@ func (p *protocol) openPosition(hasRecords bool, requestedEpoch uint64) {
 		p.openScheduledPosition(requestedEpoch)
 		return
 	}
-	if p.frontier >= limit || !hasRecords && !p.hasStrandedBatch() || !p.isDue(p.opener.pacedUntil) {
+	if p.frontier >= limit || !hasDemand && !p.hasStrandedBatch() || !p.isDue(p.opener.pacedUntil) {
 		return
 	}
 	// A random part of the lead keeps foreign groups from choosing the same positions.
@@ -83,8 +84,8 @@ func (p *protocol) isStranded(batch *pooledBatch) bool {
 
 // hasStrandedBatch ignores barrier tokens, because a probe is cheaper than a position.
 func (p *protocol) hasStrandedBatch() bool {
-	for _, batch := range p.pool.batches {
-		if batch.isOwn && len(batch.Payload) > 0 && p.isStranded(batch) {
+	for _, batch := range p.pool.ownBatches {
+		if len(batch.Payload) > 0 && p.isStranded(batch) {
 			return true
 		}
 	}
@@ -96,8 +97,8 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 	var batches []Batch
 	// Racers carry a late batch forward by themselves, so it is sent again only
 	// once it has been stranded for so long that they probably never received it.
-	for _, batch := range p.pool.batches {
-		if batch.isOwn && p.now-batch.sentAt > p.health.putLatency.getHedgeDelay() && p.isStranded(batch) &&
+	for _, batch := range p.pool.ownBatches {
+		if p.now-batch.sentAt > p.health.putLatency.getHedgeDelay() && p.isStranded(batch) &&
 			estimateEncodedBytes(batches) < targetEntryBytes {
 			batch.target, batch.sentAt = target, p.now
 			batches = append(batches, batch.Batch)
@@ -111,6 +112,7 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 	for _, open := range waiting {
 		batches = append(batches, p.cutBatch(open, target).Batch)
 	}
+	batches = p.adoptSubmissions(batches, target)
 	p.group.self.proposedThrough = target
 	p.broadcast(proposal{target: target, batches: batches})
 }

@@ -11,7 +11,7 @@ const (
 	kindBatchResponse  = 24
 )
 
-// linkReport accompanies each heartbeat. Its lists are empty in a healthy cluster.
+// linkReport accompanies each heartbeat. Its lists cover the sender's mesh, and are empty in a healthy cluster.
 type linkReport struct {
 	// unheardIDs are the peers whose reports do not arrive over the direct link.
 	unheardIDs []uint64
@@ -19,6 +19,10 @@ type linkReport struct {
 	unreachableIDs []uint64
 	// lateIDs are the peers whose proposals usually reach the sender too late for its claims.
 	lateIDs []uint64
+	// followerCount counts all members below the sender.
+	followerCount uint64
+	// isLeaving means that the sender becomes a follower.
+	isLeaving bool
 }
 
 // forwardRequest asks a peer to pass an encoded message to receiverID.
@@ -50,6 +54,8 @@ func (m linkReport) writeTo(w *codec.Writer) {
 	codec.WriteList(w, m.unheardIDs, (*codec.Writer).WriteUint)
 	codec.WriteList(w, m.unreachableIDs, (*codec.Writer).WriteUint)
 	codec.WriteList(w, m.lateIDs, (*codec.Writer).WriteUint)
+	w.WriteUint(m.followerCount)
+	w.WriteBool(m.isLeaving)
 }
 
 func (m forwardRequest) writeTo(w *codec.Writer) {
@@ -80,7 +86,7 @@ func (m batchResponse) writeTo(w *codec.Writer) {
 func readLinkMessage(r *codec.Reader, kind uint64) message {
 	switch kind {
 	case kindLinkReport:
-		return linkReport{codec.ReadList(r, r.ReadUint), codec.ReadList(r, r.ReadUint), codec.ReadList(r, r.ReadUint)}
+		return linkReport{codec.ReadList(r, r.ReadUint), codec.ReadList(r, r.ReadUint), codec.ReadList(r, r.ReadUint), r.ReadUint(), r.ReadBool()}
 	case kindForwardRequest:
 		return forwardRequest{r.ReadUint(), r.ReadBytes()}
 	case kindForwarded:

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// pruneEntryCount entries are committed between two scans of the pool.
+const pruneEntryCount = 8
+
 // pooledBatch is a batch that this member has cut or received.
 type pooledBatch struct {
 	Batch
@@ -19,39 +22,65 @@ type pooledBatch struct {
 	// originID is the member that proposed the batch, if hasOrigin.
 	hasOrigin bool
 	originID  uint64
+	// isPassive means that the batch came in an update, and is never claimed or proposed.
+	isPassive bool
 
-	// The remaining fields are set only for this member's own batches.
-	isOwn        bool
-	sentAt       time.Duration
-	barrierEpoch uint64
+	// The remaining fields are set only for the batches that this member has cut (isOwn),
+	// or has taken from a follower (isAdopted).
+	isOwn, isAdopted bool
+	sentAt           time.Duration
+	submissionCount  int
+	barrierEpoch     uint64
 }
 
 // isPending reports whether the batch should still be brought into the log.
 func (b *pooledBatch) isPending(now time.Duration) bool {
-	return !b.isDecided && now-b.createdAt < RetryPeriod
+	return !b.isDecided && !b.isPassive && now-b.createdAt < RetryPeriod
 }
 
 // batchPool holds recent batches in arrival order.
 type batchPool struct {
 	batches []*pooledBatch
 	byID    map[BatchID]*pooledBatch
+	// ownBatches are those that this member has cut or adopted.
+	ownBatches []*pooledBatch
 }
 
 func (pool *batchPool) add(batch *pooledBatch) {
+	if other := pool.byID[batch.ID]; other != nil {
+		// A copy of this process has used the ID (see ownership.go).
+		pool.removeBatches(func(pooled *pooledBatch) bool { return pooled == other })
+	}
 	pool.batches = append(pool.batches, batch)
 	pool.byID[batch.ID] = batch
+	if batch.isOwn {
+		pool.ownBatches = append(pool.ownBatches, batch)
+	}
+}
+
+func (pool *batchPool) adopt(batch *pooledBatch, now time.Duration) {
+	batch.isAdopted, batch.sentAt = true, now
+	pool.ownBatches = append(pool.ownBatches, batch)
+}
+
+func (pool *batchPool) removeBatches(isRemoved func(*pooledBatch) bool) {
+	pool.ownBatches = slices.DeleteFunc(pool.ownBatches, isRemoved)
+	pool.batches = slices.DeleteFunc(pool.batches, func(batch *pooledBatch) bool {
+		if !isRemoved(batch) {
+			return false
+		}
+		delete(pool.byID, batch.ID)
+		return true
+	})
 }
 
 // prune drops the batches that the committed prefix has left a window behind,
 // except those that this member must still propose.
 func (pool *batchPool) prune(committed uint64, now time.Duration) {
-	pool.batches = slices.DeleteFunc(pool.batches, func(batch *pooledBatch) bool {
+	pool.removeBatches(func(batch *pooledBatch) bool {
 		isRecent := batch.target+claimWindow > committed && now-batch.createdAt < RetryPeriod
-		if isRecent || batch.isOwn && batch.isPending(now) {
-			return false
-		}
-		delete(pool.byID, batch.ID)
-		return true
+		isUnfinished := (batch.isOwn || batch.isAdopted) && batch.isPending(now)
+		return !isRecent && !isUnfinished
 	})
 }
 

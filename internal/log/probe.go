@@ -17,10 +17,12 @@ type probeBudget struct {
 
 func (p *protocol) getProbeSnapshot() probing.Snapshot {
 	put, get := &p.health.putLatency, &p.health.getLatency
+	slowdown := max(p.budget.plan.ProbeSlowdown, float64(p.upstream.view.probeSlowdownPercent)/100)
 	return probing.Snapshot{
 		MemberID: p.group.self.ID, MemberCount: max(p.budget.snapshot.KnownCount, len(p.members)+p.budget.snapshot.ForeignCount),
-		PutBudget: p.tuning.PutBudget, Slowdown: p.health.slowdown * p.budget.plan.ProbeSlowdown,
-		ShareCount: 1 + p.barriers.prober.donatedShareCount, FindAgeP5: p.barriers.findAge.p5,
+		CoreCount: len(p.members), IsFollower: p.role.isFollower, FollowerShareCount: p.downstream.donatedShareCount,
+		PutBudget: p.tuning.PutBudget, Slowdown: p.health.slowdown * slowdown,
+		ShareCount: 1 + p.downstream.donatedShareCount + p.barriers.prober.donatedShareCount, FindAgeP5: p.barriers.findAge.p5,
 		Put: probing.Latency{P5: put.p5, P95: put.p95}, Get: probing.Latency{P5: get.p5, P95: get.p95},
 	}
 }
@@ -94,9 +96,15 @@ func (p *protocol) sendProbe(s *slot) {
 // chargeProbeBudget accounts for one GET. The budget accumulates up to one hedged round.
 func (p *protocol) chargeProbeBudget() {
 	b := &p.barriers
-	spacing := p.getProbeSnapshot().ComputeSpacing(1 + b.prober.donatedShareCount)
+	snapshot := p.getProbeSnapshot()
+	spacing := snapshot.ComputeSpacing(snapshot.ShareCount)
 	b.pacedUntil = max(b.pacedUntil, p.now-(probing.HedgeCount-1)*spacing) + spacing
 	b.budget.probeCount++
+}
+
+// computeDonatedPercent returns how much this member's probes leave of its own share and those of its followers.
+func (p *protocol) computeDonatedPercent() uint64 {
+	return uint64(100 * max(1+p.downstream.donatedShareCount-p.barriers.budget.usage, 0))
 }
 
 func (b *probeBudget) updateUsage(now, spacing time.Duration) {

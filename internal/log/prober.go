@@ -81,7 +81,7 @@ func (p *protocol) updateProbeSharing() {
 		// Offers go only to higher member IDs, so requests cannot form a cycle.
 		if peer.ID > p.group.self.ID {
 			offer := probeOffer{sentAt: p.now, roundTrip: b.prober.replies[peer.ID].meanRoundTrip, getP5: snapshot.Get.P5}
-			p.effects.unicasts = append(p.effects.unicasts, unicast{peer.ID, offer})
+			p.sendTo(peer.ID, offer)
 		}
 	}
 }
@@ -95,14 +95,15 @@ func (p *protocol) handleOfferReply(senderID uint64, m offerReply) {
 	if previous, isKnown := prober.replies[senderID]; isKnown {
 		roundTrip = previous.meanRoundTrip + (roundTrip-previous.meanRoundTrip)/offerSmoothing
 	}
-	prober.replies[senderID] = receivedReply{receivedAt: p.now, meanRoundTrip: roundTrip, donatedShare: float64(min(m.donatedPercent, 100)) / 100}
+	maxPercent := 100 * (1 + p.group.findPeer(senderID).link.report.followerCount)
+	prober.replies[senderID] = receivedReply{receivedAt: p.now, meanRoundTrip: roundTrip, donatedShare: float64(min(m.donatedPercent, maxPercent)) / 100}
 	p.sumDonatedShares()
 }
 
 func (p *protocol) sumDonatedShares() {
 	prober := &p.barriers.prober
 	prober.donatedShareCount = 0
-	for _, peer := range p.group.peers {
+	for _, peer := range p.group.mesh {
 		if reply := prober.replies[peer.ID]; p.now-reply.receivedAt < offerLifetime {
 			prober.donatedShareCount += reply.donatedShare
 		}
@@ -133,7 +134,7 @@ func (p *protocol) forwardProof(proof proof) {
 		reader.isProven, reader.provenPosition = true, proof.position
 		if !slices.Contains(answeredIDs, reader.senderID) {
 			answeredIDs = append(answeredIDs, reader.senderID)
-			p.effects.unicasts = append(p.effects.unicasts, unicast{reader.senderID, proofResponse{reader.requestID, proof.position}})
+			p.sendTo(reader.senderID, proofResponse{reader.requestID, proof.position})
 		}
 	}
 }

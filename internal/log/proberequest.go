@@ -49,14 +49,18 @@ func (p *protocol) handleProbeOffer(senderID uint64, m probeOffer) {
 	}
 	p.selectProber()
 	reply := offerReply{offerSentAt: m.sentAt}
-	if r.hasProber && r.proberID == senderID {
-		reply.donatedPercent = uint64(100 * max(1-b.budget.usage, 0))
+	if r.hasProber && r.proberID == senderID && !p.role.isFollower {
+		reply.donatedPercent = p.computeDonatedPercent()
 	}
-	p.effects.unicasts = append(p.effects.unicasts, unicast{senderID, reply})
+	p.sendTo(senderID, reply)
 }
 
+// selectProber leaves a follower's choice alone, which is its parent.
 func (p *protocol) selectProber() {
-	r, selfID := &p.barriers.requester, p.group.self.ID
+	if p.role.isFollower {
+		return
+	}
+	r := &p.barriers.requester
 	r.offers = slices.DeleteFunc(r.offers, func(offer receivedOffer) bool { return p.now-offer.receivedAt >= offerLifetime })
 	var offers []probing.Offer
 	// A member passes its first barrier by itself, which shows that it reaches the store.
@@ -65,8 +69,16 @@ func (p *protocol) selectProber() {
 			offers = append(offers, offer.Offer)
 		}
 	}
-	if proberID := p.getProbeSnapshot().SelectProber(offers, r.proberID); proberID != r.proberID {
-		r.proberID, r.hasProber, r.isWaiting = proberID, proberID != selfID, false
+	p.setProber(p.getProbeSnapshot().SelectProber(offers, r.proberID))
+}
+
+func (p *protocol) setProber(proberID uint64) {
+	if r := &p.barriers.requester; proberID != r.proberID {
+		r.proberID, r.hasProber, r.isWaiting = proberID, proberID != p.group.self.ID, false
+		if p.role.isFollower {
+			// No token covers a follower's reads, so the new parent must hear of those that wait.
+			r.requestedEpoch = min(r.requestedEpoch, p.barriers.releasedEpoch)
+		}
 	}
 }
 
@@ -84,7 +96,7 @@ func (p *protocol) requestProof(requestedEpoch uint64) {
 	if !r.isWaiting {
 		r.isWaiting, r.waitingSince = true, p.now
 	}
-	p.effects.unicasts = append(p.effects.unicasts, unicast{r.proberID, proofRequest{request.id}})
+	p.sendTo(r.proberID, proofRequest{request.id})
 }
 
 // handleProofResponse applies the checks of a 404 that only this member can make.
@@ -113,13 +125,20 @@ func (p *protocol) handleProofResponse(m proofResponse) {
 // They do once a response is overdue, or a proof lies beyond a tail that has stopped.
 func (p *protocol) reliesOnProber() bool {
 	r := &p.barriers.requester
-	if !r.hasProber || !p.tail.isVerified || r.isWaiting && p.isDue(r.waitingSince+p.getProbeSnapshot().ComputeProofTimeout()) {
+	if !r.hasProber || !p.tail.isVerified {
+		return false
+	}
+	timeout := max(p.health.putLatency.getHedgeDelay(), p.health.getLatency.getHedgeDelay())
+	if p.role.isFollower {
+		// Its own few probes seldom help, and take its share from the core. A failed parent is replaced sooner than this.
+		timeout *= 2
+	} else if r.isWaiting && p.isDue(r.waitingSince+p.getProbeSnapshot().ComputeProofTimeout()) {
 		return false
 	}
 	if len(r.requests) == 0 {
 		return r.requestedEpoch <= p.barriers.releasedEpoch
 	}
-	return !p.isDue(r.requests[0].sentAt + max(p.health.putLatency.getHedgeDelay(), p.health.getLatency.getHedgeDelay()))
+	return !p.isDue(r.requests[0].sentAt + timeout)
 }
 
 func (r *requester) dropRequests(releasedEpoch uint64) {

@@ -66,12 +66,12 @@ func (w *writeProgress) observeClaimResult(isAnswer bool, err error) {
 // observeCommit ignores the entries of foreign claimants, which say nothing of this member's writes.
 func (p *protocol) observeCommit(s *slot) {
 	isOwn := func(batch Batch) bool { return batch.ID.Incarnation == p.incarnation }
-	if (!s.isOpen || p.group.isForeign(s.entry.ClaimantID, p.now)) && !slices.ContainsFunc(s.entry.Batches, isOwn) {
+	if (!s.isOpen || p.isForeign(s.entry.ClaimantID)) && !slices.ContainsFunc(s.entry.Batches, isOwn) {
 		return
 	}
 	w := &p.writes
 	w.committedAt, w.waitingSince = p.now, distantFuture
-	w.hasRecords = slices.ContainsFunc(p.pool.batches, func(batch *pooledBatch) bool {
+	w.hasRecords = slices.ContainsFunc(p.pool.ownBatches, func(batch *pooledBatch) bool {
 		return batch.isOwn && len(batch.Payload) > 0 && (batch.isPending(p.now) || batch.isDecided && batch.target > p.committed)
 	})
 	if w.hasRecords {

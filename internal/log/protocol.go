@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log/pacing"
+	"github.com/nilvane/tailrace/internal/log/topology"
 )
 
 const (
@@ -41,7 +42,7 @@ func (e *TombstoneError) Unwrap() error { return ErrTruncated }
 type effects struct {
 	claims           []claimRequest
 	fetches          []fetchRequest
-	broadcasts       []message
+	multicasts       []multicast
 	unicasts         []unicast
 	acquiredSegments []uint64
 	releasedSegments []uint64
@@ -54,6 +55,11 @@ type effects struct {
 	delivery       Delivery
 	// wakeAt is when step must run again, if no input comes first.
 	wakeAt time.Duration
+}
+
+type multicast struct {
+	receivers []*peerState
+	message   message
 }
 
 type unicast struct {
@@ -114,7 +120,10 @@ type protocol struct {
 	growth     growthMeter
 	budget     budget
 	opener     opener
-	follower   follower
+	tailReader tailReader
+	role       role
+	upstream   upstream
+	downstream downstream
 	barriers   barriers
 	relay      relay
 	tail       tailCheck
@@ -122,7 +131,7 @@ type protocol struct {
 	writes     writeProgress
 	checksums  checksumHistory
 
-	// members is the group as of this step.
+	// members is the core of the group as of this step, or this member alone if it follows.
 	members         []*peerState
 	nextHeartbeatAt time.Duration
 	isStraggler     bool
@@ -140,6 +149,7 @@ type protocol struct {
 func newProtocol(config Config, source rand.Source, intake *intake, incarnation uint64) *protocol {
 	tuning := config.Tuning
 	tuning.PutBudget = cmp.Or(tuning.PutBudget, DefaultPutBudget)
+	tuning.CoreSize = cmp.Or(tuning.CoreSize, topology.DefaultCoreSize)
 	p := &protocol{
 		clusterID:       config.ClusterID,
 		tuning:          tuning,
@@ -153,11 +163,11 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		confirmedAt:     distantPast,
 		pins:            newPinSet(config.SegmentSize, config.Position+1),
 		pool:            batchPool{byID: map[BatchID]*pooledBatch{}},
-		group:           group{self: peerState{Peer: Peer{ID: config.MemberID, Zone: config.Zone}}},
+		group:           group{self: peerState{Peer: Peer{ID: config.MemberID, Zone: config.Zone}}, coreSize: tuning.CoreSize},
 		health:          storeHealth{slowdown: 1},
-		contention:      contention{seenAt: map[uint64]time.Duration{}, groupSeenAt: map[uint64]time.Duration{}, lastSeenAt: distantPast},
+		contention:      newContention(),
 		opener:          opener{lastOpenAt: distantPast, pacedUntil: distantPast},
-		follower:        follower{lastPollAt: distantPast},
+		tailReader:      tailReader{lastPollAt: distantPast},
 		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
 		growth:          growthMeter{measuredAt: distantPast, largeEntryBytes: cmp.Or(tuning.LargeEntryBytes, defaultLargeEntryBytes)},
 		relay:           relay{lastRequestAt: distantPast},
@@ -188,7 +198,11 @@ func (p *protocol) step() effects {
 
 	hasRecords, requestedEpoch := p.intake.getDemand(p.now)
 	p.trackWrites(hasRecords)
-	p.openPosition(hasRecords || p.needsWriteProbe(), requestedEpoch)
+	if hasDemand := hasRecords || p.needsWriteProbe() || p.downstream.hasDemand(); p.role.isFollower {
+		p.submitBatches(hasDemand)
+	} else {
+		p.openPosition(hasDemand, requestedEpoch)
+	}
 	p.resolvePositions()
 	if p.schedule.IsActive() {
 		p.pollForeignPositions()
@@ -196,6 +210,7 @@ func (p *protocol) step() effects {
 		p.followTail()
 		p.probeTail(requestedEpoch)
 	}
+	p.sendUpdate()
 	p.checkInvariants()
 
 	result := p.effects
@@ -285,7 +300,8 @@ func (p *protocol) decide(s *slot, entry Entry) {
 		}
 		pooled.isDecided, pooled.target = true, max(pooled.target, s.position)
 	}
-	isForeign := p.group.isForeign(entry.ClaimantID, p.now)
+	p.downstream.observeEntry(entry)
+	isForeign := p.isForeign(entry.ClaimantID)
 	p.observeMarker(s, isForeign)
 	switch {
 	case isForeign:
@@ -300,6 +316,7 @@ func (p *protocol) decide(s *slot, entry Entry) {
 
 func (p *protocol) addToPool(batch *pooledBatch) {
 	p.pool.add(batch)
+	p.downstream.observeBatch(batch.Batch)
 	if len(batch.Payload) > 0 {
 		p.effects.prefetches = append(p.effects.prefetches, batch.Batch)
 	}
@@ -325,7 +342,7 @@ func (p *protocol) commitPrefix() {
 	}
 	p.occupiedThrough = p.skipOccupied(max(p.occupiedThrough, p.committed))
 	p.frontier = p.skipOccupied(max(p.frontier, p.occupiedThrough))
-	if p.committed > previous || p.now >= p.nextHeartbeatAt {
+	if p.committed/pruneEntryCount > previous/pruneEntryCount || p.now >= p.nextHeartbeatAt {
 		p.pool.prune(p.committed, p.now)
 	}
 }

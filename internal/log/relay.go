@@ -42,7 +42,7 @@ func (p *protocol) requestEntries(peerID, peerCommitted uint64) {
 	}
 	if len(request.positions) > 0 {
 		p.relay.lastRequestAt = p.now
-		p.effects.unicasts = append(p.effects.unicasts, unicast{peerID, request})
+		p.sendTo(peerID, request)
 	}
 }
 
@@ -52,7 +52,7 @@ func (p *protocol) handleEntryRequest(senderID uint64, m entryRequest) {
 		if position <= p.committed && p.committed-position < uint64(len(entries)) && byteCount < targetBatchBytes {
 			object := encodeEntry(entries[position-entries[0].Position], p.clusterID)
 			byteCount += len(object)
-			p.effects.unicasts = append(p.effects.unicasts, unicast{senderID, entryResponse{position, object}})
+			p.sendTo(senderID, entryResponse{position, object})
 		}
 	}
 }

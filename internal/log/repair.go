@@ -47,7 +47,7 @@ func (p *protocol) requestMissingBatches(s *slot) {
 			return
 		}
 		r.requestCount, r.requestedAt = r.requestCount+1, p.now
-		p.effects.unicasts = append(p.effects.unicasts, unicast{notice.senderID, request})
+		p.sendTo(notice.senderID, request)
 	}
 }
 
@@ -62,7 +62,7 @@ func (p *protocol) handleBatchRequest(senderID uint64, m batchRequest) {
 		}
 	}
 	if len(response.batches) > 0 {
-		p.effects.unicasts = append(p.effects.unicasts, unicast{senderID, response})
+		p.sendTo(senderID, response)
 	}
 }
 

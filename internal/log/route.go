@@ -19,29 +19,30 @@ type link struct {
 	via *peerState
 }
 
-// canReceiveFrom reports whether the peer is known to hear memberID directly.
-func (l *link) canReceiveFrom(memberID uint64, now time.Duration) bool {
-	return now-l.reportedAt < linkTimeout && !slices.Contains(l.report.unheardIDs, memberID)
+// isReachable reports whether peer is known to hear this member directly.
+// A peer that has never heard it may not have it in its mesh, and then does not list it as unheard.
+func (p *protocol) isReachable(peer *peerState) bool {
+	return p.now-peer.link.reportedAt < linkTimeout && peer.hearsUs && !slices.Contains(peer.link.report.unheardIDs, p.group.self.ID)
 }
 
-// updateRoutes runs with each heartbeat.
-func (p *protocol) updateRoutes() {
-	var report linkReport
+// updateRoutes runs with each heartbeat, and returns the report that accompanies it.
+func (p *protocol) updateRoutes() linkReport {
+	report := linkReport{followerCount: p.downstream.memberCount}
 	var forwarders []*peerState
-	for _, peer := range p.group.peers {
+	for _, peer := range p.group.mesh {
 		if p.now-peer.link.directAt >= linkTimeout {
 			report.unheardIDs = append(report.unheardIDs, peer.ID)
 		}
 		if peer.delay.IsLate(p.group.usualDelay) {
 			report.lateIDs = append(report.lateIDs, peer.ID)
 		}
-		if peer.link.canReceiveFrom(p.group.self.ID, p.now) {
+		if p.isReachable(peer) {
 			forwarders = append(forwarders, peer)
 		} else {
 			report.unreachableIDs = append(report.unreachableIDs, peer.ID)
 		}
 	}
-	for _, peer := range p.group.peers {
+	for _, peer := range p.group.mesh {
 		peer.link.via = nil
 		if !slices.Contains(report.unreachableIDs, peer.ID) {
 			continue
@@ -49,13 +50,13 @@ func (p *protocol) updateRoutes() {
 		for index := range forwarders {
 			// Starting at an offset spreads the routes over the members.
 			forwarder := forwarders[((p.group.self.ID^peer.ID)+uint64(index))%uint64(len(forwarders))]
-			if !slices.Contains(forwarder.link.report.unreachableIDs, peer.ID) {
+			if slices.Contains(forwarder.heardIDs, peer.ID) && !slices.Contains(forwarder.link.report.unreachableIDs, peer.ID) {
 				peer.link.via = forwarder
 				break
 			}
 		}
 	}
-	p.broadcast(report)
+	return report
 }
 
 // isLate reports whether most peers find this member late. It then leaves the
@@ -79,7 +80,7 @@ func (p *protocol) receive(senderID uint64, received message) {
 	switch m := received.(type) {
 	case forwardRequest:
 		if p.group.findPeer(m.receiverID) != nil {
-			p.effects.unicasts = append(p.effects.unicasts, unicast{m.receiverID, forwarded{senderID, m.data}})
+			p.sendTo(m.receiverID, forwarded{senderID, m.data})
 		}
 	case forwarded:
 		// handleMessage ignores a nested request, so a message is forwarded at most once.

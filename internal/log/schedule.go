@@ -103,7 +103,7 @@ func (p *protocol) computeHoleTime(s *slot) time.Duration {
 // pollForeignPositions spends this member's share of the GET budget on the other
 // groups' positions. It replaces the probes, since each 404 also confirms reads.
 func (p *protocol) pollForeignPositions() {
-	p.follower.readAhead = 0
+	p.tailReader.readAhead = 0
 	if !p.isDue(p.budget.polledUntil) {
 		return
 	}
@@ -137,7 +137,7 @@ func (p *protocol) shareEntry(s *slot, object []byte) {
 	case p.schedule.IsActive() && p.group.isForeign(s.entry.ClaimantID, p.now) && !s.entry.IsStray():
 		// The peers have none of its batches.
 		for _, peer := range p.members[1:] {
-			p.effects.unicasts = append(p.effects.unicasts, unicast{peer.ID, entryResponse{s.position, object}})
+			p.sendTo(peer.ID, entryResponse{s.position, object})
 		}
 	case s.isOpen:
 		// The winner may be dead or foreign, or may not know yet that it won.

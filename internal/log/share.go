@@ -10,14 +10,47 @@ import (
 // announcementDelay is how long a message that another message implies may take to arrive.
 const announcementDelay = 10 * time.Millisecond
 
+// broadcast sends m to the mesh, which is empty for a follower.
 func (p *protocol) broadcast(m message) {
-	if len(p.group.peers) > 0 {
-		p.effects.broadcasts = append(p.effects.broadcasts, m)
+	if len(p.group.mesh) > 0 {
+		p.effects.multicasts = append(p.effects.multicasts, multicast{p.group.mesh, m})
 	}
 }
 
-// updateGroup refreshes the view of the group and sends heartbeats.
+// sendToAll is for the rare messages that every member needs.
+func (p *protocol) sendToAll(m message) {
+	p.effects.multicasts = append(p.effects.multicasts, multicast{p.group.peers, m})
+}
+
+func (p *protocol) sendTo(receiverID uint64, m message) {
+	p.effects.unicasts = append(p.effects.unicasts, unicast{receiverID, m})
+}
+
+// updateGroup refreshes the view of the group and this member's role in it.
 func (p *protocol) updateGroup() {
+	p.updateFollowers()
+	if !p.role.isFollower {
+		p.updateCore()
+	}
+	if p.role.isFollower {
+		p.updatePlan()
+		if p.updateUpstream(); p.isCoreNeeded() {
+			p.joinCore()
+			p.updateCore()
+		}
+	}
+}
+
+// isFitToClaim reports whether nothing that this member knows without its peers speaks against its claims.
+func (p *protocol) isFitToClaim() bool {
+	return p.canReachStore() && p.tail.isVerified && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
+}
+
+// updateCore sends a core member's heartbeats.
+func (p *protocol) updateCore() {
+	if p.now >= p.nextHeartbeatAt {
+		p.group.updateMesh(p.now)
+	}
 	p.members = p.group.listMembers(p.members[:0], p.now)
 	delays := make([]pacing.PeerDelay, 0, 16)
 	for _, peer := range p.members[1:] {
@@ -34,39 +67,91 @@ func (p *protocol) updateGroup() {
 			p.health.slowdown *= idleSlowdownDecay
 		}
 	}
-	canClaim := !p.isStraggler && !p.isLate() && !isThrottledAlone && p.canReachStore() && p.tail.isVerified &&
-		p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
-	if canClaim != p.group.self.canClaim || p.isDue(p.nextHeartbeatAt) {
-		p.group.self.canClaim = canClaim
-		p.updatePlan()
-		p.updateRoutes()
-		slowdown := p.health.slowdown
-		if !canClaim {
-			// Releases up to 0.1.2 adopt the largest slowdown that they hear of.
-			slowdown = min(slowdown, p.budget.plan.Slowdown)
-		}
-		p.broadcast(heartbeat{
-			committed:       p.committed,
-			canClaim:        canClaim,
-			slowdownPercent: uint64(slowdown * 100),
-			idealRacerCount: uint64(p.group.self.idealRacerCount),
-			heardIDs:        p.group.listHeardIDs(p.now),
-		})
-		p.nextHeartbeatAt = p.now + heartbeatInterval
-		p.scheduleStep(p.nextHeartbeatAt)
+	canClaim := !p.isStraggler && !p.isLate() && !isThrottledAlone && p.isFitToClaim()
+	if canClaim == p.group.self.canClaim && !p.isDue(p.nextHeartbeatAt) {
+		return
 	}
+	p.group.self.canClaim = canClaim
+	if p.leaveCoreIfSurplus(); p.role.isFollower {
+		return
+	}
+	p.updatePlan()
+	report := p.updateRoutes()
+	receivers := slices.Concat(p.group.mesh, p.group.listBeaconReceivers(len(p.members) >= p.tuning.CoreSize))
+	p.effects.multicasts = append(p.effects.multicasts, multicast{receivers, report}, multicast{receivers, p.describeSelf()})
+	p.nextHeartbeatAt = p.now + heartbeatInterval
+	p.scheduleStep(p.nextHeartbeatAt)
+}
+
+func (p *protocol) describeSelf() heartbeat {
+	self, slowdown := &p.group.self, p.health.slowdown
+	if !self.canClaim {
+		// Releases up to 0.1.2 adopt the largest slowdown that they hear of.
+		slowdown = min(slowdown, p.budget.plan.Slowdown)
+	}
+	return heartbeat{
+		committed:       p.committed,
+		canClaim:        self.canClaim,
+		slowdownPercent: uint64(slowdown * 100),
+		idealRacerCount: uint64(self.idealRacerCount),
+		heardIDs:        p.group.listHeardIDs(p.now),
+	}
+}
+
+// addContacts has a heartbeat sent at once to the members of a core that this one has not heard of.
+func (p *protocol) addContacts(ids []uint64) {
+	if !p.role.isFollower && p.group.addContacts(ids, p.now) {
+		p.nextHeartbeatAt = p.now
+	}
+}
+
+// acceptsMessage reports whether sender is trusted, and trusts a refuted one again after a plausible position.
+func (p *protocol) acceptsMessage(sender *peerState, received message) bool {
+	committed := sender.committed
+	switch m := received.(type) {
+	case heartbeat:
+		committed = m.committed
+	case parentReport:
+		committed = m.committed
+	case followerReport:
+		committed = m.committed
+	}
+	sender.isRefuted = sender.isRefuted && (committed > p.committed || committed == sender.committed)
+	return !sender.isRefuted
 }
 
 func (p *protocol) handleMessage(senderID uint64, received message) {
 	sender := p.group.findPeer(senderID)
-	if sender == nil {
+	if sender == nil || !p.acceptsMessage(sender, received) {
 		return
 	}
-	if m, isHeartbeat := received.(heartbeat); sender.isRefuted && (!isHeartbeat || m.committed > p.committed || m.committed == sender.committed) {
-		return
+	switch m := received.(type) {
+	case followerReport:
+		p.handleFollowerReport(sender, m)
+	case parentReport:
+		p.handleParentReport(sender, m)
+	case submission:
+		p.handleSubmission(m)
+	case opening:
+		p.handleOpening(sender, m)
+	case update:
+		p.handleUpdate(m)
+	case checkRequest:
+		p.handleCheckRequest(m)
+	case probeOffer, offerReply, proofRequest, proofResponse:
+		p.handleProbeMessage(senderID, m)
+	case entryRequest:
+		p.handleEntryRequest(senderID, m)
+	case entryResponse:
+		p.handleEntryResponse(m)
+	default:
+		p.handleCoreMessage(sender, m)
 	}
-	sender.isRefuted = false
-	if !sender.isHeard(p.now) {
+}
+
+// handleCoreMessage takes the messages that only a core member sends.
+func (p *protocol) handleCoreMessage(sender *peerState, received message) {
+	if !sender.isHeard(p.now) && !p.role.isFollower {
 		// Answer at once, so that the two members form a group without delay.
 		p.nextHeartbeatAt = p.now
 	}
@@ -83,25 +168,17 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 			p.markOpen(s)
 			p.frontier = max(p.frontier, m.position)
 			p.recordClaim(s, m.batchIDs)
-			s.repair.notices = append(s.repair.notices, receivedNotice{senderID, m.batchIDs, p.now})
+			s.repair.notices = append(s.repair.notices, receivedNotice{sender.ID, m.batchIDs, p.now})
 		}
 	case batchRequest:
-		p.handleBatchRequest(senderID, m)
+		p.handleBatchRequest(sender.ID, m)
 	case batchResponse:
 		p.handleBatchResponse(m)
 	case linkReport:
 		sender.link.report, sender.link.reportedAt = m, p.now
-	case checkRequest:
-		p.handleCheckRequest(m)
 	case announcement:
 		p.echoAnnouncement(sender, m)
 		p.handleAnnouncement(m)
-	case probeOffer, offerReply, proofRequest, proofResponse:
-		p.handleProbeMessage(senderID, m)
-	case entryRequest:
-		p.handleEntryRequest(senderID, m)
-	case entryResponse:
-		p.handleEntryResponse(m)
 	case candidate:
 		if s := p.getSlot(m.position); s != nil && len(m.batchIDs) > 0 {
 			s.candidates = append(s.candidates, m)
@@ -111,11 +188,16 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 }
 
 func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
-	sender.hearsUs = slices.Contains(m.heardIDs, p.group.self.ID)
+	sender.heardIDs, sender.hearsUs = m.heardIDs, slices.Contains(m.heardIDs, p.group.self.ID)
+	p.referToCore(sender.ID)
+	p.addContacts(m.heardIDs)
 	sender.canClaim = m.canClaim
 	sender.committed = m.committed
 	sender.slowdown = min(float64(m.slowdownPercent)/100, maxSlowdown)
 	sender.idealRacerCount = int(min(max(m.idealRacerCount, 1), claimWindow))
+	if p.reliesOnParent() {
+		return // Its updates may lag a little, which is no reason to fetch.
+	}
 	p.occupiedThrough = max(p.occupiedThrough, m.committed)
 	if sender.hearsUs {
 		p.requestEntries(sender.ID, m.committed)
@@ -144,6 +226,8 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 		switch pooled := p.pool.byID[batch.ID]; {
 		case pooled == nil:
 			p.addToPool(&pooledBatch{Batch: batch, target: m.target, createdAt: p.now, hasOrigin: true, originID: sender.ID})
+		case pooled.isPassive:
+			pooled.Batch, pooled.target, pooled.isPassive, pooled.hasOrigin, pooled.originID = batch, m.target, false, true, sender.ID
 		case p.isStranded(pooled):
 			pooled.target = m.target
 		}

@@ -17,6 +17,8 @@ type Counters struct {
 	FetchCount uint64
 	// SharedProofCount proofs for this member's reads came from a prober.
 	SharedProofCount uint64
+	// The member left the core CoreExitCount times, returned CoreEntryCount times, and attached to a parent ParentChangeCount times.
+	CoreExitCount, CoreEntryCount, ParentChangeCount uint64
 }
 
 // Status is a snapshot of a Log.
@@ -25,8 +27,11 @@ type Status struct {
 	// Committed is the end of the gapless prefix, and Frontier the highest position known to be in use.
 	Committed uint64
 	Frontier  uint64
-	// GroupSize counts this member and the peers that it exchanges messages with.
+	// GroupSize counts this member and the peers that it exchanges messages with, directly or through others.
 	GroupSize int
+	// IsFollower means that the member leaves the races to a core. FollowerCount members have it as their parent.
+	IsFollower    bool
+	FollowerCount int
 	// ConfirmedAt is the scheduler time at which the store last confirmed an
 	// entry or the tail, to this member or to a peer that passed it on.
 	ConfirmedAt time.Duration
@@ -58,7 +63,8 @@ func (p *protocol) observeVacancy(position uint64, vacantAt time.Duration) {
 
 func (p *protocol) getStatus() Status {
 	return Status{
-		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, GroupSize: len(p.members), ConfirmedAt: p.confirmedAt,
+		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, ConfirmedAt: p.confirmedAt,
+		GroupSize: p.countGroupMembers(), IsFollower: p.role.isFollower, FollowerCount: len(p.downstream.followers),
 		VacantPosition: p.vacantPosition, VacantAt: p.vacantAt,
 		WriteCommittedAt: p.writes.committedAt, WriteWaitingSince: p.writes.waitingSince, IsPutFailing: p.isPutFailing(),
 	}

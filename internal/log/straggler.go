@@ -17,12 +17,13 @@ const (
 // share the store, so they differ by the delay in their links and processes.
 type roundTripMeter struct {
 	mean time.Duration
-	// sampleCount counts the samples since the last report.
-	sampleCount int
+	// sampleCount counts the samples since the last report, and totalCount all, up to roundTripSmoothing.
+	sampleCount, totalCount int
 }
 
 func (m *roundTripMeter) observe(latency time.Duration) {
-	m.mean += (latency - m.mean) / roundTripSmoothing
+	m.totalCount = min(m.totalCount+1, roundTripSmoothing)
+	m.mean += (latency - m.mean) / time.Duration(m.totalCount)
 	m.sampleCount++
 }
 
@@ -31,7 +32,7 @@ func (m *roundTripMeter) observe(latency time.Duration) {
 // claims hold, which has those batches stored twice.
 func (p *protocol) updateStragglerStatus() {
 	self, meter := &p.group.self, &p.health.roundTrip
-	if meter.sampleCount > 0 && p.growth.hasLargeEntries() {
+	if meter.sampleCount > 0 && meter.totalCount == roundTripSmoothing && p.growth.hasLargeEntries() {
 		self.roundTrip, self.roundTripExpiresAt, meter.sampleCount = meter.mean, p.now+silenceTimeout, 0
 		p.broadcast(roundTripReport{meter.mean})
 	}

@@ -65,7 +65,7 @@ func (r *timelineRecorder) observeStep(p *protocol, delivery Delivery) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.batches.markSentThrough(p.lastCutSequence, p.now)
-	for _, batch := range p.pool.batches {
+	for _, batch := range p.pool.ownBatches {
 		if batch.isOwn && len(batch.Payload) > 0 && batch.claimCount > 0 {
 			r.batches.find(batch.ID.Sequence).markReachedStore(p.now)
 		}

@@ -21,7 +21,7 @@ func TestTimelinesKeepFirstTimeOfEachStep(t *testing.T) {
 		require.True(t, isKnown)
 		require.Equal(t, []time.Duration{10, 20, 30}, []time.Duration{timeline.SentAt, timeline.ReachedStoreAt, timeline.DeliveredAt})
 	}
-	p.pool.batches, p.lastCutSequence, p.barriers.sealedEpoch = []*pooledBatch{pooled}, 1, 2
+	p.pool.ownBatches, p.lastCutSequence, p.barriers.sealedEpoch = []*pooledBatch{pooled}, 1, 2
 	observeTwice(10, Delivery{})
 	pooled.claimCount, p.barriers.provenEpoch = 1, 2
 	observeTwice(20, Delivery{})

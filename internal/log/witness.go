@@ -106,7 +106,7 @@ func (p *protocol) checkTail() {
 	if !t.isVerified && t.surveyedAt >= t.expiredAt && (t.gap <= max(p.committed, t.proof.Position, t.record.Position) || p.isDue(t.gapDeadline)) {
 		t.isVerified, t.seenAt, t.gap = true, p.now, 0
 		// The probes so far prove nothing, and must be repeated.
-		p.barriers.lastEvidenceAt, p.follower.lastPollAt = distantPast, distantPast
+		p.barriers.lastEvidenceAt, p.tailReader.lastPollAt = distantPast, distantPast
 	}
 	// Far below the proof, a survey would tell nothing new.
 	if !t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !p.health.isFailing(p.now) && p.isDue(t.surveyAt) {

@@ -57,8 +57,9 @@ type Member struct {
 
 // Snapshot is one member's view of the cluster.
 type Snapshot struct {
-	// Members is the group, with this member first.
-	Members []Member
+	// Members is the core of the group, with this member first. It spends the shares of its FollowerCount followers too.
+	Members       []Member
+	FollowerCount int
 	// KnownCount counts the members of the cluster, and ForeignCount those outside the group that write.
 	KnownCount, ForeignCount int
 	// GroupCount is from Schedule.CountGroups. ForeignGroupCount includes the groups that have no class.
@@ -125,19 +126,20 @@ func (s Snapshot) ComputePlan() Plan {
 	clusterShare, groupShare := openingShare, openingShare
 	if s.ForeignCount > 0 {
 		groupShare *= contendedShare * float64(len(s.Members)) / float64(memberCount)
-		if len(s.Members) > 1 && 2*len(s.Members) > s.KnownCount {
+		if len(s.Members) > 1 && 2*(len(s.Members)+s.FollowerCount) > s.KnownCount {
 			groupShare *= majorityFactor
 		}
 		clusterShare *= contendedShare * majorityFactor
 	}
 	// Members that lose every race are not seen, and send requests too.
 	memberCount = max(memberCount, s.KnownCount)
+	claimantCount := float64(memberCount*len(s.Members)) / float64(len(s.Members)+s.FollowerCount)
 	slowdown, budget := s.computeSlowdown(), float64(s.PutBudget)
 	plan := Plan{
 		RacerCount:     s.limitUploads(racerCount),
 		Interval:       computeSpacing(budget * groupShare / slowdown / float64(racerCount)),
-		RetrySpacing:   computeSpacing(budget * (faultShare - clusterShare) / float64(memberCount)),
-		RefetchSpacing: computeSpacing(budget * refetchFactor / float64(memberCount)),
+		RetrySpacing:   computeSpacing(budget * (faultShare - clusterShare) / claimantCount),
+		RefetchSpacing: computeSpacing(budget * refetchFactor / claimantCount),
 		Slowdown:       slowdown,
 		groupSize:      len(s.Members),
 	}
@@ -155,7 +157,7 @@ func (s Snapshot) ComputePlan() Plan {
 		groupCount := max(s.GroupCount, s.ForeignGroupCount+1)
 		plan.OpeningSpacing = time.Duration(groupCount) * plan.ScheduleInterval
 		plan.RacerCount, plan.Interval = s.limitUploads(scheduledRacerCount), time.Duration(s.GroupCount)*plan.ScheduleInterval
-		plan.RetrySpacing = computeSpacing(budget * (faultShare - openingShare) / float64(memberCount))
+		plan.RetrySpacing = computeSpacing(budget * (faultShare - openingShare) / claimantCount)
 		// Every poll that is in flight when an entry appears downloads it.
 		downloadRate := maxUploadRate / (s.GrowthRate*plan.ScheduleInterval.Seconds() + 1)
 		groupRate := max(min(pollRate, downloadRate)/float64(groupCount), minPollCount*float64(s.GroupCount-1)/plan.OpeningSpacing.Seconds())

@@ -29,12 +29,16 @@ type Snapshot struct {
 	MemberID uint64
 	// MemberCount includes the members that this one cannot hear.
 	MemberCount int
-	PutBudget   int
+	// CoreCount counts the core members of the group, unless IsFollower.
+	CoreCount  int
+	IsFollower bool
+	PutBudget  int
 	// Slowdown is at least 1, and higher while the store throttles this member.
 	Slowdown float64
 	// ShareCount is how many members' shares of the budget this one may spend.
-	ShareCount float64
-	Put, Get   Latency
+	// FollowerShareCount of them are from its followers.
+	ShareCount, FollowerShareCount float64
+	Put, Get                       Latency
 	// FindAgeP5 is the 5th percentile of the time from a position's opening
 	// until a GET found its entry, or 0 while unknown.
 	FindAgeP5 time.Duration

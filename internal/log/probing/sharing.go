@@ -13,6 +13,8 @@ const (
 	proofMargin = 10 * time.Millisecond
 
 	minRequestInterval = time.Millisecond
+	// followerRequestInterval bounds the messages of a parent.
+	followerRequestInterval = 2 * time.Millisecond
 	// requestCost is the part of the request interval that each member adds, which bounds the prober's messages.
 	requestCost = 75 * time.Microsecond
 
@@ -34,7 +36,7 @@ type Offer struct {
 // CanOffer reports whether a member that spends usage shares of the budget should
 // offer its probes. A member with budget to spare would only add two hops to a read.
 func (s Snapshot) CanOffer(usage float64) bool {
-	return usage >= busyUsage && s.Slowdown < maxProberSlowdown
+	return usage >= busyUsage*(1+s.FollowerShareCount) && s.Slowdown < maxProberSlowdown
 }
 
 // SelectProber returns the lowest member ID among the offers that save more time
@@ -61,19 +63,26 @@ func (s Snapshot) SelectProber(offers []Offer, currentID uint64) uint64 {
 // estimateSharingGain returns the time that a prober saves a read: the wait for
 // the next probe, and the part of the store's spread that more probes cut off.
 func (s Snapshot) estimateSharingGain() time.Duration {
-	spacing := min(s.ComputeSpacing(1), maxEffectiveSpacing)
+	spacing := min(s.ComputeSpacing(1+s.FollowerShareCount), maxEffectiveSpacing)
 	return spacing/2 + min((s.Get.P95-s.Get.P5)/4, spacing*3/2)
 }
 
 // ComputeRequestInterval returns the shortest time between two requests of one member to its prober.
 func (s Snapshot) ComputeRequestInterval() time.Duration {
-	return max(minRequestInterval, time.Duration(s.MemberCount)*requestCost)
+	if s.IsFollower {
+		return followerRequestInterval
+	}
+	return max(minRequestInterval, time.Duration(s.CoreCount)*requestCost)
 }
 
 // ComputeSampleInterval returns the time between the probes of a member that uses
 // a prober. They keep its own view of the store's latency and of the tail current.
 func (s Snapshot) ComputeSampleInterval() time.Duration {
-	return min(max(s.ComputeSpacing(sampleShare), minSampleInterval), maxSampleInterval)
+	interval := max(s.ComputeSpacing(sampleShare*(1+s.FollowerShareCount)), minSampleInterval)
+	if s.IsFollower {
+		return interval
+	}
+	return min(interval, maxSampleInterval)
 }
 
 // ComputeProofTimeout returns how long a member waits for its prober before it

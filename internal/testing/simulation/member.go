@@ -31,7 +31,7 @@ func newMember(w *world, index int) *member {
 	name := fmt.Sprintf("member-%d", index)
 	return &member{
 		world:  w,
-		record: registry.Member{ID: registry.DeriveMemberID(name), Name: name, Zone: fmt.Sprintf("zone-%d", index%3)},
+		record: registry.Member{ID: registry.DeriveMemberID(name), Name: name, Zone: fmt.Sprintf("zone-%d", index%w.scenario.ZoneCount)},
 		disk:   vfs.NewCrashableMem(),
 	}
 }

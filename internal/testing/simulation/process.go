@@ -228,6 +228,9 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 
 	counters := g.Log().Status().Counters
 	w.recorder.addCount("read: shared proof", int(counters.SharedProofCount))
+	w.recorder.addCount("role: left the core", int(counters.CoreExitCount))
+	w.recorder.addCount("role: returned to the core", int(counters.CoreEntryCount))
+	w.recorder.addCount("role: attached to a parent", int(counters.ParentChangeCount))
 	w.recorder.addCount("claim: scheduled", int(counters.ScheduledCount))
 	w.recorder.addCount("claim: hole", int(counters.HoleCount))
 	w.recorder.addCount("claim: unknown outcome", int(counters.UnknownOutcomeCount))

@@ -53,7 +53,7 @@ type world struct {
 func RunSeed(seed uint64, trace io.Writer) Result {
 	simulation := simscheduler.New(seed)
 	defer simulation.Close()
-	w := newWorld(simulation, trace)
+	w := newWorld(simulation, seed, trace)
 	err := simulation.Run(w.runPhases)
 	return Result{Err: err, Digest: w.recorder.digest.Sum64(), Counts: w.recorder.copyCounts(), SimulatedTime: simulation.Now()}
 }
@@ -62,7 +62,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 func GetMistakeName(seed uint64) string {
 	simulation := simscheduler.New(seed)
 	defer simulation.Close()
-	return drawScenario(simulation.Random).Mistake.name
+	return drawScenario(seed, simulation.Random).Mistake.name
 }
 
 // RunSeedTwice also fails if a second run, with tracing, differs from the first.
@@ -74,10 +74,10 @@ func RunSeedTwice(seed uint64) Result {
 	return first
 }
 
-func newWorld(simulation *simscheduler.Simulation, trace io.Writer) *world {
+func newWorld(simulation *simscheduler.Simulation, seed uint64, trace io.Writer) *world {
 	w := &world{
 		Simulation: simulation,
-		scenario:   drawScenario(simulation.Random),
+		scenario:   drawScenario(seed, simulation.Random),
 		bucket:     simstore.NewBucket(simulation),
 		network:    simnetwork.New(simulation),
 		budget:     newBudgetChecker(),
@@ -113,6 +113,7 @@ func (w *world) runPhases(ctx context.Context) {
 		w.cutPeerLinks(chooseOne(w.Random, w.members...))
 	}
 	w.checkProgress(ctx)
+	w.checkRoles(ctx)
 	w.checkDurability(ctx)
 	if w.scenario.Mistake.run != nil {
 		w.runMistake(ctx)

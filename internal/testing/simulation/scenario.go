@@ -18,11 +18,13 @@ import (
 type scenario struct {
 	MemberCount    int
 	FeatureVersion uint64
-	HasPeers       bool
-	SegmentSize    uint64
-	Tuning         log.Tuning
-	Checkpoints    checkpoint.Policy
-	LogRetention   time.Duration
+	ZoneCount      int
+	// HasFollowers implies HasPeers.
+	HasPeers, HasFollowers bool
+	SegmentSize            uint64
+	Tuning                 log.Tuning
+	Checkpoints            checkpoint.Policy
+	LogRetention           time.Duration
 
 	// Store latency is lognormal. A LatencySigma of 0 makes it constant.
 	MedianLatency time.Duration
@@ -56,10 +58,11 @@ type scenario struct {
 
 func chooseOne[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
 
-func drawScenario(random *rand.Rand) scenario {
+func drawScenario(seed uint64, random *rand.Rand) scenario {
 	const millisecond, second = time.Millisecond, time.Second
 	s := scenario{
 		MemberCount: chooseOne(random, 1, 2, 2, 2, 2, 3, 3, 3, 3, 3, 4, 5, 7),
+		ZoneCount:   3,
 		HasPeers:    random.IntN(4) != 0,
 		SegmentSize: chooseOne[uint64](random, 4, 4, 4, 8, 16, 64),
 		Tuning: log.Tuning{
@@ -118,6 +121,9 @@ func drawScenario(random *rand.Rand) scenario {
 		s.focusOnLeases(random)
 	} else if s.HasPeers && s.MemberCount > 1 && s.Duration < time.Minute && random.IntN(3) == 0 {
 		s.addBusyReaders(random)
+	}
+	if seed >= FirstFleetSeed {
+		s.addFollowers(random)
 	}
 	return s
 }

@@ -12,6 +12,7 @@ import (
 
 const (
 	fixedSeedCount  = 165
+	fleetSeedCount  = 24
 	replaySeedCount = 20
 )
 
@@ -39,13 +40,17 @@ var expectedEvents = []string{
 	"log: restored a checkpoint",
 	"log: restoring after a truncation",
 	"read: shared proof",
+	"role: returned to the core",
 }
 
 func TestFixedSeeds(t *testing.T) {
-	results := make([]simulation.Result, fixedSeedCount)
+	results := make([]simulation.Result, fixedSeedCount+fleetSeedCount)
 	t.Run("seed", func(t *testing.T) {
 		for index := range results {
 			seed := uint64(index + 1)
+			if index >= fixedSeedCount {
+				seed += simulation.FirstFleetSeed - fixedSeedCount
+			}
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				results[index] = simulation.RunSeed(seed, nil)
@@ -69,6 +74,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 			require.NoError(t, simulation.RunSeedTwice(seed).Err)
 		})
 	}
+	require.NoError(t, simulation.RunSeedTwice(simulation.FirstFleetSeed).Err)
 	assert.NotEqual(t, simulation.RunSeed(1, nil).Digest, simulation.RunSeed(2, nil).Digest)
 }
 

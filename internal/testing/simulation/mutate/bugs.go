@@ -1,5 +1,11 @@
 package main
 
+import (
+	"strings"
+
+	"github.com/nilvane/tailrace/internal/testing/simulation"
+)
+
 // substitution replaces the one occurrence of original in a file under internal/.
 type substitution struct {
 	path, original, replacement string
@@ -11,6 +17,14 @@ type bug struct {
 	// expectedProperties is a regular expression for the checkers that may report the bug.
 	expectedProperties string
 	substitutions      []substitution
+}
+
+// getFirstSeed selects the seeds with followers for the bugs in their code.
+func (b bug) getFirstSeed() uint64 {
+	if strings.HasPrefix(b.name, "follower-") {
+		return simulation.FirstFleetSeed
+	}
+	return 1
 }
 
 // A member that trusts a deleted position applies a false entry, passes a false
@@ -75,6 +89,18 @@ var bugs = []bug{
 		"sender.canClaim = m.canClaim", "sender.canClaim = m.canClaim\n\tp.barriers.addProof(p.sealEpoch(), m.committed)"}}},
 	{"peer-batch-serves-as-token", "promise [35]", []substitution{{"log/protocol.go",
 		"if entry.Batches[index].IsOwn {", "if !pooled.isOwn {\n\t\t\tp.barriers.addProof(p.barriers.sealedEpoch, s.position-1)\n\t\t} else {"}}},
+
+	// Followers.
+	{"follower-takes-parent-report-as-barrier", "promise [35]", []substitution{{"log/upstream.go",
+		"p.requestEntries(sender.ID, m.committed)", "p.barriers.addProof(p.sealEpoch(), m.committed)"}}},
+	{"follower-is-told-of-claim-as-entry", "promise [12]", []substitution{{"log/claim.go",
+		"p.broadcast(notice)", "p.broadcast(notice)\n\tp.downstream.observeEntry(request.entry)"}}},
+	{"follower-proof-from-earlier-evidence", "promise [35]", []substitution{{"log/prober.go",
+		"reader.epoch > proof.epoch || ", "reader.epoch > proof.epoch && !p.role.isFollower || "}}},
+	{"follower-never-joins-core", "progress", []substitution{{"log/share.go",
+		"p.isCoreNeeded() {", "false {"}}},
+	{"follower-batches-are-dropped", "progress", []substitution{{"log/open.go",
+		"batches = p.adoptSubmissions(batches, target)", "p.adoptSubmissions(nil, 0)\n\tp.pool.removeBatches(func(b *pooledBatch) bool { return b.isAdopted })"}}},
 
 	// Reads.
 	{"reuse-probe-sent-before-read", "promise [35]", []substitution{{"log/fetch.go",

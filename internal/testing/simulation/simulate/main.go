@@ -32,7 +32,7 @@ type summary struct {
 }
 
 func main() {
-	firstSeed := flag.Uint64("first-seed", 1, "the first seed to run")
+	firstSeed := flag.Uint64("first-seed", 1, fmt.Sprint("the first seed to run; those from ", simulation.FirstFleetSeed, " have followers"))
 	seedCount := flag.Uint64("seeds", 1000, "the number of consecutive seeds to run")
 	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run at once")
 	maxFailures := flag.Int("max-failures", 10, "stop after this many failed seeds")

@@ -1,0 +1,200 @@
+package log
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/log/probing"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+// fullMesh is a CoreSize that no test cluster reaches.
+const fullMesh = 1000
+
+// trafficMeter counts the messages that members send.
+type trafficMeter struct {
+	crossZoneBytes int
+	// sentBytes and receivedCounts are by member ID.
+	sentBytes, receivedCounts map[uint64]int
+}
+
+func (m *trafficMeter) reset() {
+	*m = trafficMeter{sentBytes: map[uint64]int{}, receivedCounts: map[uint64]int{}}
+}
+
+type meteredTransport struct {
+	meter  *trafficMeter
+	config Config
+}
+
+func (t meteredTransport) Send(receiverID uint64, data []byte) {
+	if receiverID%3 != t.config.MemberID%3 {
+		t.meter.crossZoneBytes += len(data)
+	}
+	t.meter.sentBytes[t.config.MemberID] += len(data)
+	t.meter.receivedCounts[receiverID]++
+	t.config.Transport.Send(receiverID, data)
+}
+
+// meterTraffic applies to the members that start after it.
+func (c *testCluster) meterTraffic() *trafficMeter {
+	meter, adjustConfig := &trafficMeter{}, c.adjustConfig
+	meter.reset()
+	c.adjustConfig = func(config *Config) {
+		if adjustConfig != nil {
+			adjustConfig(config)
+		}
+		config.Transport = meteredTransport{meter, *config}
+	}
+	return meter
+}
+
+type scaleScenario struct {
+	memberCount int
+	tuning      Tuning
+	// writeRate is the cluster's, with twice as many reads. At 0 the cluster is idle.
+	writeRate float64
+	// paddingBytes is the size of a write.
+	paddingBytes int
+	// delayUnit, unless zero, adds the link queues of BenchmarkCongestedLinks.
+	delayUnit time.Duration
+	duration  time.Duration
+	// oldMemberCount is that of faultyCluster.
+	oldMemberCount uint64
+	// inject, if set, runs at the start of the measurement.
+	inject func(c *faultyCluster)
+}
+
+// measureScale returns figures by unit. Latencies are in milliseconds, and rates per second.
+func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]float64 {
+	c := &faultyCluster{testCluster: newTestCluster(t, seed), oldMemberCount: scenario.oldMemberCount}
+	c.namesPredecessors = scenario.oldMemberCount == 0
+	c.tuning, c.paddingBytes = scenario.tuning, scenario.paddingBytes
+	c.tuning.LargeEntryBytes = 1
+	c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
+	if scenario.delayUnit > 0 {
+		c.congestLinks(scenario.memberCount, congestionScenario{delayUnit: scenario.delayUnit})
+	} else {
+		c.adjustConfig = func(config *Config) {
+			if config.MemberID <= c.oldMemberCount {
+				config.Tuning.CoreSize = fullMesh
+			}
+			config.Transport = faultyTransport{c, *config}
+		}
+	}
+	meter, seconds := c.meterTraffic(), scenario.duration.Seconds()
+	figures := map[string]float64{}
+	c.run(func(ctx context.Context) {
+		runLoad := func(duration time.Duration) {
+			if scenario.writeRate == 0 {
+				c.sleep(ctx, duration)
+			} else {
+				c.runLoad(ctx, duration, scenario.writeRate/float64(scenario.memberCount), 2*scenario.writeRate/float64(scenario.memberCount))
+			}
+		}
+		c.startMembers(ctx, scenario.memberCount)
+		c.sleep(ctx, 2*rejoinDelay)
+		runLoad(2 * time.Second)
+		c.resetMeasurements()
+		meter.reset()
+		if scenario.inject != nil {
+			scenario.inject(c)
+		}
+		runLoad(scenario.duration)
+		figures["PUT/s"] = float64(c.bucket.RequestCounts[simstore.OperationCreate]) / seconds
+		figures["GET/s"] = float64(c.bucket.RequestCounts[simstore.OperationGet]) / seconds
+		figures["cross-zone-KB/s"] = float64(meter.crossZoneBytes) / 1e3 / seconds
+		for id, byteCount := range meter.sentBytes {
+			figures["mean-sent-KB/s"] += float64(byteCount) / 1e3 / seconds / float64(scenario.memberCount)
+			figures["max-sent-KB/s"] = max(figures["max-sent-KB/s"], float64(byteCount)/1e3/seconds)
+			figures["max-received-messages/s"] = max(figures["max-received-messages/s"], float64(meter.receivedCounts[id])/seconds)
+		}
+		c.sleep(ctx, 3*time.Second)
+	})
+	var writes, reads []time.Duration
+	for _, member := range c.members {
+		if !member.isKilled {
+			requireAllCompleted(t, []*testMember{member})
+			writes, reads = append(writes, member.writeLatencies...), append(reads, member.readLatencies...)
+			if !member.Status().IsFollower {
+				figures["core-members"]++
+			}
+		}
+	}
+	for name, samples := range map[string][]time.Duration{"write": writes, "read": reads} {
+		for _, percentile := range []float64{50, 99, 100} {
+			figures[fmt.Sprintf("%s-p%v-ms", name, percentile)] = computePercentile(samples, percentile)
+		}
+	}
+	for _, key := range c.bucket.ListKeys(KeyPrefix) {
+		c.bucket.Remove(key) // The cluster stays reachable until the last seed has run.
+	}
+	return figures
+}
+
+func reportScale(b *testing.B, scenario scaleScenario) {
+	sums := map[string]float64{"ns/op": 0}
+	for seed := uint64(0); b.Loop(); seed++ {
+		for unit, value := range measureScale(b, scenario, seed) {
+			sums[unit] += value
+		}
+	}
+	for unit, sum := range sums {
+		b.ReportMetric(sum/float64(b.N), unit)
+	}
+}
+
+// BenchmarkScale compares a core and followers with a full mesh, in simulated time.
+// Select rows with -bench, and run it with -benchtime 3x. A mesh of 200 takes many minutes.
+func BenchmarkScale(b *testing.B) {
+	for _, load := range []struct {
+		name string
+		scaleScenario
+	}{
+		{"idle", scaleScenario{}},
+		// The log grows as quickly as under the reference load, or three times that.
+		{"1x", scaleScenario{writeRate: 4500, paddingBytes: 1000}},
+		{"congested-1x", scaleScenario{writeRate: 4500, paddingBytes: 1000, delayUnit: 500 * time.Microsecond}},
+		{"congested-3x", scaleScenario{writeRate: 4500, paddingBytes: 3000, delayUnit: 500 * time.Microsecond}},
+	} {
+		for _, memberCount := range []int{7, 21, 35, 63, 200} {
+			for _, design := range []struct {
+				name   string
+				tuning Tuning
+			}{{"tree", Tuning{}}, {"fan-out-3", Tuning{FanOut: 3}}, {"fan-out-10", Tuning{FanOut: 10}}, {"core-3", Tuning{CoreSize: 3}}, {"mesh", Tuning{CoreSize: fullMesh}}} {
+				b.Run(fmt.Sprintf("%s/%d/%s", load.name, memberCount, design.name), func(b *testing.B) {
+					scenario := load.scaleScenario
+					scenario.memberCount, scenario.tuning, scenario.duration = memberCount, design.tuning, 10*time.Second
+					reportScale(b, scenario)
+				})
+			}
+		}
+	}
+}
+
+// The limits compare counts and simulated times, which do not depend on the machine.
+func TestCostIsIndependentOfMemberCount(t *testing.T) {
+	measure := func(memberCount int, writeRate float64) map[string]float64 {
+		return measureScale(t, scaleScenario{memberCount: memberCount, writeRate: writeRate, paddingBytes: 1000, duration: 3 * time.Second}, 1)
+	}
+	small, large := measure(7, 400), measure(40, 400)
+	require.EqualValues(t, 7, large["core-members"])
+	require.Less(t, large["cross-zone-KB/s"], 1.5*small["cross-zone-KB/s"])
+	require.Less(t, large["max-received-messages/s"], 2*small["max-received-messages/s"])
+	require.Less(t, large["write-p50-ms"], small["write-p50-ms"]+5)
+	require.Less(t, large["read-p50-ms"], small["read-p50-ms"]+5)
+	require.LessOrEqual(t, large["PUT/s"], float64(DefaultPutBudget))
+	require.LessOrEqual(t, large["GET/s"], probing.BudgetFactor*DefaultPutBudget)
+	require.Less(t, measure(63, 0)["mean-sent-KB/s"], measure(7, 0)["mean-sent-KB/s"])
+}
+
+func TestOldMembersRaceBesideTheCore(t *testing.T) {
+	figures := measureScale(t, scaleScenario{memberCount: 20, oldMemberCount: 9, writeRate: 400, duration: 3 * time.Second}, 1)
+	require.EqualValues(t, 9+7, figures["core-members"])
+	require.Less(t, figures["write-p99-ms"], 100.0)
+	require.LessOrEqual(t, figures["PUT/s"], float64(DefaultPutBudget))
+}

@@ -1,0 +1,133 @@
+// Package topology decides which members form the core of a group, and which
+// parent each other member follows.
+//
+// Its functions read member IDs and zones, and return member IDs and counts.
+// Members may disagree on the inputs, which costs messages or latency, never
+// agreement. journal/core-and-followers.md has the measurements.
+package topology
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// DefaultCoreSize leaves two members in reserve beside the most racers that pay.
+	DefaultCoreSize = 7
+	// A parent uploads the whole log to each follower. wideFanOut puts 63 members in three zones one hop
+	// from the core, and narrowFanOut spares the parents' links once the log grows by narrowGrowthRate bytes a second.
+	wideFanOut, narrowFanOut         = 10, 3
+	wideGrowthRate, narrowGrowthRate = 5.5e6, 7e6
+	// spareFollowerCount lets a parent take over from one that has failed.
+	spareFollowerCount = 2
+	// spareParentCount followers close to a member in the order of IDs, which are mostly leaves, are among its possible parents.
+	spareParentCount = 2
+)
+
+// ComputeFanOut returns how many followers a parent should have. All members measure the same
+// growthRate, in bytes per second, so they agree without messages. previous is the last result, or 0.
+func ComputeFanOut(growthRate float64, previous int) int {
+	if growthRate > narrowGrowthRate || growthRate > wideGrowthRate && previous == narrowFanOut {
+		return narrowFanOut
+	}
+	return wideFanOut
+}
+
+// LimitFollowers returns the number of followers from which a parent sends further ones elsewhere.
+func LimitFollowers(fanOut int) int { return fanOut + spareFollowerCount }
+
+// Member is what the functions need to know of a member.
+type Member struct {
+	ID       uint64
+	Zone     string
+	CanClaim bool
+}
+
+// IsSurplus reports whether core[0] should leave the core, which lists the members
+// that it hears. Those that stay can claim, are spread evenly over the zones, and have
+// the lowest IDs. A further member never improves the order of another, so a member
+// that is surplus in its own view is so in the full one.
+func IsSurplus(core []Member, coreSize int) bool {
+	computeRound := func(member Member) int {
+		round := 0
+		if !member.CanClaim {
+			round = len(core)
+		}
+		for _, other := range core {
+			if other.Zone == member.Zone && other.CanClaim == member.CanClaim && other.ID < member.ID {
+				round++
+			}
+		}
+		return round
+	}
+	ownRound, precedingCount := computeRound(core[0]), 0
+	for _, other := range core[1:] {
+		if cmp.Or(cmp.Compare(computeRound(other), ownRound), cmp.Compare(other.ID, core[0].ID)) < 0 {
+			precedingCount++
+		}
+	}
+	return precedingCount >= coreSize
+}
+
+// CountVacancies returns how many members of zone could join core without becoming
+// surplus, whatever their IDs. core lists only members that can claim.
+func CountVacancies(core []Member, zone string, coreSize int) int {
+	if len(core) < coreSize {
+		return coreSize - len(core)
+	}
+	countsByZone, maxCount := map[string]int{}, 0
+	for _, member := range core {
+		countsByZone[member.Zone]++
+		maxCount = max(maxCount, countsByZone[member.Zone])
+	}
+	return (maxCount - countsByZone[zone]) / 2
+}
+
+// ListParents returns the IDs of the members that self should follow, the preferred one first.
+//
+// The members of a zone form trees below its part of core, filled level by level in
+// order of ID. The list has the ancestors of self, other members of its zone, and last the
+// rest of the core. Every follower in it has a lower ID than self, so parents form no cycle.
+func ListParents(self Member, core, peers []Member, fanOut int) []uint64 {
+	var rootIDs, remoteIDs, lowerIDs []uint64
+	for _, member := range core {
+		if member.Zone == self.Zone {
+			rootIDs = append(rootIDs, member.ID)
+		} else {
+			remoteIDs = append(remoteIDs, member.ID)
+		}
+	}
+	for _, peer := range peers {
+		if peer.Zone == self.Zone && peer.ID < self.ID && !slices.Contains(rootIDs, peer.ID) {
+			lowerIDs = append(lowerIDs, peer.ID)
+		}
+	}
+	slices.Sort(rootIDs)
+	slices.Sort(remoteIDs)
+	slices.Sort(lowerIDs)
+	// In a zone without a core member the first follower is the root, so the zone still receives one copy.
+	nodeIDs, rootCount := slices.Concat(rootIDs, lowerIDs), max(len(rootIDs), 1)
+	var parentIDs []uint64
+	for index := len(nodeIDs); index >= rootCount; {
+		index = computeParentIndex(index, rootCount, fanOut)
+		parentIDs = append(parentIDs, nodeIDs[index])
+	}
+	for _, ids := range [][]uint64{rootIDs, lowerIDs[max(len(lowerIDs)-spareParentCount, 0):], remoteIDs} {
+		for index := range ids {
+			// The offset spreads the followers of a failed parent.
+			if id := ids[(index+len(nodeIDs)/rootCount)%len(ids)]; !slices.Contains(parentIDs, id) {
+				parentIDs = append(parentIDs, id)
+			}
+		}
+	}
+	return parentIDs
+}
+
+// computeParentIndex deals the nodes of a level out to those of the level above. index is at least rootCount.
+func computeParentIndex(index, rootCount, fanOut int) int {
+	levelStart, levelSize := 0, rootCount
+	for index >= levelStart+levelSize+levelSize*fanOut {
+		levelStart, levelSize = levelStart+levelSize, levelSize*fanOut
+	}
+	return levelStart + (index-levelStart)%levelSize
+}

@@ -1,0 +1,99 @@
+package topology
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func drawMembers(random *rand.Rand, count, zoneCount int) (members []Member) {
+	for range count {
+		members = append(members, Member{ID: random.Uint64(), Zone: fmt.Sprint(random.IntN(zoneCount)), CanClaim: true})
+	}
+	return members
+}
+
+// selectCore returns the members that stay if all hear each other.
+func selectCore(members []Member) (core []Member) {
+	for index, member := range members {
+		if !IsSurplus(slices.Concat(members[index:], members[:index]), DefaultCoreSize) {
+			core = append(core, member)
+		}
+	}
+	return core
+}
+
+func TestCoreIsFullStableAndHealthy(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		members := drawMembers(random, 1+random.IntN(30), 1+random.IntN(9))
+		healthyCount := 1 + random.IntN(len(members))
+		for index := healthyCount; index < len(members); index++ {
+			members[index].CanClaim = false
+		}
+		core := selectCore(members)
+		require.Len(t, core, min(len(members), DefaultCoreSize))
+		for index, member := range members {
+			if slices.Contains(core, member) {
+				require.True(t, member.CanClaim || healthyCount < DefaultCoreSize)
+				partialView := slices.Concat(members[index:index+1], members[:random.IntN(index+1)])
+				require.False(t, IsSurplus(partialView, DefaultCoreSize))
+			} else if member.CanClaim {
+				require.Zero(t, CountVacancies(core, member.Zone, DefaultCoreSize))
+			}
+		}
+	}
+}
+
+func TestUnderrepresentedZoneHasVacancies(t *testing.T) {
+	core := []Member{{Zone: "a"}, {Zone: "a"}, {Zone: "a"}, {Zone: "a"}, {Zone: "b"}, {Zone: "b"}, {Zone: "b"}}
+	require.Equal(t, 2, CountVacancies(core, "c", DefaultCoreSize))
+	require.Equal(t, 0, CountVacancies(core, "b", DefaultCoreSize))
+	require.Equal(t, 1, CountVacancies(core[1:], "a", DefaultCoreSize))
+}
+
+func TestTreesAreBoundedAcyclicAndCrossZonesOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 100 {
+		members, fanOut := drawMembers(random, 8+random.IntN(200), 1+random.IntN(10)), 1+random.IntN(10)
+		core := selectCore(members)
+		followerCounts, remoteCounts := map[uint64]int{}, map[string]int{}
+		for _, member := range members {
+			if slices.Contains(core, member) {
+				continue
+			}
+			parentIDs := ListParents(member, core, members, fanOut)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(parentIDs))), len(parentIDs))
+			for index, id := range parentIDs {
+				parent := members[slices.IndexFunc(members, func(other Member) bool { return other.ID == id })]
+				require.True(t, slices.Contains(core, parent) || id < member.ID)
+				if index == 0 && parent.Zone == member.Zone {
+					followerCounts[id]++
+				} else if index == 0 {
+					remoteCounts[member.Zone]++
+				}
+			}
+		}
+		for _, count := range followerCounts {
+			require.LessOrEqual(t, count, fanOut)
+		}
+		for zone, count := range remoteCounts {
+			require.Equal(t, 1, count)
+			require.False(t, slices.ContainsFunc(core, func(member Member) bool { return member.Zone == zone }))
+		}
+	}
+}
+
+func TestFanOutHasHysteresis(t *testing.T) {
+	fanOut := 0
+	for _, step := range []struct {
+		growthRate float64
+		expected   int
+	}{{6e6, wideFanOut}, {8e6, narrowFanOut}, {6e6, narrowFanOut}, {5e6, wideFanOut}} {
+		fanOut = ComputeFanOut(step.growthRate, fanOut)
+		require.Equal(t, step.expected, fanOut)
+	}
+}
