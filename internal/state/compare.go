@@ -81,7 +81,7 @@ func (q *query) evaluateCompare(compare *pb.Compare) (bool, error) {
 		if holds = isProven || matchCompare(compare, keyValue); isProven || meterErr != nil {
 			return false
 		}
-		meterErr = q.reserveCompareScan(getScanWork(keyValue), false)
+		meterErr = q.reserveCompareScan(work{keys: scanKeyCost, bytes: getScanWork(keyValue).bytes}, false)
 		return holds && meterErr == nil
 	})
 	return holds, cmp.Or(err, meterErr)

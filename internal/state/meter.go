@@ -15,6 +15,9 @@ const (
 	lookupCost  = 4
 	writeCost   = 8
 	seekCost    = 48
+	// scanKeyCost is that of a live key in a comparison or a response. It may follow compacted
+	// keys, which no member can count, and then takes a short seek.
+	scanKeyCost = 16
 	// countCost covers the two partial buckets that a count scans.
 	countCost = 256
 	// tinyDeletionCost covers a tinyDeletion, and rangeDeletionCost the scans of a range tombstone.

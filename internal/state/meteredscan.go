@@ -49,10 +49,13 @@ func (s scanWork) getDeletionCost() work {
 
 // scanForResponse is Scan for a response, whose budget pays for the deleted keys too.
 func (q *query) scanForResponse(keys mvcc.Query, visit func(*mvccpb.KeyValue) bool) error {
-	if len(keys.End) == 0 {
+	if len(keys.End) == 0 || q.getMeteredBatch() == nil {
 		return q.reader.Scan(keys, visit)
 	}
-	return q.scanMetered(keys, func(cost int64) { q.budget.examine(cost) }, visit)
+	return q.scanMetered(keys, func(cost int64) { q.budget.examine(cost) }, func(keyValue *mvccpb.KeyValue) bool {
+		q.budget.examine(scanKeyCost - 1) // visit examines the key once more, and ends the scan if the budget is exceeded.
+		return visit(keyValue)
+	})
 }
 
 // scanAndCountForResponse is scanForResponse for ScanAndCount.
