@@ -167,8 +167,14 @@ func nestOperations(width int, newOperation func(index int) clientv3.Op) (txns [
 	return txns
 }
 
+// newSparseCompare returns a comparison that holds for the first keyCount keys of those with largeLeaseID.
+func newSparseCompare(keyCount int) clientv3.Cmp {
+	first := *benchmarkKeyCount / 2
+	return clientv3.Compare(clientv3.Version(formatKey(keyPrefix, first)), ">", 0).WithRange(formatKey(keyPrefix, first+keyCount))
+}
+
 // compactionCase needs finished deletions, because a compaction frees no key of an unfinished one.
-const compactionCase = "compaction, then those comparisons"
+const compactionCase = "compaction, then such comparisons"
 
 // waitForDeletions returns once the steps of deferred deletions no longer change the size of the database. A fast store shortens the wait.
 func (f *fixture) waitForDeletions() {
@@ -192,7 +198,8 @@ func BenchmarkProbeBesideCostlyRequests(b *testing.B) {
 		rangeDeletions = append(rangeDeletions,
 			clientv3.OpDelete(formatKey(keyPrefix, index*keysPerRange), clientv3.WithRange(formatKey(keyPrefix, (index+1)*keysPerRange))))
 	}
-	sparseCompare := clientv3.Compare(clientv3.Version(formatKey(keyPrefix, *benchmarkKeyCount/2)), ">", 0).WithRange(formatKey(keyPrefix, *benchmarkKeyCount/2+400_000))
+	// Apply evaluates the second comparison itself once the deleted keys are compacted.
+	sparseCompare, shortCompare := newSparseCompare(400_000), newSparseCompare(30_000)
 	for _, disturbance := range slices.Concat(f.listServiceDisturbances(), []disturbance{
 		{"nothing", 0, true, nil},
 		{"128 range comparisons", 1, true, f.newTxnSender(compares, put)},
@@ -210,7 +217,7 @@ func BenchmarkProbeBesideCostlyRequests(b *testing.B) {
 		{"revocation of half of the keys", 1, true, func(ctx context.Context) error { return dropResponse(f.client.Revoke(ctx, largeLeaseID)) }},
 		{"comparisons over deleted keys", 100, false, f.newTxnSender([]clientv3.Cmp{sparseCompare}, put)},
 		{"grants and revocations of that ID", 100, false, f.regrantLease},
-		{compactionCase, 100, false, newSenderAfter(f.compactHistory, f.newTxnSender([]clientv3.Cmp{sparseCompare}, put))},
+		{compactionCase, 300, false, newSenderAfter(f.compactHistory, f.newTxnSender([]clientv3.Cmp{shortCompare}, put))},
 		{"deletion of all with prev_kv", 1, true, func(ctx context.Context) error {
 			_, err := f.client.Delete(withRequestID(ctx, "deletion"), keyPrefix, clientv3.WithPrefix(), clientv3.WithPrevKV())
 			return err

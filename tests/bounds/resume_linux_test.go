@@ -3,8 +3,13 @@ package bounds_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +35,11 @@ const (
 	// The history is 33 s of the reference load's writes, in rounds that each also change one service.
 	historyRoundCount = 300
 	historyRoundPuts  = 1000
+)
+
+var (
+	bystanderEndpoint = flag.String("bystander-endpoint", "", "member of BenchmarkBystander")
+	bystanderRevision = flag.Int64("bystander-revision", 0, "revision from which BenchmarkBystander resumes watches")
 )
 
 // watchSummary is what countingCodec decodes of a WatchResponse.
@@ -119,14 +129,62 @@ func measureLongest(ctx context.Context, action func() error) (longest time.Dura
 	return longest, err
 }
 
+// BenchmarkBystander is a process that BenchmarkResume starts, so that the watchers' own work does not delay it. Until its input
+// ends, it times a put with its event, and the resumption of a watch on another prefix. It prints the longest of each.
+func BenchmarkBystander(b *testing.B) {
+	if *bystanderEndpoint == "" {
+		b.Skip("BenchmarkResume runs it")
+	}
+	client := testcluster.NewClient(b, clientv3.Config{Endpoints: []string{*bystanderEndpoint}})
+	ctx, stop := context.WithCancel(b.Context())
+	events := client.Watch(b.Context(), "live", clientv3.WithCreatedNotify())
+	<-events
+	var measurements errgroup.Group
+	var liveTime, resumeTime time.Duration
+	measurements.Go(func() (err error) {
+		liveTime, err = measureLongest(ctx, func() error {
+			if _, err := client.Put(b.Context(), "live", ""); err != nil {
+				return err
+			}
+			response := <-events
+			return response.Err()
+		})
+		return err
+	})
+	measurements.Go(func() (err error) {
+		resumeTime, err = measureLongest(ctx, func() error {
+			return dropResponse(resumeWatch(b.Context(), client.ActiveConnection(), fmt.Sprint("other/", rand.Int()), *bystanderRevision))
+		})
+		return err
+	})
+	fmt.Fprintln(os.Stderr, "ready")
+	_, err := io.Copy(io.Discard, os.Stdin)
+	stop()
+	require.NoError(b, errors.Join(err, measurements.Wait()))
+	fmt.Fprintln(os.Stderr, int64(liveTime), int64(resumeTime))
+}
+
+func (f *fixture) startBystander(startRevision int64) (stop func() (liveTime, resumeTime time.Duration)) {
+	process := exec.CommandContext(f.ctx, testassert.RequireOK(os.Executable())(f.t), "-test.run=^$", "-test.bench=Bystander", "-test.benchtime=1x",
+		"-bystander-endpoint", f.Members[0].Endpoint(), "-bystander-revision", fmt.Sprint(startRevision))
+	input, report := testassert.RequireOK(process.StdinPipe())(f.t), testassert.RequireOK(process.StderrPipe())(f.t)
+	require.NoError(f.t, process.Start())
+	testassert.RequireOK(fmt.Fscanln(report, new(string)))(f.t)
+	return func() (liveTime, resumeTime time.Duration) {
+		require.NoError(f.t, input.Close())
+		testassert.RequireOK(fmt.Fscanln(report, &liveTime, &resumeTime))(f.t)
+		require.NoError(f.t, process.Wait())
+		return liveTime, resumeTime
+	}
+}
+
 // BenchmarkResume resumes watchers from slightly different revisions on one member, each on its own
-// connection. Beside them it times a put with its event, and the resumption of a watch on another prefix. Use -benchtime 1x.
+// connection, beside BenchmarkBystander. Use -benchtime 1x.
 func BenchmarkResume(b *testing.B) {
 	const startRoundCount = 10
 	f := newFixture(b, testcluster.Options{MemberCount: 1, ServeFlags: []string{"--enable-pprof"}}, time.Hour)
 	f.putKeys(servicePrefix, serviceKeyCount, "address")
 	revisions := f.writeHistory()
-	events, bystander := f.client.Watch(f.ctx, "live"), f.dialMember()
 	for _, load := range []struct {
 		watcherCount, eventsPerRound int
 		prefix                       string
@@ -138,24 +196,10 @@ func BenchmarkResume(b *testing.B) {
 				connections = append(connections, clients.dialMember())
 			}
 			defer clients.startProfile(fmt.Sprint("resume ", load.watcherCount))()
-			ctx, stop := context.WithCancel(f.ctx)
-			defer stop()
-			var bystanders, watchers errgroup.Group
-			var liveTime, resumeTime time.Duration
-			bystanders.Go(func() (err error) {
-				liveTime, err = measureLongest(ctx, func() error {
-					if _, err := f.client.Put(f.ctx, "live", ""); err != nil {
-						return err
-					}
-					response := <-events
-					return response.Err()
-				})
-				return err
-			})
-			bystanders.Go(func() (err error) {
-				resumeTime, err = measureLongest(ctx, func() error { return dropResponse(resumeWatch(f.ctx, bystander, fmt.Sprint("other/", rand.Int()), revisions[0])) })
-				return err
-			})
+			stopBystander := clients.startBystander(revisions[0])
+			// The watchers would otherwise take all processors from the member.
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.NumCPU()/4, 1)))
+			var watchers errgroup.Group
 			start := time.Now()
 			for _, connection := range connections {
 				watchers.Go(func() error {
@@ -174,8 +218,7 @@ func BenchmarkResume(b *testing.B) {
 			}
 			require.NoError(b, watchers.Wait())
 			b.ReportMetric(time.Since(start).Seconds(), "catch-up-s")
-			stop()
-			require.NoError(b, bystanders.Wait())
+			liveTime, resumeTime := stopBystander()
 			b.ReportMetric(liveTime.Seconds()*1000, "live-event-ms")
 			b.ReportMetric(resumeTime.Seconds()*1000, "other-resume-ms")
 		})
