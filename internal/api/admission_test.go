@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -12,11 +14,14 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcert"
 )
@@ -64,6 +69,63 @@ func TestEveryWriteWaitsForApplyButReadsAndRenewalsDoNot(t *testing.T) {
 	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}))
 	require.Positive(t, testassert.RequireOK(stream.Recv())(t).TTL)
 	require.Zero(t, f.countCallsInFlight())
+}
+
+// Each case has one cost that exceeds the burst of a light connection, so it does not depend on a rate.
+func TestEveryKindOfHeavyWorkPassesItsGate(t *testing.T) {
+	const valueBytes = 1_390_000
+	prefix := &pb.RangeRequest{Key: []byte("large/"), RangeEnd: []byte("large0")}
+	deletion := &pb.DeleteRangeRequest{Key: prefix.Key, RangeEnd: prefix.RangeEnd}
+	anySize := grpc.MaxCallRecvMsgSize(math.MaxInt32)
+	for name, run := range map[string]func(*testing.T, *grpc.ClientConn){
+		"range": func(t *testing.T, conn *grpc.ClientConn) {
+			require.NoError(t, getError(pb.NewKVClient(conn).Range(t.Context(), prefix, anySize)))
+		},
+		"response of a write": func(t *testing.T, conn *grpc.ClientConn) {
+			require.NoError(t, getError(pb.NewKVClient(conn).DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: prefix.Key, RangeEnd: prefix.RangeEnd, PrevKv: true}, anySize)))
+		},
+		"watch events": func(t *testing.T, conn *grpc.ClientConn) {
+			stream := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context(), anySize))(t)
+			create := &pb.WatchCreateRequest{Key: prefix.Key, RangeEnd: prefix.RangeEnd, PrevKv: true}
+			require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+			require.True(t, testassert.RequireOK(stream.Recv())(t).Created)
+			require.NoError(t, getError(pb.NewKVClient(conn).DeleteRange(t.Context(), deletion)))
+			require.Len(t, testassert.RequireOK(stream.Recv())(t).Events, 3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			kv := pb.NewKVClient(f.dial())
+			require.NoError(t, getError(kv.Put(t.Context(), &pb.PutRequest{Key: []byte("small")})))
+			require.Zero(t, f.getGate(admission.HeavyWrites).PassedCost)
+			for index := range 3 {
+				require.NoError(t, getError(kv.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "large/", index), Value: make([]byte, valueBytes)})))
+			}
+			require.GreaterOrEqual(t, f.getGate(admission.HeavyWrites).PassedCost, int64(3*valueBytes))
+			require.Zero(t, f.getGate(admission.HeavyReads).PassedCost)
+			run(t, f.dial())
+			waitUntil(t, func() bool { return f.getGate(admission.HeavyReads).PassedCost >= 3*valueBytes })
+		})
+	}
+}
+
+func TestLongReadsWaitForTheirClientsTurn(t *testing.T) {
+	f := startFixture(t)
+	puts := make([]command.Command, 5000)
+	for index := range puts {
+		puts[index].Put = &pb.PutRequest{Key: fmt.Append(nil, "key/", index)}
+	}
+	testassert.RequireOK(f.backend.applyCommands(puts...))(t)
+	for range state.GetScanSlotCount() {
+		require.NoError(t, f.server.admission.StartScan(t.Context(), admission.Caller{}, 1))
+	}
+	kv, request := pb.NewKVClient(f.dial()), &pb.RangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0"), Limit: 1, SortOrder: pb.RangeRequest_DESCEND}
+	require.Equal(t, "key/999", string(testassert.RequireOK(kv.Range(t.Context(), request))(t).Kvs[0].Key), "the last key needs no long read")
+	request.SortTarget = pb.RangeRequest_MOD
+	sorted := runAsync(func() error { return getError(kv.Range(t.Context(), request)) })
+	waitUntil(t, func() bool { return f.getGate(admission.Scans).WaitingCount == 1 })
+	f.server.admission.FinishScan()
+	require.NoError(t, <-sorted)
 }
 
 func TestBurstAboveInflightLimitWaits(t *testing.T) {

@@ -1,11 +1,16 @@
 package api
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/nilvane/tailrace/internal/api/admission"
+)
 
 var (
 	waitingCallsMetric = prometheus.NewDesc("tailrace_admission_waiting_calls", "Calls that wait for admission.", []string{"resource"}, nil)
 	delayedCallsMetric = prometheus.NewDesc("tailrace_admission_delayed_total", "Calls that had to wait for admission.", []string{"resource"}, nil)
 	refusedCallsMetric = prometheus.NewDesc("tailrace_admission_refused_total", "Calls that admission refused.", []string{"resource"}, nil)
+	heavyCostMetric    = prometheus.NewDesc("tailrace_admission_heavy_cost_total", "Cost of the admitted work of heavy clients, in bytes or their equivalent.", []string{"resource"}, nil)
 )
 
 // admissionCollector exports the statistics of the present Server's gates.
@@ -24,5 +29,8 @@ func (c admissionCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(waitingCallsMetric, prometheus.GaugeValue, float64(gate.WaitingCount), label)
 		metrics <- prometheus.MustNewConstMetric(delayedCallsMetric, prometheus.CounterValue, float64(gate.DelayedCount), label)
 		metrics <- prometheus.MustNewConstMetric(refusedCallsMetric, prometheus.CounterValue, float64(gate.RefusedCount), label)
+		if gate.Resource == admission.HeavyReads || gate.Resource == admission.HeavyWrites {
+			metrics <- prometheus.MustNewConstMetric(heavyCostMetric, prometheus.CounterValue, float64(gate.PassedCost), label)
+		}
 	}
 }

@@ -249,10 +249,12 @@ func (c *Controller) Charge(caller Caller, cost int64) {
 // GetInputDelay returns the recent mean time for which input has waited to be read.
 func (c *Controller) GetInputDelay() time.Duration { return c.inputDelay.Get(time.Now(), 0) }
 
-// Statistics describes one gate. DelayedCount and RefusedCount are totals.
+// Statistics describes one gate. DelayedCount, RefusedCount and PassedCost are totals.
 type Statistics struct {
 	Resource                                                Resource
 	InFlightCount, WaitingCount, DelayedCount, RefusedCount int64
+	// PassedCost is 0 unless the gate limits a rate.
+	PassedCost int64
 }
 
 // GetStatistics returns the figures of each gate, indexed by Resource.
@@ -260,7 +262,7 @@ func (c *Controller) GetStatistics() []Statistics {
 	statistics := make([]Statistics, resourceCount)
 	for resource := range resourceCount {
 		g := &c.gates[resource]
-		statistics[resource] = Statistics{resource, g.slots.usedCount.Load(), g.waitingCount.Load(), g.delayedCount.Load(), g.refusedCount.Load()}
+		statistics[resource] = Statistics{resource, g.slots.usedCount.Load(), g.waitingCount.Load(), g.delayedCount.Load(), g.refusedCount.Load(), g.bucket.spent.Load()}
 	}
 	return statistics
 }

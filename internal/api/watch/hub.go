@@ -176,6 +176,9 @@ func (h *Hub) dispatch(batch *segment) (streams []*stream) {
 	}
 	h.index.visitMatching(keyOrder, func(g *group, matches []keyedEvent) {
 		first, last := matches[0].index, matches[0].index
+		if len(matches) > maxScanEvents { // A span may be too wide, and overlapping ranges must not cost their number times that of the events.
+			first, last, matches = 0, int32(len(batch.events)-1), matches[:1]
+		}
 		for _, match := range matches[1:] {
 			first, last = min(first, match.index), max(last, match.index)
 		}
