@@ -16,12 +16,12 @@ import (
 )
 
 // The reader has pendingGroupCount groups of entries in flight. At 130 ms for a
-// group and its confirmation, that is 1,500 entries a second, or 30 times the reference load.
+// group and its confirmation, that is 3,000 entries a second, or 13 times the most that members write.
 const (
-	pendingGroupCount = 6
+	pendingGroupCount = 12
 	maxGroupLength    = 32
 	// targetGroupBytes shortens the groups while entries are large.
-	targetGroupBytes = 8 << 20
+	targetGroupBytes = 4 << 20
 )
 
 // ErrTruncated reports that the cluster retired a part of the log before it was read.

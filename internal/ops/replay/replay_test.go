@@ -178,3 +178,19 @@ func TestHistoryHasDeferredDeletionThatItsEntryCompacts(t *testing.T) {
 		command.Command{Compact: &pb.CompactionRequest{Revision: 4}}, command.Command{DeletionStep: &command.DeletionStep{}}))
 	assert.Equal(t, []string{"delete a@3", "delete b@3", "put c@4"}, f.listChanges(since))
 }
+
+func TestInterruptedReplayLeavesNoFiles(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, command.DefaultSettings())
+	f.appendPuts(segmentSize)
+	ctx, cancel := context.WithCancel(t.Context())
+	f.Store.Store = hookedStore{f.bucket, func(key string) {
+		if key == log.FormatKey(2) {
+			cancel()
+		}
+	}}
+	directory := t.TempDir()
+	_, err := f.Open(ctx, directory, replay.Point{})
+	require.ErrorIs(t, err, context.Canceled)
+	assert.Empty(t, testassert.RequireOK(os.ReadDir(directory))(t))
+}

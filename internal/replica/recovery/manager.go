@@ -212,6 +212,7 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 		group.Go(func() error { return collection.run(ctx) })
 		group.Go(func() error { return m.runSurveys(ctx, log, collection.isResponsible) })
 		group.Go(func() error { return m.runHashComparison(ctx, log) })
+		group.Go(func() error { return m.runBacklogChecks(ctx) })
 		if err := m.directory.releaseReplaced(m.hasDiverged); err != nil {
 			m.config.Logger.Warn("cannot delete the replaced state", "error", err)
 		}
@@ -302,6 +303,8 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		if err := m.directory.requireRestore(); err != nil {
 			return errors.Join(cause, err)
 		}
+	case errors.Is(cause, errFarBehind):
+		// The next Open makes the same comparison.
 	case errors.Is(cause, log.ErrTruncated):
 		// Retired segments are a prefix, so a real truncation includes this member's next position.
 		// If the store does not answer, the next Open asks again.

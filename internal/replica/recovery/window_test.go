@@ -59,6 +59,24 @@ func TestWindowKeepsLogAndCheckpointsUntilItIsShortened(t *testing.T) {
 	})
 }
 
+func TestMemberRestoresAfterLongPauseInsteadOfReplayingWindow(t *testing.T) {
+	runFixture(t, 0, func(f *fixture) {
+		f.checkpointInterval = 20 * time.Second
+		writer, paused := f.addMember(), f.addMember()
+		f.setRecoveryWindow(writer, time.Hour)
+		f.requireWrites(paused)
+		paused.process.Pause()
+		f.writeUntil(writer, "a checkpoint is far ahead", func() bool { return writer.replica.State().Catalog().GetNewest().Position > 1500 })
+		require.Zero(t, f.countRetired())
+		// A replay of real entries is as slow as this.
+		delayReads(paused, log.KeyPrefix, 900*time.Millisecond)
+		paused.process.Resume()
+		f.writeUntil(writer, "the member restores", func() bool { return paused.log.countMessages("restored a checkpoint") > 0 })
+		paused.client.Intercept = nil
+		f.requireWrites(paused)
+	})
+}
+
 type emptyContents struct{}
 
 func (emptyContents) GetSummary() state.Summary                    { return state.Summary{Auth: auth.NewState()} }

@@ -88,6 +88,9 @@ func newWorld(simulation *simscheduler.Simulation, seed uint64, trace io.Writer)
 	w.identity.InitialSettings.DeferredDeletionKeys = 2
 	w.bucket.Set(cluster.IdentityKey, fmt.Appendf(nil, `{"cluster_id":"%d"}`, w.identity.ClusterID))
 	w.identity.InitialSettings.FeatureVersion = w.scenario.FeatureVersion
+	if w.scenario.FeatureVersion >= command.FeatureBoundedApply && w.identity.ClusterID%8 == 1 {
+		w.identity.InitialSettings.RecoveryWindow = 3 * time.Second
+	}
 	w.processes, _ = scheduler.NewGroup(context.Background(), simulation)
 	w.checker = newChecker(w)
 	w.oracle = newOracle(w)
