@@ -67,6 +67,8 @@ does not export the number of shards, and shorter separators need another row fo
 
 ## Left
 
+[bounded-apply-gaps.md](bounded-apply-gaps.md) takes up most of these.
+
 - The first scan over rows that Pebble has yet to drop costs 0.15 µs for each, and cheap commands can repeat it until the flush ends. Rows that
   the same entry has removed, or that an open snapshot keeps, are not dropped.
 - Rows that are compacted but not yet collected are not metered.
