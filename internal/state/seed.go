@@ -26,6 +26,9 @@ type Seed struct {
 func Create(options Options, seed Seed, contents Contents) error {
 	summary := contents.GetSummary()
 	return mvcc.Load(options.toStoreOptions(), seed.Revision, func(loader *mvcc.Loader) error {
+		if seed.Revision == summary.Revision {
+			loader.AcceptKeysAtRevision() // Mirror.HideSeedRevision follows.
+		}
 		// Responses are not transferred, so the floor must refuse every UUIDv7 issued so far.
 		// No valid one is more than a window ahead: a higher floor comes from a wrong date of the store.
 		floor := min(max(summary.RequestFloor, seed.LogTime), seed.LogTime+RequestWindow.Milliseconds()+bucketMillis)

@@ -11,15 +11,16 @@ import (
 
 // Loader fills a new store with keys that keep their own revisions.
 //
-// The store is compacted at its revision, and the event log stays empty. If a key has that
-// revision, the caller must compact further before a watch can ask for its event.
+// The store is compacted at a revision above every key, so no read needs an
+// event for them, and the event log stays empty.
 type Loader struct {
-	store   *Store
-	rows    *pebble.Batch
-	stats   Stats
-	buckets []bucket
-	lastKey []byte
-	rowKey  []byte
+	store          *Store
+	rows           *pebble.Batch
+	stats          Stats
+	buckets        []bucket
+	lastKey        []byte
+	maxModRevision int64
+	rowKey         []byte
 }
 
 // Load creates a store at revision in the vacant options.Directory, with what
@@ -37,7 +38,7 @@ func Load(options Options, revision int64, fill func(*Loader) error) (err error)
 	l := &Loader{
 		store: store, rows: store.writeBuffers.rows,
 		stats:   Stats{Revision: revision, CompactedRevision: revision},
-		buckets: []bucket{{start: []byte{}}},
+		buckets: []bucket{{start: []byte{}}}, maxModRevision: revision - 1,
 	}
 	if err := fill(l); err != nil {
 		return err
@@ -48,13 +49,17 @@ func Load(options Options, revision int64, fill func(*Loader) error) (err error)
 		store.applyRows(l.rows))
 }
 
+// AcceptKeysAtRevision lets keys have the store's own revision. The caller must then
+// compact that revision away before a watch can ask for its events.
+func (l *Loader) AcceptKeysAtRevision() { l.maxModRevision = l.stats.Revision }
+
 // AddKey adds a key that is greater than all added so far.
 func (l *Loader) AddKey(keyValue *mvccpb.KeyValue) error {
 	key := keyValue.Key
 	if bytes.Compare(key, l.lastKey) <= 0 {
 		return fmt.Errorf("key %q is empty or not greater than its predecessor %q", key, l.lastKey)
 	}
-	if keyValue.Version < 1 || keyValue.CreateRevision < 1 || keyValue.CreateRevision > keyValue.ModRevision || keyValue.ModRevision > l.stats.Revision {
+	if keyValue.Version < 1 || keyValue.CreateRevision < 1 || keyValue.CreateRevision > keyValue.ModRevision || keyValue.ModRevision > l.maxModRevision {
 		return fmt.Errorf("key %q has version %d, create revision %d and mod revision %d, which is invalid at revision %d",
 			key, keyValue.Version, keyValue.CreateRevision, keyValue.ModRevision, l.stats.Revision)
 	}
