@@ -1,16 +1,18 @@
 package bounds_test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,10 +39,7 @@ const (
 	historyRoundPuts  = 1000
 )
 
-var (
-	bystanderEndpoint = flag.String("bystander-endpoint", "", "member of BenchmarkBystander")
-	bystanderRevision = flag.Int64("bystander-revision", 0, "revision from which BenchmarkBystander resumes watches")
-)
+var watchersArgument = flag.String("watchers", "", "address, count, prefix and first revision for BenchmarkWatcherProcess")
 
 // watchSummary is what countingCodec decodes of a WatchResponse.
 type watchSummary struct {
@@ -98,25 +97,19 @@ func resumeWatch(ctx context.Context, connection *grpc.ClientConn, prefix string
 	return 0, err
 }
 
-func (f *fixture) dialMember() *grpc.ClientConn {
-	connection := testassert.RequireOK(grpc.NewClient(f.Members[0].Address, grpc.WithTransportCredentials(insecure.NewCredentials())))(f.t)
-	f.t.Cleanup(func() { require.NoError(f.t, connection.Close()) })
-	testassert.RequireOK(pb.NewMaintenanceClient(connection).Status(f.ctx, &pb.StatusRequest{}))(f.t)
-	return connection
-}
-
-// writeHistory puts one key in each revision. It returns the first revision of each round.
-func (f *fixture) writeHistory() (revisions []int64) {
+// writeHistory puts one key in each revision. It returns the first revision.
+func (f *fixture) writeHistory() (firstRevision int64) {
 	value := strings.Repeat("v", 1000)
 	for round := range historyRoundCount {
-		revisions = append(revisions, testassert.RequireOK(f.client.Put(f.ctx, formatKey(servicePrefix, round), value[:100]))(f.t).Header.Revision)
+		response := testassert.RequireOK(f.client.Put(f.ctx, formatKey(servicePrefix, round), value[:100]))(f.t)
+		firstRevision = cmp.Or(firstRevision, response.Header.Revision)
 		var puts errgroup.Group
 		for range historyRoundPuts {
 			puts.Go(func() error { return dropResponse(f.client.Put(f.ctx, formatKey(keyPrefix, rand.IntN(500_000)), value)) })
 		}
 		require.NoError(f.t, puts.Wait())
 	}
-	return revisions
+	return firstRevision
 }
 
 // measureLongest repeats action until ctx ends, and returns its longest time.
@@ -129,98 +122,94 @@ func measureLongest(ctx context.Context, action func() error) (longest time.Dura
 	return longest, err
 }
 
-// BenchmarkBystander is a process that BenchmarkResume starts, so that the watchers' own work does not delay it. Until its input
-// ends, it times a put with its event, and the resumption of a watch on another prefix. It prints the longest of each.
-func BenchmarkBystander(b *testing.B) {
-	if *bystanderEndpoint == "" {
+// BenchmarkWatcherProcess is the part of BenchmarkResume that would otherwise delay the store and the other watches.
+// It connects, prints a line, resumes all watchers from slightly different revisions, and prints their time.
+func BenchmarkWatcherProcess(b *testing.B) {
+	const startRoundCount = 10
+	var address, prefix string
+	var watcherCount, firstRevision int
+	if _, err := fmt.Sscan(*watchersArgument, &address, &watcherCount, &prefix, &firstRevision); err != nil {
 		b.Skip("BenchmarkResume runs it")
 	}
-	client := testcluster.NewClient(b, clientv3.Config{Endpoints: []string{*bystanderEndpoint}})
-	ctx, stop := context.WithCancel(b.Context())
-	events := client.Watch(b.Context(), "live", clientv3.WithCreatedNotify())
+	var connections []*grpc.ClientConn
+	for range watcherCount {
+		connection := testassert.RequireOK(grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials())))(b)
+		defer connection.Close()
+		testassert.RequireOK(pb.NewMaintenanceClient(connection).Status(b.Context(), &pb.StatusRequest{}))(b)
+		connections = append(connections, connection)
+	}
+	// The watchers would otherwise take all processors from the member.
+	runtime.GOMAXPROCS(max(runtime.NumCPU()/4, 1))
+	fmt.Fprintln(os.Stderr, "connected")
+	var watchers errgroup.Group
+	start := time.Now()
+	for _, connection := range connections {
+		watchers.Go(func() error {
+			// The watcher starts within the puts of a round, after its change of a service.
+			round, skippedCount := rand.IntN(startRoundCount), rand.IntN(historyRoundPuts)
+			expected := historyRoundCount - round - 1
+			if prefix == keyPrefix {
+				expected = (historyRoundCount-round)*historyRoundPuts - skippedCount
+			}
+			eventCount, err := resumeWatch(b.Context(), connection, prefix, int64(firstRevision+round*(1+historyRoundPuts)+1+skippedCount))
+			if err == nil && eventCount != expected {
+				return fmt.Errorf("received %d events, expected %d", eventCount, expected)
+			}
+			return err
+		})
+	}
+	require.NoError(b, watchers.Wait())
+	fmt.Fprintln(os.Stderr, time.Since(start).Seconds())
+}
+
+// BenchmarkResume resumes watchers on one member, each on its own connection. Beside them it reports the longest
+// time of a put with its event, and that of resuming a watch on another prefix. Use -benchtime 1x.
+func BenchmarkResume(b *testing.B) {
+	f := newFixture(b, testcluster.Options{MemberCount: 1}, time.Hour)
+	f.putKeys(servicePrefix, serviceKeyCount, "address")
+	firstRevision, events := f.writeHistory(), f.client.Watch(f.ctx, "live", clientv3.WithCreatedNotify())
 	<-events
-	var measurements errgroup.Group
-	var liveTime, resumeTime time.Duration
-	measurements.Go(func() (err error) {
-		liveTime, err = measureLongest(ctx, func() error {
-			if _, err := client.Put(b.Context(), "live", ""); err != nil {
+	otherWatches := map[string]func() error{
+		"live-event-ms": func() error {
+			if _, err := f.client.Put(f.ctx, "live", ""); err != nil {
 				return err
 			}
 			response := <-events
 			return response.Err()
-		})
-		return err
-	})
-	measurements.Go(func() (err error) {
-		resumeTime, err = measureLongest(ctx, func() error {
-			return dropResponse(resumeWatch(b.Context(), client.ActiveConnection(), fmt.Sprint("other/", rand.Int()), *bystanderRevision))
-		})
-		return err
-	})
-	fmt.Fprintln(os.Stderr, "ready")
-	_, err := io.Copy(io.Discard, os.Stdin)
-	stop()
-	require.NoError(b, errors.Join(err, measurements.Wait()))
-	fmt.Fprintln(os.Stderr, int64(liveTime), int64(resumeTime))
-}
-
-func (f *fixture) startBystander(startRevision int64) (stop func() (liveTime, resumeTime time.Duration)) {
-	process := exec.CommandContext(f.ctx, testassert.RequireOK(os.Executable())(f.t), "-test.run=^$", "-test.bench=Bystander", "-test.benchtime=1x",
-		"-bystander-endpoint", f.Members[0].Endpoint(), "-bystander-revision", fmt.Sprint(startRevision))
-	input, report := testassert.RequireOK(process.StdinPipe())(f.t), testassert.RequireOK(process.StderrPipe())(f.t)
-	require.NoError(f.t, process.Start())
-	testassert.RequireOK(fmt.Fscanln(report, new(string)))(f.t)
-	return func() (liveTime, resumeTime time.Duration) {
-		require.NoError(f.t, input.Close())
-		testassert.RequireOK(fmt.Fscanln(report, &liveTime, &resumeTime))(f.t)
-		require.NoError(f.t, process.Wait())
-		return liveTime, resumeTime
+		},
+		"other-resume-ms": func() error {
+			return dropResponse(resumeWatch(f.ctx, f.client.ActiveConnection(), fmt.Sprint("other/", rand.Int()), firstRevision))
+		},
 	}
-}
-
-// BenchmarkResume resumes watchers from slightly different revisions on one member, each on its own
-// connection, beside BenchmarkBystander. Use -benchtime 1x.
-func BenchmarkResume(b *testing.B) {
-	const startRoundCount = 10
-	f := newFixture(b, testcluster.Options{MemberCount: 1, ServeFlags: []string{"--enable-pprof"}}, time.Hour)
-	f.putKeys(servicePrefix, serviceKeyCount, "address")
-	revisions := f.writeHistory()
 	for _, load := range []struct {
-		watcherCount, eventsPerRound int
-		prefix                       string
-	}{{6000, 1, servicePrefix}, {50, historyRoundPuts, keyPrefix}} {
-		b.Run(fmt.Sprintf("%d watchers of %d events", load.watcherCount, load.eventsPerRound*historyRoundCount), func(b *testing.B) {
-			clients := &fixture{Cluster: f.Cluster, t: b, ctx: f.ctx}
-			var connections []*grpc.ClientConn
-			for range load.watcherCount {
-				connections = append(connections, clients.dialMember())
-			}
-			defer clients.startProfile(fmt.Sprint("resume ", load.watcherCount))()
-			stopBystander := clients.startBystander(revisions[0])
-			// The watchers would otherwise take all processors from the member.
-			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.NumCPU()/4, 1)))
-			var watchers errgroup.Group
-			start := time.Now()
-			for _, connection := range connections {
-				watchers.Go(func() error {
-					// The watcher starts within the puts of a round, after its change of a service.
-					round, skippedCount := rand.IntN(startRoundCount), rand.IntN(historyRoundPuts)
-					eventCount, err := resumeWatch(f.ctx, connection, load.prefix, revisions[round]+1+int64(skippedCount))
-					expected := (historyRoundCount - round - 1) * load.eventsPerRound
-					if load.prefix == keyPrefix {
-						expected += historyRoundPuts - skippedCount
-					}
-					if err == nil && eventCount != expected {
-						return fmt.Errorf("received %d events, expected %d", eventCount, expected)
-					}
+		watcherCount int
+		prefix       string
+	}{{6000, servicePrefix}, {50, keyPrefix}} {
+		b.Run(fmt.Sprint(load.watcherCount, " watchers"), func(b *testing.B) {
+			process := exec.CommandContext(b.Context(), testassert.RequireOK(os.Executable())(b), "-test.run=^$", "-test.bench=WatcherProcess", "-test.benchtime=1x",
+				"-watchers", fmt.Sprintln(f.Members[0].Address, load.watcherCount, load.prefix, firstRevision))
+			var output bytes.Buffer
+			process.Stdout = &output
+			report := testassert.RequireOK(process.StderrPipe())(b)
+			require.NoError(b, process.Start())
+			_, startErr := fmt.Fscanln(report, new(string))
+			ctx, stop := context.WithCancel(f.ctx)
+			var measurements errgroup.Group
+			var metricMutex sync.Mutex
+			for unit, action := range otherWatches {
+				measurements.Go(func() error {
+					longest, err := measureLongest(ctx, action)
+					metricMutex.Lock()
+					defer metricMutex.Unlock()
+					b.ReportMetric(longest.Seconds()*1000, unit)
 					return err
 				})
 			}
-			require.NoError(b, watchers.Wait())
-			b.ReportMetric(time.Since(start).Seconds(), "catch-up-s")
-			liveTime, resumeTime := stopBystander()
-			b.ReportMetric(liveTime.Seconds()*1000, "live-event-ms")
-			b.ReportMetric(resumeTime.Seconds()*1000, "other-resume-ms")
+			var seconds float64
+			_, err := fmt.Fscanln(report, &seconds)
+			stop()
+			require.NoError(b, errors.Join(startErr, err, measurements.Wait(), process.Wait()), "%s", &output)
+			b.ReportMetric(seconds, "catch-up-s")
 		})
 	}
 }
