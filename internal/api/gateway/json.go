@@ -48,11 +48,39 @@ func (g *Gateway) encodeResponse(response any, responseType protoreflect.Message
 	if err != nil {
 		return err
 	}
-	var compact bytes.Buffer // protojson inserts spaces that vary by build.
-	if err := json.Compact(&compact, text); err != nil {
-		return err
+	return write(removeSpaces(text))
+}
+
+// removeSpaces removes in place the spaces that protojson inserts between the tokens of text, which vary by build.
+// json.Compact would take longer than the encoding, because it parses each byte of a value.
+func removeSpaces(text []byte) []byte {
+	compact := text[:0]
+	for len(text) > 0 {
+		length := 1
+		if text[0] == '"' {
+			length = measureString(text)
+		}
+		if text[0] != ' ' {
+			compact = append(compact, text[:length]...)
+		}
+		text = text[length:]
 	}
-	return write(compact.Bytes())
+	return compact
+}
+
+// measureString returns the length, quotes included, of the JSON string at the start of text.
+func measureString(text []byte) int {
+	for end := 1; ; {
+		index := bytes.IndexByte(text[end:], '"')
+		if index < 0 {
+			return len(text)
+		}
+		content := text[:end+index]
+		end += index + 1
+		if backslashCount := len(content) - len(bytes.TrimRight(content, `\`)); backslashCount%2 == 0 {
+			return end
+		}
+	}
 }
 
 // errorBody repeats the message as "error", the only field that Patroni 3.0 reads.
