@@ -1,36 +1,49 @@
 package mvcc
 
 import (
+	"bytes"
 	"math"
-	"sync"
+	"slices"
 )
-
-var prefetchBuffers = sync.Pool{New: func() any { return new(ReadBuffer) }}
 
 // Prefetch loads what writes to keys will read. Any goroutine may call it.
 func (s *Store) Prefetch(keys ...[]byte) {
+	var missed [][]byte
 	s.heads.visitFingerprints(len(keys), func(index int) []byte { return keys[index] }, func(index int, key fingerprint) {
 		if isCached, isAbsent := s.heads.classifyKey(key); !isCached && !isAbsent {
-			s.prefetchHead(keys[index])
+			missed = append(missed, keys[index])
 		}
 	})
-}
-
-// PrefetchCacheLines brings the heads of keys into the cache of the caller's processor.
-func (b *Batch) PrefetchCacheLines(keys [][]byte) {
-	b.store.heads.visitFingerprints(len(keys), func(index int) []byte { return keys[index] }, func(int, fingerprint) {})
-}
-
-func (s *Store) prefetchHead(key []byte) {
+	if len(missed) == 0 {
+		return
+	}
 	current, err := s.acquireSnapshot()
 	if err != nil {
 		return
 	}
 	defer current.release()
-	buffer := prefetchBuffers.Get().(*ReadBuffer)
-	defer prefetchBuffers.Put(buffer)
-	_, err = s.loadHead(key, true, buffer.getValueBuffer())
-	_ = s.fail(err) // The failure is reported through Err.
+	slices.SortFunc(missed, bytes.Compare)
+	_ = s.fail(s.fillHeads(slices.CompactFunc(missed, bytes.Equal))) // The failure is reported through Err.
+}
+
+// fillHeads caches the heads of keys. They share an iterator, whose tables take longer to open than to search.
+func (s *Store) fillHeads(keys [][]byte) (err error) {
+	ticket := s.heads.takeTicket()
+	rows := pointReader{source: s.newWaitingSource(s.database), blobs: s.blobs}
+	defer rows.close(&err)
+	for _, key := range keys {
+		loaded, err := rows.findVersion(key, math.MaxInt64, true)
+		if err != nil {
+			return err
+		}
+		s.heads.fill(s.heads.computeFingerprint(key), new(s.newHead(loaded)), ticket)
+	}
+	return nil
+}
+
+// PrefetchCacheLines brings the heads of keys into the cache of the caller's processor.
+func (b *Batch) PrefetchCacheLines(keys [][]byte) {
+	b.store.heads.visitFingerprints(len(keys), func(index int) []byte { return keys[index] }, func(int, fingerprint) {})
 }
 
 // loadHead returns the newest published version of key or a later one, with its
@@ -46,7 +59,7 @@ func (s *Store) loadHead(key []byte, keysOnly bool, valueBuffer []byte) (head, e
 		return newest, nil
 	}
 	if !found && s.heads.isAbsent(keyFingerprint) {
-		return s.newAbsentHead(), nil
+		return s.newHead(version{}), nil
 	}
 	ticket := s.heads.takeTicket()
 	if last := s.lastInsertion.Load(); s.heads.isUpdatedSince(keyFingerprint, last.ticket) {
@@ -58,16 +71,19 @@ func (s *Store) loadHead(key []byte, keysOnly bool, valueBuffer []byte) (head, e
 	if err != nil {
 		return head{}, err
 	}
-	newest = head{version: loaded, validFrom: loaded.revision}
-	if loaded.revision == 0 {
-		newest = s.newAbsentHead()
-	}
+	newest = s.newHead(loaded)
 	s.heads.fill(keyFingerprint, &newest, ticket)
 	return newest, nil
 }
 
-// newAbsentHead is the head of a key without a row. The collector may have removed a tombstone below the compacted revision.
-func (s *Store) newAbsentHead() head { return head{validFrom: max(s.CompactedRevision()-1, 0)} }
+// newHead must follow the read of newest, which is the zero version if the key has no row.
+func (s *Store) newHead(newest version) head {
+	if newest.revision == 0 {
+		// The collector may have removed a tombstone below the compacted revision.
+		return head{validFrom: max(s.CompactedRevision()-1, 0)}
+	}
+	return head{version: newest, validFrom: newest.revision}
+}
 
 // updateHeads records changes whose rows are in Pebble or in the last insertion.
 func (s *Store) updateHeads(changes []keyVersion) {
