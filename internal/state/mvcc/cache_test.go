@@ -22,8 +22,9 @@ func TestIntactRingAllocationsHoldTheirValues(t *testing.T) {
 		for step := range 100 {
 			index, size := rapid.IntRange(0, 7).Draw(t, "index"), rapid.IntRange(0, 12*ringUnit).Draw(t, "size")
 			values[index] = bytes.Repeat([]byte{byte(step)}, size)
-			allocations[index] = ring.storeValue(allocations[index], values[index])
-			if size > 0 && uint64(size) <= ring.unitCount/2*ringUnit {
+			if rapid.Bool().Draw(t, "isMiss") {
+				allocations[index] = ring.admitValue(allocations[index], values[index])
+			} else if allocations[index] = ring.storeValue(allocations[index], values[index]); size > 0 && uint64(size) <= ring.unitCount/2*ringUnit {
 				require.True(t, ring.isIntact(allocations[index]))
 			}
 			for index, allocation := range allocations {
@@ -34,6 +35,20 @@ func TestIntactRingAllocationsHoldTheirValues(t *testing.T) {
 		}
 		require.LessOrEqual(t, uint64(len(ring.data)), ring.unitCount*ringUnit)
 	})
+}
+
+func TestFullRingAdmitsValueAtItsSecondMiss(t *testing.T) {
+	ring, value := valueRing{unitCount: 8}, make([]byte, ringUnit)
+	for range ring.unitCount {
+		require.True(t, ring.isIntact(ring.admitValue(0, value)))
+	}
+	declined := ring.admitValue(0, value)
+	require.False(t, ring.isIntact(declined))
+	require.True(t, ring.isIntact(ring.admitValue(declined, value)))
+	for range ring.unitCount / 2 {
+		ring.storeValue(0, value)
+	}
+	require.False(t, ring.isIntact(ring.admitValue(declined, value)), "the first miss is too old")
 }
 
 func isCached(cache *headCache, key fingerprint) bool {

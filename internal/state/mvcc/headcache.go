@@ -292,7 +292,7 @@ func (s *headShard) completeSlot(slot *headSlot, loaded *version) {
 		slot.location = loaded.location
 	}
 	if len(loaded.value) > 0 {
-		slot.value = s.values.storeValue(slot.value, loaded.value)
+		slot.value = s.values.admitValue(slot.value, loaded.value)
 	}
 }
 
@@ -311,8 +311,8 @@ func (c *headCache) update(key fingerprint, written *version) {
 	switch fitsSlot := written.number <= math.MaxUint32; {
 	case index >= 0 && written.getEventID().compare(eventID{set.slots[index].revision, set.slots[index].subrevision}) < 0:
 	case index >= 0 && fitsSlot:
-		if previous := set.slots[index].value; isSmall || shard.values.isIntact(previous) {
-			slot.value = shard.values.storeValue(previous, written.value)
+		if slot.value = set.slots[index].value; isSmall || shard.values.isIntact(slot.value) {
+			slot.value = shard.values.storeValue(slot.value, written.value)
 		}
 		set.slots[index] = slot
 	case index >= 0:

@@ -8,7 +8,7 @@ const (
 )
 
 // ringAllocation holds a logical offset above a capacity, both in ringUnits.
-// The zero value is no allocation.
+// The zero value is no allocation, and one without capacity records when admitValue declined a value.
 type ringAllocation uint64
 
 func (a ringAllocation) getOffset() uint64 { return uint64(a) >> ringCapacityBits }
@@ -25,7 +25,7 @@ type valueRing struct {
 }
 
 func (r *valueRing) isIntact(a ringAllocation) bool {
-	return a != 0 && r.nextOffset-a.getOffset() <= r.unitCount
+	return a.getCapacity() != 0 && r.nextOffset-a.getOffset() <= r.unitCount
 }
 
 // isNearEviction reports whether a is in the oldest third of the ring.
@@ -36,6 +36,16 @@ func (r *valueRing) isNearEviction(a ringAllocation) bool {
 // getBytes requires a to be intact.
 func (r *valueRing) getBytes(a ringAllocation, size int) []byte {
 	return r.data[a.getOffset()%r.unitCount*ringUnit:][:size]
+}
+
+// admitValue is storeValue for a value that a read has missed. Most of those are not read again
+// before their eviction, so a full ring takes one only at its second miss within half a turn.
+func (r *valueRing) admitValue(previous ringAllocation, value []byte) ringAllocation {
+	isRepeated := previous != 0 && r.nextOffset-previous.getOffset() <= r.unitCount/2
+	if r.nextOffset < r.unitCount || isRepeated || r.isIntact(previous) {
+		return r.storeValue(previous, value)
+	}
+	return ringAllocation(r.nextOffset << ringCapacityBits)
 }
 
 // storeValue copies value into previous if it fits, so that a frequently
