@@ -86,6 +86,10 @@ func (s *Store) formatBlobPath(fileNumber fmt.Stringer) string {
 	return s.options.FS.PathJoin(s.options.Directory, fileNumber.String()+blobSuffix)
 }
 
+func (s *Store) formatTablePath(fileNumber fmt.Stringer) string {
+	return s.options.FS.PathJoin(s.options.Directory, fileNumber.String()+tableSuffix)
+}
+
 // checkBlobFilesExist covers the files that are missing at Open. Pebble checks
 // only tables then, and panics on a read without calling engineFS.Open.
 func (s *Store) checkBlobFilesExist() (err error) {

@@ -99,7 +99,7 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 	if !options.ReadOnly && !options.Deterministic {
 		s.backgroundTasks.Go(s.runCollector)
 		s.backgroundTasks.Go(s.runLocator)
-		s.backgroundTasks.Go(func() { _ = s.fail(s.preloadHeads(s.current.Load().counts, getScanWorkerCount())) }) // The failure is reported through Err.
+		s.backgroundTasks.Go(func() { _ = s.fail(s.warmCaches()) }) // The failure is reported through Err.
 	}
 	return s, nil
 }

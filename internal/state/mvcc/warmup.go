@@ -13,8 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// maxQueuedFlushes bounds the flushes whose locations have yet to be cached.
-const maxQueuedFlushes = 16
+const (
+	// maxQueuedFlushes bounds the flushes whose locations have yet to be cached.
+	maxQueuedFlushes = 16
+	readAheadBytes   = 1 << 20
+)
 
 // headUpdates collects the heads of a scan, so that the cache misses of a group overlap.
 type headUpdates struct {
@@ -38,6 +41,44 @@ func (u *headUpdates) applyHeads() {
 		u.apply(u.keys[index], &u.heads[index])
 	}
 	u.count = 0
+}
+
+// warmCaches runs in the background after Open.
+func (s *Store) warmCaches() error {
+	var tasks errgroup.Group
+	tasks.Go(s.readTablesAhead)
+	tasks.Go(func() error { return s.preloadHeads(s.current.Load().counts, getScanWorkerCount()) })
+	return tasks.Wait()
+}
+
+// readTablesAhead brings the index into the page cache with large reads. Block by block, the preload
+// and the lookups before its end would need more operations than a small disk allows in minutes.
+// It reads as many bytes as the head cache has, of which the index of its keys takes about half.
+func (s *Store) readTablesAhead() (err error) {
+	current, pin, err := pinVersion(s.database, s.database.DebugCurrentVersion)
+	if err != nil {
+		return err
+	}
+	defer closeIterator(pin, &err)
+	buffer, remainingBytes := make([]byte, readAheadBytes), s.options.CacheSize*headCachePercent/100
+	for level := range current.Levels {
+		for table := range current.Levels[level].All() {
+			file, err := s.options.FS.Open(s.formatTablePath(table.TableBacking.DiskFileNum))
+			if err != nil {
+				return err
+			}
+			// Pebble reports a failed read if it needs those bytes.
+			for readErr := error(nil); readErr == nil && remainingBytes > 0 && !s.isClosed.Load(); {
+				var count int
+				count, readErr = file.Read(buffer)
+				remainingBytes -= int64(count)
+			}
+			if err := file.Close(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // preloadHeads fills the head cache from the index, which costs a small
@@ -126,8 +167,7 @@ func (s *Store) cacheLocations(tables []pebble.TableInfo) (err error) {
 		for table := range current.Levels[level].All() {
 			isFlushed := slices.ContainsFunc(tables, func(flushed pebble.TableInfo) bool { return flushed.FileNum == table.TableNum })
 			if isFlushed && len(table.BlobReferences) > 0 && err == nil {
-				path := s.options.FS.PathJoin(s.options.Directory, table.TableBacking.DiskFileNum.String()+tableSuffix)
-				err = s.cacheTableLocations(path, &table.BlobReferences)
+				err = s.cacheTableLocations(s.formatTablePath(table.TableBacking.DiskFileNum), &table.BlobReferences)
 			}
 		}
 	}
