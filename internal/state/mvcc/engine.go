@@ -103,10 +103,11 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       s.limits.compactionThreshold,
-		LBaseMaxBytes:               1 << 30,
-		FlushSplitBytes:             1 << 40,
-		MaxOpenFiles:                budget.GetDescriptors().TableCount,
-		MaxManifestFileSize:         16 << 20,
+		// A level's size includes the values that it references, so this is about 8 million rows.
+		LBaseMaxBytes:       4 << 30,
+		FlushSplitBytes:     1 << 40,
+		MaxOpenFiles:        budget.GetDescriptors().TableCount,
+		MaxManifestFileSize: 16 << 20,
 		// Blob rewrites run only in a slot that no other compaction needs.
 		CompactionConcurrencyRange: func() (int, int) { return 3, 4 },
 		EventListener: &pebble.EventListener{
@@ -122,15 +123,24 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
 		},
 	}
+	// The tables above the last level are small, and are soon merged again.
+	upperCompression := *block.MinLZCompression
+	upperCompression.DataBlocks, upperCompression.OtherBlocks = block.NoCompression.DataBlocks, block.NoCompression.OtherBlocks
 	for level := range options.Levels {
+		compression := &upperCompression
+		if level == len(options.Levels)-1 {
+			compression = block.MinLZCompression
+		}
 		options.TargetFileSizes[level] = 128 << 20
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      4 << 10,
 			IndexBlockSize: 64 << 10,
 			FilterPolicy:   tableFilter,
-			Compression:    func() *block.CompressionProfile { return block.MinLZCompression },
+			Compression:    func() *block.CompressionProfile { return compression },
 		}
 	}
+	// At the default of 0.1, the old versions of hot keys make most flushed tables dense, and their compactions leave no slot for blob rewrites.
+	options.Experimental.TombstoneDenseCompactionThreshold = 0.8
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
