@@ -45,6 +45,7 @@ type result struct {
 	Cores         cpuFigures `json:"cores"`
 	ResidentBytes float64    `json:"resident_bytes"`
 	DiskReadRate  float64    `json:"disk_read_bytes_per_second"`
+	DiskReadIOPS  float64    `json:"disk_reads_per_second"`
 	DiskWriteRate float64    `json:"disk_write_bytes_per_second"`
 	StoredBytes   int64      `json:"store_stored_bytes"`
 	// Backlog is in log positions, at the start and at the end.
@@ -80,6 +81,7 @@ func (b *bed) newResult(scale float64, first, last sample, probe, load *workload
 		},
 		ResidentBytes: last.metrics["process_resident_memory_bytes"],
 		DiskReadRate:  getRate(func(s sample) float64 { return s.io["read_bytes"] }),
+		DiskReadIOPS:  getRate(func(s sample) float64 { return s.diskReadCount }),
 		DiskWriteRate: getRate(func(s sample) float64 { return s.io["write_bytes"] }),
 		StoredBytes:   last.store.StoredBytes,
 		Backlog:       [2]float64{first.metrics.getBacklog(), last.metrics.getBacklog()},
@@ -138,8 +140,8 @@ func (r *result) format() string {
 		fmt.Sprintf("  probe, p50 / p99 / p99.9 / max in ms: %s; %s; %s\n", formatLatency("write"), formatLatency("read"), formatLatency("stale-read")) +
 		formatStages("write", r.Stages["write"], r.Probe["write"].Mean) + formatStages("read", r.Stages["read"], r.Probe["read"].Mean) +
 		fmt.Sprintf("  per second: reads %v, writes %v, log-only writes %v, events %v; store %.0f PUT, %.0f GET\n", r.Reads, r.Writes, r.LogOnlyWrites, r.Events, r.PutRate, r.GetRate) +
-		fmt.Sprintf("  member: %.2f cores, %.2f stolen; %.1f GB resident; disk %.0f MB/s read, %.0f written; backlog %.0f, then %.0f\n",
-			r.Cores.Member, r.Cores.Stolen, r.ResidentBytes/1e9, r.DiskReadRate/1e6, r.DiskWriteRate/1e6, r.Backlog[0], r.Backlog[1]) +
+		fmt.Sprintf("  member: %.2f cores, %.2f stolen; %.1f GB resident; disk %.0f MB/s read in %.0f IOPS, %.0f written; backlog %.0f, then %.0f\n",
+			r.Cores.Member, r.Cores.Stolen, r.ResidentBytes/1e9, r.DiskReadRate/1e6, r.DiskReadIOPS, r.DiskWriteRate/1e6, r.Backlog[0], r.Backlog[1]) +
 		fmt.Sprintf("  generator: %.2f cores, lag p99 %.1f ms, %d wrong answers; log-only members %.2f cores; store %.2f cores, %.1f GB\n",
 			r.Cores.Generator, r.SchedulingLagP99, r.WrongAnswerCount, r.Cores.LogOnly, r.Cores.Store, float64(r.StoredBytes)/1e9)
 }

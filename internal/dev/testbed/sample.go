@@ -54,9 +54,11 @@ type sample struct {
 	time time.Time
 	// metrics and io are the measured member's.
 	metrics, io values
-	store       devstore.Stats
-	logOnly     writeCounts
-	cpuSeconds  cpuFigures
+	// diskReadCount is that of the whole disk, or 0 if the member's directory is not on one.
+	diskReadCount float64
+	store         devstore.Stats
+	logOnly       writeCounts
+	cpuSeconds    cpuFigures
 }
 
 // cpuFigures holds a figure for each kind of process.
@@ -118,6 +120,10 @@ func (b *bed) takeSample(ctx context.Context, generator *devcluster.Process, fil
 		Generator: readCPUSeconds(generator), Store: readCPUSeconds(b.store),
 	}
 	s.io = parseValues(readFile("/proc/%d/io", b.member.PID()))
+	if disk, err := findDisk(b.directory); err == nil {
+		_, err = fmt.Sscan(readFile("/sys/dev/block/%s/stat", disk), &s.diskReadCount)
+		problems = append(problems, err)
+	}
 	for index, process := range b.logOnly {
 		var counts writeCounts
 		problems = append(problems, b.getJSON(ctx, formatControlURL(index+1), &counts))
