@@ -80,6 +80,8 @@ type failoverConn struct {
 	config   atomic.Pointer[balancerConfig]
 	picker   atomic.Pointer[failoverPicker]
 	monitors map[balancer.SubConn]*monitor
+	// callCount counts the attempts and streams.
+	callCount atomic.Int64
 	// watchTargets has a member for each watch stream that was ended to balance the load, and is not yet open again.
 	watchTargets chan *memberHealth
 }
@@ -132,6 +134,7 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	if !isTracked {
 		selected = new(selection)
 	}
+	p.conn.callCount.Add(1)
 	member := p.selectMember(selected)
 	if selected.placement != nil {
 		member = selected.placement.placeStream(p, member)

@@ -115,13 +115,6 @@ func (h *memberHealth) takeTrial(now time.Time) bool {
 	return true
 }
 
-// wasRecentlyTried is false once the client has stopped calling.
-func (h *memberHealth) wasRecentlyTried(now time.Time) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return now.Sub(h.triedAt) < exclusionPeriod
-}
-
 // observeAnswer records a response, which isLate if it took longer than the hedge delay.
 func (h *memberHealth) observeAnswer(now time.Time, isLate bool) {
 	h.mutex.Lock()

@@ -27,6 +27,8 @@ const (
 const (
 	// lagProbeIntervals is how many probe intervals a member has to reach the revision of another.
 	lagProbeIntervals = 5
+	// callsPerEarlyCheck is how many calls pay for one early check of a slow member, so that many clients add little load.
+	callsPerEarlyCheck = 20
 	// maxReferenceCount limits the other members that one check asks.
 	maxReferenceCount = 3
 )
@@ -85,6 +87,8 @@ type monitor struct {
 	// reference is the result of another member at referenceAt. It becomes required at the next check of the lag.
 	reference, required probeResult
 	referenceAt         time.Time
+	// checkedCallCount is conn.callCount at the last check.
+	checkedCallCount int64
 }
 
 func (c *failoverConn) startMonitor(member readyMember) *monitor {
@@ -100,10 +104,10 @@ func (m *monitor) runChecks(ctx context.Context) {
 	hasAnswered := m.checkMember(ctx, m.interval, false)
 	for checkedAt := time.Now(); ctx.Err() == nil; {
 		heardAt, hasStreams := health.getActivity()
-		rank, interval, maxLag := health.getStatus(time.Now()).rank, m.interval, lagProbeIntervals*m.interval
-		isFailed := rank >= failedRank
+		isFailed, isSlow := health.getStatus(time.Now()).rank >= failedRank, hasStreams && m.isSkippedAsSlow()
+		interval, maxLag := m.interval, lagProbeIntervals*m.interval
 		// A slow member gets too few calls for them to show that it is silent or has stopped applying.
-		if rank == slowRank && health.wasRecentlyTried(time.Now()) {
+		if isSlow && m.conn.callCount.Load()-m.checkedCallCount >= callsPerEarlyCheck {
 			interval, maxLag = min(interval, streamSilenceTimeout), min(maxLag, streamSilenceTimeout)
 		}
 		// Traffic shows that the member is not silent, but not that it keeps up.
@@ -120,7 +124,11 @@ func (m *monitor) runChecks(ctx context.Context) {
 				hasAnswered, checkedAt = m.checkMember(ctx, interval, !time.Now().Before(lagCheckAt)), time.Now()
 				continue
 			}
-			due = time.After(time.Until(dueAt))
+			delay := time.Until(dueAt)
+			if isSlow {
+				delay = min(delay, streamSilenceTimeout/2) // Further calls may have paid for an early check by then.
+			}
+			due = time.After(delay)
 		}
 		select {
 		case <-ctx.Done():
@@ -134,9 +142,17 @@ func (m *monitor) runChecks(ctx context.Context) {
 	}
 }
 
+// isSkippedAsSlow is false while the whole cluster is slow.
+func (m *monitor) isSkippedAsSlow() bool {
+	picker := m.conn.picker.Load()
+	index := slices.Index(picker.members, m.member)
+	return index >= 0 && picker.rankMembers(time.Now())[index].rank == slowRank
+}
+
 // checkMember reports whether the member has answered.
 func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renewsReference bool) bool {
 	health, startTime := m.member.health, time.Now()
+	m.checkedCallCount = m.conn.callCount.Load()
 	if renewsReference {
 		m.required, m.referenceAt = m.reference, startTime
 	}

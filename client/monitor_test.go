@@ -32,11 +32,11 @@ const (
 
 // probedMember answers probes and puts. It reports every other call to calls, and holds it until the test ends it.
 type probedMember struct {
-	id                  uint64
-	hasProbe            bool
-	revision            atomic.Int64
-	isSilent, isUnready atomic.Bool
-	probeCount          atomic.Int64
+	id                          uint64
+	hasProbe                    bool
+	revision                    atomic.Int64
+	isSilent, isUnready, isSlow atomic.Bool
+	probeCount                  atomic.Int64
 	// pausedUntil is in Unix nanoseconds.
 	pausedUntil atomic.Int64
 	calls       chan heldCall
@@ -54,10 +54,15 @@ func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	method, _ := grpc.Method(ctx)
 	if method == pb.KV_Put_FullMethodName {
+		if m.isSlow.Load() {
+			<-ctx.Done()
+			return ctx.Err()
+		}
 		time.Sleep(putLatency)
 		return stream.SendMsg(new(pb.PutResponse))
 	}
@@ -78,6 +83,7 @@ func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
 		return status.Error(codes.Unimplemented, "unknown service")
 	case m.isSilent.Load():
 		<-ctx.Done()
+		return ctx.Err()
 	case m.isUnready.Load():
 		_ = stream.SetHeader(metadata.Pairs("tailrace-unready", "true"))
 	}
@@ -172,9 +178,8 @@ func TestStreamStaysWhileNoMemberIsHealthy(t *testing.T) {
 	})
 }
 
-// measureSlowestPut sends 2,000 puts a second for duration.
-func measureSlowestPut(t *testing.T, conn *grpc.ClientConn, duration time.Duration) time.Duration {
-	const interval = time.Millisecond / 2
+// measureSlowestPut sends a put in each interval, for duration.
+func measureSlowestPut(t *testing.T, conn *grpc.ClientConn, interval, duration time.Duration) time.Duration {
 	var puts sync.WaitGroup
 	latencies := make([]time.Duration, duration/interval)
 	for index := range latencies {
@@ -198,11 +203,11 @@ func TestPauseCostsCallsOneHedgeAndMovesStreamsOnlyIfLong(t *testing.T) {
 				conn, _, calls := startProbedClusterWithOptions(t, true, client.Options{})
 				stream := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
 				member := (<-calls).member
-				measureSlowestPut(t, conn, 20*time.Millisecond)
+				measureSlowestPut(t, conn, time.Millisecond/2, 20*time.Millisecond)
 				member.pausedUntil.Store(time.Now().Add(pause).UnixNano())
 				// The member holds more calls than the saved hedges cover. The rest follow once two hedges show that it is silent.
 				const hedgeDelay = putLatency*3/2 + 10*time.Millisecond
-				require.Less(t, measureSlowestPut(t, conn, 400*time.Millisecond), hedgeDelay+putLatency*8/5)
+				require.Less(t, measureSlowestPut(t, conn, time.Millisecond/2, 400*time.Millisecond), hedgeDelay+putLatency*8/5)
 				require.Equal(t, expectsMove, stream.Context().Err() != nil)
 			})
 		})
@@ -216,13 +221,15 @@ func TestStreamLeavesSlowMemberSoonAfterAFault(t *testing.T) {
 				conn, _, calls := startProbedClusterWithOptions(t, true, client.Options{})
 				stream := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
 				member := (<-calls).member
-				measureSlowestPut(t, conn, 20*time.Millisecond)
-				member.pausedUntil.Store(time.Now().Add(100 * time.Millisecond).UnixNano())
-				measureSlowestPut(t, conn, 20*time.Millisecond)
-				time.Sleep(500 * time.Millisecond)
+				measureSlowestPut(t, conn, time.Millisecond, 20*time.Millisecond)
+				member.isSlow.Store(true)
+				measureSlowestPut(t, conn, time.Millisecond, 30*time.Millisecond)
+				probeCount := member.probeCount.Load()
+				time.Sleep(1200 * time.Millisecond)
+				require.LessOrEqual(t, member.probeCount.Load(), probeCount+3, "without calls there are no early checks")
 				require.NoError(t, stream.Context().Err())
 				injectFault(member)
-				time.Sleep(450 * time.Millisecond)
+				measureSlowestPut(t, conn, 5*time.Millisecond, 500*time.Millisecond)
 				require.Error(t, stream.Context().Err())
 			})
 		})

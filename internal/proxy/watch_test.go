@@ -71,7 +71,7 @@ func startProxy(t *testing.T) (member *fakeMember, dial func() *grpc.ClientConn)
 	config, result := DefaultConfig(), make(chan error)
 	config.Endpoints = []string{"member.invalid:1"}
 	callerListener := bufconn.Listen(1 << 20)
-	listen := func(url string) (port, error) { return port{callerListener, url}, nil }
+	listen := func(url string) (port, error) { return port{callerListener, url}, nil } //nolint:unparam // It replaces openPort.
 	go func() { result <- runOnNetwork(t.Context(), config, listen, newDialer(listener)) }()
 	t.Cleanup(func() { require.NoError(t, <-result) })
 	return member, func() *grpc.ClientConn {
