@@ -59,6 +59,10 @@ expect_violation prober BUG_IGNORE_LOST_PIN freshRead
 expect_violation prober BUG_CHECK_PIN_ONLY_AT_SEND freshRead
 expect_violation prober BUG_PROBE_BEFORE_SURVEY freshRead
 
+expect_no_violation follower
+expect_violation follower BUG_READER_JOINS_SEALED_EPOCH freshRead
+expect_violation follower BUG_ANSWER_WITH_COMMITTED_POSITION freshRead
+
 expect_no_violation fingerprint
 expect_violation fingerprint BUG_IGNORE_CLAIMANT agreement
 expect_violation fingerprint BUG_SEQUENTIAL_TOKEN_ID agreement

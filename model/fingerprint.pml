@@ -21,6 +21,7 @@
 #define TOKEN(process) process
 #endif
 
+/* A parent passes all tokens to its followers, which never claim those. */
 #ifdef BUG_PROPOSE_TO_OWN_MEMBER_ID
 #define HAS_TOKEN(process, owner) true
 #else
