@@ -132,11 +132,11 @@ type protocol struct {
 	checksums  checksumHistory
 
 	// members is the core of the group as of this step, or this member alone if it follows.
-	members         []*peerState
-	nextHeartbeatAt time.Duration
-	isStraggler     bool
-	assemblyBuffer  []byte
-	payloadEncoder  payloadEncoder
+	members                          []*peerState
+	lastHeartbeatAt, nextHeartbeatAt time.Duration
+	isStraggler                      bool
+	assemblyBuffer                   []byte
+	payloadEncoder                   payloadEncoder
 
 	counters Counters
 	effects  effects

@@ -25,6 +25,8 @@ const (
 type role struct {
 	isFollower bool
 	leftCoreAt time.Duration
+	// A core member does not leave before stayUntil.
+	stayUntil time.Duration
 	// The core has had a vacancy since vacantSince, unless that is distantFuture.
 	vacantSince time.Duration
 	// vacancyDraw is uniform in [0, 1), and orders the followers that see the vacancy.
@@ -72,7 +74,15 @@ func (p *protocol) countGroupMembers() int {
 // leaveCoreIfSurplus runs before each heartbeat of a core member.
 func (p *protocol) leaveCoreIfSurplus() {
 	core := p.listCore()
-	if !topology.IsSurplus(core, p.tuning.CoreSize) {
+	if p.now < p.role.stayUntil || !topology.IsSurplus(core, p.tuning.CoreSize) {
+		return
+	}
+	// Nobody forwards a follower's messages.
+	parents := slices.DeleteFunc(core[1:], func(member topology.Member) bool {
+		peer := p.group.findPeer(member.ID)
+		return !p.isReachable(peer) || p.now-peer.link.directAt >= linkTimeout
+	})
+	if len(parents) == 0 {
 		return
 	}
 	// The peers keep this member in their groups for silenceTimeout, so its claims in flight are not foreign.
@@ -82,7 +92,7 @@ func (p *protocol) leaveCoreIfSurplus() {
 
 	view := p.describeGroup()
 	p.upstream = upstream{view: view, viewAt: p.now, orphanedAt: distantFuture, queriedAt: distantPast, submitAt: p.now}
-	for _, member := range core[1:] {
+	for _, member := range parents {
 		// A heartbeat says as much as a parentReport.
 		peer := p.group.findPeer(member.ID)
 		peer.parent.report = parentReport{state: getCoreState(member.CanClaim), isInCore: true, view: view}
@@ -134,6 +144,13 @@ func (p *protocol) joinCore() {
 	p.group.addContacts(u.view.coreIDs, p.now)
 	p.group.updateMesh(p.now)
 	p.group.self.proposedThrough = p.opener.highestOpen
+	for _, s := range p.slots {
+		// The racers of the positions that are open already do not include this member.
+		s.isPlanned, s.rank = false, p.tuning.CoreSize
+	}
+	if p.now-p.role.leftCoreAt < rejoinDelay {
+		p.role.stayUntil = p.now + rejoinDelay
+	}
 	p.role.isFollower, p.upstream, p.nextHeartbeatAt = false, upstream{}, p.now
 	p.setProber(p.group.self.ID)
 	p.expediteOwnBatches()

@@ -79,7 +79,7 @@ func (p *protocol) updateCore() {
 	report := p.updateRoutes()
 	receivers := slices.Concat(p.group.mesh, p.group.listBeaconReceivers(len(p.members) >= p.tuning.CoreSize))
 	p.effects.multicasts = append(p.effects.multicasts, multicast{receivers, report}, multicast{receivers, p.describeSelf()})
-	p.nextHeartbeatAt = p.now + heartbeatInterval
+	p.lastHeartbeatAt, p.nextHeartbeatAt = p.now, p.now+heartbeatInterval
 	p.scheduleStep(p.nextHeartbeatAt)
 }
 
@@ -101,8 +101,15 @@ func (p *protocol) describeSelf() heartbeat {
 // addContacts has a heartbeat sent at once to the members of a core that this one has not heard of.
 func (p *protocol) addContacts(ids []uint64) {
 	if !p.role.isFollower && p.group.addContacts(ids, p.now) {
-		p.nextHeartbeatAt = p.now
+		p.advanceHeartbeat()
 	}
+}
+
+// advanceHeartbeat has the next heartbeat sent at once, or soon if the mesh is large. When many
+// members start together, one for each new peer would take messages in the cube of their number.
+func (p *protocol) advanceHeartbeat() {
+	surplusCount := max(len(p.group.mesh)-2*p.tuning.CoreSize, 0)
+	p.nextHeartbeatAt = min(p.nextHeartbeatAt, max(p.now, p.lastHeartbeatAt+time.Duration(surplusCount)*time.Millisecond))
 }
 
 // acceptsMessage reports whether sender is trusted, and trusts a refuted one again after a plausible position.
@@ -153,7 +160,7 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 func (p *protocol) handleCoreMessage(sender *peerState, received message) {
 	if !sender.isHeard(p.now) && !p.role.isFollower {
 		// Answer at once, so that the two members form a group without delay.
-		p.nextHeartbeatAt = p.now
+		p.advanceHeartbeat()
 	}
 	sender.heardAt = p.now
 	switch m := received.(type) {

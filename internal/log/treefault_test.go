@@ -71,6 +71,7 @@ func listTreeFaults() []treeFault {
 		}, 7, 500},
 		{"follower-cut-off", cut(func(senderID, receiverID uint64) bool { return senderID == 20 || receiverID == 20 }), 8, 2000},
 		{"core-member-unheard", cut(func(senderID, _ uint64) bool { return senderID == 1 }), 8, 2000},
+		{"follower-unheard", cut(func(senderID, _ uint64) bool { return senderID == 20 }), 8, 2000},
 		{"core-member-late", func(c *faultyCluster) {
 			c.drawDelay = func(senderID, receiverID uint64) time.Duration {
 				if senderID == 1 || receiverID == 1 {
@@ -162,6 +163,24 @@ func TestBatchFromAnUpdateIsNeverClaimed(t *testing.T) {
 	for _, claim := range p.effects.claims {
 		require.Empty(t, claim.entry.Batches)
 	}
+}
+
+func TestNewCoreMemberLeavesOpenPositionsToTheirRacers(t *testing.T) {
+	p := newFollower(t)
+	p.tail.isVerified = true
+	p.handlePinResult(0, true)
+	p.receive(testParentID, opening{position: 1})
+	p.joinCore()
+	require.Empty(t, p.step().claims)
+}
+
+func TestMemberStaysInTheCoreWithoutADirectLink(t *testing.T) {
+	p := newProtocol(Config{MemberID: 9, SegmentSize: 1024, Tuning: Tuning{CoreSize: 1}}, rand.NewPCG(1, 1), &intake{}, 1)
+	p.setPeers([]Peer{{ID: 2}})
+	p.receive(2, linkReport{unheardIDs: []uint64{9}})
+	p.receive(2, heartbeat{canClaim: true, heardIDs: []uint64{9}})
+	p.step()
+	require.False(t, p.role.isFollower)
 }
 
 func TestFullParentSendsFollowersElsewhere(t *testing.T) {
