@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/log/topology"
 )
 
@@ -146,7 +147,7 @@ func (p *protocol) joinCore() {
 	p.group.self.proposedThrough = p.opener.highestOpen
 	for _, s := range p.slots {
 		// The racers of the positions that are open already do not include this member.
-		s.isPlanned, s.rank = false, p.tuning.CoreSize
+		s.isPlanned, s.rank = false, pacing.MaxRacerCount
 	}
 	if p.now-p.role.leftCoreAt < rejoinDelay {
 		p.role.stayUntil = p.now + rejoinDelay
