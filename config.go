@@ -52,12 +52,20 @@ type APIConfig struct {
 	ListenURLs []string
 	// AdvertiseURLs replace ListenURLs in the member list.
 	AdvertiseURLs []string
+	// ListenHTTPURLs, unless empty, serve everything but gRPC in place of ListenURLs.
+	ListenHTTPURLs []string
 	// ListenMetricsURLs serve only metrics and health checks.
 	ListenMetricsURLs []string
 	// AllowInsecure permits clients beyond loopback without TLS or authentication.
 	AllowInsecure bool
 	// EnablePprof serves Go profiles under /debug/pprof/.
 	EnablePprof bool
+	// EnableGateway serves the API as JSON.
+	EnableGateway bool
+	// CORSOrigins are those of the web pages that may use the client URLs, or "*".
+	CORSOrigins []string
+	// AllowedHosts, unless empty, limits the Host header of requests without TLS.
+	AllowedHosts []string
 
 	// CertFile and KeyFile are the PEM files for https URLs.
 	CertFile, KeyFile string
@@ -65,11 +73,23 @@ type APIConfig struct {
 	TrustedCAFile string
 	// ClientCertAuth uses the common name of a client certificate as the user name.
 	ClientCertAuth bool
-	// TLSMinVersion is "TLS1.2" or "TLS1.3".
-	TLSMinVersion string
+	// ClientCRLFile holds revocation lists of client certificates.
+	ClientCRLFile string
+	// ClientCertAllowedHostnames, unless empty, are the names of which a client certificate must have one.
+	ClientCertAllowedHostnames []string
+	// TLSMinVersion is "TLS1.2" or "TLS1.3". TLSMaxVersion may also be empty.
+	TLSMinVersion, TLSMaxVersion string
+	// CipherSuites, unless empty, names those of TLS 1.2.
+	CipherSuites []string
 
+	// AuthToken is "simple", or "jwt,sign-method=METHOD,pub-key=FILE" to accept an outside issuer's tokens too.
+	AuthToken string
 	// AuthTokenTTLSeconds is the time without use after which a token expires.
 	AuthTokenTTLSeconds int
+	// BcryptCost is that of the hashes of new passwords.
+	BcryptCost int
+	// MaxConcurrentStreams limits the open calls of one connection.
+	MaxConcurrentStreams uint32
 	// MaxInflightRequests limits the calls that wait for the store. Zero derives it from the memory budget.
 	MaxInflightRequests int64
 	// WatchProgressNotifyInterval is the time between periodic progress notifications.
@@ -82,7 +102,7 @@ type APIConfig struct {
 
 	// KeepaliveMinTime is the shortest time between a client's pings.
 	KeepaliveMinTime time.Duration
-	// The member pings a client after KeepaliveInterval without traffic, and waits KeepaliveTimeout for the answer.
+	// The member pings a client after KeepaliveInterval without traffic, and waits KeepaliveTimeout for the answer. Zero turns that off.
 	KeepaliveInterval, KeepaliveTimeout time.Duration
 }
 

@@ -16,6 +16,7 @@ func newServeCommand() *cobra.Command {
 	flags := addStoreFlags(command)
 	config := tailrace.DefaultConfig()
 	config.AddFlags(command.Flags())
+	command.SetFlagErrorFunc(explainSettingsFlag)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config.Store = tailrace.Store{URL: flags.options.URL, Endpoint: flags.options.Endpoint, Encryption: flags.options.Encryption, KMSKeyID: flags.options.KMSKeyID}
 		if err := tailrace.TuneRuntime(command.Context(), config); err != nil {

@@ -52,6 +52,7 @@ func writeSettings(writer io.Writer, settings command.Settings) error {
 	if limits := settings.WorkLimits.WithDefaults(); settings.FeatureVersion >= command.FeatureBoundedApply {
 		fmt.Fprintf(table, "max-command-keys\t%d\nmax-command-size\t%s\nmax-entry-keys\t%d\nmax-entry-size\t%s\nmax-key-size\t%s\n",
 			limits.CommandKeys, formatSize(limits.CommandBytes), limits.EntryKeys, formatSize(limits.EntryBytes), formatSize(limits.KeyBytes))
+		fmt.Fprintf(table, "max-txn-ops\t%d\nmax-request-bytes\t%s\n", limits.TxnOperations, formatSize(limits.RequestBytes))
 		fmt.Fprintf(table, "recovery-window\t%v\n", settings.RecoveryWindow)
 	}
 	writeLimits(table, "user-rate", settings.UserRates, func(rate int64) string { return strconv.FormatInt(rate, 10) })

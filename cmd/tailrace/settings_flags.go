@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +29,12 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 		f.values = command.DefaultSettings()
 		f.values.WorkLimits, f.values.RecoveryWindow = f.values.WorkLimits.WithDefaults(), command.DefaultRecoveryWindow
 	}
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		if name == "quota-backend-bytes" { // It is etcd's name.
+			return "quota"
+		}
+		return pflag.NormalizedName(name)
+	})
 	v := &f.values
 	flags.BoolVar(&v.AutoCompaction, "auto-compaction", v.AutoCompaction, "compact history automatically; use --auto-compaction=false for kube-apiserver")
 	flags.DurationVar(&v.HistoryRetention, "history-retention", v.HistoryRetention, "least `time` for which automatic compaction keeps history")
@@ -39,6 +47,8 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 	flags.Int64Var(&limits.EntryKeys, "max-entry-keys", limits.EntryKeys, "`number` of keys that costly writes may examine in 50 ms before further ones wait")
 	flags.Var((*sizeValue)(&limits.EntryBytes), "max-entry-size", "`size` of stored data that costly writes may touch in 50 ms before further ones wait")
 	flags.Var((*sizeValue)(&limits.KeyBytes), "max-key-size", "`size` above which a new key is refused")
+	flags.Int64Var(&limits.TxnOperations, "max-txn-ops", limits.TxnOperations, "`number` of operations in a transaction, up to 10000")
+	flags.Var((*sizeValue)(&limits.RequestBytes), "max-request-bytes", "`size` of a write request, up to 4MiB")
 	f.userRates.parseLimit, f.prefixQuotas.parseLimit = parseRate, parseByteCount
 	flags.Var(&f.userRates, "user-rate", "calls per second of a user over all members, as `USER=RATE`; 0 removes the limit; may be repeated")
 	flags.Var(&f.prefixQuotas, "prefix-quota", "size of the keys, values and history under a prefix, as `PREFIX=SIZE`; 0 removes the quota; may be repeated")
@@ -60,6 +70,8 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 		"max-entry-keys":    {MaxEntryKeys: &f.values.WorkLimits.EntryKeys},
 		"max-entry-size":    {MaxEntryBytes: &f.values.WorkLimits.EntryBytes},
 		"max-key-size":      {MaxKeyBytes: &f.values.WorkLimits.KeyBytes},
+		"max-txn-ops":       {MaxTxnOps: &f.values.WorkLimits.TxnOperations},
+		"max-request-bytes": {MaxRequestBytes: &f.values.WorkLimits.RequestBytes},
 	} {
 		if f.flags.Changed(name) {
 			proto.Merge(update, field)
@@ -81,7 +93,7 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 	case settings.FeatureVersion < 1 || settings.FeatureVersion > command.FeatureVersion:
 		return nil, fmt.Errorf("--feature-version must be from 1 to %d in this release, not %d", command.FeatureVersion, settings.FeatureVersion)
 	case settings.FeatureVersion < command.FeatureBoundedApply && settings.WorkLimits != command.WorkLimits{}:
-		return nil, fmt.Errorf("the --max-command, --max-entry and --max-key-size flags need --feature-version %d, not %d", command.FeatureBoundedApply, settings.FeatureVersion)
+		return nil, fmt.Errorf("the --max-command, --max-entry, --max-txn-ops, --max-request-bytes and --max-key-size flags need --feature-version %d, not %d", command.FeatureBoundedApply, settings.FeatureVersion)
 	default:
 		return update, cmp.Or(settings.WorkLimits.Validate(), settings.ValidateClientLimits())
 	}
@@ -93,4 +105,13 @@ func (f *settingsFlags) buildInitialSettings() (command.Settings, error) {
 		return command.Settings{}, err
 	}
 	return update.ApplyTo(command.DefaultSettings()), nil
+}
+
+// explainSettingsFlag helps with a setting that was given to `serve`, as etcd takes some of them.
+func explainSettingsFlag(subcommand *cobra.Command, err error) error {
+	settings := addSettingsFlags(pflag.NewFlagSet("", pflag.ContinueOnError), false)
+	if unknown, isUnknown := errors.AsType[*pflag.NotExistError](err); isUnknown && settings.flags.Lookup(unknown.GetSpecifiedName()) != nil {
+		return fmt.Errorf("--%s is a setting of the whole cluster: give it to `tailrace init` or `tailrace settings`", unknown.GetSpecifiedName())
+	}
+	return subcommand.Root().FlagErrorFunc()(subcommand, err)
 }

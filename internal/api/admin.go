@@ -63,6 +63,7 @@ func (s *adminService) UpdateSettings(ctx context.Context, update *adminpb.Setti
 		case err != nil:
 			return nil, err
 		case result.Err == nil:
+			s.updateMessageLimit()
 			return adminpb.NewSettings(next), nil
 		case !errors.Is(result.Err, state.ErrSettingsChanged):
 			return nil, result.Err

@@ -52,14 +52,14 @@ func changeAuth[Response response](ctx context.Context, s *authService, request 
 
 func (s *authService) newOperation(ctx context.Context, identity auth.Identity, request proto.Message) (operation *auth.Operation, err error) {
 	if !auth.HashesPassword(request) {
-		return auth.NewOperation(request)
+		return auth.NewOperation(request, s.config.BcryptCost)
 	}
 	connection, leave, err := s.hashes.admitCall(hashClient{user: identity.User}, getRemoteAddress(ctx), proto.Size(request))
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	waitErr := s.hashes.runHash(ctx, connection, func() { operation, err = auth.NewOperation(request) })
+	waitErr := s.hashes.runHash(ctx, connection, func() { operation, err = auth.NewOperation(request, s.config.BcryptCost) })
 	return operation, cmp.Or(waitErr, err)
 }
 

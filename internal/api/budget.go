@@ -16,7 +16,7 @@ import (
 const (
 	// smallResponseBytes is the size up to which a read of one key needs no reservation.
 	smallResponseBytes = 64 << 10
-	// mediumResponseBytes fits any one key.
+	// mediumResponseBytes fits any one key, unless a setting allows larger ones.
 	mediumResponseBytes = maxMessageBytes
 	// largeResponseBytes leaves room below gRPC's message limit of 2 GiB.
 	largeResponseBytes = 1536 << 20

@@ -34,7 +34,7 @@ func (m *stallMonitor) isStalled() bool {
 // mustKeepHeadroom reports whether a call that would wait for the store is refused instead. In an outage such
 // calls would otherwise take all the streams and the request memory of their connection, which stale reads need too.
 func (s *Server) mustKeepHeadroom(ctx context.Context) bool {
-	return s.waiting.stall.isStalled() && !budget.GetClient(ctx).HasRequestHeadroom(maxStreamsPerConnection/2)
+	return s.waiting.stall.isStalled() && !budget.GetClient(ctx).HasRequestHeadroom(int64(s.config.getMaxStreams()/2))
 }
 
 // Load describes how promptly a member serves its clients.

@@ -6,19 +6,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"slices"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/api/gateway"
-)
-
-// The etcd versions that the API matches. Kubernetes and Patroni select
-// features by them.
-const (
-	etcdVersion        = "3.7.4"
-	etcdClusterVersion = "3.7.0"
 )
 
 const healthTimeout = 5 * time.Second
@@ -26,38 +21,56 @@ const healthTimeout = 5 * time.Second
 var (
 	errNotServing       = errors.New("the member is starting, restoring or stopping")
 	errStoreUnreachable = errors.New("the object store is unreachable, or refuses writes")
+	errCorruptionAlarm  = errors.New("alarm activated: CORRUPT")
 )
 
 func (l *Listener) newMonitoringMux(metricsHandler http.Handler) *http.ServeMux {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", metricsHandler)
-	mux.HandleFunc("GET /version", func(writer http.ResponseWriter, _ *http.Request) {
-		gateway.WriteJSON(writer, http.StatusOK, map[string]string{"etcdserver": etcdVersion, "etcdcluster": etcdClusterVersion, "storage": etcdClusterVersion})
-	})
-	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { writeProbeResult(writer, nil) })
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
-		writeProbeResult(writer, l.checkReadiness(request))
-	})
-	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, request *http.Request) {
-		if err := l.checkHealth(request); err != nil {
-			gateway.WriteJSON(writer, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": err.Error()})
-		} else {
-			gateway.WriteJSON(writer, http.StatusOK, map[string]string{"health": "true", "reason": ""})
-		}
-	})
+	mux := gateway.Probes{
+		CheckHealth:           l.checkHealth,
+		CheckSerializableRead: l.newServerCheck(func(*Server) error { return l.checkDisk() }),
+		CheckLinearizableRead: l.newServerCheck(func(server *Server) error {
+			if !server.backend.IsStoreReachable() {
+				return errStoreUnreachable
+			}
+			return nil
+		}),
+		CheckCorruption: l.newServerCheck(func(server *Server) error {
+			if slices.ContainsFunc(server.state.Alarms(), func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_CORRUPT }) {
+				return errCorruptionAlarm
+			}
+			return nil
+		}),
+	}.NewMux()
+	mux.Handle("/metrics", metricsHandler)
 	return mux
 }
 
-func (l *Listener) checkReadiness(request *http.Request) error {
-	server := l.enterServer()
-	if server == nil {
-		return l.getStopReason()
+// newClientMux serves everything but gRPC on a client port.
+func (l *Listener) newClientMux(metricsHandler http.Handler) *http.ServeMux {
+	mux := l.newMonitoringMux(metricsHandler)
+	if l.config.EnableGateway {
+		mux.HandleFunc("/v3/", l.serveGateway)
+		mux.HandleFunc("/v3beta/", l.serveGateway)
 	}
-	defer server.httpCalls.Done()
-	if !slices.Contains(request.URL.Query()["exclude"], "linearizable_read") && !server.backend.IsStoreReachable() {
-		return errStoreUnreachable
+	if l.config.EnablePprof {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	return l.checkDisk()
+	return mux
+}
+
+// newServerCheck returns a check that also fails while no Server runs.
+func (l *Listener) newServerCheck(check func(*Server) error) func(*http.Request) error {
+	return func(*http.Request) error {
+		server := l.enterServer()
+		if server == nil {
+			return l.getStopReason()
+		}
+		defer server.httpCalls.Done()
+		return check(server)
+	}
 }
 
 func (l *Listener) checkHealth(request *http.Request) error {
@@ -102,7 +115,9 @@ func (l *Listener) serveGateway(writer http.ResponseWriter, request *http.Reques
 	defer cancel()
 	defer context.AfterFunc(server.abortCtx, func() {
 		cancel()
-		ctx.Value(connectionKey{}).(net.Conn).Close() // Interrupts a blocked read or write.
+		if conn, isHTTP1 := ctx.Value(connectionKey{}).(net.Conn); isHTTP1 {
+			conn.Close() // Interrupts a blocked read or write.
+		}
 	})()
 	server.gateway.ServeHTTP(writer, request.WithContext(ctx))
 }
@@ -128,12 +143,4 @@ func (l *Listener) setServer(server *Server) {
 	l.serverMutex.Lock()
 	defer l.serverMutex.Unlock()
 	l.server = server
-}
-
-func writeProbeResult(writer http.ResponseWriter, err error) {
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(writer, "ok")
 }

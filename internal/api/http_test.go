@@ -31,13 +31,14 @@ func TestGatewayUnaryCalls(t *testing.T) {
 		{"/v3/kv/txn", deepTxn, 400, "too many operations"},
 		{"/v3/lease/keepalive", `{"ID":1} {"ID":2}`, 200, "\"ID\":\"1\"}}\n{\"result\":"},
 		{"/v3/lease/keepalive", `nonsense`, 400, `{"error":{"code":3,"grpc_code":3,"http_code":400,"message":"invalid JSON request`},
-		{"/v3alpha/kv/range", "{}", 404, `"code":5`},
+		{"/v3/kv/unknown", "{}", 404, `"code":5`},
+		{"/v3alpha/kv/range", "{}", 404, "404 page not found"},
 	} {
 		statusCode, body := f.callHTTP(http.MethodPost, test.path, test.body)
 		require.Contains(t, body, test.expected, test.path)
 		require.Equal(t, test.statusCode, statusCode, test.path)
 	}
-	require.Equal(t, http.StatusMethodNotAllowed, f.getStatusCode("/v3/kv/range"))
+	require.Equal(t, http.StatusNotImplemented, f.getStatusCode("/v3/kv/range"))
 	require.Equal(t, http.StatusNotFound, f.getStatusCode("/debug/pprof/"))
 	require.Equal(t, http.StatusOK, startFixture(t, func(c *Config) { c.EnablePprof = true }).getStatusCode("/debug/pprof/"))
 	_, version := f.callHTTP(http.MethodGet, "/version", "")
@@ -63,6 +64,8 @@ func TestGatewayHeaders(t *testing.T) {
 	}
 	statusCode, _ := f.callHTTP(http.MethodPost, "/v3/kv/put", `{"key":"YQ=="}`, "Sec-Fetch-Site", "cross-site")
 	require.Equal(t, http.StatusForbidden, statusCode)
+	statusCode, _ = f.callHTTP(http.MethodPost, "/v3/lock/lock", `{"name":"YQ=="}`, "Grpc-Timeout", "1n")
+	require.Equal(t, http.StatusGatewayTimeout, statusCode)
 	require.EqualValues(t, 2, f.backend.machine.Revision())
 }
 

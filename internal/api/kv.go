@@ -30,6 +30,16 @@ func (s *kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStre
 		return err
 	}
 	meter := s.admission.NewMeter(s.getCaller(stream.Context()))
+	// A sort target without an order is valid in etcd. Sorting needs the whole range, which then forms one chunk.
+	if !command.IsKeyOrdered(request) {
+		return s.confirmFutureRevision(stream.Context(), func() error {
+			sorted, err := executeRead(stream.Context(), s.Server, identity, request, (*state.Machine).RangeContext)
+			if err != nil {
+				return err
+			}
+			return stream.Send(&pb.RangeStreamResponse{RangeResponse: sorted})
+		})
+	}
 	// Only the first chunk can have a future revision, so a second attempt repeats nothing.
 	return s.confirmFutureRevision(stream.Context(), func() error {
 		return s.state.RangeStreamContext(s.withScanTurns(stream.Context()), identity, request, func(chunk *pb.RangeResponse) error {

@@ -37,21 +37,21 @@ func startRangeCall(call asyncCall, request *pb.RangeRequest) error {
 }
 
 func startPutCall(call asyncCall, request *pb.PutRequest) error {
-	if err := command.ValidatePut(request); err != nil {
+	if err := call.server.getLimits().ValidatePut(request); err != nil {
 		return err
 	}
 	return startWrite(call, command.Command{Put: request})
 }
 
 func startDeleteRangeCall(call asyncCall, request *pb.DeleteRangeRequest) error {
-	if err := command.ValidateDeleteRange(request); err != nil {
+	if err := call.server.getLimits().ValidateDeleteRange(request); err != nil {
 		return err
 	}
 	return startWrite(call, command.Command{DeleteRange: request})
 }
 
 func startTxnCall(call asyncCall, request *pb.TxnRequest) error {
-	if err := command.ValidateTxn(request); err != nil {
+	if err := call.server.getLimits().ValidateTxn(request); err != nil {
 		return err
 	}
 	if command.IsReadOnlyTxn(request) {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxSmallTxnOperations is the size of the largest transaction that is not nested.
+	// maxSmallTxnOperations is the size of the largest transaction that is not nested, unless a setting allows more.
 	maxSmallTxnOperations = 3 * command.MaxTxnOperations
 	// maxProposedOperations bounds the operations of the larger ones that a member has in the log at once.
 	// Every member decodes them, at 0.4 µs each, even if apply then defers them.

@@ -4,21 +4,19 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
-	"os"
-	"strconv"
+	"slices"
+	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nilvane/tailrace/internal/api/clientport"
+	"github.com/nilvane/tailrace/internal/api/gateway"
 	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
@@ -43,13 +41,17 @@ type ListenerOptions struct {
 // Listener owns the client ports for the life of the process. Between one
 // Server and the next it answers health checks and refuses gRPC connections.
 type Listener struct {
-	config           Config
-	logger           *slog.Logger
-	metrics          *metrics
-	checkDisk        func() error
-	budget           *budget.Clients
-	clients          *clientport.Router
-	monitoring       *clientport.Router
+	config      Config
+	logger      *slog.Logger
+	metrics     *metrics
+	checkDisk   func() error
+	budget      *budget.Clients
+	clients     *clientport.Router
+	httpClients *clientport.Router
+	monitoring  *clientport.Router
+	// clientHandler serves the requests to --listen-client-urls that are not gRPC.
+	clientHandler    http.Handler
+	jwtVerifier      *jwtVerifier // nil without --auth-token
 	httpServers      []*http.Server
 	tasks            sync.WaitGroup
 	advertisedURLs   []string
@@ -66,26 +68,27 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	verifier, err := newJWTVerifier(config.AuthToken)
+	if err != nil {
+		return nil, fmt.Errorf("--auth-token: %w", err)
+	}
 	config.MaxInflightRequests = cmp.Or(config.MaxInflightRequests, getDefaultSlotCount(options.Clients.GetLimits()))
 	l := &Listener{
-		config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer), tagKey: newTagKey(time.Now()),
+		jwtVerifier: verifier, config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer), tagKey: newTagKey(time.Now()),
 		budget: options.Clients, clients: clientport.NewRouter(options.Logger, options.Clients), monitoring: clientport.NewRouter(options.Logger, options.Monitors),
+		httpClients: clientport.NewRouter(options.Logger, options.Clients),
 	}
 	options.Registerer.MustRegister(admissionCollector{l}, usageCollector{l})
-	if err := l.openPorts(); err != nil {
+	if err := l.openPorts(options.Registerer); err != nil {
 		l.Close()
 		return nil, err
 	}
-	l.serveHTTP(l.monitoring, l.newMonitoringMux(options.MetricsHandler))
-	mux := l.newMonitoringMux(options.MetricsHandler)
-	// A web page must not write through the loopback port of its visitor.
-	mux.Handle("/", http.NewCrossOriginProtection().Handler(http.HandlerFunc(l.serveGateway)))
-	if config.EnablePprof {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	l.serveHTTP(l.monitoring, gateway.AccessControl{Origins: config.CORSOrigins}.Wrap(l.newMonitoringMux(options.MetricsHandler)))
+	l.clientHandler = config.getAccessControl().Wrap(l.newClientMux(options.MetricsHandler))
+	if l.serveHTTP(l.httpClients, l.clientHandler); len(config.ListenHTTPURLs) > 0 {
+		l.clientHandler = http.NotFoundHandler()
 	}
-	l.serveHTTP(l.clients, mux)
+	l.serveHTTP(l.clients, l.clientHandler)
 	return l, nil
 }
 
@@ -101,32 +104,31 @@ func (l *Listener) Close() {
 		server.Close()
 	}
 	l.clients.Close()
+	l.httpClients.Close()
 	l.monitoring.Close()
 	l.tasks.Wait()
 }
 
-func (l *Listener) openPorts() error {
+func (l *Listener) openPorts(registerer prometheus.Registerer) error {
 	config := &l.config
-	clientEndpoints, err := config.resolveEndpoints("--listen-client-urls", config.ListenURLs)
+	clientEndpoints, clientErr := config.resolveEndpoints("--listen-client-urls", config.ListenURLs)
+	httpEndpoints, httpErr := config.resolveEndpoints("--listen-client-http-urls", config.ListenHTTPURLs)
+	monitoringEndpoints, monitoringErr := config.resolveEndpoints("--listen-metrics-urls", config.ListenMetricsURLs)
+	tlsOptions, tlsErr := config.buildTLSOptions()
+	err := cmp.Or(tlsErr, clientErr, httpErr, monitoringErr)
 	if err != nil {
 		return err
 	}
-	monitoringEndpoints, err := config.resolveEndpoints("--listen-metrics-urls", config.ListenMetricsURLs)
-	if err != nil {
-		return err
-	}
-	if l.needsAuthEnabled, err = config.checkExposure(clientEndpoints); err != nil {
+	if l.needsAuthEnabled, err = config.checkExposure(slices.Concat(clientEndpoints, httpEndpoints)); err != nil {
 		return err
 	}
 	var certificates *clientport.Certificates
 	if config.CertFile != "" {
-		certificates, err = clientport.LoadCertificates(clientport.TLSOptions{
-			CertificateFile: config.CertFile, KeyFile: config.KeyFile,
-			TrustedCAFile: config.TrustedCAFile, MinVersion: tlsVersions[config.TLSMinVersion], WaitForHandshake: l.waitForHandshake,
-		}, l.logger)
-		if err != nil {
+		tlsOptions.WaitForHandshake = l.waitForHandshake
+		if certificates, err = clientport.LoadCertificates(tlsOptions, l.logger); err != nil {
 			return err
 		}
+		registerer.MustRegister(certificateCollector{certificates})
 	}
 	if l.advertisedURLs, err = listenOnEndpoints(l.clients, clientEndpoints, certificates); err != nil {
 		return fmt.Errorf("--listen-client-urls: %w", err)
@@ -134,45 +136,37 @@ func (l *Listener) openPorts() error {
 	if len(config.AdvertiseURLs) > 0 {
 		l.advertisedURLs = config.AdvertiseURLs
 	}
+	if _, err = listenOnEndpoints(l.httpClients, httpEndpoints, certificates); err != nil {
+		return fmt.Errorf("--listen-client-http-urls: %w", err)
+	}
 	if _, err = listenOnEndpoints(l.monitoring, monitoringEndpoints, certificates); err != nil {
 		return fmt.Errorf("--listen-metrics-urls: %w", err)
 	}
 	return nil
 }
 
-// listenOnEndpoints returns URLs that reach the ports, also if an endpoint has
-// port 0 or the unspecified address.
-func listenOnEndpoints(router *clientport.Router, endpoints []endpoint, certificates *clientport.Certificates) ([]string, error) {
-	var urls []string
-	for _, endpoint := range endpoints {
-		var endpointCertificates *clientport.Certificates
-		if endpoint.usesTLS() {
-			endpointCertificates = certificates
-		}
-		bound, err := router.Listen(endpoint.address.String(), endpointCertificates)
-		if errors.Is(err, syscall.EADDRINUSE) {
-			return nil, fmt.Errorf("%w: stop the process that uses the port, or choose another port", err)
-		}
-		if err != nil {
-			return nil, err
-		}
-		host := endpoint.url.Hostname()
-		if bound.IP.IsUnspecified() {
-			if host, err = os.Hostname(); err != nil {
-				return nil, err
-			}
-		}
-		urls = append(urls, endpoint.url.Scheme+"://"+net.JoinHostPort(host, strconv.Itoa(bound.Port)))
-	}
-	return urls, nil
-}
-
+// connectionKey marks the context of a request that is not gRPC. Over HTTP/1.1 its value is the net.Conn.
 type connectionKey struct{}
+
+// serveHTTP2 serves a request that shares its connection with gRPC calls.
+func (l *Listener) serveHTTP2(writer http.ResponseWriter, request *http.Request) {
+	l.clientHandler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), connectionKey{}, struct{}{})))
+}
 
 func (l *Listener) serveHTTP(router *clientport.Router, handler http.Handler) {
 	var clients sync.Map // From net.Conn to *budget.Client.
 	server := &http.Server{
-		Handler:           handler,
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			// A proxy gets HTTP/1.1 while no Server runs, and must not keep that connection for gRPC.
+			if request.TLS != nil && (!l.IsServing() || strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc")) {
+				writer.Header().Set("Connection", "close")
+			}
+			handler.ServeHTTP(writer, request)
+			// A WebSocket keeps its part of the budget until its handler has closed it.
+			if _, isTracked := clients.Load(request.Context().Value(connectionKey{})); !isTracked {
+				budget.GetClient(request.Context()).Close()
+			}
+		}),
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -189,7 +183,9 @@ func (l *Listener) serveHTTP(router *clientport.Router, handler http.Handler) {
 				client.SetCallCount(1)
 			case http.StateNew, http.StateIdle:
 				client.SetCallCount(0)
-			case http.StateClosed, http.StateHijacked:
+			case http.StateHijacked:
+				clients.Delete(conn)
+			case http.StateClosed:
 				clients.Delete(conn)
 				client.Close()
 			}

@@ -63,7 +63,7 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 		leaseID = granted.ID
 	}
 	put := &pb.PutRequest{Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Value: value, Lease: leaseID, PrevKv: true}
-	if err := command.ValidatePut(put); err != nil {
+	if err := s.getLimits().ValidatePut(put); err != nil {
 		return nil, nil, err
 	}
 	call := s.newCandidacy(ctx, name, put, attempts.putID)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/gateway"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -26,7 +27,7 @@ func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*
 	// The two sizes are equal because no space waits for a defragmentation.
 	size := s.state.UsedBytes()
 	response := &pb.StatusResponse{
-		Header: header, Version: etcdVersion, StorageVersion: etcdClusterVersion,
+		Header: header, Version: gateway.EtcdVersion, StorageVersion: gateway.EtcdClusterVersion,
 		DbSize: size, DbSizeInUse: size, DbSizeQuota: s.state.Settings().QuotaBytes,
 		RaftIndex: position, RaftAppliedIndex: position, RaftTerm: header.RaftTerm,
 		DowngradeInfo: &pb.DowngradeInfo{},

@@ -14,9 +14,9 @@ import (
 type metrics struct {
 	handled  *prometheus.CounterVec
 	duration *prometheus.HistogramVec
-	// loginHashes and slowCalls have no equivalent in etcd.
-	loginHashes, slowCalls prometheus.Counter
-	stages                 *stageMetrics
+	// The remaining metrics have names of their own.
+	loginHashes, slowCalls, failedWrites prometheus.Counter
+	stages                               *stageMetrics
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -29,10 +29,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "grpc_server_handling_seconds", Help: "Duration of unary client calls.",
 			Buckets: []float64{.001, .01, .025, .05, .075, .1, .15, .25, .5, 1, 5},
 		}, []string{"grpc_type", "grpc_service", "grpc_method"}),
-		loginHashes: prometheus.NewCounter(prometheus.CounterOpts{Name: "tailrace_login_hashes_total", Help: "Logins that computed a password hash."}),
-		slowCalls:   prometheus.NewCounter(prometheus.CounterOpts{Name: "tailrace_slow_requests_total", Help: "Calls that took longer than --warning-unary-request-duration."}),
+		loginHashes:  prometheus.NewCounter(prometheus.CounterOpts{Name: "tailrace_login_hashes_total", Help: "Logins that computed a password hash."}),
+		failedWrites: prometheus.NewCounter(prometheus.CounterOpts{Name: "tailrace_writes_failed_total", Help: "Proposed writes that got no result from the log in time."}),
+		slowCalls:    prometheus.NewCounter(prometheus.CounterOpts{Name: "tailrace_slow_requests_total", Help: "Calls that took longer than --warning-unary-request-duration."}),
 	}
-	registerer.MustRegister(m.handled, m.duration, m.loginHashes, m.slowCalls)
+	registerer.MustRegister(m.handled, m.duration, m.loginHashes, m.slowCalls, m.failedWrites)
 	return m
 }
 

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,11 +29,12 @@ import (
 )
 
 const (
-	// maxMessageBytes exceeds the request limit, so that a request just above
-	// that limit gets etcd's error instead of gRPC's.
-	maxMessageBytes = command.MaxRequestBytes + 512<<10
-	// maxJSONMessageBytes allows for base64.
-	maxJSONMessageBytes = 2 * maxMessageBytes
+	// messageOverheadBytes lets a request just above its limit get etcd's error instead of gRPC's.
+	messageOverheadBytes = 512 << 10
+	// maxMessageBytes goes with the default limit of a request.
+	maxMessageBytes = command.MaxRequestBytes + messageOverheadBytes
+	// maxJSONMessageBytes allows for base64 at any limit.
+	maxJSONMessageBytes = command.MaxRequestBytesLimit * 3 / 2
 	// maxStreamsPerConnection is far above what a client needs. It waits for a free one.
 	maxStreamsPerConnection = 20_000
 	monitorInterval         = 100 * time.Millisecond
@@ -118,7 +120,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers,
 		usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
-		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second},
+		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second, outside: l.jwtVerifier},
 	}
 	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {
 		return nil, errors.New("--listen-client-urls has an address beyond loopback, but clients are not authenticated: " +
@@ -133,9 +135,11 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.gateway = gateway.New(codec{}, maxJSONMessageBytes, metadataKeys)
 	s.grpc = transport.New(transport.Config{
 		TakeClient: l.clients.TakeClient, RequestRefusal: errTooManyRequests, StreamRefusal: errNoStreamMemory, MetadataKeys: metadataKeys,
-		Codec: codec{}, MaxMessageBytes: maxMessageBytes, MaxStreams: maxStreamsPerConnection, HandshakeTimeout: httpHeaderTimeout,
+		Codec: codec{}, MaxMessageBytes: maxMessageBytes, MaxStreams: l.config.getMaxStreams(), HandshakeTimeout: httpHeaderTimeout,
 		MinPingInterval: l.config.KeepaliveMinTime, KeepaliveInterval: l.config.KeepaliveInterval, KeepaliveTimeout: l.config.KeepaliveTimeout,
+		HTTPHandler: http.HandlerFunc(l.serveHTTP2),
 	})
+	s.updateMessageLimit()
 	s.registerServices(registrar{s})
 	s.registerAsyncMethods()
 	s.registerProbe(generation.Zone)
@@ -188,7 +192,13 @@ func (s *Server) Stop(ctx context.Context) {
 	s.tasks.Wait()
 }
 
-// monitorStore presents an unreachable store as the loss of etcd's leader.
+func (s *Server) getLimits() command.WorkLimits { return s.state.Settings().WorkLimits }
+
+func (s *Server) updateMessageLimit() {
+	s.grpc.SetMaxMessageBytes(int(s.getLimits().GetRequestBytes()) + messageOverheadBytes)
+}
+
+// monitorStore presents an unreachable store as the loss of etcd's leader. It also follows the limit of a request.
 func (s *Server) monitorStore(endLeadership context.CancelFunc) {
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
@@ -198,7 +208,7 @@ func (s *Server) monitorStore(endLeadership context.CancelFunc) {
 			return
 		case <-ticker.C:
 		}
-		if s.backend.IsStoreReachable() {
+		if s.updateMessageLimit(); s.backend.IsStoreReachable() {
 			servingStatus := grpc_health_v1.HealthCheckResponse_SERVING
 			if s.listener.checkDisk() != nil {
 				servingStatus = grpc_health_v1.HealthCheckResponse_NOT_SERVING

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/api/gateway"
 	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/backup"
@@ -45,7 +46,7 @@ type snapshotWriter struct {
 
 func (w snapshotWriter) Write(data []byte) (int, error) {
 	for blob := range slices.Chunk(data, maxSnapshotBlobBytes) {
-		if err := w.stream.Send(&pb.SnapshotResponse{Header: w.header, Blob: blob, Version: etcdClusterVersion}); err != nil {
+		if err := w.stream.Send(&pb.SnapshotResponse{Header: w.header, Blob: blob, Version: gateway.EtcdClusterVersion}); err != nil {
 			return 0, err
 		}
 	}

@@ -12,7 +12,9 @@ import (
 // tokenCache saves the signature check, and extends a token on this member at
 // each use. Some clients never authenticate again, and rely on etcd doing that.
 type tokenCache struct {
-	ttl     time.Duration
+	ttl time.Duration
+	// outside is nil unless --auth-token names a key.
+	outside *jwtVerifier
 	entries sync.Map // token to *cachedToken
 }
 
@@ -21,6 +23,8 @@ type cachedToken struct {
 	// verifiedAt is a time at which the token's own expiry had not passed.
 	verifiedAt time.Time
 	authState  *auth.State
+	// expiresAt is set for an outside token, which no use extends.
+	expiresAt time.Time
 	// usedAfter is the time.Duration from verifiedAt to the last use.
 	usedAfter atomic.Int64
 }
@@ -33,16 +37,20 @@ func (c *tokenCache) verifyToken(token string, authState *auth.State, now time.T
 	value, _ := c.entries.Load(token)
 	entry, _ := value.(*cachedToken)
 	verifiedAt := now
-	isFresh := entry != nil && entry.getIdleTime(now) < c.ttl
+	isFresh := entry != nil && entry.getIdleTime(now) < c.ttl && (entry.expiresAt.IsZero() || now.Before(entry.expiresAt))
 	if isFresh {
 		verifiedAt = entry.verifiedAt
 	}
 	if !isFresh || entry.authState != authState {
-		identity, err := authState.VerifyToken(token, verifiedAt)
+		var err error
+		if entry = (&cachedToken{verifiedAt: verifiedAt, authState: authState}); c.outside != nil && isJWT(token) {
+			entry.identity, entry.expiresAt, err = c.outside.verifyToken(token, now)
+		} else {
+			entry.identity, err = authState.VerifyToken(token, verifiedAt)
+		}
 		if err != nil {
 			return auth.Identity{}, err
 		}
-		entry = &cachedToken{identity: identity, verifiedAt: verifiedAt, authState: authState}
 		defer c.entries.Store(token, entry)
 	}
 	entry.usedAfter.Store(int64(now.Sub(verifiedAt)))

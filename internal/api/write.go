@@ -93,6 +93,7 @@ func (w *asyncWrite) propose(identity auth.Identity) error {
 func (w *asyncWrite) resume(results []state.Result, err error) {
 	w.server.admission.FinishWrite(w.applyCost)
 	if err != nil {
+		w.server.listener.metrics.failedWrites.Inc()
 		w.finish(nil, err)
 		return
 	}

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
+	"path"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -76,7 +78,7 @@ func (m *member) run(ctx context.Context) error {
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), m.store.Collector())
 	var err error
 	m.listener, err = api.Listen(m.config.API, api.ListenerOptions{
-		Logger: m.logger, Registerer: metrics, MetricsHandler: promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}),
+		Logger: m.logger, Registerer: metrics, MetricsHandler: promhttp.HandlerFor(etcdGatherer{metrics}, promhttp.HandlerOpts{}),
 		Clients: m.clients, Monitors: m.monitors, CheckDisk: m.checkDisk,
 	})
 	if err != nil {
@@ -111,6 +113,9 @@ func deriveName(clientURL string) (string, error) {
 	hostname, err := os.Hostname()
 	if err != nil {
 		return "", fmt.Errorf("derive the default of --name: %w", err)
+	}
+	if strings.HasPrefix(clientURL, "unix") {
+		return hostname + "-" + path.Base(clientURL), nil
 	}
 	parsed, err := url.Parse(clientURL)
 	if err != nil {

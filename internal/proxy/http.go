@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"go.etcd.io/etcd/api/v3/version"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/nilvane/tailrace/internal/api/gateway"
@@ -15,7 +14,8 @@ import (
 var errNoReadyMember = errors.New("no member is ready")
 
 func (p *proxy) newHTTPHandler(jsonGateway http.Handler) http.Handler {
-	mux := http.NewServeMux()
+	checkReadiness := func(request *http.Request) error { return p.checkReadiness(request.Context()) }
+	mux := gateway.Probes{CheckHealth: checkReadiness, CheckSerializableRead: checkReadiness, CheckLinearizableRead: checkReadiness}.NewMux()
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if request.ContentLength < 0 {
 			// net/http would otherwise hold a refusal back until the body has ended.
@@ -23,26 +23,7 @@ func (p *proxy) newHTTPHandler(jsonGateway http.Handler) http.Handler {
 		}
 		jsonGateway.ServeHTTP(writer, request)
 	})
-	mux.HandleFunc("GET /version", func(writer http.ResponseWriter, _ *http.Request) {
-		clusterVersion := version.APIVersion + ".0"
-		gateway.WriteJSON(writer, http.StatusOK, map[string]string{"etcdserver": version.Version, "etcdcluster": clusterVersion, "storage": clusterVersion})
-	})
-	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
-		if err := p.checkReadiness(request.Context()); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		} else {
-			fmt.Fprintln(writer, "ok")
-		}
-	})
-	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, request *http.Request) {
-		if err := p.checkReadiness(request.Context()); err != nil {
-			gateway.WriteJSON(writer, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": err.Error()})
-		} else {
-			gateway.WriteJSON(writer, http.StatusOK, map[string]string{"health": "true", "reason": ""})
-		}
-	})
-	return mux
+	return gateway.AccessControl{}.Wrap(mux)
 }
 
 // checkReadiness succeeds if callers are admitted and any member is ready.

@@ -3,16 +3,15 @@ package proxy
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"os"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/api/clientport"
 )
 
 const (
@@ -31,7 +30,7 @@ type port struct {
 
 func openPort(text string) (port, error) {
 	if path, isUnix := strings.CutPrefix(text, "unix://"); isUnix && path != "" {
-		listener, err := listenUnix(path)
+		listener, err := clientport.ListenUnix(path)
 		return port{listener, text}, err
 	}
 	// The proxy has no TLS and no access control of its own.
@@ -44,18 +43,6 @@ func openPort(text string) (port, error) {
 		return port{}, err
 	}
 	return port{listener, "http://" + listener.Addr().String()}, nil
-}
-
-// listenUnix replaces the socket of a proxy that was killed, but no live socket or other file.
-func listenUnix(path string) (net.Listener, error) {
-	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == os.ModeSocket {
-		if conn, err := net.Dial("unix", path); err == nil {
-			conn.Close()
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			_ = os.Remove(path) // Listen reports a path that is still in use.
-		}
-	}
-	return net.Listen("unix", path)
 }
 
 // caller describes the connection of a client. It is that connection's remote address,

@@ -33,9 +33,9 @@ import (
 )
 
 const (
-	// maxMessageBytes and maxJSONMessageBytes are the members' limits.
-	maxMessageBytes     = command.MaxRequestBytes + 512<<10
-	maxJSONMessageBytes = 2 * maxMessageBytes
+	// maxMessageBytes and maxJSONMessageBytes are the members' limits at their highest setting.
+	maxMessageBytes     = command.MaxRequestBytesLimit + 512<<10
+	maxJSONMessageBytes = command.MaxRequestBytesLimit * 3 / 2
 	// streamWindowBytes is what the proxy buffers for a stream that is not being read.
 	streamWindowBytes     = 512 << 10
 	connectionWindowBytes = 4 << 20

@@ -255,7 +255,7 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 func (a *applier) applyCommand(c *command.Command) (proto.Message, error) {
 	a.hasClientCommand = a.hasClientCommand || c.Kind().IsFromClient()
 	a.identity, a.plannedPutBytes = c.Identity, 0
-	err := c.Validate()
+	err := c.Validate(a.settings.WorkLimits)
 	if err == nil {
 		err = a.authorize(c)
 	}

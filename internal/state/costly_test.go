@@ -216,7 +216,7 @@ func TestCostlyRequestsStayWithinBounds(t *testing.T) {
 				for range 1 + r.generator.IntN(2)*r.generator.IntN(6) {
 					c := r.generator.DrawCommand()
 					if c.Txn != nil {
-						require.NoError(t, command.ValidateTxn(c.Txn))
+						require.NoError(t, command.WorkLimits{}.ValidateTxn(c.Txn))
 					}
 					commands = append(commands, c)
 				}

@@ -119,7 +119,7 @@ func (m *Machine) ReadResponse(ctx context.Context, d *DeferredResponse, maxByte
 	maxBytes = min(cmp.Or(maxBytes, maxDeferredResponseBytes), maxDeferredResponseBytes)
 	q := m.newReadQuery(ctx, history, maxBytes)
 	changes := &overlay{Reader: q.reader, baseRevision: d.baseRevision}
-	q.reader = changes
+	q.reader, q.isInWrite = changes, true
 	response := proto.Clone(d.outline)
 	err = q.finishRead(visitOperations(d.operation, response, func(operation *pb.RequestOp, response proto.Message) error {
 		if !q.budget.examine(lookupCost) {

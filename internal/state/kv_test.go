@@ -133,7 +133,7 @@ func computeRange(request *pb.RangeRequest, all *pb.RangeResponse) *pb.RangeResp
 	if request.Limit > 0 && len(expected.Kvs) > int(request.Limit) {
 		expected.Kvs, expected.More = expected.Kvs[:request.Limit], true
 	}
-	trimKeyValues(request, expected.Kvs)
+	trimKeyValues(request, expected.Kvs, false)
 	return expected
 }
 

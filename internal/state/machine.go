@@ -168,7 +168,7 @@ func (m *Machine) load(readOnly bool) error {
 		}
 	}
 	a.meter.configure(&a.settings)
-	a.query.meter, a.eventLimit = &a.meter, defaultEventLimit
+	a.query.meter, a.query.isInWrite, a.eventLimit = &a.meter, true, defaultEventLimit
 	if a.auth, err = readAuth(view); err != nil {
 		return err
 	}

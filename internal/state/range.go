@@ -19,6 +19,8 @@ type query struct {
 	// meter is disabled outside apply.
 	meter    *workMeter
 	comparer comparer
+	// isInWrite is set in apply, and while a deferred response is read.
+	isInWrite bool
 	// path is reused by executeTxn.
 	path []bool
 	// compareBuffer and rangeBuffer may be nil. With rangeBuffer, the query has one range.
@@ -86,7 +88,7 @@ func (q *query) executeRange(request *pb.RangeRequest) (*pb.RangeResponse, error
 	if err != nil {
 		return nil, err
 	}
-	trimKeyValues(request, response.Kvs)
+	trimKeyValues(request, response.Kvs, q.isInWrite)
 	return response, nil
 }
 
@@ -94,15 +96,15 @@ func newStoreQuery(request *pb.RangeRequest) mvcc.Query {
 	return mvcc.Query{Key: request.Key, End: request.RangeEnd, Revision: request.Revision, KeysOnly: request.KeysOnly}
 }
 
-// trimKeyValues removes what etcd 3.7 omits from a keys-only response: the value,
-// and also the lease unless the keys are sorted by value.
-func trimKeyValues(request *pb.RangeRequest, keyValues []*mvccpb.KeyValue) {
+// trimKeyValues removes the values from a keys-only response. The lease stays as in etcd 3.4, on which
+// clients rely. In a write, whose response is a result of apply, the rule of etcd 3.7 and release 0.1.2 holds.
+func trimKeyValues(request *pb.RangeRequest, keyValues []*mvccpb.KeyValue, isInWrite bool) {
 	if !request.KeysOnly {
 		return
 	}
 	for _, keyValue := range keyValues {
 		keyValue.Value = nil
-		if request.SortTarget != pb.RangeRequest_VALUE {
+		if isInWrite && request.SortTarget != pb.RangeRequest_VALUE {
 			keyValue.Lease = 0
 		}
 	}

@@ -208,7 +208,7 @@ func (s *rangeStream) readChunk(view mvcc.Reader) (*pb.RangeResponse, error) {
 	}); err != nil {
 		return nil, err
 	}
-	trimKeyValues(s.request, chunk.Kvs)
+	trimKeyValues(s.request, chunk.Kvs, false)
 	if len(chunk.Kvs) != 0 {
 		s.remaining.Key = slices.Concat(chunk.Kvs[len(chunk.Kvs)-1].Key, []byte{0})
 	}

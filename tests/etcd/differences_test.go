@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 // The tests in this file cover requests that the generator avoids, because etcd answers them wrongly.
@@ -24,6 +26,27 @@ func TestSortTargetWithoutOrderDiffersFromEtcd(t *testing.T) {
 	}
 	require.Equal(t, "b", getOldestKey(pb.NewKVClient(c.reference)))
 	require.Equal(t, "c", getOldestKey(pb.NewKVClient(c.drawMember())))
+	chunk, err := testassert.RequireOK(pb.NewKVClient(c.drawMember()).RangeStream(t.Context(), request))(t).Recv()
+	require.NoError(t, err)
+	require.Equal(t, "c", string(chunk.RangeResponse.Kvs[0].Key))
+}
+
+// etcd 3.7 omits the lease, which 3.4 returns and Vitess needs.
+func TestKeysOnlyRangeHasLease(t *testing.T) {
+	t.Parallel()
+	conn := dial(t, startTailrace(t).Endpoints()[0])
+	client, key := pb.NewKVClient(conn), []byte("a")
+	lease := testassert.RequireOK(pb.NewLeaseClient(conn).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 600}))(t).ID
+	request := &pb.RangeRequest{Key: key, RangeEnd: []byte("b"), KeysOnly: true}
+	testassert.RequireOK(client.Put(t.Context(), &pb.PutRequest{Key: key, Value: key, Lease: lease}))(t)
+	txn := testassert.RequireOK(client.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestRange{RequestRange: request}},
+	}}))(t)
+	chunk := testassert.RequireOK(testassert.RequireOK(client.RangeStream(t.Context(), request))(t).Recv())(t)
+	for _, response := range []*pb.RangeResponse{txn.Responses[0].GetResponseRange(), testassert.RequireOK(client.Range(t.Context(), request))(t), chunk.RangeResponse} {
+		require.Equal(t, lease, response.Kvs[0].Lease)
+		require.Empty(t, response.Kvs[0].Value)
+	}
 }
 
 // This transaction passes validation, because the delete is unbounded, and makes etcd panic in apply.

@@ -92,6 +92,7 @@ func (c *comparison) compareCall(member *grpc.ClientConn, request proto.Message,
 	description := fmt.Sprintf("%T %.1500s\nat revision %d, compacted at %d", request, abbreviateValues(fmt.Sprint(request)), c.revision, c.compactedRevision)
 	require.Equal(c.t, status.Convert(expectedErr).String(), status.Convert(actualErr).String(), description)
 	if expectedErr == nil {
+		clearKeysOnlyLeases(request, actual)
 		c.requireNoDifference(expected, actual, description)
 		c.revision = max(c.revision, expected.GetHeader().GetRevision())
 	}
@@ -136,6 +137,27 @@ func compareUnary[Client any, Request proto.Message, Response response](
 		}
 		return result, err
 	})
+}
+
+// clearKeysOnlyLeases removes the leases that etcd 3.7 omits. TestKeysOnlyRangeHasLease covers them.
+func clearKeysOnlyLeases(request, result proto.Message) {
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		for _, keyValue := range result.(*pb.RangeResponse).GetKvs() {
+			if request.KeysOnly && request.SortTarget != pb.RangeRequest_VALUE {
+				keyValue.Lease = 0
+			}
+		}
+	case *pb.TxnRequest:
+		txn, branch := result.(*pb.TxnResponse), request.GetFailure()
+		if txn.GetSucceeded() {
+			branch = request.GetSuccess()
+		}
+		for index, operation := range txn.GetResponses() {
+			clearKeysOnlyLeases(branch[index].GetRequestRange(), operation.GetResponseRange())
+			clearKeysOnlyLeases(branch[index].GetRequestTxn(), operation.GetResponseTxn())
+		}
+	}
 }
 
 // normalizeResponse sorts lists that have no specified order, and rounds a remaining TTL up to the granted one.
@@ -220,7 +242,7 @@ func (c *comparison) compareRandomRequest() error {
 	case choice < 42:
 		return c.compareRange(c.drawRange())
 	case choice < 47:
-		return c.compareRangeStream(c.drawRangeStream())
+		return c.compareRangeStream(c.drawRange())
 	case choice < 52:
 		return compareUnary(c, c.drawMember(), pb.NewKVClient, pb.KVClient.DeleteRange, c.drawDeleteRange())
 	case choice < 82:

@@ -102,14 +102,6 @@ func hasImplicitSortOrder(request *pb.RangeRequest) bool {
 	return request.SortOrder == pb.RangeRequest_NONE && request.SortTarget != pb.RangeRequest_KEY
 }
 
-func (g *generator) drawRangeStream() *pb.RangeRequest {
-	request := g.drawRange()
-	if hasImplicitSortOrder(request) {
-		request.SortOrder = pb.RangeRequest_ASCEND
-	}
-	return request
-}
-
 func (g *generator) drawPut() *pb.PutRequest {
 	request := &pb.PutRequest{Key: g.drawKey(), PrevKv: g.drawBool(40), IgnoreValue: g.drawBool(6), IgnoreLease: g.drawBool(6)}
 	if !request.IgnoreValue || g.drawBool(10) {

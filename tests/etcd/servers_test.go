@@ -17,6 +17,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
 const (
@@ -33,7 +34,16 @@ func startTailrace(t *testing.T) *testcluster.Cluster {
 }
 
 // startEtcd starts one etcd member in this process and returns its endpoint.
-func startEtcd(t testing.TB) string {
+func startEtcd(t testing.TB) string { return startConfiguredEtcd(t, func(*embed.Config) {}) }
+
+// startEtcdWithGateway fixes the port, because etcd's gateway dials the configured one.
+func startEtcdWithGateway(t *testing.T) string {
+	return startConfiguredEtcd(t, func(config *embed.Config) {
+		config.ListenClientUrls, config.EnableGRPCGateway = []url.URL{{Scheme: "http", Host: teststore.ReserveAddress(t)}}, true
+	})
+}
+
+func startConfiguredEtcd(t testing.TB, configure func(*embed.Config)) string {
 	ephemeral := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config := embed.NewConfig()
 	config.Dir = t.TempDir()
@@ -44,6 +54,7 @@ func startEtcd(t testing.TB) string {
 	config.UnsafeNoFsync = true
 	config.QuotaBackendBytes = 8 << 30
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	configure(config)
 	server, err := embed.StartEtcd(config)
 	require.NoError(t, err)
 	t.Cleanup(server.Close)

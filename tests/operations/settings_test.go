@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
@@ -83,4 +85,43 @@ func TestSettingsRefuseBadInputAndOtherUsers(t *testing.T) {
 	_, err := adminpb.NewAdminClient(root.ActiveConnection()).UpdateSettings(t.Context(), &adminpb.Settings{FeatureVersion: new(uint64(99))})
 	assert.ErrorContains(t, err, "invalid settings")
 	assert.Equal(t, command.DefaultSettings(), readSettings(t, c, "--user", "root", "--password", rootPassword))
+}
+
+func TestRequestLimitsAreSettings(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 2})
+	newClient := func(member *testcluster.Member) *clientv3.Client {
+		return testcluster.NewClient(t, clientv3.Config{Endpoints: []string{member.Endpoint()}, MaxCallSendMsgSize: 8 << 20})
+	}
+	client, value := newClient(c.Members[0]), strings.Repeat("x", command.MaxRequestBytesLimit-100)
+	var puts []clientv3.Op
+	for index := range 10_000 {
+		puts = append(puts, clientv3.OpPut(fmt.Sprint("key/", index), ""))
+	}
+	commit := func(operations ...clientv3.Op) error {
+		_, err := client.Txn(t.Context()).Then(operations...).Commit()
+		return err
+	}
+	require.ErrorIs(t, commit(puts...), rpctypes.ErrTooManyOps)
+	require.ErrorIs(t, commit(clientv3.OpPut("large", value[:1_900_000])), rpctypes.ErrRequestTooLarge)
+
+	readSettings(t, c, "--max-txn-ops", "10000", "--max-request-bytes", "4194304", "--quota-backend-bytes", "8589934592")
+	require.NoError(t, commit(puts...))
+	require.ErrorIs(t, commit(clientv3.OpTxn(nil, puts[:200], nil)), rpctypes.ErrTooManyOps)
+	events := c.Members[1].NewClient().Watch(t.Context(), "large", clientv3.WithRev(1))
+	testassert.RequireOK(client.Put(t.Context(), "large", value))(t)
+	require.Len(t, (<-events).Events[0].Kv.Value, len(value))
+	testassert.RequireOK(client.Put(t.Context(), "large", "", clientv3.WithIgnoreValue()))(t)
+	require.Len(t, testassert.RequireOK(client.Put(t.Context(), "large", value, clientv3.WithPrevKV()))(t).PrevKv.Value, len(value))
+	require.Len(t, testassert.RequireOK(c.Members[1].NewClient().Get(t.Context(), "large"))(t).Kvs[0].Value, len(value))
+
+	// The default limit grows to fit the values that a new cluster starts with.
+	assert.EqualValues(t, 8<<30, readSettings(t, c, "--max-request-bytes", "0").QuotaBytes)
+	store := teststore.Start(t, teststore.Devstore)
+	requireSuccess(t, store, "restore", saveBackup(t, client))
+	restored := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store})
+	testassert.RequireOK(newClient(restored.Members[0]).Put(t.Context(), "large", value))(t)
+
+	assert.Contains(t, requireFailure(t, c.Store, "settings", "--max-request-bytes", "10485760"), "--max-request-bytes must be from 1024 to 4194304")
+	assert.Contains(t, requireFailure(t, c.Store, "serve", "--max-txn-ops", "1024"), "--max-txn-ops is a setting of the whole cluster")
 }

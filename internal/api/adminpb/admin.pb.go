@@ -38,6 +38,8 @@ type Settings struct {
 	MaxEntryKeys    *int64 `protobuf:"varint,8,opt,name=max_entry_keys,json=maxEntryKeys,proto3,oneof" json:"max_entry_keys,omitempty"`
 	MaxEntryBytes   *int64 `protobuf:"varint,9,opt,name=max_entry_bytes,json=maxEntryBytes,proto3,oneof" json:"max_entry_bytes,omitempty"`
 	MaxKeyBytes     *int64 `protobuf:"varint,10,opt,name=max_key_bytes,json=maxKeyBytes,proto3,oneof" json:"max_key_bytes,omitempty"`
+	MaxTxnOps       *int64 `protobuf:"varint,22,opt,name=max_txn_ops,json=maxTxnOps,proto3,oneof" json:"max_txn_ops,omitempty"`
+	MaxRequestBytes *int64 `protobuf:"varint,23,opt,name=max_request_bytes,json=maxRequestBytes,proto3,oneof" json:"max_request_bytes,omitempty"`
 	// This needs feature version 3 too. Zero keeps only what members need.
 	RecoveryWindowNanoseconds *int64 `protobuf:"varint,11,opt,name=recovery_window_nanoseconds,json=recoveryWindowNanoseconds,proto3,oneof" json:"recovery_window_nanoseconds,omitempty"`
 	// These need feature version 3 too. A request changes only the names that it has, and zero removes a limit.
@@ -143,6 +145,20 @@ func (x *Settings) GetMaxEntryBytes() int64 {
 func (x *Settings) GetMaxKeyBytes() int64 {
 	if x != nil && x.MaxKeyBytes != nil {
 		return *x.MaxKeyBytes
+	}
+	return 0
+}
+
+func (x *Settings) GetMaxTxnOps() int64 {
+	if x != nil && x.MaxTxnOps != nil {
+		return *x.MaxTxnOps
+	}
+	return 0
+}
+
+func (x *Settings) GetMaxRequestBytes() int64 {
+	if x != nil && x.MaxRequestBytes != nil {
+		return *x.MaxRequestBytes
 	}
 	return 0
 }
@@ -397,7 +413,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\xa5\b\n" +
+	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\xa1\t\n" +
 	"\bSettings\x12,\n" +
 	"\x0ffeature_version\x18\x01 \x01(\x04H\x00R\x0efeatureVersion\x88\x01\x01\x12,\n" +
 	"\x0fauto_compaction\x18\x02 \x01(\bH\x01R\x0eautoCompaction\x88\x01\x01\x12G\n" +
@@ -410,9 +426,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x0emax_entry_keys\x18\b \x01(\x03H\aR\fmaxEntryKeys\x88\x01\x01\x12+\n" +
 	"\x0fmax_entry_bytes\x18\t \x01(\x03H\bR\rmaxEntryBytes\x88\x01\x01\x12'\n" +
 	"\rmax_key_bytes\x18\n" +
-	" \x01(\x03H\tR\vmaxKeyBytes\x88\x01\x01\x12C\n" +
-	"\x1brecovery_window_nanoseconds\x18\v \x01(\x03H\n" +
-	"R\x19recoveryWindowNanoseconds\x88\x01\x01\x12B\n" +
+	" \x01(\x03H\tR\vmaxKeyBytes\x88\x01\x01\x12#\n" +
+	"\vmax_txn_ops\x18\x16 \x01(\x03H\n" +
+	"R\tmaxTxnOps\x88\x01\x01\x12/\n" +
+	"\x11max_request_bytes\x18\x17 \x01(\x03H\vR\x0fmaxRequestBytes\x88\x01\x01\x12C\n" +
+	"\x1brecovery_window_nanoseconds\x18\v \x01(\x03H\fR\x19recoveryWindowNanoseconds\x88\x01\x01\x12B\n" +
 	"\n" +
 	"user_rates\x18\x14 \x03(\v2#.tailracepb.Settings.UserRatesEntryR\tuserRates\x12K\n" +
 	"\rprefix_quotas\x18\x15 \x03(\v2&.tailracepb.Settings.PrefixQuotasEntryR\fprefixQuotas\x1a<\n" +
@@ -431,7 +449,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x12_max_command_bytesB\x11\n" +
 	"\x0f_max_entry_keysB\x12\n" +
 	"\x10_max_entry_bytesB\x10\n" +
-	"\x0e_max_key_bytesB\x1e\n" +
+	"\x0e_max_key_bytesB\x0e\n" +
+	"\f_max_txn_opsB\x14\n" +
+	"\x12_max_request_bytesB\x1e\n" +
 	"\x1c_recovery_window_nanoseconds\"1\n" +
 	"\fUsageRequest\x12!\n" +
 	"\fprefix_depth\x18\x01 \x01(\rR\vprefixDepth\"\xe2\x01\n" +

@@ -20,7 +20,7 @@ func NewSettings(settings command.Settings) *Settings {
 		limits := &settings.WorkLimits
 		message.MaxCommandKeys, message.MaxCommandBytes = &limits.CommandKeys, &limits.CommandBytes
 		message.MaxEntryKeys, message.MaxEntryBytes = &limits.EntryKeys, &limits.EntryBytes
-		message.MaxKeyBytes = &limits.KeyBytes
+		message.MaxKeyBytes, message.MaxTxnOps, message.MaxRequestBytes = &limits.KeyBytes, &limits.TxnOperations, &limits.RequestBytes
 		message.RecoveryWindowNanoseconds = new(settings.RecoveryWindow.Nanoseconds())
 		message.UserRates, message.PrefixQuotas = settings.UserRates.ToMap(), settings.PrefixQuotas.ToMap()
 	}
@@ -40,6 +40,8 @@ func (x *Settings) ApplyTo(settings command.Settings) command.Settings {
 	assignIfPresent(&settings.WorkLimits.EntryKeys, x.MaxEntryKeys)
 	assignIfPresent(&settings.WorkLimits.EntryBytes, x.MaxEntryBytes)
 	assignIfPresent(&settings.WorkLimits.KeyBytes, x.MaxKeyBytes)
+	assignIfPresent(&settings.WorkLimits.TxnOperations, x.MaxTxnOps)
+	assignIfPresent(&settings.WorkLimits.RequestBytes, x.MaxRequestBytes)
 	settings.UserRates, settings.PrefixQuotas = settings.UserRates.Update(x.UserRates), settings.PrefixQuotas.Update(x.PrefixQuotas)
 	return settings
 }

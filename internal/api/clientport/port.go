@@ -1,8 +1,9 @@
-// Package clientport accepts client connections and separates gRPC from
+// Package clientport accepts client connections and separates HTTP/2 from
 // HTTP/1.1, so that both share one port while gRPC runs on its own transport.
 package clientport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -73,12 +74,30 @@ func (r *Router) Listen(address string, certificates *Certificates) (*net.TCPAdd
 	if err != nil {
 		return nil, err
 	}
+	r.startAccepting(listener, certificates)
+	return listener.Addr().(*net.TCPAddr), nil
+}
+
+// ListenUnix is Listen for a Unix socket.
+func (r *Router) ListenUnix(path string, certificates *Certificates) error {
+	listener, err := ListenUnix(path)
+	if err == nil {
+		r.startAccepting(listener, certificates)
+	}
+	return err
+}
+
+func (r *Router) startAccepting(listener net.Listener, certificates *Certificates) {
+	var config *tls.Config
+	if certificates != nil {
+		// Without a gRPC listener, health checks need HTTP/1.1.
+		config = certificates.newListenerConfig(func() bool { return r.grpcQueue.Load().isOpen() })
+	}
 	r.tasks.Go(func() {
 		<-r.ctx.Done()
 		listener.Close()
 	})
-	r.tasks.Go(func() { r.acceptConnections(listener, certificates) })
-	return listener.Addr().(*net.TCPAddr), nil
+	r.tasks.Go(func() { r.acceptConnections(listener, config) })
 }
 
 // Close closes the ports. Connections that were routed stay open.
@@ -88,7 +107,7 @@ func (r *Router) Close() {
 	r.tasks.Wait()
 }
 
-func (r *Router) acceptConnections(listener net.Listener, certificates *Certificates) {
+func (r *Router) acceptConnections(listener net.Listener, config *tls.Config) {
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -99,13 +118,16 @@ func (r *Router) acceptConnections(listener net.Listener, certificates *Certific
 			time.Sleep(acceptBackoff)
 			continue
 		}
+		if local, isLocal := conn.(*net.UnixConn); isLocal {
+			conn = localConn{local}
+		}
 		client := r.clients.Admit(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), func() { conn.Close() })
 		if client == nil {
 			conn.Close()
 			continue
 		}
 		r.tasks.Go(func() {
-			if !r.routeConnection(conn.(*net.TCPConn), client, certificates) {
+			if !r.routeConnection(conn.(netpoll.Conn), client, config) {
 				conn.Close()
 				client.Close()
 			}
@@ -113,9 +135,9 @@ func (r *Router) acceptConnections(listener net.Listener, certificates *Certific
 	}
 }
 
-func (r *Router) routeConnection(raw *net.TCPConn, client *budget.Client, certificates *Certificates) (isRouted bool) {
+func (r *Router) routeConnection(raw netpoll.Conn, client *budget.Client, config *tls.Config) (isRouted bool) {
 	defer context.AfterFunc(r.ctx, func() { raw.Close() })()
-	conn, isGRPC, err := classifyConnection(raw, certificates)
+	conn, isGRPC, err := classifyConnection(raw, config)
 	if err != nil {
 		// A TCP health check connects and closes, which is no failure. Nor is an eviction.
 		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && r.ctx.Err() == nil {
@@ -134,17 +156,15 @@ func (r *Router) routeConnection(raw *net.TCPConn, client *budget.Client, certif
 	return isRouted
 }
 
-func classifyConnection(raw *net.TCPConn, certificates *Certificates) (conn net.Conn, isGRPC bool, err error) {
+func classifyConnection(raw netpoll.Conn, config *tls.Config) (conn net.Conn, isGRPC bool, err error) {
 	if err := raw.SetDeadline(time.Now().Add(classifyTimeout)); err != nil {
 		return nil, false, err
 	}
-	if certificates == nil {
+	if config == nil {
 		conn = raw
 		isGRPC, err = peekPreface(raw)
 	} else {
-		secured := tls.Server(netpoll.NewTLSTransport(raw), certificates.listenerConfig)
-		err = secured.Handshake()
-		conn, isGRPC = secured, secured.ConnectionState().NegotiatedProtocol == protocolHTTP2
+		conn, isGRPC, err = classifyTLS(netpoll.NewTLSTransport(raw), config)
 	}
 	if err != nil {
 		return nil, false, err
@@ -152,9 +172,34 @@ func classifyConnection(raw *net.TCPConn, certificates *Certificates) (conn net.
 	return conn, isGRPC, raw.SetDeadline(time.Time{})
 }
 
+// classifyTLS does not trust a negotiated HTTP/2, because HAProxy's health checks then send HTTP/1 all the same.
+func classifyTLS(transport *netpoll.TLSTransport, config *tls.Config) (conn net.Conn, isGRPC bool, err error) {
+	secured := tls.Server(transport, config)
+	if err := secured.Handshake(); err != nil || secured.ConnectionState().NegotiatedProtocol != protocolHTTP2 {
+		return secured, false, err
+	}
+	start := make([]byte, len(prefaceStart))
+	if _, err := io.ReadFull(secured, start); err != nil {
+		return nil, false, err
+	}
+	if string(start) != prefaceStart {
+		return &prefixedConn{secured, io.MultiReader(bytes.NewReader(start), secured)}, false, nil
+	}
+	transport.UnreadPlaintext(start)
+	return secured, true, nil
+}
+
+// prefixedConn repeats the bytes that classifyTLS has read.
+type prefixedConn struct {
+	*tls.Conn
+	reader io.Reader
+}
+
+func (c *prefixedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
 // peekPreface leaves the bytes in the socket, because the gRPC server uses the
-// descriptor of a *net.TCPConn directly.
-func peekPreface(conn *net.TCPConn) (bool, error) {
+// descriptor directly.
+func peekPreface(conn netpoll.Conn) (bool, error) {
 	socket, err := conn.SyscallConn()
 	if err != nil {
 		return false, err

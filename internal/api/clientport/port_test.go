@@ -78,17 +78,26 @@ func TestTLSIsRoutedByALPN(t *testing.T) {
 	certificates, err := LoadCertificates(TLSOptions{CertificateFile: server.CertificateFile, KeyFile: server.KeyFile}, discardLogger)
 	require.NoError(t, err)
 	router, address := startRouter(t, certificates)
+	grpcListener := router.NewGRPCListener()
 	for _, test := range []struct {
 		offered  []string
+		start    string
 		listener net.Listener
 	}{
-		{[]string{"h2"}, router.NewGRPCListener()},
-		{[]string{"h2", "http/1.1"}, router.HTTPListener()},
-		{nil, router.HTTPListener()},
+		{[]string{"h2"}, preface, grpcListener},
+		{[]string{"http/1.1", "h2"}, preface, grpcListener},
+		{[]string{"h2", "http/1.1"}, "OPTIONS", router.HTTPListener()},
+		{nil, "GET", router.HTTPListener()},
+		{[]string{"h2", "http/1.1"}, "", router.HTTPListener()},
 	} {
+		if test.start == "" {
+			require.NoError(t, grpcListener.Close())
+		}
 		config := authority.NewClientConfig(nil)
 		config.NextProtos = test.offered
 		conn, err := tls.Dial("tcp", address, config)
+		require.NoError(t, err)
+		_, err = io.WriteString(conn, test.start)
 		require.NoError(t, err)
 		require.Equal(t, conn.LocalAddr().String(), acceptConnection(t, test.listener).RemoteAddr().String())
 		conn.Close()

@@ -17,6 +17,19 @@ func newQueue() *queue {
 	return &queue{connections: make(chan net.Conn), closed: make(chan struct{})}
 }
 
+// isOpen is false for nil.
+func (q *queue) isOpen() bool {
+	if q == nil {
+		return false
+	}
+	select {
+	case <-q.closed:
+		return false
+	default:
+		return true
+	}
+}
+
 // offer reports whether Accept took conn.
 func (q *queue) offer(ctx context.Context, conn net.Conn) bool {
 	select {

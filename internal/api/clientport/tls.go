@@ -5,12 +5,14 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"slices"
 	"sync"
+	"time"
 )
 
 // TLSOptions names the PEM files of a TLS port.
@@ -20,7 +22,13 @@ type TLSOptions struct {
 	// TrustedCAFile, if set, makes a certificate from one of its CAs mandatory
 	// for clients.
 	TrustedCAFile string
-	MinVersion    uint16
+	// RevocationListFile, if set, holds lists of refused client certificates, as PEM or DER.
+	RevocationListFile string
+	// AllowedHostnames, unless empty, are those of which a client certificate must have one.
+	AllowedHostnames []string
+	// The zero values of these select Go's defaults.
+	MinVersion, MaxVersion uint16
+	CipherSuites           []uint16
 	// WaitForHandshake, if set, paces the handshakes. It runs after the client's first message.
 	WaitForHandshake func(context.Context, net.Conn) error
 }
@@ -28,31 +36,53 @@ type TLSOptions struct {
 // Certificates reads the TLS files at every handshake and parses them when
 // their content has changed, so a rotation needs no restart or signal.
 type Certificates struct {
-	options        TLSOptions
-	logger         *slog.Logger
-	listenerConfig *tls.Config
+	options TLSOptions
+	logger  *slog.Logger
 
 	mutex     sync.Mutex
 	contents  [][]byte
-	config    *tls.Config
+	parsed    *parsedFiles
 	lastError string
+}
+
+// parsedFiles is immutable.
+type parsedFiles struct {
+	// These differ in the protocol that they select for a client that offers both.
+	preferringHTTP1, preferringHTTP2 *tls.Config
+	serverExpiry, trustedCAExpiry    time.Time
 }
 
 // LoadCertificates fails if the files are not valid now.
 func LoadCertificates(options TLSOptions, logger *slog.Logger) (*Certificates, error) {
 	c := &Certificates{options: options, logger: logger}
-	c.listenerConfig = &tls.Config{GetConfigForClient: c.getConfig}
 	return c, c.reloadFiles()
 }
 
-// getConfig keeps the previous files while the new ones are invalid, as they
-// are between the replacement of a certificate and that of its key.
-func (c *Certificates) getConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if wait := c.options.WaitForHandshake; wait != nil {
-		if err := wait(hello.Context(), hello.Conn); err != nil {
-			return nil, err
+// GetExpiries returns when the first certificate of the server's chain expires, and the first trusted CA, if there is any.
+func (c *Certificates) GetExpiries() (server, trustedCA time.Time) {
+	parsed := c.getParsedFiles()
+	return parsed.serverExpiry, parsed.trustedCAExpiry
+}
+
+// newListenerConfig prefers HTTP/2 while servesHTTP2 reports true, because a proxy that
+// offers both protocols sends gRPC over the one that it gets.
+func (c *Certificates) newListenerConfig(servesHTTP2 func() bool) *tls.Config {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if wait := c.options.WaitForHandshake; wait != nil {
+			if err := wait(hello.Context(), hello.Conn); err != nil {
+				return nil, err
+			}
 		}
-	}
+		if servesHTTP2() {
+			return c.getParsedFiles().preferringHTTP2, nil
+		}
+		return c.getParsedFiles().preferringHTTP1, nil
+	}}
+}
+
+// getParsedFiles keeps the previous files while the new ones are invalid, as they
+// are between the replacement of a certificate and that of its key.
+func (c *Certificates) getParsedFiles() *parsedFiles {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.reloadFiles(); err == nil {
@@ -61,16 +91,16 @@ func (c *Certificates) getConfig(hello *tls.ClientHelloInfo) (*tls.Config, error
 		c.lastError = err.Error()
 		c.logger.Warn("reloading the TLS files failed; the previous ones stay in use", "error", err)
 	}
-	return c.config, nil
+	return c.parsed
 }
 
 func (c *Certificates) reloadFiles() error {
-	paths := []string{c.options.CertificateFile, c.options.KeyFile}
-	if c.options.TrustedCAFile != "" {
-		paths = append(paths, c.options.TrustedCAFile)
-	}
+	paths := []string{c.options.CertificateFile, c.options.KeyFile, c.options.TrustedCAFile, c.options.RevocationListFile}
 	contents := make([][]byte, len(paths))
 	for index, path := range paths {
+		if path == "" {
+			continue
+		}
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return err
@@ -80,23 +110,83 @@ func (c *Certificates) reloadFiles() error {
 	if slices.EqualFunc(contents, c.contents, bytes.Equal) {
 		return nil
 	}
-	certificate, err := tls.X509KeyPair(contents[0], contents[1])
+	parsed, err := c.options.parseFiles(contents[0], contents[1], contents[2], contents[3])
+	if err == nil {
+		c.contents, c.parsed = contents, parsed
+	}
+	return err
+}
+
+func (o *TLSOptions) parseFiles(chain, key, trustedCAs, revocationLists []byte) (*parsedFiles, error) {
+	certificate, err := tls.X509KeyPair(chain, key)
 	if err != nil {
-		return fmt.Errorf("load certificate %q with key %q: %w", paths[0], paths[1], err)
+		return nil, fmt.Errorf("load certificate %q with key %q: %w", o.CertificateFile, o.KeyFile, err)
 	}
 	config := &tls.Config{
-		Certificates: []tls.Certificate{certificate},
-		MinVersion:   c.options.MinVersion,
-		// gRPC clients offer only HTTP/2. Every other client also offers
-		// HTTP/1.1, so this order makes ALPN separate the two.
+		Certificates: []tls.Certificate{certificate}, MinVersion: o.MinVersion, MaxVersion: o.MaxVersion, CipherSuites: o.CipherSuites,
 		NextProtos: []string{protocolHTTP1, protocolHTTP2},
 	}
-	if c.options.TrustedCAFile != "" {
+	if o.TrustedCAFile != "" {
 		config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, x509.NewCertPool()
-		if !config.ClientCAs.AppendCertsFromPEM(contents[2]) {
-			return fmt.Errorf("trusted CA file %q holds no PEM certificate", paths[2])
+		if !config.ClientCAs.AppendCertsFromPEM(trustedCAs) {
+			return nil, fmt.Errorf("trusted CA file %q holds no PEM certificate", o.TrustedCAFile)
+		}
+		revoked, err := o.parseRevocationLists(revocationLists)
+		if err != nil {
+			return nil, err
+		}
+		// Unlike VerifyPeerCertificate, this also runs for a resumed session.
+		config.VerifyConnection = func(state tls.ConnectionState) error { return o.checkClient(state.VerifiedChains[0], revoked) }
+	}
+	parsed := &parsedFiles{config, config.Clone(), findFirstExpiry(chain), findFirstExpiry(trustedCAs)}
+	parsed.preferringHTTP2.NextProtos = []string{protocolHTTP2, protocolHTTP1}
+	return parsed, nil
+}
+
+func decodePEM(content []byte) (blocks [][]byte) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block.Bytes)
+	}
+	return blocks
+}
+
+// findFirstExpiry skips what is no certificate, as the pool of CAs does.
+func findFirstExpiry(content []byte) (first time.Time) {
+	for _, block := range decodePEM(content) {
+		if certificate, err := x509.ParseCertificate(block); err == nil && (first.IsZero() || certificate.NotAfter.Before(first)) {
+			first = certificate.NotAfter
 		}
 	}
-	c.contents, c.config = contents, config
+	return first
+}
+
+type certificateID struct{ issuer, serialNumber string }
+
+func (o *TLSOptions) parseRevocationLists(content []byte) (map[certificateID]bool, error) {
+	revoked, lists := map[certificateID]bool{}, decodePEM(content)
+	if lists == nil && o.RevocationListFile != "" {
+		lists = [][]byte{content}
+	}
+	for _, encoded := range lists {
+		list, err := x509.ParseRevocationList(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("revocation list %q: %w", o.RevocationListFile, err)
+		}
+		for _, entry := range list.RevokedCertificateEntries {
+			revoked[certificateID{list.Issuer.String(), entry.SerialNumber.String()}] = true
+		}
+	}
+	return revoked, nil
+}
+
+func (o *TLSOptions) checkClient(chain []*x509.Certificate, revoked map[certificateID]bool) error {
+	for _, certificate := range chain {
+		if len(revoked) > 0 && revoked[certificateID{certificate.Issuer.String(), certificate.SerialNumber.String()}] {
+			return fmt.Errorf("certificate %x of %q is revoked", certificate.SerialNumber, certificate.Subject)
+		}
+	}
+	if len(o.AllowedHostnames) > 0 && !slices.ContainsFunc(o.AllowedHostnames, func(name string) bool { return chain[0].VerifyHostname(name) == nil }) {
+		return fmt.Errorf("the certificate of %q is valid for none of the allowed hostnames %q", chain[0].Subject, o.AllowedHostnames)
+	}
 	return nil
 }

@@ -1,9 +1,10 @@
-// Package gateway serves gRPC services as JSON over HTTP/1.1, in the format of
+// Package gateway serves gRPC services as JSON over HTTP and WebSocket, in the format of
 // etcd's gateway. It calls the method handlers directly, with the metadata and
 // TLS state of the HTTP request, so they see the client's own identity.
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gorilla/websocket"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/genproto/googleapis/api/annotations"
 	"google.golang.org/grpc"
@@ -88,16 +90,43 @@ func (g *Gateway) addRoutes(method schema.Method, target route) {
 
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	target, found := g.routes[request.URL.Path]
-	if !found {
+	switch {
+	case !found && !strings.HasPrefix(request.URL.Path, "/v3/") && !strings.HasPrefix(request.URL.Path, "/v3beta/"):
+		http.NotFound(writer, request)
+	case !found:
 		WriteError(writer, status.Error(codes.NotFound, "Not Found"))
-		return
+	case websocket.IsWebSocketUpgrade(request):
+		g.serveWebSocket(writer, request, target)
+	case request.Method != http.MethodPost:
+		WriteError(writer, status.Error(codes.Unimplemented, "Method Not Allowed"))
+	default:
+		g.serveCall(writer, request, target)
 	}
-	if request.Method != http.MethodPost {
-		writer.Header().Set("Allow", http.MethodPost)
-		WriteJSON(writer, http.StatusMethodNotAllowed, newErrorBody(status.New(codes.Unimplemented, "Method Not Allowed")))
-		return
+}
+
+var timeoutUnits = map[byte]string{'H': "h", 'M': "m", 'S': "s", 'm': "ms", 'u': "us", 'n': "ns"}
+
+// applyTimeout implements the header Grpc-Timeout, in which zero means none.
+func applyTimeout(request *http.Request) (context.Context, context.CancelFunc, error) {
+	text := cmp.Or(request.Header.Get("Grpc-Timeout"), "0S")
+	unit := timeoutUnits[text[len(text)-1]]
+	timeout, err := time.ParseDuration(text[:len(text)-1] + unit)
+	if err != nil || unit == "" {
+		return nil, nil, status.Errorf(codes.InvalidArgument, "invalid grpc-timeout: %.40s", text)
 	}
-	ctx, err := g.newCallContext(request)
+	if timeout == 0 {
+		return request.Context(), func() {}, nil
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), timeout)
+	return ctx, cancel, nil
+}
+
+func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, target route) {
+	ctx, cancel, err := applyTimeout(request)
+	if err == nil {
+		defer cancel()
+		ctx, err = g.newCallContext(ctx, request)
+	}
 	if err != nil {
 		WriteError(writer, err)
 		return
@@ -141,7 +170,10 @@ func (g *Gateway) readBody(transfer *transfer, message any) error {
 }
 
 // newCallContext empties request.Header, which a stream would otherwise retain.
-func (g *Gateway) newCallContext(request *http.Request) (context.Context, error) {
+func (g *Gateway) newCallContext(ctx context.Context, request *http.Request) (context.Context, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
 	incoming, valueCount := metadata.MD{}, 0
 	for name, values := range request.Header {
 		key, found := strings.CutPrefix(name, metadataHeaderPrefix)
@@ -159,5 +191,5 @@ func (g *Gateway) newCallContext(request *http.Request) (context.Context, error)
 	if request.TLS != nil {
 		client.AuthInfo = credentials.TLSInfo{State: *request.TLS}
 	}
-	return peer.NewContext(metadata.NewIncomingContext(request.Context(), incoming), client), nil
+	return peer.NewContext(metadata.NewIncomingContext(ctx, incoming), client), nil
 }

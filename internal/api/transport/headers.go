@@ -59,11 +59,11 @@ type requestHeaders struct {
 	// invalidField names a field that is valid in HTTP/2 but not in gRPC.
 	invalidField string
 
-	method, path, contentType, encoding string
-	deadline                            time.Time
-	metadata                            []metadataField
-	metadataBytes                       int
-	hasExcessMetadata                   bool
+	method, path, authority, contentType, encoding string
+	deadline                                       time.Time
+	metadata                                       []metadataField
+	metadataBytes                                  int
+	hasExcessMetadata                              bool
 }
 
 func (h *requestHeaders) reset(frame *http2.HeadersFrame) {
@@ -88,6 +88,8 @@ func (h *requestHeaders) addField(field hpack.HeaderField) {
 		h.method = field.Value
 	case ":path":
 		h.path = field.Value
+	case ":authority":
+		h.authority = field.Value
 	case "content-type":
 		h.contentType = field.Value
 	case "grpc-encoding":
@@ -101,7 +103,7 @@ func (h *requestHeaders) addField(field hpack.HeaderField) {
 		h.isMalformed = h.isMalformed || field.Value != "trailers"
 	case "connection", "proxy-connection", "keep-alive", "transfer-encoding", "upgrade":
 		h.isMalformed = true
-	case ":scheme", ":authority", "user-agent", "grpc-accept-encoding":
+	case ":scheme", "user-agent", "grpc-accept-encoding":
 	default:
 		h.addMetadata(field.Name, field.Value)
 	}
@@ -112,7 +114,7 @@ func (h *requestHeaders) addMetadata(key, value string) {
 		h.isMalformed = true
 		return
 	}
-	if !slices.Contains(h.metadataKeys, key) {
+	if !slices.Contains(h.metadataKeys, key) && !h.isHTTPField(key) {
 		return
 	}
 	if !strings.HasSuffix(key, binarySuffix) {

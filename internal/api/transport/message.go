@@ -37,7 +37,7 @@ func (c *Call) decodeMessage(encoded []byte, message any) (err error) {
 	config := &c.conn.server.config
 	flag, payload := encoded[0], encoded[prefixBytes:]
 	if flag == 1 && c.usesGzip {
-		if payload, err = decompress(payload, config.MaxMessageBytes); err != nil {
+		if payload, err = decompress(payload, c.conn.server.getMaxMessageBytes()); err != nil {
 			return err
 		}
 		if !c.chargeDecompressed(len(payload)) {

@@ -80,7 +80,7 @@ func (c *connection) checkKeepalive(now time.Time) {
 		if now.Sub(pings.keepaliveAt) > config.KeepaliveTimeout {
 			c.close()
 		}
-	case now.Sub(pings.lastInputAt) > config.KeepaliveInterval && c.phase < phaseClosing:
+	case now.Sub(pings.lastInputAt) > config.KeepaliveInterval && min(config.KeepaliveInterval, config.KeepaliveTimeout) > 0 && c.phase < phaseClosing:
 		pings.keepaliveAt = now
 		c.writeFrame(http2.FramePing, 0, 0, keepalivePing[:])
 	}

@@ -257,7 +257,9 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 	c.streams[id] = call
 	c.callCount++
 	c.client.SetCallCount(c.callCount)
-	if refusal := headers.encodeRefusal(call.method != nil); refusal != nil {
+	if httpMethod := c.server.newHTTPMethod(headers); httpMethod != nil {
+		call.method = httpMethod
+	} else if refusal := headers.encodeRefusal(call.method != nil); refusal != nil {
 		c.endStream(call, refusal)
 		return nil, nil
 	}
@@ -306,7 +308,7 @@ func (c *connection) handleData(frame *http2.DataFrame) (ready *Call, err error)
 func (c *connection) bufferInput(call *Call, data []byte) bool {
 	if length := len(call.input) + len(data); length > cap(call.input) {
 		capacity := len(call.input) + length // append would copy a large message five times.
-		if messageLength, _ := getMessageLength(call.input, c.server.config.MaxMessageBytes); length <= messageLength {
+		if messageLength, _ := getMessageLength(call.input, c.server.getMaxMessageBytes()); length <= messageLength {
 			capacity = min(capacity, messageLength)
 		}
 		if !c.chargeInput(call, capacity) {
@@ -328,7 +330,7 @@ func (c *connection) receiveUnary(call *Call, data []byte) (ready *Call) {
 		}
 		data = call.input
 	}
-	length, err := getMessageLength(data, c.server.config.MaxMessageBytes)
+	length, err := getMessageLength(data, c.server.getMaxMessageBytes())
 	if err == nil && (len(data) > length || len(data) < length && call.isInputEnded) {
 		err = status.Error(codes.Internal, "grpc: a unary call needs exactly one request message")
 	}

@@ -7,8 +7,10 @@ package transport
 import (
 	"maps"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -51,10 +53,12 @@ type Config struct {
 	// MinPingInterval is the shortest time between a client's pings while the
 	// server sends no responses.
 	MinPingInterval time.Duration
-	// KeepaliveInterval is the idle time after which the server pings a client.
+	// KeepaliveInterval is the idle time after which the server pings a client. If it or KeepaliveTimeout is zero, it sends none.
 	KeepaliveInterval time.Duration
 	// KeepaliveTimeout limits the wait for the answer, and for any TCP acknowledgement.
 	KeepaliveTimeout time.Duration
+	// HTTPHandler, unless nil, serves the requests that are not gRPC.
+	HTTPHandler http.Handler
 }
 
 // AsyncHandler starts a unary call. It runs on a goroutine that may read many
@@ -71,14 +75,16 @@ type method struct {
 
 // Server serves gRPC on TCP and TLS connections.
 type Server struct {
-	config  Config
-	methods map[string]*method
-	poller  *netpoll.Poller
-	flushes flushQueue
-	bulk    bulkSlots
-	link    linkMonitor
-	polling pollingPolicy
-	tasks   sync.WaitGroup
+	config Config
+	// maxMessageBytes replaces that of config.
+	maxMessageBytes atomic.Int64
+	methods         map[string]*method
+	poller          *netpoll.Poller
+	flushes         flushQueue
+	bulk            bulkSlots
+	link            linkMonitor
+	polling         pollingPolicy
+	tasks           sync.WaitGroup
 
 	mutex       sync.Mutex
 	listener    net.Listener
@@ -88,11 +94,18 @@ type Server struct {
 
 // New returns a Server without services.
 func New(config Config) *Server {
-	return &Server{
+	s := &Server{
 		config: config, methods: map[string]*method{}, connections: map[*connection]struct{}{},
 		bulk: bulkSlots{held: make(chan struct{}, bulkSlotCount)},
 	}
+	s.SetMaxMessageBytes(config.MaxMessageBytes)
+	return s
 }
+
+// SetMaxMessageBytes replaces Config.MaxMessageBytes.
+func (s *Server) SetMaxMessageBytes(byteCount int) { s.maxMessageBytes.Store(int64(byteCount)) }
+
+func (s *Server) getMaxMessageBytes() int { return int(s.maxMessageBytes.Load()) }
 
 // RegisterService implements grpc.ServiceRegistrar. It must precede Start. Each
 // call of these methods runs on its own goroutine.

@@ -2,13 +2,13 @@
 package commandline
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -40,48 +40,62 @@ func ExecuteRoot(root *cobra.Command) {
 // configureCommand runs before every subcommand. It fills unset flags from
 // the environment and installs the default logger.
 func configureCommand(command *cobra.Command) error {
-	if err := applyEnvironment(command.Flags()); err != nil {
+	if err := cmp.Or(applyEnvironment(command.Flags()), trimLists(command.Flags())); err != nil {
 		return err
 	}
-	return installLogger(command)
-}
-
-// FormatVariableName returns the environment variable of a flag.
-func FormatVariableName(flagName string) string {
-	return "TAILRACE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
-}
-
-func applyEnvironment(flags *pflag.FlagSet) error {
-	var errs []error
-	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := FormatVariableName(flag.Name)
-		if value := os.Getenv(variable); value != "" && !flag.Changed {
-			if err := flags.Set(flag.Name, value); err != nil {
-				errs = append(errs, fmt.Errorf("%s: %w", variable, err))
-			}
-		}
-	})
-	return errors.Join(errs...)
+	if err := installLogger(command); err != nil {
+		return err
+	}
+	return checkEnvironment(command)
 }
 
 func addLogFlags(flags *pflag.FlagSet) {
 	flags.String("log-level", "info", "least severe `level` to log: debug, info, warn or error")
 	flags.String("log-format", "console", "log `format`: console or json")
+	flags.StringSlice("log-outputs", []string{"stderr"}, "`targets` of the log: stderr, stdout, or files to append to")
 }
 
 func installLogger(command *cobra.Command) error {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(command.Flag("log-level").Value.String())); err != nil {
-		return fmt.Errorf("--log-level must be debug, info, warn or error: %w", err)
+	level, text := slog.LevelError, command.Flag("log-level").Value.String()
+	// etcd has two higher levels, and nothing is logged at them here.
+	if text != "panic" && text != "fatal" {
+		if err := level.UnmarshalText([]byte(text)); err != nil {
+			return fmt.Errorf("--log-level must be debug, info, warn or error: %w", err)
+		}
+	}
+	output, err := openLogOutputs(command)
+	if err != nil {
+		return fmt.Errorf("--log-outputs: %w", err)
 	}
 	options := &slog.HandlerOptions{Level: level}
 	switch format := command.Flag("log-format").Value.String(); format {
 	case "console":
-		slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), options)))
+		slog.SetDefault(slog.New(slog.NewTextHandler(output, options)))
 	case "json":
-		slog.SetDefault(slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)))
+		slog.SetDefault(slog.New(slog.NewJSONHandler(output, options)))
 	default:
 		return fmt.Errorf("--log-format must be console or json, not %q", format)
 	}
 	return nil
+}
+
+// openLogOutputs leaves its files open for the life of the process.
+func openLogOutputs(command *cobra.Command) (io.Writer, error) {
+	targets, err := command.Flags().GetStringSlice("log-outputs")
+	var writers []io.Writer
+	for _, target := range targets {
+		switch target {
+		case "default", "stderr", "systemd/journal": // The journal collects the standard error of a service.
+			writers = append(writers, command.ErrOrStderr())
+		case "stdout":
+			writers = append(writers, command.OutOrStdout())
+		default:
+			file, err := os.OpenFile(target, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o640)
+			if err != nil {
+				return nil, err
+			}
+			writers = append(writers, file)
+		}
+	}
+	return io.MultiWriter(writers...), err
 }

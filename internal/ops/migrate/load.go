@@ -56,10 +56,12 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 	if options.BumpsRevision {
 		revision, activationTime = computeStartRevision(summary, options.Store.EstimateTime()), time.Now().Add(clockResolution)
 	}
-	machine, err := createState(ctx, options, revision, source)
+	measured := &measuredContents{Contents: source}
+	machine, err := createState(ctx, options, revision, measured)
 	if err != nil {
 		return 0, err
 	}
+	fitRequestLimit(&options.Identity.InitialSettings, measured.largestBytes.Load(), options.Logger)
 	defer func() { err = errors.Join(err, machine.Close()) }()
 	// A later restore must not see an earlier time than this one, although its estimate may lag.
 	if err := (scheduler.System{}).Sleep(ctx, time.Until(activationTime)); err != nil {

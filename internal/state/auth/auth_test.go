@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
@@ -21,7 +22,7 @@ var (
 )
 
 func applyRequest(s *State, request proto.Message) (*State, error) {
-	operation, err := NewOperation(request)
+	operation, err := NewOperation(request, bcrypt.DefaultCost)
 	if err != nil {
 		return nil, err
 	}

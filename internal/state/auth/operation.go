@@ -15,9 +15,9 @@ import (
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 )
 
-// maxHashCost bounds the time for which one login occupies a processor to
+// MaxHashCost bounds the time for which one login occupies a processor to
 // several seconds. bcrypt itself allows a cost of 31, which takes days.
-const maxHashCost = 16
+const MaxHashCost = 16
 
 // OperationKind selects what an Operation does. The values are stored in the log.
 type OperationKind uint8
@@ -74,8 +74,8 @@ func (o *Operation) String() string {
 
 // NewOperation converts a mutating request of etcd's Auth service. It does the
 // nondeterministic work, so that no password reaches the log: it hashes
-// passwords, which takes tens of milliseconds, and generates the token key.
-func NewOperation(request proto.Message) (*Operation, error) {
+// passwords at hashCost, which takes tens of milliseconds, and generates the token key.
+func NewOperation(request proto.Message, hashCost int) (*Operation, error) {
 	switch r := request.(type) {
 	case *pb.AuthEnableRequest:
 		return &Operation{Kind: Enable, Secret: []byte(rand.Text())}, nil //nolint:forbidigo // Drawn before the proposal, not in apply.
@@ -85,13 +85,13 @@ func NewOperation(request proto.Message) (*Operation, error) {
 		if r.GetOptions().GetNoPassword() {
 			return &Operation{Kind: UserAdd, User: r.Name, NoPassword: true}, nil
 		}
-		return newPasswordOperation(UserAdd, r.Name, r.Password, r.HashedPassword)
+		return newPasswordOperation(UserAdd, r.Name, r.Password, r.HashedPassword, hashCost)
 	case *pb.AuthUserChangePasswordRequest:
 		if r.Password == "" && r.HashedPassword == "" {
 			// As in etcd, this leaves the user without a valid password.
 			return &Operation{Kind: UserChangePassword, User: r.Name}, nil
 		}
-		return newPasswordOperation(UserChangePassword, r.Name, r.Password, r.HashedPassword)
+		return newPasswordOperation(UserChangePassword, r.Name, r.Password, r.HashedPassword, hashCost)
 	case *pb.AuthUserDeleteRequest:
 		return &Operation{Kind: UserDelete, User: r.Name}, nil
 	case *pb.AuthUserGrantRoleRequest:
@@ -127,19 +127,19 @@ func HashesPassword(request proto.Message) bool {
 }
 
 // newPasswordOperation hashes password, unless only a base64 bcrypt hash is given.
-func newPasswordOperation(kind OperationKind, name, password, encodedHash string) (*Operation, error) {
+func newPasswordOperation(kind OperationKind, name, password, encodedHash string, hashCost int) (*Operation, error) {
 	var hash []byte
 	var err error
 	if password == "" && encodedHash != "" {
 		hash, err = base64.StdEncoding.DecodeString(encodedHash)
 	} else {
-		hash, err = bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
+		hash, err = bcrypt.GenerateFromPassword([]byte(password), hashCost)
 	}
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "tailrace: invalid password: %v", err)
 	}
-	if cost, err := bcrypt.Cost(hash); err == nil && cost > maxHashCost {
-		return nil, status.Errorf(codes.InvalidArgument, "tailrace: invalid password: the bcrypt hash has cost %d, the maximum is %d", cost, maxHashCost)
+	if cost, err := bcrypt.Cost(hash); err == nil && cost > MaxHashCost {
+		return nil, status.Errorf(codes.InvalidArgument, "tailrace: invalid password: the bcrypt hash has cost %d, the maximum is %d", cost, MaxHashCost)
 	}
 	return &Operation{Kind: kind, User: name, Secret: hash}, nil
 }

@@ -46,7 +46,7 @@ func (u *user) getHashCost() (cost int, hasHash bool) {
 	return cost, err == nil
 }
 
-// getFailureCost returns the cost of every failed login: the highest of any user, from the default to maxHashCost.
+// getFailureCost returns the cost of every failed login: the highest of any user, from the default to MaxHashCost.
 func (s *State) getFailureCost() int {
 	if cached := s.failureCost.Load(); cached != 0 {
 		return int(cached)
@@ -54,7 +54,7 @@ func (s *State) getFailureCost() int {
 	highest := bcrypt.DefaultCost
 	for _, account := range s.users.iterateRows() {
 		cost, _ := account.getHashCost()
-		highest = max(highest, min(cost, maxHashCost))
+		highest = max(highest, min(cost, MaxHashCost))
 	}
 	s.failureCost.Store(int32(highest))
 	return highest

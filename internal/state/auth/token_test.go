@@ -42,6 +42,6 @@ func TestPasswordTagMatchesOnlyItsKeyAndPassword(t *testing.T) {
 
 func TestCostlyPasswordHashIsRefused(t *testing.T) {
 	hash := strings.Replace(string(newDecoyHash(bcrypt.DefaultCost)), "$10$", "$31$", 1)
-	_, err := NewOperation(&pb.AuthUserAddRequest{Name: "alice", HashedPassword: base64.StdEncoding.EncodeToString([]byte(hash))})
+	_, err := NewOperation(&pb.AuthUserAddRequest{Name: "alice", HashedPassword: base64.StdEncoding.EncodeToString([]byte(hash))}, bcrypt.DefaultCost)
 	require.ErrorContains(t, err, "cost 31")
 }

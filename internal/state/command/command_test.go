@@ -69,7 +69,7 @@ func TestDecoderAcceptsTheDepthThatValidationAccepts(t *testing.T) {
 		request := newNestedTxn(depth)
 		_, err := command.Decode(command.Encode(command.Command{Txn: request}))
 		assert.Equal(t, depth <= command.MaxTxnOperations, err == nil)
-		assert.Equal(t, depth <= command.MaxTxnOperations, command.ValidateTxn(request) == nil)
+		assert.Equal(t, depth <= command.MaxTxnOperations, command.WorkLimits{}.ValidateTxn(request) == nil)
 	}
 }
 
@@ -104,7 +104,7 @@ func TestValidateTxn(t *testing.T) {
 		"nested delete, then put":  {newTxn(newTxn(newDelete("b", "")), newTxn(put)), rpctypes.ErrGRPCDuplicateKey},
 		"nested put, then delete":  {newTxn(newTxn(put), newTxn(newDelete("b", ""))), nil},
 	} {
-		assert.Equal(t, test.expected, command.ValidateTxn(test.request), name)
+		assert.Equal(t, test.expected, command.WorkLimits{}.ValidateTxn(test.request), name)
 	}
 }
 

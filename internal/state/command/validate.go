@@ -14,7 +14,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 )
 
-// Limits on requests. All but maxRequestIDBytes are etcd's defaults.
+// Limits on requests. All but maxRequestIDBytes are etcd's defaults. WorkLimits can replace the first two.
 const (
 	MaxRequestBytes = 1536 << 10
 	// MaxTxnOperations is shared by a transaction and those that enclose it,
@@ -51,7 +51,7 @@ func ValidateRangeStream(request *pb.RangeRequest) error {
 	if err := ValidateRange(request); err != nil {
 		return err
 	}
-	if !IsKeyOrdered(request) {
+	if !IsKeyOrdered(request) && request.SortOrder != pb.RangeRequest_NONE {
 		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	}
 	if HasRevisionFilter(request) {
@@ -71,7 +71,7 @@ func HasRevisionFilter(request *pb.RangeRequest) bool {
 }
 
 // ValidatePut checks a Put request.
-func ValidatePut(request *pb.PutRequest) error {
+func (l WorkLimits) ValidatePut(request *pb.PutRequest) error {
 	switch {
 	case len(request.GetKey()) == 0:
 		return rpctypes.ErrGRPCEmptyKey
@@ -80,15 +80,15 @@ func ValidatePut(request *pb.PutRequest) error {
 	case request.IgnoreLease && request.Lease != 0:
 		return rpctypes.ErrGRPCLeaseProvided
 	}
-	return validateSize(len(request.Key) + len(request.Value))
+	return l.validateSize(len(request.Key) + len(request.Value))
 }
 
 // ValidateDeleteRange checks a DeleteRange request.
-func ValidateDeleteRange(request *pb.DeleteRangeRequest) error {
+func (l WorkLimits) ValidateDeleteRange(request *pb.DeleteRangeRequest) error {
 	if len(request.GetKey()) == 0 {
 		return rpctypes.ErrGRPCEmptyKey
 	}
-	return validateSize(len(request.Key) + len(request.RangeEnd))
+	return l.validateSize(len(request.Key) + len(request.RangeEnd))
 }
 
 // ValidateLeaseGrant checks a LeaseGrant request.
@@ -99,16 +99,16 @@ func ValidateLeaseGrant(request *pb.LeaseGrantRequest) error {
 	return nil
 }
 
-func validateSize(size int) error {
-	if size > MaxRequestBytes {
+func (l WorkLimits) validateSize(size int) error {
+	if int64(size) > l.GetRequestBytes() {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
 	return nil
 }
 
 // ValidateTxn checks a Txn request.
-func ValidateTxn(request *pb.TxnRequest) error {
-	if err := validateOperations(request, MaxTxnOperations); err != nil {
+func (l WorkLimits) ValidateTxn(request *pb.TxnRequest) error {
+	if err := l.validateOperations(request, int(l.getTxnOperations())); err != nil {
 		return err
 	}
 	for _, branch := range GetBranches(request) {
@@ -122,7 +122,7 @@ func ValidateTxn(request *pb.TxnRequest) error {
 	if IsReadOnlyTxn(request) {
 		return nil
 	}
-	return validateSize(proto.Size(request))
+	return l.validateSize(proto.Size(request))
 }
 
 // GetBranches returns the success and failure operations of request.
@@ -154,7 +154,7 @@ func matchOperations(request *pb.TxnRequest, matches func(*pb.RequestOp) bool) b
 	return true
 }
 
-func validateOperations(request *pb.TxnRequest, operationLimit int) error {
+func (l WorkLimits) validateOperations(request *pb.TxnRequest, operationLimit int) error {
 	operationCount := max(len(request.Compare), len(request.Success), len(request.Failure))
 	if operationCount > operationLimit {
 		return rpctypes.ErrGRPCTooManyOps
@@ -171,11 +171,12 @@ func validateOperations(request *pb.TxnRequest, operationLimit int) error {
 			case operation.GetRequestRange() != nil:
 				err = ValidateRange(operation.GetRequestRange())
 			case operation.GetRequestPut() != nil:
-				err = ValidatePut(operation.GetRequestPut())
+				err = l.ValidatePut(operation.GetRequestPut())
 			case operation.GetRequestDeleteRange() != nil:
-				err = ValidateDeleteRange(operation.GetRequestDeleteRange())
+				err = l.ValidateDeleteRange(operation.GetRequestDeleteRange())
 			case operation.GetRequestTxn() != nil:
-				err = validateOperations(operation.GetRequestTxn(), operationLimit-operationCount)
+				// A higher limit is for flat transactions alone, because the checks of nested ones are not linear.
+				err = l.validateOperations(operation.GetRequestTxn(), min(operationLimit, MaxTxnOperations)-operationCount)
 			default:
 				err = rpctypes.ErrGRPCKeyNotFound
 			}
@@ -270,14 +271,14 @@ func (s *writeSet) addTxn(request *pb.TxnRequest) error {
 
 // Validate repeats those checks of a client's request that take linear time and
 // that apply relies on, so that no decodable command can harm it.
-func (c *Command) Validate() error {
+func (c *Command) Validate(l WorkLimits) error {
 	switch c.Kind() {
 	case KindPut:
-		return ValidatePut(c.Put)
+		return l.ValidatePut(c.Put)
 	case KindDeleteRange:
-		return ValidateDeleteRange(c.DeleteRange)
+		return l.ValidateDeleteRange(c.DeleteRange)
 	case KindTxn:
-		return validateOperations(c.Txn, MaxTxnOperations)
+		return l.validateOperations(c.Txn, int(l.getTxnOperations()))
 	case KindLeaseGrant:
 		return ValidateLeaseGrant(c.LeaseGrant)
 	case KindSettings:

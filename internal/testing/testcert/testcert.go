@@ -27,7 +27,7 @@ type Certificate struct {
 // NewAuthority returns a self-signed CA.
 func NewAuthority(t testing.TB) *Certificate {
 	return createCertificate(t, &x509.Certificate{
-		Subject: pkix.Name{CommonName: "test CA"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+		Subject: pkix.Name{CommonName: "test CA"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 	}, nil)
 }
 

@@ -3,7 +3,6 @@ package netpoll
 import (
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,10 +37,10 @@ func NewPoller(shouldBatch func() bool) (*Poller, error) {
 // Close stops the Poller. Call it after closing every Socket.
 func (p *Poller) Close() { p.events.close() }
 
-// register moves the socket to a new descriptor, because closing tcp is the
+// register moves the socket to a new descriptor, because closing conn is the
 // only way to remove it from Go's poller.
-func (p *Poller) register(s *Socket, tcp *net.TCPConn) error {
-	raw, err := tcp.SyscallConn()
+func (p *Poller) register(s *Socket, conn Conn) error {
+	raw, err := conn.SyscallConn()
 	if err != nil {
 		return err
 	}
@@ -58,7 +57,7 @@ func (p *Poller) register(s *Socket, tcp *net.TCPConn) error {
 		return errors.Join(fmt.Errorf("add the descriptor to epoll: %w", err), unix.Close(descriptor))
 	}
 	s.raw.descriptor, p.sockets[int32(descriptor)] = descriptor, s
-	tcp.Close()
+	conn.Close()
 	return nil
 }
 

@@ -3,7 +3,6 @@
 package netpoll
 
 import (
-	"net"
 	"syscall"
 )
 
@@ -17,19 +16,19 @@ func NewPoller(func() bool) (*Poller, error) { return new(Poller), nil }
 func (*Poller) Close() {}
 
 type registration struct {
-	tcp    *net.TCPConn
+	conn   Conn
 	waiter syscall.RawConn
 }
 
-func (*Poller) register(s *Socket, tcp *net.TCPConn) (err error) {
-	s.tcp = tcp
-	if s.waiter, err = tcp.SyscallConn(); err != nil {
+func (*Poller) register(s *Socket, conn Conn) (err error) {
+	s.conn = conn
+	if s.waiter, err = conn.SyscallConn(); err != nil {
 		return err
 	}
 	return s.waiter.Control(func(descriptor uintptr) { s.raw.descriptor = int(descriptor) })
 }
 
-func (s *Socket) unregister(int) { s.tcp.Close() }
+func (s *Socket) unregister(int) { s.conn.Close() }
 
 func (s *Socket) readUntilEnd() {
 	_ = s.waiter.Read(func(uintptr) bool { return !s.readAvailable(true) }) // It fails only after Close.

@@ -10,21 +10,32 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 )
 
 const readBufferBytes = 32 << 10
 
 var readBufferPool = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
+// Conn is a stream socket, such as a *net.TCPConn.
+type Conn interface {
+	net.Conn
+	syscall.Conn
+}
+
 // TLSTransport is the connection below a *tls.Conn that a Poller accepts. It
 // blocks until then, as a handshake requires.
 type TLSTransport struct {
 	net.Conn
-	stream io.ReadWriter
+	stream    io.ReadWriter
+	plaintext []byte
 }
 
 // NewTLSTransport returns the argument for tls.Server.
-func NewTLSTransport(tcp *net.TCPConn) *TLSTransport { return &TLSTransport{Conn: tcp, stream: tcp} }
+func NewTLSTransport(conn Conn) *TLSTransport { return &TLSTransport{Conn: conn, stream: conn} }
+
+// UnreadPlaintext makes the Socket's input start with data, which the caller has read from the *tls.Conn.
+func (t *TLSTransport) UnreadPlaintext(data []byte) { t.plaintext = data }
 
 func (t *TLSTransport) Read(buffer []byte) (int, error) { return t.stream.Read(buffer) }
 
@@ -34,26 +45,28 @@ func (t *TLSTransport) Write(data []byte) (int, error) { return t.stream.Write(d
 type Socket struct {
 	raw rawSocket
 	// stream is raw, or TLS over it.
-	stream  io.ReadWriter
+	stream io.ReadWriter
+	// prefix precedes the input from stream.
+	prefix  []byte
 	consume func(data []byte) (isOpen bool)
 	registration
 }
 
-// Add takes over conn, which is a *net.TCPConn, or a *tls.Conn on a TLSTransport
+// Add takes over conn, which is a Conn, or a *tls.Conn on a TLSTransport
 // that has completed its handshake. After an error, the caller closes conn.
 func (p *Poller) Add(conn net.Conn) (*Socket, error) {
 	s := new(Socket)
 	s.stream = &s.raw
 	if secured, usesTLS := conn.(*tls.Conn); usesTLS {
 		if transport, ok := secured.NetConn().(*TLSTransport); ok {
-			conn, transport.stream, s.stream = transport.Conn, &s.raw, secured
+			conn, transport.stream, s.stream, s.prefix = transport.Conn, &s.raw, secured, transport.plaintext
 		}
 	}
-	tcp, isTCP := conn.(*net.TCPConn)
-	if !isTCP {
-		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn or TLS on a TLSTransport", conn)
+	socket, isSocket := conn.(Conn)
+	if !isSocket {
+		return nil, fmt.Errorf("connection has type %T, expected a socket or TLS on a TLSTransport", conn)
 	}
-	if err := p.register(s, tcp); err != nil {
+	if err := p.register(s, socket); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -63,7 +76,9 @@ func (p *Poller) Add(conn net.Conn) (*Socket, error) {
 // that. The calls of consume do not overlap, but may run on other goroutines.
 func (s *Socket) ReadAll(consume func(data []byte) (isOpen bool)) {
 	s.consume = consume
-	s.readUntilEnd()
+	if len(s.prefix) == 0 || consume(s.prefix) {
+		s.readUntilEnd()
+	}
 }
 
 // readAvailable holds a buffer only while there is input. Any error ends the connection.
