@@ -80,3 +80,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has less free space than half its database."}
+      - alert: TailraceCertificateExpires
+        expr: tailrace_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of {{ $labels.instance }} expires within 14 days."}

@@ -19,7 +19,7 @@ func newRootCommand() *cobra.Command {
 	commandline.ConfigureRoot(root)
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), proxy.NewCommand(),
-		newStatusCommand(), newTopCommand(), newSettingsCommand(), newVerifyCommand(), newCheckStoreCommand(), newLogCommand(), newHistoryCommand(),
+		newStatusCommand(), newTopCommand(), newRotateKeysCommand(), newSettingsCommand(), newVerifyCommand(), newCheckStoreCommand(), newLogCommand(), newHistoryCommand(),
 		newRevertCommand(), newRestoreCommand(), newImportCommand(), newExportCommand(),
 		newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)

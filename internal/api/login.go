@@ -23,7 +23,7 @@ import (
 func (s *authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	address := getRemoteAddress(ctx)
 	client := hashClient{user: request.Name}
-	if _, hasToken := readOwnClaims(ctx, s.state.Auth(), request.Name); !hasToken {
+	if _, hasToken := s.readOwnClaims(ctx, s.state.Auth(), request.Name); !hasToken {
 		client = hashClient{host: address.Addr()}
 	}
 	connection, leave, err := s.hashes.admitCall(client, address, proto.Size(request))
@@ -38,7 +38,7 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 	if !authState.IsEnabled() {
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	}
-	claims, hasToken := readOwnClaims(ctx, authState, request.Name)
+	claims, hasToken := s.readOwnClaims(ctx, authState, request.Name)
 	if hasToken && s.tags.matchPassword(&claims, s.listener.tagKey.getKey(), request.Password) {
 		return s.newLoginResponse(authState, claims.Identity, request.Password), nil
 	}
@@ -59,8 +59,13 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 
 // readOwnClaims returns the claims of the caller's token if it is for user. It
 // accepts an expired token, which a client that only holds streams is left with.
-func readOwnClaims(ctx context.Context, authState *auth.State, user string) (claims auth.Claims, found bool) {
+func (s *authService) readOwnClaims(ctx context.Context, authState *auth.State, user string) (claims auth.Claims, found bool) {
 	claims, err := authState.ReadClaims(getToken(ctx))
+	if previous := s.observeTokenKey(); err != nil && previous != nil {
+		if claims, err = previous.ReadClaims(getToken(ctx)); err == nil {
+			err = authState.CheckAuthenticated(claims.Identity)
+		}
+	}
 	return claims, err == nil && claims.User == user
 }
 

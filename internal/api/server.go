@@ -71,6 +71,8 @@ type Generation struct {
 	Zone      string
 	// SendToPeers, unless nil, sends a message to every peer without blocking.
 	SendToPeers func(message []byte)
+	// ReplacePeerCA stores a new CA, and adopts it.
+	ReplacePeerCA func(context.Context) error
 }
 
 // Server serves one Generation on the ports of a Listener.
@@ -83,7 +85,9 @@ type Server struct {
 	clusterID uint64
 	memberID  uint64
 	// sendToPeers may be nil.
-	sendToPeers func(message []byte)
+	sendToPeers   func(message []byte)
+	replacePeerCA func(context.Context) error
+	replacedKey   replacedTokenKey
 
 	grpc    *transport.Server
 	gateway *gateway.Gateway
@@ -119,7 +123,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers,
-		usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
+		replacePeerCA: generation.ReplacePeerCA, usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second, outside: l.jwtVerifier},
 	}
 	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {
@@ -198,7 +202,7 @@ func (s *Server) updateMessageLimit() {
 	s.grpc.SetMaxMessageBytes(int(s.getLimits().GetRequestBytes()) + messageOverheadBytes)
 }
 
-// monitorStore presents an unreachable store as the loss of etcd's leader. It also follows the limit of a request.
+// monitorStore presents an unreachable store as the loss of etcd's leader. It also follows the limit of a request, and the token key.
 func (s *Server) monitorStore(endLeadership context.CancelFunc) {
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
@@ -208,7 +212,9 @@ func (s *Server) monitorStore(endLeadership context.CancelFunc) {
 			return
 		case <-ticker.C:
 		}
-		if s.updateMessageLimit(); s.backend.IsStoreReachable() {
+		s.updateMessageLimit()
+		s.observeTokenKey()
+		if s.backend.IsStoreReachable() {
 			servingStatus := grpc_health_v1.HealthCheckResponse_SERVING
 			if s.listener.checkDisk() != nil {
 				servingStatus = grpc_health_v1.HealthCheckResponse_NOT_SERVING

@@ -42,7 +42,7 @@ var (
 	errUnknownVersion = errors.New("unknown format version (upgrade tailrace)")
 )
 
-// Identity is what all members of a cluster must agree on. It never changes.
+// Identity is what all members of a cluster must agree on. Only PeerCA ever changes.
 type Identity struct {
 	// ClusterID is random and never 0.
 	ClusterID uint64 `json:"cluster_id,string"`

@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -9,12 +10,14 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/nilvane/tailrace/internal/api"
 	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/peer"
 	"github.com/nilvane/tailrace/internal/replica/registry"
-	"golang.org/x/net/netutil"
 )
 
 // listenForPeers opens the peer port and returns the URL to advertise for it.
@@ -112,4 +115,9 @@ func (p *peerLinks) publishPeers() {
 		}
 		current.SetPeers(peers)
 	}
+}
+
+func (m *member) replacePeerCA(ctx context.Context) error {
+	// A PUT that has failed may still have taken effect.
+	return errors.Join(cluster.ReplacePeerCA(ctx, m.store, m.identity.ClusterID), m.peers.transport.ReloadAuthority(ctx))
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
@@ -21,7 +22,10 @@ var (
 
 func TestAlertsAndManualUseExportedMetrics(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	certificate := testcert.NewAuthority(t).Issue(t, "member")
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1, ServeFlags: []string{
+		"--listen-client-urls", "https://127.0.0.1:0", "--cert-file", certificate.CertificateFile, "--key-file", certificate.KeyFile,
+	}})
 	testassert.RequireOK(c.NewClient().Put(t.Context(), "key", ""))(t)
 	metrics := fetchMetrics(t, c.Members[0].Endpoint())
 	exported := metricName.FindAllString(metrics, -1)

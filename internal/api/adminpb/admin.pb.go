@@ -184,6 +184,87 @@ func (x *Settings) GetPrefixQuotas() map[string]int64 {
 	return nil
 }
 
+type RotateKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateKeysRequest) Reset() {
+	*x = RotateKeysRequest{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateKeysRequest) ProtoMessage() {}
+
+func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateKeysRequest.ProtoReflect.Descriptor instead.
+func (*RotateKeysRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+type RotateKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// There is no token key while authentication is disabled.
+	TokenKeyReplaced bool `protobuf:"varint,1,opt,name=token_key_replaced,json=tokenKeyReplaced,proto3" json:"token_key_replaced,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RotateKeysResponse) Reset() {
+	*x = RotateKeysResponse{}
+	mi := &file_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateKeysResponse) ProtoMessage() {}
+
+func (x *RotateKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateKeysResponse.ProtoReflect.Descriptor instead.
+func (*RotateKeysResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RotateKeysResponse) GetTokenKeyReplaced() bool {
+	if x != nil {
+		return x.TokenKeyReplaced
+	}
+	return false
+}
+
 type UsageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// prefix_depth is the number of directories by which keys are grouped. Zero selects 2.
@@ -194,7 +275,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +287,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +300,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UsageRequest) GetPrefixDepth() uint32 {
@@ -243,7 +324,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +336,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +349,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UsageResponse) GetMemberId() uint64 {
@@ -324,7 +405,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +417,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +430,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UsageRow) GetName() []byte {
@@ -452,7 +533,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x0e_max_key_bytesB\x0e\n" +
 	"\f_max_txn_opsB\x14\n" +
 	"\x12_max_request_bytesB\x1e\n" +
-	"\x1c_recovery_window_nanoseconds\"1\n" +
+	"\x1c_recovery_window_nanoseconds\"\x13\n" +
+	"\x11RotateKeysRequest\"B\n" +
+	"\x12RotateKeysResponse\x12,\n" +
+	"\x12token_key_replaced\x18\x01 \x01(\bR\x10tokenKeyReplaced\"1\n" +
 	"\fUsageRequest\x12!\n" +
 	"\fprefix_depth\x18\x01 \x01(\rR\vprefixDepth\"\xe2\x01\n" +
 	"\rUsageResponse\x12\x1b\n" +
@@ -469,10 +553,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x05bytes\x18\x05 \x01(\x01R\x05bytes\x12\x16\n" +
 	"\x06events\x18\x06 \x01(\x01R\x06events\x12\x1c\n" +
 	"\tthrottled\x18\a \x01(\x01R\tthrottled\x12\x18\n" +
-	"\arefused\x18\b \x01(\x01R\arefused2\xc7\x01\n" +
+	"\arefused\x18\b \x01(\x01R\arefused2\xb9\x02\n" +
 	"\x05Admin\x12^\n" +
 	"\x0eUpdateSettings\x12\x14.tailracepb.Settings\x1a\x14.tailracepb.Settings\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v3/tailrace/settings\x12^\n" +
-	"\bGetUsage\x12\x18.tailracepb.UsageRequest\x1a\x19.tailracepb.UsageResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v3/tailrace/usageB2Z0github.com/nilvane/tailrace/internal/api/adminpbb\x06proto3"
+	"\bGetUsage\x12\x18.tailracepb.UsageRequest\x1a\x19.tailracepb.UsageResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v3/tailrace/usage\x12p\n" +
+	"\n" +
+	"RotateKeys\x12\x1d.tailracepb.RotateKeysRequest\x1a\x1e.tailracepb.RotateKeysResponse\"#\x82\xd3\xe4\x93\x02\x1d:\x01*\"\x18/v3/tailrace/rotate-keysB2Z0github.com/nilvane/tailrace/internal/api/adminpbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -486,28 +572,32 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_admin_proto_goTypes = []any{
-	(*Settings)(nil),      // 0: tailracepb.Settings
-	(*UsageRequest)(nil),  // 1: tailracepb.UsageRequest
-	(*UsageResponse)(nil), // 2: tailracepb.UsageResponse
-	(*UsageRow)(nil),      // 3: tailracepb.UsageRow
-	nil,                   // 4: tailracepb.Settings.UserRatesEntry
-	nil,                   // 5: tailracepb.Settings.PrefixQuotasEntry
+	(*Settings)(nil),           // 0: tailracepb.Settings
+	(*RotateKeysRequest)(nil),  // 1: tailracepb.RotateKeysRequest
+	(*RotateKeysResponse)(nil), // 2: tailracepb.RotateKeysResponse
+	(*UsageRequest)(nil),       // 3: tailracepb.UsageRequest
+	(*UsageResponse)(nil),      // 4: tailracepb.UsageResponse
+	(*UsageRow)(nil),           // 5: tailracepb.UsageRow
+	nil,                        // 6: tailracepb.Settings.UserRatesEntry
+	nil,                        // 7: tailracepb.Settings.PrefixQuotasEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	4, // 0: tailracepb.Settings.user_rates:type_name -> tailracepb.Settings.UserRatesEntry
-	5, // 1: tailracepb.Settings.prefix_quotas:type_name -> tailracepb.Settings.PrefixQuotasEntry
-	3, // 2: tailracepb.UsageResponse.total:type_name -> tailracepb.UsageRow
-	3, // 3: tailracepb.UsageResponse.users:type_name -> tailracepb.UsageRow
-	3, // 4: tailracepb.UsageResponse.hosts:type_name -> tailracepb.UsageRow
-	3, // 5: tailracepb.UsageResponse.prefixes:type_name -> tailracepb.UsageRow
+	6, // 0: tailracepb.Settings.user_rates:type_name -> tailracepb.Settings.UserRatesEntry
+	7, // 1: tailracepb.Settings.prefix_quotas:type_name -> tailracepb.Settings.PrefixQuotasEntry
+	5, // 2: tailracepb.UsageResponse.total:type_name -> tailracepb.UsageRow
+	5, // 3: tailracepb.UsageResponse.users:type_name -> tailracepb.UsageRow
+	5, // 4: tailracepb.UsageResponse.hosts:type_name -> tailracepb.UsageRow
+	5, // 5: tailracepb.UsageResponse.prefixes:type_name -> tailracepb.UsageRow
 	0, // 6: tailracepb.Admin.UpdateSettings:input_type -> tailracepb.Settings
-	1, // 7: tailracepb.Admin.GetUsage:input_type -> tailracepb.UsageRequest
-	0, // 8: tailracepb.Admin.UpdateSettings:output_type -> tailracepb.Settings
-	2, // 9: tailracepb.Admin.GetUsage:output_type -> tailracepb.UsageResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
+	3, // 7: tailracepb.Admin.GetUsage:input_type -> tailracepb.UsageRequest
+	1, // 8: tailracepb.Admin.RotateKeys:input_type -> tailracepb.RotateKeysRequest
+	0, // 9: tailracepb.Admin.UpdateSettings:output_type -> tailracepb.Settings
+	4, // 10: tailracepb.Admin.GetUsage:output_type -> tailracepb.UsageResponse
+	2, // 11: tailracepb.Admin.RotateKeys:output_type -> tailracepb.RotateKeysResponse
+	9, // [9:12] is the sub-list for method output_type
+	6, // [6:9] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
 	6, // [6:6] is the sub-list for extension extendee
 	0, // [0:6] is the sub-list for field type_name
@@ -527,7 +617,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Admin_UpdateSettings_FullMethodName = "/tailracepb.Admin/UpdateSettings"
 	Admin_GetUsage_FullMethodName       = "/tailracepb.Admin/GetUsage"
+	Admin_RotateKeys_FullMethodName     = "/tailracepb.Admin/RotateKeys"
 )
 
 // AdminClient is the client API for Admin service.
@@ -33,6 +34,8 @@ type AdminClient interface {
 	UpdateSettings(ctx context.Context, in *Settings, opts ...grpc.CallOption) (*Settings, error)
 	// GetUsage returns the heaviest sources of this member's load in the last seconds.
 	GetUsage(ctx context.Context, in *UsageRequest, opts ...grpc.CallOption) (*UsageResponse, error)
+	// RotateKeys replaces the CA of the peer links and the key that signs tokens.
+	RotateKeys(ctx context.Context, in *RotateKeysRequest, opts ...grpc.CallOption) (*RotateKeysResponse, error)
 }
 
 type adminClient struct {
@@ -63,6 +66,16 @@ func (c *adminClient) GetUsage(ctx context.Context, in *UsageRequest, opts ...gr
 	return out, nil
 }
 
+func (c *adminClient) RotateKeys(ctx context.Context, in *RotateKeysRequest, opts ...grpc.CallOption) (*RotateKeysResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RotateKeysResponse)
+	err := c.cc.Invoke(ctx, Admin_RotateKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations should embed UnimplementedAdminServer
 // for forward compatibility.
@@ -71,6 +84,8 @@ type AdminServer interface {
 	UpdateSettings(context.Context, *Settings) (*Settings, error)
 	// GetUsage returns the heaviest sources of this member's load in the last seconds.
 	GetUsage(context.Context, *UsageRequest) (*UsageResponse, error)
+	// RotateKeys replaces the CA of the peer links and the key that signs tokens.
+	RotateKeys(context.Context, *RotateKeysRequest) (*RotateKeysResponse, error)
 }
 
 // UnimplementedAdminServer should be embedded to have
@@ -85,6 +100,9 @@ func (UnimplementedAdminServer) UpdateSettings(context.Context, *Settings) (*Set
 }
 func (UnimplementedAdminServer) GetUsage(context.Context, *UsageRequest) (*UsageResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetUsage not implemented")
+}
+func (UnimplementedAdminServer) RotateKeys(context.Context, *RotateKeysRequest) (*RotateKeysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RotateKeys not implemented")
 }
 func (UnimplementedAdminServer) testEmbeddedByValue() {}
 
@@ -142,6 +160,24 @@ func _Admin_GetUsage_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RotateKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RotateKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RotateKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RotateKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RotateKeys(ctx, req.(*RotateKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -156,6 +192,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetUsage",
 			Handler:    _Admin_GetUsage_Handler,
+		},
+		{
+			MethodName: "RotateKeys",
+			Handler:    _Admin_RotateKeys_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -98,14 +98,16 @@ func (t *Transport) runConnection(ctx context.Context, link *link) error {
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	connection := &idleTimeoutConn{Conn: socket, timeout: t.config.IdleTimeout}
-	stream, err := t.handshaker.openStream(connection, link.member.ID)
+	credentials := t.credentials.acquire(ctx, socket)
+	stream, err := credentials.openStream(connection, link.member.ID)
 	if err != nil {
+		t.credentials.observeHandshake(err)
 		return err
 	}
 	if stream.isLegacy && !slices.Contains(t.ListLegacyPeers(), link.member) {
 		return errUnproven // See LegacyPolicy.
 	}
-	if err := t.handshaker.sendHello(stream); err != nil {
+	if err := credentials.sendHello(stream); err != nil {
 		return err
 	}
 	if err := t.admitPeer(ctx, stream, link.member); err != nil {

@@ -72,12 +72,12 @@ type Stats struct {
 
 // Transport implements log.Transport.
 type Transport struct {
-	config     Config
-	handshaker *handshaker
-	prover     *prover
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	config      Config
+	credentials credentialStore
+	prover      *prover
+	ctx         context.Context
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
 
 	sentByteCount, receivedByteCount, droppedMessageCount, crossZoneByteCount atomic.Uint64
 
@@ -94,15 +94,16 @@ func New(config Config) (*Transport, error) {
 	if _, err := ParseURL(config.Self.URL); err != nil {
 		return nil, err
 	}
-	handshaker, err := newHandshaker(config.Identity, config.Self)
-	if err != nil {
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	t := &Transport{config: config, links: map[uint64]*link{}, inbounds: map[uint64][]*inbound{}}
+	t.credentials.reloadRequested = make(chan struct{}, 1)
+	if err := t.credentials.setIdentity(config.Identity, config.Self); err != nil {
 		return nil, err
 	}
-	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
-	t := &Transport{config: config, handshaker: handshaker, links: map[uint64]*link{}, inbounds: map[uint64][]*inbound{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.prover = newProver(t.ctx, &t.goroutines, config.Store, config.IdleTimeout)
 	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.runAuthorityReloads)
 	return t, nil
 }
 
@@ -201,7 +202,8 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	// The idle timeout alone would let an unauthenticated client send single bytes forever.
 	handshakeTimer := time.AfterFunc(2*t.config.IdleTimeout, cancel)
 	timedSocket := &idleTimeoutConn{Conn: socket, timeout: t.config.IdleTimeout}
-	stream, dialer, err := t.handshaker.acceptStream(timedSocket)
+	stream, dialer, err := t.credentials.acquire(ctx, socket).acceptStream(timedSocket)
+	t.credentials.observeHandshake(err)
 	handshakeTimer.Stop()
 	if err == nil {
 		err = t.admitPeer(ctx, stream, dialer)

@@ -75,7 +75,7 @@ func (s *State) isSatisfied(operation *Operation) bool {
 	switch operation.Kind {
 	case Enable:
 		return s.IsEnabled()
-	case Disable:
+	case Disable, ReplaceTokenKey:
 		return !s.IsEnabled()
 	case UserGrantRole:
 		return s.users.get(operation.User).hasRole(s.rolesByName.get(operation.Role))
@@ -100,7 +100,7 @@ func (s *State) beginChange() *change {
 
 func (c *change) applyOperation(operation *Operation) error {
 	defer c.removeOrphans()
-	if operation.Kind == Enable {
+	if operation.Kind == Enable || operation.Kind == ReplaceTokenKey {
 		return c.enable(operation.Secret)
 	}
 	c.revision++

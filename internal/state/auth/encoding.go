@@ -25,7 +25,7 @@ func (o *Operation) Encode(w *codec.Writer) {
 // DecodeOperation reads what Operation.Encode wrote.
 func DecodeOperation(r *codec.Reader) *Operation {
 	kind := r.ReadUint()
-	if kind < uint64(Enable) || kind > uint64(RoleRevokePermission) {
+	if kind < uint64(Enable) || kind > uint64(ReplaceTokenKey) {
 		r.Fail(fmt.Errorf("unknown auth operation kind %d", kind))
 	}
 	return &Operation{

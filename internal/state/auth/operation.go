@@ -35,6 +35,8 @@ const (
 	RoleDelete
 	RoleGrantPermission
 	RoleRevokePermission
+	// ReplaceTokenKey is no RPC of etcd. It needs feature version 3.
+	ReplaceTokenKey
 )
 
 // Operation is a change to the State, as it is stored in the log.
@@ -44,14 +46,14 @@ type Operation struct {
 	Role       string
 	Permission Permission
 	NoPassword bool
-	// Secret is the token key of Enable, or the bcrypt hash of a password.
+	// Secret is the token key of Enable and ReplaceTokenKey, or the bcrypt hash of a password.
 	Secret []byte
 }
 
 var operationNames = map[OperationKind]string{
 	Enable: "Enable", Disable: "Disable", UserAdd: "UserAdd", UserDelete: "UserDelete", UserChangePassword: "UserChangePassword",
 	UserGrantRole: "UserGrantRole", UserRevokeRole: "UserRevokeRole", RoleAdd: "RoleAdd", RoleDelete: "RoleDelete",
-	RoleGrantPermission: "RoleGrantPermission", RoleRevokePermission: "RoleRevokePermission",
+	RoleGrantPermission: "RoleGrantPermission", RoleRevokePermission: "RoleRevokePermission", ReplaceTokenKey: "ReplaceTokenKey",
 }
 
 // String describes the operation without its Secret.
@@ -78,7 +80,7 @@ func (o *Operation) String() string {
 func NewOperation(request proto.Message, hashCost int) (*Operation, error) {
 	switch r := request.(type) {
 	case *pb.AuthEnableRequest:
-		return &Operation{Kind: Enable, Secret: []byte(rand.Text())}, nil //nolint:forbidigo // Drawn before the proposal, not in apply.
+		return &Operation{Kind: Enable, Secret: generateTokenKey()}, nil
 	case *pb.AuthDisableRequest:
 		return &Operation{Kind: Disable}, nil
 	case *pb.AuthUserAddRequest:
@@ -115,6 +117,15 @@ func NewOperation(request proto.Message, hashCost int) (*Operation, error) {
 	return nil, fmt.Errorf("request type %T does not change the auth state", request)
 }
 
+// NewTokenKeyReplacement returns an operation that invalidates all tokens.
+func NewTokenKeyReplacement() *Operation {
+	return &Operation{Kind: ReplaceTokenKey, Secret: generateTokenKey()}
+}
+
+func generateTokenKey() []byte {
+	return []byte(rand.Text()) //nolint:forbidigo // Drawn before the proposal, not in apply.
+}
+
 // HashesPassword reports whether NewOperation computes a bcrypt hash for request.
 func HashesPassword(request proto.Message) bool {
 	switch r := request.(type) {
@@ -147,7 +158,7 @@ func newPasswordOperation(kind OperationKind, name, password, encodedHash string
 // NewResponse returns the response of the RPC that the operation came from.
 func (o *Operation) NewResponse(header *pb.ResponseHeader) proto.Message {
 	switch o.Kind {
-	case Enable:
+	case Enable, ReplaceTokenKey:
 		return &pb.AuthEnableResponse{Header: header}
 	case Disable:
 		return &pb.AuthDisableResponse{Header: header}

@@ -23,7 +23,7 @@ const (
 // A token needs no state but the replicated key that signs it. It names the
 // revision at which the password was set, so a password change or the deletion
 // of the user invalidates it, also if that raced with the login. Enabling
-// authentication again replaces the key.
+// authentication again replaces the key, as ReplaceTokenKey does.
 type Claims struct {
 	Identity
 	expiresAtMillis int64
@@ -109,7 +109,8 @@ func (s *State) ReadClaims(token string) (Claims, error) {
 		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	claims.User, claims.CredentialRevision, claims.expiresAtMillis = r.ReadString(), r.ReadUint(), r.ReadInt()
-	if r.Finish() != nil || s.CheckAuthenticated(claims.Identity) != nil {
+	// The revision must match even if it is 0, or a forged token would pass for a certificate, whose streams outlast the key.
+	if account := s.users.get(claims.User); r.Finish() != nil || account == nil || account.credentialRevision != claims.CredentialRevision {
 		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return claims, nil

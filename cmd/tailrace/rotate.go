@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nilvane/tailrace/internal/api/adminpb"
+)
+
+func newRotateKeysCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rotate-keys",
+		Short: "Replace the CA of the peer links and the key that signs tokens",
+		Long: "Replace the CA of the peer links and the key that signs tokens, while the cluster serves. Both are in the\n" +
+			"bucket, so run this after you have revoked a leaked credential of the bucket. Clients log in again.\n" +
+			"With authentication on, this needs the root role.",
+		Args: cobra.NoArgs,
+	}
+	connection := addClientFlags(command.Flags(), []string{"127.0.0.1:2379"}, "client `URLs` of members")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		client, err := connection.connect(command.Context())
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		response, err := adminpb.NewAdminClient(client.ActiveConnection()).RotateKeys(command.Context(), &adminpb.RotateKeysRequest{})
+		if err != nil {
+			return err
+		}
+		message := "Replaced the peer CA. There is no token key, because authentication is disabled."
+		if response.TokenKeyReplaced {
+			message = "Replaced the peer CA and the token key."
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), message)
+		return err
+	}
+	return command
+}

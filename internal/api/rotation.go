@@ -1,0 +1,62 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// RotateKeys needs the root role. It replaces the token key last, which ends the caller's own token.
+func (s *adminService) RotateKeys(ctx context.Context, _ *adminpb.RotateKeysRequest) (*adminpb.RotateKeysResponse, error) {
+	if _, err := s.authorizeAfterBarrier(ctx, (*auth.State).CheckAdmin); err != nil {
+		return nil, err
+	}
+	if version := s.state.Settings().FeatureVersion; version < command.FeatureBoundedApply {
+		return nil, status.Errorf(codes.FailedPrecondition, "tailrace: keys can be replaced from feature version %d, not at %d, because older members cannot follow "+
+			"(upgrade all members, and run tailrace settings --feature-version %[1]d)", command.FeatureBoundedApply, version)
+	}
+	if err := s.replacePeerCA(ctx); err != nil {
+		return nil, status.Errorf(codes.Unavailable, "tailrace: replace the peer CA: %v", err)
+	}
+	if !s.state.Auth().IsEnabled() {
+		return &adminpb.RotateKeysResponse{}, nil
+	}
+	_, err := proposeCommand[*pb.AuthEnableResponse](ctx, s.Server, command.Command{Auth: auth.NewTokenKeyReplacement()})
+	return &adminpb.RotateKeysResponse{TokenKeyReplaced: true}, err
+}
+
+// replacedTokenKey lets the logins that follow a rotation show the password tags in their old tokens,
+// so that not every client needs a hash at once. Such a token alone grants nothing.
+type replacedTokenKey struct {
+	mutex sync.Mutex
+	// latest is the last state that observe has seen. previous has the key before it, until expiresAt.
+	latest, previous *auth.State
+	expiresAt        time.Time
+}
+
+// observe returns a state with the key that current's has replaced within ttl, or nil.
+func (k *replacedTokenKey) observe(getCurrent func() *auth.State, ttl time.Duration) *auth.State {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	current, now := getCurrent(), time.Now()
+	if k.latest != nil && !current.HasTokenKeyOf(k.latest) {
+		k.previous, k.expiresAt = k.latest, now.Add(ttl)
+	} else if now.After(k.expiresAt) {
+		k.previous = nil
+	}
+	k.latest = current
+	return k.previous
+}
+
+// observeTokenKey runs at each login and at intervals.
+func (s *Server) observeTokenKey() (previous *auth.State) {
+	return s.replacedKey.observe(s.state.Auth, s.tokens.ttl)
+}
