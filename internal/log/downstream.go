@@ -45,7 +45,7 @@ func (p *protocol) handleFollowerReport(sender *peerState, m followerReport) {
 	report := parentReport{reportSentAt: m.sentAt, committed: p.committed, isInCore: !p.role.isFollower, view: p.describeGroup()}
 	switch u := &p.upstream; {
 	case report.isInCore:
-		report.state = getCoreState(p.group.self.canClaim)
+		report.state = getCoreState(slices.Contains(report.view.coreIDs, p.group.self.ID))
 	case u.parent == nil:
 	case u.isLate() || p.frontier >= p.committed+claimWindow:
 		report.state = parentDegraded

@@ -34,6 +34,8 @@ type peerState struct {
 	canClaim        bool
 	slowdown        float64
 	idealRacerCount int
+	// couldClaimAt is the last time at which canClaim was true.
+	couldClaimAt time.Duration
 	// proposedThrough is the highest target of the peer's proposals.
 	proposedThrough uint64
 	delay           pacing.PeerDelay
@@ -49,7 +51,7 @@ type peerState struct {
 
 func newPeerState() *peerState {
 	return &peerState{
-		heardAt: distantPast, referredAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast},
+		heardAt: distantPast, couldClaimAt: distantPast, referredAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast},
 		parent: parentLink{reportedAt: distantPast, askedAt: distantFuture},
 	}
 }

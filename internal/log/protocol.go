@@ -163,7 +163,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		confirmedAt:     distantPast,
 		pins:            newPinSet(config.SegmentSize, config.Position+1),
 		pool:            batchPool{byID: map[BatchID]*pooledBatch{}},
-		group:           group{self: peerState{Peer: Peer{ID: config.MemberID, Zone: config.Zone}}, coreSize: tuning.CoreSize},
+		group:           group{self: peerState{Peer: Peer{ID: config.MemberID, Zone: config.Zone}, couldClaimAt: distantPast}, coreSize: tuning.CoreSize},
 		health:          storeHealth{slowdown: 1},
 		contention:      newContention(),
 		opener:          opener{lastOpenAt: distantPast, pacedUntil: distantPast},

@@ -9,7 +9,10 @@ import (
 )
 
 const (
-	// minVacancyDelay outlasts most short periods in which a core member cannot claim.
+	// claimGracePeriod is how long a core member that cannot claim keeps its followers, while most others can.
+	// A busy member is often late for a moment, and each change of the core rearranges the trees of a zone.
+	claimGracePeriod = time.Second
+	// minVacancyDelay lets a view that a new core member is missing from be replaced.
 	minVacancyDelay = 200 * time.Millisecond
 	// rejoinDelay keeps a member whose fault shows only in the core from joining and leaving all the time.
 	rejoinDelay = 2 * time.Second
@@ -37,9 +40,17 @@ type role struct {
 // listCore returns the members of the group that can be parents, this one first.
 func (p *protocol) listCore() []topology.Member {
 	var core []topology.Member
+	claimantCount := 0
+	for _, member := range p.members {
+		if member.canClaim {
+			claimantCount++
+		}
+	}
+	hasGrace := 2*claimantCount > min(len(p.members), p.tuning.CoreSize)
 	for index, member := range p.members {
 		if index == 0 || !member.isOldRelease(p.now) && !member.link.report.isLeaving {
-			core = append(core, topology.Member{ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim})
+			isExcused := hasGrace && p.now-member.couldClaimAt < claimGracePeriod && (index == 0 || p.now-member.heardAt < racerTimeout)
+			core = append(core, topology.Member{ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim || isExcused})
 		}
 	}
 	return core
@@ -87,7 +98,7 @@ func (p *protocol) leaveCoreIfSurplus() {
 		return
 	}
 	// The peers keep this member in their groups for silenceTimeout, so its claims in flight are not foreign.
-	p.group.self.canClaim = false
+	p.group.self.canClaim, p.group.self.couldClaimAt = false, distantPast
 	p.broadcast(p.describeSelf())
 	p.broadcast(linkReport{isLeaving: true})
 

@@ -57,6 +57,11 @@ func (p *protocol) updateCore() {
 		peer.canClaim = peer.canClaim && p.now-peer.heardAt < racerTimeout
 		delays = append(delays, peer.delay)
 	}
+	for _, member := range p.members {
+		if member.canClaim {
+			member.couldClaimAt = p.now
+		}
+	}
 	p.group.usualDelay = pacing.ComputeUsualDelay(delays)
 	p.updatePlan()
 	isThrottledAlone := p.budget.plan.IsThrottledAlone(p.health.slowdown)
