@@ -21,6 +21,8 @@ const (
 	// meterSlotCount fixes the memory, whatever the number of callers. Callers that share a
 	// slot are heavy together, and the fair queue of the gate then tells them apart.
 	meterSlotCount = 1 << 15
+	// fleetMemory outlasts the pauses of a fleet's load.
+	fleetMemory = time.Minute
 	// lightSampleCount is the number of adjustments for which a light call is remembered.
 	lightSampleCount = 20
 )
@@ -70,7 +72,10 @@ type classifier struct {
 	now atomic.Int64
 	// lightSample holds the first light caller since the last adjustment.
 	lightSample atomic.Pointer[meterSlots]
-	// lightSamples and sampleIndex belong to the regulator.
+	// fleetSlot is one more than the slot of the client that is exempt from the limits of a client, or 0.
+	fleetSlot atomic.Int32
+	// The remaining fields belong to the regulator. fleetHeavyAt is a value of now.
+	fleetHeavyAt time.Duration
 	lightSamples [lightSampleCount]*meterSlots
 	sampleIndex  int
 }
@@ -108,7 +113,7 @@ func (c *classifier) getMeters(resource Resource) *callerMeters {
 // addCost reports whether the caller is heavy at resource.
 func (c *classifier) addCost(resource Resource, caller Caller, cost int64) (isHeavy bool) {
 	meters, slots, now := c.getMeters(resource), c.getSlots(caller), time.Duration(c.now.Load())
-	if meters.connections.add(slots.connection, now, cost) || meters.clients.add(slots.client, now, cost) {
+	if meters.connections.add(slots.connection, now, cost) || meters.clients.add(slots.client, now, cost) && !c.isFleet(slots) {
 		return true
 	}
 	if c.lightSample.Load() == nil && c.isLight(slots) {
@@ -127,8 +132,41 @@ func (c *classifier) keepHeavy(resource Resource, caller Caller) {
 
 func (c *classifier) isLight(slots meterSlots) bool {
 	now := time.Duration(c.now.Load())
-	return !c.reads.connections.isHeavy(slots.connection, now) && !c.reads.clients.isHeavy(slots.client, now) &&
-		!c.writes.connections.isHeavy(slots.connection, now) && !c.writes.clients.isHeavy(slots.client, now)
+	return !c.reads.connections.isHeavy(slots.connection, now) && !c.writes.connections.isHeavy(slots.connection, now) &&
+		(!c.isClientHeavy(slots.client) || c.isFleet(slots))
+}
+
+func (c *classifier) isClientHeavy(slot uint16) bool {
+	now := time.Duration(c.now.Load())
+	return c.reads.clients.isHeavy(slot, now) || c.writes.clients.isHeavy(slot, now)
+}
+
+func (c *classifier) isFleet(slots meterSlots) bool {
+	return c.fleetSlot.Load() == int32(slots.client)+1
+}
+
+// adoptFleet looks for a client with at least minCount connections that wait at g and are light by themselves. If its
+// demand does not yield, it is the member's main load under one user or address, and no limit for one client may apply.
+func (c *classifier) adoptFleet(g *gate, minCount int) (found bool) {
+	counts, now := map[uint16]int{}, time.Duration(c.now.Load())
+	g.visitWaitingCallers(func(caller Caller, _ time.Time) {
+		if slots := c.getSlots(caller); !c.getMeters(g.resource).connections.isHeavy(slots.connection, now) {
+			if counts[slots.client]++; counts[slots.client] >= minCount {
+				c.fleetSlot.Store(int32(slots.client) + 1)
+				c.fleetHeavyAt, found = now, true
+			}
+		}
+	})
+	return found
+}
+
+// expireFleet ends the exemption once the client has not needed it for fleetMemory.
+func (c *classifier) expireFleet() {
+	if slot, now := c.fleetSlot.Load(), time.Duration(c.now.Load()); slot > 0 && c.isClientHeavy(uint16(slot-1)) {
+		c.fleetHeavyAt = now
+	} else if now-c.fleetHeavyAt > fleetMemory {
+		c.fleetSlot.Store(0)
+	}
 }
 
 // hasLightCallers is called once in each adjustInterval. The first calls of a heavy

@@ -277,6 +277,11 @@ func (c *Controller) advance(w *waiter) {
 	for w.demand[resource] == 0 {
 		resource++
 	}
+	if g := &c.gates[resource]; g.isForHeavyCallers() && g.refillAndPass(w.arrivedAt, w.demand[resource]) {
+		w.demand[resource] = 0
+		c.advance(w)
+		return
+	}
 	if w.spread = 1; resource == HeavyWrites {
 		w.spread = c.cluster.getSpread(w.caller.Client)
 	}

@@ -112,6 +112,17 @@ func (g *gate) isForHeavyCallers() bool { return g.resource == HeavyReads || g.r
 
 func (g *gate) tryPass(cost int64) bool { return g.waitingCount.Load() == 0 && g.limit.tryTake(cost) }
 
+// refillAndPass is tryPass for a gate whose tokens have run out only because nobody has refilled it.
+func (g *gate) refillAndPass(now time.Time, cost int64) bool {
+	if g.waitingCount.Load() > 0 {
+		return false
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.limit.refill(now)
+	return g.tryPass(cost)
+}
+
 // setRate sets the cost that may pass in a second.
 func (g *gate) setRate(now time.Time, rate float64) {
 	g.mutex.Lock()

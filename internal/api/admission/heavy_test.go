@@ -230,6 +230,21 @@ func TestSteadyHeavyWriterIsNotPunishedForSlowStore(t *testing.T) {
 	require.Less(t, getP99(proxy.latencies), 500*time.Millisecond)
 }
 
+// All services of a fleet may have one user, or come through one address.
+func TestFleetUnderOneUserIsNotLimitedAsOneClient(t *testing.T) {
+	const connectionCount = 200
+	m := newClusterModel(1)
+	m.addWriter("light", 0, 1, clientModel{rate: 200})
+	m.run(5 * time.Second)
+	for index := range connectionCount {
+		m.addWriter("fleet", 0, 1, clientModel{rate: 0.6 * applyCapacity / connectionCount, dueCount: float64(index) / connectionCount})
+	}
+	m.run(5 * time.Second)
+	m.run(10 * time.Second)
+	require.Zero(t, m.members[0].gates[HeavyWrites].refusedCount.Load())
+	require.Less(t, getP99(m.writers[1].latencies), 150*time.Millisecond)
+}
+
 func TestBaselineFollowsLatencyOfStore(t *testing.T) {
 	m := newClusterModel(1)
 	light := m.addWriter("light", 0, 1, clientModel{rate: 200})

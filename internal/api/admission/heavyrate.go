@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -14,10 +15,18 @@ const (
 	lowPressure       = 0.4
 	fastGrowthFactor  = 1.2
 	meanPressureShare = 0.25
-	// A gate that delays nobody allows unusedRateFactor times its throughput.
+	// The rate stays below unusedRateFactor times the recent throughput, and is saved for heavyBurstPeriod only. That spreads
+	// out the calls of a closed loop, which otherwise arrive together, and whose responses then fill the link together.
 	unusedRateFactor = 2
+	heavyBurstPeriod = 10 * time.Millisecond
+	// recentThroughputDecay applies in each adjustInterval.
+	recentThroughputDecay = 0.9
 	// reportDelay lets the peers report their light callers before a gate opens fully.
 	reportDelay = 2 * adjustInterval
+	// In each baselinePeriod the gate has its lowest rate for baselineTime, so that a baseline of the commits that
+	// is too high does not last. Members do that together if their clocks agree.
+	baselinePeriod = 10 * time.Second
+	baselineTime   = 400 * time.Millisecond
 	// heavyIdleTime without a call ends a period of heavy load.
 	heavyIdleTime = time.Second
 	// A demand that yields to delay has no more waiting than it had in flight before, which is
@@ -41,20 +50,23 @@ type heavyLoad struct {
 type heavyRate struct {
 	gate               *gate
 	startRate, minRate float64
-	// rate and throughput are in cost per second.
-	rate, throughput float64
+	// These are in cost per second. recentThroughput is a decaying maximum.
+	rate, throughput, recentThroughput float64
 	// isLimiting is set if a call has waited since the last adjustment.
 	isLimiting   bool
 	meanPressure float64
 	// usualRate is the throughput of the last seconds in which nobody waited.
 	usualRate       float64
 	guaranteedUntil time.Time
+	// suspendedRate is the rate to go on with after baselineTime, or 0.
+	suspendedRate float64
 
 	measuredAt, activeSince, activeAt time.Time
 	spentCost, delayedCount           int64
 }
 
 func newHeavyRate(g *gate, now time.Time, startRate, minRate float64) *heavyRate {
+	g.bucket.burstPeriod = heavyBurstPeriod
 	g.setRate(now, startRate)
 	g.bucket.earned.Store(g.bucket.capacity.Load())
 	return &heavyRate{gate: g, startRate: startRate, minRate: minRate, rate: startRate, measuredAt: now}
@@ -78,7 +90,11 @@ func (h *heavyRate) isActive() bool { return h.measuredAt.Sub(h.activeAt) < heav
 
 // adjust sets h.rate, which the caller may still change before it calls setGateRate.
 func (h *heavyRate) adjust(load heavyLoad) {
+	if h.suspendedRate > 0 {
+		return
+	}
 	h.meanPressure += meanPressureShare * (min(load.pressure, 1/meanPressureShare) - h.meanPressure)
+	h.recentThroughput = max(h.throughput, recentThroughputDecay*h.recentThroughput)
 	h.followUsualRate(load.isSustainable)
 	switch {
 	case !h.isActive():
@@ -87,13 +103,10 @@ func (h *heavyRate) adjust(load heavyLoad) {
 	case !load.needsLimit && h.measuredAt.Sub(h.activeSince) >= reportDelay:
 		h.rate = math.Inf(1)
 		return
-	case load.pressure > 1 && h.meanPressure > 1 && !h.isLimiting:
-		h.rate = min(h.rate, h.throughput)
-	case !h.isLimiting:
-		h.rate = min(h.rate, max(unusedRateFactor*max(h.throughput, h.usualRate), h.startRate))
-	}
-	if math.IsInf(h.rate, 1) {
-		h.rate = h.throughput
+	case load.pressure > 1 && h.meanPressure > 1:
+		h.rate = min(h.rate, h.recentThroughput)
+	default:
+		h.rate = min(h.rate, max(unusedRateFactor*max(h.recentThroughput, h.usualRate), h.startRate))
 	}
 	if load.pressure < 1 && h.meanPressure < lowPressure {
 		h.rate *= fastGrowthFactor
@@ -115,6 +128,24 @@ func (h *heavyRate) followUsualRate(isSustainable bool) {
 	if float64(h.gate.waitingCost.Load()) > maxYieldingBacklog.Seconds()*h.usualRate {
 		h.guaranteedUntil = h.measuredAt.Add(guaranteeTime)
 	}
+}
+
+func (h *heavyRate) isBaselineDue() bool {
+	return time.Duration(h.measuredAt.UnixNano())%baselinePeriod < baselineTime && (h.isLimiting || h.suspendedRate > 0)
+}
+
+// setSuspended follows adjust. It selects the lowest rate, and afterwards the one from before.
+func (h *heavyRate) setSuspended(isSuspended bool) {
+	if isSuspended {
+		h.suspendedRate, h.rate = cmp.Or(h.suspendedRate, min(h.rate, max(h.throughput, h.startRate))), 0
+	} else if h.suspendedRate > 0 {
+		h.suspendedRate, h.rate = 0, h.suspendedRate
+	}
+}
+
+// isAtLowestRate reports whether the gate could not lower the pressure any further.
+func (h *heavyRate) isAtLowestRate(peerThroughput float64) bool {
+	return h.throughput+peerThroughput <= 1.5*h.minRate || h.rate <= h.getGuaranteedRate() || h.suspendedRate > 0
 }
 
 // setGateRate takes the number of members that divide minRate.

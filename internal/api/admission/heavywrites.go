@@ -21,11 +21,7 @@ const (
 	maxBaselineCount = 50
 	// While heavy writers wait, samples are rare or the baseline is too low, so fewer count.
 	maxLimitedBaselineCount = 8
-	// In each baselinePeriod the gate has its lowest rate for baselineTime, so that a baseline that
-	// is too high does not last. Members do that together if their clocks agree.
-	baselinePeriod = 10 * time.Second
-	baselineTime   = 400 * time.Millisecond
-	// baselineTimeout ends the same for the first baseline. Without one, only the delay of apply counts.
+	// baselineTimeout ends the wait at the lowest rate for the first baseline. Without one, only the delay of apply counts.
 	baselineTimeout = 3 * time.Second
 	// Writes are sustainable at up to twice the baseline or, without one, at maxSustainedLatency.
 	maxSustainedLatency = 80 * time.Millisecond
@@ -61,6 +57,7 @@ type writeRegulator struct {
 	*heavyRate
 	// gates has the later gates, where writes that have passed this one may still wait.
 	gates     *[resourceCount]gate
+	reads     *heavyRate
 	latencies *commitLatencies
 	cluster   *clusterWriters
 	// baseline and recentLatency are in seconds.
@@ -68,8 +65,8 @@ type writeRegulator struct {
 	baselineCount           int
 	// wasQuiet describes the interval in which most of the latest commits were proposed.
 	wasQuiet bool
-	// suspendedRate is the rate to go on with after baselineTime, or 0.
-	suspendedRate float64
+	// ownPressure is that on this member's commits.
+	ownPressure float64
 	// unlimitedAt is when the gate last had nobody to limit, or nobody to protect.
 	unlimitedAt time.Time
 }
@@ -79,8 +76,8 @@ func (r *writeRegulator) adjustRate(now time.Time, applyDelay time.Duration, has
 	view := r.cluster.getView(now)
 	hasBacklog := applyDelay > maxApplyDelay || r.gates[Apply].waitingCount.Load()+r.gates[LogSpace].waitingCount.Load() > 0
 	excess := max(r.measureExcess(view, hasBacklog), applyDelay.Seconds())
-	pressure := excess / max(allowedLatencyShare*r.baseline, minAllowedLatency.Seconds())
-	load := heavyLoad{pressure: max(pressure, view.pressure), needsLimit: true}
+	r.ownPressure = excess / max(allowedLatencyShare*r.baseline, minAllowedLatency.Seconds())
+	load := heavyLoad{pressure: max(r.ownPressure, view.pressure), needsLimit: true}
 	load.isSustainable = !hasBacklog && r.recentLatency < cmp.Or(2*r.baseline, maxSustainedLatency.Seconds())
 	if !hasLightCallers && !view.hasLightCallers {
 		// The other gates divide only this member's part. This one must stay the narrowest to make up for a client that has several.
@@ -90,26 +87,19 @@ func (r *writeRegulator) adjustRate(now time.Time, applyDelay time.Duration, has
 		r.unlimitedAt = now
 	}
 	needsBaseline := r.baselineCount < minBaselineCount && r.isActive() && now.Sub(r.unlimitedAt) < baselineTimeout
-	isBaselineDue := time.Duration(now.UnixNano())%baselinePeriod < baselineTime && (r.isLimiting || r.suspendedRate > 0)
-	if r.suspendedRate == 0 {
-		r.adjust(load)
+	if r.adjust(load); r.suspendedRate == 0 {
 		r.rate = view.equalizeRate(r.rate, r.isLimiting)
 	}
-	switch {
-	case load.needsLimit && (isBaselineDue || needsBaseline):
-		r.suspendedRate, r.rate = cmp.Or(r.suspendedRate, min(r.rate, max(r.throughput, r.startRate))), 0
-	case r.suspendedRate > 0:
-		r.suspendedRate, r.rate = 0, r.suspendedRate
-	}
+	r.setSuspended(load.needsLimit && (r.isBaselineDue() || needsBaseline))
 	r.setGateRate(max(view.writerCount, 1))
-	r.cluster.publish(view, writerReport{hasLightCallers: hasLightCallers, pressure: pressure, isLimiting: r.isLimiting, rate: max(r.rate, r.suspendedRate), throughput: r.throughput})
+	r.cluster.publish(view, writerReport{hasLightCallers: hasLightCallers, pressure: r.ownPressure, isLimiting: r.isLimiting, rate: max(r.rate, r.suspendedRate), throughput: r.throughput})
 }
 
 // measureExcess returns the seconds by which the latest commits took longer than the baseline.
 func (r *writeRegulator) measureExcess(view clusterView, hasBacklog bool) float64 {
 	// A latency that remains at the lowest rate has another cause, and becomes the baseline.
 	latency, wasQuiet := r.latencies.takeMean().Seconds(), r.wasQuiet
-	r.wasQuiet = !hasBacklog && (r.throughput+view.peerThroughput <= 1.5*minWriteRate || r.rate <= r.getGuaranteedRate() || r.suspendedRate > 0)
+	r.wasQuiet = !hasBacklog && r.isAtLowestRate(view.peerThroughput) && r.reads.isAtLowestRate(0)
 	if latency == 0 {
 		return 0
 	}
@@ -117,9 +107,9 @@ func (r *writeRegulator) measureExcess(view clusterView, hasBacklog bool) float6
 		r.recentLatency = latency
 	}
 	r.recentLatency += recentLatencyWeight * (latency - r.recentLatency)
-	isHarmless := !r.isLimiting && !view.isPeerLimiting && !math.IsInf(r.rate, 1) && r.meanPressure < 1
+	isHarmless := !r.isLimiting && !r.reads.isLimiting && !view.isPeerLimiting && !math.IsInf(r.rate, 1) && r.meanPressure < 1
 	if wasQuiet && r.wasQuiet || isHarmless && !hasBacklog {
-		if r.baselineCount = min(r.baselineCount+1, maxBaselineCount); r.isLimiting {
+		if r.baselineCount = min(r.baselineCount+1, maxBaselineCount); r.isLimiting || r.reads.isLimiting {
 			r.baselineCount = min(r.baselineCount, maxLimitedBaselineCount)
 		}
 		r.baseline += (latency - r.baseline) / float64(r.baselineCount)

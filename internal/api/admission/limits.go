@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,7 @@ type limit interface {
 	refill(now time.Time)
 }
 
-// burstPeriod is the time for which a tokenBucket saves unused tokens.
+// burstPeriod is the default time for which a tokenBucket saves unused tokens.
 const burstPeriod = 100 * time.Millisecond
 
 // tokenBucket limits a cost per second.
@@ -22,7 +23,8 @@ type tokenBucket struct {
 	// capacity is the number of tokens in a full bucket.
 	capacity atomic.Int64
 
-	// minCapacity is set before the first use.
+	// burstPeriod and minCapacity are set before the first use, or are zero.
+	burstPeriod time.Duration
 	minCapacity int64
 
 	rate       float64
@@ -56,7 +58,7 @@ func (b *tokenBucket) setRate(rate float64) {
 		b.earned.Store(math.MaxInt64)
 		return
 	}
-	b.capacity.Store(max(int64(rate*burstPeriod.Seconds()), b.minCapacity, 1))
+	b.capacity.Store(max(int64(rate*cmp.Or(b.burstPeriod, burstPeriod).Seconds()), b.minCapacity, 1))
 	if wasUnlimited || rate == 0 {
 		b.earned.Store(b.spent.Load())
 	}

@@ -16,7 +16,7 @@ const (
 // overloadDetector finds a demand at one gate that comes from most connections and does not yield to delay.
 // Then nobody gains from a long queue. A closed loop is no such demand, because its backlog is constant.
 type overloadDetector struct {
-	sampledAt                time.Time
+	sampledAt, waitingSince  time.Time
 	servedCost, refusedCount int64
 	// The extremes cover the time since the gate last had no waiter.
 	hasWaiters                                bool
@@ -28,6 +28,10 @@ func (d *overloadDetector) isGeneral(now time.Time, g *gate, admittedCost float6
 	servedCost, refusedCount, unservedCost := g.servedCost.Load(), g.refusedCount.Load(), float64(g.unservedCost.Load())
 	rate, hasRefused := float64(servedCost-d.servedCost)/now.Sub(d.sampledAt).Seconds(), refusedCount > d.refusedCount
 	if !d.hasWaiters {
+		d.waitingSince = now
+	}
+	// The calls that a heavy client made while it counted as light are in flight at first, and nothing measures them.
+	if !d.hasWaiters || g.isForHeavyCallers() && now.Sub(d.waitingSince) <= allowedBurst {
 		d.minUnservedCost, d.maxAdmittedCost, d.maxRate = unservedCost, 0, 0
 	}
 	d.sampledAt, d.servedCost, d.refusedCount, d.hasWaiters = now, servedCost, refusedCount, g.waitingCount.Load() > 0
@@ -37,7 +41,12 @@ func (d *overloadDetector) isGeneral(now time.Time, g *gate, admittedCost float6
 	}
 	// A backlog that only moves from the bottleneck to the gate has not grown.
 	return unservedCost-d.minUnservedCost-(d.maxAdmittedCost-admittedCost) > maxBacklogGrowth.Seconds()*d.maxRate &&
-		float64(g.countWaitingConnections()) >= max(generalWaitingShare*float64(connectionCount), minWaitingConnections)
+		g.countWaitingConnections() >= getGeneralCount(connectionCount)
+}
+
+// getGeneralCount returns the number of waiting connections from which an overload is general.
+func getGeneralCount(connectionCount int) int {
+	return max(int(generalWaitingShare*float64(connectionCount)), minWaitingConnections)
 }
 
 // MustRefuseRead reports whether a read is refused before it is decoded, which saves a third of

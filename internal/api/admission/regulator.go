@@ -113,7 +113,7 @@ func newRegulator(c *Controller, config Config, now time.Time) *regulator {
 	}
 	r.heavyReads = newHeavyRate(&r.gates[HeavyReads], now, startReadRatePerCore*r.processorCount, minReadRatePerCore*r.processorCount)
 	r.gates[HeavyWrites].bucket.minCapacity = minWriteBurst
-	r.heavyWrites = writeRegulator{heavyRate: newHeavyRate(&r.gates[HeavyWrites], now, startWriteRate, minWriteRate), gates: r.gates, latencies: &c.commits, cluster: c.cluster, unlimitedAt: now}
+	r.heavyWrites = writeRegulator{heavyRate: newHeavyRate(&r.gates[HeavyWrites], now, startWriteRate, minWriteRate), gates: r.gates, reads: r.heavyReads, latencies: &c.commits, cluster: c.cluster, unlimitedAt: now}
 	r.resetDelays()
 	for resource := range r.setupRates {
 		r.adjustSetupRate(now, Resource(resource), false)
@@ -196,25 +196,31 @@ func (r *regulator) adjustHeavyRates(now time.Time, utilization float64) {
 			}
 		})
 	}
+	r.classifier.expireFleet()
 	hasLightCallers := r.classifier.hasLightCallers()
 	r.heavyReads.measure(now)
-	r.heavyReads.adjust(getReadLoad(utilization, r.inputDelaySum/time.Duration(r.sampleCount), r.linkQueue.age, hasLightCallers))
-	r.heavyReads.setGateRate(1)
 	r.heavyWrites.adjustRate(now, r.applyQueue.age, hasLightCallers)
+	load := getReadLoad(utilization, r.inputDelaySum/time.Duration(r.sampleCount), r.linkQueue.age, r.heavyWrites.ownPressure, hasLightCallers)
+	r.heavyReads.adjust(load)
+	r.heavyReads.setSuspended(load.needsLimit && r.heavyReads.isBaselineDue())
+	r.heavyReads.setGateRate(1)
 }
 
 // shedGeneralOverload spares a member that is taking over the clients of another, whose burst ends by itself.
 func (r *regulator) shedGeneralOverload(now time.Time) {
+	connectionCount := r.config.CountConnections()
 	isTakingClients := r.gates[Handshakes].waitingCount.Load()+r.gates[WatchCreations].waitingCount.Load() >= minWaitingConnections
-	for _, resource := range [...]Resource{HeavyReads, Serving, StoreSlots, LocalSlots} {
-		// Slots that run out while the processors are idle wait for the store, whose pause may end at any moment.
-		isOwnLimit := resource != StoreSlots || r.unsaturatedAt != now
+	for _, resource := range [...]Resource{HeavyReads, HeavyWrites, Serving, StoreSlots, LocalSlots} {
 		g := &r.gates[resource]
 		admittedCost := float64(g.slots.usedCount.Load())
 		if resource == Serving {
 			admittedCost = r.serving.getQueuedCost()
 		}
-		if r.overloads[resource].isGeneral(now, g, admittedCost, r.config.CountConnections()) && isOwnLimit && !isTakingClients {
+		switch {
+		case !r.overloads[resource].isGeneral(now, g, admittedCost, connectionCount):
+		case g.isForHeavyCallers() && r.classifier.adoptFleet(g, getGeneralCount(connectionCount)):
+		case resource == StoreSlots && r.unsaturatedAt.Equal(now) && !g.isShedding(now): // The calls wait for the store, whose pause may end at any moment.
+		case resource != HeavyWrites && !isTakingClients:
 			g.shedUntil(now.Add(sheddingPeriod))
 		}
 	}
