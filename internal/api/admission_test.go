@@ -7,7 +7,9 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -172,6 +174,27 @@ func TestStaleReadsAndStatusNeedNoStoreSlot(t *testing.T) {
 	require.Equal(t, http.StatusOK, statusCode, body)
 	require.NoError(t, getError(pb.NewMaintenanceClient(conn).Status(t.Context(), &pb.StatusRequest{})))
 	require.NoError(t, getError(pb.NewClusterClient(conn).MemberList(t.Context(), &pb.MemberListRequest{})))
+}
+
+// The puts never time out here, so a read that had to wait for one of them would not return.
+func TestStaleReadPassesPutsThatTookAllStreamsBeforeStallWasNoticed(t *testing.T) {
+	const streamCount = 64
+	f := startFixture(t, func(config *Config) { config.MaxConcurrentStreams = streamCount })
+	kv := pb.NewKVClient(f.dial())
+	var puts sync.WaitGroup
+	defer puts.Wait()
+	defer f.backend.closeGate(t)()
+	f.server.waiting.stall.waitingSince.Store(new(time.Now().Add(time.Hour)))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range 2 * streamCount {
+		puts.Go(func() { _, _ = kv.Put(ctx, &pb.PutRequest{Key: []byte("key")}) })
+	}
+	f.backend.waitUntilBlocked(t, streamCount)
+	f.server.waiting.stall.waitingSince.Store(new(time.Now().Add(-time.Hour)))
+	readCtx, cancelRead := context.WithTimeout(ctx, testTimeout)
+	defer cancelRead()
+	require.NoError(t, getError(kv.Range(readCtx, &pb.RangeRequest{Key: []byte("key"), Serializable: true})))
 }
 
 func TestHandshakesAndWatchCreationsTakeTurns(t *testing.T) {

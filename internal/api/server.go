@@ -139,7 +139,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.gateway = gateway.New(codec{}, maxJSONMessageBytes, metadataKeys)
 	s.grpc = transport.New(transport.Config{
 		TakeClient: l.clients.TakeClient, RequestRefusal: errTooManyRequests, StreamRefusal: errNoStreamMemory, MetadataKeys: metadataKeys,
-		Codec: codec{}, MaxMessageBytes: maxMessageBytes, MaxStreams: l.config.getMaxStreams(), HandshakeTimeout: httpHeaderTimeout,
+		Codec: codec{}, MaxMessageBytes: maxMessageBytes, MaxStreams: l.config.getMaxStreams(), IsStalled: s.waiting.stall.isStalled, HandshakeTimeout: httpHeaderTimeout,
 		MinPingInterval: l.config.KeepaliveMinTime, KeepaliveInterval: l.config.KeepaliveInterval, KeepaliveTimeout: l.config.KeepaliveTimeout,
 		HTTPHandler: http.HandlerFunc(l.serveHTTP2),
 	})

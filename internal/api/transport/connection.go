@@ -70,6 +70,8 @@ type connection struct {
 	streams      map[uint32]*Call
 	callCount    int
 	lastStreamID uint32
+	// extraStreamCount is added to Config.MaxStreams.
+	extraStreamCount int
 
 	// waitingCallCount is the number of calls that waited for the client at the last sweep.
 	waitingCallCount int
@@ -220,5 +222,6 @@ func (c *connection) checkTimeouts(now time.Time) {
 		}
 	}
 	c.resetStalledCalls(now)
+	c.addStreamsIfStalled()
 	c.checkKeepalive(now)
 }

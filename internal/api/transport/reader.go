@@ -246,7 +246,7 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 	if !headers.isWellFormed() {
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	}
-	if c.phase == phaseDraining || c.callCount >= c.server.config.MaxStreams {
+	if c.phase == phaseDraining || c.callCount >= c.server.config.MaxStreams+c.extraStreamCount {
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	call := &Call{

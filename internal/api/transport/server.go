@@ -48,6 +48,8 @@ type Config struct {
 	// MaxStreams limits the calls of one connection. A call that the client has
 	// canceled counts until its handler has finished.
 	MaxStreams int
+	// IsStalled, unless nil, reports whether calls have stopped finishing. A connection that has used all its streams then gets an eighth more.
+	IsStalled func() bool
 	// HandshakeTimeout limits the wait for the client's preface and settings.
 	HandshakeTimeout time.Duration
 	// MinPingInterval is the shortest time between a client's pings while the
