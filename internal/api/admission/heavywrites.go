@@ -63,8 +63,8 @@ type writeRegulator struct {
 	// baseline and recentLatency are in seconds.
 	baseline, recentLatency float64
 	baselineCount           int
-	// wasQuiet describes the interval in which most of the latest commits were proposed.
-	wasQuiet bool
+	// loadedAt is when heavy callers last had more than the lowest rates.
+	loadedAt time.Time
 	// ownPressure is that on this member's commits.
 	ownPressure float64
 	// unlimitedAt is when the gate last had nobody to limit, or nobody to protect.
@@ -97,9 +97,10 @@ func (r *writeRegulator) adjustRate(now time.Time, applyDelay time.Duration, has
 
 // measureExcess returns the seconds by which the latest commits took longer than the baseline.
 func (r *writeRegulator) measureExcess(view clusterView, hasBacklog bool) float64 {
-	// A latency that remains at the lowest rate has another cause, and becomes the baseline.
-	latency, wasQuiet := r.latencies.takeMean().Seconds(), r.wasQuiet
-	r.wasQuiet = !hasBacklog && r.isAtLowestRate(view.peerThroughput) && r.reads.isAtLowestRate(0)
+	if hasBacklog || !r.isAtLowestRate(view.peerThroughput) || !r.reads.isAtLowestRate(0) {
+		r.loadedAt = r.measuredAt
+	}
+	latency := r.latencies.takeMean().Seconds()
 	if latency == 0 {
 		return 0
 	}
@@ -108,7 +109,8 @@ func (r *writeRegulator) measureExcess(view clusterView, hasBacklog bool) float6
 	}
 	r.recentLatency += recentLatencyWeight * (latency - r.recentLatency)
 	isHarmless := !r.isLimiting && !r.reads.isLimiting && !view.isPeerLimiting && !math.IsInf(r.rate, 1) && r.meanPressure < 1
-	if wasQuiet && r.wasQuiet || isHarmless && !hasBacklog {
+	// The latency of commits that were proposed at the lowest rates has another cause, and becomes the baseline.
+	if r.measuredAt.Sub(r.loadedAt).Seconds() > latency+adjustInterval.Seconds()/2 || isHarmless && !hasBacklog {
 		if r.baselineCount = min(r.baselineCount+1, maxBaselineCount); r.isLimiting || r.reads.isLimiting {
 			r.baselineCount = min(r.baselineCount, maxLimitedBaselineCount)
 		}
