@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto"
 	"crypto/rand"
 	"crypto/tls"
@@ -36,12 +37,13 @@ func TestUnixSocketServesGRPCAndHTTP(t *testing.T) {
 	testassert.RequireOK(client.Put(t.Context(), "key", strings.Repeat("x", 1<<20)))(t)
 	assert.Len(t, testassert.RequireOK(client.Get(t.Context(), "key"))(t).Kvs[0].Value, 1<<20)
 
-	transport := &http.Transport{Dial: func(string, string) (net.Conn, error) { return net.Dial("unix", "localhost:2379") }}
+	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", "localhost:2379") }}
 	defer transport.CloseIdleConnections()
-	response := testassert.RequireOK((&http.Client{Transport: transport}).Post("http://localhost/v3/kv/put", "", strings.NewReader(`{"key":"YQ=="}`)))(t)
+	response, err := (&http.Client{Transport: transport}).Post("http://localhost/v3/kv/put", "", strings.NewReader(`{"key":"YQ=="}`))
+	require.NoError(t, err)
 	defer response.Body.Close()
 	assert.Equal(t, http.StatusOK, response.StatusCode)
-	_, err := openListener(t, func(c *Config) { c.ListenURLs = []string{"unix://localhost:2379"} })
+	_, err = openListener(t, func(c *Config) { c.ListenURLs = []string{"unix://localhost:2379"} })
 	assert.ErrorContains(t, err, "address already in use")
 }
 

@@ -31,6 +31,8 @@ func openTLSFixture(t *testing.T, configure func(*Config, *testcert.Certificate)
 }
 
 // The client offers both protocols and pools its connections, as a proxy does.
+//
+//nolint:bodyclose // post closes each body when the test ends.
 func TestGRPCAndHTTPShareOneHTTP2Connection(t *testing.T) {
 	f, _ := openTLSFixture(t, func(*Config, *testcert.Certificate) {})
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: f.tlsConfig, ForceAttemptHTTP2: true}}

@@ -182,7 +182,7 @@ func TestChurnLeavesRoomInTheQuotaForOtherWriters(t *testing.T) {
 	for name, newChurn := range map[string]func(index int) command.Command{
 		"large values beside the other key": func(index int) command.Command { return newPutCommand(fmt.Sprint("other/", index%16), largeValue, 0) },
 		"small values":                      func(index int) command.Command { return newPutCommand(fmt.Sprint("churn/", index%16), "x", 0) },
-		"another user": func(index int) command.Command {
+		"another user": func(int) command.Command {
 			return command.Command{Put: newPut("other/churn", "x", 0), Identity: auth.Identity{User: "churn"}}
 		},
 		"transactions": func(int) command.Command {

@@ -145,7 +145,10 @@ func TestUserRateHoldsBackOnlyThatUser(t *testing.T) {
 	startLoad(t, 8, func(ctx context.Context) { _ = readKey(ctx) }) // The test checks its own calls.
 	waitForMatch(t, `tailrace_user_rate_delayed_total\{user="app"\} [1-9]`, func() string { return fetchMetrics(t, c.Members[1].Endpoint()) })
 	waitForMatch(t, `^app true$`, func() string {
-		users := append(readTop(t, c, "--user", rootUser, "--sort-by", "throttled").Users, top.Row{})
+		users := readTop(t, c, "--user", rootUser, "--sort-by", "throttled").Users
+		if len(users) == 0 {
+			return ""
+		}
 		return fmt.Sprint(users[0].Name, " ", users[0].Throttled > 0)
 	})
 
