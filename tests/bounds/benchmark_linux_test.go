@@ -22,6 +22,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -143,7 +144,11 @@ func (f *fixture) sendRepeatedly(senderCount int, duration time.Duration, send f
 	}()
 	counts := map[string]int{}
 	for err := range outcomes {
-		counts[status.Code(err).String()]++
+		code := status.Code(err)
+		if converted := (rpctypes.EtcdError{}); errors.As(err, &converted) {
+			code = converted.Code()
+		}
+		counts[code.String()]++
 	}
 	return counts
 }
@@ -387,6 +392,7 @@ func BenchmarkBulkLoad(b *testing.B) {
 			var outcomes map[string]int
 			maxLatencies, errorCount := f.probeDuring(func() { outcomes = f.sendRepeatedly(senderCount, *disturbanceTime, send) })
 			b.ReportMetric(slices.Max(maxLatencies), "probe-ms")
+			b.ReportMetric(float64(outcomes[codes.ResourceExhausted.String()]), "refusals")
 			b.ReportMetric(float64(errorCount), "probe-errors")
 			b.ReportMetric(float64(outcomes[codes.OK.String()]*command.MaxTxnOperations)/disturbanceTime.Seconds(), "puts/s")
 		})
