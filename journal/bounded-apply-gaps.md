@@ -70,6 +70,19 @@ A bucket's weight includes its bytes, and so the text of stored refusals. Like t
 Watchers already shared history ([member-capacity.md](member-capacity.md)), so only `BenchmarkResume` is new: real sockets, a check of each watcher's count of events, and other watches beside them.
 50 watchers of 300,000 events receive 15 GB. The member's profile is 45% socket writes and 22% history reads, at 1.7 cores: the transport's pacing of bulk data sets the rate.
 
+At first the benchmark's watchers shared a process with the store, and the other watch seemed to wait 250-630 ms. With the watchers in their own process it waits 30-48 ms.
+
+## Measurements
+
+`docs/request-cost.md` has the figures. The 32-core runs came after the gates for heavy callers, which also hold back the costly client. The VM runs above came before them.
+
+- With a key at 16, the compaction case gave 315 and 1,638 ms on the VM, and 105 and 117 on 32 cores. On the VM, apply was busy for 45% of the time, and the three members'
+  collectors and compactions wanted most of the 8 cores. That is the likely cause, but it was not confirmed.
+- The 463 ms beside `RangeStream` is unexplained. It is the first case after the start, and its clients share a process with the store.
+- Bulk loading fell from 162,000 to 33,000 puts a second. On a loaded machine, the commit of those gates took it from 77,000 to 12,000.
+- The generator's long run had 6 seeds of 150 entries on 400,000 keys. Its worst entries touched 214,782 rows and 85 MB.
+- `TestMeteredApplyDependsOnlyOnTheLog` passed 1,000 seeds, with buckets of request IDs small enough to fill and to drop.
+
 ## Left
 
 - A count in a write transaction scans two buckets, and is charged 304. Merged buckets of sparse keys take a seek for each of their up to 512 keys.
