@@ -27,7 +27,7 @@ func (v *priceValue) Set(text string) error {
 
 // addRequestPriceFlags returns the prices of S3 Standard, which the flags may change.
 func addRequestPriceFlags(flags *pflag.FlagSet) *inspect.Prices {
-	prices := &inspect.Prices{Put: 0.005, Get: 0.0004, Storage: 0.023}
+	prices := &inspect.Prices{Put: 0.005, Get: 0.0004, Storage: 0.023, Transfer: 0.02}
 	flags.Var((*priceValue)(&prices.Put), "put-price", "`dollars` for 1,000 PUT or LIST requests")
 	flags.Var((*priceValue)(&prices.Get), "get-price", "`dollars` for 1,000 GET requests")
 	return prices

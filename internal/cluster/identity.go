@@ -105,15 +105,15 @@ const (
 )
 
 // InitializeWithContents is Initialize for a cluster whose first objects
-// writeContents stores. Load fails until that has succeeded.
-func InitializeWithContents(ctx context.Context, store objectstore.Store, identity Identity, policy StartPolicy, writeContents func() error) error {
-	if err := createIdentity(ctx, store, identityObject{IsIncomplete: true, IsAwaited: policy, Identity: identity}); err != nil {
+// writeContents stores. Load fails until that has succeeded. It may still change identity.InitialSettings.
+func InitializeWithContents(ctx context.Context, store objectstore.Store, identity *Identity, policy StartPolicy, writeContents func() error) error {
+	if err := createIdentity(ctx, store, identityObject{IsIncomplete: true, IsAwaited: policy, Identity: *identity}); err != nil {
 		return err
 	}
 	if err := writeContents(); err != nil {
 		return err
 	}
-	body, err := identityObject{Identity: identity}.encode()
+	body, err := identityObject{Identity: *identity}.encode()
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package log
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log/pacing"
@@ -30,6 +31,7 @@ type budget struct {
 	refetches pacing.Limiter
 	// polledUntil paces the polls of a schedule.
 	polledUntil time.Duration
+	writes      writeMeter
 }
 
 // updatePlan takes a snapshot of the group, and divides the budget by it.
@@ -39,18 +41,24 @@ func (p *protocol) updatePlan() {
 		Members: p.budget.snapshot.Members[:0], KnownCount: p.budget.peerCount + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
 		GroupCount: p.schedule.CountGroups(), ForeignGroupCount: p.contention.countForeignGroups(p.now),
 		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
-		HasForeignSchedule: p.schedule.HasFollowers(),
-		PutLatency:         p.health.putLatency.p95, PeerDelay: p.group.usualDelay,
+		HasForeignSchedule: p.schedule.HasFollowers(), IsRacingObstructed: p.health.losses.IsObstructed(),
+		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay,
 	}
 	if !p.role.isFollower {
 		snapshot.FollowerCount = max(p.countGroupMembers()-len(p.members), 0)
 	}
-	p.group.self.idealRacerCount = snapshot.ComputeIdealRacerCount()
+	p.budget.writes.update(p.now)
+	snapshot.WriteRate = p.budget.writes.recordsPerSecond
 	for _, member := range p.members {
+		snapshot.WriteRate += float64(member.link.report.writeRate) // Zero for this member.
 		snapshot.Members = append(snapshot.Members, pacing.Member{
 			ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim, Slowdown: member.slowdown, IdealRacerCount: member.idealRacerCount,
 			IsOldRelease: member != &p.group.self && member.isOldRelease(p.now),
 		})
+	}
+	p.group.self.idealRacerCount = cmp.Or(p.tuning.RacerCount, snapshot.ComputeIdealRacerCount())
+	if len(snapshot.Members) > 0 {
+		snapshot.Members[0].IdealRacerCount = p.group.self.idealRacerCount
 	}
 	p.budget.snapshot, p.budget.plan = snapshot, snapshot.ComputePlan()
 }
@@ -88,6 +96,21 @@ func (p *protocol) acquireToken(limiter *pacing.Limiter, spacing time.Duration) 
 	}
 	limiter.Charge(p.now, spacing)
 	return true
+}
+
+// writeMeter measures the rate of this member's own records, over about a second.
+type writeMeter struct {
+	// recordCount records have been cut since measuredAt.
+	recordCount      int
+	measuredAt       time.Duration
+	recordsPerSecond float64
+}
+
+func (m *writeMeter) update(now time.Duration) {
+	if elapsed := now - m.measuredAt; elapsed >= heartbeatInterval {
+		m.recordsPerSecond += (float64(m.recordCount)/elapsed.Seconds() - m.recordsPerSecond) * min(elapsed.Seconds(), 1)
+		m.recordCount, m.measuredAt = 0, now
+	}
 }
 
 // growthMeter measures how quickly the log grows. All members measure the same

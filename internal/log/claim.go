@@ -75,7 +75,7 @@ func (p *protocol) describeRace(s *slot) pacing.Race {
 	return pacing.Race{
 		Rank: s.rank, OpenedAt: s.openedAt, HasGathered: p.hasGathered(s.position),
 		ClaimCount: s.claims.count, LastClaimAt: s.claims.lastSentAt,
-		HasFailed: s.claims.count == 1 && s.claims.inFlightCount == 0 && p.health.slowdown == 1,
+		HasFailed: s.claims.count == 1 && s.claims.inFlightCount == 0 && p.health.slowdown == 1 && !s.isRejected,
 		HasNotice: len(s.claimedBatchIDs) > 0, LastNoticeAt: s.lastClaimAt,
 		ResolveDelay: p.getResolveDelay(s), PeerDelay: p.group.usualDelay,
 	}
@@ -161,7 +161,7 @@ type claimResult struct {
 }
 
 func (p *protocol) handleClaimResult(result claimResult) {
-	isAnswer := p.health.observeResponse(&p.health.putLatency, result.latency, result.err)
+	isAnswer := p.observeClaimResponse(result)
 	p.writes.observeClaimResult(isAnswer, result.err)
 	switch {
 	case result.err == nil:
@@ -169,7 +169,7 @@ func (p *protocol) handleClaimResult(result claimResult) {
 		p.compareResponse(result.entry.Position, result.entry.Checksum, "accepted this member's create-only PUT")
 	case !isAnswer:
 		p.counters.UnknownOutcomeCount++
-	default:
+	case errors.Is(result.err, objectstore.ErrExists):
 		p.postponeSelfTest()
 	}
 	s := p.slots[result.entry.Position]

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -62,6 +63,9 @@ func estimateTransferTime(byteCount int) time.Duration {
 type storeHealth struct {
 	putLatency, getLatency latencyEstimator
 	roundTrip              roundTripMeter
+	// raceTime samples the time from the opening of a position until its entry is known.
+	raceTime latencyEstimator
+	losses   pacing.LossMeter
 	// slowdown stretches all pacing intervals after a 503. It is at least 1.
 	slowdown float64
 	unansweredRequests

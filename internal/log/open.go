@@ -63,6 +63,9 @@ func (p *protocol) openPosition(hasDemand bool, requestedEpoch uint64) {
 	if p.frontier >= limit || !hasDemand && !p.hasStrandedBatch() || !p.isDue(p.opener.pacedUntil) {
 		return
 	}
+	if plan := &p.budget.plan; p.frontier > p.committed && plan.OverlapInterval > plan.Interval && !p.isDue(p.opener.lastOpenAt+plan.OverlapInterval) {
+		return
+	}
 	// A random part of the lead keeps foreign groups from choosing the same positions.
 	lead := uint64(p.contention.lead * (0.75 + p.random.Float64()/2))
 	target := min(p.skipOccupied(max(p.frontier, p.occupiedThrough+lead))+1, limit)
@@ -130,6 +133,7 @@ func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
 	}
 	if len(open.records) > 0 {
 		p.lastCutSequence = open.sequence
+		p.budget.writes.recordCount += len(open.records)
 	}
 	p.addToPool(batch)
 	return batch

@@ -21,6 +21,8 @@ type linkReport struct {
 	lateIDs []uint64
 	// followerCount counts all members below the sender.
 	followerCount uint64
+	// writeRate is the records per second that the sender appends.
+	writeRate uint64
 	// isLeaving means that the sender becomes a follower.
 	isLeaving bool
 }
@@ -55,6 +57,7 @@ func (m linkReport) writeTo(w *codec.Writer) {
 	codec.WriteList(w, m.unreachableIDs, (*codec.Writer).WriteUint)
 	codec.WriteList(w, m.lateIDs, (*codec.Writer).WriteUint)
 	w.WriteUint(m.followerCount)
+	w.WriteUint(m.writeRate)
 	w.WriteBool(m.isLeaving)
 }
 
@@ -86,7 +89,7 @@ func (m batchResponse) writeTo(w *codec.Writer) {
 func readLinkMessage(r *codec.Reader, kind uint64) message {
 	switch kind {
 	case kindLinkReport:
-		return linkReport{codec.ReadList(r, r.ReadUint), codec.ReadList(r, r.ReadUint), codec.ReadList(r, r.ReadUint), r.ReadUint(), r.ReadBool()}
+		return linkReport{codec.ReadList(r, r.ReadUint), codec.ReadList(r, r.ReadUint), codec.ReadList(r, r.ReadUint), r.ReadUint(), r.ReadUint(), r.ReadBool()}
 	case kindForwardRequest:
 		return forwardRequest{r.ReadUint(), r.ReadBytes()}
 	case kindForwarded:

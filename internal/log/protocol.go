@@ -272,6 +272,7 @@ func (p *protocol) decide(s *slot, entry Entry) {
 		p.suspectConflict(s.position)
 	}
 	s.entry, s.announcement = &entry, nil
+	p.observeRace(s)
 	if entry.IsStray() {
 		p.logger.Warn("a log object of another cluster counts as an empty entry", "key", FormatKey(s.position))
 	}

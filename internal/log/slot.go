@@ -41,6 +41,8 @@ type slot struct {
 	isHole bool
 	// isLost means that a foreign claimant has taken the open position.
 	isLost bool
+	// isRejected means that the store has refused a claim of this member, perhaps because of another claim.
+	isRejected bool
 	// claimedBatchIDs has one element for each claim by a member of the group.
 	claimedBatchIDs [][]BatchID
 	lastClaimAt     time.Duration

@@ -83,7 +83,9 @@ func (m *member) getStatistics() map[string]float64 {
 		maps.Copy(values, *final)
 	}
 	m.visitStatistics(func(name, _ string, value float64) { values[name] = value })
-	values[registry.PutRateStatistic], values[registry.GetRateStatistic] = m.requestRates.addSample(time.Now(), m.store.CountRequests())
+	requests := m.store.CountRequests()
+	rates := m.requestRates.addSample(time.Now(), billedCounts{requests.PutCount, requests.GetCount, uint64(m.peers.getStats().CrossZoneByteCount)})
+	values[registry.PutRateStatistic], values[registry.GetRateStatistic], values[registry.CrossZoneRateStatistic] = rates[0], rates[1], rates[2]
 	return values
 }
 

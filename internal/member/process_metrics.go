@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/log/peer"
-	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
@@ -51,19 +50,22 @@ func (p *peerLinks) getStats() peer.Stats {
 	return p.transport.Stats()
 }
 
+// billedCounts holds PUTs, GETs and bytes sent to other zones.
+type billedCounts [3]uint64
+
 type requestSample struct {
 	time   time.Time
-	counts objectstore.RequestCounts
+	counts billedCounts
 }
 
-// requestRates averages the store's request counters over a sliding window.
+// requestRates averages billedCounts over a sliding window.
 type requestRates struct {
 	mutex   sync.Mutex
 	samples []requestSample
 }
 
-// addSample returns requests per second, or zeros for the first sample.
-func (r *requestRates) addSample(now time.Time, counts objectstore.RequestCounts) (putRate, getRate float64) {
+// addSample returns the counts per second, or zeros for the first sample.
+func (r *requestRates) addSample(now time.Time, counts billedCounts) (rates [len(billedCounts{})]float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.samples = append(r.samples, requestSample{now, counts})
@@ -73,5 +75,9 @@ func (r *requestRates) addSample(now time.Time, counts objectstore.RequestCounts
 	// The floor keeps the burst of a start from passing for a rate.
 	oldest := r.samples[0]
 	seconds := max(now.Sub(oldest.time), 5*time.Second).Seconds()
-	return float64(counts.PutCount-oldest.counts.PutCount) / seconds, float64(counts.GetCount-oldest.counts.GetCount) / seconds
+	for index, count := range counts {
+		// The peer counters restart with a new member ID.
+		rates[index] = float64(count-min(count, oldest.counts[index])) / seconds
+	}
+	return rates
 }

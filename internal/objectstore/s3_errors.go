@@ -51,8 +51,11 @@ func classifyError(err error) (outcome string, classified error) {
 		return "exists", ErrExists
 	case status == http.StatusConflict:
 		return "conflict", fmt.Errorf("%w: %w", ErrConflict, err)
+	// R2 and GCS limit the writes of one key with this status, and other stores all requests.
+	case status == http.StatusTooManyRequests:
+		return "throttled", fmt.Errorf("%w: %w", ErrTooManyRequests, err)
 	// S3 can report SlowDown with status 200, and KMS its throttling with 400.
-	case isThrottleCode, status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests:
+	case isThrottleCode, status == http.StatusServiceUnavailable:
 		return "throttled", fmt.Errorf("%w: %w", ErrThrottled, err)
 	case code == "NoSuchBucket":
 		return "error", fmt.Errorf("%w: %w", ErrNoBucket, err)

@@ -5,6 +5,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -18,6 +19,8 @@ var (
 	ErrConflict = errors.New("a concurrent request is writing the object")
 	// ErrThrottled reports that the store asked for a lower request rate.
 	ErrThrottled = errors.New("object store is throttling requests")
+	// ErrTooManyRequests matches both ErrThrottled and ErrConflict: only the caller knows whether another write of the key was under way.
+	ErrTooManyRequests = fmt.Errorf("%w, or %w", ErrThrottled, ErrConflict)
 )
 
 // ObjectInfo describes one listed object.

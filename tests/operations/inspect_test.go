@@ -39,6 +39,8 @@ func TestStatusFollowsMembersUntilAllAreDown(t *testing.T) {
 		assert.NotEmpty(collect, status.Checkpoints)
 		assert.Positive(collect, status.Requests.PutsPerSecond)
 		assert.InDelta(collect, 12.96*status.Requests.PutsPerSecond+1.0368*status.Requests.GetsPerSecond, status.Requests.DollarsPerMonth, 0.01)
+		assert.Positive(collect, status.Transfer.BytesPerSecond)
+		assert.InEpsilon(collect, 0.02*2_592_000*status.Transfer.BytesPerSecond/(1<<30), status.DollarsPerMonth-status.Requests.DollarsPerMonth-status.Recovery.DollarsPerMonth, 0.01)
 	}, testTimeout, pollInterval)
 
 	c.Members[2].Stop()

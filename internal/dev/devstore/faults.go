@@ -144,12 +144,16 @@ type presetModel struct {
 	startTime time.Time
 }
 
-func (m *presetModel) samplePlan(preset latency.Preset, request s3Request, source rand.Source) plan {
+func (m *presetModel) samplePlan(preset latency.Preset, request s3Request, isDiscarded bool, source rand.Source) plan {
+	key := request.URL.Path
+	if isDiscarded {
+		key = "" // It never reaches its key.
+	}
 	kind := map[operation]latency.RequestKind{operationPut: latency.Overwrite, operationCreate: latency.Create}[request.operation]
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.startTime = cmp.Or(m.startTime, time.Now())
-	delay, rejection := m.model.SampleRequest(preset, kind, request.URL.Path, time.Since(m.startTime), source)
+	delay, rejection := m.model.SampleRequest(preset, kind, key, time.Since(m.startTime), source)
 	return plan{
 		commitDelay: delay, responseDelay: delay, isDiscarded: rejection != 0,
 		rejection: map[latency.Rejection]*s3Error{latency.Conflict: errConflict, latency.TooManyRequests: errKeyRateLimit}[rejection],
@@ -168,10 +172,25 @@ func (f *Faults) sampleDelays(source rand.Source) plan {
 	return sampled
 }
 
-// addFailures injects the random failures into sampled.
-func (f *Faults) addFailures(sampled plan, operation operation, source rand.Source) plan {
+// samplePlan adds the delays to a request's failure.
+func (f *Faults) samplePlan(request s3Request, model *presetModel, source rand.Source) plan {
+	sampled := f.sampleFailure(request.operation, source)
+	delays := f.sampleDelays(source)
+	if f.Preset != "" {
+		delays = model.samplePlan(f.Preset, request, sampled.isDiscarded, source)
+	}
+	if sampled.responseDelay = delays.responseDelay; sampled.commitDelay > 0 {
+		sampled.commitDelay += delays.responseDelay
+	} else {
+		sampled.commitDelay = delays.commitDelay
+	}
+	sampled.isDiscarded, sampled.rejection = sampled.isDiscarded || delays.isDiscarded, cmp.Or(sampled.rejection, delays.rejection)
+	return sampled
+}
+
+// sampleFailure has no delay, except for that of a late commit after the response.
+func (f *Faults) sampleFailure(operation operation, source rand.Source) (sampled plan) {
 	switch random := rand.New(source); {
-	case sampled.isDiscarded:
 	case random.Float64() < f.ThrottleRate:
 		sampled.isDiscarded, sampled.rejection = true, errSlowDown
 	case operation == operationCreate && random.Float64() < f.ConflictRate:
@@ -185,7 +204,7 @@ func (f *Faults) addFailures(sampled plan, operation operation, source rand.Sour
 		sampled.failure, sampled.isDiscarded = outcome.getFailure()
 		if outcome == LateCommit {
 			maxDelay := cmp.Or(f.MaxLateDelay, DefaultMaxLateDelay)
-			sampled.commitDelay = sampled.responseDelay + maxDelay - time.Duration(random.Int64N(int64(maxDelay))*9/10)
+			sampled.commitDelay = maxDelay - time.Duration(random.Int64N(int64(maxDelay))*9/10)
 		}
 	}
 	return sampled

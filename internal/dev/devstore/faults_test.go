@@ -21,11 +21,11 @@ func TestPlanFollowsPlacementAndUnknownRate(t *testing.T) {
 		var commitDelaySum time.Duration
 		failureCount := 0
 		for range sampleCount {
-			read := faults.addFailures(faults.sampleDelays(source), operationGet, source)
+			read := faults.samplePlan(s3Request{operation: operationGet}, nil, source)
 			require.Empty(t, read.failure)
 			require.Equal(t, 100*time.Millisecond, read.responseDelay)
 			commitDelaySum += read.commitDelay
-			if faults.addFailures(faults.sampleDelays(source), operationCreate, source).failure != "" {
+			if faults.samplePlan(s3Request{operation: operationCreate}, nil, source).failure != "" {
 				failureCount++
 			}
 		}

@@ -23,11 +23,7 @@ func (s *Server) serveS3(httpWriter http.ResponseWriter, httpRequest *http.Reque
 	request := parseRequest(httpRequest)
 	writer := &countingWriter{ResponseWriter: httpWriter, status: http.StatusOK}
 	faults := s.faults.Load()
-	plan := faults.sampleDelays(scheduler.System{})
-	if faults.Preset != "" {
-		plan = s.presetModel.samplePlan(faults.Preset, request, scheduler.System{})
-	}
-	plan = faults.addFailures(plan, request.operation, scheduler.System{})
+	plan := faults.samplePlan(request, &s.presetModel, scheduler.System{})
 	outage := faults.getOutage(request)
 
 	prepared := newAction(nil)

@@ -69,10 +69,14 @@ type Snapshot struct {
 	PutBudget          int
 	// PutLatency is that of a slow PUT, or 0 if unknown. PutSpread is the difference from a fast one.
 	PutLatency, PutSpread time.Duration
+	// IsRacingObstructed is from LossMeter.IsObstructed.
+	IsRacingObstructed bool
 	// PeerDelay is from ComputeUsualDelay.
 	PeerDelay time.Duration
 	// GrowthRate is the log's growth in bytes per second.
 	GrowthRate float64
+	// WriteRate is the records per second that Members append.
+	WriteRate float64
 }
 
 // Plan divides the request budget.
@@ -80,6 +84,9 @@ type Plan struct {
 	// RacerCount claims are sent for each position, and the group's positions open Interval apart.
 	RacerCount int
 	Interval   time.Duration
+	// OverlapInterval is at least Interval, and replaces it while an earlier position is undecided.
+	// It saves requests at a moderate load, and never delays a client that waits for each of its writes.
+	OverlapInterval time.Duration
 	// OpeningSpacing is Interval, less a tolerance for peers that open positions a little sooner.
 	OpeningSpacing time.Duration
 	// RetrySpacing separates this member's other claims: retries, takeovers and the filling of holes.
@@ -103,6 +110,9 @@ type Plan struct {
 // for the next position, which pays only while that wait is short compared with
 // the spread of the store's latency.
 func (s Snapshot) ComputeIdealRacerCount() int {
+	if s.IsRacingObstructed {
+		return 1
+	}
 	if s.ForeignCount > 0 {
 		// Each racer repeats every lost claim and fills every hole.
 		return MinRacerCount
@@ -112,7 +122,9 @@ func (s Snapshot) ComputeIdealRacerCount() int {
 		// The store answers within the interval, so a retry hedges as well as a second racer.
 		return 1
 	}
-	affordable := int(s.PutSpread / 2 / claimSpacing)
+	// With so few writes that each has a position of its own, they wait for no interval.
+	economyRate := s.computeEconomyBudget() * openingShare
+	affordable := int(min(max(s.PutSpread.Seconds()/2*economyRate, economyRate/(s.WriteRate+1)), float64(s.PutSpread/2/claimSpacing)))
 	if s.PeerDelay > MaxGatherDelay {
 		// Most batches miss their position, which costs less if the next one follows sooner.
 		affordable = min(affordable, MaxRacerCount-1)
@@ -143,6 +155,12 @@ func (s Snapshot) ComputePlan() Plan {
 		Slowdown:       slowdown,
 		groupSize:      len(s.Members),
 	}
+	// Without races, more positions only add more slow PUTs that later positions wait for.
+	claimCount := racerCount
+	if s.IsRacingObstructed {
+		claimCount = max(racerCount, MinRacerCount)
+	}
+	plan.OverlapInterval = computeSpacing(s.computeEconomyBudget() * groupShare / slowdown / float64(claimCount))
 	// Each group must read every foreign position, so many groups need a longer interval.
 	pollRate := budget * pollFactor / slowdown
 	plan.ScheduleInterval = computeSpacing(min(budget*openingShare/slowdown/scheduledRacerCount, pollRate/minPollCount/float64(max(s.GroupCount-1, 1))))
@@ -157,6 +175,9 @@ func (s Snapshot) ComputePlan() Plan {
 		groupCount := max(s.GroupCount, s.ForeignGroupCount+1)
 		plan.OpeningSpacing = time.Duration(groupCount) * plan.ScheduleInterval
 		plan.RacerCount, plan.Interval = s.limitUploads(scheduledRacerCount), time.Duration(s.GroupCount)*plan.ScheduleInterval
+		if s.IsRacingObstructed {
+			plan.RacerCount = racerCount
+		}
 		plan.RetrySpacing = computeSpacing(budget * (faultShare - openingShare) / claimantCount)
 		// Every poll that is in flight when an entry appears downloads it.
 		downloadRate := maxUploadRate / (s.GrowthRate*plan.ScheduleInterval.Seconds() + 1)
@@ -170,15 +191,14 @@ func (s Snapshot) ComputePlan() Plan {
 // agreeOnRacerCount returns the lower median of the ideal counts, so that one
 // member's estimate changes nothing. Old releases use the lowest, and open positions at its pace.
 func (s Snapshot) agreeOnRacerCount() int {
-	if s.ForeignCount > 0 {
-		return min(MinRacerCount, len(s.Members))
-	}
 	counts := make([]int, 0, 16)
 	for _, member := range s.Members {
 		counts = append(counts, max(member.IdealRacerCount, 1))
 	}
 	slices.Sort(counts)
-	if s.HasOldRelease() {
+	if s.ForeignCount > 0 && !s.IsRacingObstructed {
+		return min(MinRacerCount, len(s.Members))
+	} else if s.HasOldRelease() {
 		return min(counts[0], len(counts))
 	}
 	return min(counts[(len(counts)-1)/2], len(counts))

@@ -22,6 +22,9 @@ type Status struct {
 	Checkpoints []checkpoint.Description `json:"checkpoints"`
 	Recovery    RecoveryStatus           `json:"recovery"`
 	Requests    RequestStatus            `json:"requests"`
+	Transfer    TransferStatus           `json:"transfer"`
+	// DollarsPerMonth is the sum for requests, storage and transfer.
+	DollarsPerMonth float64 `json:"dollars_per_month"`
 	// Space is nil until a member has served.
 	Space *registry.Space `json:"space,omitempty"`
 	// Stops are the reports of members that found the store contradicting itself.
@@ -71,6 +74,12 @@ type LogStatus struct {
 type RequestStatus struct {
 	PutsPerSecond   float64 `json:"puts_per_second"`
 	GetsPerSecond   float64 `json:"gets_per_second"`
+	DollarsPerMonth float64 `json:"dollars_per_month"`
+}
+
+// TransferStatus sums what the live members have recently sent to peers in other zones.
+type TransferStatus struct {
+	BytesPerSecond  float64 `json:"bytes_per_second"`
 	DollarsPerMonth float64 `json:"dollars_per_month"`
 }
 
@@ -125,6 +134,8 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 	status.findSlowMembers()
 	requests := &status.Requests
 	requests.DollarsPerMonth = prices.ComputeMonthlyCost(requests.PutsPerSecond, requests.GetsPerSecond)
+	status.Transfer.DollarsPerMonth = status.Transfer.BytesPerSecond * secondsPerMonth / (1 << 30) * prices.Transfer
+	status.DollarsPerMonth = requests.DollarsPerMonth + status.Transfer.DollarsPerMonth + status.Recovery.DollarsPerMonth
 	return status, nil
 }
 
@@ -160,6 +171,7 @@ func (s *Status) addMember(record registry.Record, objects []logObject) {
 		tail = findTailAt(objects, record.WrittenAt)
 		s.Requests.PutsPerSecond += record.Statistics[registry.PutRateStatistic]
 		s.Requests.GetsPerSecond += record.Statistics[registry.GetRateStatistic]
+		s.Transfer.BytesPerSecond += record.Statistics[registry.CrossZoneRateStatistic]
 	}
 	member.Lag = tail - min(tail, record.AppliedPosition)
 	if member.State == "serving" {

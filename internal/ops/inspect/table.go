@@ -40,6 +40,8 @@ func (s Status) WriteTable(output io.Writer) error {
 		}
 	}
 	fmt.Fprintf(table, "\nRequests\t%.1f PUT/s, %.1f GET/s: about $%.0f a month\n", s.Requests.PutsPerSecond, s.Requests.GetsPerSecond, s.Requests.DollarsPerMonth)
+	fmt.Fprintf(table, "Transfer\t%.1f MB/s between zones: about $%.0f a month\n", s.Transfer.BytesPerSecond/1e6, s.Transfer.DollarsPerMonth)
+	fmt.Fprintf(table, "Total\tabout $%.0f a month, with storage\n", s.DollarsPerMonth)
 
 	fmt.Fprint(table, "\nMEMBER\tZONE\tSTATE\tREPORTED\tPOSITION\tLAG\tREVISION\tWIN RATE\tVERSION\tCLIENT URLS\n")
 	for _, m := range s.Members {

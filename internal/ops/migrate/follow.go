@@ -44,6 +44,8 @@ type follower struct {
 	// permissions are those of the last snapshot.
 	permissions   *auth.State
 	unstagedBytes int
+	// largestBytes is the size of the largest key and value so far.
+	largestBytes int64
 }
 
 // Follow creates a cluster from an etcd that keeps running, with the history that etcd has.
@@ -54,10 +56,11 @@ func Follow(ctx context.Context, options FollowOptions) (summary state.Summary, 
 	f := &follower{FollowOptions: options}
 	var final sourceStatus
 	isActivating := false
-	err = cluster.InitializeWithContents(ctx, options.Store, options.Identity, cluster.MembersWait, func() (err error) {
+	err = cluster.InitializeWithContents(ctx, options.Store, &f.Identity, cluster.MembersWait, func() (err error) {
 		if final, err = f.followUntilCutOver(ctx); err != nil {
 			return errors.Join(err, f.deleteObjects(ctx))
 		}
+		fitRequestLimit(&f.Identity.InitialSettings, f.largestBytes, f.Logger)
 		isActivating = true
 		return nil
 	})
@@ -142,14 +145,15 @@ func (f *follower) loadSnapshot(ctx context.Context) (machine *state.Machine, er
 		}
 		defer snapshot.Close()
 		summary := snapshot.GetSummary()
-		if machine, err = createState(ctx, f.Options, summary.Revision, snapshot); err != nil {
+		measured := &measuredContents{Contents: snapshot}
+		if machine, err = createState(ctx, f.Options, summary.Revision, measured); err != nil {
 			return err
 		}
-		f.mirror, f.permissions = state.NewMirror(machine), summary.Auth
+		f.mirror, f.permissions, f.largestBytes = state.NewMirror(machine), summary.Auth, measured.largestBytes.Load()
 		replay := newProgress(f.Logger, "replaying etcd's history", "events", snapshot.CountHistory())
 		return snapshot.ScanHistory(func(events []*mvccpb.Event) error {
 			replay.addCount(len(events))
-			return errors.Join(ctx.Err(), f.mirror.ApplyEvents(events))
+			return errors.Join(ctx.Err(), f.applyEvents(events))
 		})
 	})
 	if err != nil && machine != nil {
@@ -169,11 +173,18 @@ func (f *follower) applyResponse(ctx context.Context, response clientv3.WatchRes
 	for _, event := range response.Events {
 		if event.Kv.ModRevision > appliedRevision { // The snapshot has the others.
 			events = append(events, event)
-			f.unstagedBytes += len(event.Kv.Key) + len(event.Kv.Value)
 		}
 	}
 	if len(events) == 0 {
 		return nil
+	}
+	return f.applyEvents(events)
+}
+
+func (f *follower) applyEvents(events []*mvccpb.Event) error {
+	for _, event := range events {
+		size := len(event.Kv.Key) + len(event.Kv.Value)
+		f.unstagedBytes, f.largestBytes = f.unstagedBytes+size, max(f.largestBytes, int64(size))
 	}
 	return f.mirror.ApplyEvents(events)
 }

@@ -67,7 +67,7 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 	if err := (scheduler.System{}).Sleep(ctx, time.Until(activationTime)); err != nil {
 		return 0, err
 	}
-	return revision, cluster.InitializeWithContents(ctx, options.Store, options.Identity, cluster.MembersFail, func() error {
+	return revision, cluster.InitializeWithContents(ctx, options.Store, &options.Identity, cluster.MembersFail, func() error {
 		upload := newSeedUpload(options, machine)
 		if err := upload.stage(ctx); err != nil {
 			return err

@@ -30,8 +30,9 @@ const (
 
 // The keys in Record.Statistics of the member's recent store requests per second.
 const (
-	PutRateStatistic = "store_puts_per_second"
-	GetRateStatistic = "store_gets_per_second"
+	PutRateStatistic       = "store_puts_per_second"
+	GetRateStatistic       = "store_gets_per_second"
+	CrossZoneRateStatistic = "peer_cross_zone_bytes_per_second"
 )
 
 // DeriveMemberID returns the non-zero ID of the member called name. A wiped

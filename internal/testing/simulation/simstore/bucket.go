@@ -89,11 +89,14 @@ func NewBucket(simulation *simscheduler.Simulation) *Bucket {
 }
 
 // drawCourse returns the round-trip time of a request, when it commits, and the error with which a Preset refuses it.
-func (b *Bucket) drawCourse(operation Operation, key string) (roundTrip, commitTime time.Duration, err error) {
+func (b *Bucket) drawCourse(operation Operation, key string, outcome Outcome) (roundTrip, commitTime time.Duration, err error) {
 	if b.Preset != "" {
 		kind := [operationCount]latency.RequestKind{OperationPut: latency.Overwrite, OperationCreate: latency.Create}[operation]
+		if outcome.DropRequest {
+			key = "" // It never reaches its key.
+		}
 		roundTrip, rejection := b.model.SampleRequest(b.Preset, kind, key, b.simulation.Now(), b.simulation)
-		return roundTrip, roundTrip, map[latency.Rejection]error{latency.Conflict: objectstore.ErrConflict, latency.TooManyRequests: objectstore.ErrThrottled}[rejection]
+		return roundTrip, roundTrip, map[latency.Rejection]error{latency.Conflict: objectstore.ErrConflict, latency.TooManyRequests: objectstore.ErrTooManyRequests}[rejection]
 	}
 	if operation == OperationGet && b.DrawGetLatency != nil {
 		roundTrip = b.DrawGetLatency()

@@ -179,7 +179,7 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 	bucket.RequestCounts[operation]++
 	c.RequestCounts[operation]++
 	outcome := c.chooseOutcome(operation, key)
-	latency, commitTime, rejection := bucket.drawCourse(operation, key)
+	latency, commitTime, rejection := bucket.drawCourse(operation, key, outcome)
 	if rejection != nil {
 		outcome.DropRequest, outcome.Err = true, cmp.Or(outcome.Err, rejection)
 	}

@@ -1,0 +1,50 @@
+package log
+
+import (
+	"errors"
+
+	"github.com/nilvane/tailrace/internal/log/pacing"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+// This file tells a lost race from a failing store, on stores that reject or delay the losers.
+// It affects only health and pacing: a rejected claim says nothing of its position.
+
+// observeClaimResponse reports whether the response to a claim shows that the store works.
+func (p *protocol) observeClaimResponse(result claimResult) (isAnswer bool) {
+	health, position := &p.health, result.entry.Position
+	switch s := p.slots[position]; {
+	case errors.Is(result.err, objectstore.ErrExists):
+		isLockWait := pacing.IsLockWait(result.latency, health.raceTime.p95)
+		if health.losses.ObserveLoss(isLockWait); isLockWait && health.losses.IsOftenObstructed() {
+			health.unansweredCount = 0
+			return true // Its latency would postpone every hedge.
+		}
+	case !errors.Is(result.err, objectstore.ErrConflict):
+	case position <= p.committed || s != nil && s.entry != nil:
+		p.observeRejectedLoser()
+		return true
+	case s != nil && len(s.claimedBatchIDs) > 1:
+		// Another claim may be the cause, which observeRace will know.
+		s.isRejected = true
+		return false
+	}
+	return health.observeResponse(&health.putLatency, result.latency, result.err)
+}
+
+// observeRace takes s, which has just been decided.
+func (p *protocol) observeRace(s *slot) {
+	if !s.isOpen || p.isForeign(s.entry.ClaimantID) {
+		return
+	}
+	p.health.raceTime.observe(p.now - s.openedAt)
+	if s.isRejected {
+		p.observeRejectedLoser()
+		p.writes.observeClaimResult(true, nil)
+	}
+}
+
+func (p *protocol) observeRejectedLoser() {
+	p.health.losses.ObserveLoss(true)
+	p.health.unansweredCount = 0
+}
