@@ -103,8 +103,14 @@ func checkCreateOnly(ctx context.Context, store Store, key string) error {
 	var racers errgroup.Group
 	for racer := range hasWon {
 		racers.Go(func() error {
-			err := CreateWithRetry(ctx, store, key, []byte(strconv.Itoa(racer)))
-			hasWon[racer] = err == nil
+			err := Retry(ctx, func(ctx context.Context) error {
+				err := store.Create(ctx, key, []byte(strconv.Itoa(racer)))
+				// One racer persists until the key is occupied. On a store that takes one write a second, all four would need too long.
+				if hasWon[racer] = err == nil; racer > 0 && errors.Is(err, ErrConflict) {
+					return ErrExists
+				}
+				return err
+			})
 			if errors.Is(err, ErrExists) {
 				return nil
 			}

@@ -63,10 +63,10 @@ func summarizeRounds(racerCount int, rounds []round) (Race, error) {
 				continue
 			case errors.Is(attempt.err, objectstore.ErrExists):
 				race.ExistsCount++
-			case errors.Is(attempt.err, objectstore.ErrConflict):
-				race.ConflictCount++
 			case errors.Is(attempt.err, objectstore.ErrThrottled):
 				race.ThrottledCount++
+			case errors.Is(attempt.err, objectstore.ErrConflict):
+				race.ConflictCount++
 			default:
 				race.ErrorCount++
 			}
