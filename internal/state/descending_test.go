@@ -90,14 +90,19 @@ func TestStreamsAndLeaseListsStopWhenCanceled(t *testing.T) {
 	}
 }
 
-func TestTransactionsOfPutsAddNoDebt(t *testing.T) {
+func TestTransactionsOfPutsNeitherAddDebtNorWaitForIt(t *testing.T) {
 	h := newHarness(t)
-	for first := 0; first < 200*command.MaxTxnOperations; first += command.MaxTxnOperations {
+	putKeys := func(first int) {
 		var request pb.TxnRequest
 		for index := range command.MaxTxnOperations {
 			request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(formatIndexedKey(first + index))}}})
 		}
 		h.requireApplied(command.Command{Txn: &request})
 	}
+	for index := range 200 {
+		putKeys(index * command.MaxTxnOperations)
+	}
 	require.Zero(t, h.applier.meter.debt)
+	h.applier.meter.debt = h.applier.meter.entryLimit.times(10)
+	putKeys(0)
 }

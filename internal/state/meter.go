@@ -76,7 +76,7 @@ type workMeter struct {
 	copyBytes int64
 	// exempted is the part of command that others caused. It counts toward the debt alone.
 	exempted work
-	// putKeys is the part of command that its first MaxTxnOperations puts cost. It adds no debt, because
+	// putKeys is the part of command that its first MaxTxnOperations puts cost. It neither adds debt nor waits for any, because
 	// it is proportional to their size in the log, which admission control bounds without a second proposal.
 	putKeys int64
 	// debt is the work of costly commands that log time has yet to repay. It keeps
@@ -208,9 +208,13 @@ func (m *workMeter) reserveCopy(needed work) error {
 
 // reservePut is reserveCopy for a put.
 func (m *workMeter) reservePut(needed work) error {
+	isFree := m.putKeys < command.MaxTxnOperations*writeCost
+	if isFree && m.isThrottled() && !m.isEntryExhausted() {
+		m.allowance.keys += writeCost
+	}
 	err := m.reserveCopy(needed)
-	if err == nil {
-		m.putKeys = min(m.putKeys+writeCost, command.MaxTxnOperations*writeCost)
+	if isFree && err == nil {
+		m.putKeys += writeCost
 	}
 	return err
 }
