@@ -79,7 +79,9 @@ func (r *asyncRead) start(allowsStale bool) (err error) {
 	if r.minRevision, err = parseMinRevision(r.Context); err != nil {
 		return err
 	}
-	r.allowsStale = allowsStale
+	if r.allowsStale = allowsStale; r.transport != nil {
+		r.transport.AllowDelay()
+	}
 	slot, cost := admission.StoreSlots, admission.GetCost(1, 0)
 	if allowsStale && r.minRevision <= r.server.state.Revision() {
 		slot = admission.LocalSlots

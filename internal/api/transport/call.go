@@ -24,8 +24,9 @@ type Call struct {
 	id           uint32
 	usesGzip     bool
 	hasMoreInput bool
-	// afterWrite belongs to the handler.
-	afterWrite func(finishedAt time.Time)
+	// afterWrite and allowsDelay belong to the handler.
+	afterWrite  func(finishedAt time.Time)
+	allowsDelay bool
 
 	// conn.mutex guards the remaining fields; the atomic ones only for writing.
 	isInputEnded   bool
@@ -123,12 +124,16 @@ func (c *Call) HasMoreInput() bool { return c.hasMoreInput }
 // response is written to the socket. It gets the time at which that was encoded.
 func (c *Call) AfterWrite(observe func(finishedAt time.Time)) { c.afterWrite = observe }
 
+// AllowDelay lets the response wait for up to maxSpacingDelay while the
+// processors are busy, so that it shares a write with other messages.
+func (c *Call) AllowDelay() { c.allowsDelay = true }
+
 // Finish ends the call with err or, if that is nil, with response. It is called
 // once, from any goroutine, and never waits for the client.
 func (c *Call) Finish(response any, err error) {
 	conn := c.conn
 	if c.method.async != nil {
-		conn.server.polling.asyncCallCount.Add(-1)
+		conn.server.load.asyncCallCount.Add(-1)
 	}
 	var message outgoingMessage
 	if err == nil && c.stream == nil && !c.isClosed.Load() {
@@ -144,6 +149,7 @@ func (c *Call) Finish(response any, err error) {
 		}
 	}
 	c.isRunning = false
+	conn.hasUrgentOutput = conn.hasUrgentOutput || c.isResponseUrgent(err)
 	conn.chargeInput(c, 0)
 	for _, action := range c.memory.afterEncoding {
 		action()
@@ -155,10 +161,15 @@ func (c *Call) Finish(response any, err error) {
 	}
 }
 
+// isResponseUrgent lets errors wait too, so that refusals stay cheap in overload.
+func (c *Call) isResponseUrgent(err error) bool {
+	return err == nil && !c.allowsDelay || !c.conn.server.load.hasBusyProcessors()
+}
+
 func (c *Call) startHandler() {
 	switch method := c.method; {
 	case method.async != nil:
-		c.conn.server.polling.asyncCallCount.Add(1)
+		c.conn.server.load.asyncCallCount.Add(1)
 		method.async(c)
 	case method.unary != nil:
 		go func() { c.Finish(method.unary(method.service, c, c.Decode, nil)) }()

@@ -85,7 +85,7 @@ type Server struct {
 	flushes         flushQueue
 	bulk            bulkSlots
 	link            linkMonitor
-	polling         pollingPolicy
+	load            loadMonitor
 	tasks           sync.WaitGroup
 
 	mutex       sync.Mutex
@@ -130,7 +130,7 @@ func (s *Server) RegisterAsync(path string, handler AsyncHandler) {
 // Start serves the connections of listener until Accept fails. They must suit
 // netpoll.Poller.Add. Start is called once, and must succeed before Drain or Abort.
 func (s *Server) Start(listener net.Listener) (err error) {
-	if s.poller, err = netpoll.NewPoller(s.polling.shouldBatch); err != nil {
+	if s.poller, err = netpoll.NewPoller(s.load.getBatchInterval); err != nil {
 		listener.Close()
 		return err
 	}
@@ -216,8 +216,7 @@ func (s *Server) runSweeps() {
 	defer ticker.Stop()
 	defer s.poller.Close()
 	for now := range ticker.C {
-		s.polling.measureProcessors(now, getProcessCPUTime())
-		s.flushes.measureRate()
+		s.load.measureProcessors(now, getProcessCPUTime())
 		if s.visitConnections(func(c *connection) { c.checkTimeouts(now) }) {
 			return
 		}

@@ -36,10 +36,13 @@ type writer struct {
 	// bulkCredit is the number of bulk bytes that may still go to the output.
 	bulkCredit int
 
-	// isFlushing is held by the one goroutine that may write to the socket, or by
-	// the connection's entry in the flushQueue. It is released only when nothing
-	// is left to send, so whoever adds output while it is held need not flush.
+	// isFlushing is held by the one goroutine that may write to the socket. That
+	// arranges the next write, so whoever adds output meanwhile need not flush.
 	isFlushing bool
+	// queuedPriority is that of the connection's entry in the flushQueue, which reads it without mutex.
+	queuedPriority atomic.Int32
+	// hasUrgentOutput is set if output holds a response that must not be spaced.
+	hasUrgentOutput bool
 	// isReading is set while the reader handles input, after which it flushes.
 	isReading    bool
 	isHalfClosed bool
@@ -120,7 +123,6 @@ func (c *connection) writeMessage(call *Call, message outgoingMessage) {
 		message.buffers.Free()
 		return
 	}
-	c.server.flushes.messageCount.Add(1)
 	c.writeResponseHeaders(call)
 	length := len(message.head)
 	if message.buffers == nil && call.getBacklogBytes() == 0 && int64(length) <= min(c.sendWindow, call.sendWindow) && c.getOutputLength() < outputBatchBytes {

@@ -10,26 +10,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// batchInterval is the time between two batches.
-const batchInterval = 2 * time.Millisecond
-
 // Poller tells its sockets when they can be read or written.
 type Poller struct {
-	events      *eventSet
-	shouldBatch func() bool
+	events           *eventSet
+	getBatchInterval func() time.Duration
 
 	mutex   sync.Mutex
 	sockets map[int32]*Socket
 }
 
-// NewPoller returns a running Poller. While shouldBatch reports true, input
-// waits for up to batchInterval, and one goroutine reads that of all sockets.
-func NewPoller(shouldBatch func() bool) (*Poller, error) {
+// NewPoller returns a running Poller. While getBatchInterval returns a positive
+// time, input waits for up to that long, and one goroutine reads that of all sockets.
+func NewPoller(getBatchInterval func() time.Duration) (*Poller, error) {
 	events, err := newEventSet()
 	if err != nil {
 		return nil, fmt.Errorf("create an epoll instance: %w", err)
 	}
-	p := &Poller{events: events, shouldBatch: shouldBatch, sockets: map[int32]*Socket{}}
+	p := &Poller{events: events, getBatchInterval: getBatchInterval, sockets: map[int32]*Socket{}}
 	go p.run()
 	return p, nil
 }
@@ -70,9 +67,9 @@ func (p *Poller) remove(descriptor int) {
 func (p *Poller) run() {
 	for events := p.events.waitForEvents(); len(events) > 0; events = p.events.waitForEvents() {
 		batch := &readBatch{sockets: p.claimReaders(events)}
-		if p.shouldBatch() {
+		if interval := p.getBatchInterval(); interval > 0 {
 			go batch.drain((*Socket).handleInput)
-			time.Sleep(batchInterval)
+			time.Sleep(interval)
 		}
 		// What is left waits behind a slow handler, or needs more than one processor.
 		batch.drain((*Socket).passClaim)

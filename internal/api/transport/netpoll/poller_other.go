@@ -4,13 +4,14 @@ package netpoll
 
 import (
 	"syscall"
+	"time"
 )
 
 // Poller leaves its sockets to Go's own poller, and so reads no batches.
 type Poller struct{}
 
 // NewPoller returns a Poller that ignores its argument.
-func NewPoller(func() bool) (*Poller, error) { return new(Poller), nil }
+func NewPoller(func() time.Duration) (*Poller, error) { return new(Poller), nil }
 
 // Close stops the Poller. Call it after closing every Socket.
 func (*Poller) Close() {}

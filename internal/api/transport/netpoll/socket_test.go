@@ -31,22 +31,23 @@ type fixture struct {
 // runInAllModes runs test with and without TLS, and with batches off, on and alternating.
 func runInAllModes(t *testing.T, test func(*fixture)) {
 	var pollCount atomic.Int64
-	for mode, shouldBatch := range map[string]func() bool{
-		"immediate":   func() bool { return false },
-		"batched":     func() bool { return true },
-		"alternating": func() bool { return pollCount.Add(1)%3 == 0 },
+	const interval = 2 * time.Millisecond
+	for mode, getBatchInterval := range map[string]func() time.Duration{
+		"immediate":   func() time.Duration { return 0 },
+		"batched":     func() time.Duration { return interval },
+		"alternating": func() time.Duration { return time.Duration(pollCount.Add(1)%3/2) * interval },
 	} {
 		for _, usesTLS := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/tls=%v", mode, usesTLS), func(t *testing.T) {
 				t.Parallel()
-				test(newFixture(t, shouldBatch, usesTLS))
+				test(newFixture(t, getBatchInterval, usesTLS))
 			})
 		}
 	}
 }
 
-func newFixture(t *testing.T, shouldBatch func() bool, usesTLS bool) *fixture {
-	poller, err := NewPoller(shouldBatch)
+func newFixture(t *testing.T, getBatchInterval func() time.Duration, usesTLS bool) *fixture {
+	poller, err := NewPoller(getBatchInterval)
 	require.NoError(t, err)
 	t.Cleanup(poller.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -253,7 +254,7 @@ func TestCloseAndResetEndReadAllAndFlush(t *testing.T) {
 }
 
 func TestUnsentOutputIsBounded(t *testing.T) {
-	pair := newFixture(t, func() bool { return false }, false).connect()
+	pair := newFixture(t, func() time.Duration { return 0 }, false).connect()
 	_, err := pair.socket.Write(make([]byte, 3*maxUnsentBytes))
 	require.NoError(t, err)
 	_, err = pair.socket.Write([]byte{1})
@@ -261,6 +262,6 @@ func TestUnsentOutputIsBounded(t *testing.T) {
 }
 
 func TestAddRefusesTLSWithoutTransport(t *testing.T) {
-	_, err := newFixture(t, func() bool { return false }, false).poller.Add(tls.Server(new(net.TCPConn), nil))
+	_, err := newFixture(t, func() time.Duration { return 0 }, false).poller.Add(tls.Server(new(net.TCPConn), nil))
 	assert.ErrorContains(t, err, "*tls.Conn")
 }

@@ -9,14 +9,14 @@ import (
 )
 
 func TestInputIsBatchedOnlyWithBusyProcessorsAndWaitingCalls(t *testing.T) {
-	var policy pollingPolicy
+	var monitor loadMonitor
 	now, cpuTime := time.Now(), time.Hour
-	policy.measureProcessors(now, cpuTime)
+	monitor.measureProcessors(now, cpuTime)
 	shouldBatch := func(processorShare float64, callCount int64) bool {
 		now, cpuTime = now.Add(time.Second), cpuTime+time.Duration(processorShare*float64(runtime.GOMAXPROCS(0))*float64(time.Second))
-		policy.measureProcessors(now, cpuTime)
-		policy.asyncCallCount.Store(callCount)
-		return policy.shouldBatch()
+		monitor.measureProcessors(now, cpuTime)
+		monitor.asyncCallCount.Store(callCount)
+		return monitor.getBatchInterval() > 0
 	}
 	require.False(t, shouldBatch(0.2, 10_000))
 	require.True(t, shouldBatch(0.8, 10_000))

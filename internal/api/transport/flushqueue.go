@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// connectionsPerFlusher is the number of due entries for each goroutine of the flushQueue.
+	connectionsPerFlusher = 128
+	// Spaced writes are writeSpacing apart, but none waits for over maxSpacingDelay.
+	// The watch events of one commit would otherwise fill the link's queue at once,
+	// and delay the log's next messages (journal/hot-path.md).
+	writeSpacing    = 35 * time.Microsecond
+	maxSpacingDelay = 20 * time.Millisecond
+	// spacingTolerance allows for timers, which are no finer than a millisecond.
+	spacingTolerance = time.Millisecond
+)
+
+// maxFlusherCount leaves processors idle, because only an idle one polls the network promptly.
+var maxFlusherCount = max(1, runtime.GOMAXPROCS(0)/2)
+
+// flushPriority selects a list of the flushQueue. Higher ones are written first.
+type flushPriority = int32
+
+const (
+	priorityNone flushPriority = iota
+	prioritySpaced
+	priorityUrgent
+)
+
+// flushQueue writes the output of connections on a few goroutines, which exist
+// only while an entry is due. What a connection gains while it waits here goes
+// into the same packet, so the cost per message falls as the load rises.
+type flushQueue struct {
+	mutex          sync.Mutex
+	urgent, spaced flushList
+	flusherCount   int
+	nextWriteAt    time.Time
+	// hasTimer is set while a timer will start a flusher for the spaced entries.
+	hasTimer bool
+}
+
+// flushEntry is obsolete once its connection's queuedPriority differs from that of its list.
+type flushEntry struct {
+	connection *connection
+	queuedAt   time.Time
+}
+
+// flushList holds entries in arrival order.
+type flushList struct {
+	entries []flushEntry
+	head    int
+}
+
+func (l *flushList) getLength() int { return len(l.entries) - l.head }
+
+// peek drops obsolete entries, and returns the first of the rest.
+func (l *flushList) peek(priority flushPriority) (entry flushEntry, isFound bool) {
+	for ; l.getLength() > 0; l.dropFirst() {
+		if entry = l.entries[l.head]; entry.connection.queuedPriority.Load() == priority {
+			return entry, true
+		}
+	}
+	return flushEntry{}, false
+}
+
+func (l *flushList) dropFirst() {
+	if l.head++; l.head >= l.getLength() {
+		l.entries, l.head = slices.Delete(l.entries, 0, l.head), 0
+	}
+}
+
+func (q *flushQueue) push(c *connection, priority flushPriority) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	list := &q.spaced
+	if priority == priorityUrgent {
+		list = &q.urgent
+	}
+	list.entries = append(list.entries, flushEntry{c, time.Now()})
+	if q.flusherCount == 0 && (priority == priorityUrgent || !q.hasTimer) {
+		q.startFlusher()
+	}
+}
+
+func (q *flushQueue) startFlusher() {
+	q.flusherCount++
+	go func() {
+		for c := q.takeNext(); c != nil; c = q.takeNext() {
+			c.flushQueued()
+		}
+	}()
+}
+
+// takeNext returns nil if the calling flusher must end.
+func (q *flushQueue) takeNext() *connection {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	c, dueCount := q.pop(time.Now())
+	switch {
+	case c == nil:
+		if q.flusherCount--; q.spaced.getLength() > 0 && !q.hasTimer {
+			q.hasTimer = true
+			time.AfterFunc(spacingTolerance, q.handleTimer)
+		}
+	case dueCount > q.flusherCount*connectionsPerFlusher && q.flusherCount < maxFlusherCount:
+		q.startFlusher()
+	}
+	return c
+}
+
+func (q *flushQueue) handleTimer() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.hasTimer = false; q.flusherCount == 0 {
+		q.startFlusher()
+	}
+}
+
+// pop returns the connection to write at now, if any, and an estimate of the entries that are due.
+func (q *flushQueue) pop(now time.Time) (c *connection, dueCount int) {
+	// Every write counts toward the spacing, so spaced entries use only what urgent ones leave of the link.
+	if entry, isFound := q.urgent.peek(priorityUrgent); isFound {
+		q.reserveWrite(now)
+		q.urgent.dropFirst()
+		return entry.connection, q.urgent.getLength()
+	}
+	entry, isFound := q.spaced.peek(prioritySpaced)
+	isOverdue := isFound && now.Sub(entry.queuedAt) >= maxSpacingDelay
+	if !isOverdue && (!isFound || !q.reserveWrite(now)) {
+		return nil, 0
+	}
+	if q.spaced.dropFirst(); isOverdue {
+		dueCount = q.spaced.getLength()
+	}
+	return entry.connection, dueCount
+}
+
+// reserveWrite reports whether the spacing allows a write now.
+func (q *flushQueue) reserveWrite(now time.Time) bool {
+	if earliest := now.Add(-spacingTolerance); q.nextWriteAt.Before(earliest) {
+		q.nextWriteAt = earliest
+	}
+	if q.nextWriteAt.Sub(now) > spacingTolerance {
+		return false
+	}
+	q.nextWriteAt = q.nextWriteAt.Add(writeSpacing)
+	return true
+}
