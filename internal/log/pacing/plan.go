@@ -19,7 +19,7 @@ const (
 
 	// openingShare of the PUT budget pays for the racers' first claims. The rest is
 	// for pins, checkpoints and the few retries of a healthy cluster.
-	openingShare = 0.9
+	openingShare = 0.94
 	// faultShare of the PUT budget bounds all claims during a fault.
 	faultShare              = 1.4
 	openingToleranceDivisor = 16

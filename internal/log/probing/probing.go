@@ -10,7 +10,7 @@ import "time"
 
 const (
 	// BudgetFactor is the cluster's rate of GETs relative to the PUT budget.
-	BudgetFactor = 3.2
+	BudgetFactor = 3.8
 	// budgetShare leaves the rest of that rate to fetches of entries, polls and identity checks.
 	budgetShare = 0.88
 	// minShareDivisor keeps a member of a small cluster from spending CPU on probes that no longer help.
