@@ -84,7 +84,7 @@ func (m *member) getStatistics() map[string]float64 {
 	}
 	m.visitStatistics(func(name, _ string, value float64) { values[name] = value })
 	requests := m.store.CountRequests()
-	rates := m.requestRates.addSample(time.Now(), billedCounts{requests.PutCount, requests.GetCount, uint64(m.peers.getStats().CrossZoneByteCount)})
+	rates := m.requestRates.addSample(time.Now(), billedCounts{requests.PutCount, requests.GetCount, m.peers.getStats().CrossZoneByteCount})
 	values[registry.PutRateStatistic], values[registry.GetRateStatistic], values[registry.CrossZoneRateStatistic] = rates[0], rates[1], rates[2]
 	return values
 }

@@ -59,7 +59,7 @@ func classifyError(err error) (outcome string, classified error) {
 		return "throttled", fmt.Errorf("%w: %w", ErrThrottled, err)
 	case code == "NoSuchBucket":
 		return "error", fmt.Errorf("%w: %w", ErrNoBucket, err)
-	case code == "PermanentRedirect", code == "AuthorizationHeaderMalformed" && strings.Contains(err.Error(), "region"), findRedirect(err) != nil:
+	case code == "PermanentRedirect", code == "AuthorizationHeaderMalformed" && strings.Contains(err.Error(), "region"), findRedirectHeader(err) != nil:
 		return "error", fmt.Errorf("%w (set AWS_REGION to %s): %w", ErrWrongRegion, describeRegion(err), err)
 	case slices.Contains(rejectedTokenCodes, code):
 		return "error", fmt.Errorf("%w: %w", errTokenRejected, err)
@@ -85,27 +85,28 @@ func getErrorCode(err error) string {
 }
 
 // getResponse returns the response that caused err, or an empty one.
-func getResponse(err error) *http.Response {
+func getResponse(err error) http.Response {
 	if responseError, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && responseError.Response.Response != nil {
-		return responseError.Response.Response
+		return *responseError.Response.Response
 	}
-	return new(http.Response)
+	return http.Response{}
 }
 
 func getStatusCode(err error) int { return getResponse(err).StatusCode }
 
-// findRedirect returns the redirect that caused err, or nil. The client follows
+// findRedirectHeader returns the header of the redirect that caused err, or nil. The client follows
 // one for a GET, but without its signature, and is then denied access.
-func findRedirect(err error) *http.Response {
+func findRedirectHeader(err error) http.Header {
 	switch response := getResponse(err); {
 	case response.StatusCode == http.StatusMovedPermanently, response.StatusCode == http.StatusTemporaryRedirect:
-		return response
-	case response.StatusCode == http.StatusForbidden && response.Request != nil:
-		return response.Request.Response
+		return response.Header
+	case response.StatusCode == http.StatusForbidden && response.Request != nil && response.Request.Response != nil:
+		return response.Request.Response.Header
 	}
 	return nil
 }
 
 func describeRegion(err error) string {
-	return cmp.Or(cmp.Or(findRedirect(err), getResponse(err)).Header.Get("X-Amz-Bucket-Region"), "the bucket's region")
+	const regionHeader = "X-Amz-Bucket-Region"
+	return cmp.Or(findRedirectHeader(err).Get(regionHeader), getResponse(err).Header.Get(regionHeader), "the bucket's region")
 }
