@@ -156,3 +156,5 @@ The order was fixed, and the spread is large. But both together meet the rule, s
 which a member passes at about 1.5x, so they cost nothing at 1x. Batched polling kept its condition, which costs a member about 0.25 core at 3x.
 With them, 3x had a write p99 of 166 and 164 against 182 and 164 for 0.1.2. At 1x the members use 13.1-13.4 cores against 10.3-10.6, for no measurable gain in write latency on the VMs.
 A mechanism that exists for a limit must be measured at that limit.
+
+[response-order.md](response-order.md) continues this: spacing now spares responses, and the burst wait is deleted.

@@ -62,4 +62,4 @@ that kept 133 KB of merged segments in the kernel, which closed the receive wind
 
 Without a gain at 3x, one run each: CUBIC instead of BBR (114 / 182), and writes 50 µs apart (117 / 180). Without any spacing it was 123 / 283, with refusals.
 
-Spacing and `MSG_PEEK` were later deleted, and batches now also need busy processors: see [hot-path.md](hot-path.md).
+`MSG_PEEK` was later deleted, and batches now also need busy processors: see [hot-path.md](hot-path.md) and [response-order.md](response-order.md).

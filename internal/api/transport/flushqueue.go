@@ -12,7 +12,7 @@ const (
 	connectionsPerFlusher = 128
 	// Spaced writes are writeSpacing apart, but none waits for over maxSpacingDelay.
 	// The watch events of one commit would otherwise fill the link's queue at once,
-	// and delay the log's next messages (journal/hot-path.md).
+	// and delay the log's next messages (journal/response-order.md).
 	writeSpacing    = 35 * time.Microsecond
 	maxSpacingDelay = 20 * time.Millisecond
 	// spacingTolerance allows for timers, which are no finer than a millisecond.

@@ -17,7 +17,7 @@ const (
 	batchInterval = 2 * time.Millisecond
 )
 
-// loadMonitor decides when the server trades latency for CPU time (journal/hot-path.md).
+// loadMonitor decides when the server trades latency for CPU time (journal/response-order.md).
 type loadMonitor struct {
 	asyncCallCount   atomic.Int64
 	processorPercent atomic.Int64
