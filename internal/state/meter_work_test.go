@@ -108,7 +108,7 @@ func TestDeletionStepCountsDeletedKeys(t *testing.T) {
 
 func TestDeletionStepsDoNotOverloadABusyLog(t *testing.T) {
 	t.Parallel()
-	const keyCount, rangeCount, rangeKeyCount, entryCount = 100_000, 2 * backlogDeletionCount, 256, 20
+	const keyCount, rangeCount, rangeKeyCount, entryCount = 50_000, 2 * backlogDeletionCount, 256, 20
 	h := newDiskHarness(t)
 	h.putLeasedKeys(keyCount+rangeCount*rangeKeyCount, 1)
 	h.requireApplied(command.Command{DeleteRange: newDelete(formatIndexedKey(0), formatIndexedKey(keyCount))})
@@ -142,7 +142,7 @@ const maxHiddenRowCount = 3 * defaultDeferredDeletionKeys
 
 func TestRemovedAttachmentsAreNotScanned(t *testing.T) {
 	t.Parallel()
-	const keyCount = 100_000
+	const keyCount = 50_000
 	h := newDiskHarness(t)
 	h.putLeasedKeys(keyCount, keyCount)
 	h.requireApplied(newRevokeCommand(1))

@@ -105,7 +105,9 @@ func (f *fixture) writeHistory() (firstRevision int64) {
 		firstRevision = cmp.Or(firstRevision, response.Header.Revision)
 		var puts errgroup.Group
 		for range historyRoundPuts {
-			puts.Go(func() error { return dropResponse(f.client.Put(f.ctx, formatKey(keyPrefix, rand.IntN(500_000)), value)) })
+			puts.Go(func() error {
+				return dropResponse(f.client.Put(f.ctx, formatKey(keyPrefix, rand.IntN(500_000)), value))
+			})
 		}
 		require.NoError(f.t, puts.Wait())
 	}

@@ -46,7 +46,7 @@ func (s *Store) runMaintenance(entryLimit int) (hasMore bool, err error) {
 func (s *Store) surveyGaps(rowLimit int64) (hasMore bool, err error) {
 	current, err := s.acquireSnapshot()
 	if err != nil {
-		return false, nil //nolint:nilerr // The store is closed, or has recorded its failure.
+		return false, nil // The store is closed, or has recorded its failure.
 	}
 	defer current.release()
 	survey, stats := &s.gapSurvey, current.stats
