@@ -63,7 +63,7 @@ func TestCheckStoreGivesVerdictAndLeavesNothing(t *testing.T) {
 				assert.Empty(t, report.Notes)
 				assert.Zero(t, test.countLostClaims(report.Races[0]))
 				assert.Positive(t, test.countLostClaims(report.Races[3]))
-				assert.InDelta(t, 3694, report.Estimates[2].DollarsPerMonth, 1)
+				assert.InDelta(t, 3914, report.Estimates[2].DollarsPerMonth, 1)
 			}
 		})
 	}

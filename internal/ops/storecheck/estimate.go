@@ -16,7 +16,7 @@ var putBudgets = []int{25, 100, 250, 1000}
 
 const (
 	// A busy cluster sends these numbers of requests for each unit of its PUT budget.
-	putsPerBudget, getsPerBudget = 0.9, 3.0
+	putsPerBudget, getsPerBudget = 0.94, 3.35
 	// memberDelay is the time that a write spends in members and on the network.
 	memberDelay            = 5 * time.Millisecond
 	simulatedPositionCount = 20_000

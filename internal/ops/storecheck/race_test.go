@@ -63,6 +63,6 @@ func TestEstimateRacesOnlyWhereItPays(t *testing.T) {
 	}, inspect.Prices{})
 	require.Equal(t, 1, estimates[0].RacerCount)
 	require.Equal(t, 5, estimates[3].RacerCount)
-	// Five racers at 900 PUT/s open a position every 5.6 ms.
-	require.InDelta(t, 50+5+2.8, estimates[3].Write.P50, 0.2)
+	// Five racers at 940 PUT/s open a position every 5.3 ms.
+	require.InDelta(t, 50+5+2.66, estimates[3].Write.P50, 0.2)
 }
