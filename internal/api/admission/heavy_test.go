@@ -24,6 +24,8 @@ type clusterModel struct {
 	writers []*writerModel
 	random  *rand.Rand
 	now     time.Time
+	// measurementNoise is the range of a random error in each member's measure of a commit.
+	measurementNoise time.Duration
 	// storeDelay is added to the latency of each PUT.
 	storeDelay                time.Duration
 	open                      []*modelWrite
@@ -147,8 +149,10 @@ func (m *clusterModel) finishEntry(entry *modelEntry) {
 		w.inFlightCount, w.latencies = w.inFlightCount-1, append(w.latencies, m.now.Sub(write.sentAt))
 		m.progress.Cost, proposers[w.member] = m.progress.Cost+w.getApplyCost(), struct{}{}
 	}
-	for member := range proposers {
-		member.RecordCommit(m.now.Sub(entry.proposedAt))
+	for _, member := range m.members {
+		if _, hasProposed := proposers[member]; hasProposed {
+			member.RecordCommit(m.now.Sub(entry.proposedAt) + time.Duration((m.random.Float64()-0.5)*float64(m.measurementNoise)))
+		}
 	}
 }
 
@@ -194,8 +198,8 @@ func TestHeavyWriterAloneGetsAllCapacityUntilLightOneArrives(t *testing.T) {
 	for index := range m.members {
 		connections = append(connections, m.addWriter("bulk", index, 128, clientModel{concurrency: 64}))
 	}
-	m.run(10 * time.Second)
-	require.Greater(t, countPuts(connections...), 0.9*10*applyCapacity)
+	m.run(20 * time.Second)
+	require.Greater(t, countPuts(connections...), 0.9*20*applyCapacity)
 	light := m.addWriter("light", 0, 1, clientModel{rate: 200})
 	m.run(3 * time.Second)
 	m.run(10 * time.Second)
@@ -216,6 +220,27 @@ func TestClientGainsNothingFromSpreadingOverMembers(t *testing.T) {
 		require.InEpsilon(t, countPuts(alone), countPuts(spread...), 0.2, lightRate)
 		require.InEpsilon(t, countPuts(beside), countPuts(spread...), 0.2, lightRate)
 	}
+}
+
+// With few commits each, the members' measures differ by chance.
+func TestNoiseOfManyMembersIsNoPressure(t *testing.T) {
+	var putCounts []float64
+	for _, noise := range []time.Duration{0, 50 * time.Millisecond} {
+		m := newClusterModel(7)
+		m.measurementNoise = noise
+		var connections []*writerModel
+		for index := range m.members {
+			m.addWriter("light", index, 1, clientModel{rate: 20})
+		}
+		m.run(5 * time.Second)
+		for index := range m.members {
+			connections = append(connections, m.addWriter("bulk", index, 32, clientModel{concurrency: 100}))
+		}
+		m.run(60 * time.Second)
+		putCounts = append(putCounts, countPuts(connections...))
+	}
+	require.Greater(t, putCounts[0], 0.15*60*applyCapacity)
+	require.Greater(t, putCounts[1], 0.7*putCounts[0])
 }
 
 // A fleet behind a proxy is one heavy connection, whose demand does not yield.

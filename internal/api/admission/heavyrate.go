@@ -9,8 +9,8 @@ import (
 const (
 	// pressureGain is the relative change of a rate in one adjustInterval, for each unit by which the pressure is below 1.
 	pressureGain = 0.08
-	// maxRateDecrease bounds that change, so that one pause of the member does not close the gate.
-	maxRateDecrease = 0.35
+	// maxRateChange bounds that change, so that one pause of the member does not close the gate.
+	maxRateChange = 0.35
 	// Below lowPressure, in a mean over about 0.4 s, the rate rises by fastGrowthFactor.
 	lowPressure       = 0.4
 	fastGrowthFactor  = 1.2
@@ -93,7 +93,7 @@ func (h *heavyRate) adjust(load heavyLoad) {
 	if h.suspendedRate > 0 {
 		return
 	}
-	h.meanPressure += meanPressureShare * (min(load.pressure, 1/meanPressureShare) - h.meanPressure)
+	h.meanPressure += meanPressureShare * (min(max(load.pressure, -1/meanPressureShare), 1/meanPressureShare) - h.meanPressure)
 	h.recentThroughput = max(h.throughput, recentThroughputDecay*h.recentThroughput)
 	h.followUsualRate(load.isSustainable)
 	switch {
@@ -111,7 +111,7 @@ func (h *heavyRate) adjust(load heavyLoad) {
 	if load.pressure < 1 && h.meanPressure < lowPressure {
 		h.rate *= fastGrowthFactor
 	} else {
-		h.rate *= math.Exp(max(pressureGain*(1-max(load.pressure, -1)), -maxRateDecrease))
+		h.rate *= math.Exp(min(max(pressureGain*(1-load.pressure), -maxRateChange), maxRateChange))
 	}
 }
 

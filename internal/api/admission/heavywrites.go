@@ -11,8 +11,8 @@ const (
 	// The first rate of the gate HeavyWrites on each member, and the lowest of the whole cluster.
 	startWriteRate = clientWriteRate
 	minWriteRate   = 4 << 20
-	// minWriteBurst lets the largest request pass at once on an idle member.
-	minWriteBurst = 2 << 20
+	// minWriteBurst lets a value of 1 MiB pass at once on an idle member.
+	minWriteBurst = 1280 << 10
 	// Heavy writes may raise the mean latency of a commit by allowedLatencyShare, or by minAllowedLatency if that is more.
 	allowedLatencyShare = 0.2
 	minAllowedLatency   = 5 * time.Millisecond
@@ -25,6 +25,10 @@ const (
 	baselineTimeout = 3 * time.Second
 	// Writes are sustainable at up to twice the baseline or, without one, at maxSustainedLatency.
 	maxSustainedLatency = 80 * time.Millisecond
+	// A member reports a mean of its pressure over about 1 s, whose chance variation is below peerPressureMargin.
+	reportedPressureWeight = 0.1
+	maxReportedPressure    = 8
+	peerPressureMargin     = 0.5
 	// recentLatencyWeight gives a mean over about 0.5 s.
 	recentLatencyWeight = 0.2
 )
@@ -65,8 +69,8 @@ type writeRegulator struct {
 	baselineCount           int
 	// loadedAt is when heavy callers last had more than the lowest rates.
 	loadedAt time.Time
-	// ownPressure is that on this member's commits.
-	ownPressure float64
+	// ownPressure is that on this member's latest commits, and reportedPressure its mean.
+	ownPressure, reportedPressure float64
 	// unlimitedAt is when the gate last had nobody to limit, or nobody to protect.
 	unlimitedAt time.Time
 }
@@ -75,9 +79,15 @@ func (r *writeRegulator) adjustRate(now time.Time, applyDelay time.Duration, has
 	r.measure(now)
 	view := r.cluster.getView(now)
 	hasBacklog := applyDelay > maxApplyDelay || r.gates[Apply].waitingCount.Load()+r.gates[LogSpace].waitingCount.Load() > 0
-	excess := max(r.measureExcess(view, hasBacklog), applyDelay.Seconds())
+	// A negative excess counts too, or the variance of the store's latency would look like a pressure.
+	excess := r.measureExcess(view, hasBacklog)
+	if applyDelay > 0 {
+		excess = max(excess, applyDelay.Seconds())
+	}
 	r.ownPressure = excess / max(allowedLatencyShare*r.baseline, minAllowedLatency.Seconds())
-	load := heavyLoad{pressure: max(r.ownPressure, view.pressure), needsLimit: true}
+	r.reportedPressure += reportedPressureWeight * (min(max(r.ownPressure, -maxReportedPressure), maxReportedPressure) - r.reportedPressure)
+	// The highest of several noisy values is high by chance, so a peer counts only where it is clearly worse off.
+	load := heavyLoad{pressure: r.ownPressure + max(view.pressure-max(r.reportedPressure, 0)-peerPressureMargin, 0), needsLimit: true}
 	load.isSustainable = !hasBacklog && r.recentLatency < cmp.Or(2*r.baseline, maxSustainedLatency.Seconds())
 	if !hasLightCallers && !view.hasLightCallers {
 		// The other gates divide only this member's part. This one must stay the narrowest to make up for a client that has several.
@@ -90,9 +100,12 @@ func (r *writeRegulator) adjustRate(now time.Time, applyDelay time.Duration, has
 	if r.adjust(load); r.suspendedRate == 0 {
 		r.rate = view.equalizeRate(r.rate, r.isLimiting)
 	}
+	if load.needsLimit && now.Sub(r.activeSince) <= 2*reportDelay { // A client that starts on all members at once must not get startRate on each.
+		r.rate = min(r.rate, 2*r.startRate/float64(max(view.writerCount, 1)))
+	}
 	r.setSuspended(load.needsLimit && (r.isBaselineDue() || needsBaseline))
 	r.setGateRate(max(view.writerCount, 1))
-	r.cluster.publish(view, writerReport{hasLightCallers: hasLightCallers, pressure: r.ownPressure, isLimiting: r.isLimiting, rate: max(r.rate, r.suspendedRate), throughput: r.throughput})
+	r.cluster.publish(view, writerReport{hasLightCallers: hasLightCallers, pressure: r.reportedPressure, isLimiting: r.isLimiting, rate: max(r.rate, r.suspendedRate), throughput: r.throughput})
 }
 
 // measureExcess returns the seconds by which the latest commits took longer than the baseline.

@@ -216,12 +216,18 @@ func (r *regulator) shedGeneralOverload(now time.Time) {
 		if resource == Serving {
 			admittedCost = r.serving.getQueuedCost()
 		}
+		// The slots of saturated processors hold all the backlog that they can use.
+		isSaturated := resource == StoreSlots && now.Sub(r.unsaturatedAt) >= saturationTime &&
+			g.slots.usedCount.Load() >= saturatedSlotCount && g.countWaitingConnections() >= getGeneralCount(connectionCount)
 		switch {
-		case !r.overloads[resource].isGeneral(now, g, admittedCost, connectionCount):
+		case !r.overloads[resource].isGeneral(now, g, admittedCost, connectionCount) && !isSaturated:
 		case g.isForHeavyCallers() && r.classifier.adoptFleet(g, getGeneralCount(connectionCount)):
 		case resource == StoreSlots && r.unsaturatedAt.Equal(now) && !g.isShedding(now): // The calls wait for the store, whose pause may end at any moment.
 		case resource != HeavyWrites && !isTakingClients:
-			g.shedUntil(now.Add(sheddingPeriod))
+			// The queue would otherwise move to the gate before.
+			if g.shedUntil(now.Add(sheddingPeriod)); resource == StoreSlots {
+				r.gates[Serving].shedUntil(now.Add(sheddingPeriod))
+			}
 		}
 	}
 }
