@@ -372,12 +372,10 @@ func BenchmarkMemoryOnBucketOfPreviousRelease(b *testing.B) {
 }
 
 // BenchmarkBulkLoad writes new keys through transactions of 128 puts, on three members and the store of the reference load:
-// with the previous release, with the default --max-entry-keys, and with twice that.
+// with the previous release and with this one. The probe is a light client, for which admission slows the load.
 func BenchmarkBulkLoad(b *testing.B) {
 	const senderCount = 400
-	raised := command.DefaultSettings()
-	raised.WorkLimits.EntryKeys = 2 * raised.WorkLimits.WithDefaults().EntryKeys
-	for name, options := range map[string]testcluster.Options{"previous": {UsePreviousRelease: true}, "default": {}, "doubled": {Settings: raised}} {
+	for name, options := range map[string]testcluster.Options{"previous": {UsePreviousRelease: true}, "default": {}} {
 		b.Run(name, func(b *testing.B) {
 			options.Faults = testcluster.NewReferenceFaults(b)
 			f := newFixture(b, options, time.Hour)
