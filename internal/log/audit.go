@@ -117,7 +117,9 @@ func (p *protocol) scheduleAudits() {
 // postponeSelfTest follows a refused claim, which shows the same. A busy group thus sends no self-test.
 func (p *protocol) postponeSelfTest() {
 	if p.auditor.selfTestAt > p.now {
-		p.auditor.selfTestAt = p.drawSelfTestTime()
+		// All members postpone together. Spread over one whole turn, they test at the usual rate as soon as the load ends.
+		intervalCount := 0.75 + p.random.Float64()*(float64(p.countGroupMembers())-0.5)
+		p.auditor.selfTestAt = p.now + time.Duration(intervalCount*float64(selfTestInterval))
 	}
 }
 
