@@ -3,6 +3,7 @@ package log
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -308,6 +309,17 @@ func TestRecordStopsCountingOnceTheMemberServes(t *testing.T) {
 		c.sleep(ctx, 3*refutationDelay)
 	})
 	requireAllCompleted(t, c.members)
+}
+
+func TestCostlySurveyIsNotRepeatedAtOnce(t *testing.T) {
+	for readCount, isRepeated := range map[int]bool{cheapReadCount: true, cheapReadCount + 1: false} {
+		p := newProtocol(Config{SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
+		p.handleSurveyResult(surveyResult{surveyRequest: *p.step().survey, readCount: readCount})
+		p.observeDateJumps(1)
+		require.Equal(t, isRepeated, p.step().survey != nil)
+		p.now += minCheckInterval
+		require.Equal(t, !isRepeated, p.step().survey != nil)
+	}
 }
 
 func TestDelayedHeartbeatDoesNotOverruleARecord(t *testing.T) {

@@ -30,6 +30,8 @@ type surveyResult struct {
 	gap uint64
 	// plainEntryCount counts the objects above gap, if the last entry names no predecessor.
 	plainEntryCount int
+	// readCount entries were read.
+	readCount int
 }
 
 func (l *Log) newRetryingStore() retry.Store {
@@ -98,6 +100,7 @@ func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *s
 	for index := len(positions) - 1; index >= max(len(positions)-2*claimWindow, 0); index-- {
 		key := FormatKey(positions[index])
 		object, err := l.newRetryingStore().Get(ctx, key)
+		result.readCount++
 		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 			return err
 		}

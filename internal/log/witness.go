@@ -19,6 +19,8 @@ const (
 	suspectEntryCount     = 16
 	suspectGapDelay       = 35 * time.Second
 	suspectSurveyInterval = 5 * time.Second
+	// A survey that reads more than cheapReadCount entries is not repeated within minCheckInterval, for the GET budget.
+	cheapReadCount = 8
 )
 
 // Witness is an object in the bucket which says that the log is committed up to Position.
@@ -46,8 +48,8 @@ type tailCheck struct {
 	proof, record Witness
 
 	isSurveying bool
-	// surveyAt is when the next survey is due.
-	surveyAt time.Duration
+	// surveyAt is when the next survey is due, and pacedUntil the earliest time at which it starts.
+	surveyAt, pacedUntil time.Duration
 	// A survey verifies the tail only if it started at or after expiredAt.
 	expiredAt time.Duration
 	// surveyedAt is when the last finished survey started.
@@ -62,7 +64,7 @@ type tailCheck struct {
 }
 
 func newTailCheck() tailCheck {
-	return tailCheck{surveyAt: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture}
+	return tailCheck{surveyAt: distantPast, pacedUntil: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture}
 }
 
 // isStarting reports whether the log has yet to release its first read.
@@ -109,7 +111,7 @@ func (p *protocol) checkTail() {
 		p.barriers.lastEvidenceAt, p.tailReader.lastPollAt = distantPast, distantPast
 	}
 	// Far below the proof, a survey would tell nothing new.
-	if !t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !p.health.isFailing(p.now) && p.isDue(t.surveyAt) {
+	if !t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !p.health.isFailing(p.now) && p.isDue(max(t.surveyAt, t.pacedUntil)) {
 		t.isSurveying, t.surveyAt = true, distantFuture
 		p.effects.survey = &surveyRequest{committed: p.committed, startedAt: p.now}
 	}
@@ -118,6 +120,9 @@ func (p *protocol) checkTail() {
 func (p *protocol) handleSurveyResult(result surveyResult) {
 	t := &p.tail
 	t.isSurveying, t.surveyedAt, t.gap = false, result.startedAt, 0
+	if result.readCount > cheapReadCount {
+		t.pacedUntil = p.now + minCheckInterval
+	}
 	if p.isStarting() {
 		// Serving members may have contradicted the record since the last survey.
 		t.record = Witness{}
