@@ -8,6 +8,9 @@ import (
 	"github.com/nilvane/tailrace/internal/log/topology"
 )
 
+// maxBacklogBytes of undecided batches are sent to a new follower. More would delay the other followers.
+const maxBacklogBytes = 4 << 20
+
 // downstream serves the followers that are attached to this member.
 type downstream struct {
 	// followers is replaced on each change, because effects refer to it.
@@ -67,8 +70,8 @@ func (p *protocol) handleFollowerReport(sender *peerState, m followerReport) {
 
 // sendBacklog sends a new follower what it may have missed since its last parent failed.
 func (p *protocol) sendBacklog(followerID, committed uint64) {
-	if committed+claimWindow < p.committed {
-		return // It replays the log from the store.
+	if committed+claimWindow < p.committed || p.pool.undecidedBytes > maxBacklogBytes {
+		return // It reads those entries from the store.
 	}
 	var backlog update
 	var positions []uint64
@@ -77,7 +80,7 @@ func (p *protocol) sendBacklog(followerID, committed uint64) {
 	}
 	p.handleEntryRequest(followerID, entryRequest{positions})
 	for _, batch := range p.pool.batches {
-		if !batch.isDecided || batch.target > p.committed {
+		if isSubmitted := p.role.isFollower && (batch.isOwn || batch.isAdopted) && batch.claimCount == 0; !batch.isDecided && !isSubmitted || batch.isDecided && batch.target > p.committed {
 			backlog.batches = append(backlog.batches, batch.Batch)
 		}
 	}
@@ -108,7 +111,7 @@ func splitUpdate(whole update) (parts []update) {
 func (p *protocol) updateFollowers() {
 	d := &p.downstream
 	hasLeft := func(peer *peerState) bool {
-		return !peer.follower.report.isAttached || p.now-peer.follower.reportedAt >= linkTimeout
+		return !peer.follower.report.isAttached || p.now-peer.follower.reportedAt >= silenceTimeout+p.getQueueDelay()
 	}
 	if slices.ContainsFunc(d.followers, hasLeft) {
 		d.followers = slices.DeleteFunc(slices.Clone(d.followers), hasLeft)
@@ -181,8 +184,9 @@ func (p *protocol) sendUpdate() {
 }
 
 // handleSubmission drops what exceeds maxIntakeBytes, which the follower sends again.
-func (p *protocol) handleSubmission(m submission) {
+func (p *protocol) handleSubmission(sender *peerState, m submission) {
 	d := &p.downstream
+	sender.follower.reportedAt = p.now
 	d.isOpeningRequested = d.isOpeningRequested || len(m.batches) == 0
 	for _, batch := range m.batches {
 		if len(batch.Payload) > 0 && d.submittedBytes+len(batch.Payload) <= maxIntakeBytes {

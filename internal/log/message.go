@@ -167,7 +167,16 @@ func (m announcement) writeAs(w *codec.Writer, kind, linkedKind uint64) {
 }
 
 func encodeMessage(m message) []byte {
-	w := make(codec.Writer, 0, 256)
+	var batches []Batch
+	switch m := m.(type) {
+	case proposal:
+		batches = m.batches
+	case submission:
+		batches = m.batches
+	case update:
+		batches = m.batches
+	}
+	w := make(codec.Writer, 0, 256+estimateEncodedBytes(batches))
 	w.WriteUint(messageVersion)
 	m.writeTo(&w)
 	return w

@@ -44,6 +44,8 @@ type batchPool struct {
 	byID    map[BatchID]*pooledBatch
 	// ownBatches are those that this member has cut or adopted.
 	ownBatches []*pooledBatch
+	// undecidedBytes is the size of the batches that were undecided at the last prune, or have been added since.
+	undecidedBytes int
 }
 
 func (pool *batchPool) add(batch *pooledBatch) {
@@ -53,6 +55,7 @@ func (pool *batchPool) add(batch *pooledBatch) {
 	}
 	pool.batches = append(pool.batches, batch)
 	pool.byID[batch.ID] = batch
+	pool.undecidedBytes += len(batch.Payload)
 	if batch.isOwn {
 		pool.ownBatches = append(pool.ownBatches, batch)
 	}
@@ -82,6 +85,12 @@ func (pool *batchPool) prune(committed uint64, now time.Duration) {
 		isUnfinished := (batch.isOwn || batch.isAdopted) && batch.isPending(now)
 		return !isRecent && !isUnfinished
 	})
+	pool.undecidedBytes = 0
+	for _, batch := range pool.batches {
+		if !batch.isDecided {
+			pool.undecidedBytes += len(batch.Payload)
+		}
+	}
 }
 
 // lookUp returns the batches with the given IDs, if all are present.

@@ -317,7 +317,10 @@ func (p *protocol) decide(s *slot, entry Entry) {
 
 func (p *protocol) addToPool(batch *pooledBatch) {
 	p.pool.add(batch)
-	p.downstream.observeBatch(batch.Batch)
+	// A follower passes its submissions down only once they have returned from the core.
+	if isSubmitted := p.role.isFollower && batch.hasOrigin && batch.originID == p.group.self.ID; !isSubmitted {
+		p.downstream.observeBatch(batch.Batch)
+	}
 	if len(batch.Payload) > 0 {
 		p.effects.prefetches = append(p.effects.prefetches, batch.Batch)
 	}

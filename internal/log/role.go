@@ -37,6 +37,13 @@ type role struct {
 	vacancyDraw float64
 }
 
+// getQueueDelay returns how long a message may wait behind batches. Every timeout that changes a
+// role or a parent includes it, because such a change sends batches again and lengthens the queues.
+func (p *protocol) getQueueDelay() time.Duration {
+	const queuedEntryCount, maxQueueDelay = 8, 3 * time.Second
+	return min(estimateTransferTime(max(p.pool.undecidedBytes, queuedEntryCount*int(p.growth.meanEntryBytes))), maxQueueDelay)
+}
+
 // listCore returns the members of the group that can be parents, this one first.
 func (p *protocol) listCore() []topology.Member {
 	var core []topology.Member
@@ -46,10 +53,14 @@ func (p *protocol) listCore() []topology.Member {
 			claimantCount++
 		}
 	}
-	hasGrace := 2*claimantCount > min(len(p.members), p.tuning.CoreSize)
+	queueDelay := p.getQueueDelay()
+	gracePeriod := queueDelay
+	if 2*claimantCount > min(len(p.members), p.tuning.CoreSize) {
+		gracePeriod += claimGracePeriod
+	}
 	for index, member := range p.members {
 		if index == 0 || !member.isOldRelease(p.now) && !member.link.report.isLeaving {
-			isExcused := hasGrace && p.now-member.couldClaimAt < claimGracePeriod && (index == 0 || p.now-member.heardAt < racerTimeout)
+			isExcused := p.now-member.couldClaimAt < gracePeriod && (index == 0 || p.now-member.heardAt < racerTimeout+queueDelay)
 			core = append(core, topology.Member{ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim || isExcused})
 		}
 	}
@@ -128,7 +139,7 @@ func getCoreState(canClaim bool) parentState {
 func (p *protocol) isCoreNeeded() bool {
 	r, u := &p.role, &p.upstream
 	if u.parent == nil {
-		return p.isDue(u.orphanedAt + racerTimeout)
+		return p.isDue(u.orphanedAt + racerTimeout + p.getQueueDelay())
 	}
 	if u.vacancyCount == 0 || !p.isFitToClaim() || u.isLate() {
 		r.vacantSince = distantFuture
@@ -140,7 +151,7 @@ func (p *protocol) isCoreNeeded() bool {
 	// About one follower for each vacancy joins before the others hear of it.
 	followerCount := max(p.countGroupMembers()-len(u.view.coreIDs), 1)
 	spread := heartbeatInterval * time.Duration(followerCount) / time.Duration(u.vacancyCount)
-	return p.isDue(r.vacantSince + minVacancyDelay + time.Duration(r.vacancyDraw*float64(spread)))
+	return p.isDue(r.vacantSince + minVacancyDelay + 2*p.getQueueDelay() + time.Duration(r.vacancyDraw*float64(spread)))
 }
 
 // joinCore takes the parent's view as the first heartbeats of the core. Otherwise this

@@ -198,3 +198,52 @@ func TestOldMembersRaceBesideTheCore(t *testing.T) {
 	require.Less(t, figures["write-p99-ms"], 100.0)
 	require.LessOrEqual(t, figures["PUT/s"], float64(DefaultPutBudget))
 }
+
+// measureBulkWrites keeps inFlightCount writes of 1 MB in flight on each member, which saturates the links.
+// It returns the megabytes that are written a second, and the bytes that members receive from peers for each of them.
+func measureBulkWrites(t testing.TB, memberCount, inFlightCount int, tuning Tuning, duration time.Duration) (goodput, amplification float64) {
+	c := newTestCluster(t, 1)
+	c.tuning, c.paddingBytes = tuning, 1e6
+	c.congestLinks(memberCount, congestionScenario{delayUnit: 500 * time.Microsecond})
+	meter := c.meterTraffic()
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, memberCount)
+		c.sleep(ctx, 2*rejoinDelay)
+		for end := c.simulation.Now() + duration; c.simulation.Now() < end; c.sleep(ctx, 10*time.Millisecond) {
+			for _, member := range c.members {
+				for len(member.writeStartedAt) < inFlightCount {
+					member.startWrite()
+				}
+			}
+		}
+	})
+	writeCount, sentBytes := 0, 0
+	for _, member := range c.members {
+		require.NoError(t, member.runErr)
+		writeCount, sentBytes = writeCount+len(member.writeLatencies), sentBytes+meter.sentBytes[member.config.MemberID]
+	}
+	// The writes in flight have been sent too.
+	return float64(writeCount) / duration.Seconds(), float64(sentBytes) / 1e6 / float64(memberCount-1) / float64(writeCount+memberCount*inFlightCount)
+}
+
+// Reports wait behind batches here. A follower that took that for a failure would have batches sent again.
+func TestSaturatedLinksCauseNoRetransmissionStorm(t *testing.T) {
+	_, amplification := measureBulkWrites(t, 14, 2, Tuning{}, 3*time.Second)
+	require.Less(t, amplification, 2.0)
+}
+
+func BenchmarkBulkWrites(b *testing.B) {
+	for _, memberCount := range []int{7, 21, 35} {
+		for _, inFlightCount := range []int{1, 4} {
+			for name, tuning := range map[string]Tuning{"tree": {}, "mesh": {CoreSize: fullMesh}} {
+				b.Run(fmt.Sprintf("%d/%d/%s", memberCount, inFlightCount, name), func(b *testing.B) {
+					for b.Loop() {
+						goodput, amplification := measureBulkWrites(b, memberCount, inFlightCount, tuning, 6*time.Second)
+						b.ReportMetric(goodput, "written-MB/s")
+						b.ReportMetric(amplification, "amplification")
+					}
+				})
+			}
+		}
+	}
+}

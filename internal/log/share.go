@@ -143,7 +143,7 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 	case parentReport:
 		p.handleParentReport(sender, m)
 	case submission:
-		p.handleSubmission(m)
+		p.handleSubmission(sender, m)
 	case opening:
 		p.handleOpening(sender, m)
 	case update:

@@ -15,6 +15,8 @@ const (
 	preferredQueryInterval = time.Second
 	// degradedQueryInterval separates the queries to all possible parents while the present one is degraded.
 	degradedQueryInterval = 500 * time.Millisecond
+	// A follower stays with a parent that answers for dwellFactor times the queue delay.
+	dwellFactor = 8
 	// submissionMargin allows for the timers of a follower and its parent.
 	submissionMargin = 500 * time.Microsecond
 )
@@ -24,6 +26,8 @@ type upstream struct {
 	// parent is nil since orphanedAt, while no possible one answers.
 	parent     *peerState
 	orphanedAt time.Duration
+	// changedAt is when the member attached to parent.
+	changedAt time.Duration
 	// candidates are the possible parents, the preferred one first.
 	candidates []*peerState
 	queriedAt  time.Duration
@@ -64,11 +68,11 @@ func (u *upstream) isLate() bool {
 
 // getParentState returns what peer is worth as this member's parent.
 func (p *protocol) getParentState(peer *peerState) parentState {
-	l := &peer.parent
+	l, queueDelay := &peer.parent, p.getQueueDelay()
 	switch {
-	case peer.isRefuted, p.now-l.reportedAt >= linkTimeout, !l.report.isInCore && peer.ID > p.group.self.ID:
+	case peer.isRefuted, p.now-l.reportedAt >= linkTimeout+queueDelay, !l.report.isInCore && peer.ID > p.group.self.ID:
 		return parentDetached
-	case l.askedAt != distantFuture && p.isDue(l.askedAt+minReplyTimeout+4*l.roundTrip):
+	case l.askedAt != distantFuture && p.isDue(l.askedAt+minReplyTimeout+4*l.roundTrip+queueDelay):
 		return min(l.report.state, parentDegraded)
 	}
 	return l.report.state
@@ -88,9 +92,11 @@ func (p *protocol) updateUpstream() {
 			best, bestState = candidate, state
 		}
 	}
-	// The view omits a core member that cannot claim. Changing to another degraded parent gains nothing.
-	if u.parent != nil && bestState < parentHealthy {
-		if state := p.getParentState(u.parent); state >= bestState && state > parentDetached {
+	if u.parent != nil {
+		// Changing to another degraded parent gains nothing, and a change costs more the more batches are under way.
+		state := p.getParentState(u.parent)
+		isSettled := state == bestState && state < parentHealthy || p.now < u.changedAt+dwellFactor*p.getQueueDelay()
+		if state > bestState || isSettled && state > parentDetached {
 			best, bestState = u.parent, state
 		}
 	}
@@ -139,7 +145,7 @@ func (p *protocol) setParent(parent *peerState) {
 		p.setProber(p.group.self.ID)
 		return
 	}
-	u.orphanedAt, u.submitAt = distantFuture, p.now
+	u.orphanedAt, u.changedAt, u.submitAt = distantFuture, p.now, p.now
 	u.view, u.viewAt = parent.parent.report.view, parent.parent.reportedAt
 	p.setProber(parent.ID)
 	p.expediteOwnBatches()
@@ -220,8 +226,11 @@ func (p *protocol) submitBatches(hasDemand bool) {
 	}
 	// The parent sees to a batch that it has received, so one is sent again only in case it was lost.
 	isOverdue := func(batch *pooledBatch) bool {
-		return len(batch.Payload) > 0 && batch.isPending(p.now) &&
-			p.isDue(batch.sentAt+pacing.ComputeBackoff(2*p.health.putLatency.getHedgeDelay(), batch.submissionCount))
+		timeout := pacing.ComputeBackoff(2*p.health.putLatency.getHedgeDelay(), batch.submissionCount) + 2*p.getQueueDelay()
+		if batch.claimCount > 0 {
+			timeout += silenceTimeout
+		}
+		return len(batch.Payload) > 0 && batch.isPending(p.now) && p.isDue(batch.sentAt+timeout)
 	}
 	if !hasDemand && !slices.ContainsFunc(p.pool.ownBatches, isOverdue) || !isOvertaken && !p.isDue(u.submitAt) {
 		return
@@ -244,10 +253,12 @@ func (p *protocol) submitBatches(hasDemand bool) {
 	}
 }
 
-// expediteOwnBatches has the pending batches sent again at once, because their path has changed.
+// expediteOwnBatches has the batches that may not have reached the racers sent again at once, because their path has changed.
 func (p *protocol) expediteOwnBatches() {
 	for _, batch := range p.pool.ownBatches {
-		batch.sentAt = distantPast
+		if batch.claimCount == 0 {
+			batch.sentAt = distantPast
+		}
 	}
 }
 
@@ -255,10 +266,11 @@ func (p *protocol) expediteOwnBatches() {
 func (p *protocol) handleUpdate(m update) {
 	for _, batch := range m.batches {
 		switch pooled := p.pool.byID[batch.ID]; {
-		case pooled != nil:
-			// Updates follow claims, which the Timeline of an own batch shows.
-			pooled.claimCount = max(pooled.claimCount, 1)
-		case p.frontier <= p.committed+peerWindow:
+		case pooled != nil && (pooled.isOwn || pooled.isAdopted) && pooled.claimCount == 0 && p.role.isFollower:
+			// The batch has returned from the core, so the racers have it. The followers learn the same.
+			pooled.claimCount = 1
+			p.downstream.observeBatch(batch)
+		case pooled == nil && p.frontier <= p.committed+peerWindow:
 			p.addToPool(&pooledBatch{Batch: batch, target: p.frontier, createdAt: p.now, isPassive: true})
 		}
 	}
