@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nilvane/tailrace/internal/ops/replay"
-	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
 // bucketSourceFlags holds the flags of `restore --from`.
@@ -54,7 +53,7 @@ func restoreBucket(ctx context.Context, loader *loader, flags *bucketSourceFlags
 	}
 	fmt.Fprintf(output, "Replayed cluster %x to revision %d of %s (log position %d)\n",
 		source.Identity.ClusterID, replayed.Revision(), replay.FormatTime(replayed.GetTime()), replayed.Position())
-	contents, err := replayed.Export(auth.Identity{User: auth.RootName})
+	contents, err := replayed.ExportContents()
 	if err != nil {
 		return err
 	}

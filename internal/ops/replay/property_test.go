@@ -22,7 +22,6 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/migrate"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state"
-	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -120,7 +119,7 @@ func runRandomHistories(t *testing.T, test func(t *testing.T, h *randomHistory))
 func requireContents(t *testing.T, source *replay.Source, point replay.Point, expected map[string]*mvccpb.KeyValue, use func(state.Contents)) {
 	replayed := testassert.RequireOK(source.Open(t.Context(), t.TempDir(), point))(t)
 	defer func() { require.NoError(t, replayed.Close()) }()
-	contents := testassert.RequireOK(replayed.Export(auth.Identity{User: auth.RootName}))(t)
+	contents := testassert.RequireOK(replayed.ExportContents())(t)
 	defer contents.Close()
 	actual := map[string]string{}
 	require.NoError(t, contents.ScanKeys(func(keyValue *mvccpb.KeyValue) error {

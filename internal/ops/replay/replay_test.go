@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/log"
@@ -193,4 +195,29 @@ func TestInterruptedReplayLeavesNoFiles(t *testing.T) {
 	_, err := f.Open(ctx, directory, replay.Point{})
 	require.ErrorIs(t, err, context.Canceled)
 	assert.Empty(t, testassert.RequireOK(os.ReadDir(directory))(t))
+}
+
+func TestContentsVisitEveryKeyOnceInOrderAndStopAtAnError(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, command.DefaultSettings())
+	var expected []string
+	for range 10 {
+		commands := make([]command.Command, 1024)
+		for index := range commands {
+			expected = append(expected, fmt.Sprintf("%05d", len(expected)))
+			commands[index].Put = commandtest.NewPut(expected[len(expected)-1], strings.Repeat("x", 300), 0)
+		}
+		f.appendEntry(f.newBatch(commands...))
+	}
+	replayed := testassert.RequireOK(f.Open(t.Context(), t.TempDir(), replay.Point{}))(t)
+	defer replayed.Close()
+	contents := testassert.RequireOK(replayed.ExportContents())(t)
+	defer contents.Close()
+	var actual []string
+	require.NoError(t, contents.ScanKeys(func(keyValue *mvccpb.KeyValue) error {
+		actual = append(actual, string(keyValue.Key))
+		return nil
+	}))
+	assert.Equal(t, expected, actual)
+	assert.ErrorIs(t, contents.ScanKeys(func(*mvccpb.KeyValue) error { return assert.AnError }), assert.AnError)
 }

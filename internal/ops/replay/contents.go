@@ -1,0 +1,120 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
+)
+
+// A scan reads ranges of rangeKeyCount keys in parallel. Each range buffers at most pagesPerRange pages.
+const (
+	rangeKeyCount   = 2048
+	pagesPerRange   = 16
+	targetPageBytes = 256 << 10
+	maxRangeReaders = 16
+)
+
+// Contents is what a restore loads. Its values lie in the order in which they were written, so
+// a scan reads them at random. One reader would be slower than the rest of the restore together.
+type Contents struct {
+	*state.Export
+	store *mvcc.Store
+}
+
+// ExportContents returns the contents of s, which must not advance until they are closed.
+func (s *State) ExportContents() (Contents, error) {
+	export, err := s.Export(auth.Identity{User: auth.RootName})
+	return Contents{export, s.Store()}, err
+}
+
+// keyPages carries the keys of one range, in order. It is closed at the end of the range, or after an error.
+type keyPages struct {
+	pages chan []*mvccpb.KeyValue
+	err   error
+}
+
+// ScanKeys implements state.Contents.
+func (c Contents) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
+	view, err := c.store.NewView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	ranges := make(chan *keyPages, min(runtime.GOMAXPROCS(0), maxRangeReaders))
+	group, ctx := errgroup.WithContext(context.Background())
+	group.Go(func() error {
+		defer close(ranges)
+		return splitKeys(view, func(query mvcc.Query) bool {
+			added := &keyPages{pages: make(chan []*mvccpb.KeyValue, pagesPerRange)}
+			group.Go(func() error { return added.read(ctx, view, query) })
+			return send(ctx, ranges, added)
+		})
+	})
+	group.Go(func() error {
+		for current := range ranges {
+			for page := range current.pages {
+				for _, keyValue := range page {
+					if err := visit(keyValue); err != nil {
+						return err
+					}
+				}
+			}
+			if current.err != nil {
+				return current.err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// splitKeys visits consecutive ranges that cover all keys, until visit returns false. It reads no value.
+func splitKeys(view *mvcc.View, visit func(mvcc.Query) bool) error {
+	start, unbounded := []byte{0}, []byte{0}
+	keyCount, proceed := 0, true
+	err := view.Scan(mvcc.Query{Key: start, End: unbounded, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
+		if keyCount++; keyCount%rangeKeyCount == 0 {
+			proceed, start = visit(mvcc.Query{Key: start, End: keyValue.Key}), keyValue.Key
+		}
+		return proceed
+	})
+	if err == nil && proceed {
+		visit(mvcc.Query{Key: start, End: unbounded})
+	}
+	return err
+}
+
+func (p *keyPages) read(ctx context.Context, view *mvcc.View, query mvcc.Query) error {
+	defer close(p.pages)
+	var page []*mvccpb.KeyValue
+	pageBytes := 0
+	flush := func() bool {
+		full := page
+		page, pageBytes = nil, 0
+		return send(ctx, p.pages, full)
+	}
+	err := view.Scan(query, func(keyValue *mvccpb.KeyValue) bool {
+		page, pageBytes = append(page, keyValue), pageBytes+len(keyValue.Key)+len(keyValue.Value)
+		return pageBytes < targetPageBytes || flush()
+	})
+	flush()
+	p.err = cmp.Or(err, ctx.Err())
+	return err
+}
+
+// send returns false if ctx ends first.
+func send[Value any](ctx context.Context, channel chan<- Value, value Value) bool {
+	select {
+	case channel <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
