@@ -105,7 +105,7 @@ func verifyState(ctx context.Context, options Options, source state.Contents, ma
 		return fmt.Errorf("read the loaded state as the root user: %w", err)
 	}
 	defer loaded.Close()
-	if err := compareContents(source, trackProgress(ctx, loaded, options.Logger, "comparing keys with the file")); err != nil || options.Verify == nil {
+	if err := compareContents(source, trackProgress(ctx, loaded, options.Logger, "comparing keys with the source")); err != nil || options.Verify == nil {
 		return err
 	}
 	return options.Verify(ctx, loaded)

@@ -21,8 +21,8 @@ const (
 	maxRangeReaders = 16
 )
 
-// Contents is what a restore loads. Its values lie in the order in which they were written, so
-// a scan reads them at random. One reader would be slower than the rest of the restore together.
+// Contents is what a restore loads. Its values lie in the order in which they were
+// written, so a scan reads them at random, and one reader would hold the load back.
 type Contents struct {
 	*state.Export
 	store *mvcc.Store

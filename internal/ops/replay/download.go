@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	downloadConcurrency = 16
+	// downloadConcurrency counts files. More were hardly faster, and delayed the members' writes where they shared the store's link.
+	downloadConcurrency = 4
 	progressInterval    = 5 * time.Second
 )
 
