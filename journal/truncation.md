@@ -95,3 +95,20 @@ Seven idle members, at S3 prices of $5 per million PUT or LIST and $0.40 per mil
 A member reports every 5 s once it has applied 100 entries since its last record, because those cost far
 more. Discovery does not wait for a refresh: a new member writes its record, lists the others and dials them.
 The price is that a killed member stays in an idle cluster's member list for up to 150 s.
+
+## A start beside dead members and a recovery window
+
+The ordinary start already listed only above the member's position. Two rarer paths did not. The comparison of applied entries, after a hash mismatch or a
+repaired stop, listed all of `log/` in one call with one timeout. The search for data above a missing entry listed everything above it. Both now scan by page.
+The first starts at the lowest position whose checksum is known and that a member could replay, and the second stops at its first entry.
+
+`go test ./internal/replica/recovery -run - -bench Start -benchtime 1x`, in simulated time on a 50 ms store, with segments of 8:
+
+| Dead members, retained entries | Empty disk | Own disk | After a mismatch | The same, first attempt |
+|---|---|---|---|---|
+| 0, 0 | 501 ms, 52 requests | 451 ms, 44 | 751 ms, 89 | 751 ms, 89 |
+| 10,000, 0 | 501 ms, 52 | 451 ms, 44 | 751 ms, 89 | 2,051 ms, 113 |
+| 10,000, 4 million | 501 ms, 52 | 450 ms, 44 | 751 ms, 86 | 8,601 ms, 249 |
+
+The first attempt bisected the markers on every such start, and listed the 131,072 positions whose checksums a member can remember.
+The dead members are emulated by their pins, tombstones and markers. Their records are not part of this measurement.
