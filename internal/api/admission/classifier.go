@@ -21,6 +21,9 @@ const (
 	// meterSlotCount fixes the memory, whatever the number of callers. Callers that share a
 	// slot are heavy together, and the fair queue of the gate then tells them apart.
 	meterSlotCount = 1 << 15
+	// A connection that has used half of allowedBurst needs no protection for bulkMemory. Or the connections
+	// of a loader, between two of its transactions, would count as the light callers that it must not disturb.
+	bulkMemory = 5 * time.Second
 	// fleetMemory outlasts the pauses of a fleet's load.
 	fleetMemory = time.Minute
 	// lightSampleCount is the number of adjustments for which a light call is remembered.
@@ -33,12 +36,12 @@ type rateMeter struct {
 	emptyAt            [meterSlotCount]atomic.Int64
 }
 
-// add reports whether the bucket is above allowedBurst afterwards. Concurrent calls may lose a cost, which is cheaper than a retry.
-func (m *rateMeter) add(slot uint16, now time.Duration, cost int64) (isHeavy bool) {
+// add returns the time in which the bucket is empty afterwards. Concurrent calls may lose a cost, which is cheaper than a retry.
+func (m *rateMeter) add(slot uint16, now time.Duration, cost int64) time.Duration {
 	level := max(time.Duration(m.emptyAt[slot].Load())-now, 0)
 	level += time.Duration(min(float64(cost)*m.nanosecondsPerCost, float64(allowedBurst+maxHeavyTime-level)))
 	m.emptyAt[slot].Store(int64(now + level))
-	return level > allowedBurst
+	return level
 }
 
 func (m *rateMeter) isHeavy(slot uint16, now time.Duration) bool {
@@ -70,6 +73,8 @@ type classifier struct {
 	reads, writes callerMeters
 	// now is a time.Duration that advances with each sample of the regulator, so that a call reads no clock.
 	now atomic.Int64
+	// bulkUntil holds a value of now for the slot of each connection.
+	bulkUntil [meterSlotCount]atomic.Int64
 	// lightSample holds the first light caller since the last adjustment.
 	lightSample atomic.Pointer[meterSlots]
 	// fleetSlot is one more than the slot of the client that is exempt from the limits of a client, or 0.
@@ -113,7 +118,11 @@ func (c *classifier) getMeters(resource Resource) *callerMeters {
 // addCost reports whether the caller is heavy at resource.
 func (c *classifier) addCost(resource Resource, caller Caller, cost int64) (isHeavy bool) {
 	meters, slots, now := c.getMeters(resource), c.getSlots(caller), time.Duration(c.now.Load())
-	if meters.connections.add(slots.connection, now, cost) || meters.clients.add(slots.client, now, cost) && !c.isFleet(slots) {
+	level := meters.connections.add(slots.connection, now, cost)
+	if level > allowedBurst/2 {
+		c.bulkUntil[slots.connection].Store(int64(now + bulkMemory))
+	}
+	if level > allowedBurst || meters.clients.add(slots.client, now, cost) > allowedBurst && !c.isFleet(slots) {
 		return true
 	}
 	if c.lightSample.Load() == nil && c.isLight(slots) {
@@ -125,15 +134,15 @@ func (c *classifier) addCost(resource Resource, caller Caller, cost int64) (isHe
 // keepHeavy is for a connection that waits at resource. The gate, not its demand, has lowered its rate.
 func (c *classifier) keepHeavy(resource Resource, caller Caller) {
 	meters, slots, now := c.getMeters(resource), c.getSlots(caller), time.Duration(c.now.Load())
-	if !meters.connections.keepHeavy(slots.connection, now) {
+	if meters.connections.keepHeavy(slots.connection, now) {
+		c.bulkUntil[slots.connection].Store(int64(now + bulkMemory))
+	} else {
 		meters.clients.keepHeavy(slots.client, now)
 	}
 }
 
 func (c *classifier) isLight(slots meterSlots) bool {
-	now := time.Duration(c.now.Load())
-	return !c.reads.connections.isHeavy(slots.connection, now) && !c.writes.connections.isHeavy(slots.connection, now) &&
-		(!c.isClientHeavy(slots.client) || c.isFleet(slots))
+	return c.bulkUntil[slots.connection].Load() <= c.now.Load() && (!c.isClientHeavy(slots.client) || c.isFleet(slots))
 }
 
 func (c *classifier) isClientHeavy(slot uint16) bool {

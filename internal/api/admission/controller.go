@@ -184,6 +184,7 @@ func (c *Controller) Classify(caller Caller, demand *Demand) {
 		}
 	}
 	if demand[HeavyWrites] > 0 {
+		demand[HeavyWrites] = min(demand[HeavyWrites], maxWriteCost)
 		c.cluster.addClient(caller.Client)
 	}
 }

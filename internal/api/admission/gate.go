@@ -209,7 +209,9 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 func (g *gate) checkExpiry(connection *flow, now time.Time) bool {
 	w := connection.head
 	maxWait := w.maxWait
-	if g.isShed(w, now) || connection.isShedding(now) {
+	// A large call that has begun to pay would never finish in maxSheddingWait, and nor would a heavy write.
+	canShorten := w.cost == w.demand[g.resource] && g.resource != HeavyWrites
+	if canShorten && (g.isShed(w, now) || connection.isShedding(now)) {
 		maxWait = maxSheddingWait
 	} else if !g.isForHeavyCallers() {
 		maxWait = min(maxWait, maxBurstWait)

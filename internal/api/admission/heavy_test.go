@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -198,8 +199,10 @@ func TestHeavyWriterAloneGetsAllCapacityUntilLightOneArrives(t *testing.T) {
 	for index := range m.members {
 		connections = append(connections, m.addWriter("bulk", index, 128, clientModel{concurrency: 64}))
 	}
-	m.run(20 * time.Second)
-	require.Greater(t, countPuts(connections...), 0.9*20*applyCapacity)
+	m.run(10 * time.Second)
+	// All its calls share one entry, so apply is idle during each commit.
+	require.Greater(t, countPuts(connections...), 0.85*10*applyCapacity)
+	require.True(t, math.IsInf(m.members[0].regulator.heavyWrites.rate, 1))
 	light := m.addWriter("light", 0, 1, clientModel{rate: 200})
 	m.run(3 * time.Second)
 	m.run(10 * time.Second)
@@ -219,6 +222,45 @@ func TestClientGainsNothingFromSpreadingOverMembers(t *testing.T) {
 		m.run(20 * time.Second)
 		require.InEpsilon(t, countPuts(alone), countPuts(spread...), 0.2, lightRate)
 		require.InEpsilon(t, countPuts(beside), countPuts(spread...), 0.2, lightRate)
+	}
+}
+
+// Such a loader's connections are idle at times, and each of its transactions fits in the burst of a light connection.
+func TestLoaderWithManyConnectionsIsNotItsOwnLightClient(t *testing.T) {
+	m := newClusterModel(3)
+	for index := range 30 {
+		m.addWriter("bulk", index%3, 100, clientModel{rate: 1 + 7*float64(index/3%2), dueCount: float64(index) / 30})
+		m.addWriter("bulk", index%3, 1, clientModel{rate: 4}).caller.Connection = 2 * index
+	}
+	m.run(5 * time.Second)
+	for range 100 {
+		m.run(adjustInterval)
+		require.True(t, math.IsInf(m.members[0].regulator.heavyWrites.rate, 1))
+	}
+}
+
+func TestCallsThatCostSecondsOfTheRatePass(t *testing.T) {
+	for resource, cost := range map[Resource]int64{HeavyWrites: 1 << 30, Serving: minWriteRate} {
+		now := time.Now()
+		c, passedCount, inFlightCount := newController(newTestConfig(1), now), 0, 0
+		c.gates[resource].setRate(now, minWriteRate)
+		for range 60 * time.Second / probeInterval {
+			for range 30 - inFlightCount {
+				var demand Demand
+				demand[resource], inFlightCount = cost, inFlightCount+1
+				c.Classify(Caller{}, &demand)
+				w := newWaiter(t.Context(), Caller{}, demand, func(err error) {
+					if inFlightCount--; err == nil {
+						passedCount++
+					}
+				}, now)
+				w.maxWait = 8 * time.Second
+				c.advance(w)
+			}
+			now = now.Add(probeInterval)
+			c.dispatch(now)
+		}
+		require.Greater(t, passedCount, 50, resource)
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 	// In each baselinePeriod the gate has its lowest rate for baselineTime, so that a baseline of the commits that
 	// is too high does not last. Members do that together if their clocks agree.
 	baselinePeriod = 10 * time.Second
-	baselineTime   = 400 * time.Millisecond
+	baselineTime   = 500 * time.Millisecond
 	// heavyIdleTime without a call ends a period of heavy load.
 	heavyIdleTime = time.Second
 	// A demand that yields to delay has no more waiting than it had in flight before, which is
@@ -103,6 +103,8 @@ func (h *heavyRate) adjust(load heavyLoad) {
 	case !load.needsLimit && h.measuredAt.Sub(h.activeSince) >= reportDelay:
 		h.rate = math.Inf(1)
 		return
+	case math.IsInf(h.rate, 1): // The throughput without a limit says nothing about what light callers can bear.
+		h.rate = max(h.startRate, usualRateMargin*h.usualRate)
 	case load.pressure > 1 && h.meanPressure > 1:
 		h.rate = min(h.rate, h.recentThroughput)
 	default:
@@ -145,7 +147,7 @@ func (h *heavyRate) setSuspended(isSuspended bool) {
 
 // isAtLowestRate reports whether the gate could not lower the pressure any further.
 func (h *heavyRate) isAtLowestRate(peerThroughput float64) bool {
-	return h.throughput+peerThroughput <= 1.5*h.minRate || h.rate <= h.getGuaranteedRate() || h.suspendedRate > 0
+	return h.throughput+peerThroughput <= 1.5*h.minRate || h.rate <= h.getGuaranteedRate() || h.suspendedRate > 0 && peerThroughput <= 3*h.minRate
 }
 
 // setGateRate takes the number of members that divide minRate.

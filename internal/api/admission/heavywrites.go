@@ -13,6 +13,8 @@ const (
 	minWriteRate   = 4 << 20
 	// minWriteBurst lets a value of 1 MiB pass at once on an idle member.
 	minWriteBurst = 1280 << 10
+	// maxWriteCost lets any call pass within its timeout at the lowest rate. If it does more harm than that, the rate falls.
+	maxWriteCost = 2 << 20
 	// Heavy writes may raise the mean latency of a commit by allowedLatencyShare, or by minAllowedLatency if that is more.
 	allowedLatencyShare = 0.2
 	minAllowedLatency   = 5 * time.Millisecond
