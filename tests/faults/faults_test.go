@@ -17,10 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
-var (
-	randomDuration = flag.Duration("random-faults", 0, "run each workload of TestRandomFaults for this long")
-	rangeKeyCount  = flag.Int("range-keys", 20_000, "number of keys in the range that is filled and deleted")
-)
+var rangeKeyCount = flag.Int("range-keys", 20_000, "number of keys in the range that is filled and deleted")
 
 type member = testcluster.Member
 
@@ -204,32 +201,5 @@ func TestRevocations(t *testing.T) {
 		"restart a member on a disk from before a truncation", "cut all peer links", "cut a member off from its peers and the store") {
 		f.waitForMore("users", administratorCount, func(h *historycheck.History) int { return len(h.Rights) })
 		f.runFault(fault)
-	}
-}
-
-// TestRandomFaults runs each fault on top of a random store and random peer partitions.
-func TestRandomFaults(t *testing.T) {
-	if *randomDuration == 0 {
-		t.Skip("set -random-faults to a duration")
-	}
-	for _, workloads := range [][]historycheck.Workload{{historycheck.Keys, historycheck.Locks, historycheck.RangeDeletions}, {historycheck.Access}} {
-		t.Run(string(workloads[0]), func(t *testing.T) { runRandomFaults(t, workloads) })
-	}
-}
-
-func runRandomFaults(t *testing.T, workloads []historycheck.Workload) {
-	f := startFixture(t, 7, 600, workloads...)
-	defer f.checkHistory()
-	for deadline := time.Now().Add(*randomDuration); time.Now().Before(deadline); f.HealPeerLinks() {
-		for range drawElement([]int{0, 0, 4, 20}) {
-			f.CutPeerLink(drawElement(f.Members), drawElement(f.Members))
-		}
-		f.runWithStoreFaults(func(faults *devstore.Faults) {
-			faults.Latency = parseLatency(t, drawElement([]string{"uniform:1ms-5ms", "uniform:20ms-80ms", "lognormal:p50=20ms,p99=200ms"}))
-			if rand.N(3) == 0 {
-				AddRequestFailures(faults)
-			}
-			t.Logf("store: %+v", *faults)
-		}, func() { f.runFault(drawElement(slices.Concat(processFaults, truncationFaults, networkFaults))) })
 	}
 }

@@ -5,6 +5,7 @@ package faults
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +41,10 @@ type Config struct {
 	RangeKeyCount int
 	// RootPassword is for the user root, which Access adds before it enables authentication.
 	RootPassword string
+	// User and Password, unless empty, authenticate the other workloads. The user needs the role root.
+	User, Password string
+	// TLS, unless nil, is for Endpoints. A proxy serves without it.
+	TLS *tls.Config
 	// RequestRate is the number of arrivals per second, over all clients.
 	RequestRate int
 	KeyCount    int
@@ -66,6 +71,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("got the workloads %v, expected access alone, or keys with any of locks and range-deletions", c.Workloads)
 	case isAccess != (c.RootPassword != ""):
 		return errors.New("the workload access, and no other, needs a root password")
+	case isAccess && c.User != "":
+		return errors.New("the workload access adds its own users, so it takes none")
 	case c.hasWorkload(historycheck.RangeDeletions) && c.RangeKeyCount < minRangeKeyCount:
 		return fmt.Errorf("got %d range keys, expected at least %d", c.RangeKeyCount, minRangeKeyCount)
 	}
@@ -210,7 +217,12 @@ func (r *Recorder) startKeyWorkloads(ctx context.Context) error {
 }
 
 func (r *Recorder) addSession(name string, endpoints []string, options ...grpc.DialOption) error {
+	tlsConfig := r.config.TLS
+	if endpoints[0] == r.config.ProxyEndpoint {
+		tlsConfig = nil
+	}
 	etcd, err := clientv3.New(clientv3.Config{
+		TLS: tlsConfig, Username: r.config.User, Password: r.config.Password,
 		Endpoints: endpoints, Logger: zap.NewNop(), DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: requestTimeout,
 		DialOptions: append(options, grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{BaseDelay: retryInterval, Multiplier: 2, MaxDelay: maxReconnectDelay}, MinConnectTimeout: requestTimeout,

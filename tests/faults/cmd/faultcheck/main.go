@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
@@ -30,6 +31,7 @@ type recordOptions struct {
 	duration           time.Duration
 	recoveryTimeout    time.Duration
 	outputPath         string
+	caPath             string
 	store              devstore.ControlClient
 	storeFaultInterval time.Duration
 	accessKeys         []string
@@ -80,6 +82,9 @@ func newRecordCommand() *cobra.Command {
 		"keys with any of locks and range-deletions; or access alone, which enables authentication for good")
 	flags.IntVar(&options.RangeKeyCount, "range-keys", 50_000, "number of keys that range-deletions fills and deletes")
 	flags.StringVar(&options.RootPassword, "root-password", "", "password of the user root, which access adds")
+	flags.StringVar(&options.User, "user", "", "`name` of a user with the role root, for a cluster with authentication")
+	flags.StringVar(&options.Password, "password", "", "password of --user")
+	flags.StringVar(&options.caPath, "cacert", "", "use TLS to the members, and trust the CAs in this PEM `file`")
 	flags.DurationVar(&options.duration, "duration", time.Minute, "length of the workload; SIGINT or SIGTERM ends it early")
 	flags.DurationVar(&options.recoveryTimeout, "recovery-timeout", 2*time.Minute, "time for all members to serve, before and after the workload")
 	flags.IntVar(&options.RequestRate, "rate", 500, "arrivals per second")
@@ -96,6 +101,12 @@ func newRecordCommand() *cobra.Command {
 func recordHistory(ctx context.Context, options recordOptions) error {
 	for _, workload := range options.workloads {
 		options.Workloads = append(options.Workloads, historycheck.Workload(workload))
+	}
+	if options.caPath != "" {
+		var err error
+		if options.TLS, err = (transport.TLSInfo{TrustedCAFile: options.caPath}).ClientConfig(); err != nil {
+			return fmt.Errorf("--cacert %s: %w", options.caPath, err)
+		}
 	}
 	startCtx, cancelStart := context.WithTimeout(ctx, options.recoveryTimeout)
 	defer cancelStart()
