@@ -18,7 +18,7 @@ func TestLoadedStoreCountsChangesAndCompacts(t *testing.T) {
 			require.NoError(t, loader.AddKey(&mvccpb.KeyValue{Key: formatKey(index), Value: formatKey(index), CreateRevision: 2, ModRevision: 5, Version: 3}))
 		}
 		require.ErrorContains(t, loader.AddKey(&mvccpb.KeyValue{Key: formatKey(0), CreateRevision: 2, ModRevision: 2, Version: 1}), "predecessor")
-		require.ErrorContains(t, loader.AddKey(&mvccpb.KeyValue{Key: []byte("z"), CreateRevision: 2, ModRevision: revision + 1, Version: 1}), "invalid")
+		require.ErrorContains(t, loader.AddKey(&mvccpb.KeyValue{Key: []byte("z"), CreateRevision: 2, ModRevision: revision, Version: 1}), "invalid")
 		return nil
 	}))
 	store, err := Open(options)
