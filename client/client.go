@@ -68,7 +68,7 @@ func DialOptions(options Options) []grpc.DialOption {
 	revisions := cmp.Or(options.Revisions, new(RevisionTracker))
 	config := balancerConfig{Zone: options.Zone, ProbeInterval: cmp.Or(max(options.ProbeInterval, 0), DefaultProbeInterval)}
 	return []grpc.DialOption{
-		grpc.WithChainUnaryInterceptor(revisions.interceptUnary, retries.interceptUnary),
+		grpc.WithChainUnaryInterceptor(interceptLogin, revisions.interceptUnary, retries.interceptUnary),
 		grpc.WithChainStreamInterceptor(revisions.interceptStream, interceptMovableStream),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),

@@ -33,7 +33,7 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		case concurrencypb.Lock_Lock_FullMethodName, concurrencypb.Election_Campaign_FullMethodName:
 			handler = r.limitRate(r.wrapLongCall(handler))
 		case pb.Auth_Authenticate_FullMethodName: // Logins have their own bound, so they cause no refusal of other calls.
-			handler = r.wrapLongCall(handler)
+			handler = wrapLogin(r.wrapLongCall(handler))
 		case grpc_health_v1.Health_Check_FullMethodName: // Overload is no reason to restart a member.
 		case pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName:
 			handler = r.wrapKVCall(handler)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -10,12 +11,29 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
+
+// errLoginInterrupted replaces etcd's errors for a timeout and a stop. clientv3 logs in to resume
+// a watch, and ends the watch after an error that it knows, because it removes that error's status code.
+var errLoginInterrupted = status.Error(codes.Unavailable, "tailrace: the login timed out, or this member is stopping")
+
+func wrapLogin(handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		response, err := handler(service, ctx, decode, nil)
+		if errors.Is(err, rpctypes.ErrGRPCTimeout) || errors.Is(err, rpctypes.ErrGRPCStopped) {
+			return nil, errLoginInterrupted
+		}
+		return response, err
+	}
+}
 
 // Authenticate always checks the password. clientv3 logs in again for each
 // stream and sends its previous token along, so a tag in that token replaces

@@ -86,9 +86,14 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 	}
 	invoke := func(call forwardedCall) error { return p.conn.Invoke(call.ctx, target.name, request, response) }
 	switch target.name {
-	case concurrencypb.Lock_Lock_FullMethodName, concurrencypb.Election_Campaign_FullMethodName,
-		pb.Auth_Authenticate_FullMethodName, pb.Maintenance_HashKV_FullMethodName:
+	case concurrencypb.Lock_Lock_FullMethodName, concurrencypb.Election_Campaign_FullMethodName, pb.Maintenance_HashKV_FullMethodName:
 		return response, p.runLongCall(ctx, invoke)
+	case pb.Auth_Authenticate_FullMethodName:
+		if err := p.runLongCall(ctx, invoke); !errors.Is(err, rpctypes.ErrGRPCStopped) {
+			return response, err
+		}
+		// clientv3 ends its watches if the login that resumes them fails with one of etcd's errors.
+		return nil, status.Error(codes.Unavailable, "tailrace: the proxy is stopping")
 	}
 	callCtx := ctx
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
