@@ -12,36 +12,47 @@ import (
 
 // These are apply rules: changing one needs a new feature version.
 const (
-	// A source may hold so many times the free part of the quota as history. The
-	// narrow one reaches its limit first, so that the rest of the wide one can go on.
-	narrowSourceFactor = 4
-	wideSourceFactor   = 16
-	sourceGroupDepth   = 2
-	churnCellCount     = 1024
+	sourceGroupDepth = 2
+	sourceKindCount  = 4
+	churnRowLength   = 256
+	churnCellCount   = 2 * sourceKindCount * churnRowLength
 	// putOverheadBytes is what a version adds to history beside its key and value.
 	putOverheadBytes = 64
 )
 
 // churnSketch estimates who has written the history, so that one source cannot fill the quota
-// (journal/quotas.md). A wide source is a user and a size of puts, and a narrow one also has a group of keys.
-// It is a count-min sketch of the bytes put, and is empty while less than half of the quota is used.
+// (journal/quotas.md). It is a count-min sketch of the bytes put, and is empty while less than half of the quota is used.
 type churnSketch struct {
 	cells      [churnCellCount]int64
 	totalBytes int64
 	isDirty    bool
 }
 
-// churnSource holds the indexes of a source's cells.
-type churnSource [2]uint64
+// churnSource is a set of puts, which may hold factor times the free part of the quota as history.
+type churnSource struct {
+	cellIndexes [2]uint64
+	factor      int64
+}
 
-func findSources(user string, key []byte, size int64) (narrow, wide churnSource) {
-	sizeClass := uint64(bits.Len64(uint64(size)) / 2)
-	wideHash := mixHash(xxhash.Sum64String(user) + sizeClass)
-	narrowHash := mixHash(wideHash + xxhash.Sum64(keyrange.GetGroup(key, sourceGroupDepth)))
-	// Each index has a row of its own, so a flood of narrow sources does not inflate the wide ones.
-	const rowLength = churnCellCount / 4
-	return churnSource{narrowHash % rowLength, rowLength + narrowHash>>32%rowLength},
-		churnSource{2*rowLength + wideHash%rowLength, 3*rowLength + wideHash>>32%rowLength}
+// findSources returns the sources of a put. A narrower one reaches its limit first, so that the rest of a wider one can go on.
+// Those without a size stop a client whose smaller puts would each take most of what the larger ones left.
+func findSources(user string, key []byte, size int64) (sources [sourceKindCount]churnSource, count int) {
+	userHash, groupHash := xxhash.Sum64String(user), xxhash.Sum64(keyrange.GetGroup(key, sourceGroupDepth))
+	sizeHash := mixHash(userHash + uint64(bits.Len64(uint64(size))/2))
+	addSource := func(hash uint64, factor int64) {
+		// Each index has a row of its own, so a flood of narrow sources does not inflate the wide ones.
+		rowStart := 2 * uint64(count) * churnRowLength
+		sources[count] = churnSource{[2]uint64{rowStart + hash%churnRowLength, rowStart + churnRowLength + hash>>32%churnRowLength}, factor}
+		count++
+	}
+	addSource(mixHash(sizeHash+groupHash), 4)
+	addSource(sizeHash, 16)
+	addSource(mixHash(userHash+groupHash), 16)
+	// Without authentication this source would hold every client.
+	if user != "" {
+		addSource(mixHash(userHash), 64)
+	}
+	return sources, count
 }
 
 func mixHash(value uint64) uint64 {
@@ -51,7 +62,7 @@ func mixHash(value uint64) uint64 {
 
 // estimateHistory returns the part of historyBytes that source has written.
 func (c *churnSketch) estimateHistory(source churnSource, historyBytes int64) int64 {
-	putBytes := min(c.cells[source[0]], c.cells[source[1]])
+	putBytes := min(c.cells[source.cellIndexes[0]], c.cells[source.cellIndexes[1]])
 	if historyBytes >= c.totalBytes {
 		return putBytes
 	}
@@ -75,10 +86,12 @@ func (a *applier) checkChurn(key []byte, valueSize int64) error {
 	size, historyBytes := int64(len(key))+valueSize+putOverheadBytes, a.batch.Stats().HistoryBytes
 	a.plannedPutBytes += size
 	freeBytes = max(freeBytes-a.plannedPutBytes, 0)
-	narrow, wide := findSources(a.identity.User, key, size)
-	if a.churn.estimateHistory(narrow, historyBytes)/narrowSourceFactor > freeBytes || a.churn.estimateHistory(wide, historyBytes)/wideSourceFactor > freeBytes {
-		a.requestCompaction(causeChurn)
-		return rpctypes.ErrGRPCNoSpace
+	sources, count := findSources(a.identity.User, key, size)
+	for _, source := range sources[:count] {
+		if a.churn.estimateHistory(source, historyBytes)/source.factor > freeBytes {
+			a.requestCompaction(causeChurn)
+			return rpctypes.ErrGRPCNoSpace
+		}
 	}
 	return nil
 }
@@ -93,9 +106,11 @@ func (a *applier) recordChurn(key []byte, valueSize int64) {
 		return
 	}
 	size := int64(len(key)) + valueSize + putOverheadBytes
-	narrow, wide := findSources(a.identity.User, key, size)
-	for _, index := range [...]uint64{narrow[0], narrow[1], wide[0], wide[1]} {
-		c.cells[index] += size
+	sources, count := findSources(a.identity.User, key, size)
+	for _, source := range sources[:count] {
+		for _, index := range source.cellIndexes {
+			c.cells[index] += size
+		}
 	}
 	// Halving forgets the puts whose history is gone.
 	if c.totalBytes, c.isDirty = c.totalBytes+size, true; c.totalBytes > a.settings.QuotaBytes {

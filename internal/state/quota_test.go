@@ -212,6 +212,29 @@ func TestChurnLeavesRoomInTheQuotaForOtherWriters(t *testing.T) {
 	}
 }
 
+// Each size alone would take most of the space that the larger ones have left.
+func TestChurnOfManySizesLeavesRoomInTheQuota(t *testing.T) {
+	for name, test := range map[string]struct{ user, keyFormat string }{
+		"one directory":               {"", "churn/a/%d"},
+		"a user with new directories": {"churn", "%d/key"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const quotaBytes = 4 << 20
+			h := newHarness(t)
+			h.updateSettings(func(s *command.Settings) { s.FeatureVersion, s.QuotaBytes = command.FeatureBoundedApply, quotaBytes })
+			for size := 16 << 10; size > 0; size /= 4 {
+				require.Equal(t, rpctypes.ErrGRPCNoSpace, h.putUntilRefused(func(index int) command.Command {
+					return command.Command{Put: newPut(fmt.Sprintf(test.keyFormat, index%32), strings.Repeat("x", size), 0), Identity: auth.Identity{User: test.user}}
+				}))
+			}
+			for range 100 {
+				h.requireApplied(newPutCommand("other/key", "x", 0))
+			}
+			assert.Less(t, h.UsedBytes(), int64(quotaBytes-quotaBytes/200))
+		})
+	}
+}
+
 func TestNewKeysMayFillTheWholeQuota(t *testing.T) {
 	h := newHarness(t)
 	h.updateSettings(func(s *command.Settings) { s.FeatureVersion, s.QuotaBytes = command.FeatureBoundedApply, 100_000 })
