@@ -18,10 +18,12 @@ Only Go programs could hedge. With a stock client, a member that was paused for 
 
 ## Results
 
-docs/proxy.md has the figures. The added latency is 0.42-0.54 ms at p50, against a target of 1 ms.
+docs/proxy.md has the figures. The added latency is 0.42-0.55 ms at p50, against a target of 1 ms.
 
-The target of 50 MiB holds for the proxy's own memory (6 MiB idle, 27-28 under the benchmark's load), and is missed by the resident size of 66-67 MiB. The rest
-is clean pages of the executable, which also holds the member: 39 MiB, or 29 in a stripped build. On a loaded machine, `GOGC=50` saved 2 MiB and `GOMAXPROCS=4` saved 5, in one run each;
-neither was adopted. A separate executable would be smaller, and was not tried.
+As `tailrace proxy` it missed the target of 50 MiB, with 66-68 MiB: 27-29 of its own, and 39 in clean pages of an executable that also holds the member (29 in a stripped build).
+On a loaded machine, `GOGC=50` saved 2 MiB and `GOMAXPROCS=4` saved 5, in one run each; neither was adopted. Dropping the clean pages after the start would
+only have changed the figure. An executable of its own, `tailrace-proxy`, takes 41 MiB unstripped.
 
-With a paused member, the slowest put of six runs took 308 ms, against a target of 300; the others took 204-273. It was not profiled.
+Memory follows the calls that wait. In an outage of the store, 2,000 of them, each with two goroutines and two streams, raised the peak to 115 MiB.
+
+The slowest put beside a paused member, once 308 ms, is explained in [hedging.md](hedging.md#what-the-vms-showed).

@@ -31,3 +31,24 @@ By reading, Pebble's `Metrics` can wait for a write of the manifest, and the mem
 They have their own slots. That was not enough for a client with one connection: its waiting writes took its 20,000 streams or its request memory
 (`TestStaleReadsWorkThroughStoreOutage` fails both ways without the rule below). Reserving half of each at all times would refuse a bulk loader that now only waits,
 so the rule applies only after 0.5 s without a completed call.
+
+## Wrong causes in the log
+
+A member that was resumed after a pause logged `cannot keep up`, and blamed its disk. Detecting the pause would have covered neither a partition nor a stall
+that has ended, so the member now looks at its backlog: while that reaches new minima, it is catching up.
+
+A stall of 300 ms logged that the store does not accept writes. A longer threshold alone would still fire after a pause of the process, or while
+a member leaves the races to its peers for 5 s. The message now needs a second PUT, sent at least 1 s after the first, that has also had no answer for 1 s.
+
+## Sending an isolated member's clients elsewhere
+
+A trial build left service after 1 s without peers. Seven VMs at 1x; one member was cut off from its peers for 20 s, once for each variant.
+
+| p99 of a stock client from 3 s on, ms | Write | Read |
+|---|---|---|
+| No fault | 96 | 71 |
+| The member goes on serving | 113 | 112 |
+| It sends its clients away | 130 | 115 |
+
+It did not pay, and was not kept: the other six take over its load, and their latency did not return to that without a fault. Why was not examined. Clients with only that
+endpoint would also lose all service. In both variants all members' writes stalled for 1.2-1.8 s at the start of the cut.
