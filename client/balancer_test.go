@@ -120,7 +120,7 @@ func TestHedgesFromSilentMemberNeedNoCredit(t *testing.T) {
 		exhausted, member := &hedger{storeDebt: maxHedgeCredit}, newMemberHealth()
 		takeCredit := func() bool {
 			isSilent, _ := member.getSilence()
-			return exhausted.takeCredit(write, isSilent)
+			return exhausted.takeCredit(write, isSilent, true)
 		}
 		assert.False(t, takeCredit())
 		now := time.Now()

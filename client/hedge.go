@@ -27,6 +27,9 @@ const (
 	// Each answered call pays for a twentieth of a hedge, and maxHedgeCredit calls are saved up.
 	hedgeCost      = 20
 	maxHedgeCredit = 20 * hedgeCost
+	// reservedCredit is only for calls that have waited half as long again as the hedge delay. On a busy
+	// cluster, calls that are barely late would otherwise use all credit before a stalled one gets any.
+	reservedCredit = maxHedgeCredit / 4
 	// overloadPause is how long no call is hedged after a member has reported overload.
 	overloadPause = time.Second
 	// outageFailureCount consecutive failures of calls that need the store, on whichever members, count as its outage.
@@ -103,15 +106,17 @@ func (h *hedger) getDelay(kind callKind) time.Duration {
 
 // takeCredit reports whether a late call may be hedged. A hedge is free if the call's member
 // isSilent, because it then replaces the first copy instead of adding to it.
-func (h *hedger) takeCredit(kind callKind, isSilent bool) bool {
-	cost := hedgeCost
+func (h *hedger) takeCredit(kind callKind, isSilent, mayUseReserve bool) bool {
+	cost, maxDebt := hedgeCost, maxHedgeCredit
 	if isSilent {
 		cost = 0
+	} else if !mayUseReserve {
+		maxDebt -= reservedCredit
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	debt := h.selectDebt(kind)
-	if h.isDisabled || *debt+cost > maxHedgeCredit || time.Since(h.overloadedAt) < overloadPause {
+	if h.isDisabled || *debt+cost > maxDebt || time.Since(h.overloadedAt) < overloadPause {
 		return false
 	}
 	*debt += cost
@@ -173,7 +178,7 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		silenced = nil
 		if first.hasAlternative.Load() {
 			isSilent, signal := first.health.Load().getSilence()
-			if h.takeCredit(kind, isSilent) {
+			if h.takeCredit(kind, isSilent, time.Since(first.startTime) >= delay+delay/2) {
 				hedgeTimer.Stop()
 				startCopy(&callCopy{selection: selection{avoided: first.health.Load()}, response: response.ProtoReflect().New().Interface()})
 				return

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,6 +109,33 @@ func TestOutageAddsNoAttemptsOnceItIsNoticed(t *testing.T) {
 		}
 		require.Greater(t, countWriteAttempts(), callCount)
 		require.Equal(t, callCount, countWriteAttempts())
+	})
+}
+
+func TestBarelyLateCallsLeaveCreditForStalledCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, hedgeDelay = 100, 250 * time.Millisecond
+		var hasStalled atomic.Bool
+		cluster := startCluster(t, withHedging, func(ctx context.Context, _ int) (int64, error) {
+			if metadata.ValueFromIncomingContext(ctx, client.RequestIDKey)[0] != "stalled" {
+				time.Sleep(hedgeDelay * 6 / 5)
+			} else if !hasStalled.Swap(true) {
+				<-ctx.Done()
+			}
+			return 1, ctx.Err()
+		})
+		// These calls are canceled while late, so they earn no credit.
+		ctx, cancel := context.WithTimeout(t.Context(), hedgeDelay*11/10)
+		defer cancel()
+		var calls sync.WaitGroup
+		for range callCount {
+			calls.Go(func() { _, _ = cluster.Put(ctx, "key", "value") })
+		}
+		calls.Wait()
+		ctx, cancel = context.WithTimeout(client.WithRequestID(t.Context(), "stalled"), 2*hedgeDelay)
+		defer cancel()
+		testassert.RequireOK(cluster.Put(ctx, "key", "value"))(t)
+		time.Sleep(hedgeDelay) // The handlers of the hedges end.
 	})
 }
 
