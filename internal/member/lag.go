@@ -201,7 +201,8 @@ func (m *member) logLag(g *generation, reason error, mustLeave bool, census lagC
 	if time.Duration(g.lag.applyLag.Load()) >= caughtUpLag {
 		cause = "apply is slow or stalled: check the disk of --data-dir, and the CPU"
 	}
-	m.logger.Error(fmt.Sprintf("%v; %s", errLagging, action), "cause", cause, "lag", g.lag.getLag().Round(time.Millisecond),
+	// It is no error, because a slow store or host has this effect too, and the member recovers by itself.
+	m.logger.Warn(fmt.Sprintf("%v; %s", errLagging, action), "cause", cause, "lag", g.lag.getLag().Round(time.Millisecond),
 		"applied_position", applied, "committed_position", status.Committed, "healthy_members", census.healthyCount, "lagging_members", census.laggingCount)
 }
 
