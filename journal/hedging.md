@@ -56,9 +56,10 @@ docs/go-client.md has the final figures. The changes were measured together, unl
 | After four minutes, 90% of the watch events came from one member. | Two late stale reads, after 11 ms each, ended a member's streams, and nothing brought streams back. | Streams leave after 200 ms of silence, and spread by reservoir sampling. | The busiest of seven members had 19% before the first pause, and at most 36% between faults 30 s apart. The slowest event beside a pause rose from 179-192 to 322-328. |
 | A member that was short of CPU kept 45% of its share. | It was late in about one call of ten, and four prompt ones cleared its record. | 5 late calls in 64 also count. | It got under 10% of its share. Read p99 88 to 84; beside a cap of 100 Mbit/s, 97 to 82. |
 | With the two changes above, events were up to 616 ms late beside a pause, and 2,987 beside a stalled disk, which also lost 3 of 16 leases of 5 s. | A member that is skipped as slow gets no calls that could show silence, and the old rule had moved its streams by accident. | A slow member with streams is probed every 200 ms, and may lag by that much. | 342 and 755, and no lost lease. |
-| That rule would let 4,000 clients send 80,000 probes a second to a cluster that is slow as a whole (computed). | | Twenty calls pay for each early check, and a slow majority gets none. | Tested on a fake clock only. |
+| That rule would let 4,000 clients send 80,000 probes a second to a cluster that is slow as a whole (computed). | | Twenty calls pay for each early check, and a slow majority gets none. | Tested on a fake clock. Of the final figures, those at 2x and those of network and disk caps include it. |
 | In an outage of the store, stale reads had a p99 of 27-49 against the stock client's 12, and of 264-595 against 28 with five probes on four cores. | The client's CPU. Each write had three or more attempts, stale reads earned hedges for writes, and 2,000 waiting calls each set a timer every 50 ms. | Growing timers, which alone did not help (281 against 264). Then separate credits, and longer attempts after 32 failures in a row. | 8-28, against the stock client's 8-13. |
 | A put beside a paused member took 308 ms once, on one machine. | Probably a late call without credit, which noticed only every 50 ms that its member had been found silent. | Silence wakes those calls, and needs only one hedge delay without a message. | On a fake clock, 185 to under 165. |
+| In the final run at 2x, four calls through the proxy waited about 1 s when a zone returned. | Probably no credit: on the busy survivors, barely late calls take each hedge as it is earned. | A quarter of the credit is for calls that have waited 1.5 hedge delays. With half, the slowest put beside a pause rose to 170 on the fake clock. | Tested on a fake clock only: the figures in the manual precede it. |
 | A test failed on a slow machine: a new stream went to a silent member. | The product. One missed probe gave a healthy member the same rank as one that was still silent. | A rank for members whose fault is known to last. | The tests also run on a fake clock now. |
 
 Rebalancing ends a healthy stream, and `clientv3` resumes an idle watch at its old revision, which may be compacted. A progress request would advance that revision,

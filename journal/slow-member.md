@@ -35,7 +35,8 @@ so the rule applies only after 0.5 s without a completed call.
 ## Wrong causes in the log
 
 A member that was resumed after a pause logged `cannot keep up`, and blamed its disk. Detecting the pause would have covered neither a partition nor a stall
-that has ended, so the member now looks at its backlog: while that reaches new minima, it is catching up.
+that has ended, so the member now looks at its backlog: while that reaches new minima, it is catching up. In the final run on VMs, resumed members logged that four times, and the other message
+came only with a frozen or capped disk, or a capped link. That message is now a warning, because a starved test machine produced it on healthy members.
 
 A stall of 300 ms logged that the store does not accept writes. A longer threshold alone would still fire after a pause of the process, or while
 a member leaves the races to its peers for 5 s. The message now needs a second PUT, sent at least 1 s after the first, that has also had no answer for 1 s.
