@@ -12,6 +12,8 @@ const (
 	// claimGracePeriod is how long a core member that cannot claim keeps its followers, while most others can.
 	// A busy member is often late for a moment, and each change of the core rearranges the trees of a zone.
 	claimGracePeriod = time.Second
+	// overloadGracePeriod applies instead if most cannot claim and yet entries commit. Other members would do no better.
+	overloadGracePeriod = 10 * time.Second
 	// minVacancyDelay lets a view that a new core member is missing from be replaced.
 	minVacancyDelay = 200 * time.Millisecond
 	// rejoinDelay keeps a member whose fault shows only in the core from joining and leaving all the time.
@@ -57,6 +59,8 @@ func (p *protocol) listCore() []topology.Member {
 	gracePeriod := queueDelay
 	if 2*claimantCount > min(len(p.members), p.tuning.CoreSize) {
 		gracePeriod += claimGracePeriod
+	} else if p.now-p.writes.committedAt < racerTimeout+queueDelay {
+		gracePeriod += overloadGracePeriod
 	}
 	for index, member := range p.members {
 		if index == 0 || !member.isOldRelease(p.now) && !member.link.report.isLeaving {

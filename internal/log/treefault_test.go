@@ -183,6 +183,14 @@ func TestMemberStaysInTheCoreWithoutADirectLink(t *testing.T) {
 	require.False(t, p.role.isFollower)
 }
 
+func TestOverloadedCoreKeepsItsMembersWhileEntriesCommit(t *testing.T) {
+	p := newProtocol(Config{MemberID: 1, SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
+	p.group.self.couldClaimAt, p.now = 0, 2*claimGracePeriod
+	require.Empty(t, p.describeGroup().coreIDs)
+	p.writes.committedAt = p.now
+	require.Equal(t, []uint64{1}, p.describeGroup().coreIDs)
+}
+
 func TestFullParentSendsFollowersElsewhere(t *testing.T) {
 	p := newProtocol(Config{MemberID: 1, SegmentSize: 1024, Tuning: Tuning{FanOut: 1}}, rand.NewPCG(1, 1), &intake{}, 1)
 	p.setPeers([]Peer{{ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}})

@@ -14,10 +14,9 @@ import (
 const (
 	// DefaultCoreSize leaves two members in reserve beside the most racers that pay.
 	DefaultCoreSize = 7
-	// A parent uploads the whole log to each follower. wideFanOut puts 63 members in three zones one hop
-	// from the core, and narrowFanOut spares the parents' links once the log grows by narrowGrowthRate bytes a second.
-	wideFanOut, narrowFanOut         = 10, 3
-	wideGrowthRate, narrowGrowthRate = 5.5e6, 7e6
+	// A parent uploads the whole log to each follower. The fan-out narrows once that would exceed
+	// maxUploadRate bytes a second, and widens once the wider one stays below resumeUploadRate.
+	maxUploadRate, resumeUploadRate = 70e6, 55e6
 	// spareFollowerCount lets a parent take over from one that has failed.
 	spareFollowerCount = 2
 	// spareParentCount followers close to a member in the order of IDs, which are mostly leaves, are among its possible parents.
@@ -27,10 +26,13 @@ const (
 // ComputeFanOut returns how many followers a parent should have. All members measure the same
 // growthRate, in bytes per second, so they agree without messages. previous is the last result, or 0.
 func ComputeFanOut(growthRate float64, previous int) int {
-	if growthRate > narrowGrowthRate || growthRate > wideGrowthRate && previous == narrowFanOut {
-		return narrowFanOut
+	// In three zones, the first puts 63 members one hop from the core, and the second 35.
+	for _, fanOut := range []int{10, 5} {
+		if uploadRate := growthRate * float64(fanOut); uploadRate <= resumeUploadRate || uploadRate <= maxUploadRate && fanOut <= previous {
+			return fanOut
+		}
 	}
-	return wideFanOut
+	return 3
 }
 
 // LimitFollowers returns the number of followers from which a parent sends further ones elsewhere.

@@ -92,7 +92,7 @@ func TestFanOutHasHysteresis(t *testing.T) {
 	for _, step := range []struct {
 		growthRate float64
 		expected   int
-	}{{6e6, wideFanOut}, {8e6, narrowFanOut}, {6e6, narrowFanOut}, {5e6, wideFanOut}} {
+	}{{0, 10}, {6e6, 10}, {8e6, 5}, {6e6, 5}, {13e6, 5}, {15e6, 3}, {13e6, 3}, {5e6, 10}} {
 		fanOut = ComputeFanOut(step.growthRate, fanOut)
 		require.Equal(t, step.expected, fanOut)
 	}
