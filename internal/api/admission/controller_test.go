@@ -18,6 +18,9 @@ const (
 	modelCapacity = 10_000
 )
 
+// modelStartTime fixes the times at which baselines are due.
+var modelStartTime = time.Unix(1e9+1, 0)
+
 // memberModel is one bottleneck behind a Controller, in simulated time.
 type memberModel struct {
 	*Controller
@@ -31,6 +34,7 @@ type memberModel struct {
 	capacity      float64
 	externalDelay time.Duration
 	clients       []*clientModel
+	connections   connectionAllocator
 	// transitTime is the time from admission to the bottleneck, as that of a commit.
 	transitTime         time.Duration
 	inTransit           []*modelCall
@@ -68,7 +72,7 @@ func newTestConfig(slotCount int64) Config {
 }
 
 func newMemberModel(resource Resource) *memberModel {
-	m := &memberModel{resource: resource, now: time.Now(), capacity: modelCapacity * operationBytes, progress: ApplyProgress{MemberCount: 1}, idleConnectionCount: 20}
+	m := &memberModel{resource: resource, now: modelStartTime, capacity: modelCapacity * operationBytes, progress: ApplyProgress{MemberCount: 1}, idleConnectionCount: 20}
 	config := newTestConfig(1000)
 	config.CountConnections = func() int { return len(m.clients) + m.idleConnectionCount }
 	if resource == Apply {
@@ -79,7 +83,7 @@ func newMemberModel(resource Resource) *memberModel {
 }
 
 func (m *memberModel) addClient(user string, client clientModel) *clientModel {
-	client.caller, client.cost = Caller{Client: Client{User: user}, Connection: len(m.clients)}, max(client.cost, operationBytes)
+	client.caller, client.cost = Caller{Client: Client{User: user}, Connection: m.connections.allocate(m.Controller)}, max(client.cost, operationBytes)
 	m.clients = append(m.clients, &client)
 	return &client
 }

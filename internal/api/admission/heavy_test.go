@@ -21,10 +21,11 @@ const (
 
 // clusterModel is members that share one log and its apply, in simulated time.
 type clusterModel struct {
-	members []*Controller
-	writers []*writerModel
-	random  *rand.Rand
-	now     time.Time
+	members     []*Controller
+	writers     []*writerModel
+	connections connectionAllocator
+	random      *rand.Rand
+	now         time.Time
 	// measurementNoise is the range of a random error in each member's measure of a commit.
 	measurementNoise time.Duration
 	// storeDelay is added to the latency of each PUT.
@@ -35,6 +36,29 @@ type clusterModel struct {
 	committedCount, stepCount int
 	progress                  ApplyProgress
 	reportCount               int
+}
+
+// connectionAllocator keeps the random seed of the classifier from changing a test's result.
+type connectionAllocator struct {
+	lastID    int
+	usedSlots map[*Controller]*[meterSlotCount]bool
+}
+
+// allocate returns a connection that shares its slot in c with no other.
+func (a *connectionAllocator) allocate(c *Controller) any {
+	if a.usedSlots == nil {
+		a.usedSlots = map[*Controller]*[meterSlotCount]bool{}
+	}
+	if a.usedSlots[c] == nil {
+		a.usedSlots[c] = new([meterSlotCount]bool)
+	}
+	for {
+		a.lastID++
+		if isUsed := &a.usedSlots[c][c.classifier.getConnectionSlot(a.lastID)]; !*isUsed {
+			*isUsed = true
+			return a.lastID
+		}
+	}
 }
 
 type modelEntry struct {
@@ -55,7 +79,7 @@ type writerModel struct {
 }
 
 func newClusterModel(memberCount int) *clusterModel {
-	m := &clusterModel{now: time.Unix(1e9+1, 0), random: rand.New(rand.NewPCG(5, 6)), progress: ApplyProgress{MemberCount: memberCount}}
+	m := &clusterModel{now: modelStartTime, random: rand.New(rand.NewPCG(5, 6)), progress: ApplyProgress{MemberCount: memberCount}}
 	for index := range memberCount {
 		config := newTestConfig(1)
 		config.Broadcast = func(payload []byte) {
@@ -72,7 +96,7 @@ func newClusterModel(memberCount int) *clusterModel {
 }
 
 func (m *clusterModel) addWriter(user string, memberIndex, putCount int, client clientModel) *writerModel {
-	client.caller = Caller{Client: Client{User: user}, Connection: len(m.writers)}
+	client.caller = Caller{Client: Client{User: user}, Connection: m.connections.allocate(m.members[memberIndex])}
 	w := &writerModel{client, m.members[memberIndex], putCount}
 	m.writers = append(m.writers, w)
 	return w
@@ -229,8 +253,8 @@ func TestClientGainsNothingFromSpreadingOverMembers(t *testing.T) {
 func TestLoaderWithManyConnectionsIsNotItsOwnLightClient(t *testing.T) {
 	m := newClusterModel(3)
 	for index := range 30 {
-		m.addWriter("bulk", index%3, 100, clientModel{rate: 1 + 7*float64(index/3%2), dueCount: float64(index) / 30})
-		m.addWriter("bulk", index%3, 1, clientModel{rate: 4}).caller.Connection = 2 * index
+		loader := m.addWriter("bulk", index%3, 100, clientModel{rate: 1 + 7*float64(index/3%2), dueCount: float64(index) / 30})
+		m.addWriter("bulk", index%3, 1, clientModel{rate: 4}).caller = loader.caller
 	}
 	m.run(5 * time.Second)
 	for range 100 {
