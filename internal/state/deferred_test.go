@@ -216,3 +216,27 @@ func TestShortReadsDoNotWaitForLongOnes(t *testing.T) {
 	_, err = h.RangeContext(ctx, anonymous, newRange("key/", "key0"), 0)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
+
+func TestEntryStopsReadingValuesThatItsResponsesCannotHold(t *testing.T) {
+	for name, test := range map[string]struct {
+		idPrefix string
+		maxBytes int
+	}{"without request IDs": {"", maxResultBytes}, "with request IDs": {"id", maxBoundedEntryResponseBytes}} {
+		t.Run(name, func(t *testing.T) {
+			h, value := newHarnessAtVersion(t, command.FeatureBoundedApply), strings.Repeat("v", 1_300_000)
+			h.requireApplied(newPutCommand("large", value, 0))
+			commands := make([]command.Command, 2*test.maxBytes/len(value)+2)
+			for index := range commands {
+				commands[index].Txn = newTxn(newPut("small", "", 0), newRange("large", ""))
+				if test.idPrefix != "" {
+					commands[index].RequestID = fmt.Sprint(test.idPrefix, index)
+				}
+			}
+			for _, result := range h.applyCommands(commands...) {
+				require.NoError(t, result.Err)
+				require.Len(t, result.Response.(*pb.TxnResponse).Responses[1].GetResponseRange().Kvs[0].Value, len(value))
+			}
+			require.Zero(t, h.applier.query.budget.peak, "bytes that the last command read in apply")
+		})
+	}
+}

@@ -211,7 +211,7 @@ func (a *applier) recordResponse(c *command.Command, id requestID, response prot
 		record.response, record.baseRevision = responseOutline, baseRevision
 		a.holdForRetries(id.timestamp, newDeferredResponse(c, response, baseRevision, record.revision).oldestRevision)
 		// What was read in vain counts too, so that an entry of such requests stops reading.
-		a.entryResponseBytes += min(budget.peak, budget.limit)
+		a.entryResponseBytes += budget.peak
 	}
 	a.responseBuffer, err = proto.MarshalOptions{}.MarshalAppend(a.responseBuffer[:0], response)
 	record.body = a.responseBuffer

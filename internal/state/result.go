@@ -26,10 +26,15 @@ func (a *applier) newLocalBudget(needsResult bool) responseBudget {
 	if !needsResult {
 		return responseBudget{limit: noResponse}
 	}
-	return responseBudget{
-		limit:    max(min(maxStoredResponseBytes, maxResultBytes-a.resultBytes), 0),
-		keyLimit: max(min(maxInlineKeys, maxEntryInlineKeys-a.resultKeyCount), 0),
+	return newInlineBudget(min(maxStoredResponseBytes, maxResultBytes-a.resultBytes), maxEntryInlineKeys-a.resultKeyCount)
+}
+
+// newInlineBudget allows no lookup once no byte is left, because a value is read before its size is charged.
+func newInlineBudget(freeBytes, freeKeyCount int64) responseBudget {
+	if freeBytes <= 0 {
+		return responseBudget{}
 	}
+	return responseBudget{limit: freeBytes, keyLimit: max(min(maxInlineKeys, freeKeyCount), 0)}
 }
 
 // newStoredBudget returns the budget within which every member builds the response to a request ID.
@@ -41,10 +46,7 @@ func (a *applier) newStoredBudget() responseBudget {
 	if a.meter.isThrottled() {
 		limit = trivialWork.bytes
 	}
-	return responseBudget{
-		limit:    max(min(limit, maxBoundedEntryResponseBytes-a.entryResponseBytes), 0),
-		keyLimit: max(min(maxInlineKeys, maxEntryInlineKeys-a.entryResponseKeyCount), 0),
-	}
+	return newInlineBudget(min(limit, maxBoundedEntryResponseBytes-a.entryResponseBytes), maxEntryInlineKeys-a.entryResponseKeyCount)
 }
 
 // newResult converts the outcome of c, which took the state from baseRevision to revision.
@@ -57,6 +59,7 @@ func (a *applier) newResult(c *command.Command, response proto.Message, err erro
 		return Result{Err: err}
 	case deferred != nil:
 	case budget.isExceeded() || budget.used > 0 && a.resultBytes+budget.used > maxResultBytes:
+		a.resultBytes += budget.peak // It was read in vain.
 		deferred = newDeferredResponse(c, response, baseRevision, revision)
 	default:
 		a.resultBytes += budget.used
