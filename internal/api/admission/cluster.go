@@ -13,8 +13,9 @@ import (
 const (
 	// maxReportedClients bounds a report. Further heavy clients count as if they used one member.
 	maxReportedClients = 256
-	// reportLifetime is the age at which a peer's report, or a client's last heavy write, no longer counts.
+	// reportLifetime is the age at which a peer's report no longer counts, and clientLifetime that of a client's last heavy write.
 	reportLifetime = 500 * time.Millisecond
+	clientLifetime = 2 * time.Second
 	// equalizingGain is the part of the way to its fair rate that a member goes in one adjustInterval.
 	equalizingGain = 0.3
 )
@@ -65,10 +66,12 @@ type clusterWriters struct {
 	adjustedAt time.Time
 	// spreads has the number of members on which each client is heavy.
 	spreads map[uint64]int64
+	// equalAt is when no client last had twice the spread of another.
+	equalAt time.Time
 }
 
 func newClusterWriters(broadcast func([]byte), now time.Time) *clusterWriters {
-	return &clusterWriters{broadcast: broadcast, reports: map[uint64]receivedReport{}, ownClients: map[uint64]time.Time{}, adjustedAt: now}
+	return &clusterWriters{broadcast: broadcast, reports: map[uint64]receivedReport{}, ownClients: map[uint64]time.Time{}, adjustedAt: now, equalAt: now}
 }
 
 func (c *clusterWriters) receiveReport(now time.Time, memberID uint64, payload []byte) {
@@ -116,7 +119,7 @@ func (c *clusterWriters) getView(now time.Time) (view clusterView) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.reports, func(_ uint64, report receivedReport) bool { return now.Sub(report.receivedAt) > reportLifetime })
-	maps.DeleteFunc(c.ownClients, func(_ uint64, seenAt time.Time) bool { return now.Sub(seenAt) > reportLifetime })
+	maps.DeleteFunc(c.ownClients, func(_ uint64, seenAt time.Time) bool { return now.Sub(seenAt) > clientLifetime })
 	view.ownClients, c.adjustedAt, c.spreads = slices.Collect(maps.Keys(c.ownClients)), now, map[uint64]int64{}
 	countClients := func(clients []uint64) {
 		view.writerCount += min(len(clients), 1)
@@ -143,9 +146,11 @@ func (c *clusterWriters) getView(now time.Time) (view clusterView) {
 			view.isPeerLimiting, view.limitedWeight, view.limitedRate = true, view.limitedWeight+getWeight(report.clients), view.limitedRate+report.rate
 		}
 	}
-	for _, spread := range c.spreads {
-		view.hasUnequalSpreads = view.hasUnequalSpreads || len(c.spreads) > 1 && spread != int64(view.writerCount)
+	// The hosts of one loader start at different times, and choose their members by chance.
+	if spreads := slices.Collect(maps.Values(c.spreads)); len(spreads) == 0 || slices.Max(spreads) < 2*slices.Min(spreads) {
+		c.equalAt = now
 	}
+	view.hasUnequalSpreads = now.Sub(c.equalAt) > clientLifetime
 	return view
 }
 

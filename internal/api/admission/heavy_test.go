@@ -263,6 +263,20 @@ func TestLoaderWithManyConnectionsIsNotItsOwnLightClient(t *testing.T) {
 	}
 }
 
+func TestLoaderHostsThatChooseMembersByChanceAreNotLimited(t *testing.T) {
+	m := newClusterModel(7)
+	for host := range 4 {
+		for index := range m.members {
+			m.addWriter(fmt.Sprint(host), index, 200, clientModel{rate: 1 + 4*m.random.Float64(), dueCount: m.random.Float64()})
+		}
+	}
+	m.run(2 * time.Second)
+	for range 100 {
+		m.run(adjustInterval)
+		require.True(t, math.IsInf(m.members[0].regulator.heavyWrites.rate, 1))
+	}
+}
+
 func TestCallsThatCostSecondsOfTheRatePass(t *testing.T) {
 	for resource, cost := range map[Resource]int64{HeavyWrites: 1 << 30, Serving: minWriteRate} {
 		now := time.Now()
@@ -388,7 +402,7 @@ func TestManyLightClientsAreNotHeavyAndTakeNoMemory(t *testing.T) {
 		c.Classify(Caller{Client: Client{User: fmt.Sprint(index)}}, &Demand{HeavyWrites: GetWriteCost(1, 1<<20)})
 	}
 	require.Len(t, c.cluster.ownClients, maxReportedClients)
-	require.Empty(t, c.cluster.getView(time.Now().Add(time.Second)).ownClients)
+	require.Empty(t, c.cluster.getView(time.Now().Add(2*clientLifetime)).ownClients)
 }
 
 func TestScansTakeTurnsByClient(t *testing.T) {

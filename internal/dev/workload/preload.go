@@ -100,7 +100,7 @@ func (r *run) preloadChunk(ctx context.Context, random *rand.Rand, chunk keyGrou
 		if len(keys) == 0 {
 			request.Success = append(request.Success, wrapPut(&pb.PutRequest{Key: marker}))
 		}
-		if err := r.invokeControl(ctx, random.IntN(len(r.endpoints)), preloadTimeout, pb.KV_Txn_FullMethodName, &request, &pb.TxnResponse{}); err != nil {
+		if err := r.invokeControl(ctx, int(r.preloadCallCount.Add(1)), preloadTimeout, pb.KV_Txn_FullMethodName, &request, &pb.TxnResponse{}); err != nil {
 			return err
 		}
 		byteCount.Add(int64(size))

@@ -40,6 +40,8 @@ type run struct {
 	schedulingLag atomicHistogram
 	draining      chan struct{} // closed when the load has ended
 	isRevoking    atomic.Bool
+	// preloadCallCount spreads a preload evenly over the endpoints.
+	preloadCallCount atomic.Int64
 
 	backgroundContext context.Context
 	stopBackground    context.CancelFunc
