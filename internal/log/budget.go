@@ -2,6 +2,7 @@ package log
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log/pacing"
@@ -48,7 +49,7 @@ func (p *protocol) updatePlan() {
 		snapshot.FollowerCount = max(p.countGroupMembers()-len(p.members), 0)
 	}
 	p.budget.writes.update(p.now)
-	snapshot.WriteRate = p.budget.writes.recordsPerSecond
+	snapshot.WriteRate = p.budget.writes.recordsPerSecond + float64(p.downstream.writeRate)
 	for _, member := range p.members {
 		snapshot.WriteRate += float64(member.link.report.writeRate) // Zero for this member.
 		snapshot.Members = append(snapshot.Members, pacing.Member{
@@ -96,6 +97,11 @@ func (p *protocol) acquireToken(limiter *pacing.Limiter, spacing time.Duration) 
 	}
 	limiter.Charge(p.now, spacing)
 	return true
+}
+
+// sumWriteRates returns the records per second that this member and all below it append.
+func (p *protocol) sumWriteRates() uint64 {
+	return uint64(math.Round(p.budget.writes.recordsPerSecond)) + p.downstream.writeRate
 }
 
 // writeMeter measures the rate of this member's own records, over about a second.

@@ -17,9 +17,9 @@ type downstream struct {
 	followers []*peerState
 	// fanOut is from topology.ComputeFanOut.
 	fanOut int
-	// memberCount and donatedShareCount are the sums of their reports.
-	memberCount       uint64
-	donatedShareCount float64
+	// memberCount, writeRate and donatedShareCount are the sums of their reports.
+	memberCount, writeRate uint64
+	donatedShareCount      float64
 
 	// unsent is the next update. It waits until updateAt, if isUpdateScheduled, so that a position costs few messages.
 	unsent            update
@@ -117,10 +117,11 @@ func (p *protocol) updateFollowers() {
 		d.followers = slices.DeleteFunc(slices.Clone(d.followers), hasLeft)
 	}
 	d.fanOut = topology.ComputeFanOut(p.growth.bytesPerSecond, d.fanOut)
-	d.memberCount, d.donatedShareCount = 0, 0
+	d.memberCount, d.writeRate, d.donatedShareCount = 0, 0, 0
 	for _, peer := range d.followers {
 		memberCount := min(peer.follower.report.memberCount, uint64(len(p.group.peers)))
 		d.memberCount += memberCount
+		d.writeRate += peer.follower.report.writeRate
 		d.donatedShareCount += float64(min(peer.follower.report.donatedPercent, 100*memberCount)) / 100
 	}
 	for len(d.submitted) > 0 && p.now-d.submitted[0].receivedAt >= RetryPeriod {

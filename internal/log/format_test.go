@@ -29,7 +29,7 @@ var (
 		proofRequest{requestID: 1 << 63},
 		proofResponse{requestID: 1 << 63, position: 4},
 		linkReport{unheardIDs: []uint64{1}, unreachableIDs: []uint64{1, 2}, lateIDs: []uint64{3}, followerCount: 4, writeRate: 5, isLeaving: true},
-		followerReport{sentAt: 1, isAttached: true, committed: 2, memberCount: 3, donatedPercent: 4},
+		followerReport{sentAt: 1, isAttached: true, committed: 2, memberCount: 3, donatedPercent: 4, writeRate: 5},
 		parentReport{reportSentAt: 1, committed: 2, state: parentHealthy, isInCore: true, view: groupView{[]uint64{3, 4}, 5, 6, 7}},
 		submission{batches: sampleEntry.Batches},
 		opening{position: 1, cutDelay: 2},

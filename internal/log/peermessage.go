@@ -21,7 +21,7 @@ type linkReport struct {
 	lateIDs []uint64
 	// followerCount counts all members below the sender.
 	followerCount uint64
-	// writeRate is the records per second that the sender appends.
+	// writeRate is the records per second that the sender and its followers append.
 	writeRate uint64
 	// isLeaving means that the sender becomes a follower.
 	isLeaving bool

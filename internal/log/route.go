@@ -1,7 +1,6 @@
 package log
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -28,7 +27,7 @@ func (p *protocol) isReachable(peer *peerState) bool {
 
 // updateRoutes runs with each heartbeat, and returns the report that accompanies it.
 func (p *protocol) updateRoutes() linkReport {
-	report := linkReport{followerCount: p.downstream.memberCount, writeRate: uint64(math.Round(p.budget.writes.recordsPerSecond))}
+	report := linkReport{followerCount: p.downstream.memberCount, writeRate: p.sumWriteRates()}
 	var forwarders []*peerState
 	for _, peer := range p.group.mesh {
 		if p.now-peer.link.directAt >= linkTimeout {

@@ -192,6 +192,15 @@ func TestCostIsIndependentOfMemberCount(t *testing.T) {
 	require.Less(t, measure(63, 0)["mean-sent-KB/s"], measure(7, 0)["mean-sent-KB/s"])
 }
 
+func TestModerateLoadCostsTheSameWithFollowers(t *testing.T) {
+	measure := func(memberCount int) map[string]float64 {
+		return measureScale(t, scaleScenario{memberCount: memberCount, writeRate: 150, duration: 5 * time.Second}, 1)
+	}
+	small, large := measure(7), measure(21)
+	require.InEpsilon(t, small["PUT/s"], large["PUT/s"], 0.15)
+	require.Less(t, large["write-p50-ms"], small["write-p50-ms"]+5)
+}
+
 func TestOldMembersRaceBesideTheCore(t *testing.T) {
 	figures := measureScale(t, scaleScenario{memberCount: 20, oldMemberCount: 9, writeRate: 400, duration: 3 * time.Second}, 1)
 	require.EqualValues(t, 9+7, figures["core-members"])

@@ -26,6 +26,8 @@ type followerReport struct {
 	memberCount uint64
 	// donatedPercent is how much of their shares of the GET budget the receiver may spend.
 	donatedPercent uint64
+	// writeRate is the records per second that they append.
+	writeRate uint64
 }
 
 // parentReport answers every followerReport. It also refers a core member that has contacted a follower to the core.
@@ -84,6 +86,7 @@ func (m followerReport) writeTo(w *codec.Writer) {
 	w.WriteUint(m.committed)
 	w.WriteUint(m.memberCount)
 	w.WriteUint(m.donatedPercent)
+	w.WriteUint(m.writeRate)
 }
 
 func (m parentReport) writeTo(w *codec.Writer) {
@@ -120,7 +123,7 @@ func readTreeMessage(r *codec.Reader, kind uint64) message {
 	readDuration := func() time.Duration { return time.Duration(r.ReadInt()) }
 	switch kind {
 	case kindFollowerReport:
-		return followerReport{readDuration(), r.ReadBool(), r.ReadUint(), r.ReadUint(), r.ReadUint()}
+		return followerReport{readDuration(), r.ReadBool(), r.ReadUint(), r.ReadUint(), r.ReadUint(), r.ReadUint()}
 	case kindParentReport:
 		return parentReport{
 			readDuration(), r.ReadUint(), parentState(min(r.ReadUint(), uint64(parentHealthy))), r.ReadBool(),

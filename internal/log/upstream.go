@@ -116,6 +116,7 @@ func (p *protocol) updateUpstream() {
 		if best != nil {
 			p.sendReport(best, followerReport{
 				isAttached: true, committed: p.committed, memberCount: 1 + p.downstream.memberCount, donatedPercent: p.computeDonatedPercent(),
+				writeRate: p.sumWriteRates(),
 			})
 		}
 	}

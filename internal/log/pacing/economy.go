@@ -11,10 +11,10 @@ const (
 )
 
 // computeEconomyBudget returns the PUTs per second that WriteRate justifies. The rate is
-// unknown beside foreign groups, followers and old releases, which get the whole budget.
+// unknown beside foreign groups and old releases, which get the whole budget.
 func (s Snapshot) computeEconomyBudget() float64 {
 	budget := float64(s.PutBudget)
-	if s.ForeignCount > 0 || s.FollowerCount > 0 || s.HasOldRelease() {
+	if s.ForeignCount > 0 || s.HasOldRelease() {
 		return budget
 	}
 	return min(budget, max(budget*(idleBudgetShare+(1-idleBudgetShare)*s.WriteRate/fullBudgetWriteRate), minEconomyBudget))

@@ -75,7 +75,7 @@ type Snapshot struct {
 	PeerDelay time.Duration
 	// GrowthRate is the log's growth in bytes per second.
 	GrowthRate float64
-	// WriteRate is the records per second that Members append.
+	// WriteRate is the records per second that Members and their followers append.
 	WriteRate float64
 }
 
