@@ -111,6 +111,17 @@ func TestEveryKindOfHeavyWorkPassesItsGate(t *testing.T) {
 	}
 }
 
+func TestWriteThatReturnsValuesWaitsForDebtsOfReads(t *testing.T) {
+	read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{}}}
+	nested := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Failure: []*pb.RequestOp{read}}}}
+	for _, proposal := range []command.Command{
+		{Put: &pb.PutRequest{PrevKv: true}}, {DeleteRange: &pb.DeleteRangeRequest{PrevKv: true}}, {Txn: &pb.TxnRequest{Success: []*pb.RequestOp{nested}}},
+	} {
+		require.Positive(t, getWriteDemand(&proposal)[admission.HeavyReads])
+	}
+	require.Zero(t, getWriteDemand(&command.Command{Put: &pb.PutRequest{}})[admission.HeavyReads])
+}
+
 func TestLongReadsWaitForTheirClientsTurn(t *testing.T) {
 	f := startFixture(t)
 	puts := make([]command.Command, 5000)

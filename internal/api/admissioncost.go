@@ -41,6 +41,11 @@ func (s *Server) chargeRead(ctx context.Context, result response) {
 	}
 }
 
+// waitForReadDebts precedes a read that may be large. Thousands may have been admitted before the first of them was charged.
+func (s *Server) waitForReadDebts(ctx context.Context) {
+	s.admission.WaitForDebts(ctx, func() admission.Caller { return s.getCaller(ctx) })
+}
+
 func getResponseCost(result response) (cost int64) {
 	switch result := result.(type) {
 	case *pb.RangeResponse:
@@ -78,21 +83,38 @@ func getWriteDemand(proposal *command.Command) admission.Demand {
 	size := requestSize{operationCount: 1}
 	switch {
 	case proposal.Put != nil:
-		size.byteCount = len(proposal.Put.Key) + len(proposal.Put.Value)
+		size.addPut(proposal.Put)
 	case proposal.DeleteRange != nil:
-		size.addKeys(proposal.DeleteRange.Key, proposal.DeleteRange.RangeEnd)
+		size.addDeletion(proposal.DeleteRange)
 	case proposal.Txn != nil:
 		size = measureTxn(proposal.Txn)
 	}
 	cost := admission.GetCost(size.operationCount, size.byteCount)
-	return admission.Demand{
+	demand := admission.Demand{
 		admission.HeavyWrites: admission.GetWriteCost(size.operationCount+rangeOperationCount*size.rangeCount, size.byteCount),
 		admission.Serving:     cost, admission.Apply: cost, admission.LogSpace: int64(commandOverheadBytes*size.operationCount + size.byteCount),
 	}
+	if size.returnsValues { // It then waits until its connection has paid for earlier responses.
+		demand[admission.HeavyReads] = admission.GetCost(1, 0)
+	}
+	return demand
 }
 
 // requestSize counts the operations of a request, those of them that name a range, and their keys and values.
-type requestSize struct{ operationCount, rangeCount, byteCount int }
+type requestSize struct {
+	operationCount, rangeCount, byteCount int
+	returnsValues                         bool
+}
+
+func (s *requestSize) addPut(request *pb.PutRequest) {
+	s.byteCount += len(request.GetKey()) + len(request.GetValue())
+	s.returnsValues = s.returnsValues || request.GetPrevKv()
+}
+
+func (s *requestSize) addDeletion(request *pb.DeleteRangeRequest) {
+	s.addKeys(request.GetKey(), request.GetRangeEnd())
+	s.returnsValues = s.returnsValues || request.GetPrevKv()
+}
 
 func (s *requestSize) addKeys(key, rangeEnd []byte) {
 	s.rangeCount, s.byteCount = s.rangeCount+min(len(rangeEnd), 1), s.byteCount+len(key)+len(rangeEnd)
@@ -106,14 +128,16 @@ func measureTxn(request *pb.TxnRequest) requestSize {
 		for _, operation := range branch {
 			switch operation := operation.Request.(type) {
 			case *pb.RequestOp_RequestPut:
-				size.byteCount += len(operation.RequestPut.GetKey()) + len(operation.RequestPut.GetValue())
+				size.addPut(operation.RequestPut)
 			case *pb.RequestOp_RequestRange:
 				size.addKeys(operation.RequestRange.GetKey(), operation.RequestRange.GetRangeEnd())
+				size.returnsValues = true
 			case *pb.RequestOp_RequestDeleteRange:
-				size.addKeys(operation.RequestDeleteRange.GetKey(), operation.RequestDeleteRange.GetRangeEnd())
+				size.addDeletion(operation.RequestDeleteRange)
 			case *pb.RequestOp_RequestTxn:
 				nested := measureTxn(operation.RequestTxn)
-				size = requestSize{size.operationCount + nested.operationCount, size.rangeCount + nested.rangeCount, size.byteCount + nested.byteCount}
+				size.operationCount, size.rangeCount = size.operationCount+nested.operationCount, size.rangeCount+nested.rangeCount
+				size.byteCount, size.returnsValues = size.byteCount+nested.byteCount, size.returnsValues || nested.returnsValues
 			}
 		}
 	}

@@ -46,6 +46,7 @@ func (s *Server) completeResult(ctx context.Context, proposal command.Command, r
 	defer deferred.Release()
 	result = state.Result{}
 	err = runRead(ctx, func(maxBytes int64) (err error) {
+		s.waitForReadDebts(ctx)
 		result.Response, err = s.state.ReadResponse(s.withScanTurns(ctx), deferred, maxBytes)
 		return err
 	})

@@ -88,6 +88,7 @@ func executeRead[Request any, Response response](ctx context.Context, s *Server,
 ) (none Response, err error) {
 	var result Response
 	err = runRead(ctx, func(maxBytes int64) (err error) {
+		s.waitForReadDebts(ctx)
 		result, err = read(s.state, s.withScanTurns(ctx), identity, request, maxBytes)
 		return err
 	})

@@ -429,6 +429,24 @@ func TestScansTakeTurnsByClient(t *testing.T) {
 	require.Contains(t, order, "light")
 }
 
+func TestAdmittedReadWaitsForDebtsOfItsConnectionOnly(t *testing.T) {
+	c := newController(newTestConfig(1), time.Now())
+	var connections connectionAllocator
+	heavy, light := Caller{Connection: connections.allocate(c)}, Caller{Connection: connections.allocate(c)}
+	c.gates[HeavyReads].setRate(time.Now(), 0)
+	c.Charge(heavy, 1<<30)
+	c.WaitForDebts(t.Context(), func() Caller { return light })
+	isDone := make(chan struct{})
+	go func() {
+		c.WaitForDebts(t.Context(), func() Caller { return heavy })
+		close(isDone)
+	}()
+	require.Eventually(t, func() bool { return c.gates[HeavyReads].waitingCount.Load() == 2 }, time.Minute, time.Millisecond)
+	c.gates[HeavyReads].setRate(time.Now(), math.Inf(1))
+	c.dispatch(time.Now())
+	<-isDone
+}
+
 func FuzzWriterReport(f *testing.F) {
 	f.Add((&writerReport{true, 1.5, true, 1e7, 5e6, []uint64{1, 1 << 63}}).encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {

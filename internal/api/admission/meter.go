@@ -28,13 +28,24 @@ func (m *Meter) Pay(ctx context.Context, cost int64) (hasWaited bool) {
 	if m.unpaidCost += cost; m.unpaidCost < minMeteredCost && now-m.paidAt < int64(time.Second) {
 		return false
 	}
-	demand := Demand{HeavyReads: m.unpaidCost}
-	m.unpaidCost, m.paidAt = 0, now
-	if c.Classify(m.caller, &demand); c.TryAdmit(&demand) {
+	cost, m.unpaidCost, m.paidAt = m.unpaidCost, 0, now
+	return c.payForRead(ctx, m.caller, cost)
+}
+
+// WaitForDebts blocks a heavy caller until its connection has paid what Charge has added. It never refuses.
+func (c *Controller) WaitForDebts(ctx context.Context, getCaller func() Caller) {
+	if c.gates[HeavyReads].waitingCount.Load() > 0 {
+		c.payForRead(ctx, getCaller(), 1)
+	}
+}
+
+func (c *Controller) payForRead(ctx context.Context, caller Caller, cost int64) (hasWaited bool) {
+	demand := Demand{HeavyReads: cost}
+	if c.Classify(caller, &demand); c.TryAdmit(&demand) {
 		return false
 	}
 	isPaid := make(chan struct{})
-	c.advance(newDebt(ctx, m.caller, demand, func(error) { close(isPaid) }))
+	c.advance(newDebt(ctx, caller, demand, func(error) { close(isPaid) }))
 	<-isPaid
 	return true
 }
