@@ -41,6 +41,8 @@ type follower struct {
 	mirror  *state.Mirror
 	upload  *seedUpload
 	changes clientv3.WatchChan
+	// cancelWatch ends changes.
+	cancelWatch context.CancelFunc
 	// permissions are those of the last snapshot.
 	permissions   *auth.State
 	unstagedBytes int
@@ -87,12 +89,16 @@ func (f *follower) followUntilCutOver(ctx context.Context) (final sourceStatus, 
 	if err != nil {
 		return final, err
 	}
-	f.changes = f.Source.Client.Watch(clientv3.WithRequireLeader(ctx), "\x00", clientv3.WithFromKey(), clientv3.WithRev(revision+1), clientv3.WithFragment())
+	f.startWatch(ctx, revision)
 	machine, err := f.loadSnapshot(ctx)
 	if err != nil {
 		return final, err
 	}
 	defer func() { err = errors.Join(err, machine.Close()) }()
+	// The snapshot is one member's local state, which can be behind the revision that another member reported.
+	if snapshotRevision := f.mirror.GetStats().Revision; snapshotRevision < revision {
+		f.startWatch(ctx, snapshotRevision)
+	}
 	f.upload = newSeedUpload(f.Options, machine)
 	// The second round uploads what has arrived during the first, which is the long one.
 	for range 2 {
@@ -160,25 +166,6 @@ func (f *follower) loadSnapshot(ctx context.Context) (machine *state.Machine, er
 		return nil, errors.Join(err, machine.Close())
 	}
 	return machine, err
-}
-
-func (f *follower) applyResponse(ctx context.Context, response clientv3.WatchResponse, isOpen bool) error {
-	if err := errors.Join(ctx.Err(), response.Err()); err != nil {
-		return fmt.Errorf("watch etcd after revision %d: %w", f.mirror.GetStats().Revision, err)
-	} else if !isOpen {
-		return errors.New("etcd has closed the watch")
-	}
-	var events []*mvccpb.Event
-	appliedRevision := f.mirror.GetStats().Revision
-	for _, event := range response.Events {
-		if event.Kv.ModRevision > appliedRevision { // The snapshot has the others.
-			events = append(events, event)
-		}
-	}
-	if len(events) == 0 {
-		return nil
-	}
-	return f.applyEvents(events)
 }
 
 func (f *follower) applyEvents(events []*mvccpb.Event) error {

@@ -97,18 +97,34 @@ func (e Etcd) readStatus(ctx context.Context) (result sourceStatus, err error) {
 }
 
 // listLeases asks a member that has just answered a linearizable read, because etcd lists leases without one.
-func (e Etcd) listLeases(ctx context.Context) (leases []clientv3.LeaseStatus, err error) {
-	for _, endpoint := range e.Client.Endpoints() {
-		if leases, err = e.listLeasesOf(ctx, endpoint); err == nil {
-			break
-		}
+// It asks all members at once, so that a dead one does not lengthen the cut-over.
+func (e Etcd) listLeases(ctx context.Context) ([]clientv3.LeaseStatus, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		leases []clientv3.LeaseStatus
+		err    error
 	}
-	return leases, err
+	endpoints := e.Client.Endpoints()
+	results := make(chan result, len(endpoints))
+	for _, endpoint := range endpoints {
+		go func() {
+			leases, err := e.listLeasesOf(ctx, endpoint)
+			results <- result{leases, err}
+		}()
+	}
+	var err error
+	for range endpoints {
+		answer := <-results
+		if answer.err == nil {
+			return answer.leases, nil
+		}
+		err = errors.Join(err, answer.err)
+	}
+	return nil, err
 }
 
 func (e Etcd) listLeasesOf(ctx context.Context, endpoint string) ([]clientv3.LeaseStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, etcdTimeout/time.Duration(len(e.Client.Endpoints())))
-	defer cancel()
 	conn, err := e.Client.Dial(endpoint)
 	if err != nil {
 		return nil, err
