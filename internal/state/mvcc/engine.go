@@ -86,6 +86,12 @@ var deterministicLimits = limits{
 	preloadStepKeys: 16, hashTaskBuckets: 2, maxMetadataBytes: 512 << 20, maxSkippedKeys: 3,
 }
 
+// getCompactionConcurrency leaves half of the processors to requests, because a compaction keeps one until the
+// runtime preempts it. Up to that it is generous: blob rewrites run only in a slot that no other compaction needs.
+func getCompactionConcurrency() (lower, upper int) {
+	return min(getScanWorkerCount(), 3), min(getScanWorkerCount(), 4)
+}
+
 func (s *Store) buildPebbleOptions() *pebble.Options {
 	s.memtables = s.selectMemtableLimits()
 	fileSystem := &engineFS{FS: s.options.FS, store: s}
@@ -104,12 +110,11 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       s.limits.compactionThreshold,
 		// A level's size includes the values that it references, so this is about 8 million rows.
-		LBaseMaxBytes:       4 << 30,
-		FlushSplitBytes:     1 << 40,
-		MaxOpenFiles:        budget.GetDescriptors().TableCount,
-		MaxManifestFileSize: 16 << 20,
-		// Blob rewrites run only in a slot that no other compaction needs.
-		CompactionConcurrencyRange: func() (int, int) { return 3, 4 },
+		LBaseMaxBytes:              4 << 30,
+		FlushSplitBytes:            1 << 40,
+		MaxOpenFiles:               budget.GetDescriptors().TableCount,
+		MaxManifestFileSize:        16 << 20,
+		CompactionConcurrencyRange: getCompactionConcurrency,
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.noteBackgroundError,
 			// Pebble repeats a failed rewrite at once, and reports it nowhere else.
