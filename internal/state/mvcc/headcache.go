@@ -265,12 +265,12 @@ func (c *headCache) isUpdatedSince(key fingerprint, ticket uint64) bool {
 func (c *headCache) fill(key fingerprint, loaded *head, ticket uint64) {
 	shard := c.lockShard(key)
 	defer shard.mutex.Unlock()
-	set, index := shard.findSlot(key)
-	if index >= 0 {
+	switch set, index := shard.findSlot(key); {
+	case index >= 0:
 		shard.completeSlot(&set.slots[index], &loaded.version)
-	} else if shard.getSet(key.setHash, 0).lastUpdate <= ticket && loaded.number <= math.MaxUint32 {
+	case shard.getSet(key.setHash, 0).lastUpdate <= ticket && loaded.number <= math.MaxUint32:
 		shard.completeSlot(c.insertSlot(shard, key.tag, newHeadSlot(key, loaded)), &loaded.version)
-	} else if loaded.revision != 0 {
+	case loaded.revision != 0:
 		shard.recordLoss(key.setHash)
 	}
 }
