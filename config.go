@@ -108,7 +108,7 @@ type APIConfig struct {
 
 // DefaultConfig returns the defaults of `tailrace serve`.
 func DefaultConfig() Config {
-	defaults := member.DefaultConfig(version)
+	defaults := member.DefaultConfig(Version())
 	return Config{
 		ListenPeerURL:        defaults.ListenPeerURL,
 		PutBudget:            defaults.Tuning.PutBudget,
@@ -140,7 +140,7 @@ func (c *Config) getLogger() *slog.Logger { return cmp.Or(c.Logger, slog.Default
 
 func (c *Config) buildMemberConfig() member.Config {
 	return member.Config{
-		Version: version, DataDirectory: c.DataDirectory, Name: c.Name, Zone: c.Zone,
+		Version: Version(), DataDirectory: c.DataDirectory, Name: c.Name, Zone: c.Zone,
 		ListenPeerURL: c.ListenPeerURL, AdvertisePeerURL: c.AdvertisePeerURL,
 		MemoryMiB: c.MemoryMiB, CacheMiB: c.CacheMiB,
 		Tuning:       log.Tuning{PutBudget: c.PutBudget},

@@ -12,14 +12,12 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/nilvane/tailrace/internal/base/release"
 	"github.com/nilvane/tailrace/internal/member"
 )
 
-// version names the release that this source tree is or precedes. Release builds set it with -ldflags -X.
-var version = "v0.2.0-dev"
-
 // Version returns the release, as `tailrace version` and `tailrace status` show it.
-func Version() string { return version }
+func Version() string { return release.Version }
 
 // Run runs a member until ctx ends, then stops it gracefully and returns nil.
 // It returns an error if the member cannot start, or has to stop by itself.

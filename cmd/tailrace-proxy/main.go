@@ -3,18 +3,14 @@
 package main
 
 import (
-	"cmp"
-
 	"github.com/nilvane/tailrace/internal/base/commandline"
+	"github.com/nilvane/tailrace/internal/base/release"
 	"github.com/nilvane/tailrace/internal/proxy"
 )
 
-// releaseVersion is set by release builds, with -ldflags "-X main.releaseVersion=...".
-var releaseVersion string
-
 func main() {
 	root := proxy.NewCommand()
-	root.Use, root.Version = "tailrace-proxy", "tailrace-proxy "+cmp.Or(releaseVersion, "(devel)")
+	root.Use, root.Version = "tailrace-proxy", "tailrace-proxy "+release.Version
 	commandline.ConfigureRoot(root)
 	commandline.ExecuteRoot(root)
 }
