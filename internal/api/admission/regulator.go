@@ -255,7 +255,8 @@ func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
 	throughput, _ = r.serving.getThroughput()
 	// All the processor time counts as that of the calls, so this estimate errs on the low side.
 	r.processorCapacity.observe(throughput/min(max(utilization, 1e-3), 1), r.inputQueue.age > maxBottleneckDelay)
-	r.linkCapacity.observe(throughput, r.linkQueue.age > maxBottleneckDelay)
+	// Until the link's queue shows, all that is admitted seems to pass it, so this estimate starts too high.
+	r.linkCapacity.observe(throughput, r.linkQueue.age > 2*maxBatchingDelay)
 	share := guaranteedShare + weight*(batchingShare-guaranteedShare)
 	g.setRate(now, r.serving.adjustRate(delay.threshold, onsetTime, share*float64(*capacity)))
 }
