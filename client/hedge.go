@@ -168,6 +168,8 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		}()
 		return c
 	}
+	// The first copy owns response from its start, and even ProtoReflect reads it.
+	responseType := response.ProtoReflect().Type()
 	first := startCopy(&callCopy{selection: selection{avoided: avoided, allowsTrial: avoided == nil}, response: response})
 	delay := h.getDelay(kind)
 	hedgeTimer := time.NewTimer(delay)
@@ -180,7 +182,7 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 			isSilent, signal := first.health.Load().getSilence()
 			if h.takeCredit(kind, isSilent, time.Since(first.startTime) >= delay+delay/2) {
 				hedgeTimer.Stop()
-				startCopy(&callCopy{selection: selection{avoided: first.health.Load()}, response: response.ProtoReflect().New().Interface()})
+				startCopy(&callCopy{selection: selection{avoided: first.health.Load()}, response: responseType.New().Interface()})
 				return
 			}
 			if !isSilent {
