@@ -25,7 +25,9 @@ type collector struct {
 	wholeCount int
 	// isBeforeLargeRevision is set if span ends because the next revision exceeds Options.MaxWholeBytes.
 	isBeforeLargeRevision bool
-	err                   error
+	// hasRead is set once collect has read the store, and not only what other streams hold.
+	hasRead bool
+	err     error
 	// expansions and page keep their events shared until the response is sent.
 	expansions []*expansion
 	page       *historyPage
@@ -98,6 +100,7 @@ func (c *collector) addDeletion(e entry, keys keyRange) bool {
 			return false
 		}
 		defer release()
+		c.hasRead = true
 	}
 	expanded, err := e.event.deletion.expand(c.hub, expansionKey{keys, c.options.includesPrevKV(e.revision)})
 	if err != nil {
@@ -116,7 +119,7 @@ func (c *collector) addDeletion(e entry, keys keyRange) bool {
 }
 
 func (c *collector) collectHistory(ctx context.Context, key historyKey) (err error) {
-	if c.page, err = c.hub.loadHistoryPage(ctx, key, c.span); err != nil {
+	if c.page, c.hasRead, err = c.hub.loadHistoryPage(ctx, key, c.span); err != nil {
 		return err
 	}
 	c.events = append(c.events, c.page.selectEvents(c.span)...)

@@ -95,7 +95,12 @@ func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (re
 		return revisionSpan{}, err
 	}
 	rest = revisionSpan{first: c.span.last + 1, last: span.last}
-	if err = s.sendEvents(w, c.events, c.span.last, false); err == nil && c.isBeforeLargeRevision {
+	release := func() {}
+	if c.hasRead {
+		release = s.holdEvents(c.events)
+	}
+	err = s.sendEvents(w, c.events, c.span.last, false)
+	if release(); err == nil && c.isBeforeLargeRevision {
 		err = s.deliverLargeRevision(ctx, w, rest.first)
 		if rest.first++; w.isStopped {
 			rest = revisionSpan{}

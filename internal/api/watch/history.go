@@ -13,7 +13,7 @@ import (
 )
 
 // reserveRead waits until the connection of ctx has memory for one read of the
-// store, and then for a slot. The transport charges what the read returns.
+// store, and then for a slot. stream.holdEvents charges what the read returns.
 func (h *Hub) reserveRead(ctx context.Context) (release func(), err error) {
 	account, byteCount := &budget.GetClient(ctx).Responses, int64(h.options.MaxWholeBytes)
 	if err := account.Reserve(ctx, byteCount); err != nil {
@@ -29,6 +29,14 @@ func (h *Hub) reserveRead(ctx context.Context) (release func(), err error) {
 		account.Release(byteCount)
 		return nil, context.Cause(ctx)
 	}
+}
+
+// holdEvents charges for events that the stream has read under reserveRead, because Connection.Send may wait
+// before the transport charges them. The stream must not wait for memory until it calls release.
+func (s *stream) holdEvents(events mem.BufferSlice) (release func()) {
+	byteCount := int64(events.Len())
+	s.client.Responses.Charge(byteCount)
+	return func() { s.client.Responses.Release(byteCount) }
 }
 
 // readHistory completes query with keys and options, and returns the events that options selects, with their encodings.

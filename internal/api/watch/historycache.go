@@ -126,26 +126,27 @@ func (c *historyCache) forgetPage(key historyKey, reference pageReference) {
 
 // loadHistoryPage returns a page that starts at or before span.first. It holds that
 // revision too, unless that is a large one.
-func (h *Hub) loadHistoryPage(ctx context.Context, key historyKey, span revisionSpan) (*historyPage, error) {
+func (h *Hub) loadHistoryPage(ctx context.Context, key historyKey, span revisionSpan) (_ *historyPage, hasRead bool, _ error) {
 	for {
 		// The outcome must not depend on what is cached.
 		if span.first < h.store.CompactedRevision() {
-			return nil, mvcc.ErrCompacted
+			return nil, false, mvcc.ErrCompacted
 		}
 		page, loaded, _ := h.history.findPage(key, span, false)
 		if page == nil && loaded == nil {
 			var err error
 			if page, loaded, err = h.readHistoryPage(ctx, key, span); err != nil {
-				return nil, err
+				return nil, false, err
 			}
+			hasRead = page != nil
 		}
 		if page != nil {
-			return page, nil
+			return page, hasRead, nil
 		}
 		select {
 		case <-loaded:
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return nil, false, context.Cause(ctx)
 		}
 	}
 }

@@ -158,12 +158,13 @@ func (s *stream) deliverLargeRevision(ctx context.Context, w *watcher, revision 
 		}
 		isFirst := sentBytes == 0
 		sentBytes += record.byteCount
+		release := s.holdEvents(page.events)
 		if w.options.fragment {
 			err = s.sendEvents(w, page.events, revision, sentBytes < totalBytes)
 		} else if len(page.events) > 0 {
 			err = s.sendPart(w, page.events, revision, responsePart{totalEventBytes: totalBytes, continues: !isFirst, hasNext: sentBytes < totalBytes})
 		}
-		if err != nil {
+		if release(); err != nil {
 			return err
 		}
 	}
