@@ -18,6 +18,8 @@ const (
 	maxCountedKeys = 1024
 	// rangeOperationCount is the number of puts that apply does in the time of one comparison, read or deletion of a range.
 	rangeOperationCount = 16
+	// jsonCostFactor is the time that a byte takes as JSON, relative to protobuf.
+	jsonCostFactor = 4
 	// commandOverheadBytes is about the size of a command in the log, without its keys and values.
 	commandOverheadBytes = 32
 )
@@ -44,6 +46,13 @@ func (s *Server) chargeRead(ctx context.Context, result response) {
 // waitForReadDebts precedes a read that may be large. Thousands may have been admitted before the first of them was charged.
 func (s *Server) waitForReadDebts(ctx context.Context) {
 	s.admission.WaitForDebts(ctx, func() admission.Caller { return s.getCaller(ctx) })
+}
+
+// payForJSON delays a caller whose conversions exceed its share.
+func (s *Server) payForJSON(ctx context.Context, byteCount int64) {
+	if s.admission.NewMeter(s.getCaller(ctx)).Pay(ctx, jsonCostFactor*byteCount) {
+		s.recordThrottling(ctx, nil)
+	}
 }
 
 func getResponseCost(result response) (cost int64) {

@@ -27,8 +27,11 @@ func (s *adminService) GetUsage(ctx context.Context, request *adminpb.UsageReque
 	if _, err := s.authorize(ctx, (*auth.State).CheckAdmin); err != nil {
 		return nil, err
 	}
-	report := s.usage.BuildReport(time.Now(), int(cmp.Or(request.PrefixDepth, usage.DefaultPrefixDepth)))
-	return adminpb.NewUsageResponse(s.memberID, report, usageRowCount), nil
+	depth := min(cmp.Or(request.PrefixDepth, usage.DefaultPrefixDepth), usage.MaxPrefixDepth)
+	response, err := s.usageResponses.getResult(ctx, depth, func() *adminpb.UsageResponse {
+		return adminpb.NewUsageResponse(s.memberID, s.usage.BuildReport(time.Now(), int(depth)), usageRowCount)
+	})
+	return response, err
 }
 
 // runUsageWindows ages the usage, and renews the budget of the slow-request log, until ctx ends.

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/state/auth"
@@ -25,14 +26,22 @@ func (s *historyService) ListOrigins(ctx context.Context, request *adminpb.Origi
 	// Apply records an entry's origins before it publishes the revision, so the list covers this one.
 	response := &adminpb.OriginsResponse{Revision: s.state.Revision()}
 	limit := min(cmp.Or(request.Limit, maxOriginsPageLength), maxOriginsPageLength)
-	entries, isComplete := s.state.ListOrigins(request.AfterRevision, request.AfterDate, int(limit))
-	if !isComplete {
-		return nil, errOriginsForgotten
+	// A page has about 1 MiB, so it fits in the first reservation.
+	err := runRead(ctx, func(int64) error {
+		entries, isComplete := s.state.ListOrigins(request.AfterRevision, request.AfterDate, int(limit))
+		if !isComplete {
+			return errOriginsForgotten
+		}
+		for _, entry := range entries {
+			response.Entries = append(response.Entries, &adminpb.EntryOrigins{
+				Position: entry.Position, Date: entry.Date, BaseRevision: entry.BaseRevision, LastRevision: entry.LastRevision, RevisionCounts: entry.RevisionCounts,
+			})
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	for _, entry := range entries {
-		response.Entries = append(response.Entries, &adminpb.EntryOrigins{
-			Position: entry.Position, Date: entry.Date, BaseRevision: entry.BaseRevision, LastRevision: entry.LastRevision, RevisionCounts: entry.RevisionCounts,
-		})
-	}
+	s.admission.Charge(s.getCaller(ctx), getScanCost(len(response.Entries))+int64(proto.Size(response)))
 	return response, nil
 }

@@ -83,8 +83,9 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 		l.Close()
 		return nil, err
 	}
-	l.serveHTTP(l.monitoring, gateway.AccessControl{Origins: config.CORSOrigins}.Wrap(l.newMonitoringMux(options.MetricsHandler)))
-	l.clientHandler = config.getAccessControl().Wrap(l.newClientMux(options.MetricsHandler))
+	metricsHandler := shareScrapes(options.MetricsHandler)
+	l.serveHTTP(l.monitoring, gateway.AccessControl{Origins: config.CORSOrigins}.Wrap(l.newMonitoringMux(metricsHandler)))
+	l.clientHandler = config.getAccessControl().Wrap(l.newClientMux(metricsHandler))
 	if l.serveHTTP(l.httpClients, l.clientHandler); len(config.ListenHTTPURLs) > 0 {
 		l.clientHandler = http.NotFoundHandler()
 	}

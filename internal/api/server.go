@@ -95,7 +95,8 @@ type Server struct {
 	tokens  *tokenCache
 	waiting waitingCalls
 
-	usage *usage.Recorder
+	usage          *usage.Recorder
+	usageResponses *sharedResults[uint32, *adminpb.UsageResponse]
 	// slowCallCount counts the slow calls in the present window of usage.
 	slowCallCount atomic.Int64
 
@@ -137,6 +138,8 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.drainCtx, s.drain = context.WithCancel(context.Background())
 	s.abortCtx, s.abort = context.WithCancel(context.Background())
 	s.gateway = gateway.New(codec{}, maxJSONMessageBytes, metadataKeys)
+	s.gateway.SetPaceFunc(s.payForJSON)
+	s.usageResponses = newSharedResults[uint32, *adminpb.UsageResponse]()
 	s.grpc = transport.New(transport.Config{
 		TakeClient: l.clients.TakeClient, RequestRefusal: errTooManyRequests, StreamRefusal: errNoStreamMemory, MetadataKeys: metadataKeys,
 		Codec: codec{}, MaxMessageBytes: maxMessageBytes, MaxStreams: l.config.getMaxStreams(), IsStalled: s.waiting.stall.isStalled, HandshakeTimeout: httpHeaderTimeout,

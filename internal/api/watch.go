@@ -36,8 +36,9 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	defer cancel(nil)
 	message := new(watchMessage) // SendMsg does not retain it.
 	meter := s.server.admission.NewMeter(s.server.getCaller(ctx))
+	requestMeter := s.server.admission.NewMeter(s.server.getCaller(ctx))
 	return s.server.hub.Serve(ctx, watch.Connection{
-		Requests: receiveRequests(ctx, cancel, func() (*pb.WatchRequest, error) { return s.receiveRequest(ctx, stream) }),
+		Requests: receiveRequests(ctx, cancel, func() (*pb.WatchRequest, error) { return s.receiveRequest(ctx, stream, requestMeter) }),
 		Send: func(response *watch.Response) error {
 			if _, byteCount := response.MeasureEvents(); meter.Pay(ctx, getWatchResponseCost(byteCount)) {
 				s.server.recordThrottling(ctx, nil)
@@ -52,11 +53,13 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	})
 }
 
-// receiveRequest paces the creation of watches. The stream's present watches deliver meanwhile.
-func (s *watchService) receiveRequest(ctx context.Context, stream pb.Watch_WatchServer) (*pb.WatchRequest, error) {
+// receiveRequest paces the creation of watches, and other requests as reads. The stream's present watches deliver meanwhile.
+func (s *watchService) receiveRequest(ctx context.Context, stream pb.Watch_WatchServer, meter *admission.Meter) (*pb.WatchRequest, error) {
 	request, err := stream.Recv()
 	if err == nil && request.GetCreateRequest() != nil {
 		err = s.server.waitForAdmission(ctx, admission.Demand{admission.WatchCreations: admission.WatchCreationCost})
+	} else if err == nil && meter.Pay(ctx, getWatchResponseCost(0)) {
+		s.server.recordThrottling(ctx, nil)
 	}
 	return request, err
 }

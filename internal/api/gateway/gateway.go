@@ -11,12 +11,14 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/gorilla/websocket"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/genproto/googleapis/api/annotations"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -45,6 +47,8 @@ type Gateway struct {
 	maxMessageBytes int64
 	metadataKeys    []string
 	routes          map[string]route
+	conversionSlots *semaphore.Weighted
+	pace            PaceFunc // nil without SetPaceFunc
 }
 
 // route is one method. Either unary or stream is set.
@@ -65,7 +69,10 @@ type Codec interface {
 // limits the JSON text of one request message. Handlers see only the metadata
 // with the lowercase metadataKeys.
 func New(codec Codec, maxMessageBytes int64, metadataKeys []string) *Gateway {
-	return &Gateway{codec: codec, maxMessageBytes: maxMessageBytes, metadataKeys: metadataKeys, routes: map[string]route{}}
+	return &Gateway{
+		codec: codec, maxMessageBytes: maxMessageBytes, metadataKeys: metadataKeys, routes: map[string]route{},
+		conversionSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+	}
 }
 
 // RegisterService adds the paths in the google.api.http options of a service.
@@ -137,21 +144,21 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, t
 		g.serveStream(ctx, transfer, target)
 		return
 	}
-	response, err := target.unary(target.service, ctx, func(message any) error { return g.readBody(transfer, message) }, nil)
+	var text []byte
+	response, err := target.unary(target.service, ctx, func(message any) error { return g.readBody(ctx, transfer, message) }, nil)
 	if err == nil {
-		err = g.encodeResponse(response, target.responseType, func(text []byte) error {
-			writer.Header().Set("Content-Type", contentType)
-			_ = transfer.write(text) // An error cannot reach a client that is gone.
-			return nil
-		})
+		text, err = g.encodeResponse(ctx, transfer, response, target.responseType)
 	}
 	if err != nil {
 		WriteError(writer, err)
+		return
 	}
+	writer.Header().Set("Content-Type", contentType)
+	_ = transfer.write(text) // An error cannot reach a client that is gone.
 }
 
 // readBody decodes a body that holds at most one message.
-func (g *Gateway) readBody(transfer *transfer, message any) error {
+func (g *Gateway) readBody(ctx context.Context, transfer *transfer, message any) error {
 	controller := transfer.controller
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
 	text, err := io.ReadAll(http.MaxBytesReader(transfer.writer, io.NopCloser(transfer), g.maxMessageBytes))
@@ -166,7 +173,7 @@ func (g *Gateway) readBody(transfer *transfer, message any) error {
 		return status.Errorf(codes.InvalidArgument, "read the request body: %v", err)
 	}
 	_ = controller.SetReadDeadline(time.Time{}) // The call itself may wait, as Lock does.
-	return decodeRequest(text, message)
+	return g.decodeWithinBudget(ctx, transfer, text, message)
 }
 
 // newCallContext empties request.Header, which a stream would otherwise retain.

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"net/http"
 	"regexp"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -30,25 +32,40 @@ func decodeRequest(text []byte, message any) error {
 	return nil
 }
 
-// encodeResponse passes the JSON text of response to write.
-func (g *Gateway) encodeResponse(response any, responseType protoreflect.MessageType, write func(text []byte) error) error {
+// encodeResponse returns the JSON text of response.
+func (g *Gateway) encodeResponse(ctx context.Context, t *transfer, response any, responseType protoreflect.MessageType) (text []byte, err error) {
+	var encoded mem.BufferSlice
+	var byteCount int
 	message, isMessage := response.(proto.Message)
-	if !isMessage {
-		encoded, err := g.codec.Marshal(response)
-		if err != nil {
-			return err
+	if isMessage {
+		// The response to a write exists before its size is known, so nothing has reserved its memory.
+		byteCount = proto.Size(message)
+		t.client.Responses.Charge(int64(byteCount))
+		defer t.client.Responses.Release(int64(byteCount))
+	} else {
+		if encoded, err = g.codec.Marshal(response); err != nil {
+			return nil, err
 		}
-		message = responseType.New().Interface()
-		err = proto.Unmarshal(encoded.Materialize(), message)
-		if encoded.Free(); err != nil {
-			return err
-		}
+		defer encoded.Free()
+		message, byteCount = responseType.New().Interface(), encoded.Len()
 	}
-	text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
-	if err != nil {
+	if err := t.checkOverdraft(); err != nil {
+		return nil, err
+	}
+	err = g.runConversion(ctx, &t.pacer, byteCount, func() (err error) {
+		if err := t.checkOverdraft(); err != nil { // Others may have charged the pool during the wait.
+			return err
+		}
+		if !isMessage {
+			if err := proto.Unmarshal(encoded.Materialize(), message); err != nil {
+				return err
+			}
+		}
+		text, err = protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
+		text = removeSpaces(text)
 		return err
-	}
-	return write(removeSpaces(text))
+	})
+	return text, err
 }
 
 // removeSpaces removes in place the spaces that protojson inserts between the tokens of text, which vary by build.

@@ -98,7 +98,7 @@ func (s *httpStream) RecvMsg(message any) error {
 	}
 	if !s.route.stream.ClientStreams {
 		s.receiveErr = io.EOF
-		return s.gateway.readBody(s.transfer, message)
+		return s.gateway.readBody(s.ctx, s.transfer, message)
 	}
 	s.body.N = s.gateway.maxMessageBytes
 	var text json.RawMessage
@@ -106,7 +106,7 @@ func (s *httpStream) RecvMsg(message any) error {
 	s.endMessage()
 	switch {
 	case err == nil:
-		s.receiveErr = decodeRequest(text, message)
+		s.receiveErr = s.gateway.decodeWithinBudget(s.ctx, s.transfer, text, message)
 		if len(text) > maxRetainedBufferBytes {
 			// A new decoder drops the buffer, which has grown to the size of the message.
 			buffered, _ := io.ReadAll(s.decoder.Buffered()) // It is in memory.
@@ -127,28 +127,30 @@ func (s *httpStream) RecvMsg(message any) error {
 }
 
 func (s *httpStream) SendMsg(message any) error {
-	return s.gateway.encodeResponse(message, s.route.responseType, func(text []byte) error {
-		s.sendMutex.Lock()
-		defer s.sendMutex.Unlock()
-		if s.isFinished {
-			return io.ErrClosedPipe
+	text, err := s.gateway.encodeResponse(s.ctx, s.transfer, message, s.route.responseType)
+	if err != nil {
+		return err
+	}
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	if s.isFinished {
+		return io.ErrClosedPipe
+	}
+	s.hasSent = true
+	prefix, suffix := `{"result":`, "}\n"
+	if part, ok := message.(MessagePart); ok {
+		if part.GetMessageLength() == 0 {
+			prefix, text = ",", text[bytes.IndexByte(text, '[')+1:]
 		}
-		s.hasSent = true
-		prefix, suffix := `{"result":`, "}\n"
-		if part, ok := message.(MessagePart); ok {
-			if part.GetMessageLength() == 0 {
-				prefix, text = ",", text[bytes.IndexByte(text, '[')+1:]
-			}
-			if !part.IsLastPart() {
-				suffix, text = "", bytes.TrimSuffix(text, []byte("]}"))
-			}
+		if !part.IsLastPart() {
+			suffix, text = "", bytes.TrimSuffix(text, []byte("]}"))
 		}
-		// One write makes one HTTP chunk, which some clients parse as one message.
-		if err := s.write(slices.Concat([]byte(prefix), text, []byte(suffix))); err != nil {
-			return err
-		}
-		return s.controller.Flush()
-	})
+	}
+	// One write makes one HTTP chunk, which some clients parse as one message.
+	if err := s.write(slices.Concat([]byte(prefix), text, []byte(suffix))); err != nil {
+		return err
+	}
+	return s.controller.Flush()
 }
 
 func (s *httpStream) Context() context.Context { return s.ctx }

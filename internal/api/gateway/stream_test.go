@@ -22,7 +22,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add([]byte(`{"progress_request":{}}{"create_request":`))
 	f.Add(bytes.Repeat([]byte("["), 1000))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		stream := &httpStream{transfer: newTransfer(budget.GetClient(t.Context()), httptest.NewRecorder(), nil),
+		stream := &httpStream{ctx: t.Context(), transfer: newTransfer(budget.GetClient(t.Context()), httptest.NewRecorder(), nil),
 			gateway: New(nil, 256, nil), route: route{stream: grpc.StreamDesc{ClientStreams: true}},
 			body: io.LimitedReader{R: bytes.NewReader(body)},
 		}

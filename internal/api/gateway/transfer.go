@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/base/budget"
 )
@@ -20,7 +22,11 @@ const (
 	stallCheckInterval = 250 * time.Millisecond
 )
 
-var errNoMemory = rpctypes.ErrGRPCRequestTooManyRequests
+var (
+	errNoMemory = rpctypes.ErrGRPCRequestTooManyRequests
+	// errResponseDropped is Internal, so that clients do not repeat a write.
+	errResponseDropped = status.Error(codes.Internal, "tailrace: the member has no memory for the response; if the call is a write, it has taken effect")
+)
 
 // transfer charges the messages of one HTTP exchange to its connection, and
 // interrupts one that stalls while others need the memory. One goroutine may
@@ -30,6 +36,7 @@ type transfer struct {
 	writer     http.ResponseWriter
 	controller *http.ResponseController
 	source     io.Reader
+	pacer      pacer
 
 	// inputBytes is the charge for requests, and messageBytes what has arrived of the current one.
 	inputBytes, messageBytes int64
@@ -43,16 +50,33 @@ func newTransfer(client *budget.Client, writer http.ResponseWriter, body io.Read
 // Read reads the request body.
 func (t *transfer) Read(buffer []byte) (int, error) {
 	count, err := t.source.Read(buffer)
-	if !t.client.Requests.TryCharge(requestCopyCount * int64(count)) {
+	if !t.chargeInput(requestCopyCount * int64(count)) {
 		return 0, errNoMemory
 	}
-	t.inputBytes += requestCopyCount * int64(count)
 	if t.messageBytes += int64(count); t.inputStall != nil {
 		t.inputStall.addBytes(count)
 	} else if t.messageBytes >= minWatchedBytes {
 		t.inputStall = t.startStallTimer(&t.client.Requests, t.controller.SetReadDeadline)
 	}
 	return count, err
+}
+
+// chargeInput reports whether byteCount fits. The charge lasts until releaseInput.
+func (t *transfer) chargeInput(byteCount int64) bool {
+	if !t.client.Requests.TryCharge(byteCount) {
+		return false
+	}
+	t.inputBytes += byteCount
+	return true
+}
+
+// checkOverdraft ends a call whose response would add to a pool that is far past its capacity, as the gRPC transport does.
+func (t *transfer) checkOverdraft() error {
+	if t.client.Responses.IsOverdrawn() {
+		t.client.CountReset()
+		return errResponseDropped
+	}
+	return nil
 }
 
 // endMessage follows the last Read of a request message.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,6 +17,7 @@ const (
 	tokenProtocol   = "Bearer"
 	tokenCookieName = "token"
 	closeTimeout    = time.Second
+	copyBufferBytes = 4 << 10
 )
 
 // upgrader leaves the origin to AccessControl.
@@ -37,10 +37,16 @@ func (g *Gateway) serveWebSocket(writer http.ResponseWriter, request *http.Reque
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	body, bodyWriter := io.Pipe()
+	// Empty messages and control frames take time too, and never reach the decoder.
+	var framePacer pacer
+	paceFrame := func() { g.paceMessage(ctx, &framePacer, 0) }
+	answerPing := conn.PingHandler()
+	conn.SetPingHandler(func(data string) error { paceFrame(); return answerPing(data) })
+	conn.SetPongHandler(func(string) error { paceFrame(); return nil })
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		defer cancel()
-		bodyWriter.CloseWithError(copyMessages(conn, bodyWriter, target.stream.ClientStreams))
+		bodyWriter.CloseWithError(copyMessages(conn, bodyWriter, target.stream.ClientStreams, paceFrame))
 	})
 	exchange := &webSocketExchange{conn: conn, header: http.Header{}, bodyWriter: bodyWriter}
 	request = request.WithContext(ctx)
@@ -58,14 +64,17 @@ func (g *Gateway) serveWebSocket(writer http.ResponseWriter, request *http.Reque
 }
 
 // copyMessages returns when the connection ends. Unless isStream is set, the first message is the whole body.
-func copyMessages(conn *websocket.Conn, body *io.PipeWriter, isStream bool) error {
+func copyMessages(conn *websocket.Conn, body *io.PipeWriter, isStream bool, paceFrame func()) error {
+	buffer := make([]byte, copyBufferBytes)
 	for {
+		paceFrame()
 		_, message, err := conn.NextReader()
 		if err != nil {
 			return err
 		}
 		// NextReader repeats an error of the connection, and skips what a closed body has not taken.
-		_, _ = io.Copy(body, io.MultiReader(message, strings.NewReader("\n")))
+		_, _ = io.CopyBuffer(body, message, buffer)
+		_, _ = io.WriteString(body, "\n")
 		if !isStream {
 			body.Close()
 		}

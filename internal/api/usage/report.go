@@ -12,6 +12,9 @@ import (
 // DefaultPrefixDepth is the number of directories by which keys are grouped.
 const DefaultPrefixDepth = 2
 
+// MaxPrefixDepth covers every directory of a sampled key.
+const MaxPrefixDepth = maxNameBytes
+
 // Measure is a column of a report.
 type Measure int
 
