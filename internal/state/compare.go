@@ -73,6 +73,10 @@ func (q *query) evaluateCompare(compare *pb.Compare) (bool, error) {
 	if err := q.meter.reserve(work{keys: seekCost}); err != nil {
 		return false, err
 	}
+	// The scan reads a value of any size before it can reserve its cost.
+	if !isProven && needsValue(compare) && q.meter.isThrottled() {
+		return false, ErrDeferred
+	}
 	// If no key fails the comparison, it remains to see whether the range is empty.
 	holds := matchCompare(compare, nil)
 	var meterErr error
@@ -99,11 +103,25 @@ func (q *query) reserveCompareScan(cost work, isProven bool) error {
 
 // readOperand returns a result that is valid until the next call.
 func (q *query) readOperand(compare *pb.Compare, key []byte) (*mvccpb.KeyValue, error) {
+	// A deferred command pays nothing, so it must not read the value first.
+	if needsValue(compare) && q.meter.isThrottled() {
+		valueSize, err := q.getMeteredBatch().GetValueSize(key)
+		if err != nil {
+			return nil, err
+		}
+		if cost := getOperandCost(compare, valueSize); !q.meter.hasRoom(cost) {
+			return nil, q.meter.reserve(cost)
+		}
+	}
 	keyValue, err := q.reader.GetInto(q.compareBuffer, key, !needsValue(compare))
 	if err != nil {
 		return nil, err
 	}
-	return keyValue, q.meter.reserve(work{keys: lookupCost, bytes: int64(max(len(keyValue.GetValue())-len(compare.GetValue()), 0))})
+	return keyValue, q.meter.reserve(getOperandCost(compare, int64(len(keyValue.GetValue()))))
+}
+
+func getOperandCost(compare *pb.Compare, valueSize int64) work {
+	return work{keys: lookupCost, bytes: max(valueSize-int64(len(compare.GetValue())), 0)}
 }
 
 // findCounterexamples returns, for each of compares, the first key that fails it,

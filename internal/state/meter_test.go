@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -206,4 +207,31 @@ func TestCostlyWorkKeepsItsRateWhenLogTimeMovesInSteps(t *testing.T) {
 	}
 	require.InEpsilon(t, meter.entryLimit.keys*seconds*1000/repaymentMillis, totalKeys, 0.3)
 	require.Less(t, maxEntryKeys, meter.entryLimit.keys)
+}
+
+func TestDeferredComparisonReadsNoValue(t *testing.T) {
+	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
+	h.putIndexedKeys(5, strings.Repeat("v", 1<<20))
+	h.requireApplied(newPutCommand("small", "v", 0))
+	newCompareCommand := func(key []byte, rangeEnd string) command.Command {
+		request := newTxn(newPut("other", "", 0))
+		request.Compare = []*pb.Compare{{Key: key, RangeEnd: []byte(rangeEnd), Target: pb.Compare_VALUE}}
+		return command.Command{Txn: request}
+	}
+	touch := command.Command{Txn: newTouchTxn()}
+	large := newCompareCommand(touch.Txn.Success[0].GetRequestPut().Key, "")
+	h.repayDebt()
+	results := h.applyCommands(touch, large)
+	require.NoError(t, results[0].Err)
+	require.ErrorIs(t, results[1].Err, ErrDeferred)
+	require.True(t, reflect.ValueOf(h.applier.query.compareBuffer).Elem().IsZero(), "the comparison has read its key")
+
+	h.repayDebt()
+	smallRange := newCompareCommand([]byte("small"), "smalm")
+	results = h.applyCommands(touch, smallRange, newCompareCommand([]byte("small"), ""))
+	require.ErrorIs(t, results[1].Err, ErrDeferred)
+	require.NoError(t, results[2].Err)
+
+	h.repayDebt()
+	h.requireApplied(large, smallRange)
 }
