@@ -106,6 +106,20 @@ func TestDeletionStepCountsDeletedKeys(t *testing.T) {
 	require.Zero(t, testassert.RequireOK(h.Range(anonymous, newRange("key/", "key0"), 0))(t).Count)
 }
 
+func TestDeletionStepCountsTheKeysThatItsTransactionHasDeleted(t *testing.T) {
+	t.Parallel()
+	const keyCount, edgeCount = 60_000, 10_000
+	h := newDiskHarness(t)
+	h.putLeasedKeys(keyCount, 1)
+	_, _ = h.measureEntry(command.Command{Txn: newTxn(newDelete(formatIndexedKey(edgeCount), formatIndexedKey(keyCount-edgeCount)), newDelete("key/", "key0"))})
+	require.True(t, h.store.HasPendingDeletions())
+	for h.store.HasPendingDeletions() {
+		_, done := h.measureEntry()
+		require.Less(t, done.RowCount, int64(keyCount/10))
+	}
+	require.Zero(t, h.store.Stats().LiveBytes)
+}
+
 func TestDeletionStepsDoNotOverloadABusyLog(t *testing.T) {
 	t.Parallel()
 	const keyCount, rangeCount, rangeKeyCount, entryCount = 50_000, 2 * backlogDeletionCount, 256, 20

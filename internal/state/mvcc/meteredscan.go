@@ -31,11 +31,15 @@ func (b *Batch) ScanMetered(query Query, charge func(cost int64), visit func(*mv
 	visitRow := b.newVersionVisitor(query.KeysOnly, func(key []byte, v version) (bool, error) {
 		return visit(v.toKeyValue(key, query.KeysOnly)), nil
 	})
-	return b.store.fail(b.scanLiveMetered(newKeyRange(query.Key, query.End), getLastEventID(b.stats.Revision), charge, visitRow))
+	return b.store.fail(b.scanLiveMetered(newKeyRange(query.Key, query.End), getLastEventID(b.stats.Revision), charge, nil, visitRow))
 }
 
-// scanLiveMetered is scanLiveAfter with the charge of ScanMetered.
-func (b *Batch) scanLiveMetered(keys keyRange, through eventID, charge func(cost int64), visit func(*indexCursor) (bool, error)) error {
+// scanLiveMetered is scanLiveAfter with the charge of ScanMetered. visitDeleted may be nil. It gets
+// the deleted keys that the scan does not skip, which differ between members, and ends the scan as visit does.
+func (b *Batch) scanLiveMetered(
+	keys keyRange, through eventID, charge func(cost int64),
+	visitDeleted func(cursor *indexCursor, deletedRevision int64) (bool, error), visit func(*indexCursor) (bool, error),
+) error {
 	// The count tree knows only whole revisions.
 	wholeRevision := through.revision
 	if through != getLastEventID(wholeRevision) {
@@ -68,6 +72,11 @@ func (b *Batch) scanLiveMetered(keys keyRange, through eventID, charge func(cost
 			if deletedRevision == 0 {
 				finishRun()
 				return visit(cursor)
+			}
+			if visitDeleted != nil {
+				if continues, err := visitDeleted(cursor, deletedRevision); !continues || err != nil {
+					return false, err
+				}
 			}
 			if deletedRevision >= keptRevision {
 				runLength++
@@ -119,11 +128,22 @@ func (b *Batch) AdvanceDeletionsMetered(keyLimit int, visit func(*mvccpb.KeyValu
 		return 0, b.AdvanceDeletions(keyLimit, visit)
 	}
 	var deletedCost int64
+	var sameRevisionCount int
 	getKeyLimit := func() int { return keyLimit - int(deletedCost/deletedKeysPerStepKey) }
 	err = b.advanceDeletions(getKeyLimit, func(d deletion, visitKey func([]byte, *indexCursor) (bool, error)) error {
-		return b.scanLiveMetered(d.keys, b.findEventBefore(d), func(cost int64) { deletedCost += cost }, func(cursor *indexCursor) (bool, error) {
+		// The count tree cannot skip what earlier operations of d's transaction have deleted. So every
+		// member reads all of those keys, and the step may end among them.
+		visitDeleted := func(cursor *indexCursor, deletedRevision int64) (bool, error) {
+			if deletedRevision == d.revision {
+				if sameRevisionCount++; sameRevisionCount%deletedKeysPerStepKey == 0 {
+					return visitKey(decodeKey(cursor.prefix), nil)
+				}
+			}
+			return true, nil
+		}
+		return b.scanLiveMetered(d.keys, b.findEventBefore(d), func(cost int64) { deletedCost += cost }, visitDeleted, func(cursor *indexCursor) (bool, error) {
 			return visitKey(decodeKey(cursor.prefix), cursor)
 		})
 	}, visit)
-	return keyLimit - getKeyLimit(), err
+	return keyLimit - getKeyLimit() + sameRevisionCount/deletedKeysPerStepKey, err
 }

@@ -37,7 +37,7 @@ func (b *Batch) MeasureKeys(start, end []byte, maxCost int64) (liveBytes, cost i
 	if err := b.prepareScan(); err != nil {
 		return 0, 0, nil, b.store.fail(err)
 	}
-	err = b.scanLiveMetered(keys, getLastEventID(b.stats.Revision), func(deletedCost int64) { cost += deletedCost }, func(cursor *indexCursor) (bool, error) {
+	err = b.scanLiveMetered(keys, getLastEventID(b.stats.Revision), func(deletedCost int64) { cost += deletedCost }, nil, func(cursor *indexCursor) (bool, error) {
 		key := decodeKey(cursor.prefix)
 		if cost >= maxCost {
 			resumeKey = key
