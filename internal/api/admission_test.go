@@ -122,6 +122,17 @@ func TestWriteThatReturnsValuesWaitsForDebtsOfReads(t *testing.T) {
 	require.Zero(t, getWriteDemand(&command.Command{Put: &pb.PutRequest{}})[admission.HeavyReads])
 }
 
+func TestSmallWriteThatReturnsLargeValueIsHeavy(t *testing.T) {
+	f, key := startFixture(t), []byte("large")
+	testassert.RequireOK(f.backend.applyCommands(command.Command{Put: &pb.PutRequest{Key: key, Value: make([]byte, 1_200_000)}}))(t)
+	kv := pb.NewKVClient(f.dial())
+	require.NoError(t, getError(kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("small")}}},
+		{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}},
+	}})))
+	require.Greater(t, f.getGate(admission.HeavyWrites).PassedCost, int64(1<<20))
+}
+
 func TestLongReadsWaitForTheirClientsTurn(t *testing.T) {
 	f := startFixture(t)
 	puts := make([]command.Command, 5000)

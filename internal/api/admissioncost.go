@@ -109,6 +109,36 @@ func getWriteDemand(proposal *command.Command) admission.Demand {
 	return demand
 }
 
+// estimateReturnedBytes counts the large values of single keys that apply will read for the response
+// to proposal. A burst of such writes would be in the log before the first response was charged.
+func (s *Server) estimateReturnedBytes(proposal *command.Command) int64 {
+	return s.estimateValueBytes(proposal.Put.GetKey(), proposal.Put.GetPrevKv()) +
+		s.estimateValueBytes(proposal.DeleteRange.GetKey(), proposal.DeleteRange.GetPrevKv()) + s.estimateTxnBytes(proposal.Txn)
+}
+
+func (s *Server) estimateTxnBytes(request *pb.TxnRequest) (byteCount int64) {
+	if request == nil {
+		return 0
+	}
+	for _, branch := range command.GetBranches(request) {
+		for _, operation := range branch {
+			read := operation.GetRequestRange()
+			byteCount += s.estimateValueBytes(read.GetKey(), read != nil && !read.CountOnly && !read.KeysOnly) + s.estimateReturnedBytes(&command.Command{
+				Put: operation.GetRequestPut(), DeleteRange: operation.GetRequestDeleteRange(), Txn: operation.GetRequestTxn(),
+			})
+		}
+	}
+	return byteCount
+}
+
+// estimateValueBytes is within a factor of two of a size above smallResponseBytes, if the cache knows that. Otherwise it is 0.
+func (s *Server) estimateValueBytes(key []byte, isReturned bool) (byteCount int64) {
+	for bound := int64(smallResponseBytes); isReturned && s.state.Store().IsValueLarge(key, bound); bound *= 2 {
+		byteCount = bound
+	}
+	return byteCount
+}
+
 // requestSize counts the operations of a request, those of them that name a range, and their keys and values.
 type requestSize struct {
 	operationCount, rangeCount, byteCount int

@@ -37,7 +37,9 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 	w := &asyncWrite{asyncCall: call, proposal: *proposal}
 	var demand admission.Demand
 	if proposal.LeaseRenew == nil {
-		demand = getWriteDemand(proposal)
+		if demand = getWriteDemand(proposal); demand[admission.HeavyReads] > 0 {
+			demand[admission.HeavyWrites] += call.server.estimateReturnedBytes(proposal)
+		}
 	}
 	w.applyCost, w.proposal.ClientAddress = demand[admission.Apply], call.server.getRecordedAddress(call.Context, proposal)
 	w.admit(demand, admission.StoreSlots, w)

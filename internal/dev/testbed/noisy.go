@@ -60,7 +60,7 @@ func (b *bed) startNoisyClients(entry, label string, start time.Time) (runs []be
 	for index, arguments := range splitNoisyEntry(entry) {
 		name := fmt.Sprintf("noisy-%s-%d", label, index)
 		run, err := b.startBench(name, b.noisyCores, slices.Concat([]string{"noisy"}, arguments, []string{
-			"--start-time", start.Format(time.RFC3339Nano), "--duration", (b.duration + b.profileTime).String(), "--memory-limit", "1GB", "--json", b.getReportPath(name),
+			"--start-time", start.Format(time.RFC3339Nano), "--duration", (b.duration + b.profileTime).String(), "--memory-limit", "500MB", "--json", b.getReportPath(name),
 		})...)
 		if err != nil {
 			return nil, err
