@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 )
@@ -80,6 +81,15 @@ func summarizeRounds(racerCount int, rounds []round) (Race, error) {
 	return race, nil
 }
 
+// isObstructed reports whether most losers were rejected or waited for a lock. Members then use one racer,
+// so a lower latency of this race is only noise.
+func (r Race) isObstructed() bool {
+	toDuration := func(milliseconds float64) time.Duration {
+		return time.Duration(milliseconds * float64(time.Millisecond))
+	}
+	return r.RacerCount > 1 && (r.ConflictCount+r.ThrottledCount > r.ExistsCount || pacing.IsLockWait(toDuration(r.Loser.P50), toDuration(r.Winner.P99)))
+}
+
 // Estimate describes a cluster that is always busy, with the best of the measured numbers of racers.
 type Estimate struct {
 	PutBudget       int     `json:"put_budget"`
@@ -92,6 +102,9 @@ func estimateWrites(races []Race, prices inspect.Prices) (estimates []Estimate) 
 	for _, budget := range putBudgets {
 		best := Estimate{PutBudget: budget, DollarsPerMonth: prices.ComputeMonthlyCost(putsPerBudget*float64(budget), getsPerBudget*float64(budget))}
 		for _, race := range races {
+			if race.isObstructed() {
+				continue
+			}
 			interval := time.Duration(float64(race.RacerCount) / (putsPerBudget * float64(budget)) * float64(time.Second))
 			if write := simulateWrites(race.winnerLatencies, interval); best.RacerCount == 0 || write.P99 < best.Write.P99 {
 				best.RacerCount, best.Write = race.RacerCount, write

@@ -66,3 +66,17 @@ func TestEstimateRacesOnlyWhereItPays(t *testing.T) {
 	// Five racers at 940 PUT/s open a position every 5.3 ms.
 	require.InDelta(t, 50+5+2.66, estimates[3].Write.P50, 0.2)
 }
+
+func TestEstimateUsesOneRacerWhereMembersDo(t *testing.T) {
+	single := Race{RacerCount: 1, winnerLatencies: []time.Duration{80 * time.Millisecond}}
+	for name, race := range map[string]Race{
+		"409":       {ConflictCount: 4},
+		"429":       {ThrottledCount: 4},
+		"lock wait": {ExistsCount: 4, Winner: Latency{50, 50}, Loser: Latency{2000, 2000}},
+	} {
+		race.RacerCount, race.winnerLatencies = 5, []time.Duration{50 * time.Millisecond}
+		for _, estimate := range estimateWrites([]Race{single, race}, inspect.Prices{}) {
+			require.Equal(t, 1, estimate.RacerCount, name)
+		}
+	}
+}
