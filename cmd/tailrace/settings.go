@@ -40,6 +40,10 @@ func newSettingsCommand() *cobra.Command {
 			return err
 		}
 		settings := response.ApplyTo(command.Settings{})
+		// A member of release 0.1 ignores the fields that it does not know. A newer one would have refused them.
+		if settings.FeatureVersion < command.FeatureBoundedApply && update.ApplyTo(settings) != settings {
+			return fmt.Errorf("the member is of an older release, and has ignored the settings that need feature version %d (upgrade all members, and add --feature-version %[1]d)", command.FeatureBoundedApply)
+		}
 		return output.write(subcommand.OutOrStdout(), settings, func(writer io.Writer) error { return writeSettings(writer, settings) })
 	}
 	return subcommand

@@ -47,11 +47,11 @@ func (s *adminService) UpdateSettings(ctx context.Context, update *adminpb.Setti
 		if next == current {
 			return adminpb.NewSettings(current), nil
 		}
-		if err := command.ValidateSettings(next); err != nil {
-			return nil, err
-		}
 		if next.FeatureVersion < current.FeatureVersion {
 			return nil, status.Errorf(codes.InvalidArgument, "tailrace: feature version cannot be lowered from %d to %d", current.FeatureVersion, next.FeatureVersion)
+		}
+		if err := command.ValidateSettings(next); err != nil {
+			return nil, err
 		}
 		if next.FeatureVersion > current.FeatureVersion {
 			if err := s.checkMembersHave(ctx, next.FeatureVersion); err != nil {

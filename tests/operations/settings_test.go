@@ -34,6 +34,7 @@ func TestSettingsFromInitChangeAndSurviveWipe(t *testing.T) {
 	expected := command.DefaultSettings()
 	expected.AutoCompaction, expected.QuotaBytes, expected.RecoveryWindow = false, 1024, 24*time.Hour
 	assert.Equal(t, expected, readSettings(t, c))
+	assert.Contains(t, requireFailure(t, store, "settings", "--endpoints", c.Members[0].Address, "--feature-version", "2"), "cannot be lowered")
 
 	client := c.Members[1].NewClient()
 	testassert.RequireOK(client.Put(t.Context(), "first", strings.Repeat("x", 2000)))(t)
