@@ -17,6 +17,9 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/migrate"
 )
 
+// Without pings, a watch or a download from a machine that has died would never end. gRPC allows no shorter interval.
+const keepaliveInterval, keepaliveTimeout = 10 * time.Second, 10 * time.Second
+
 // clientFlags holds etcdctl's connection flags.
 type clientFlags struct {
 	config clientv3.Config
@@ -31,7 +34,7 @@ func addClientFlags(flags *pflag.FlagSet, defaultEndpoints []string, endpointsUs
 
 // addPrefixedClientFlags is for a command's second connection.
 func addPrefixedClientFlags(flags *pflag.FlagSet, prefix string, defaultEndpoints []string, endpointsUsage string) *clientFlags {
-	f := &clientFlags{prefix: prefix, config: clientv3.Config{Logger: zap.NewNop()}}
+	f := &clientFlags{prefix: prefix, config: clientv3.Config{Logger: zap.NewNop(), DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveTimeout}}
 	flags.StringSliceVar(&f.config.Endpoints, prefix+"endpoints", defaultEndpoints, endpointsUsage)
 	flags.StringVar(&f.tls.TrustedCAFile, prefix+"cacert", "", "PEM `file` with the CAs that verify the server")
 	flags.StringVar(&f.tls.CertFile, prefix+"cert", "", "PEM `file` with the client certificate")

@@ -98,3 +98,19 @@ func TestCutOverDoesNotWaitForSilentMember(t *testing.T) {
 	secondEndpoint := "http://" + startInterceptingProxy(t, source, func([]byte) {})
 	checkCutOver(t, testcluster.StartFollower(t, nil, "--endpoints", source+","+secondEndpoint), source)
 }
+
+func TestFollowReplacesSilentConnection(t *testing.T) {
+	t.Parallel()
+	source := startEtcd(t)
+	testassert.RequireOK(connectAs(t, "", source).Put(t.Context(), "key", "value"))(t)
+	// The connection that clears shouldBlock forwards nothing more to etcd, and stays open.
+	var shouldBlock atomic.Bool
+	follower := testcluster.StartFollower(t, nil, "--endpoints", startInterceptingProxy(t, source, func([]byte) {
+		if shouldBlock.Swap(false) {
+			<-t.Context().Done()
+		}
+	}))
+	shouldBlock.Store(true)
+	testassert.WaitUntil(t, "the import's connection is blocked", func() bool { return !shouldBlock.Load() })
+	checkCutOver(t, follower, source)
+}
