@@ -83,6 +83,8 @@ It is first in, first out, and holds 32 positions' worth. Renewals and light wri
 
 ## Open
 
+[isolation.md](isolation.md) continues with the first two points, and with the refusal on arrival.
+
 - **The cost of tolerating bursts.** On a link capped at 1/1.7 of the demand, over 18 s from the start, admitted reads had a p50 / p99 of 1,098 / 4,391 ms against 279 / 655 in 0.1.2,
   at the same rate (loaded machine). The wait needs about 10 s to reach the first refusal. Refusing once a queue has grown for 5 s was not tried, because the loss of a zone may look the same.
 - **Beside a bulk writer** (`BenchmarkNoisyClient`, load average 20-60), a light writer had no error, and a p99 of 270-910 ms against 97 alone. It has not run on a quiet machine.
