@@ -115,6 +115,10 @@ func (m *Manager) restoreIfNecessary(ctx context.Context) error {
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
+		// No checkpoint will appear in a prefix that was deleted.
+		if err := m.CheckIdentity(ctx); err != nil {
+			return err
+		}
 		if errors.Is(err, errNoCheckpoint) {
 			// The empty state cannot read position 1 either. The report makes running members check the checkpoints.
 			m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = 1 })
