@@ -140,7 +140,7 @@ func (s *electionService) Observe(request *concurrencypb.LeaderRequest, stream c
 		return stream.Send(response)
 	}
 	for revision := int64(0); ; {
-		if revision, err = s.observeTenure(ctx, tracker, revision, sendLeader); errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		if revision, err = s.observeOwnership(ctx, tracker, revision, sendLeader); errors.Is(err, rpctypes.ErrGRPCCompacted) {
 			revision = 0
 		} else if err != nil {
 			return err
@@ -148,8 +148,8 @@ func (s *electionService) Observe(request *concurrencypb.LeaderRequest, stream c
 	}
 }
 
-// observeTenure sends the leader at revision and its proclamations, and returns the revision at which the leader changes.
-func (s *electionService) observeTenure(
+// observeOwnership sends the leader at revision and its proclamations, and returns the revision at which the leader changes.
+func (s *electionService) observeOwnership(
 	ctx context.Context, tracker *candidateTracker, revision int64, send func(*concurrencypb.LeaderResponse) error,
 ) (endRevision int64, err error) {
 	first, err := s.readLeader(ctx, tracker, revision)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -222,10 +223,7 @@ func (r *renewal) resume(results []state.Result, err error) {
 		s.newest = nil
 		delete(q.busyStreams, s)
 	}
-	select {
-	case s.hasResults <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(s.hasResults)
 	q.proposeReady()
 }
 

@@ -162,7 +162,7 @@ func (l *Log) runSelfTest(ctx context.Context) {
 	// The object is deleted even if the log is stopping. One that remains is harmless.
 	deleteContext, cancel := l.config.Scheduler.WithTimeout(context.Background(), checkTimeout/2)
 	defer cancel()
-	l.post(func(p *protocol) { p.handleSelfTestResult(err) })
+	l.enqueueInput(func(p *protocol) { p.handleSelfTestResult(err) })
 	_ = l.config.Store.Delete(deleteContext, key)
 }
 
@@ -183,7 +183,7 @@ func (l *Log) runAudit(ctx context.Context, request auditRequest) error {
 			l.config.OnDamage(request.position, &objectstore.ContradictionError{Key: FormatKey(request.position), Evidence: damage, IsUnreadable: true})
 		}
 	}
-	l.post(func(p *protocol) { p.handleAuditResult(result) })
+	l.enqueueInput(func(p *protocol) { p.handleAuditResult(result) })
 	return nil
 }
 

@@ -100,7 +100,7 @@ func (p *protocol) claim(s *slot) {
 	}
 	byteCount := 0
 	for _, batch := range p.pool.batches {
-		if byteCount < targetEntryBytes && (batch.target == s.position && batch.isPending(p.now) || p.isStranded(batch)) {
+		if byteCount < targetEntryBytes && (batch.target == s.position && batch.isPending(p.now) || p.needsReproposal(batch)) {
 			entry.Batches = append(entry.Batches, batch.Batch)
 			byteCount += len(batch.Payload)
 		}
@@ -132,7 +132,7 @@ func (p *protocol) recordClaim(s *slot, ids []BatchID) {
 	byteCount := 0
 	for _, id := range ids {
 		if batch := p.pool.byID[id]; batch != nil {
-			if p.isStranded(batch) {
+			if p.needsReproposal(batch) {
 				batch.target = s.position
 			}
 			batch.claimCount++
@@ -190,12 +190,12 @@ func (p *protocol) handleClaimResult(result claimResult) {
 	}
 }
 
-// markLost strands the batches that target s, so that they move to another position.
+// markLost has the batches that target s move to another position.
 func (p *protocol) markLost(s *slot) {
 	if s.isOpen && !s.isLost {
 		s.isLost = true
 		if !s.isHole {
-			p.contention.observeLoss(s.usedLead)
+			p.contention.observeLoss(s.usedClaimOffset)
 			// Under load an early retry takes the tokens that holes need, and raises latency.
 			if !p.schedule.IsBusy(p.now) && p.acquireRetry() {
 				p.opener.pacedUntil = p.now

@@ -145,10 +145,10 @@ func TestBatchWaitsForOutcomeAfterMaxSpeculativeClaims(t *testing.T) {
 		s = p.getSlot(position)
 		p.recordClaim(s, []BatchID{batch.ID})
 		p.recordClaim(s, nil)
-		require.Equal(t, position < maxSpeculativeClaims, p.isStranded(batch))
+		require.Equal(t, position < maxSpeculativeClaims, p.needsReproposal(batch))
 	}
 	p.decide(s, Entry{Position: s.position})
-	require.True(t, p.isStranded(batch))
+	require.True(t, p.needsReproposal(batch))
 }
 
 // BenchmarkCongestedLinks reports means over seeds in simulated time. Run it with -benchtime 5x.

@@ -7,7 +7,7 @@ import (
 
 const (
 	foreignClaimantTimeout = 3 * time.Second
-	maxLead                = claimWindow * 3 / 4
+	maxClaimOffset         = claimWindow * 3 / 4
 )
 
 // contention adapts a group to foreign claimants, which it sees only through the store.
@@ -15,10 +15,10 @@ const (
 // It applies until a pacing.Schedule starts, and to groups that cannot follow one.
 // What a member knows of foreign claims is one GET old, so if it always claimed
 // the position after the last one it knows, it would lose every race against a
-// busy group. It claims further ahead by a lead that grows with each loss, and
-// shrinks with each win and with each hole that the lead has left.
+// busy group. It claims further ahead by a claim offset that grows with each loss, and
+// shrinks with each win and with each hole that the claim offset has left.
 type contention struct {
-	lead float64
+	claimOffset float64
 	// seenAt is when each foreign claimant's last entry was learnt.
 	seenAt     map[uint64]time.Duration
 	lastSeenAt time.Duration
@@ -53,16 +53,16 @@ func countRecent(seenAt map[uint64]time.Duration, now time.Duration) int {
 	return len(seenAt)
 }
 
-// observeLoss starts from the lead of the lost claim, so that several
+// observeLoss starts from the claim offset of the lost claim, so that several
 // pipelined losses count as one.
-func (c *contention) observeLoss(usedLead float64) {
-	c.lead = min(max(c.lead, usedLead*1.2+1), maxLead)
+func (c *contention) observeLoss(usedClaimOffset float64) {
+	c.claimOffset = min(max(c.claimOffset, usedClaimOffset*1.2+1), maxClaimOffset)
 }
 
 func (c *contention) observeWin() {
-	c.lead *= 0.9
+	c.claimOffset *= 0.9
 }
 
 func (c *contention) observeHole() {
-	c.lead *= 0.5
+	c.claimOffset *= 0.5
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 )
 
-// perform carries out the effects of one step without blocking.
-func (l *Log) perform(ctx context.Context, group *scheduler.Group, effects effects, peersByID map[uint64]*peerState) {
+// executeEffects carries out the effects of one step without blocking.
+func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effects effects, peersByID map[uint64]*peerState) {
 	for _, request := range effects.claims {
 		group.Go(func() error { l.sendClaim(ctx, request); return nil })
 	}
@@ -74,7 +74,7 @@ func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
 	sentAt := l.config.Scheduler.Now()
 	err := l.config.Store.Create(ctx, FormatKey(request.entry.Position), *request.object)
 	result := claimResult{entry: request.entry, latency: l.config.Scheduler.Now() - sentAt, err: err}
-	l.post(func(p *protocol) { p.handleClaimResult(result) })
+	l.enqueueInput(func(p *protocol) { p.handleClaimResult(result) })
 }
 
 func (l *Log) sendFetch(ctx context.Context, request fetchRequest) error {
@@ -98,7 +98,7 @@ func (l *Log) sendFetch(ctx context.Context, request fetchRequest) error {
 			return err
 		}
 	}
-	l.post(func(p *protocol) { p.handleFetchResult(result) })
+	l.enqueueInput(func(p *protocol) { p.handleFetchResult(result) })
 	return nil
 }
 
@@ -116,7 +116,7 @@ func (l *Log) holdPin(ctx context.Context, segment uint64, renewal scheduler.Sig
 		dateJumpCount := l.config.Store.CountDateJumps()
 		isValid, err := l.config.Pins.Acquire(ctx, segment)
 		if err == nil {
-			l.post(func(p *protocol) {
+			l.enqueueInput(func(p *protocol) {
 				if dateJumpCount == p.pins.dateJumpCount {
 					p.handlePinResult(segment, isValid)
 				}

@@ -30,7 +30,7 @@ type peerState struct {
 	// The next six fields come from the peer's last heartbeat, and committed also from a parentReport.
 	committed       uint64
 	heardIDs        []uint64
-	hearsUs         bool
+	isBidirectional bool
 	canClaim        bool
 	slowdown        float64
 	idealRacerCount int
@@ -56,12 +56,12 @@ func newPeerState() *peerState {
 	}
 }
 
-func (s *peerState) isHeard(now time.Duration) bool {
+func (s *peerState) hasRecentMessage(now time.Duration) bool {
 	return now-s.heardAt < silenceTimeout
 }
 
 func (s *peerState) isInGroup(now time.Duration) bool {
-	return s.hearsUs && s.isHeard(now)
+	return s.isBidirectional && s.hasRecentMessage(now)
 }
 
 // isOldRelease is also true of a peer that has only just been heard.
@@ -114,7 +114,7 @@ func (g *group) setPeers(peers []Peer) {
 func (g *group) updateMesh(now time.Duration) {
 	g.mesh = make([]*peerState, 0, len(g.mesh)+1)
 	for _, peer := range g.peers {
-		if peer.isInMesh = len(g.peers) < g.coreSize || peer.isHeard(now) || now-peer.referredAt < silenceTimeout; peer.isInMesh {
+		if peer.isInMesh = len(g.peers) < g.coreSize || peer.hasRecentMessage(now) || now-peer.referredAt < silenceTimeout; peer.isInMesh {
 			g.mesh = append(g.mesh, peer)
 		} else {
 			peer.link.via = nil
@@ -177,7 +177,7 @@ func (g *group) listMembers(buffer []*peerState, now time.Duration) []*peerState
 func (g *group) listHeardIDs(now time.Duration) []uint64 {
 	var ids []uint64
 	for _, peer := range g.mesh {
-		if peer.isHeard(now) {
+		if peer.hasRecentMessage(now) {
 			ids = append(ids, peer.ID)
 		}
 	}

@@ -68,7 +68,7 @@ func (l *Log) RequestBarrier() uint64 {
 // SetPeers replaces the members that this one exchanges messages and shares the request budget with.
 func (l *Log) SetPeers(peers []Peer) {
 	peers = slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return peer.ID == l.config.MemberID })
-	l.post(func(p *protocol) {
+	l.enqueueInput(func(p *protocol) {
 		p.budget.peerCount = len(peers)
 		if l.config.Transport != nil {
 			p.setPeers(peers)
@@ -82,13 +82,13 @@ func (l *Log) EnablePredecessors() { l.namesPredecessors.Store(true) }
 
 // ReportWitness makes the log check the store, unless it soon reaches position by itself.
 func (l *Log) ReportWitness(position uint64) {
-	l.post(func(p *protocol) { p.handleReportedPosition(position) })
+	l.enqueueInput(func(p *protocol) { p.handleReportedPosition(position) })
 }
 
 // CheckEntry makes the log compare the store with a position that it has
 // committed. A missing or undecodable entry is passed to Config.OnDamage.
 func (l *Log) CheckEntry(position uint64) {
-	l.post(func(p *protocol) { p.handleCheckRequest(checkRequest{position: position}) })
+	l.enqueueInput(func(p *protocol) { p.handleCheckRequest(checkRequest{position: position}) })
 }
 
 // Receive handles a message from a peer, and takes ownership of its bytes.
@@ -99,7 +99,7 @@ func (l *Log) Receive(memberID uint64, data []byte) {
 		l.config.Logger.Debug("ignoring peer message", "member_id", memberID, "error", err)
 		return
 	}
-	l.post(func(p *protocol) { p.receive(memberID, decoded) })
+	l.enqueueInput(func(p *protocol) { p.receive(memberID, decoded) })
 }
 
 // Status returns a snapshot of the log's progress.
@@ -109,8 +109,8 @@ func (l *Log) Status() Status {
 	return l.status
 }
 
-// post queues an input for the protocol.
-func (l *Log) post(input func(*protocol)) {
+// enqueueInput queues an input for the protocol.
+func (l *Log) enqueueInput(input func(*protocol)) {
 	l.mutex.Lock()
 	if !l.isStopped {
 		l.inputs = append(l.inputs, input)
@@ -175,7 +175,7 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 		l.status = p.getStatus()
 		l.mutex.Unlock()
 		l.timelines.observeStep(p, effects.delivery)
-		l.perform(ctx, group, effects, p.group.peersByID)
+		l.executeEffects(ctx, group, effects, p.group.peersByID)
 
 		if err := l.hasInput.Wait(ctx, max(effects.wakeAt-l.config.Scheduler.Now(), 0)); err != nil {
 			return err

@@ -28,7 +28,7 @@ func (p *protocol) markOpen(s *slot) {
 	if !s.isOpen {
 		s.isOpen, s.openedAt = true, p.now
 		s.isPlanned = !s.isHole && p.acquireOpening()
-		s.rank, s.usedLead = pacing.ComputeRank(p.budget.snapshot.Members, s.position), p.contention.lead
+		s.rank, s.usedClaimOffset = pacing.ComputeRank(p.budget.snapshot.Members, s.position), p.contention.claimOffset
 	}
 }
 
@@ -60,21 +60,21 @@ func (p *protocol) openPosition(hasDemand bool, requestedEpoch uint64) {
 		p.openScheduledPosition(requestedEpoch)
 		return
 	}
-	if p.frontier >= limit || !hasDemand && !p.hasStrandedBatch() || !p.isDue(p.opener.pacedUntil) {
+	if p.frontier >= limit || !hasDemand && !p.hasBatchToRepropose() || !p.isDue(p.opener.pacedUntil) {
 		return
 	}
 	if plan := &p.budget.plan; p.frontier > p.committed && plan.OverlapInterval > plan.Interval && !p.isDue(p.opener.lastOpenAt+plan.OverlapInterval) {
 		return
 	}
-	// A random part of the lead keeps foreign groups from choosing the same positions.
-	lead := uint64(p.contention.lead * (0.75 + p.random.Float64()/2))
-	target := min(p.skipOccupied(max(p.frontier, p.occupiedThrough+lead))+1, limit)
+	// A random part of the claim offset keeps foreign groups from choosing the same positions.
+	claimOffset := uint64(p.contention.claimOffset * (0.75 + p.random.Float64()/2))
+	target := min(p.skipOccupied(max(p.frontier, p.occupiedThrough+claimOffset))+1, limit)
 	p.observeOpening(target)
 	p.propose(target, requestedEpoch)
 }
 
-// isStranded reports whether a batch needs another position.
-func (p *protocol) isStranded(batch *pooledBatch) bool {
+// needsReproposal reports whether a batch needs another position.
+func (p *protocol) needsReproposal(batch *pooledBatch) bool {
 	if !batch.isPending(p.now) {
 		return false
 	}
@@ -85,10 +85,10 @@ func (p *protocol) isStranded(batch *pooledBatch) bool {
 	return !s.willCommit(batch.ID)
 }
 
-// hasStrandedBatch ignores barrier tokens, because a probe is cheaper than a position.
-func (p *protocol) hasStrandedBatch() bool {
+// hasBatchToRepropose ignores barrier tokens, because a probe is cheaper than a position.
+func (p *protocol) hasBatchToRepropose() bool {
 	for _, batch := range p.pool.ownBatches {
-		if len(batch.Payload) > 0 && p.isStranded(batch) {
+		if len(batch.Payload) > 0 && p.needsReproposal(batch) {
 			return true
 		}
 	}
@@ -99,9 +99,9 @@ func (p *protocol) hasStrandedBatch() bool {
 func (p *protocol) propose(target, requestedEpoch uint64) {
 	var batches []Batch
 	// Racers carry a late batch forward by themselves, so it is sent again only
-	// once it has been stranded for so long that they probably never received it.
+	// once it has needed another position for so long that they probably never received it.
 	for _, batch := range p.pool.ownBatches {
-		if p.now-batch.sentAt > p.health.putLatency.getHedgeDelay() && p.isStranded(batch) &&
+		if p.now-batch.sentAt > p.health.putLatency.getHedgeDelay() && p.needsReproposal(batch) &&
 			estimateEncodedBytes(batches) < targetEntryBytes {
 			batch.target, batch.sentAt = target, p.now
 			batches = append(batches, batch.Batch)

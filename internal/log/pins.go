@@ -28,9 +28,9 @@ func (s *pinSet) isPinned(position uint64) bool {
 	return s.isValid[position/s.segmentSize]
 }
 
-// advance returns the segments to acquire and to release, so that the pins
+// updateSegments returns the segments to acquire and to release, so that the pins
 // run one segment ahead of the committed prefix and stay off the request path.
-func (s *pinSet) advance(committed uint64) (acquired, released []uint64) {
+func (s *pinSet) updateSegments(committed uint64) (acquired, released []uint64) {
 	// Peers can take the prefix past a segment whose pin is still pending.
 	for ; s.first < (committed+1)/s.segmentSize; s.first++ {
 		delete(s.isValid, s.first)

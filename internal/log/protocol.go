@@ -191,7 +191,7 @@ func (p *protocol) step() effects {
 	p.checkTail()
 	p.resolveMissingEntry()
 	p.scheduleAudits()
-	p.effects.acquiredSegments, p.effects.releasedSegments = p.pins.advance(p.committed)
+	p.effects.acquiredSegments, p.effects.releasedSegments = p.pins.updateSegments(p.committed)
 	p.checkRetirement()
 	p.updateGroup()
 	p.updateSchedule()

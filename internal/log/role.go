@@ -164,7 +164,7 @@ func (p *protocol) joinCore() {
 	u := &p.upstream
 	for _, member := range p.listViewedCore() {
 		peer := p.group.findPeer(member.ID)
-		peer.heardAt, peer.hearsUs, peer.canClaim = max(peer.heardAt, u.viewAt), true, true
+		peer.heardAt, peer.isBidirectional, peer.canClaim = max(peer.heardAt, u.viewAt), true, true
 		peer.idealRacerCount, peer.proposedThrough = p.group.self.idealRacerCount, p.opener.highestOpen
 		peer.link = link{reportedAt: u.viewAt, directAt: u.viewAt}
 	}

@@ -22,7 +22,7 @@ type link struct {
 // isReachable reports whether peer is known to hear this member directly.
 // A peer that has never heard it may not have it in its mesh, and then does not list it as unheard.
 func (p *protocol) isReachable(peer *peerState) bool {
-	return p.now-peer.link.reportedAt < linkTimeout && peer.hearsUs && !slices.Contains(peer.link.report.unheardIDs, p.group.self.ID)
+	return p.now-peer.link.reportedAt < linkTimeout && peer.isBidirectional && !slices.Contains(peer.link.report.unheardIDs, p.group.self.ID)
 }
 
 // updateRoutes runs with each heartbeat, and returns the report that accompanies it.

@@ -77,7 +77,7 @@ func (p *protocol) openScheduledPosition(requestedEpoch uint64) {
 		case !p.isDue(p.schedule.ComputeDueTime(target)):
 			return
 		case target < p.opener.highestOpen:
-			// The group's lead has skipped it, and its members have proposed for a later position.
+			// The group's claim offset has skipped it, and its members have proposed for a later position.
 			p.markOpen(s)
 		default:
 			p.counters.ScheduledCount++

@@ -163,7 +163,7 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 
 // handleCoreMessage takes the messages that only a core member sends.
 func (p *protocol) handleCoreMessage(sender *peerState, received message) {
-	if !sender.isHeard(p.now) && !p.role.isFollower {
+	if !sender.hasRecentMessage(p.now) && !p.role.isFollower {
 		// Answer at once, so that the two members form a group without delay.
 		p.advanceHeartbeat()
 	}
@@ -176,7 +176,7 @@ func (p *protocol) handleCoreMessage(sender *peerState, received message) {
 	case proposal:
 		p.handleProposal(sender, m)
 	case claimNotice:
-		if s := p.getSlot(m.position); s != nil && sender.hearsUs {
+		if s := p.getSlot(m.position); s != nil && sender.isBidirectional {
 			p.markOpen(s)
 			p.frontier = max(p.frontier, m.position)
 			p.recordClaim(s, m.batchIDs)
@@ -200,7 +200,7 @@ func (p *protocol) handleCoreMessage(sender *peerState, received message) {
 }
 
 func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
-	sender.heardIDs, sender.hearsUs = m.heardIDs, slices.Contains(m.heardIDs, p.group.self.ID)
+	sender.heardIDs, sender.isBidirectional = m.heardIDs, slices.Contains(m.heardIDs, p.group.self.ID)
 	p.referToCore(sender.ID)
 	p.addContacts(m.heardIDs)
 	sender.canClaim = m.canClaim
@@ -211,7 +211,7 @@ func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
 		return // Its updates may lag a little, which is no reason to fetch.
 	}
 	p.occupiedThrough = max(p.occupiedThrough, m.committed)
-	if sender.hearsUs {
+	if sender.isBidirectional {
 		p.requestEntries(sender.ID, m.committed)
 	}
 }
@@ -228,7 +228,7 @@ func (p *protocol) getAnnouncementDelay(s *slot) time.Duration {
 func (p *protocol) handleProposal(sender *peerState, m proposal) {
 	sender.proposedThrough = max(sender.proposedThrough, m.target)
 	p.observeProposalDelay(sender, m.target)
-	if sender.hearsUs {
+	if sender.isBidirectional {
 		p.observeOpening(m.target)
 	}
 	if m.target > p.committed+peerWindow {
@@ -240,7 +240,7 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 			p.addToPool(&pooledBatch{Batch: batch, target: m.target, createdAt: p.now, hasOrigin: true, originID: sender.ID})
 		case pooled.isPassive:
 			pooled.Batch, pooled.target, pooled.isPassive, pooled.hasOrigin, pooled.originID = batch, m.target, false, true, sender.ID
-		case p.isStranded(pooled):
+		case p.needsReproposal(pooled):
 			pooled.target = m.target
 		}
 	}

@@ -31,10 +31,10 @@ type slot struct {
 	fetchAt time.Duration
 
 	// isOpen means that the group is racing for the position, since openedAt.
-	isOpen   bool
-	openedAt time.Duration
-	rank     int
-	usedLead float64
+	isOpen          bool
+	openedAt        time.Duration
+	rank            int
+	usedClaimOffset float64
 	// isPlanned means that the budget has paid for the racers' first claims.
 	isPlanned bool
 	// isHole means that the position was opened only to fill it.

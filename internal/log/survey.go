@@ -65,7 +65,7 @@ func (l *Log) runSurvey(ctx context.Context, request surveyRequest) error {
 		witness.IsProof = witness.IsProof || isListed && result.gap != 0
 		result.witnesses = append(result.witnesses, witness)
 	}
-	l.post(func(p *protocol) { p.handleSurveyResult(result) })
+	l.enqueueInput(func(p *protocol) { p.handleSurveyResult(result) })
 	return nil
 }
 

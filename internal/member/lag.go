@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
@@ -214,10 +215,7 @@ func (m *member) setMustLeave(g *generation, mustLeave bool, reason error) {
 	if g.lag.mustLeave.Swap(mustLeave) == mustLeave {
 		return
 	}
-	select {
-	case g.lag.changed <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(g.lag.changed)
 }
 
 // waitForMustLeave returns once mustLeave has the expected value, or false once ctx has ended.

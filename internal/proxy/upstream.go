@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 const (
@@ -39,10 +41,7 @@ func (u *upstream[Request, Response]) sendRequest(request *Request) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.requests = append(u.requests, request)
-	select {
-	case u.wakeup <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(u.wakeup)
 }
 
 func (u *upstream[Request, Response]) runSender(ctx context.Context, stream grpc.ClientStream) {

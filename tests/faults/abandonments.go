@@ -54,8 +54,8 @@ func (r *Recorder) startAbandonments(namePrefix string) {
 // runTrial releases the lock just after the last call has failed, so that the release races with the cleanup.
 func (r *abandonmentRun) runTrial(ctx context.Context) {
 	r.trialCount++
-	contest := lockContest{name: fmt.Sprint(r.namePrefix, r.trialCount)}
-	var blocker historycheck.Tenure
+	calls := lockCalls{name: fmt.Sprint(r.namePrefix, r.trialCount)}
+	var blocker historycheck.Ownership
 	if r.callRandomMember(ctx, time.Second, func(ctx context.Context, member *session) (err error) {
 		for _, lease := range []*clientv3.LeaseID{&r.blockingLease, &r.abandonedLease} {
 			if *lease == clientv3.NoLease {
@@ -66,7 +66,7 @@ func (r *abandonmentRun) runTrial(ctx context.Context) {
 				*lease = granted.ID
 			}
 		}
-		blocker, err = contest.acquire(ctx, member, int64(r.blockingLease))
+		blocker, err = calls.acquire(ctx, member, int64(r.blockingLease))
 		return err
 	}) != nil {
 		return
@@ -77,18 +77,18 @@ func (r *abandonmentRun) runTrial(ctx context.Context) {
 			if _, found := counts[member]; !found {
 				counts[member] = r.interruptionCounts[member].Load()
 			}
-			_, lockErr := contest.acquire(callCtx, member, int64(r.abandonedLease))
+			_, lockErr := calls.acquire(callCtx, member, int64(r.abandonedLease))
 			// This follows the cancellation on the same connection, so the member then knows of it.
 			readCtx, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
-			_, err := member.Get(readCtx, contest.name, clientv3.WithSerializable())
+			_, err := member.Get(readCtx, calls.name, clientv3.WithSerializable())
 			isKnownToFail = isKnownToFail && lockErr != nil && err == nil
 			return err
 		})
 	}
-	_ = r.callRandomMember(ctx, time.Second, func(ctx context.Context, member *session) error { return contest.release(ctx, member, blocker) })
+	_ = r.callRandomMember(ctx, time.Second, func(ctx context.Context, member *session) error { return calls.release(ctx, member, blocker) })
 	if isKnownToFail {
-		r.trials[fmt.Sprintf("%s/%x", contest.name, r.abandonedLease)] = counts
+		r.trials[fmt.Sprintf("%s/%x", calls.name, r.abandonedLease)] = counts
 	}
 }
 

@@ -25,54 +25,54 @@ const (
 	earlyRetryPeriod = 3
 )
 
-// contest is the calls of the Lock or the Election service on one name.
-type contest interface {
-	acquire(ctx context.Context, member *session, lease int64) (historycheck.Tenure, error)
-	writeFenced(ctx context.Context, member *session, lease int64, tenure historycheck.Tenure) (historycheck.FencedWrite, error)
-	release(ctx context.Context, member *session, tenure historycheck.Tenure) error
+// exclusionCalls is the calls of the Lock or the Election service on one name.
+type exclusionCalls interface {
+	acquire(ctx context.Context, member *session, lease int64) (historycheck.Ownership, error)
+	writeFenced(ctx context.Context, member *session, lease int64, ownership historycheck.Ownership) (historycheck.FencedWrite, error)
+	release(ctx context.Context, member *session, ownership historycheck.Ownership) error
 }
 
-type lockContest struct{ name, resourceKey string }
+type lockCalls struct{ name, resourceKey string }
 
-func (c lockContest) acquire(ctx context.Context, member *session, lease int64) (historycheck.Tenure, error) {
+func (c lockCalls) acquire(ctx context.Context, member *session, lease int64) (historycheck.Ownership, error) {
 	response, err := concurrencypb.NewLockClient(member.ActiveConnection()).Lock(ctx, &concurrencypb.LockRequest{Name: []byte(c.name), Lease: lease})
 	if err != nil {
-		return historycheck.Tenure{}, err
+		return historycheck.Ownership{}, err
 	}
-	tenure := historycheck.Tenure{Key: string(response.Key), Revision: response.Header.Revision}
+	ownership := historycheck.Ownership{Key: string(response.Key), Revision: response.Header.Revision}
 	// The response has no token. Without one, the holder makes no writes.
-	if read, err := member.Get(ctx, tenure.Key, clientv3.WithRev(tenure.Revision), clientv3.WithSerializable()); err == nil && len(read.Kvs) > 0 {
-		tenure.Token = read.Kvs[0].CreateRevision
+	if read, err := member.Get(ctx, ownership.Key, clientv3.WithRev(ownership.Revision), clientv3.WithSerializable()); err == nil && len(read.Kvs) > 0 {
+		ownership.Token = read.Kvs[0].CreateRevision
 	}
-	return tenure, nil
+	return ownership, nil
 }
 
-func (c lockContest) writeFenced(ctx context.Context, member *session, _ int64, tenure historycheck.Tenure) (historycheck.FencedWrite, error) {
-	response, err := member.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(tenure.Key), "=", tenure.Token)).Then(clientv3.OpPut(c.resourceKey, tenure.Key)).Commit()
+func (c lockCalls) writeFenced(ctx context.Context, member *session, _ int64, ownership historycheck.Ownership) (historycheck.FencedWrite, error) {
+	response, err := member.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(ownership.Key), "=", ownership.Token)).Then(clientv3.OpPut(c.resourceKey, ownership.Key)).Commit()
 	if err != nil {
 		return historycheck.FencedWrite{}, err
 	}
 	return historycheck.FencedWrite{IsAccepted: response.Succeeded, Revision: response.Header.Revision}, nil
 }
 
-func (lockContest) release(ctx context.Context, member *session, tenure historycheck.Tenure) error {
-	_, err := concurrencypb.NewLockClient(member.ActiveConnection()).Unlock(ctx, &concurrencypb.UnlockRequest{Key: []byte(tenure.Key)})
+func (lockCalls) release(ctx context.Context, member *session, ownership historycheck.Ownership) error {
+	_, err := concurrencypb.NewLockClient(member.ActiveConnection()).Unlock(ctx, &concurrencypb.UnlockRequest{Key: []byte(ownership.Key)})
 	return err
 }
 
-type electionContest struct{ name string }
+type electionCalls struct{ name string }
 
 func (s *session) getElectionClient() concurrencypb.ElectionClient {
 	return concurrencypb.NewElectionClient(s.ActiveConnection())
 }
 
-func (c electionContest) acquire(ctx context.Context, member *session, lease int64) (historycheck.Tenure, error) {
+func (c electionCalls) acquire(ctx context.Context, member *session, lease int64) (historycheck.Ownership, error) {
 	response, err := member.getElectionClient().Campaign(ctx, &concurrencypb.CampaignRequest{Name: []byte(c.name), Lease: lease, Value: []byte("candidate")})
-	return historycheck.Tenure{Key: string(response.GetLeader().GetKey()), Revision: response.GetHeader().GetRevision(), Token: response.GetLeader().GetRev()}, err
+	return historycheck.Ownership{Key: string(response.GetLeader().GetKey()), Revision: response.GetHeader().GetRevision(), Token: response.GetLeader().GetRev()}, err
 }
 
-func (c electionContest) writeFenced(ctx context.Context, member *session, lease int64, tenure historycheck.Tenure) (historycheck.FencedWrite, error) {
-	leader := &concurrencypb.LeaderKey{Name: []byte(c.name), Key: []byte(tenure.Key), Rev: tenure.Token, Lease: lease}
+func (c electionCalls) writeFenced(ctx context.Context, member *session, lease int64, ownership historycheck.Ownership) (historycheck.FencedWrite, error) {
+	leader := &concurrencypb.LeaderKey{Name: []byte(c.name), Key: []byte(ownership.Key), Rev: ownership.Token, Lease: lease}
 	response, err := member.getElectionClient().Proclaim(ctx, &concurrencypb.ProclaimRequest{Leader: leader, Value: fmt.Append(nil, rand.Uint32())})
 	if status.Convert(err).Message() == "election: not leader" {
 		return historycheck.FencedWrite{}, nil
@@ -80,15 +80,15 @@ func (c electionContest) writeFenced(ctx context.Context, member *session, lease
 	return historycheck.FencedWrite{IsAccepted: true, Revision: response.GetHeader().GetRevision()}, err
 }
 
-func (c electionContest) release(ctx context.Context, member *session, tenure historycheck.Tenure) error {
-	_, err := member.getElectionClient().Resign(ctx, &concurrencypb.ResignRequest{Leader: &concurrencypb.LeaderKey{Name: []byte(c.name), Key: []byte(tenure.Key), Rev: tenure.Token}})
+func (c electionCalls) release(ctx context.Context, member *session, ownership historycheck.Ownership) error {
+	_, err := member.getElectionClient().Resign(ctx, &concurrencypb.ResignRequest{Leader: &concurrencypb.LeaderKey{Name: []byte(c.name), Key: []byte(ownership.Key), Rev: ownership.Token}})
 	return err
 }
 
 // startLocks runs contenders for one lock and one election.
 func (r *Recorder) startLocks(startRevision int64) {
 	candidates := historycheck.KeyRange{Key: r.rootPrefix + "candidates/", IsPrefix: true}
-	election := electionContest{candidates.Key + "election"}
+	election := electionCalls{candidates.Key + "election"}
 	var watches []*watchProgress
 	for _, member := range r.members[:2] {
 		progress := r.addWatchProgress("candidates on " + member.name)
@@ -98,9 +98,9 @@ func (r *Recorder) startLocks(startRevision int64) {
 			r.updateHistory(func(h *historycheck.History) { h.Locks.Watches = append(h.Locks.Watches, watch) })
 		})
 	}
-	for _, contest := range []contest{lockContest{candidates.Key + "lock", r.rootPrefix + "resource"}, election} {
+	for _, calls := range []exclusionCalls{lockCalls{candidates.Key + "lock", r.rootPrefix + "resource"}, election} {
 		for range candidateCount {
-			r.workload.repeat(retryInterval, func(ctx context.Context) { r.runCandidate(ctx, contest) })
+			r.workload.repeat(retryInterval, func(ctx context.Context) { r.runCandidate(ctx, calls) })
 		}
 	}
 	r.workload.repeat(leaderReadInterval, func(context.Context) {
@@ -121,7 +121,7 @@ func (r *Recorder) startLocks(startRevision int64) {
 }
 
 // runCandidate competes once, with a new lease and a random member for each call.
-func (r *Recorder) runCandidate(ctx context.Context, contest contest) {
+func (r *Recorder) runCandidate(ctx context.Context, calls exclusionCalls) {
 	lease, ok := r.startCandidateLease(ctx)
 	if !ok {
 		return
@@ -134,7 +134,7 @@ func (r *Recorder) runCandidate(ctx context.Context, contest contest) {
 			return err
 		})
 	})
-	tenure, ok := r.acquireTenure(ctx, contest, int64(lease.id))
+	ownership, ok := r.acquireOwnership(ctx, calls, int64(lease.id))
 	if !ok {
 		return
 	}
@@ -142,17 +142,17 @@ func (r *Recorder) runCandidate(ctx context.Context, contest contest) {
 	writeFenced := func() bool {
 		var write historycheck.FencedWrite
 		start := r.getTime()
-		if tenure.Token == 0 {
+		if ownership.Token == 0 {
 			return true
 		}
 		if r.callRandomContender(ctx, time.Second, func(ctx context.Context, member *session) (err error) {
-			write, err = contest.writeFenced(ctx, member, int64(lease.id), tenure)
+			write, err = calls.writeFenced(ctx, member, int64(lease.id), ownership)
 			return err
 		}) != nil {
 			return false
 		}
 		write.Interval = historycheck.Interval{Start: start, End: r.getTime()}
-		tenure.Writes = append(tenure.Writes, write)
+		ownership.Writes = append(ownership.Writes, write)
 		return !write.IsAccepted
 	}
 	isAbandoned := rand.N(abandonPeriod) == 0
@@ -162,27 +162,27 @@ func (r *Recorder) runCandidate(ctx context.Context, contest contest) {
 	for isRefused := writeFenced(); sleep(ctx, rand.N(maxHoldTime)) && isAbandoned && !isRefused; {
 		isRefused = writeFenced()
 	}
-	tenure.EndTime = min(r.getTime(), time.Duration(lease.renewalTime.Load())+candidateLeaseTTL)
-	if r.callRandomContender(ctx, time.Second, func(ctx context.Context, member *session) error { return contest.release(ctx, member, tenure) }) == nil {
+	ownership.EndTime = min(r.getTime(), time.Duration(lease.renewalTime.Load())+candidateLeaseTTL)
+	if r.callRandomContender(ctx, time.Second, func(ctx context.Context, member *session) error { return calls.release(ctx, member, ownership) }) == nil {
 		writeFenced()
 	}
-	r.updateHistory(func(h *historycheck.History) { h.Locks.Tenures = append(h.Locks.Tenures, tenure) })
+	r.updateHistory(func(h *historycheck.History) { h.Locks.Ownerships = append(h.Locks.Ownerships, ownership) })
 }
 
-// acquireTenure repeats a call whose outcome is unknown, as a client library does.
-func (r *Recorder) acquireTenure(ctx context.Context, contest contest, lease int64) (tenure historycheck.Tenure, ok bool) {
+// acquireOwnership repeats a call whose outcome is unknown, as a client library does.
+func (r *Recorder) acquireOwnership(ctx context.Context, calls exclusionCalls, lease int64) (ownership historycheck.Ownership, ok bool) {
 	for {
 		timeout, start := requestTimeout, r.getTime()
 		if rand.N(earlyRetryPeriod) == 0 {
 			timeout = rand.N(maxShortTimeout)
 		}
 		err := r.callRandomContender(ctx, timeout, func(ctx context.Context, member *session) (err error) {
-			tenure, err = contest.acquire(ctx, member, lease)
+			ownership, err = calls.acquire(ctx, member, lease)
 			return err
 		})
 		if classifyOutcome(err) != historycheck.Unknown || !sleep(ctx, rand.N(retryInterval)/10) {
-			tenure.Acquisition = historycheck.Interval{Start: start, End: r.getTime()}
-			return tenure, err == nil
+			ownership.Acquisition = historycheck.Interval{Start: start, End: r.getTime()}
+			return ownership, err == nil
 		}
 	}
 }

@@ -22,9 +22,9 @@ import (
 
 // election is the state that the contenders for one name share.
 type election struct {
-	name                     string
-	holderCount, tenureCount atomic.Int64
-	lastRevision             atomic.Int64
+	name                        string
+	holderCount, ownershipCount atomic.Int64
+	lastRevision                atomic.Int64
 }
 
 // contender campaigns under one lease, with short timeouts and through random members.
@@ -46,8 +46,8 @@ func (c contender) campaign(ctx context.Context, random *rand.Rand) *concurrency
 	return response.GetLeader()
 }
 
-// runTenure repeats Campaign until it succeeds, proclaims while a further Campaign may fail, and resigns.
-func (c contender) runTenure(ctx context.Context, t *testing.T, random *rand.Rand) {
+// runOwnership repeats Campaign until it succeeds, proclaims while a further Campaign may fail, and resigns.
+func (c contender) runOwnership(ctx context.Context, t *testing.T, random *rand.Rand) {
 	var leader *concurrencypb.LeaderKey
 	for leader == nil && ctx.Err() == nil {
 		leader = c.campaign(ctx, random)
@@ -70,7 +70,7 @@ func (c contender) runTenure(ctx context.Context, t *testing.T, random *rand.Ran
 	repeatCall(func(ctx context.Context) error {
 		return getError(c.drawClient(random).Resign(ctx, &concurrencypb.ResignRequest{Leader: leader}))
 	})
-	c.tenureCount.Add(1)
+	c.ownershipCount.Add(1)
 }
 
 func TestRetriedCampaignsHaveOneLeaderThroughFaults(t *testing.T) {
@@ -100,7 +100,7 @@ func TestRetriedCampaignsHaveOneLeaderThroughFaults(t *testing.T) {
 				c, random := contender{&elections[index%len(elections)], clients, leaseID}, rand.New(rand.NewPCG(1, uint64(index)))
 				contenders.Go(func() {
 					for !isStopping.Load() && ctx.Err() == nil {
-						c.runTenure(ctx, t, random)
+						c.runOwnership(ctx, t, random)
 					}
 					// A killed member cannot withdraw its calls, so only the end of the lease is certain to remove the key.
 					_, _ = balanced.Revoke(ctx, clientv3.LeaseID(leaseID))
@@ -116,9 +116,9 @@ func TestRetriedCampaignsHaveOneLeaderThroughFaults(t *testing.T) {
 			} {
 				injectFault()
 				for index := range elections {
-					tenureCount := &elections[index].tenureCount
-					expected := tenureCount.Load() + 3
-					testassert.WaitUntil(t, "the leader changes", func() bool { return tenureCount.Load() >= expected })
+					ownershipCount := &elections[index].ownershipCount
+					expected := ownershipCount.Load() + 3
+					testassert.WaitUntil(t, "the leader changes", func() bool { return ownershipCount.Load() >= expected })
 				}
 			}
 		})

@@ -29,9 +29,9 @@ type applyWindow struct {
 	isClosed atomic.Bool
 
 	// The remaining fields belong to the caller of adjustSize.
-	adjustedAt            time.Time
-	finishedAtAdjustment  int64
-	delayedFor, unusedFor time.Duration
+	adjustedAt                        time.Time
+	finishedAtAdjustment              int64
+	aboveThresholdDuration, unusedFor time.Duration
 }
 
 func (w *applyWindow) tryTake(cost int64) bool {
@@ -68,18 +68,18 @@ func (w *applyWindow) adjustSize(now time.Time, delay queueDelay, hasWaiters boo
 	// One long pause is not overload, so an interval counts for half the period at most.
 	switch elapsed = min(elapsed, overloadPeriod/2); {
 	case delay.isExcessive():
-		w.delayedFor, w.unusedFor = w.delayedFor+elapsed, 0
+		w.aboveThresholdDuration, w.unusedFor = w.aboveThresholdDuration+elapsed, 0
 	case hasWaiters:
-		w.delayedFor, w.unusedFor = 0, 0
+		w.aboveThresholdDuration, w.unusedFor = 0, 0
 	default:
-		w.delayedFor, w.unusedFor = 0, w.unusedFor+elapsed
+		w.aboveThresholdDuration, w.unusedFor = 0, w.unusedFor+elapsed
 	}
 	w.isClosed.Store(delay.age > maxBottleneckDelay)
 	size := float64(w.size.Load())
 	switch {
 	case w.unusedFor >= recoveryPeriod:
 		w.size.Store(math.MaxInt64)
-	case !w.isLimited() && w.delayedFor <= overloadPeriod: // A pause of apply needs no limit.
+	case !w.isLimited() && w.aboveThresholdDuration <= overloadPeriod: // A pause of apply needs no limit.
 	case w.isLimited() && w.isClosed.Load(): // What is in flight drains, and says nothing about the capacity.
 	case delay.isExcessive():
 		inFlightCost := float64(w.getInFlightCost())

@@ -20,6 +20,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 // dispatchInterval is how often the gates are tried while any call waits.
@@ -293,10 +295,7 @@ func (c *Controller) advance(w *waiter) {
 		}
 		w.resume(err)
 	} else if isFirst {
-		select {
-		case c.hasWaiters <- struct{}{}:
-		default:
-		}
+		wakeup.Notify(c.hasWaiters)
 	}
 }
 

@@ -51,8 +51,8 @@ type rateLimit struct {
 	rate float64
 	// history holds the gate's totals at each adjustment, oldest first.
 	history []costTotals
-	// delayedFor and promptFor are how long the delay has stayed above its threshold, or below it.
-	delayedFor, promptFor time.Duration
+	// aboveThresholdDuration and belowThresholdDuration are how long the delay has stayed above its threshold, or below it.
+	aboveThresholdDuration, belowThresholdDuration time.Duration
 }
 
 type costTotals struct {
@@ -78,9 +78,9 @@ func (l *rateLimit) record(now time.Time, g *gate, delay queueDelay) {
 	l.history[historyLength-1].passed = max(l.getAdmittedCost(now.Add(-delay.age)), last.passed)
 	// One long pause is not overload, so an interval counts for half the period at most.
 	if elapsed := min(now.Sub(last.time), overloadPeriod/2); delay.isExcessive() {
-		l.delayedFor, l.promptFor = l.delayedFor+elapsed, 0
+		l.aboveThresholdDuration, l.belowThresholdDuration = l.aboveThresholdDuration+elapsed, 0
 	} else {
-		l.delayedFor, l.promptFor = 0, l.promptFor+elapsed
+		l.aboveThresholdDuration, l.belowThresholdDuration = 0, l.belowThresholdDuration+elapsed
 	}
 }
 
@@ -101,13 +101,13 @@ func (l *rateLimit) getQueuedCost() float64 {
 func (l *rateLimit) adjustRate(target, onsetTime time.Duration, guaranteedRate float64) float64 {
 	throughput, _ := l.getThroughput()
 	switch {
-	case math.IsInf(l.rate, 1) && l.delayedFor <= onsetTime:
+	case math.IsInf(l.rate, 1) && l.aboveThresholdDuration <= onsetTime:
 		return l.rate
-	case l.promptFor >= 2*recoveryPeriod && l.rate >= 4*throughput:
+	case l.belowThresholdDuration >= 2*recoveryPeriod && l.rate >= 4*throughput:
 		l.rate = math.Inf(1)
-	case l.promptFor >= recoveryPeriod:
+	case l.belowThresholdDuration >= recoveryPeriod:
 		l.rate *= recoveryFactor
-	case l.promptFor > adjustInterval:
+	case l.belowThresholdDuration > adjustInterval:
 		l.rate = max(l.rate, throughput) * probingFactor
 	default:
 		// Acting on the age alone would overshoot, because it goes on rising after the queue has begun to shrink.

@@ -3,8 +3,9 @@ package admission
 import (
 	"math"
 	"runtime"
-	"syscall"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/cputime"
 )
 
 const (
@@ -126,9 +127,7 @@ func (r *regulator) takeSample(now time.Time, inputDelay time.Duration) sample {
 	if now.Sub(r.linkSampledAt) >= linkSampleInterval {
 		r.linkDelay, r.linkSampledAt = r.config.MeasureLinkDelay(), now
 	}
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return sample{inputDelay, r.linkDelay, r.config.GetApplyProgress(), time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	return sample{inputDelay, r.linkDelay, r.config.GetApplyProgress(), cputime.Read()}
 }
 
 func (r *regulator) resetDelays() {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 const (
@@ -142,10 +144,7 @@ func (c *Controller) EnqueueUser(ctx context.Context, caller Caller, resume func
 		resume(err)
 		return
 	}
-	select {
-	case c.hasWaiters <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(c.hasWaiters)
 }
 
 func (u *userGates) enqueue(g *userGate, w *waiter) error {

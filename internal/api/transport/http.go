@@ -17,6 +17,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 // httpFieldNames are the request headers that Config.HTTPHandler sees, beside those with
@@ -194,12 +196,12 @@ func (*httpExchange) EnableFullDuplex() error { return nil }
 
 func (e *httpExchange) SetReadDeadline(deadline time.Time) error {
 	e.readDeadline.Store(&deadline)
-	notify(e.readable)
+	wakeup.Notify(e.readable)
 	return nil
 }
 
 func (e *httpExchange) SetWriteDeadline(deadline time.Time) error {
 	e.writeDeadline.Store(&deadline)
-	notify(e.writable)
+	wakeup.Notify(e.writable)
 	return nil
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"runtime"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -41,10 +40,4 @@ func (m *loadMonitor) measureProcessors(now time.Time, cpuTime time.Duration) {
 	usedCount := (cpuTime - m.cpuTime).Seconds() / now.Sub(m.measuredAt).Seconds()
 	m.processorPercent.Store(int64(100 * usedCount / float64(runtime.GOMAXPROCS(0))))
 	m.measuredAt, m.cpuTime = now, cpuTime
-}
-
-func getProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 const headerTableBytes = 4096
@@ -300,7 +302,7 @@ func (c *connection) handleData(frame *http2.DataFrame) (ready *Call, err error)
 	if !c.bufferInput(call, data) {
 		c.reclaimCall(call)
 	}
-	notify(call.stream.readable)
+	wakeup.Notify(call.stream.readable)
 	return nil, nil
 }
 

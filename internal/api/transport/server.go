@@ -18,6 +18,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/transport/netpoll"
 	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/base/cputime"
 )
 
 // sweepInterval is the precision of the timeouts of connections.
@@ -216,7 +217,7 @@ func (s *Server) runSweeps() {
 	defer ticker.Stop()
 	defer s.poller.Close()
 	for now := range ticker.C {
-		s.load.measureProcessors(now, getProcessCPUTime())
+		s.load.measureProcessors(now, cputime.Read())
 		if s.visitConnections(func(c *connection) { c.checkTimeouts(now) }) {
 			return
 		}

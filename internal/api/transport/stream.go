@@ -32,13 +32,6 @@ func newServerStream(call *Call) *serverStream {
 	return &serverStream{call: call, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
 }
 
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 func (s *serverStream) run() {
 	var cancel context.CancelFunc
 	s.ctx, cancel = context.WithCancel(s.call)

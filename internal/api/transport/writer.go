@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/net/http2"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 const (
@@ -205,7 +207,7 @@ func (c *connection) writeBacklogs() {
 		c.writeDataHeader(call, length)
 		*c.output = call.backlog.moveTo(*c.output, length)
 		if call.stream != nil && call.backlog.byteCount < maxBacklogBytes {
-			notify(call.stream.writable)
+			wakeup.Notify(call.stream.writable)
 		}
 		if trailers := call.backlog.trailers; trailers != nil {
 			c.endStream(call, trailers)
@@ -213,6 +215,6 @@ func (c *connection) writeBacklogs() {
 		c.queueBacklog(call)
 	}
 	if c.pacer != nil && !c.hasSendableBacklog() {
-		notify(c.pacer.exhausted)
+		wakeup.Notify(c.pacer.exhausted)
 	}
 }

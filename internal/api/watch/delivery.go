@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/mem"
 
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
@@ -71,7 +72,7 @@ func (s *stream) deliverRound(ctx context.Context) error {
 	}
 	s.deliveries = clearForReuse(s.deliveries)
 	if !isComplete {
-		notify(s.wakeup)
+		wakeup.Notify(s.wakeup)
 	}
 	return s.reportProgress(revision, isComplete)
 }

@@ -1,6 +1,9 @@
 package watch
 
-import "github.com/nilvane/tailrace/internal/state/mvcc"
+import (
+	"github.com/nilvane/tailrace/internal/base/wakeup"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
+)
 
 // skipGap refers all watchers to the history for the revisions through the last
 // gap event in changes, and returns the changes that follow it.
@@ -28,7 +31,7 @@ func (h *Hub) skipGap(changes []mvcc.Event) []mvcc.Event {
 	h.window.Store(newEmptyWindow(span.last))
 	close(previous.superseded)
 	for _, s := range streams {
-		notify(s.wakeup)
+		wakeup.Notify(s.wakeup)
 	}
 	return changes[index+1:]
 }

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
@@ -121,7 +122,7 @@ func (h *Hub) Publish(events []mvcc.Event) {
 	h.backlog = append(h.backlog, events...)
 	h.backlogBytes += size
 	h.backlogMutex.Unlock()
-	notify(h.backlogReady)
+	wakeup.Notify(h.backlogReady)
 }
 
 func (h *Hub) runDispatcher() {
@@ -143,7 +144,7 @@ func (h *Hub) runDispatcher() {
 		})
 		if changes = h.skipGap(changes); len(changes) > 0 {
 			for _, s := range h.dispatch(newSegment(newEntries(changes), estimateSize(changes))) {
-				notify(s.wakeup)
+				wakeup.Notify(s.wakeup)
 			}
 		}
 	}
@@ -216,12 +217,4 @@ func (h *Hub) removeWatcher(w *watcher) {
 	defer h.indexMutex.Unlock()
 	h.index.remove(w)
 	h.watcherCount.Add(-1)
-}
-
-// notify signals a channel of capacity 1 without blocking.
-func notify(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -1,6 +1,10 @@
 package watch
 
-import "time"
+import (
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
+)
 
 // progressState tracks the progress responses that are due on a stream. Progress at revision R promises
 // that every event through R was sent, and clients resume at R+1, so no later event may precede it
@@ -37,7 +41,7 @@ func (s *stream) reportProgress(revision int64, isComplete bool) error {
 		if current := s.hub.window.Load(); current.revision == revision {
 			s.progress.nextWindow = current.superseded
 		} else {
-			notify(s.wakeup)
+			wakeup.Notify(s.wakeup)
 		}
 		return nil
 	}

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 // System is the Scheduler of a real process: goroutines and the monotonic clock.
@@ -50,10 +52,7 @@ func (System) Uint64() uint64 {
 type channelSignal chan struct{}
 
 func (s channelSignal) Notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(s)
 }
 
 func (s channelSignal) Wait(ctx context.Context, timeout time.Duration) error {

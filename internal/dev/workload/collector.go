@@ -5,8 +5,9 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/cputime"
 )
 
 const (
@@ -47,7 +48,7 @@ func (r *run) measureLoad(ctx context.Context) Shard {
 		r.schedulingLag.drainSamples()
 	}
 	r.sleepUntil(ctx, 0)
-	initialCPUTime, gcCount := getCPUTime(), getGCCount()
+	initialCPUTime, gcCount := cputime.Read(), getGCCount()
 	var recent [classCount]Interval
 	for ; shard.Seconds < int(r.config.Duration.Seconds()) && collectorContext.Err() == nil; shard.Seconds++ {
 		r.sleepUntil(collectorContext, time.Duration(shard.Seconds+1)*time.Second)
@@ -66,7 +67,7 @@ func (r *run) measureLoad(ctx context.Context) Shard {
 			recent = [classCount]Interval{}
 		}
 	}
-	shard.CPUSeconds = (getCPUTime() - initialCPUTime).Seconds()
+	shard.CPUSeconds = (cputime.Read() - initialCPUTime).Seconds()
 	stopCollector()
 	monitors.Wait()
 	load.Wait()
@@ -123,12 +124,6 @@ func (r *run) printRecent(second int, recent *[classCount]Interval) {
 	if r.fleet != nil {
 		r.printProgress("        %v", r.fleet.getFigures())
 	}
-}
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func getGCCount() uint64 {

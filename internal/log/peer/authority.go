@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/cluster"
 )
 
@@ -68,7 +69,7 @@ func (s *credentialStore) observeHandshake(err error) {
 	_, isRefusedHere := errors.AsType[*tls.CertificateVerificationError](err)
 	// crypto/tls reports an alert in this form.
 	if alert, isNetworkError := errors.AsType[*net.OpError](err); isRefusedHere || isNetworkError && alert.Op == "remote error" {
-		notify(s.reloadRequested)
+		wakeup.Notify(s.reloadRequested)
 	}
 }
 

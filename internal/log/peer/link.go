@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 const (
@@ -30,13 +32,6 @@ type link struct {
 	queueBytes int
 }
 
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 func (l *link) enqueue(message []byte) (isAccepted bool) {
 	size := len(message) + queueEntryOverhead
 	l.mutex.Lock()
@@ -46,7 +41,7 @@ func (l *link) enqueue(message []byte) (isAccepted bool) {
 	}
 	l.queue = append(l.queue, message)
 	l.queueBytes += size
-	notify(l.wake)
+	wakeup.Notify(l.wake)
 	return true
 }
 

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
@@ -168,7 +169,7 @@ func (t *Transport) ensureLink(member Member) {
 	}
 	if existing := t.links[member.ID]; existing != nil {
 		if existing.member.URL == member.URL {
-			notify(existing.reconnect)
+			wakeup.Notify(existing.reconnect)
 			return
 		}
 		existing.cancel()

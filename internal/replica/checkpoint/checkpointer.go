@@ -92,7 +92,7 @@ func (c *Checkpointer) Run(ctx context.Context) error {
 	c.startTime = c.config.Scheduler.Now()
 	c.notDueTime = c.startTime
 	for {
-		if err := c.advance(ctx); err != nil {
+		if err := c.runCheckpointStep(ctx); err != nil {
 			return err
 		}
 		if err := c.config.CatalogChanged.Wait(ctx, c.config.GetPollInterval()); err != nil {
@@ -101,7 +101,7 @@ func (c *Checkpointer) Run(ctx context.Context) error {
 	}
 }
 
-func (c *Checkpointer) advance(ctx context.Context) error {
+func (c *Checkpointer) runCheckpointStep(ctx context.Context) error {
 	current, now := c.config.Log.GetCatalog(), c.config.Scheduler.Now()
 	pending := current.Pending
 	if !c.config.IsStoreReachable() {
@@ -114,7 +114,7 @@ func (c *Checkpointer) advance(ctx context.Context) error {
 	isOwn := pending.AuthorID == c.config.MemberID
 	hash, isHashKnown := c.config.History.GetHash(pending.Position)
 	if pending.IsPublished && isHashKnown {
-		// The author vouches for its own hash only if no other member does. It
+		// The author verifies its own checkpoint only if no other member does. It
 		// then compares the snapshot's content with what it computed in memory.
 		if isOwn && len(c.config.GetPeerIDs()) > 0 && now-c.pendingTime < c.config.getStallTimeout()/2 {
 			return nil

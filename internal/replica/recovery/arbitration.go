@@ -17,28 +17,28 @@ import (
 )
 
 const (
-	// verdictLifetime is how long a replay's verdict stands. It leaves the other
+	// replayResultTTL is how long a replay's result stands. It leaves the other
 	// side of a mismatch time for its own replay.
-	verdictLifetime = 10 * time.Minute
+	replayResultTTL = 10 * time.Minute
 	// replayRetryFactor multiplies the poll interval after a replay has failed.
 	replayRetryFactor = 30
 	replayWindow      = 32
 	replayCacheSize   = 64 << 20
 )
 
-// dispute is the result of comparing this member's hashes with those of its
+// hashComparison is the result of comparing this member's hashes with those of its
 // peers and of the checkpoints.
-type dispute struct {
+type hashComparison struct {
 	// agreeingCount includes this member.
 	agreeingCount, disagreeingCount int
 	// isConfirmed is set if a replay has confirmed a disagreeing peer.
 	isConfirmed bool
-	// hasContradiction is set if a usable checkpoint has another hash.
-	hasContradiction bool
+	// hasMismatchedCheckpoint is set if a usable checkpoint has another hash.
+	hasMismatchedCheckpoint bool
 }
 
-func (m *Manager) compareHashes() dispute {
-	result := dispute{agreeingCount: 1}
+func (m *Manager) compareHashes() hashComparison {
+	result := hashComparison{agreeingCount: 1}
 	for _, peer := range m.getServingPeers() {
 		switch hash, isKnown := m.history.GetHash(peer.AppliedPosition); {
 		case !isKnown:
@@ -49,12 +49,12 @@ func (m *Manager) compareHashes() dispute {
 			result.isConfirmed = result.isConfirmed || peer.IsHashConfirmed
 		}
 	}
-	result.hasContradiction = slices.ContainsFunc(m.findContradictions(), func(verified catalog.Checkpoint) bool { return !verified.IsDamaged })
+	result.hasMismatchedCheckpoint = slices.ContainsFunc(m.findMismatchedCheckpoints(), func(verified catalog.Checkpoint) bool { return !verified.IsDamaged })
 	return result
 }
 
-// findContradictions returns the verified checkpoints whose hash differs from this member's.
-func (m *Manager) findContradictions() []catalog.Checkpoint {
+// findMismatchedCheckpoints returns the verified checkpoints whose hash differs from this member's.
+func (m *Manager) findMismatchedCheckpoints() []catalog.Checkpoint {
 	return slices.DeleteFunc(slices.Clone(m.machine.Catalog().Verified), func(verified catalog.Checkpoint) bool {
 		hash, isKnown := m.history.GetHash(verified.Position)
 		return !isKnown || hash == verified.Hash
@@ -64,8 +64,8 @@ func (m *Manager) findContradictions() []catalog.Checkpoint {
 // runHashComparison returns errWrongState if this member has diverged.
 //
 // The log is the arbiter; counting members only decides who replays it first.
-// An outnumbered member restores the anchor at once, which is such a replay. If
-// that does not settle the mismatch, it replays beside its state, and a verdict
+// An outnumbered member restores the replay base at once, which is such a replay. If
+// that does not settle the mismatch, it replays beside its state, and a result
 // in its favor makes the majority replay too.
 func (m *Manager) runHashComparison(ctx context.Context, log checkpoint.Log) error {
 	startTime, pollInterval := m.config.Scheduler.Now(), m.config.Checkpoints.GetPollInterval()
@@ -73,10 +73,10 @@ func (m *Manager) runHashComparison(ctx context.Context, log checkpoint.Log) err
 		delay = pollInterval
 		m.updateProgress(func(progress *registry.Progress) { progress.IsHashConfirmed = false })
 		result := m.compareHashes()
-		if result.agreeingCount > result.disagreeingCount && !result.isConfirmed && !result.hasContradiction {
+		if result.agreeingCount > result.disagreeingCount && !result.isConfirmed && !result.hasMismatchedCheckpoint {
 			continue
 		}
-		isJustRestored := m.wasRestoreForced && m.config.Scheduler.Now()-startTime < verdictLifetime
+		isJustRestored := m.wasRestoreForced && m.config.Scheduler.Now()-startTime < replayResultTTL
 		if result.agreeingCount < result.disagreeingCount && !isJustRestored {
 			return fmt.Errorf("%w: %d members have another hash", errWrongState, result.disagreeingCount)
 		}
@@ -91,21 +91,21 @@ func (m *Manager) runHashComparison(ctx context.Context, log checkpoint.Log) err
 		default:
 			m.config.Logger.Warn("a replay confirmed this member's state hash", "position", position)
 			m.updateProgress(func(progress *registry.Progress) { progress.IsHashConfirmed = true })
-			if err := m.withdrawContradictions(ctx, log); err != nil {
+			if err := m.withdrawMismatchedCheckpoints(ctx, log); err != nil {
 				return err
 			}
-			delay = verdictLifetime
+			delay = replayResultTTL
 		}
 	}
 	return ctx.Err()
 }
 
-// withdrawContradictions follows a verdict in this member's favor. It reads the
+// withdrawMismatchedCheckpoints follows a result in this member's favor. It reads the
 // catalog again after each checkpoint, because a withdrawal also marks descendants
 // that were verified meanwhile, and a marked checkpoint causes no further replay.
-func (m *Manager) withdrawContradictions(ctx context.Context, log checkpoint.Log) error {
+func (m *Manager) withdrawMismatchedCheckpoints(ctx context.Context, log checkpoint.Log) error {
 	for lastID := uint64(0); ; {
-		remaining := slices.DeleteFunc(m.findContradictions(), func(verified catalog.Checkpoint) bool { return verified.ID <= lastID })
+		remaining := slices.DeleteFunc(m.findMismatchedCheckpoints(), func(verified catalog.Checkpoint) bool { return verified.ID <= lastID })
 		if len(remaining) == 0 {
 			return nil
 		}
@@ -119,7 +119,7 @@ func (m *Manager) withdrawContradictions(ctx context.Context, log checkpoint.Log
 
 // replayThrough computes the hash at position from the bucket alone.
 func (m *Manager) replayThrough(ctx context.Context, position uint64) (hash uint64, err error) {
-	err = m.loadFromAnchor(ctx, getAnchorID(m.machine.Catalog()), func(base checkpoint.Manifest) error {
+	err = m.loadFromReplayBase(ctx, getReplayBaseID(m.machine.Catalog()), func(base checkpoint.Manifest) error {
 		hash, err = m.replayFrom(ctx, base, position)
 		return err
 	})

@@ -162,7 +162,7 @@ func (m *Manager) isProgressing(record registry.Record) bool {
 	return record.IsProgressing(m.config.Store.EstimateTime(), timeout)
 }
 
-// findDrops lists the newest first, so that no checkpoint between the old anchor
+// findDrops lists the newest first, so that no checkpoint between the old replay base
 // and the new one is ever the oldest.
 func (c *collection) findDrops() (operations []catalog.Operation) {
 	current := c.log.GetCatalog()
@@ -189,7 +189,7 @@ func (c *collection) planWindow(current catalog.Catalog) catalog.WindowPlan {
 }
 
 // computeFloor returns the position below which neither of two listed
-// checkpoints, nor the anchor, nor the recovery window, nor any progressing member needs the log.
+// checkpoints, nor the replay base, nor the recovery window, nor any progressing member needs the log.
 func (c *collection) computeFloor() uint64 {
 	floor := c.findAgreedCheckpoint(c.reconciled).Position
 	for _, record := range c.config.Registry.GetRecords() {

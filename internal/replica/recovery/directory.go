@@ -122,7 +122,7 @@ func (d *dataDirectory) isRestoreRequired() bool { return d.contains(markerName)
 
 // createMarker keeps a marker that names a checkpoint.
 func (d *dataDirectory) createMarker() error {
-	if _, isSet := d.readAnchorID(); isSet {
+	if _, isSet := d.readReplayBaseID(); isSet {
 		return localfs.SyncDirectory(d.fs, d.path)
 	}
 	return localfs.CreateMarker(d.fs, d.getPath(markerName))
@@ -138,11 +138,11 @@ func (d *dataDirectory) requireRestore() error {
 }
 
 // requireRestoreFrom is requireRestore with a marker that names checkpoint
-// anchorID, unless the disk is too full for that.
-func (d *dataDirectory) requireRestoreFrom(anchorID uint64) error {
+// replayBaseID, unless the disk is too full for that.
+func (d *dataDirectory) requireRestoreFrom(replayBaseID uint64) error {
 	file, err := d.fs.Create(d.getPath(markerName), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_, err = fmt.Fprintln(file, anchorID)
+		_, err = fmt.Fprintln(file, replayBaseID)
 		err = errors.Join(err, file.Sync(), file.Close(), localfs.SyncDirectory(d.fs, d.path))
 	}
 	if err != nil {
@@ -151,14 +151,14 @@ func (d *dataDirectory) requireRestoreFrom(anchorID uint64) error {
 	return nil
 }
 
-// readAnchorID returns the argument of requireRestoreFrom, if the marker has one.
-func (d *dataDirectory) readAnchorID() (anchorID uint64, isSet bool) {
+// readReplayBaseID returns the argument of requireRestoreFrom, if the marker has one.
+func (d *dataDirectory) readReplayBaseID() (replayBaseID uint64, isSet bool) {
 	file, err := d.fs.Open(d.getPath(markerName))
 	if err != nil {
 		return 0, false
 	}
-	_, err = fmt.Fscanln(file, &anchorID)
-	return anchorID, errors.Join(err, file.Close()) == nil
+	_, err = fmt.Fscanln(file, &replayBaseID)
+	return replayBaseID, errors.Join(err, file.Close()) == nil
 }
 
 // setStateAside keeps the state until the member serves again, because the log

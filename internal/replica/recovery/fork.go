@@ -117,7 +117,7 @@ func (m *Manager) discardForeignState(ctx context.Context) error {
 		return err
 	}
 	m.config.Logger.Warn("restoring, because the log does not confirm the local state, which may be from a copy of this prefix", "position", m.machine.Position())
-	err := m.directory.requireRestoreFrom(getAnchorID(m.machine.Catalog()))
+	err := m.directory.requireRestoreFrom(getReplayBaseID(m.machine.Catalog()))
 	m.closeState()
 	m.wasRestoreForced = true
 	return err

@@ -290,7 +290,7 @@ func (m *Manager) ClassifyFailure(cause error) error {
 	}
 	switch {
 	case errors.Is(cause, errWrongState):
-		if err := m.directory.requireRestoreFrom(getAnchorID(m.machine.Catalog())); err != nil {
+		if err := m.directory.requireRestoreFrom(getReplayBaseID(m.machine.Catalog())); err != nil {
 			return errors.Join(cause, err)
 		}
 	case mvcc.IsShortage(cmp.Or(m.machine.Store().Err(), cause)):

@@ -97,18 +97,18 @@ func (m *Manager) openState(ctx context.Context) error {
 
 // restoreIfNecessary replaces the state if none is open, or if it is too far behind.
 func (m *Manager) restoreIfNecessary(ctx context.Context) error {
-	// One attempt only: a member that kept failing would hold the anchor back forever.
-	if anchorID, isSet := m.directory.readAnchorID(); isSet {
+	// One attempt only: a member that kept failing would hold the replay base back forever.
+	if replayBaseID, isSet := m.directory.readReplayBaseID(); isSet {
 		// The log arbitrates a hash mismatch only if it is still the log that this member applied.
 		if err := m.checkAppliedEntries(ctx); err != nil {
 			return err
 		}
 		m.hasDiverged = true
-		err := m.loadFromAnchor(ctx, anchorID, func(manifest checkpoint.Manifest) error { return m.restoreManifest(ctx, manifest) })
+		err := m.loadFromReplayBase(ctx, replayBaseID, func(manifest checkpoint.Manifest) error { return m.restoreManifest(ctx, manifest) })
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		m.config.Logger.Error("cannot restore the oldest checkpoint", "checkpoint_id", anchorID, "error", err)
+		m.config.Logger.Error("cannot restore the oldest checkpoint", "checkpoint_id", replayBaseID, "error", err)
 	}
 	for delay := initialRestoreDelay; ; delay = min(2*delay, maximumRestoreDelay) {
 		err := m.attemptRestore(ctx)

@@ -2,6 +2,8 @@ package mvcc
 
 import (
 	"bytes"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 // removeChunks deletes chunks in [start, end) of the event log, each atomically
@@ -104,10 +106,7 @@ func (s *Store) runCollector() {
 }
 
 func (s *Store) wakeCollector() {
-	select {
-	case s.collectorWakeup <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(s.collectorWakeup)
 }
 
 // scheduleMaintenance follows a Commit of eventCount events.

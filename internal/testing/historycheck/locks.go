@@ -13,8 +13,8 @@ import (
 // the lock or election NAME has the key NAME/LEASE.
 type LockHistory struct {
 	// Watches cover all candidates.
-	Watches []Watch
-	Tenures []Tenure
+	Watches    []Watch
+	Ownerships []Ownership `json:"Tenures"`
 	// LeaderReads holds the responses to Leader, and LeaderStreams those of each call of Observe.
 	LeaderReads   []LeaderRead
 	LeaderStreams [][]LeaderRead
@@ -29,8 +29,8 @@ type Abandonment struct {
 	Revision int64
 }
 
-// Tenure is the result of a successful Lock or Campaign.
-type Tenure struct {
+// Ownership is the result of a successful Lock or Campaign.
+type Ownership struct {
 	Key string
 	// Acquisition is the successful call, and Revision is from its response.
 	Acquisition Interval
@@ -98,26 +98,26 @@ func (l ownerLog) getOwner(name string, revision int64) KeyValue {
 // checkMutualExclusion requires each holder to be the oldest candidate at its
 // revision, and to keep its key and the lock until it releases it or its lease may end.
 func checkMutualExclusion(r *resolution, report reportFunc) {
-	holders := map[string]Tenure{}
-	for _, tenure := range slices.SortedFunc(slices.Values(r.Locks.Tenures), func(a, b Tenure) int { return cmp.Compare(a.Acquisition.End, b.Acquisition.End) }) {
-		name := path.Dir(tenure.Key)
-		if owner := r.owners.getOwner(name, tenure.Revision); owner.Key != tenure.Key {
-			report("the oldest candidate was %+v at the revision of %+v", owner, tenure)
+	holders := map[string]Ownership{}
+	for _, ownership := range slices.SortedFunc(slices.Values(r.Locks.Ownerships), func(a, b Ownership) int { return cmp.Compare(a.Acquisition.End, b.Acquisition.End) }) {
+		name := path.Dir(ownership.Key)
+		if owner := r.owners.getOwner(name, ownership.Revision); owner.Key != ownership.Key {
+			report("the oldest candidate was %+v at the revision of %+v", owner, ownership)
 		}
-		events := r.lockLog.eventsByKey[tenure.Key]
-		for _, event := range events[countUpTo(events, tenure.Revision):] {
-			if event.isDeletion() && event.firstDeliveryTime < tenure.EndTime {
-				report("revision %d deleted the key of %+v before %v", event.ModRevision, tenure, event.firstDeliveryTime)
+		events := r.lockLog.eventsByKey[ownership.Key]
+		for _, event := range events[countUpTo(events, ownership.Revision):] {
+			if event.isDeletion() && event.firstDeliveryTime < ownership.EndTime {
+				report("revision %d deleted the key of %+v before %v", event.ModRevision, ownership, event.firstDeliveryTime)
 			}
 		}
 		// A response may arrive after the lease has ended.
-		if tenure.Acquisition.End >= tenure.EndTime {
+		if ownership.Acquisition.End >= ownership.EndTime {
 			continue
 		}
-		if holder := holders[name]; tenure.Acquisition.End < holder.EndTime {
-			report("%+v began during %+v", tenure, holder)
+		if holder := holders[name]; ownership.Acquisition.End < holder.EndTime {
+			report("%+v began during %+v", ownership, holder)
 		}
-		holders[name] = tenure
+		holders[name] = ownership
 	}
 }
 
@@ -134,17 +134,17 @@ func checkAbandonments(r *resolution, report reportFunc) {
 // write to be accepted exactly while that key is the oldest candidate. Accepted
 // writes then have tokens that never decrease.
 func checkFencing(r *resolution, report reportFunc) {
-	for _, tenure := range r.Locks.Tenures {
-		if created := r.lockLog.getKeyValue(tenure.Key, tenure.Revision).CreateRevision; tenure.Token != 0 && tenure.Token != created {
-			report("the create revision was %d in %+v", created, tenure)
+	for _, ownership := range r.Locks.Ownerships {
+		if created := r.lockLog.getKeyValue(ownership.Key, ownership.Revision).CreateRevision; ownership.Token != 0 && ownership.Token != created {
+			report("the create revision was %d in %+v", created, ownership)
 		}
-		for _, write := range tenure.Writes {
+		for _, write := range ownership.Writes {
 			if write.Revision == 0 {
-				if write.End < tenure.EndTime {
-					report("%+v was refused during %+v", write, tenure)
+				if write.End < ownership.EndTime {
+					report("%+v was refused during %+v", write, ownership)
 				}
-			} else if owner := r.owners.getOwner(path.Dir(tenure.Key), write.Revision); write.IsAccepted != (owner.CreateRevision == tenure.Token) {
-				report("the oldest candidate was %+v at %+v of %+v", owner, write, tenure)
+			} else if owner := r.owners.getOwner(path.Dir(ownership.Key), write.Revision); write.IsAccepted != (owner.CreateRevision == ownership.Token) {
+				report("the oldest candidate was %+v at %+v of %+v", owner, write, ownership)
 			}
 		}
 	}
@@ -177,12 +177,12 @@ func checkLeaderOrder(r *resolution, report reportFunc) {
 
 func measureLockCoverage(r *resolution) Coverage {
 	var writes []FencedWrite
-	for _, tenure := range r.Locks.Tenures {
-		writes = append(writes, tenure.Writes...)
+	for _, ownership := range r.Locks.Ownerships {
+		writes = append(writes, ownership.Writes...)
 	}
 	acceptedCount := countMatches(writes, func(write FencedWrite) bool { return write.IsAccepted })
 	return Coverage{
-		{"locks and elections won", len(r.Locks.Tenures), 4},
+		{"locks and elections won", len(r.Locks.Ownerships), 4},
 		{"fenced writes accepted", acceptedCount, 2},
 		{"fenced writes refused", len(writes) - acceptedCount, 1},
 		{"abandoned candidates", len(r.Locks.Abandonments), 0},

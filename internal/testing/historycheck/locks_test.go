@@ -14,7 +14,7 @@ func newValidLockHistory() LockHistory {
 			{Time: 1015, Revision: 11, Events: []Event{{KeyValue: first10}, {KeyValue: second11}}},
 			{Time: 1055, Revision: 13, Events: []Event{{first13, first10}}},
 		}}},
-		Tenures: []Tenure{
+		Ownerships: []Ownership{
 			{Key: first10.Key, Acquisition: Interval{1000, 1010}, Revision: 10, Token: 10, EndTime: 1050, Writes: []FencedWrite{
 				{Interval{1020, 1025}, true, 12}, {Interval{1070, 1075}, false, 13}, {Interval{1080, 1085}, false, 0},
 			}},
@@ -27,8 +27,8 @@ func newValidLockHistory() LockHistory {
 }
 
 var exclusionDefects = map[string]func(*History){
-	"a waiting candidate acquires": func(h *History) { h.Locks.Tenures[1].Revision = 12 },
-	"two tenures overlap":          func(h *History) { h.Locks.Tenures[1].Acquisition.End = 1040 },
+	"a waiting candidate acquires": func(h *History) { h.Locks.Ownerships[1].Revision = 12 },
+	"two ownerships overlap":       func(h *History) { h.Locks.Ownerships[1].Acquisition.End = 1040 },
 	"a holder loses its key":       func(h *History) { h.Locks.Watches[0].Responses[1].Time = 1045 },
 }
 
@@ -37,10 +37,10 @@ var abandonmentDefects = map[string]func(*History){
 }
 
 var fencingDefects = map[string]func(*History){
-	"a token is not the create revision": func(h *History) { h.Locks.Tenures[1].Token = 9 },
-	"a former holder writes":             func(h *History) { h.Locks.Tenures[0].Writes[1].IsAccepted = true },
-	"the holder's write is refused":      func(h *History) { h.Locks.Tenures[0].Writes[0].IsAccepted = false },
-	"the leader cannot proclaim":         func(h *History) { h.Locks.Tenures[0].Writes[2].Interval = Interval{1030, 1035} },
+	"a token is not the create revision": func(h *History) { h.Locks.Ownerships[1].Token = 9 },
+	"a former holder writes":             func(h *History) { h.Locks.Ownerships[0].Writes[1].IsAccepted = true },
+	"the holder's write is refused":      func(h *History) { h.Locks.Ownerships[0].Writes[0].IsAccepted = false },
+	"the leader cannot proclaim":         func(h *History) { h.Locks.Ownerships[0].Writes[2].Interval = Interval{1030, 1035} },
 }
 
 var leaderDefects = map[string]func(*History){

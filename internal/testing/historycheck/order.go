@@ -37,8 +37,8 @@ func buildGlobalFrontier(h *History) frontier {
 	for _, operation := range h.Operations {
 		observations = append(observations, observation{operation.End, operation.Revision})
 	}
-	for _, tenure := range h.Locks.Tenures {
-		observations = append(observations, observation{tenure.Acquisition.End, tenure.Revision})
+	for _, ownership := range h.Locks.Ownerships {
+		observations = append(observations, observation{ownership.Acquisition.End, ownership.Revision})
 	}
 	for _, write := range h.Ranges.Writes {
 		observations = append(observations, observation{write.End, write.Revision})

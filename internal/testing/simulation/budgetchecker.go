@@ -54,7 +54,7 @@ func (c *budgetChecker) observeRequest(p *process, operation simstore.Operation,
 	if !strings.HasPrefix(key, log.KeyPrefix) || p.generation == nil {
 		return
 	}
-	w := p.world
+	w := p.simulatedCluster
 	window, rate := &c.puts, cmp.Or(w.scenario.Tuning.PutBudget, log.DefaultPutBudget)
 	switch read := (readKey{p.generation, key}); {
 	case operation == simstore.OperationCreate:

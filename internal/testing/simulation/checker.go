@@ -32,7 +32,7 @@ const (
 	propertyProgress     property = "progress"
 )
 
-// requestStart is the state of the world when a member received a request.
+// requestStart is the state of the simulatedCluster when a member received a request.
 type requestStart struct {
 	time           time.Duration
 	position       uint64
@@ -47,7 +47,7 @@ type storeContact struct{ requestTime, responseTime time.Duration }
 
 // checker compares what members do with the oracle, at the moment they do it.
 type checker struct {
-	world *world
+	simulatedCluster *simulatedCluster
 	// exposedRevision is the highest revision that any client was told.
 	exposedRevision int64
 	// lastContact covers all processes.
@@ -63,51 +63,51 @@ type checker struct {
 	leases *leaseChecker
 }
 
-func newChecker(w *world) *checker {
+func newChecker(w *simulatedCluster) *checker {
 	return &checker{
-		world: w, hashes: map[uint64]uint64{}, valueRevisions: map[string]int64{},
+		simulatedCluster: w, hashes: map[uint64]uint64{}, valueRevisions: map[string]int64{},
 		comparisons: map[string]keyVersion{}, winners: map[keyVersion]string{},
 		leases: newLeaseChecker(w),
 	}
 }
 
 func (c *checker) observeResponse(p *process) {
-	now := c.world.Now()
+	now := c.simulatedCluster.Now()
 	c.leases.observeStoreSilence(c.lastContact.responseTime, now)
 	p.lastContact.responseTime, c.lastContact.responseTime = now, now
 }
 
 func (c *checker) startRequest() requestStart {
-	return requestStart{time: c.world.Now(), position: c.world.oracle.reference.getPosition(), totalClockJump: c.leases.totalClockJump}
+	return requestStart{time: c.simulatedCluster.Now(), position: c.simulatedCluster.oracle.reference.getPosition(), totalClockJump: c.leases.totalClockJump}
 }
 
 // checkOpenedState checks a state that came from the disk or from a checkpoint.
 func (c *checker) checkOpenedState(g *generation) {
 	machine := g.State()
-	c.world.recorder.tracef("%s: opened position %d", g.process.name, machine.Position())
+	c.simulatedCluster.recorder.tracef("%s: opened position %d", g.process.name, machine.Position())
 	c.checkHash(g, machine.Position(), machine.Hash())
 	c.checkRevision(g)
 }
 
 func (c *checker) checkHash(g *generation, position, hash uint64) {
 	if expected, isKnown := c.hashes[position]; isKnown && hash != expected {
-		c.world.failf(propertyAgreement, "%s has hash %x at position %d, and another member had %x", g.process.name, hash, position, expected)
+		c.simulatedCluster.failf(propertyAgreement, "%s has hash %x at position %d, and another member had %x", g.process.name, hash, position, expected)
 	}
 	c.hashes[position] = hash
 }
 
 func (c *checker) checkRevision(g *generation) {
-	reference, position := c.world.oracle.reference, g.State().Position()
+	reference, position := c.simulatedCluster.oracle.reference, g.State().Position()
 	if position > reference.getPosition() {
-		c.world.failf(propertyDurability, "%s is at position %d, but position %d is vacant", g.process.name, position, reference.getPosition()+1)
+		c.simulatedCluster.failf(propertyDurability, "%s is at position %d, but position %d is vacant", g.process.name, position, reference.getPosition()+1)
 	} else if actual, expected := g.State().Revision(), reference.revisions[position]; actual != expected {
-		c.world.failf(propertyAgreement, "%s has revision %d at position %d, expected %d", g.process.name, actual, position, expected)
+		c.simulatedCluster.failf(propertyAgreement, "%s has revision %d at position %d, expected %d", g.process.name, actual, position, expected)
 	}
 }
 
 // checkApplied checks one call of Apply: its input, and the events that watches would get.
 func (c *checker) checkApplied(g *generation, entries []state.Entry, applied state.Applied) {
-	w, name := c.world, g.process.name
+	w, name := c.simulatedCluster, g.process.name
 	for _, entry := range entries {
 		expected, exists := w.oracle.entries[entry.Position]
 		isSameBatch := func(x, y state.Batch) bool { return x.Incarnation == y.Incarnation && x.Sequence == y.Sequence }
@@ -145,13 +145,13 @@ func (c *checker) checkApplied(g *generation, entries []state.Entry, applied sta
 // expandRangeEvent lists the DELETE events of a deferred deletion. If the same
 // call of Apply has compacted them, a watch gets none, so it returns the expected ones.
 func (c *checker) expandRangeEvent(g *generation, event mvcc.Event) (events []keyVersion) {
-	c.world.recorder.addCount("apply: deferred deletion", 1)
+	c.simulatedCluster.recorder.addCount("apply: deferred deletion", 1)
 	revision := event.Kv.ModRevision
 	err := g.State().Store().ScanDeletedKeys(event, mvcc.Query{End: []byte{0}, KeysOnly: true}, func(deleted *mvccpb.KeyValue) bool {
 		events = append(events, keyVersion{key: string(deleted.Key), modRevision: revision})
 		return true
 	})
-	if changes := c.world.oracle.reference.changes; err != nil && revision < int64(len(changes)) {
+	if changes := c.simulatedCluster.oracle.reference.changes; err != nil && revision < int64(len(changes)) {
 		if errors.Is(err, mvcc.ErrStorage) || revision < g.State().Store().CompactedRevision() {
 			return changes[revision]
 		}
@@ -161,13 +161,13 @@ func (c *checker) expandRangeEvent(g *generation, event mvcc.Event) (events []ke
 
 func (c *checker) checkStoredValue(processName string, stored keyVersion) {
 	if first := cmp.Or(c.valueRevisions[stored.value], stored.modRevision); first != stored.modRevision {
-		c.world.failf(propertyAtMostOnce, "%s stored %.12q at revision %d, which was stored at revision %d", processName, stored.value, stored.modRevision, first)
+		c.simulatedCluster.failf(propertyAtMostOnce, "%s stored %.12q at revision %d, which was stored at revision %d", processName, stored.value, stored.modRevision, first)
 	}
 	c.valueRevisions[stored.value] = stored.modRevision
 	// Revision 0 means that the key is absent, which it can be more than once.
 	if replaced := c.comparisons[stored.value]; replaced.modRevision != 0 {
 		if winner := cmp.Or(c.winners[replaced], stored.value); winner != stored.value {
-			c.world.failf(propertyAtMostOnce, "%.12q and %.12q both replaced revision %d of %s", winner, stored.value, replaced.modRevision, replaced.key)
+			c.simulatedCluster.failf(propertyAtMostOnce, "%.12q and %.12q both replaced revision %d of %s", winner, stored.value, replaced.modRevision, replaced.key)
 		}
 		c.winners[replaced] = stored.value
 	}
@@ -177,18 +177,18 @@ func (c *checker) checkStoredValue(processName string, stored keyVersion) {
 // response from it, after start. A member with peers may use theirs.
 func (c *checker) checkStoreWasUsed(g *generation, start requestStart) {
 	contact := g.process.lastContact
-	if c.world.scenario.HasPeers {
+	if c.simulatedCluster.scenario.HasPeers {
 		contact = c.lastContact
 	}
 	if min(contact.requestTime, contact.responseTime) < start.time {
-		c.world.failf(propertyNoGuesses, "%s answered a request from %v, but the last request to the store was at %v and the last response at %v",
+		c.simulatedCluster.failf(propertyNoGuesses, "%s answered a request from %v, but the last request to the store was at %v and the last response at %v",
 			g.process.name, start.time, contact.requestTime, contact.responseTime)
 	}
 }
 
 // checkWrite checks the answer to a command.
 func (c *checker) checkWrite(g *generation, start requestStart, proposal command.Command, result state.Result) {
-	w, name := c.world, proposal.Identity.User
+	w, name := c.simulatedCluster, proposal.Identity.User
 	c.checkStoreWasUsed(g, start)
 	if errors.Is(result.Err, state.ErrRequestIDTooOld) || errors.Is(result.Err, state.ErrRequestIDInFuture) {
 		// A wrong date has moved log time. The reference decides whether that was a refusal, in checkApplied.
@@ -232,12 +232,12 @@ func (c *checker) checkWrite(g *generation, start requestStart, proposal command
 // checkTimedOutWrite requires a member to report itself unhealthy once a write has
 // timed out with nothing committed. A clock that jumps can end the wait at once.
 func (c *checker) checkTimedOutWrite(g *generation, start requestStart) {
-	if c.world.oracle.reference.getPosition() != start.position || g.GetCommittedPosition() != start.committed || c.leases.totalClockJump != start.totalClockJump {
+	if c.simulatedCluster.oracle.reference.getPosition() != start.position || g.GetCommittedPosition() != start.committed || c.leases.totalClockJump != start.totalClockJump {
 		return
 	}
-	c.world.recorder.addCount("answer: write timed out with nothing committed", 1)
+	c.simulatedCluster.recorder.addCount("answer: write timed out with nothing committed", 1)
 	if g.IsStoreReachable() {
-		c.world.failf(propertyDetection, "%s is healthy, but has committed nothing since its write at %v", g.process.name, start.time)
+		c.simulatedCluster.failf(propertyDetection, "%s is healthy, but has committed nothing since its write at %v", g.process.name, start.time)
 	}
 }
 
@@ -246,14 +246,14 @@ func (c *checker) checkTimedOutWrite(g *generation, start requestStart) {
 func (c *checker) checkBarrier(g *generation, start requestStart) {
 	c.checkStoreWasUsed(g, start)
 	if position := g.State().Position(); position < start.position {
-		c.world.failf(propertyFreshReads, "%s passed a barrier at position %d, but position %d had committed before the read began at %v",
+		c.simulatedCluster.failf(propertyFreshReads, "%s passed a barrier at position %d, but position %d had committed before the read began at %v",
 			g.process.name, position, start.position, start.time)
 	}
 }
 
 // checkRange checks the answer to a read of all keys.
 func (c *checker) checkRange(g *generation, request *pb.RangeRequest, minimumRevision int64, response *pb.RangeResponse, err error) {
-	w, name := c.world, g.process.name
+	w, name := c.simulatedCluster, g.process.name
 	switch {
 	case errors.Is(err, rpctypes.ErrGRPCCompacted) && request.Revision > 0 && request.Revision < w.oracle.reference.compactedRevision:
 		return

@@ -24,19 +24,19 @@ const (
 
 // client sends one request at a time to members that it picks at random.
 type client struct {
-	world *world
-	name  string
+	simulatedCluster *simulatedCluster
+	name             string
 	// revision and modRevisions are the latest that the client has read.
 	revision     int64
 	modRevisions map[string]int64
 }
 
-func newClient(w *world, index int) *client {
-	return &client{world: w, name: fmt.Sprintf("client-%d", index), revision: 1, modRevisions: map[string]int64{}}
+func newClient(w *simulatedCluster, index int) *client {
+	return &client{simulatedCluster: w, name: fmt.Sprintf("client-%d", index), revision: 1, modRevisions: map[string]int64{}}
 }
 
 func (c *client) runKeyOperations(ctx context.Context) error {
-	w := c.world
+	w := c.simulatedCluster
 	for {
 		if err := w.Sleep(ctx, w.DrawDuration(0, w.scenario.MaxThinkTime)); err != nil {
 			return err
@@ -66,7 +66,7 @@ func (c *client) runKeyOperations(ctx context.Context) error {
 // runLeaseOperations holds one lease after another. Some renewals come so late
 // that they race with the expiry.
 func (c *client) runLeaseOperations(ctx context.Context) error {
-	w := c.world
+	w := c.simulatedCluster
 	for ctx.Err() == nil {
 		id, ttl := w.newOperationID(), command.MinLeaseTTL+w.Random.Int64N(maxLeaseTTL-command.MinLeaseTTL+1)
 		if !c.write(ctx, command.Command{LeaseGrant: &pb.LeaseGrantRequest{ID: id, TTL: ttl}}) {
@@ -90,22 +90,22 @@ func (c *client) runLeaseOperations(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (w *world) newOperationID() int64 {
+func (w *simulatedCluster) newOperationID() int64 {
 	w.lastOperationID++
 	return w.lastOperationID
 }
 
-func (c *client) drawPastRevision() int64 { return 1 + c.world.Random.Int64N(c.revision) }
+func (c *client) drawPastRevision() int64 { return 1 + c.simulatedCluster.Random.Int64N(c.revision) }
 
 // newPut returns a request with a unique value. Pebble stores the long ones in separate files.
 func (c *client) newPut(key []byte) *pb.PutRequest {
-	padding := strings.Repeat(".", chooseOne(c.world.Random, 0, 0, 0, 80))
-	return &pb.PutRequest{Key: key, Value: fmt.Appendf(nil, "value-%d%s", c.world.newOperationID(), padding)}
+	padding := strings.Repeat(".", chooseOne(c.simulatedCluster.Random, 0, 0, 0, 80))
+	return &pb.PutRequest{Key: key, Value: fmt.Appendf(nil, "value-%d%s", c.simulatedCluster.newOperationID(), padding)}
 }
 
 func (c *client) newCompareAndSwap(key []byte) *pb.TxnRequest {
 	put, modRevision := c.newPut(key), c.modRevisions[string(key)]
-	c.world.checker.comparisons[string(put.Value)] = keyVersion{key: string(key), modRevision: modRevision}
+	c.simulatedCluster.checker.comparisons[string(put.Value)] = keyVersion{key: string(key), modRevision: modRevision}
 	return &pb.TxnRequest{
 		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: modRevision}}},
 		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}},
@@ -114,14 +114,14 @@ func (c *client) newCompareAndSwap(key []byte) *pb.TxnRequest {
 
 func (c *client) newTimeOrderedID() string {
 	var id uuid.UUID
-	binary.BigEndian.PutUint64(id[:], uint64(c.world.bucket.Now().UnixMilli())<<16|0x7000)
-	binary.BigEndian.PutUint64(id[8:], c.world.Uint64()>>2|1<<63)
+	binary.BigEndian.PutUint64(id[:], uint64(c.simulatedCluster.bucket.Now().UnixMilli())<<16|0x7000)
+	binary.BigEndian.PutUint64(id[8:], c.simulatedCluster.Uint64()>>2|1<<63)
 	return id.String()
 }
 
 // nameOperation makes proposal recognizable in the log. Auth is disabled, so the user has no other effect.
 func (c *client) nameOperation(proposal *command.Command) {
-	proposal.Identity = auth.Identity{User: fmt.Sprintf("%s/%v-%d", c.name, proposal.Kind(), c.world.newOperationID())}
+	proposal.Identity = auth.Identity{User: fmt.Sprintf("%s/%v-%d", c.name, proposal.Kind(), c.simulatedCluster.newOperationID())}
 }
 
 // write reports whether proposal was answered. It retries only under a request ID.
@@ -130,15 +130,15 @@ func (c *client) write(ctx context.Context, proposal command.Command) bool {
 	switch {
 	case proposal.LeaseRenew != nil:
 	case proposal.LeaseGrant != nil:
-		proposal.RequestID = chooseOne(c.world.Random, "", c.newTimeOrderedID())
+		proposal.RequestID = chooseOne(c.simulatedCluster.Random, "", c.newTimeOrderedID())
 	default:
-		proposal.RequestID = chooseOne(c.world.Random, "", c.newTimeOrderedID(), proposal.Identity.User)
+		proposal.RequestID = chooseOne(c.simulatedCluster.Random, "", c.newTimeOrderedID(), proposal.Identity.User)
 	}
 	for range maxAttemptCount {
 		if c.callAnyMember(ctx, c.newWrite(proposal)) {
 			return true
 		}
-		if c.world.Sleep(ctx, retryDelay) != nil || proposal.RequestID == "" {
+		if c.simulatedCluster.Sleep(ctx, retryDelay) != nil || proposal.RequestID == "" {
 			break
 		}
 	}
@@ -147,7 +147,7 @@ func (c *client) write(ctx context.Context, proposal command.Command) bool {
 
 // callAnyMember often gives up early, so that a retry races with the first attempt.
 func (c *client) callAnyMember(ctx context.Context, handle handler) bool {
-	w := c.world
+	w := c.simulatedCluster
 	ctx, cancel := w.WithTimeout(ctx, chooseOne(w.Random, w.scenario.MedianLatency, 500*time.Millisecond, time.Second, 3*time.Second))
 	defer cancel()
 	return chooseOne(w.Random, w.members...).process.call(ctx, handle)
@@ -155,7 +155,7 @@ func (c *client) callAnyMember(ctx context.Context, handle handler) bool {
 
 func (c *client) newWrite(proposal command.Command) handler {
 	return func(ctx context.Context, g *generation) bool {
-		w := c.world
+		w := c.simulatedCluster
 		start := w.checker.startRequest()
 		start.committed = g.GetCommittedPosition()
 		result, err := g.Propose(ctx, proposal)
@@ -174,7 +174,7 @@ func (c *client) newWrite(proposal command.Command) handler {
 func (c *client) newRead(request *pb.RangeRequest, minimumRevision int64) handler {
 	request.Key, request.RangeEnd = []byte{0}, []byte{0}
 	return func(ctx context.Context, g *generation) bool {
-		w := c.world
+		w := c.simulatedCluster
 		start := w.checker.startRequest()
 		if request.Serializable {
 			if !c.recordAnswer(g, "stale read", c.name, start, g.WaitRevision(ctx, minimumRevision)) {
@@ -202,7 +202,7 @@ func (c *client) recordAnswer(g *generation, kind, name string, start requestSta
 	if g.process.isCrashed.Load() {
 		return false
 	}
-	recorder := c.world.recorder
+	recorder := c.simulatedCluster.recorder
 	recorder.tracef("%s: %s %s from %v: error %v", g.process.name, kind, name, start.time, err)
 	recorder.updateDigest(name, nil)
 	if err != nil {

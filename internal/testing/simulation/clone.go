@@ -11,16 +11,16 @@ func (m *member) startDuplicate() {
 
 // checkDuplicate fails if the registry reports a duplicate that does not exist.
 func (p *process) checkDuplicate(registry.Member) {
-	p.world.recorder.addCount("registry: duplicate member ID", 1)
+	p.simulatedCluster.recorder.addCount("registry: duplicate member ID", 1)
 	if !p.hasDuplicate && !p.isCrashed.Load() {
-		p.world.failf(propertyProgress, "%s took a dead predecessor for a running duplicate", p.name)
+		p.simulatedCluster.failf(propertyProgress, "%s took a dead predecessor for a running duplicate", p.name)
 	}
 }
 
 // injectClone starts a second process on a copy of a running member's disk, as a
 // machine image or a volume snapshot does, while the original is paused. The clone
 // stops cleanly in the end, so that no pin of its own hides the loss of the original's.
-func injectClone(w *world, target *member, wait func()) {
+func injectClone(w *simulatedCluster, target *member, wait func()) {
 	original := target.process
 	original.Pause()
 	target.disk = copyDisk(original.disk, w.DrawChance(0.2))

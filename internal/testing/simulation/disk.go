@@ -57,7 +57,7 @@ func (p *process) wrapDisk() vfs.FS {
 	}))
 }
 
-func injectCrashDuringWrite(w *world, target *member, wait func()) {
+func injectCrashDuringWrite(w *simulatedCluster, target *member, wait func()) {
 	if w.DrawChance(0.5) {
 		chooseOne(w.Random, rollBackDisk, (*member).wipe)(target)
 		target.start()
@@ -77,7 +77,7 @@ func injectCrashDuringWrite(w *world, target *member, wait func()) {
 func damageDisk(m *member) {
 	m.crash(false)
 	m.wasDiskDamaged = true
-	w := m.world
+	w := m.simulatedCluster
 	names, _ := m.disk.List(stateDirectory) // The process may have crashed before it created the directory.
 	// Pebble removes its unused write-ahead logs concurrently, so their presence is not deterministic.
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") })

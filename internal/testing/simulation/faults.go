@@ -22,7 +22,7 @@ type fault struct {
 	isExclusive bool
 	// canOutlastLog faults may continue until the log that their target needs is removed.
 	canOutlastLog bool
-	inject        func(w *world, target *member, wait func())
+	inject        func(w *simulatedCluster, target *member, wait func())
 }
 
 func (f fault) String() string { return f.name }
@@ -53,7 +53,7 @@ func listFaults() []fault {
 }
 
 // injectFaults starts faults in group until ctx ends, which also ends them all.
-func (w *world) injectFaults(ctx context.Context, group *scheduler.Group) error {
+func (w *simulatedCluster) injectFaults(ctx context.Context, group *scheduler.Group) error {
 	for len(w.scenario.Faults) > 0 {
 		if err := w.Sleep(ctx, w.DrawDuration(0, w.scenario.MaxFaultInterval)); err != nil {
 			return err
@@ -85,7 +85,7 @@ func (w *world) injectFaults(ctx context.Context, group *scheduler.Group) error 
 
 // waitForTruncation returns once the object after position, or one up to two
 // segments later, has been deleted or overwritten.
-func (w *world) waitForTruncation(ctx context.Context, position uint64) {
+func (w *simulatedCluster) waitForTruncation(ctx context.Context, position uint64) {
 	position += 1 + w.Random.Uint64N(2*w.scenario.SegmentSize)
 	for w.oracle.highestRemovedPosition < position && w.Sleep(ctx, 100*time.Millisecond) == nil {
 		continue
@@ -94,7 +94,7 @@ func (w *world) waitForTruncation(ctx context.Context, position uint64) {
 
 // drawTruncationFault makes the few requests that decide truncation fail or land late
 // more often than the others. It returns nil for a request that it leaves alone.
-func (w *world) drawTruncationFault(operation simstore.Operation, key string) *simstore.Outcome {
+func (w *simulatedCluster) drawTruncationFault(operation simstore.Operation, key string) *simstore.Outcome {
 	isRelevant := operation == simstore.OperationDelete || strings.HasPrefix(key, "pins/") || strings.HasPrefix(key, "retired/")
 	if !isRelevant || !w.DrawChance(w.truncationFaultRate) {
 		return nil
@@ -107,8 +107,8 @@ func (w *world) drawTruncationFault(operation simstore.Operation, key string) *s
 	)
 }
 
-func injectRestart(stop func(*member)) func(*world, *member, func()) {
-	return func(_ *world, target *member, wait func()) {
+func injectRestart(stop func(*member)) func(*simulatedCluster, *member, func()) {
+	return func(_ *simulatedCluster, target *member, wait func()) {
 		stop(target)
 		wait()
 		target.start()
@@ -117,7 +117,7 @@ func injectRestart(stop func(*member)) func(*world, *member, func()) {
 
 func rollBackDisk(m *member) {
 	m.crash(false)
-	m.disk = copyDisk(chooseOne(m.world.Random, m.oldDisks...), false)
+	m.disk = copyDisk(chooseOne(m.simulatedCluster.Random, m.oldDisks...), false)
 }
 
 func stopCleanly(m *member) {
@@ -125,7 +125,7 @@ func stopCleanly(m *member) {
 	_ = m.process.exited.Wait(context.Background()) // The context never ends.
 }
 
-func injectPause(_ *world, target *member, wait func()) {
+func injectPause(_ *simulatedCluster, target *member, wait func()) {
 	target.process.Pause()
 	wait()
 	target.process.Resume()
@@ -133,7 +133,7 @@ func injectPause(_ *world, target *member, wait func()) {
 
 // injectPauseDuringStart aims at the time between a member's choice of a state
 // and its first pins. Later, the pins that it already holds protect it.
-func injectPauseDuringStart(w *world, target *member, wait func()) {
+func injectPauseDuringStart(w *simulatedCluster, target *member, wait func()) {
 	stopCleanly(target)
 	target.start()
 	_ = w.Sleep(context.Background(), w.DrawDuration(0, 4*w.scenario.MedianLatency)) // The context never ends.
@@ -142,7 +142,7 @@ func injectPauseDuringStart(w *world, target *member, wait func()) {
 
 // injectReplacement starts a second process with the same name on an empty
 // disk, as an orchestrator does, and then lets the first one run beside it.
-func injectReplacement(_ *world, target *member, wait func()) {
+func injectReplacement(_ *simulatedCluster, target *member, wait func()) {
 	replaced := target.process
 	replaced.Pause()
 	target.replaceDisk()
@@ -153,7 +153,7 @@ func injectReplacement(_ *world, target *member, wait func()) {
 	replaced.crash()
 }
 
-func injectTotalWipe(w *world, _ *member, _ func()) {
+func injectTotalWipe(w *simulatedCluster, _ *member, _ func()) {
 	for _, m := range w.members {
 		if !m.isFaulted {
 			m.wipe()
@@ -162,7 +162,7 @@ func injectTotalWipe(w *world, _ *member, _ func()) {
 	}
 }
 
-func injectClockRate(w *world, target *member, wait func()) {
+func injectClockRate(w *simulatedCluster, target *member, wait func()) {
 	process, rate := target.process, minClockRate+w.Random.Float64()*(maxClockRate-minClockRate)
 	w.checker.leases.maxClockRate = max(w.checker.leases.maxClockRate, rate)
 	process.SetClockRate(rate)
@@ -170,30 +170,30 @@ func injectClockRate(w *world, target *member, wait func()) {
 	process.SetClockRate(1)
 }
 
-func injectClockJump(w *world, target *member, _ func()) {
+func injectClockJump(w *simulatedCluster, target *member, _ func()) {
 	distance := w.DrawDuration(0, time.Minute>>w.Random.IntN(8))
 	w.checker.leases.totalClockJump += distance
 	target.process.JumpClock(distance)
 }
 
-func (w *world) drawOutage() simstore.Outage {
+func (w *simulatedCluster) drawOutage() simstore.Outage {
 	return chooseOne(w.Random, simstore.OutageRefuse, simstore.OutageDropRequests, simstore.OutageDropResponses)
 }
 
-func injectMemberOutage(w *world, target *member, wait func()) {
+func injectMemberOutage(w *simulatedCluster, target *member, wait func()) {
 	target.outage = w.drawOutage()
 	wait()
 	target.outage = simstore.OutageNone
 }
 
-func injectStoreOutage(w *world, _ *member, wait func()) {
+func injectStoreOutage(w *simulatedCluster, _ *member, wait func()) {
 	w.bucket.Outage = w.drawOutage()
 	wait()
 	w.bucket.Outage = simstore.OutageNone
 }
 
 // injectWriteOutage fails the mutations of target, or of all members, and answers their reads.
-func injectWriteOutage(w *world, target *member, wait func()) {
+func injectWriteOutage(w *simulatedCluster, target *member, wait func()) {
 	outcome := chooseOne(w.Random, &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}, &simstore.Outcome{DropRequest: true, DropResponse: true})
 	targets := chooseOne(w.Random, w.members, []*member{target})
 	for _, m := range targets {
@@ -206,7 +206,7 @@ func injectWriteOutage(w *world, target *member, wait func()) {
 }
 
 // injectDateJump restarts target meanwhile, because only a starting member takes the date unconfirmed.
-func injectDateJump(w *world, target *member, wait func()) {
+func injectDateJump(w *simulatedCluster, target *member, wait func()) {
 	w.bucket.Faults.DateOffset = chooseOne(w.Random, 5*time.Minute, 8*time.Hour, 365*24*time.Hour)
 	injectRestart(func(m *member) { m.crash(false) })(w, target, func() {})
 	wait()
@@ -214,20 +214,20 @@ func injectDateJump(w *world, target *member, wait func()) {
 }
 
 // injectLatencySpike delays many requests at once, so that they overtake each other.
-func injectLatencySpike(w *world, _ *member, wait func()) {
+func injectLatencySpike(w *simulatedCluster, _ *member, wait func()) {
 	w.bucket.Faults.SlowRequest, w.bucket.Faults.SlowResponse = 0.2, 0.2
 	wait()
 	w.bucket.Faults.SlowRequest, w.bucket.Faults.SlowResponse = w.scenario.StoreFaults.SlowRequest, w.scenario.StoreFaults.SlowResponse
 }
 
-func injectPartition(w *world, target *member, wait func()) {
+func injectPartition(w *simulatedCluster, target *member, wait func()) {
 	w.cutPeerLinks(target)
 	wait()
 	w.network.RestoreLinks()
 }
 
 // cutPeerLinks cuts the links from target, to target, both, or random ones.
-func (w *world) cutPeerLinks(target *member) {
+func (w *simulatedCluster) cutPeerLinks(target *member) {
 	isCut := chooseOne(w.Random,
 		func(sender, _ *member) bool { return sender == target },
 		func(_, receiver *member) bool { return receiver == target },

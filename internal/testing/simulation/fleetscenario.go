@@ -42,7 +42,7 @@ func (m *member) isInCore() bool {
 	return m.process.generation != nil && !m.process.generation.Log().Status().IsFollower
 }
 
-func injectCoreCrash(w *world, _ *member, wait func()) {
+func injectCoreCrash(w *simulatedCluster, _ *member, wait func()) {
 	targets := slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return m.isFaulted || !m.isInCore() })
 	for _, m := range targets {
 		m.isFaulted = true
@@ -56,7 +56,7 @@ func injectCoreCrash(w *world, _ *member, wait func()) {
 }
 
 // injectZonePartition cuts the zone of target off from one other zone or from all.
-func injectZonePartition(w *world, target *member, wait func()) {
+func injectZonePartition(w *simulatedCluster, target *member, wait func()) {
 	otherZone := chooseOne(w.Random, "", chooseOne(w.Random, w.members...).record.Zone)
 	for _, inside := range w.members {
 		for _, outside := range w.members {
@@ -72,7 +72,7 @@ func injectZonePartition(w *world, target *member, wait func()) {
 }
 
 // checkRoles requires the members to form one group with a full core once the links work.
-func (w *world) checkRoles(ctx context.Context) {
+func (w *simulatedCluster) checkRoles(ctx context.Context) {
 	if !w.scenario.HasFollowers || w.scenario.HasPermanentPeerFaults {
 		return
 	}

@@ -25,10 +25,10 @@ type interval struct{ start, end time.Duration }
 // leaseChecker checks that no lease expires while its holder may rely on it.
 // Clocks decide expiry, so it allows for the errors injected into them, and no more.
 type leaseChecker struct {
-	world    *world
-	promises map[int64]leasePromise
-	endTimes map[int64]time.Duration
-	outages  []interval
+	simulatedCluster *simulatedCluster
+	promises         map[int64]leasePromise
+	endTimes         map[int64]time.Duration
+	outages          []interval
 	// commitTimes holds when each position joined the committed prefix.
 	commitTimes map[uint64]time.Duration
 	// interruptions are the times of the scenario's LeaseFault, each with its recoveryAllowance.
@@ -38,9 +38,9 @@ type leaseChecker struct {
 	totalClockJump time.Duration
 }
 
-func newLeaseChecker(w *world) *leaseChecker {
+func newLeaseChecker(w *simulatedCluster) *leaseChecker {
 	return &leaseChecker{
-		world: w, promises: map[int64]leasePromise{}, endTimes: map[int64]time.Duration{}, commitTimes: map[uint64]time.Duration{}, maxClockRate: 1,
+		simulatedCluster: w, promises: map[int64]leasePromise{}, endTimes: map[int64]time.Duration{}, commitTimes: map[uint64]time.Duration{}, maxClockRate: 1,
 	}
 }
 
@@ -53,7 +53,7 @@ func (c *leaseChecker) observeStoreSilence(start, end time.Duration) {
 
 // recordPromise notes the TTL that the API layer would report.
 func (c *leaseChecker) recordPromise(start requestStart, id, ttl int64) {
-	elapsed := c.world.Now() - start.time
+	elapsed := c.simulatedCluster.Now() - start.time
 	reportedTTL := time.Duration(lease.AdjustTTL(ttl, elapsed)) * time.Second
 	if previous := c.promises[id]; reportedTTL > 0 && start.time+elapsed+reportedTTL > previous.time+previous.duration {
 		c.promises[id] = leasePromise{requestStart: start, duration: elapsed + reportedTTL}
@@ -63,8 +63,8 @@ func (c *leaseChecker) recordPromise(start requestStart, id, ttl int64) {
 
 // checkExpiry runs when an expiry commits, which is before any member applies it.
 func (c *leaseChecker) checkExpiry(id int64) {
-	c.world.recorder.addCount("apply: lease expired", 1)
-	c.endTimes[id] = c.world.Now()
+	c.simulatedCluster.recorder.addCount("apply: lease expired", 1)
+	c.endTimes[id] = c.simulatedCluster.Now()
 	c.checkPromise(id)
 }
 
@@ -78,11 +78,11 @@ func (c *leaseChecker) checkPromise(id int64) {
 	earliestEnd := promise.time + time.Duration(float64(promise.duration)/c.maxClockRate) - clockJump
 	for _, outage := range c.outages {
 		if promise.time < outage.start && outage.start < earliestEnd {
-			c.world.recorder.addCount("apply: lease outlasted an outage", 1)
+			c.simulatedCluster.recorder.addCount("apply: lease outlasted an outage", 1)
 			earliestEnd = max(earliestEnd, outage.end+minGracePeriod-clockJump)
 		}
 	}
 	if endTime < earliestEnd {
-		c.world.failf(propertyLeaseSafety, "lease %d expired at %v, but a request from %v secured it until %v", id, endTime, promise.time, earliestEnd)
+		c.simulatedCluster.failf(propertyLeaseSafety, "lease %d expired at %v, but a request from %v secured it until %v", id, endTime, promise.time, earliestEnd)
 	}
 }

@@ -53,7 +53,7 @@ func (s *scenario) focusOnLeases(random *rand.Rand) {
 }
 
 // startLeaseClients also starts the scenario's LeaseFault.
-func (w *world) startLeaseClients(ctx context.Context, group *scheduler.Group) {
+func (w *simulatedCluster) startLeaseClients(ctx context.Context, group *scheduler.Group) {
 	c := newClient(w, w.scenario.ClientCount)
 	// Without other clients, some members have no write that would show them a fault.
 	if w.scenario.ClientCount > 0 {
@@ -67,7 +67,7 @@ func (w *world) startLeaseClients(ctx context.Context, group *scheduler.Group) {
 	}
 }
 
-func (w *world) injectLeaseFaults(ctx context.Context) error {
+func (w *simulatedCluster) injectLeaseFaults(ctx context.Context) error {
 	for {
 		servingTime, duration := w.DrawDuration(1700*time.Millisecond, 3700*time.Millisecond), w.DrawDuration(time.Second, 2*time.Second)
 		if w.scenario.LeaseFault == leaseFaultRefusedWrites {
@@ -91,7 +91,7 @@ func (w *world) injectLeaseFaults(ctx context.Context) error {
 	}
 }
 
-func (w *world) setWriteOutcomes(outcome *simstore.Outcome) {
+func (w *simulatedCluster) setWriteOutcomes(outcome *simstore.Outcome) {
 	for _, m := range w.members {
 		m.writeOutcome = outcome
 	}
@@ -100,7 +100,7 @@ func (w *world) setWriteOutcomes(outcome *simstore.Outcome) {
 // grantLease returns 0 if ctx ends first.
 func (c *client) grantLease(ctx context.Context, ttl time.Duration) int64 {
 	for ctx.Err() == nil {
-		if id := c.world.newOperationID(); c.write(ctx, command.Command{LeaseGrant: &pb.LeaseGrantRequest{ID: id, TTL: int64(ttl / time.Second)}}) {
+		if id := c.simulatedCluster.newOperationID(); c.write(ctx, command.Command{LeaseGrant: &pb.LeaseGrantRequest{ID: id, TTL: int64(ttl / time.Second)}}) {
 			return id
 		}
 	}
@@ -109,7 +109,7 @@ func (c *client) grantLease(ctx context.Context, ttl time.Duration) int64 {
 
 // holdLease renews one lease through one member as clientv3 does, except that it never gives up.
 func (c *client) holdLease(ctx context.Context) error {
-	w := c.world
+	w := c.simulatedCluster
 	ttl := chooseOne[time.Duration](w.Random, 2, 3, 5, 10) * time.Second
 	id, target := c.grantLease(ctx, ttl), chooseOne(w.Random, w.members...)
 	for ctx.Err() == nil {
@@ -131,7 +131,7 @@ func (c *client) holdLease(ctx context.Context) error {
 
 // abandonLeases requires one lease after another to expire within its TTL, the interruptions and one grace period.
 func (c *client) abandonLeases(ctx context.Context) error {
-	w, leases := c.world, c.world.checker.leases
+	w, leases := c.simulatedCluster, c.simulatedCluster.checker.leases
 	for ctx.Err() == nil {
 		ttl := chooseOne[time.Duration](w.Random, 3, 5, 12) * time.Second
 		id := c.grantLease(ctx, ttl)
@@ -149,14 +149,14 @@ func (c *client) abandonLeases(ctx context.Context) error {
 // sumInterruptions returns how much of the time since start was in an interruption.
 func (c *leaseChecker) sumInterruptions(start time.Duration) (sum time.Duration) {
 	for _, interruption := range c.interruptions {
-		sum += max(min(interruption.end, c.world.Now())-max(interruption.start, start), 0)
+		sum += max(min(interruption.end, c.simulatedCluster.Now())-max(interruption.start, start), 0)
 	}
 	return sum
 }
 
 // runTimeToLiveReads asks random members for the TTL of every lease.
 func (c *client) runTimeToLiveReads(ctx context.Context) error {
-	w := c.world
+	w := c.simulatedCluster
 	for w.Sleep(ctx, w.DrawDuration(0, time.Second)) == nil {
 		c.callAnyMember(ctx, func(ctx context.Context, g *generation) bool {
 			if !c.recordAnswer(g, "time to live", c.name, w.checker.startRequest(), g.Barrier(ctx)) {
@@ -176,7 +176,7 @@ func (c *client) runTimeToLiveReads(ctx context.Context) error {
 // checkRemainingTTL compares a member's answer with the time since the renewal really committed.
 // The answer comes from clocks, so runs in which one has been wrong are not checked.
 func (c *leaseChecker) checkRemainingTTL(g *generation, id int64, ttl time.Duration) {
-	w := c.world
+	w := c.simulatedCluster
 	counts := w.recorder.copyCounts()
 	if w.scenario.StoreFaults.WrongDate > 0 || counts["fault: clock rate"]+counts["fault: clock jump"]+counts["fault: store date jump"] > 0 {
 		return

@@ -11,9 +11,9 @@ import (
 
 // member is a name and a disk, on which one process after another runs.
 type member struct {
-	world  *world
-	record registry.Member
-	disk   *vfs.MemFS
+	simulatedCluster *simulatedCluster
+	record           registry.Member
+	disk             *vfs.MemFS
 	// oldDisks are copies of the disk from earlier crashes.
 	oldDisks   []*vfs.MemFS
 	process    *process
@@ -27,12 +27,12 @@ type member struct {
 	wasDiskDamaged bool
 }
 
-func newMember(w *world, index int) *member {
+func newMember(w *simulatedCluster, index int) *member {
 	name := fmt.Sprintf("member-%d", index)
 	return &member{
-		world:  w,
-		record: registry.Member{ID: registry.DeriveMemberID(name), Name: name, Zone: fmt.Sprintf("zone-%d", index%w.scenario.ZoneCount)},
-		disk:   vfs.NewCrashableMem(),
+		simulatedCluster: w,
+		record:           registry.Member{ID: registry.DeriveMemberID(name), Name: name, Zone: fmt.Sprintf("zone-%d", index%w.scenario.ZoneCount)},
+		disk:             vfs.NewCrashableMem(),
 	}
 }
 

@@ -31,19 +31,19 @@ const (
 // members may stop after it. Unless it says otherwise, every answer must still be right.
 type mistake struct {
 	name string
-	run  func(w *world, ctx context.Context)
+	run  func(w *simulatedCluster, ctx context.Context)
 }
 
 func (m mistake) String() string { return m.name }
 
 func listMistakes() []mistake {
 	return []mistake{
-		{"deleted entry", func(w *world, ctx context.Context) { w.deleteEntries(ctx, false) }},
-		{"expired entries", func(w *world, ctx context.Context) { w.deleteEntries(ctx, true) }},
-		{"incomplete copy", (*world).deleteNewestEntries},
-		{"deleted prefix", (*world).deletePrefix},
-		{"wrong member record", (*world).storeWrongRecord},
-		{"ignored create-only PUTs", (*world).ignoreCreateOnly},
+		{"deleted entry", func(w *simulatedCluster, ctx context.Context) { w.deleteEntries(ctx, false) }},
+		{"expired entries", func(w *simulatedCluster, ctx context.Context) { w.deleteEntries(ctx, true) }},
+		{"incomplete copy", (*simulatedCluster).deleteNewestEntries},
+		{"deleted prefix", (*simulatedCluster).deletePrefix},
+		{"wrong member record", (*simulatedCluster).storeWrongRecord},
+		{"ignored create-only PUTs", (*simulatedCluster).ignoreCreateOnly},
 	}
 }
 
@@ -57,14 +57,14 @@ var guardMessages = []string{
 	"not serving until a running member",
 }
 
-func (w *world) checkLogMessage(p *process, message string) {
+func (w *simulatedCluster) checkLogMessage(p *process, message string) {
 	if !w.mayGuardsFire && slices.ContainsFunc(guardMessages, func(start string) bool { return strings.HasPrefix(message, start) }) {
 		w.failf(propertyNoFalseAlarm, "%s logged %q", p.name, message)
 	}
 }
 
 // observeContradiction reports whether err is a contradiction, which ends the process.
-func (w *world) observeContradiction(p *process, err error) bool {
+func (w *simulatedCluster) observeContradiction(p *process, err error) bool {
 	if _, isContradiction := errors.AsType[*objectstore.ContradictionError](err); !isContradiction || p.isCrashed.Load() {
 		return false
 	}
@@ -77,7 +77,7 @@ func (w *world) observeContradiction(p *process, err error) bool {
 	return true
 }
 
-func (w *world) runMistake(ctx context.Context) {
+func (w *simulatedCluster) runMistake(ctx context.Context) {
 	for _, m := range w.members[1:] {
 		m.start() // checkDurability has left them stopped.
 	}
@@ -89,7 +89,7 @@ func (w *world) runMistake(ctx context.Context) {
 }
 
 // runClients runs the workload without faults.
-func (w *world) runClients(ctx context.Context, duration time.Duration) {
+func (w *simulatedCluster) runClients(ctx context.Context, duration time.Duration) {
 	ctx, cancel := w.WithTimeout(ctx, duration)
 	defer cancel()
 	_ = scheduler.ForEach(ctx, w, w.scenario.ClientCount, w.scenario.ClientCount, func(ctx context.Context, index int) error {
@@ -98,7 +98,7 @@ func (w *world) runClients(ctx context.Context, duration time.Duration) {
 }
 
 // removeEntries deletes committed entries as an operator would.
-func (w *world) removeEntries(firstPosition, lastPosition uint64) {
+func (w *simulatedCluster) removeEntries(firstPosition, lastPosition uint64) {
 	w.mayGuardsFire, w.mayMembersStop = true, true
 	for position := firstPosition; position <= lastPosition; position++ {
 		if object, _ := w.bucket.Lookup(log.FormatKey(position)); len(object) > 0 {
@@ -111,7 +111,7 @@ func (w *world) removeEntries(firstPosition, lastPosition uint64) {
 
 // deleteEntries lets one member fall behind, and deletes one or all of the
 // entries that it lacks and that a later entry proves.
-func (w *world) deleteEntries(ctx context.Context, isRange bool) {
+func (w *simulatedCluster) deleteEntries(ctx context.Context, isRange bool) {
 	target := chooseOne(w.Random, w.members...)
 	w.runClients(ctx, time.Second)
 	inject := chooseOne(w.Random, injectPause, injectRestart((*member).wipe), injectRestart(stopCleanly), injectRestart(rollBackOrWipeDisk))
@@ -146,7 +146,7 @@ func rollBackOrWipeDisk(m *member) {
 
 // deleteNewestEntries starts empty members on a bucket that lacks some of the newest entries.
 // The only witness is a later entry, or the record of one member.
-func (w *world) deleteNewestEntries(ctx context.Context) {
+func (w *simulatedCluster) deleteNewestEntries(ctx context.Context) {
 	w.runClients(ctx, time.Second)
 	_ = w.Sleep(ctx, lagDuration) // The context never ends.
 	for _, m := range w.members {
@@ -172,7 +172,7 @@ func (w *world) deleteNewestEntries(ctx context.Context) {
 
 // deletePrefix deletes every object, and may initialise another cluster. Every
 // member must stop, and none may acknowledge a write after maxIdentityAge.
-func (w *world) deletePrefix(ctx context.Context) {
+func (w *simulatedCluster) deletePrefix(ctx context.Context) {
 	w.runClients(ctx, time.Second)
 	w.mayGuardsFire, w.mayMembersStop, w.mayAnswersBeWrong = true, true, true
 	w.recorder.addCount("mistake: "+w.scenario.Mistake.name, 1)
@@ -195,11 +195,11 @@ func (w *world) deletePrefix(ctx context.Context) {
 	w.waitUntil(ctx, propertyDetection, "all members stopped", func(context.Context) bool { return w.countRunningMembers() == 0 })
 }
 
-func (w *world) countRunningMembers() int {
+func (w *simulatedCluster) countRunningMembers() int {
 	return len(slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return m.process.hasFoundContradiction }))
 }
 
-func (w *world) storeRecord(position uint64) {
+func (w *simulatedCluster) storeRecord(position uint64) {
 	const memberID = 1
 	record := registry.Record{
 		FormatVersion: 1, Member: registry.Member{ID: memberID, Name: "other"}, IsStopped: true, WrittenAt: w.bucket.Now(),
@@ -214,7 +214,7 @@ func (w *world) storeRecord(position uint64) {
 }
 
 // storeWrongRecord requires the members to ignore one witness that the log does not confirm.
-func (w *world) storeWrongRecord(ctx context.Context) {
+func (w *simulatedCluster) storeWrongRecord(ctx context.Context) {
 	w.mayGuardsFire = true
 	w.recorder.addCount("mistake: "+w.scenario.Mistake.name, 1)
 	w.storeRecord(w.oracle.reference.getPosition() + chooseOne[uint64](w.Random, 1000, 1<<40))
@@ -229,7 +229,7 @@ func (w *world) storeWrongRecord(ctx context.Context) {
 }
 
 // ignoreCreateOnly requires every member to stop in time. Their answers until then may be wrong.
-func (w *world) ignoreCreateOnly(ctx context.Context) {
+func (w *simulatedCluster) ignoreCreateOnly(ctx context.Context) {
 	w.mayGuardsFire, w.mayMembersStop, w.mayAnswersBeWrong, w.bucket.IgnoresCreateOnly = true, true, true, true
 	w.recorder.addCount("mistake: "+w.scenario.Mistake.name, 1)
 	isLinked := w.scenario.HasPeers && !w.scenario.HasPermanentPeerFaults

@@ -14,8 +14,8 @@ import (
 // oracle knows the true log: the first object that the bucket ever held at each
 // position. It learns from the bucket alone, never from a member.
 type oracle struct {
-	world   *world
-	entries map[uint64]state.Entry
+	simulatedCluster *simulatedCluster
+	entries          map[uint64]state.Entry
 	// reference has applied the gapless prefix of entries.
 	reference *referenceMachine
 	// highestRemovedPosition is the highest that was deleted or overwritten.
@@ -30,12 +30,12 @@ type oracle struct {
 	firstOverwriteTime time.Duration
 }
 
-func newOracle(w *world) *oracle {
-	return &oracle{world: w, entries: map[uint64]state.Entry{}, lostPositions: map[uint64]bool{}, storedPositions: map[uint64]bool{}, reference: newReferenceMachine(w)}
+func newOracle(w *simulatedCluster) *oracle {
+	return &oracle{simulatedCluster: w, entries: map[uint64]state.Entry{}, lostPositions: map[uint64]bool{}, storedPositions: map[uint64]bool{}, reference: newReferenceMachine(w)}
 }
 
 func (o *oracle) observeMutation(mutation simstore.Mutation) {
-	w := o.world
+	w := o.simulatedCluster
 	if w.recorder.trace != nil {
 		w.recorder.tracef("bucket: %v %s, %d bytes", mutation.Operation, mutation.Key, len(mutation.Body))
 	}
@@ -71,7 +71,7 @@ func (o *oracle) observeMutation(mutation simstore.Mutation) {
 }
 
 func (o *oracle) addEntry(position uint64, object []byte) {
-	w := o.world
+	w := o.simulatedCluster
 	logEntry, err := log.DecodeEntry(object, w.identity.ClusterID, position)
 	if err == nil {
 		o.entries[position], err = replica.DecodeEntry(logEntry)

@@ -29,14 +29,14 @@ const restoreDelay = 200 * time.Millisecond
 // and one replica after another.
 type process struct {
 	*simscheduler.Process
-	world    *world
-	member   *member
-	name     string
-	disk     *vfs.MemFS
-	store    *simstore.Client
-	endpoint *simnetwork.Endpoint
-	logger   *slog.Logger
-	registry *registry.Registry
+	simulatedCluster *simulatedCluster
+	member           *member
+	name             string
+	disk             *vfs.MemFS
+	store            *simstore.Client
+	endpoint         *simnetwork.Endpoint
+	logger           *slog.Logger
+	registry         *registry.Registry
 	// senderIDs are the members that have connected, which are peers even before the registry lists them.
 	senderIDs map[uint64]bool
 	// hasDuplicate is set if another process of the member has run beside this one.
@@ -66,8 +66,8 @@ type generation struct {
 }
 
 func startProcess(m *member) *process {
-	w := m.world
-	p := &process{world: w, member: m, name: fmt.Sprintf("%s.%d", m.record.Name, m.startCount), disk: m.disk, exited: w.NewLatch()}
+	w := m.simulatedCluster
+	p := &process{simulatedCluster: w, member: m, name: fmt.Sprintf("%s.%d", m.record.Name, m.startCount), disk: m.disk, exited: w.NewLatch()}
 	p.Process = w.NewProcess(p.name)
 	p.senderIDs = map[uint64]bool{}
 	p.logger = slog.New(logHandler{p})
@@ -123,7 +123,7 @@ func (p *process) crash() {
 }
 
 func (p *process) interceptRequest(operation simstore.Operation, key string) *simstore.Outcome {
-	w := p.world
+	w := p.simulatedCluster
 	if p.isCrashed.Load() {
 		return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
 	}
@@ -160,7 +160,7 @@ func (p *process) updatePeers() {
 		return
 	}
 	var peers []log.Peer
-	for _, other := range p.world.members {
+	for _, other := range p.simulatedCluster.members {
 		id := other.record.ID
 		isLive := slices.ContainsFunc(p.registry.GetLiveMembers(), func(live registry.Member) bool { return live.ID == id })
 		if other != p.member && (isLive || p.senderIDs[id]) {
@@ -173,7 +173,7 @@ func (p *process) updatePeers() {
 func (p *process) runGenerations(ctx context.Context) error {
 	for {
 		err := p.runGeneration(ctx)
-		isContradiction := p.world.observeContradiction(p, err)
+		isContradiction := p.simulatedCluster.observeContradiction(p, err)
 		if !errors.Is(err, replica.ErrRestoreRequired) || p.isCrashed.Load() {
 			return err
 		}
@@ -185,7 +185,7 @@ func (p *process) runGenerations(ctx context.Context) error {
 		case p.member.wasDiskDamaged:
 			p.logger.Info("restoring after disk damage", "error", err)
 		default:
-			p.world.failf(propertyAgreement, "%s discarded the state on an intact disk: %v", p.name, err)
+			p.simulatedCluster.failf(propertyAgreement, "%s discarded the state on an intact disk: %v", p.name, err)
 		}
 		if err := p.Sleep(ctx, restoreDelay); err != nil {
 			return err
@@ -194,7 +194,7 @@ func (p *process) runGenerations(ctx context.Context) error {
 }
 
 func (p *process) runGeneration(ctx context.Context) (err error) {
-	w := p.world
+	w := p.simulatedCluster
 	g := &generation{process: p, minimumRevision: w.checker.exposedRevision}
 	config := replica.Config{
 		Scheduler: p, Store: p.store, FS: p.wrapDisk(), Directory: "/", Logger: p.logger, Deterministic: true,
@@ -247,7 +247,7 @@ func (p *process) call(ctx context.Context, handle handler) bool {
 	if g == nil || !g.isReady || p.isCrashed.Load() {
 		return false
 	}
-	finished, isSuccess := p.world.NewLatch(), false
+	finished, isSuccess := p.simulatedCluster.NewLatch(), false
 	g.handlers.Go(func() error {
 		isSuccess = handle(context.Background(), g)
 		finished.Open()

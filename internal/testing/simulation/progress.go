@@ -14,7 +14,7 @@ import (
 const recoveryTimeout = 60 * time.Second
 
 // waitUntil reports a violation unless attempt succeeds within recoveryTimeout.
-func (w *world) waitUntil(ctx context.Context, violated property, description string, attempt func(ctx context.Context) bool) {
+func (w *simulatedCluster) waitUntil(ctx context.Context, violated property, description string, attempt func(ctx context.Context) bool) {
 	ctx, cancel := w.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for !attempt(ctx) {
@@ -26,7 +26,7 @@ func (w *world) waitUntil(ctx context.Context, violated property, description st
 }
 
 // waitUntilServing requires m to answer a write and a read.
-func (w *world) waitUntilServing(ctx context.Context, violated property, m *member) {
+func (w *simulatedCluster) waitUntilServing(ctx context.Context, violated property, m *member) {
 	c := newClient(w, -1)
 	w.waitUntil(ctx, violated, m.record.Name+" answered a write and a read", func(ctx context.Context) bool {
 		proposal := command.Command{Put: c.newPut([]byte("key-0"))}
@@ -36,7 +36,7 @@ func (w *world) waitUntilServing(ctx context.Context, violated property, m *memb
 }
 
 // checkProgress requires every member to serve again and every abandoned lease to expire.
-func (w *world) checkProgress(ctx context.Context) {
+func (w *simulatedCluster) checkProgress(ctx context.Context) {
 	startTime := w.Now()
 	_ = scheduler.ForEach(ctx, w, len(w.members), len(w.members), func(ctx context.Context, index int) error {
 		w.waitUntilServing(ctx, propertyProgress, w.members[index])
@@ -51,7 +51,7 @@ func (w *world) checkProgress(ctx context.Context) {
 }
 
 // checkDurability wipes every disk, and requires the bucket alone to yield the whole state.
-func (w *world) checkDurability(ctx context.Context) {
+func (w *simulatedCluster) checkDurability(ctx context.Context) {
 	w.recorder.tracef("wiping all members")
 	for _, m := range w.members {
 		m.wipe()

@@ -36,7 +36,7 @@ func (s *scenario) addBusyReaders(random *rand.Rand) {
 }
 
 // startBusyReaders also starts the restore from a memory snapshot.
-func (w *world) startBusyReaders(ctx context.Context, group *scheduler.Group) {
+func (w *simulatedCluster) startBusyReaders(ctx context.Context, group *scheduler.Group) {
 	if !w.scenario.HasBusyReaders {
 		return
 	}
@@ -50,7 +50,7 @@ func (w *world) startBusyReaders(ctx context.Context, group *scheduler.Group) {
 	}
 }
 
-func (w *world) runBarriers(ctx context.Context, m *member) error {
+func (w *simulatedCluster) runBarriers(ctx context.Context, m *member) error {
 	passBarrier := func(ctx context.Context, g *generation) bool {
 		start := w.checker.startRequest()
 		if g.Barrier(ctx) == nil && !g.process.isCrashed.Load() {
@@ -70,7 +70,7 @@ func (w *world) runBarriers(ctx context.Context, m *member) error {
 
 // injectMemorySnapshot stops the prober and its clock, deletes its pins as the original
 // process would, and resumes it once the log that it trusts has been deleted.
-func (w *world) injectMemorySnapshot(ctx context.Context) error {
+func (w *simulatedCluster) injectMemorySnapshot(ctx context.Context) error {
 	if err := w.Sleep(ctx, w.DrawDuration(3*time.Second, 5*time.Second)); err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ type receivedMessage struct {
 }
 
 func (p *process) recordMessage(senderID uint64, data []byte) {
-	if p.world.scenario.HasBusyReaders {
+	if p.simulatedCluster.scenario.HasBusyReaders {
 		p.recentMessages = p.recentMessages[max(len(p.recentMessages)+1-replayedMessageCount, 0):]
 		p.recentMessages = append(p.recentMessages, receivedMessage{senderID, slices.Clone(data)})
 	}
@@ -129,7 +129,7 @@ func (p *process) recordMessage(senderID uint64, data []byte) {
 // replayMessages delivers late duplicates of the last messages of previous to its successor p.
 func (p *process) replayMessages(previous *process) {
 	for _, message := range previous.recentMessages {
-		p.world.AfterFunc(p.world.DrawDuration(0, maxReplayDelay), func() {
+		p.simulatedCluster.AfterFunc(p.simulatedCluster.DrawDuration(0, maxReplayDelay), func() {
 			if !p.isCrashed.Load() && p.generation != nil {
 				p.generation.Log().Receive(message.senderID, message.data)
 			}

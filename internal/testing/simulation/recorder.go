@@ -65,9 +65,9 @@ func (h logHandler) WithAttrs([]slog.Attr) slog.Handler       { return h }
 func (h logHandler) WithGroup(string) slog.Handler            { return h }
 
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
-	recorder := h.process.world.recorder
+	recorder := h.process.simulatedCluster.recorder
 	recorder.addCount("log: "+record.Message, 1)
-	h.process.world.checkLogMessage(h.process, record.Message)
+	h.process.simulatedCluster.checkLogMessage(h.process, record.Message)
 	if recorder.trace != nil {
 		var attributes []slog.Attr
 		record.Attrs(func(attribute slog.Attr) bool {

@@ -38,7 +38,7 @@ type effect struct {
 // referenceMachine is a second implementation of apply, in memory and without
 // any code from package state, for the commands that the workload sends.
 type referenceMachine struct {
-	world *world
+	simulatedCluster *simulatedCluster
 	referenceClock
 	// revisions is indexed by position, and changes by revision.
 	revisions         []int64
@@ -54,9 +54,9 @@ type referenceMachine struct {
 	pending []keyVersion
 }
 
-func newReferenceMachine(w *world) *referenceMachine {
+func newReferenceMachine(w *simulatedCluster) *referenceMachine {
 	return &referenceMachine{
-		world: w, revisions: []int64{1}, changes: make([][]keyVersion, 2), histories: map[string][]keyVersion{},
+		simulatedCluster: w, revisions: []int64{1}, changes: make([][]keyVersion, 2), histories: map[string][]keyVersion{},
 		leases: map[int64]uint64{}, appliedBatches: map[log.BatchID]bool{}, effects: map[string]effect{},
 	}
 }
@@ -93,9 +93,9 @@ func (r *referenceMachine) applyEntry(entry state.Entry) {
 	for _, batch := range entry.Batches {
 		switch id := (log.BatchID{Incarnation: batch.Incarnation, Sequence: batch.Sequence}); {
 		case batch.ExpiresAt < r.logTime:
-			r.world.recorder.addCount("apply: expired batch", 1)
+			r.simulatedCluster.recorder.addCount("apply: expired batch", 1)
 		case r.appliedBatches[id]:
-			r.world.recorder.addCount("apply: duplicate batch", 1)
+			r.simulatedCluster.recorder.addCount("apply: duplicate batch", 1)
 		default:
 			r.appliedBatches[id] = true
 			for index := range batch.Commands {
@@ -104,7 +104,7 @@ func (r *referenceMachine) applyEntry(entry state.Entry) {
 		}
 	}
 	r.revisions = append(r.revisions, r.getRevision())
-	r.world.checker.leases.commitTimes[entry.Position] = r.world.Now()
+	r.simulatedCluster.checker.leases.commitTimes[entry.Position] = r.simulatedCluster.Now()
 }
 
 func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
@@ -112,7 +112,7 @@ func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
 		r.expireLeases(c.LeaseExpire, position)
 	}
 	if c.TimeCorrection != nil {
-		r.world.recorder.addCount("apply: time correction", 1)
+		r.simulatedCluster.recorder.addCount("apply: time correction", 1)
 		r.correctTime(c.TimeCorrection.Offset)
 	}
 	name := c.Identity.User
@@ -126,9 +126,9 @@ func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
 		r.effects[name] = effect{revision: r.getRevision(), isSuccess: isSuccess}
 		return
 	}
-	r.world.recorder.addCount("apply: repeated request ID", 1)
+	r.simulatedCluster.recorder.addCount("apply: repeated request ID", 1)
 	if c.RequestID == "" {
-		r.world.failf(propertyAtMostOnce, "%s was sent once, but two different batches hold it", name)
+		r.simulatedCluster.failf(propertyAtMostOnce, "%s was sent once, but two different batches hold it", name)
 	}
 	if c.LeaseGrant != nil {
 		r.renewLease(c.LeaseGrant.ID, position)
@@ -216,15 +216,15 @@ func (r *referenceMachine) revokeLease(id int64) bool {
 
 func (r *referenceMachine) expireLeases(expiry *command.LeaseExpire, position uint64) {
 	if position-expiry.Position > expiryPositionLimit && r.logTime-expiry.LogTime > expiryMillisLimit {
-		r.world.recorder.addCount("apply: expiry void by age", 1)
+		r.simulatedCluster.recorder.addCount("apply: expiry void by age", 1)
 		return
 	}
 	for _, id := range expiry.IDs {
 		if r.leases[id] > expiry.Position {
-			r.world.recorder.addCount("apply: expiry void by renewal", 1)
+			r.simulatedCluster.recorder.addCount("apply: expiry void by renewal", 1)
 		} else if r.revokeLease(id) {
 			r.endTransaction()
-			r.world.checker.leases.checkExpiry(id)
+			r.simulatedCluster.checker.leases.checkExpiry(id)
 		}
 	}
 }

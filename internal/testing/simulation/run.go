@@ -28,8 +28,8 @@ type Result struct {
 	SimulatedTime time.Duration
 }
 
-// world is everything in one run.
-type world struct {
+// simulatedCluster is everything in one run.
+type simulatedCluster struct {
 	*simscheduler.Simulation
 	scenario scenario
 	identity cluster.Identity
@@ -53,7 +53,7 @@ type world struct {
 func RunSeed(seed uint64, trace io.Writer) Result {
 	simulation := simscheduler.New(seed)
 	defer simulation.Close()
-	w := newWorld(simulation, seed, trace)
+	w := newSimulatedCluster(simulation, seed, trace)
 	err := simulation.Run(w.runPhases)
 	return Result{Err: err, Digest: w.recorder.digest.Sum64(), Counts: w.recorder.copyCounts(), SimulatedTime: simulation.Now()}
 }
@@ -74,8 +74,8 @@ func RunSeedTwice(seed uint64) Result {
 	return first
 }
 
-func newWorld(simulation *simscheduler.Simulation, seed uint64, trace io.Writer) *world {
-	w := &world{
+func newSimulatedCluster(simulation *simscheduler.Simulation, seed uint64, trace io.Writer) *simulatedCluster {
+	w := &simulatedCluster{
 		Simulation: simulation,
 		scenario:   drawScenario(seed, simulation.Random),
 		bucket:     simstore.NewBucket(simulation),
@@ -104,7 +104,7 @@ func newWorld(simulation *simscheduler.Simulation, seed uint64, trace io.Writer)
 	return w
 }
 
-func (w *world) runPhases(ctx context.Context) {
+func (w *simulatedCluster) runPhases(ctx context.Context) {
 	for _, m := range w.members {
 		m.start()
 	}
@@ -128,7 +128,7 @@ func (w *world) runPhases(ctx context.Context) {
 	_ = w.processes.Wait() // Processes report their failures to the checker.
 }
 
-func (w *world) runWorkloadWithFaults(ctx context.Context) {
+func (w *simulatedCluster) runWorkloadWithFaults(ctx context.Context) {
 	w.bucket.Faults, w.network.Faults, w.truncationFaultRate = w.scenario.StoreFaults, w.scenario.NetworkFaults, w.scenario.TruncationFaultRate
 	ctx, cancel := w.WithTimeout(ctx, w.scenario.Duration)
 	defer cancel()
@@ -145,7 +145,7 @@ func (w *world) runWorkloadWithFaults(ctx context.Context) {
 	w.bucket.Faults, w.network.Faults, w.truncationFaultRate = simstore.Faults{}, simnetwork.Faults{}, 0
 }
 
-func (w *world) failf(violated property, format string, arguments ...any) {
+func (w *simulatedCluster) failf(violated property, format string, arguments ...any) {
 	if w.mayAnswersBeWrong && violated != propertyDetection {
 		return
 	}

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 // registration is the state that a Socket shares with its Poller.
@@ -40,10 +42,7 @@ func (s *Socket) wakeReader() {
 }
 
 func (s *Socket) wakeWriter() {
-	select {
-	case s.writable <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(s.writable)
 }
 
 // handleInput reads and then releases the caller's claim.

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 // messagePrefixSize covers a message's compression flag and length.
@@ -267,10 +269,7 @@ func (s *Stream) takeInput() error {
 }
 
 func (s *Stream) wakeReceiver() {
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
-	}
+	wakeup.Notify(s.wakeup)
 }
 
 // endStream needs the mutex. The first outcome stays.

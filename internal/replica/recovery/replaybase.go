@@ -11,7 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
-// getAnchorID returns the checkpoint from which a replay decides a hash
+// getReplayBaseID returns the checkpoint from which a replay decides a hash
 // mismatch. ID 0 stands for the empty state.
 //
 // Verification does not make a checkpoint correct: two members with the same
@@ -20,21 +20,21 @@ import (
 // deletes only what lies below a checkpoint on which all running members agree
 // (see findAgreedCheckpoint). The oldest checkpoint is therefore correct if any
 // of them is. If it has no parent, no checkpoint may have been dropped yet.
-func getAnchorID(current catalog.Catalog) uint64 {
+func getReplayBaseID(current catalog.Catalog) uint64 {
 	if len(current.Verified) == 0 || current.Verified[0].ParentID == 0 {
 		return 0
 	}
 	return current.Verified[0].ID
 }
 
-// loadFromAnchor calls load with the anchor's manifest, or with that of the next
+// loadFromReplayBase calls load with the replay base's manifest, or with that of the next
 // newer checkpoint while one is damaged or no longer continued by the log.
-func (m *Manager) loadFromAnchor(ctx context.Context, anchorID uint64, load func(checkpoint.Manifest) error) error {
+func (m *Manager) loadFromReplayBase(ctx context.Context, replayBaseID uint64, load func(checkpoint.Manifest) error) error {
 	ids, err := m.repository.ListVerified(ctx)
 	if err != nil {
 		return err
 	}
-	ids = append(slices.DeleteFunc(ids, func(id uint64) bool { return id <= anchorID }), anchorID)
+	ids = append(slices.DeleteFunc(ids, func(id uint64) bool { return id <= replayBaseID }), replayBaseID)
 	for _, id := range slices.Backward(ids) {
 		var manifest checkpoint.Manifest
 		if err = nil; id != 0 {
@@ -51,7 +51,7 @@ func (m *Manager) loadFromAnchor(ctx context.Context, anchorID uint64, load func
 }
 
 // findAgreedCheckpoint returns the newest checkpoint up to the fallback that may
-// become the anchor, or the zero value.
+// become the replay base, or the zero value.
 func (c *collection) findAgreedCheckpoint(current catalog.Catalog) catalog.Checkpoint {
 	agreedPosition := uint64(math.MaxUint64)
 	for _, record := range c.config.Registry.GetRecords() {
@@ -59,7 +59,7 @@ func (c *collection) findAgreedCheckpoint(current catalog.Catalog) catalog.Check
 	}
 	for _, verified := range slices.Backward(current.Verified) {
 		isAgreed := c.hashes.isComputed(verified) && verified.Position <= agreedPosition
-		if !verified.IsDamaged && verified.ID <= current.GetFallback().ID && (isAgreed || verified.ID == getAnchorID(current)) {
+		if !verified.IsDamaged && verified.ID <= current.GetFallback().ID && (isAgreed || verified.ID == getReplayBaseID(current)) {
 			return verified
 		}
 	}
@@ -67,7 +67,7 @@ func (c *collection) findAgreedCheckpoint(current catalog.Catalog) catalog.Check
 }
 
 // getAgreedPosition returns the highest position to which the member of record
-// lets the anchor move.
+// lets the replay base move.
 func (m *Manager) getAgreedPosition(current catalog.Catalog, record registry.Record) uint64 {
 	isProgressing := m.isProgressing(record)
 	hash, isKnown := m.history.GetHash(record.AppliedPosition)
@@ -77,7 +77,7 @@ func (m *Manager) getAgreedPosition(current catalog.Catalog, record registry.Rec
 	case record.ID == m.config.MemberID || !record.IsLive(m.config.Store.EstimateTime()):
 		return math.MaxUint64
 	case record.IsReady && isKnown && hash != record.Hash:
-		return 0 // Even an idle member keeps its dispute open.
+		return 0 // Even an idle member keeps reporting its mismatch.
 	case !isProgressing:
 		return math.MaxUint64
 	case isKnown && hash == record.Hash:
