@@ -57,6 +57,7 @@ simulation, and ten collapsed in one run. So the fan-out follows the log's growt
 | Fixed timeouts for a parent | The first run of 35 VMs collapsed during its preload. Reports waited behind batches, each change of parent sent all undecided batches again, and members sent 200 MB/s each. The simulation had no bulk load, and reproduced it at once |
 
 One seed of 5,000 exceeded the GET budget because wrong dates made starting members repeat long surveys, which are now a second apart.
+In one of another 10,000 a restoring member waited forever for a checkpoint in a deleted prefix, and now reads `cluster.json` between attempts.
 Seed 52,000,681 at an earlier commit exceeded the PUT budget with no peers and two clones: four processes had two member IDs, and each spent half. That is not fixed.
 
 ## Safety
