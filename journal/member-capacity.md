@@ -60,7 +60,7 @@ A cache of whole ranges was rejected on paper: 5% of writes delete, so a hot ran
 |---|---|
 | Memtables of 128 and 256 MiB | Slower: memtables and the collector rose from 5.0 to 7.8 and 9.4 µs a write, and compactions hardly fell |
 | Transparent huge pages for the whole process | A lookup 373 to 262 ns, and a replay's CPU time 8% less, but not its duration. Within the noise of the share benchmark |
-| Tombstone-density compactions from 80% of a table's blocks instead of 10% | They were 85 of 91 compactions: the old versions of hot keys make most flushed tables dense. With 20 million keys and 16 flushes, 8.0 to 4.9 µs of compaction and 53.8 to 50.0 in all; paired, 47.1 to 45.6. **Not kept**, because `hiddenrows.go` relies on them to bound apply. A compaction of just the scanned range would allow it |
+| Tombstone-density compactions from 80% of a table's blocks instead of 10% | They were 85 of 91 compactions: the old versions of hot keys make most flushed tables dense. With 20 million keys and 16 flushes, 8.0 to 4.9 µs of compaction and 53.8 to 50.0 in all; paired, 47.1 to 45.6. **Not kept** then, because `hiddenrows.go` relied on them to bound apply. It was taken once the writer could [seek past removed rows](bounded-apply-gaps.md) |
 | A density threshold of 50% | Still 43 of 49 compactions |
 | Level 0 compacted after 16 flushes | 8.0 against 9.1 µs of compaction, one run each. Scans that no list serves would seek in twice as many tables |
 | Prefetching one key at a time, eight ahead | Half of the gain of groups: a prefetch that misses the TLB stalls what follows it |
@@ -87,6 +87,8 @@ is large enough to close the gap alone. The index is the next step: 14 µs go to
 that holds the values, with only each key's newest version in the index, would not need. That is a new stored format.
 
 These changes were not measured alone on the test bed.
+
+The whole member, and what became of the new format, are in [member-profile.md](member-profile.md).
 
 ## Watches that catch up
 
