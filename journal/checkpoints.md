@@ -201,3 +201,13 @@ The runs are those at three times the reference load in [storage-layout.md](stor
 - Validation read each cold file at full speed before its upload. It now precedes the file's last chunk, when the paced reads have put the file in the
   page cache. A progress record still has a file complete only after its validation. The p99 of disk reads over 100 ms fell from 380 and 323 to
   180 and 191 MB/s in two alternating runs, which also added the pacing of writes. Damage is found later, by the upload time of one file.
+
+## A wiped author
+
+A member keeps its ID across a wipe, so it continued its upload from a restored database until a file name conflicted, 40 s later, and the others had waited up to
+5 minutes for it while it restored. Now a database that was restored or empty cancels the pending checkpoint at once, and the others wait only the stall timeout
+for an author whose record shows a restore. A marker of the upload in the database's directory would also cover a second restart within the first second of serving;
+it is another stored file for a case that the create-only chunks already make safe, and was not built.
+
+An upload rate that follows the log's would keep checkpoints current during a bulk load, which is most of what a restore then replays. Each checkpoint uploads two intervals,
+so the rate must exceed twice the log's: by arithmetic 140 MB/s each way at 16x, on the member that has least to spare. Not built.
