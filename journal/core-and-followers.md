@@ -59,6 +59,8 @@ simulation, and ten collapsed in one run. So the fan-out follows the log's growt
 One seed of 5,000 exceeded the GET budget because wrong dates made starting members repeat long surveys, which are now a second apart.
 In one of another 10,000 a restoring member waited forever for a checkpoint in a deleted prefix, and now reads `cluster.json` between attempts.
 Seed 52,000,681 at an earlier commit exceeded the PUT budget with no peers and two clones: four processes had two member IDs, and each spent half. That is not fixed.
+Seed 1,031,001,373, one of 2,000 on the last commit, fails the check of roles although all members follow one full core. One follower counts a member too few until its next idle
+refresh, 0.2 s after the deadline. A real member would learn of that peer from its connection, which the simulated network does not model. The check was left as it is.
 
 ## Safety
 
