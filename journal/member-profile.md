@@ -13,7 +13,7 @@ Ten minutes at 10x with 20 GB took 73 µs. The shares are from a profile of 5 s 
 | Work | Share | µs at 73 | What would remove it |
 |---|---|---|---|
 | Reading and parsing requests | 22% | 16 | More requests in each read of a socket; there is about one |
-| Answering reads | 19% | 14 | A third is values that miss the cache |
+| Answering reads | 19% | 14 | A third is loading heads and values |
 | Index: compactions, insertion of rows and tombstones | 17% | 12 | A new format |
 | Watches | 9% | 6.5 | |
 | Apply | 7% | 5 | |
@@ -83,7 +83,7 @@ A simulation of the value ring with the reference load's reads gave, in misses a
 | 2.4 GB, with written values admitted | 3,870 | 2,720 | 2,530 |
 
 The measured disk reads agree. At 5 minutes the larger ring has hardly filled, so those are first reads, and no division of 8 GiB takes 1x well below 3,000 IOPS.
-With more IOPS the Go scheduler is next: a read of the disk keeps its processor until the runtime retakes it. `GOMAXPROCS=3` on the 2 cores gave a write p99 of 148-195
+With more IOPS the Go scheduler is next, probably because a read of the disk keeps its processor until the runtime retakes it. `GOMAXPROCS=3` on the 2 cores gave a write p99 of 148-195
 instead of 213-295, on another machine. It was not adopted, because admission and polling take the number of processors for the number of cores.
 
 ## Tried and not kept
@@ -91,7 +91,7 @@ instead of 213-295, on another machine. It was not adopted, because admission an
 | Option | Result |
 |---|---|
 | Memtables of 128 and 256 MiB | Fewer compactions, and as much more insertion |
-| Level 0 compacted after 16 flushes | Compactions 1.40 against 1.11 in the ratio above, and twice the cost of lookups |
+| Level 0 compacted after 16 flushes | Compactions 1.40 against 1.11 in the ratio above, on another machine |
 | A smaller base level, a multiplier of 4, or tables of 16 MiB, at an eighth of the size | 34, 32 and 39 µs a write against 30 |
 | Blocks of 32 KiB in the middle levels | No gain |
 | Prefetching the count tree's paths for 32 new keys at once | Bulk replay 57-61 s against 55-58 |
