@@ -12,7 +12,7 @@ uniform 20-80 ms, 1 lost PUT in 1,000, 60 s per row:
     go test ./internal/log -run '^$' -bench SimulatedLatency -benchtime 1x
 
 "Before" puts the whole store delay before the commit, "split" puts the commit at a random point of it.
-Figures from real machines are in `docs/performance.md`.
+Figures from real machines are in `earlier-figures.md`.
 
 ## Shape of the protocol
 

@@ -191,7 +191,7 @@ The machine was fully used, and other jobs ran on it; what delayed the generator
 
 ### Result
 
-[The performance page](../docs/performance.md#capacity) has the figures. With 1 GB, 2.5x was sustained and 3x had a p99 of 162 ms. The same runs
+[The performance page of that time](earlier-figures.md#capacity) has the figures. With 1 GB, 2.5x was sustained and 3x had a p99 of 162 ms. The same runs
 100 minutes later had 178 and 244 ms, when release 0.1.0 was slower at 1x too (120-133 ms, against 99-110 on other VMs). With 20 GB, even 1.75x failed. **3x is missed.**
 
 The two releases alternated only at 1x, where these changes do not apply and 0.1.1 was 0-19 ms slower at p99. An alternating comparison at 2-3x
@@ -200,7 +200,7 @@ overlapping run. One run of `baseline` reported 4,000 lost leases because its me
 
 ## Release 0.1.2
 
-[The performance page](../docs/performance.md#capacity) has the results. [socket-polling.md](socket-polling.md), [append-strategy.md](append-strategy.md#congested-links),
+[The performance page of that time](earlier-figures.md#capacity) has the results. [socket-polling.md](socket-polling.md), [append-strategy.md](append-strategy.md#congested-links),
 [storage-layout.md](storage-layout.md) and [object-store-client.md](object-store-client.md) have the changes.
 
 ### The profile at 3x with 20 GB

@@ -138,7 +138,7 @@ tell from a slow link.
 
 ## At 20 GB on separate machines
 
-Seven 8-core members under the reference load for 30 minutes; `docs/performance.md` has the results.
+Seven 8-core members under the reference load for 30 minutes; `earlier-figures.md` has the results.
 
 - The first wipe took 117.6 s against 70.1 s for a raw download. Replay was slow at first: 253 positions in its
   first 5 s, and 1,700 in 5 s near the end. The guess was cold disk reads, but the disk was idle. A quarter of the

@@ -132,6 +132,6 @@ than that interval, one member races, and a retry is the hedge.
 
 ## On the VMs
 
-[The manual](../docs/performance.md#faulty-peers) has one run at 1x. In the steady state every fault met its target, and groups of three and four had a write p99 of 108 and 114
+[The performance page of that time](earlier-figures.md#faulty-peers) has one run at 1x. In the steady state every fault met its target, and groups of three and four had a write p99 of 108 and 114
 against 464 before. The load's worst second had a p99 of 1.2 s, which fits the simulated time to enter the schedule. Late messages and status 503 were only simulated:
 the development store fails one client with status 500.

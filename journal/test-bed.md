@@ -32,7 +32,7 @@ Only cgroup v1 is supported, because no machine with v2 controllers was availabl
 
 ## Runs on a busy host
 
-Two series alternated 0.1.2 with 9cdbaaa and with 266cdee, three runs each. [The manual](../docs/performance.md#one-member) has the measurements with at most 0.05 stolen core.
+Two series alternated 0.1.2 with 9cdbaaa and with 266cdee, three runs each. [The performance page of that time](earlier-figures.md#one-member) has the measurements with at most 0.05 stolen core.
 These are the others, as write p99 in ms and, in brackets, the member's stolen cores. None at 12x or 16x was sustained, and in most the generator lagged.
 
 | Load | 0.1.2 | New |
