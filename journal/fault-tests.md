@@ -346,7 +346,7 @@ acknowledged 260 of the recorder's writes and refused 263.
 ## The check of `9cdbaaa`
 
 Since 0.1.2 the log, apply, leases, locks, admission and the transport have changed, and the proxy is new. A checker (a model) that had written none of the code
-made two rehearsals and a final run, each once and on new prefixes. [Guarantees](../docs/guarantees.md#results) has the final run's commands, counts and limits.
+made two rehearsals and a final run, each once and on new prefixes. The final run's commands, counts and limits end this section.
 
 Three things differ from the earlier runs. `--log-retention 20s` makes truncation overlap the faults. Under the reference load that gave only six checkpoints, so
 a second cluster with segments of 64 and a checkpoint every 10 s runs the same workloads. And store faults follow a fixed schedule through the control endpoint, so that
@@ -407,3 +407,157 @@ It sent its clients away and caught up, in 13 s in the final run. The second reh
 In the final run the main cluster uploaded no checkpoint from second 190 to second 491, so truncation waited, and `verify` read 15,364 entries.
 
 A lease with a TTL of 10 s, whose renewals were attempted throughout, survived every fault in all the histories of keys.
+
+### Results of the final run
+
+Commit `9cdbaaa` had no violation in a run of 540 s on separate virtual machines: 8 cores for each of seven members in three zones, for the
+development store at 20-80 ms and for the recorders, and 4 cores for each of four load generators. The proxies had one later fix, for a start during a store outage.
+
+Each of the seven machines ran a member of three clusters, and every fault affected all three:
+
+| Cluster | Load | Settings besides `--log-retention 20s` |
+|---|---|---|
+| Main | The reference load; keys, locks and range deletions, also through a proxy | Defaults |
+| Frequent truncation | Keys, locks and range deletions, also through a proxy; a compaction every 30 s | `--segment-size 64 --checkpoint-interval 10s --memory-mib 4096` |
+| Authentication | Access | The same |
+
+```sh
+faultcheck record --endpoints $ENDPOINTS --proxy-endpoint $PROXY --workloads keys,locks,range-deletions \
+    --range-keys 100000 --duration 540s --rate 1000 --recovery-timeout 3m --output main.json.gz
+faultcheck record --endpoints $ENDPOINTS_2 --proxy-endpoint $PROXY_2 --workloads keys,locks,range-deletions \
+    --range-keys 20000 --duration 540s --rate 300 --recovery-timeout 3m --hash-interval 10s --compact-interval 30s --output second.json.gz
+faultcheck record --endpoints $AUTH_ENDPOINTS --workloads access --root-password $PASSWORD \
+    --duration 540s --rate 300 --recovery-timeout 3m --hash-interval 10s --output access.json.gz
+tailrace bench --endpoints $ENDPOINTS --data-size 1GB --request-ids --duration 525s --warm-up 2s \
+    --memory-limit 10GB --shard 0/4 --start-time $START       # the reference load; also shards 1 to 3
+faultcheck check main.json.gz      # each history, after the times of restarts and outages were added to it
+tailrace verify --store $STORE     # each cluster
+```
+
+| Faults, many of them overlapping | |
+|---|---|
+| Members | SIGTERM of one; SIGKILL of one, of a zone and of all; power loss of one and of all; a pause of one for 140 s, and of six; a wipe of one and of all; a restart on a disk that is 95 s old |
+| Network | All peer links cut, a partition by zones, a zone cut off and then wiped, all members cut from the store; links to peers, to the store and from the store cut in one direction |
+| Store | Outages and refused writes, each for all and for some members; unknown outcomes and statuses 409 and 503; a crash, which was a power loss for the two small clusters |
+| Clocks | Members an hour ahead and an hour behind; the store's date an hour ahead while all members restart |
+| Proxies | SIGKILL four times, once during a store outage |
+
+| Result | |
+|---|---|
+| Violations in the 20 checks of the first two clusters, and in the 3 of the third | 0 |
+| Keys and leases, main cluster | 101,447 acknowledged writes, 7,845 unacknowledged writes that applied, 136,469 default reads, 81,547 stale reads, 1,230,225 watch events, 301 lease expiries, 21,511 calls during store outages |
+| Locks and elections, main cluster | 1,272 won; 2,445 fenced writes accepted and 1,123 refused |
+| Range deletions, main cluster | 18 large ones in a range of 100,000 keys; 20,172 reads of that range |
+| Frequent truncation | 38,545 acknowledged writes, 1,400 locks and elections won, 100 large deletions |
+| Authentication | 651 revocations; 54,699 attempts after one |
+| Wrong answers in the reference load | 0 in 3.5 million writes and 26 million reads |
+| At the end | `HashKV` is equal on all seven members, and `tailrace verify` passes, in each cluster |
+| Members that exited by themselves, or reported a contradiction | 0 |
+| Errors in the members' logs | 1: the member that was paused for 140 s reported its lag, and caught up in 13 s |
+| Checkpoints uploaded and restored | 6 and 11 in the main cluster, 46 and 15 in the second, 45 and 15 in the third |
+
+| Recovery under the reference load | |
+|---|---|
+| No acknowledged write after SIGKILL or power loss of all members | 4-5 s, of which they were down for about 3 s; 10 s with the store's date an hour ahead |
+| No acknowledged write with the store unreachable for 15 s; with its writes refused for 20 s | 16 s; 21 s |
+| No acknowledged write on a member that reaches its peers but not the store | Under 3 s |
+| No acknowledged write after the wipe of all members | 32 s, which includes a store outage of 4 s |
+| Start with an intact disk | 1-6 s; 9 s if it is 95 s old; 11-22 s if a crash interrupted the start after a wipe |
+| Start with an empty disk | 29-37 s, for a checkpoint of 0.6-1.3 GB and the log above it, with store faults for 4-20 s of that time |
+
+Faults cost requests, as timeouts and as `too many requests`. The reference load completed 6,698 of its 9,000 writes a
+second, and 49,196 of its 60,000 reads.
+
+Limits of this run:
+
+- Only the main cluster had the reference load. Its log was truncated during the faults, but only the other two clusters had members that resumed below the truncation.
+- The workload `access` does not use a proxy.
+- The load generators' scheduling lag had a p99 of 1 s, so the run does not measure latency.
+- The store was not a real S3 bucket.
+- It predates the spacing of writes to client connections (commit `523c7d4`).
+
+## The check of `17d1b1a`
+
+Since `9cdbaaa` the log has a core and followers, the bucket a recovery window, and apply has gap sets, prefix quotas and resident request IDs. A checker (a model) that had
+written none of that read those parts, ran the random test in new settings, and made one run on separate machines. [Guarantees](../docs/guarantees.md#results) has that
+run's commands, counts and limits. The recorder now takes TLS and a user, so the main cluster had both for the first time.
+
+### On one machine
+
+Each run had 10 members, a recovery window of 3 s, prefix quotas and `rotate-keys`. None had a violation.
+
+| `TestRandomFaults` | Faults for | Acknowledged writes | Restores |
+|---|---|---|---|
+| Keys, random latencies | 150 s | 23,486 | 6 |
+| Keys, `-preset r2` | 150 s | 19,140 | 12 |
+| Keys, `-preset s3-conflict` | 150 s | 17,002 | 36 |
+| Access | 120 s | 169 revocations | 22 |
+
+Three more runs had the race detector in all processes. The first found the race below; keys through a proxy, and access, passed after its fix. No member had a race.
+
+The head cache now answers a miss without Pebble, and the writer skips gaps. A throwaway test ran both with the background preload, survey and collector, three cache sizes and
+reopens, against a map: 184 seeds, 18.8 million concurrent reads, a tenth of them of keys that the cache called absent, and 54,239 batches with gaps. No answer differed.
+
+**A login that timed out ended a watch.** The first rehearsal with authentication lost a permanent watch. `clientv3` logs in to resume one, and converts an error that it knows, such as
+`request timed out`, into one without a status code, which ends the watch. Members, the interceptors and the proxy now give such a login an `Unavailable` with another text.
+`TestLoginDuringStoreOutageEndsNoWatch` fails without that. The second rehearsal lost no watch.
+
+**A hedge raced with the first copy of its call.** It called `ProtoReflect` on the response while gRPC decoded into it. It now takes the type before the first copy starts.
+The checker wrote both fixes, so the run below is not independent of them.
+
+### On separate machines
+
+A first attempt was abandoned after 50 s, because its setup had not enabled authentication, so the generators did not start.
+
+| Second | Fault | Gap in acknowledged writes (main cluster) |
+|---|---|---|
+| 15-200 | One clock an hour ahead, one an hour behind | |
+| 20-150 | Pause of one member | 183 s on that member |
+| 25-29 | SIGKILL of one member | 9 s on that member |
+| 35-43 | Total store outage | 9 s on all |
+| 45, 135, 271, 415 | SIGKILL of the proxies | None over 3 s beyond those of the members |
+| 50 | Wipe of one member | 38 s on that member |
+| 55-68 | The store refuses all writes | 13 s on all |
+| 72, 112, 340 | `rotate-keys` | None over 3 s |
+| 75-95 | Peer links cut in one direction, with failing store requests from 80 to 92 | None over 3 s |
+| 100-120 | All peer links cut, power loss of one member, and a store outage of 7 s for two others | 15 s and 9 s on those members |
+| 125-160 | A store outage for four members, then refused writes for three | None over 3 s |
+| 165-185 | A zone cut off, and wiped at 173 | 180-193 s on its three members, which the next restarts and the wipe of all interrupted |
+| 190-200 | All members cut from the store | 11 s on all |
+| 205-215 | Pause of nine members; the tenth was restoring | 11 s on all |
+| 219, 225 | SIGTERM of one member, then SIGKILL of all | 7 s on all |
+| 240 | Power loss of all members | 7 s on all |
+| 250 | Power loss of the store's machine | 5 s on all |
+| 262 | Wipe of all members, with a total store outage from 270 to 274 | 74 s on all |
+| 325-420 | One member down, then started on its old disk | It served at 485 |
+| 330-365 | Failing store requests, a partition by zones from 335, SIGKILL of a zone at 345, and a store outage for two members from 352 to 360 | 16 s and 10 s on the killed two |
+| 370-385 | The store does not answer writes, and one member restarts | 16 s on all |
+| 390-430 | Pause of one member; the store's packets to one zone are lost from 395 to 407 | 67 s on the paused member |
+| 410-422 | Total store outage, in which one member is wiped | 12 s on all; that member served at 539 |
+| 435-447 | The store's date an hour ahead, and SIGKILL of all members at 439 | 12 s on all |
+
+**`invalid auth token` ended four watches,** all of the plain client of all members, at seconds 25, 78, 145 and 344. The first was its permanent one, so the recorder waited out its
+timeout and compared no final hashes. The other twelve permanent watches lasted to the end, and a second recording compared all ten members. That client can log in on one member and
+watch on another. The first three cases fall into the clock skew, in which a token of one member has expired for another. The fourth was a new watch 4 s after a rotation, during the partition by zones.
+These causes follow from the times and were not reproduced. `clientv3` does not repeat a creation that is refused for its token. Ending the stream with `Unavailable` instead would make it log in again,
+but would loop for a client with a fixed token. That was not built.
+
+**The wipe of all took 74 s, against 32 s.** Ten members downloaded 1.4 GB from one store in 35-38 s, and then replayed at least 4,800 entries that included the noisy clients' writes. So the times do not compare the commits.
+No checkpoint was uploaded from second 179 to second 498, as restarts kept interrupting the authors. A wiped author now cancels its checkpoint at once.
+
+**The message `the quota of a prefix is exhausted`** has the cluster's bytes and quota as its fields, not those of the prefix.
+
+A lease with a TTL of 10 s, whose renewals were attempted throughout, survived every fault in both histories of keys.
+
+### Changed tests, reviewed
+
+| Test | Judgement |
+|---|---|
+| `TestEmptyMemberBesideRunningOnesNeverTakesGapForTail` | As strict on safety: every member must show all keys, and the position must stay empty. With peers of 0.1.2 it no longer requires the member to serve before one of them is upgraded. |
+| The tests of `client` and `internal/proxy` | The same assertions on a fake clock. `TestOutageCausesFewHedges` watches for 5 s instead of 0.5 s. |
+| `TestStaleReadsWorkThroughStoreOutage` | Weaker by itself, with 30 s instead of 3 s. A new test in `internal/api` checks the property without a clock. |
+| `TestHealthShowsRefusedWrites` | Waits for the message, which is now delayed on purpose |
+| `TestLoadedStoreCountsChangesAndCompacts` | Had been weakened to accept a key at the store's revision, although the check was back. Restored. |
+| The admission models | They now avoid hash collisions between connections, so they do not cover those |
+| The comparison with etcd | Ignores the leases in keys-only reads, a documented difference with a test of its own |
+| `internal/log` outside the race step | Loses nothing, because its tests run one task at a time. CI races no cluster with followers; `GOFLAGS=-race` with `TestRandomFaults` does. |
