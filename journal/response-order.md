@@ -69,7 +69,10 @@ On the test bed at 10x, where CPU time is the limit, spacing the reads too saves
 | PUT budget | Openings use 94% instead of 90%. At 96% the simulated write gained 0.8 / 0.9, but real members send up to 12 PUT/s more than planned |
 | GET budget | 835 a second instead of 700. The simulated read goes from 32.2 / 49.9 to 31.4 / 48.4. Both budgets together add about $270 a month to a cluster that is always busy |
 
-The CPU time is level mostly because of huge pages ([member-capacity.md](member-capacity.md)), which came at the same time. The wake-ups above are still spent.
+The CPU time is level mostly because of huge pages, which came at the same time. The wake-ups above are still spent.
+
+The rule of [hot-path.md](hot-path.md) removed 550 lines and 28 constants from the server, and spacing brought 90 and 7 back. This change adds 49 lines and removes 4 constants.
+So the server lost about 410 lines and 25 constants, where the review expected 2,000 and 40: the gRPC server and batched polling stayed, because they passed the rule.
 
 ## Tried without a gain
 
