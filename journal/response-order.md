@@ -102,3 +102,22 @@ These kernels start with `sched_vcpu_pack=15 preempt=none` and tick every 4 ms, 
 | Spaced events | 3.4, 3.7 | Yes |
 | `sched_yield` after every 4 or 8 writes | 2.8, 3.3 | No: it serves one kernel's setting, and gained nothing on the VMs |
 | A time slice of 100 µs, by `sched_setattr` | 3.2 | No, for the same reasons |
+
+## The load after an idle pause
+
+Release 0.1.2 once had a write p99 of 672 at 3x, after 30 minutes at 1x and an idle pause. The same sequence now gave 266, and 231 when 3x was repeated without a pause
+([the manual](../docs/performance.md#higher-loads)). So the 672 was **not reproduced, and its cause is not found**. What the runs show:
+
+- The guess of evicted pages is weak. Two idle minutes took about 1 GB of a member's 9-10 GB of page cache. At 3x it then read 3,700-4,300 blocks a second, against 3,300-3,900 without a pause, at 0.1-0.3 ms each.
+- Single machines set the tail. In one run the members' write p99 ranged from 114 to 455, and the same member was the best in every run.
+- A starved store slows everybody alike. A first long run had a store whose host took 4-5 of its 8 cores. Its round trip was 27 ms, and the stage `store` 55 instead of 38 on every member.
+  That run was stopped, and the store moved. At 3x the second store lost 1.3-1.4 cores.
+- A late generator inflates what it reports: 25 s at p99 here, where the probe saw 266. The 672 came from generators, before the probe existed.
+
+Nine generators of three cores were too few above 2x, although they used only 1.2 cores each. That was a mistake of the method.
+
+## Left
+
+- **Racers under load.** `maxUploadRate` leaves two racers from about 7x, and the stage `store` takes 45 at 10x against 32 at 1x. A higher limit would saturate a store with a small link during a bulk load,
+  so it should follow a measured delay. That was not built, and the gain of a higher limit was not measured.
+- A wiped member downloaded at 48 MB/s on the VMs, also after the load had ended, where 0.1.2 reached 140 on other machines. Part of the store's objects were on its disk. The cause was not examined.
