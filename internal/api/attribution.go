@@ -15,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/api/usage"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -36,17 +37,10 @@ func (s *adminService) GetUsage(ctx context.Context, request *adminpb.UsageReque
 
 // runUsageWindows ages the usage, and renews the budget of the slow-request log, until ctx ends.
 func (s *Server) runUsageWindows(ctx context.Context) {
-	ticker := time.NewTicker(usage.WindowInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			s.usage.Rotate(time.Now())
-			s.finishSlowCallPeriod()
-		}
-	}
+	wakeup.RunPeriodically(ctx, usage.WindowInterval, func(time.Time) {
+		s.usage.Rotate(time.Now())
+		s.finishSlowCallPeriod()
+	})
 }
 
 // finishedCall describes a unary call. request is nil if it was not decoded, and response is ignored if err is set.

@@ -230,14 +230,7 @@ func (r *renewal) resume(results []state.Result, err error) {
 // runBypassMonitor ends the streams whose renewals cannot commit while other members
 // count their TTLs, so that their clients move to one of those in time.
 func (q *renewalQueue) runBypassMonitor(ctx context.Context) {
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	wakeup.RunPeriodically(ctx, monitorInterval, func(time.Time) {
 		if q.server.backend.Leases().IsBypassed() {
 			q.mutex.Lock()
 			for s := range q.busyStreams {
@@ -245,5 +238,5 @@ func (q *renewalQueue) runBypassMonitor(ctx context.Context) {
 			}
 			q.mutex.Unlock()
 		}
-	}
+	})
 }

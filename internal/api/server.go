@@ -22,6 +22,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/api/usage"
 	"github.com/nilvane/tailrace/internal/api/watch"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state"
@@ -207,14 +208,7 @@ func (s *Server) updateMessageLimit() {
 
 // monitorStore presents an unreachable store as the loss of etcd's leader. It also follows the limit of a request, and the token key.
 func (s *Server) monitorStore(endLeadership context.CancelFunc) {
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-s.drainCtx.Done():
-			return
-		case <-ticker.C:
-		}
+	wakeup.RunPeriodically(s.drainCtx, monitorInterval, func(time.Time) {
 		s.updateMessageLimit()
 		s.observeTokenKey()
 		if s.backend.IsStoreReachable() {
@@ -223,13 +217,13 @@ func (s *Server) monitorStore(endLeadership context.CancelFunc) {
 				servingStatus = grpc_health_v1.HealthCheckResponse_NOT_SERVING
 			}
 			s.health.SetServingStatus("", servingStatus)
-			continue
+			return
 		}
 		s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 		endPrevious := endLeadership
 		endLeadership = s.renewLeaderContext()
 		endPrevious()
-	}
+	})
 }
 
 func (s *Server) renewLeaderContext() context.CancelFunc {

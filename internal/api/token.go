@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
@@ -58,18 +59,11 @@ func (c *tokenCache) verifyToken(token string, authState *auth.State, now time.T
 }
 
 func (c *tokenCache) runEviction(ctx context.Context) {
-	ticker := time.NewTicker(c.ttl)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-ticker.C:
-			for token, entry := range c.entries.Range {
-				if entry.(*cachedToken).getIdleTime(now) >= c.ttl {
-					c.entries.CompareAndDelete(token, entry)
-				}
+	wakeup.RunPeriodically(ctx, c.ttl, func(now time.Time) {
+		for token, entry := range c.entries.Range {
+			if entry.(*cachedToken).getIdleTime(now) >= c.ttl {
+				c.entries.CompareAndDelete(token, entry)
 			}
 		}
-	}
+	})
 }

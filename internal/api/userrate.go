@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -64,14 +65,7 @@ func (s *Server) startUserRates() {
 }
 
 func (s *Server) runUserRates(ctx context.Context, rates command.LimitTable) {
-	ticker := time.NewTicker(userRateInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	wakeup.RunPeriodically(ctx, userRateInterval, func(time.Time) {
 		if current := s.state.Settings().UserRates; current != rates {
 			rates = current
 			s.admission.SetUserRates(rates.ToMap())
@@ -79,5 +73,5 @@ func (s *Server) runUserRates(ctx context.Context, rates command.LimitTable) {
 		if demands := s.admission.AdjustUserRates(s.backend.GetApplyProgress().MemberCount); len(demands) > 0 {
 			s.broadcast(topicUserDemands, demands.Encode())
 		}
-	}
+	})
 }

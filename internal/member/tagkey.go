@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/api"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/log/peer"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
@@ -60,18 +61,13 @@ func (s *tagKeySharing) sendToPeers(transport *peer.Transport) {
 
 // runTagKeySharing sends the key of password tags to its peers until ctx ends.
 func (p *peerLinks) runTagKeySharing(ctx context.Context) error {
-	ticker := time.NewTicker(tagKeyInterval)
-	defer ticker.Stop()
-	for nextIndex := 0; ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-			members := p.transport.ListPeers()
-			for range min(len(members), tagKeyReceiverCount) {
-				nextIndex = (nextIndex + 1) % len(members)
-				p.tagKey.sendToPeer(p.transport, members[nextIndex].ID)
-			}
+	nextIndex := 0
+	wakeup.RunPeriodically(ctx, tagKeyInterval, func(time.Time) {
+		members := p.transport.ListPeers()
+		for range min(len(members), tagKeyReceiverCount) {
+			nextIndex = (nextIndex + 1) % len(members)
+			p.tagKey.sendToPeer(p.transport, members[nextIndex].ID)
 		}
-	}
+	})
+	return nil
 }

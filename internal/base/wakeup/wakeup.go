@@ -1,4 +1,4 @@
-// Package wakeup signals a goroutine that waits on a channel of capacity 1.
+// Package wakeup wakes a goroutine, through a channel of capacity 1 or at an interval.
 package wakeup
 
 // Notify never blocks. Notifications that the receiver has not yet taken count as one.
