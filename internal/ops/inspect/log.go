@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -162,7 +163,7 @@ func (q *LogQuery) mayWriteKey(put *pb.PutRequest, deletion *pb.DeleteRangeReque
 func (e Entry) WriteText(output io.Writer) error {
 	var text strings.Builder
 	if e.Error != "" {
-		fmt.Fprintf(&text, "%d  error: %s\n", e.Position, escapeText(e.Error))
+		fmt.Fprintf(&text, "%d  error: %s\n", e.Position, commandline.EscapeText(e.Error))
 	} else {
 		fmt.Fprintf(&text, "%d  %s  claimant=%s  bytes=%d\n", e.Position, replay.FormatTime(e.Time), e.Claimant, e.Bytes)
 	}

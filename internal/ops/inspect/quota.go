@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
@@ -42,7 +43,7 @@ func writeSpace(table io.Writer, space *registry.Space) {
 		fmt.Fprintf(table, "\nPrefix quota\t%d more with less use", omittedCount)
 	}
 	for _, alarm := range space.Alarms {
-		fmt.Fprintf(table, "\nAlarm\t%s: %s", escapeText(alarm.Type), escapeText(alarm.Cause))
+		fmt.Fprintf(table, "\nAlarm\t%s: %s", commandline.EscapeText(alarm.Type), commandline.EscapeText(alarm.Cause))
 	}
 }
 

@@ -6,12 +6,13 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/nilvane/tailrace/internal/base/commandline"
 )
 
 // WriteTable prints the status for a terminal.
@@ -19,7 +20,7 @@ func (s Status) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	var zones []string
 	for _, zone := range slices.Sorted(maps.Keys(s.ServingByZone)) {
-		zones = append(zones, fmt.Sprintf("%d in %s", s.ServingByZone[zone], escapeText(cmp.Or(zone, "no zone"))))
+		zones = append(zones, fmt.Sprintf("%d in %s", s.ServingByZone[zone], commandline.EscapeText(cmp.Or(zone, "no zone"))))
 	}
 	fmt.Fprintf(table, "Cluster\t%s\nServing\t%s\nTail\t%d\n", s.ClusterID, cmp.Or(strings.Join(zones, ", "), "no member"), s.Log.Tail)
 	fmt.Fprintf(table, "Retained log\t%d entries, %s", s.Log.EntryCount, humanize.IBytes(uint64(s.Log.Bytes)))
@@ -32,11 +33,11 @@ func (s Status) WriteTable(output io.Writer) error {
 		fmt.Fprintf(table, "\nGap\t%s; run `tailrace verify`", gap)
 	}
 	for _, stop := range s.Stops {
-		fmt.Fprintf(table, "\nStop\t%s", escapeText(stop.String()))
+		fmt.Fprintf(table, "\nStop\t%s", commandline.EscapeText(stop.String()))
 	}
 	for _, m := range s.Members {
 		if m.SlowReason != "" {
-			fmt.Fprintf(table, "\nSlow\t%s: %s", escapeText(m.Name), m.SlowReason)
+			fmt.Fprintf(table, "\nSlow\t%s: %s", commandline.EscapeText(m.Name), m.SlowReason)
 		}
 	}
 	fmt.Fprintf(table, "\nRequests\t%.1f PUT/s, %.1f GET/s: about $%.0f a month\n", s.Requests.PutsPerSecond, s.Requests.GetsPerSecond, s.Requests.DollarsPerMonth)
@@ -45,8 +46,8 @@ func (s Status) WriteTable(output io.Writer) error {
 
 	fmt.Fprint(table, "\nMEMBER\tZONE\tSTATE\tREPORTED\tPOSITION\tLAG\tREVISION\tWIN RATE\tVERSION\tCLIENT URLS\n")
 	for _, m := range s.Members {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%d\t%.0f%% of %d\t%s\t%s\n", escapeText(m.Name), escapeText(cmp.Or(m.Zone, "-")), m.State,
-			s.formatAge(m.ReportedAt), m.AppliedPosition, m.Lag, m.Revision, 100*m.WinRate, m.ClaimCount, escapeText(m.Version), escapeText(strings.Join(m.ClientURLs, ",")))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%d\t%.0f%% of %d\t%s\t%s\n", commandline.EscapeText(m.Name), commandline.EscapeText(cmp.Or(m.Zone, "-")), m.State,
+			s.formatAge(m.ReportedAt), m.AppliedPosition, m.Lag, m.Revision, 100*m.WinRate, m.ClaimCount, commandline.EscapeText(m.Version), commandline.EscapeText(strings.Join(m.ClientURLs, ",")))
 	}
 	fmt.Fprint(table, "\nCHECKPOINT\tPOSITION\tSIZE\tVERIFIED\n")
 	for _, c := range s.Checkpoints {
@@ -61,10 +62,4 @@ func (s Status) WriteTable(output io.Writer) error {
 
 func (s Status) formatAge(instant time.Time) string {
 	return max(s.Time.Sub(instant), 0).Round(time.Second).String() + " ago"
-}
-
-// escapeText keeps control characters in text from reaching a terminal.
-func escapeText(text string) string {
-	quoted := strconv.Quote(text)
-	return quoted[1 : len(quoted)-1]
 }

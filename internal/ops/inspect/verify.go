@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -267,7 +268,7 @@ func (v Verification) WriteText(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Read %d checkpoints and %d log entries of cluster %s\n", len(v.Checkpoints), v.EntryCount, v.ClusterID)
 	for _, problem := range v.Problems {
-		fmt.Fprintf(&text, "  %s\n", escapeText(problem.String()))
+		fmt.Fprintf(&text, "  %s\n", commandline.EscapeText(problem.String()))
 	}
 	if v.Revision == 0 {
 		text.WriteString("No revision can be restored from the bucket\n")

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/nilvane/tailrace/internal/api/usage"
+	"github.com/nilvane/tailrace/internal/base/commandline"
 )
 
 const (
@@ -110,16 +110,10 @@ func newReport(sum usage.Report, memberCount int, options Options) Report {
 func newRow(name string, rates, total usage.Rates) Row {
 	round := func(value float64) float64 { return math.Round(100*value) / 100 }
 	return Row{
-		Name: escapeText(name), Share: round(rates.GetLargestShare(total)), Calls: round(rates[usage.MeasureCalls]),
+		Name: commandline.EscapeText(name), Share: round(rates.GetLargestShare(total)), Calls: round(rates[usage.MeasureCalls]),
 		Writes: round(rates[usage.MeasureWrites]), Reads: round(rates[usage.MeasureReads]), Bytes: round(rates[usage.MeasureBytes]),
 		Events: round(rates[usage.MeasureEvents]), Throttled: round(rates[usage.MeasureThrottled]), Refused: round(rates[usage.MeasureRefused]),
 	}
-}
-
-// escapeText keeps control characters and invalid UTF-8 from reaching a terminal.
-func escapeText(text string) string {
-	quoted := strconv.Quote(text)
-	return quoted[1 : len(quoted)-1]
 }
 
 // WriteTable prints the report for a terminal.
@@ -127,7 +121,7 @@ func (r Report) WriteTable(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s  members: %d  rates per second\n", r.Time.Format(time.TimeOnly), r.MemberCount)
 	for _, member := range r.Missing {
-		fmt.Fprintf(&text, "Missing: %s: %s\n", escapeText(member.Name), escapeText(member.Error))
+		fmt.Fprintf(&text, "Missing: %s: %s\n", commandline.EscapeText(member.Name), commandline.EscapeText(member.Error))
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	for _, section := range []struct {
