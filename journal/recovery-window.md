@@ -43,6 +43,12 @@ The history in the database has no user, address or time, and the log does not s
 
 The client's address adds about 8 bytes to a command before compression. Its cost in time was not measured separately.
 
+## Revert
+
+Each key is written in a nested transaction that compares its revision with the preview's. A key that has changed is skipped without failing the others,
+and a transaction or the whole plan is safe to repeat. Four transactions of at most 32 keys are in flight, which wrote 10,016 keys in about 5 s.
+No measurement of other sizes is recorded.
+
 ## Measured
 
 docs/recovery.md has the setting and the results. What each change gained:
