@@ -1,0 +1,50 @@
+// Package knownbug marks the assertions that fail because of an open bug.
+package knownbug
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// Frequency says whether a test shows its bug in every run.
+type Frequency int
+
+const (
+	// Always makes the test fail when its assertions hold, so that a fix removes the marker.
+	Always Frequency = iota
+	// Intermittent is for a bug that depends on a race. The test passes either way.
+	Intermittent
+)
+
+// T is the part of testing.TB that ExpectFailure uses.
+type T interface {
+	Cleanup(func())
+	Errorf(format string, arguments ...any)
+	Logf(format string, arguments ...any)
+	Skipped() bool
+}
+
+type failureRecorder struct{ firstFailure atomic.Pointer[string] }
+
+func (r *failureRecorder) Errorf(format string, arguments ...any) {
+	r.firstFailure.CompareAndSwap(nil, new(fmt.Sprintf(format, arguments...)))
+}
+
+// ExpectFailure returns the target for the assertions that bugID, a row of the README's known
+// issues, breaks. Their failure is only logged. Assertions on t still fail the test.
+func ExpectFailure(t T, bugID string, frequency Frequency) assert.TestingT {
+	recorder := &failureRecorder{}
+	t.Cleanup(func() {
+		switch failure := recorder.firstFailure.Load(); {
+		case failure != nil:
+			t.Logf("expected failure of known issue %s: %s", bugID, *failure)
+		case frequency == Always && !t.Skipped():
+			t.Errorf("known issue %s did not show: if it is fixed, remove this marker and its row in the README", bugID)
+		default:
+			t.Logf("known issue %s did not show in this run", bugID)
+		}
+	})
+	return recorder
+}
