@@ -82,5 +82,15 @@ func DialOptions(options Options) []grpc.DialOption {
 // in place of a generated ID. Use it to repeat a write across calls or
 // processes. Prefer a UUIDv7: the cluster stores any other ID permanently.
 func WithRequestID(ctx context.Context, requestID string) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, RequestIDKey, requestID)
+	return setMetadata(ctx, RequestIDKey, requestID)
+}
+
+// setMetadata replaces the values of key, because members read only the first one.
+func setMetadata(ctx context.Context, key, value string) context.Context {
+	outgoing, hasMetadata := metadata.FromOutgoingContext(ctx)
+	if !hasMetadata {
+		outgoing = metadata.MD{}
+	}
+	outgoing.Set(key, value)
+	return metadata.NewOutgoingContext(ctx, outgoing)
 }

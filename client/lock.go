@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,15 +30,17 @@ type lockAttempt struct {
 // Each attempt puts the candidate under an ID of its own, and lists those of the earlier
 // attempts. Before its member returns the key, it revokes their puts, applied or not (journal/lock-service.md).
 func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message, send func(context.Context, proto.Message) error) error {
-	var attempts []lockAttempt
-	for selected, failureCount := new(selection), 1; ; failureCount++ {
+	// The proxy continues the list of its caller, whose last ID is for the first attempt only:
+	// if two attempts shared a put, the withdrawal of one would delete the key that the other has returned.
+	attempts, nextID := getInheritedAttempts(ctx)
+	for selected, failureCount := new(selection), 1; ; failureCount, nextID = failureCount+1, "" {
 		id, err := uuid.NewV7()
 		if err != nil {
 			return fmt.Errorf("generate attempt ID: %w", err)
 		}
-		attempt := lockAttempt{id.String(), time.Now()}
+		attempt := lockAttempt{cmp.Or(nextID, id.String()), time.Now()}
 		attempts = slices.DeleteFunc(attempts, func(earlier lockAttempt) bool { return time.Since(earlier.startTime) > lockAttemptLifetime })
-		attemptCtx := metadata.AppendToOutgoingContext(ctx, LockAttemptsKey, joinAttemptIDs(append(attempts, attempt)))
+		attemptCtx := setMetadata(ctx, LockAttemptsKey, joinAttemptIDs(append(attempts, attempt)))
 		member, err := invokeMovable(attemptCtx, selected, response, send)
 		if outcome := classifyOutcome(err); outcome == finalOutcome || outcome == permanentRefusal || hasEnded(ctx) {
 			return err
@@ -60,6 +63,16 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 			return err
 		}
 	}
+}
+
+// getInheritedAttempts splits the list in the metadata of ctx. lastID is empty if there is none.
+func getInheritedAttempts(ctx context.Context) (earlier []lockAttempt, lastID string) {
+	outgoing, _ := metadata.FromOutgoingContext(ctx)
+	ids := strings.Split(strings.Join(outgoing[LockAttemptsKey], ","), ",")
+	for _, id := range ids[:len(ids)-1] {
+		earlier = append(earlier, lockAttempt{id, time.Now()})
+	}
+	return earlier, ids[len(ids)-1]
 }
 
 func joinAttemptIDs(attempts []lockAttempt) string {

@@ -1,0 +1,29 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/nilvane/tailrace/client"
+)
+
+// The proxy passes on the list of a caller that uses this package too. Members read one value, whose last ID is that of the put.
+func TestLockContinuesInheritedAttemptList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedCluster(t, true)
+		startLock(metadata.AppendToOutgoingContext(t.Context(), client.LockAttemptsKey, "first,second"), conn)
+		first := <-calls
+		require.Equal(t, []string{"first,second"}, first.metadata[client.LockAttemptsKey])
+		first.result <- rpctypes.ErrGRPCStopped
+		values := (<-calls).metadata[client.LockAttemptsKey]
+		require.Len(t, values, 1)
+		ids := strings.Split(values[0], ",")
+		require.Len(t, ids, 3)
+		require.Equal(t, []string{"first", "second"}, ids[:2])
+	})
+}
