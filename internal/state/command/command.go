@@ -89,8 +89,11 @@ const (
 	// FeatureBoundedApply is the feature version of release 0.2. From it, the work of an
 	// entry is bounded, and members may write the formats that 0.1.2 cannot read.
 	FeatureBoundedApply = 3
+	// FeatureStrictApply is the feature version of release 0.3. It has the corrections of apply
+	// that members of 0.2 would not agree with, and the formats that they cannot read.
+	FeatureStrictApply = 4
 	// FeatureVersion is the newest version of the apply rules that this build has.
-	FeatureVersion = 3
+	FeatureVersion = 4
 )
 
 // Settings holds every parameter that affects apply. As a command it replaces them all.
