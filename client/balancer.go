@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/balancer"
+	"google.golang.org/grpc/balancer/base"
 	"google.golang.org/grpc/balancer/endpointsharding"
 	"google.golang.org/grpc/balancer/pickfirst"
 	"google.golang.org/grpc/codes"
@@ -50,7 +53,7 @@ func (failoverBuilder) ParseConfig(text json.RawMessage) (serviceconfig.LoadBala
 }
 
 func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
-	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount)}
+	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount), configuredClusterIDs: map[string]uint64{}}
 	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
 	return failoverBalancer{endpointsharding.NewBalancer(wrapped, options, balancer.Get(pickfirst.Name).Build, endpointsharding.Options{}), wrapped}
 }
@@ -71,48 +74,86 @@ func (b failoverBalancer) Close() {
 	b.Balancer.Close()
 }
 
-// failoverConn replaces the picker, and runs a monitor for each connection. endpointsharding serializes UpdateState.
+// failoverConn replaces the picker, and runs a monitor for each connection.
 type failoverConn struct {
 	balancer.ClientConn
 	// ctx ends with the balancer.
-	ctx      context.Context
-	cancel   context.CancelFunc
-	config   atomic.Pointer[balancerConfig]
-	picker   atomic.Pointer[failoverPicker]
-	monitors map[balancer.SubConn]*monitor
+	ctx    context.Context
+	cancel context.CancelFunc
+	config atomic.Pointer[balancerConfig]
+	picker atomic.Pointer[failoverPicker]
 	// callCount counts the attempts and streams.
 	callCount atomic.Int64
 	// watchTargets has a member for each watch stream that was ended to balance the load, and is not yet open again.
 	watchTargets chan *memberHealth
+
+	mutex sync.Mutex
+	// state is the last one of endpointsharding.
+	state    balancer.State
+	monitors map[balancer.SubConn]*monitor
+	// clusterID is the cluster that gets the calls. configuredClusterIDs has the last one at each configured address.
+	clusterID            uint64
+	isClusterConnected   bool
+	configuredClusterIDs map[string]uint64
 }
 
 func (c *failoverConn) UpdateState(state balancer.State) {
-	picker, monitors := &failoverPicker{conn: c, zone: c.config.Load().Zone}, map[balancer.SubConn]*monitor{}
-	picker.nextIndex.Store(rand.Uint32())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	monitors, hasAddress := map[balancer.SubConn]*monitor{}, map[string]bool{}
 	for _, child := range endpointsharding.ChildStatesFromPicker(state.Picker) {
-		if child.State.ConnectivityState != connectivity.Ready {
+		address, endpoint := child.Endpoint.Addresses[0].Addr, getEndpointState(child.Endpoint)
+		hasAddress[address] = true
+		if phase := child.State.ConnectivityState; phase != connectivity.Ready && phase != connectivity.TransientFailure {
+			endpoint.setError(errNotConnected)
 			continue
 		}
 		picked, err := child.State.Picker.Pick(balancer.PickInfo{Ctx: c.ctx})
 		if err != nil {
+			endpoint.setError(err)
 			continue
 		}
 		current := c.monitors[picked.SubConn]
 		if current == nil {
-			current = c.startMonitor(readyMember{picked.SubConn, child.Endpoint.Addresses[0].Addr, newMemberHealth()})
+			current = c.startMonitor(readyMember{picked.SubConn, address, newMemberHealth()}, endpoint)
 		}
 		delete(c.monitors, picked.SubConn)
-		monitors[picked.SubConn], picker.members = current, append(picker.members, current.member)
+		monitors[picked.SubConn] = current
 	}
 	for _, disconnected := range c.monitors {
 		disconnected.stop()
 	}
-	c.monitors = monitors
+	maps.DeleteFunc(c.configuredClusterIDs, func(address string, _ uint64) bool { return !hasAddress[address] })
+	c.state, c.monitors = state, monitors
+	c.publishPicker()
+}
+
+// publishPicker needs c.mutex.
+func (c *failoverConn) publishPicker() {
+	c.selectCluster()
+	picker, state := &failoverPicker{conn: c, zone: c.config.Load().Zone}, c.state
+	picker.nextIndex.Store(rand.Uint32())
+	var foreign []*memberHealth
+	for _, m := range c.monitors {
+		err := c.checkCluster(m)
+		m.endpoint.setError(err)
+		m.isForeign.Store(err != nil && m.clusterID != 0)
+		if err == nil {
+			picker.members = append(picker.members, m.member)
+		} else if m.isForeign.Load() {
+			foreign = append(foreign, m.member.health)
+		}
+	}
 	c.picker.Store(picker)
 	if len(picker.members) > 0 {
 		state.Picker = picker
+	} else if len(c.monitors) > 0 {
+		state = balancer.State{ConnectivityState: connectivity.Connecting, Picker: base.NewErrPicker(balancer.ErrNoSubConnAvailable)}
 	}
 	c.ClientConn.UpdateState(state)
+	for _, health := range foreign {
+		health.observeOtherCluster()
+	}
 }
 
 type readyMember struct {

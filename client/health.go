@@ -211,6 +211,14 @@ func (h *memberHealth) observeUnhealthy(now time.Time, isSilent bool) {
 	h.endStreams()
 }
 
+// observeOtherCluster records that the member does not belong to the cluster that gets the calls.
+func (h *memberHealth) observeOtherCluster() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.endStreams()
+	notify(h.wakeup)
+}
+
 func (h *memberHealth) isDescribed() bool { return h.getStatus(time.Time{}).memberID != 0 }
 
 func (h *memberHealth) getActivity() (heardAt time.Time, hasStreams bool) {

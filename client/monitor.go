@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -45,6 +46,8 @@ type probeResult struct {
 	revision  int64
 	// hasAnswered is also set for a member without the probe, which counts as ready.
 	hasAnswered, isReady bool
+	// lacksProbe is set if the server would refuse a further probe too.
+	lacksProbe bool
 }
 
 // connectionProducer exposes one connection, so that a probe passes no picker or interceptor.
@@ -66,8 +69,10 @@ func (m readyMember) sendProbe(ctx context.Context, timeout time.Duration) probe
 		err = stream.RecvMsg(header)
 	}
 	if err != nil {
-		code := status.Code(err)
-		return probeResult{hasAnswered: classifyOutcome(err) != unknownOutcome, isReady: code == codes.Unimplemented || code == codes.ResourceExhausted}
+		code, hasAnswered := status.Code(err), classifyOutcome(err) != unknownOutcome
+		return probeResult{
+			hasAnswered: hasAnswered, isReady: code == codes.Unimplemented || code == codes.ResourceExhausted, lacksProbe: hasAnswered && code != codes.ResourceExhausted,
+		}
 	}
 	fields, _ := stream.Header() // The response has followed the header.
 	return probeResult{
@@ -83,6 +88,13 @@ type monitor struct {
 	member   readyMember
 	interval time.Duration
 	stop     context.CancelFunc
+	endpoint *EndpointState
+
+	// conn.mutex guards isIdentified and clusterID.
+	isIdentified bool
+	clusterID    uint64
+	// isForeign is set while the member belongs to another cluster. Behind a load balancer, that can change on one connection.
+	isForeign atomic.Bool
 
 	// reference is the result of another member at referenceAt. It becomes required at the next check of the lag.
 	reference, required probeResult
@@ -91,9 +103,9 @@ type monitor struct {
 	checkedCallCount int64
 }
 
-func (c *failoverConn) startMonitor(member readyMember) *monitor {
+func (c *failoverConn) startMonitor(member readyMember, endpoint *EndpointState) *monitor {
 	ctx, cancel := context.WithCancel(c.ctx)
-	m := &monitor{conn: c, member: member, interval: c.config.Load().ProbeInterval, stop: cancel}
+	m := &monitor{conn: c, member: member, interval: c.config.Load().ProbeInterval, stop: cancel, endpoint: endpoint}
 	go m.runChecks(ctx)
 	return m
 }
@@ -102,6 +114,7 @@ func (m *monitor) runChecks(ctx context.Context) {
 	health := m.member.health
 	m.referenceAt = time.Now()
 	hasAnswered := m.checkMember(ctx, m.interval, false)
+	go m.identifyMember(ctx)
 	for checkedAt := time.Now(); ctx.Err() == nil; {
 		heardAt, hasStreams := health.getActivity()
 		isFailed, isSlow := health.getStatus(time.Now()).rank >= failedRank, hasStreams && m.isSkippedAsSlow()
@@ -119,7 +132,7 @@ func (m *monitor) runChecks(ctx context.Context) {
 			dueAt = checkedAt
 		}
 		var due <-chan time.Time
-		if hasStreams || isFailed || !hasAnswered {
+		if hasStreams || isFailed || !hasAnswered || m.isForeign.Load() {
 			if !time.Now().Before(dueAt) {
 				hasAnswered, checkedAt = m.checkMember(ctx, interval, !time.Now().Before(lagCheckAt)), time.Now()
 				continue
@@ -164,6 +177,9 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 			described = health.getStatus(startTime).description
 		}
 		health.observeProbe(time.Now(), described, isHealthy)
+	}
+	if own.memberID != 0 {
+		m.observeClusterID(own.clusterID)
 	}
 	if isHealthy && !renewsReference {
 		return true

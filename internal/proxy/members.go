@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
+
+	"github.com/nilvane/tailrace/client"
 )
 
 const memberListInterval = 2 * time.Second
@@ -21,6 +24,8 @@ const memberListInterval = 2 * time.Second
 type memberList struct {
 	seeds    []endpoint
 	resolver *manual.Resolver
+	// known has every endpoint of the resolver. Once the proxy serves, only followMembers uses it.
+	known map[endpoint]*knownEndpoint
 	// count is the number of endpoints.
 	count atomic.Int64
 	// recentToken is that of a call since the last listing, or nil. Any user may list
@@ -28,15 +33,22 @@ type memberList struct {
 	recentToken atomic.Pointer[string]
 }
 
+type knownEndpoint struct {
+	client.EndpointState
+}
+
 func (m *memberList) newResolverState(listed []endpoint) (state resolver.State) {
-	var added []endpoint
-	for _, member := range slices.Concat(m.seeds, listed) {
-		if !slices.Contains(added, member) {
-			added = append(added, member)
-			state.Endpoints = append(state.Endpoints, resolver.Endpoint{Addresses: []resolver.Address{{Addr: member.address, ServerName: member.address}}})
+	members := slices.Concat(m.seeds, listed)
+	maps.DeleteFunc(m.known, func(member endpoint, _ *knownEndpoint) bool { return !slices.Contains(members, member) })
+	for _, member := range members {
+		if m.known[member] == nil {
+			m.known[member] = &knownEndpoint{EndpointState: client.EndpointState{IsDiscovered: !slices.Contains(m.seeds, member)}}
 		}
 	}
-	m.count.Store(int64(len(added)))
+	for member, known := range m.known {
+		state.Endpoints = append(state.Endpoints, known.NewEndpoint([]resolver.Address{{Addr: member.address, ServerName: member.address}}))
+	}
+	m.count.Store(int64(len(m.known)))
 	return state
 }
 

@@ -77,7 +77,7 @@ func runOnNetwork(ctx context.Context, config Config, listen func(url string) (p
 		return err
 	}
 	p := &proxy{config: config, drainCtx: ctx}
-	p.members.seeds, p.members.resolver = seeds, manual.NewBuilderWithScheme("tailrace")
+	p.members.seeds, p.members.resolver, p.members.known = seeds, manual.NewBuilderWithScheme("tailrace"), map[endpoint]*knownEndpoint{}
 	p.gate.requiresAuth, p.gate.opened = config.CertFile != "" && !config.ShareCertificate, make(chan struct{})
 	defer p.closePorts()
 	for _, text := range config.ListenURLs {

@@ -1,0 +1,168 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+// settleTime covers a listing of the members and a reconnection.
+const settleTime = memberListInterval + 2*maxReconnectDelay
+
+// fakeNetwork has members by host name. All of them list the hosts in listedHosts.
+type fakeNetwork struct {
+	t           *testing.T
+	hasProbe    bool
+	members     sync.Map
+	listedHosts atomic.Pointer[[]string]
+}
+
+type listedMember struct {
+	*grpc.Server
+	network  *fakeNetwork
+	listener *bufconn.Listener
+	header   *pb.ResponseHeader
+	putCount atomic.Int64
+}
+
+// startNetwork starts and lists a member of cluster 1 on each of the hosts "a", "b" and "c".
+func startNetwork(t *testing.T, hasProbe bool) (*fakeNetwork, []*listedMember) {
+	n := &fakeNetwork{t: t, hasProbe: hasProbe}
+	n.listedHosts.Store(&[]string{"a", "b", "c"})
+	return n, []*listedMember{n.startMember("a", 1), n.startMember("b", 1), n.startMember("c", 1)}
+}
+
+func formatAddress(host string) string { return host + ".invalid:1" }
+
+func (n *fakeNetwork) startMember(host string, clusterID uint64) *listedMember {
+	m := &listedMember{network: n, listener: bufconn.Listen(1 << 20), header: &pb.ResponseHeader{ClusterId: clusterID, MemberId: uint64(host[0])}}
+	m.Server = grpc.NewServer(grpc.UnknownServiceHandler(m.serveCall))
+	n.members.Store(formatAddress(host), m)
+	go func() { _ = m.Serve(m.listener) }()
+	n.t.Cleanup(m.Stop)
+	return m
+}
+
+func (m *listedMember) serveCall(_ any, stream grpc.ServerStream) error {
+	switch method, _ := grpc.Method(stream.Context()); method {
+	case "/tailrace.Member/Probe":
+		if m.network.hasProbe {
+			return stream.SendMsg(m.header)
+		}
+	case pb.Auth_AuthStatus_FullMethodName:
+		return stream.SendMsg(&pb.AuthStatusResponse{Header: m.header})
+	case pb.KV_Put_FullMethodName:
+		m.putCount.Add(1)
+		return stream.SendMsg(&pb.PutResponse{Header: m.header})
+	case pb.Cluster_MemberList_FullMethodName:
+		response := &pb.MemberListResponse{Header: m.header}
+		for _, host := range *m.network.listedHosts.Load() {
+			response.Members = append(response.Members, &pb.Member{ClientURLs: []string{"http://" + formatAddress(host)}})
+		}
+		return stream.SendMsg(response)
+	}
+	return status.Error(codes.Unimplemented, "unknown method")
+}
+
+// connectThroughProxy returns once the proxy of hosts has had the time to discover the other members.
+func (n *fakeNetwork) connectThroughProxy(config Config, hosts ...string) *grpc.ClientConn {
+	for _, host := range hosts {
+		config.Endpoints = append(config.Endpoints, formatAddress(host))
+	}
+	callerListener, result := bufconn.Listen(1<<20), make(chan error)
+	dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if member, exists := n.members.Load(address); exists {
+			return member.(*listedMember).listener.DialContext(ctx)
+		}
+		return nil, errors.New("unknown address")
+	})
+	go func() {
+		result <- runOnNetwork(n.t.Context(), config, func(url string) (port, error) { return port{callerListener, url}, nil }, dialer)
+	}()
+	n.t.Cleanup(func() { require.NoError(n.t, <-result) })
+	conn := testassert.RequireOK(grpc.NewClient("passthrough:///proxy", newDialer(callerListener), grpc.WithTransportCredentials(insecure.NewCredentials())))(n.t)
+	n.t.Cleanup(func() { conn.Close() })
+	time.Sleep(settleTime)
+	return conn
+}
+
+// sendPuts writes for settleTime.
+func sendPuts(t *testing.T, conn *grpc.ClientConn) {
+	const putCount = 40
+	for range putCount {
+		testassert.RequireOK(pb.NewKVClient(conn).Put(t.Context(), new(pb.PutRequest)))(t)
+		time.Sleep(settleTime / putCount)
+	}
+}
+
+// Members of release 0.1 have no probe.
+var probeVariants = map[string]bool{"with probe": true, "without probe": false}
+
+func TestOtherClusterAtMemberAddressGetsNoCall(t *testing.T) {
+	for variant, hasProbe := range probeVariants {
+		for origin, hosts := range map[string][]string{"discovered": {"a"}, "configured": {"a", "c"}} {
+			t.Run(variant+"/"+origin, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					network, members := startNetwork(t, hasProbe)
+					conn := network.connectThroughProxy(DefaultConfig(), hosts...)
+					members[2].Stop()
+					foreign := network.startMember("c", 2)
+					sendPuts(t, conn)
+					members[0].Stop()
+					sendPuts(t, conn)
+					require.Zero(t, foreign.putCount.Load())
+					foreign.Stop()
+					returned := network.startMember("c", 1)
+					sendPuts(t, conn)
+					require.Positive(t, returned.putCount.Load())
+				})
+			})
+		}
+	}
+}
+
+func TestCallsFollowRestoreAtConfiguredAddress(t *testing.T) {
+	for variant, hasProbe := range probeVariants {
+		t.Run(variant, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network, members := startNetwork(t, hasProbe)
+				conn := network.connectThroughProxy(DefaultConfig(), "a")
+				members[0].Stop()
+				members[1].Stop()
+				restored := []*listedMember{network.startMember("a", 2), network.startMember("b", 2)}
+				time.Sleep(settleTime)
+				sendPuts(t, conn)
+				require.Zero(t, members[2].putCount.Load())
+				require.Positive(t, restored[0].putCount.Load())
+				require.Positive(t, restored[1].putCount.Load())
+			})
+		})
+	}
+}
+
+func TestCallsFollowRestoreWithFewerMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, members := startNetwork(t, true)
+		conn := network.connectThroughProxy(DefaultConfig(), "a", "b", "c")
+		for _, member := range members {
+			member.Stop()
+		}
+		network.startMember("b", 2)
+		sendPuts(t, conn)
+	})
+}
