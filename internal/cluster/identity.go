@@ -35,7 +35,7 @@ var (
 	ErrPrefixNotEmpty = errors.New("store prefix is not empty (choose an empty prefix)")
 	// errIncomplete reports a prefix whose import or restore has not finished.
 	errIncomplete = errors.New("store prefix holds an import or restore that has not finished " +
-		"(wait for it or, if it was interrupted, delete the prefix's objects or choose another prefix, and run it again)")
+		"(wait for it or, if it was interrupted, run it again with another prefix)")
 	// ErrAwaitingCutOver reports a prefix that `tailrace import --follow` will activate.
 	ErrAwaitingCutOver = fmt.Errorf("the cut-over of `tailrace import --follow` is pending: %w", errIncomplete)
 	// errUnknownVersion reports an identity object in another format.
@@ -56,7 +56,7 @@ type Identity struct {
 
 type identityObject struct {
 	FormatVersion int `json:"format_version"`
-	// IsIncomplete reserves the prefix while its contents are uploaded.
+	// IsIncomplete is the reservation of a release without ReservationKey.
 	IsIncomplete bool `json:"incomplete,omitempty"`
 	// IsAwaited accompanies IsIncomplete.
 	IsAwaited StartPolicy `json:"awaited,omitempty"`
@@ -92,33 +92,18 @@ func (i Identity) validate() error {
 // Initialize writes identity to an empty prefix. Of several concurrent calls
 // exactly one succeeds.
 func Initialize(ctx context.Context, store objectstore.Store, identity Identity) error {
-	return createIdentity(ctx, store, identityObject{Identity: identity})
-}
-
-// StartPolicy says what a member does that starts before its prefix is complete.
-type StartPolicy bool
-
-// The start policies.
-const (
-	MembersFail StartPolicy = false
-	MembersWait StartPolicy = true
-)
-
-// InitializeWithContents is Initialize for a cluster whose first objects
-// writeContents stores. Load fails until that has succeeded. It may still change identity.InitialSettings.
-func InitializeWithContents(ctx context.Context, store objectstore.Store, identity *Identity, policy StartPolicy, writeContents func() error) error {
-	if err := createIdentity(ctx, store, identityObject{IsIncomplete: true, IsAwaited: policy, Identity: *identity}); err != nil {
+	if err := CheckVacant(ctx, store); err != nil {
 		return err
 	}
-	if err := writeContents(); err != nil {
-		return err
-	}
-	body, err := identityObject{Identity: *identity}.encode()
+	body, err := identityObject{Identity: identity}.encode()
 	if err != nil {
 		return err
 	}
-	// A late attempt of the reservation is create-only, so it cannot undo this.
-	return objectstore.Retry(ctx, func(ctx context.Context) error { return store.Put(ctx, IdentityKey, body) })
+	if err := createExclusive(ctx, store, IdentityKey, body, ErrAlreadyInitialized); err != nil {
+		return err
+	}
+	// A loader may have reserved the prefix, and stored objects, since CheckVacant.
+	return checkUnreserved(ctx, store)
 }
 
 func (o identityObject) encode() ([]byte, error) {
@@ -129,21 +114,15 @@ func (o identityObject) encode() ([]byte, error) {
 	return json.MarshalIndent(o, "", "  ")
 }
 
-func createIdentity(ctx context.Context, store objectstore.Store, object identityObject) error {
-	if err := CheckVacant(ctx, store); err != nil {
-		return err
-	}
-	body, err := object.encode()
-	if err != nil {
-		return err
-	}
-	if err := objectstore.CreateWithRetry(ctx, store, IdentityKey, body); !errors.Is(err, objectstore.ErrExists) {
+// createExclusive creates key, or returns errOccupied if it holds another body.
+func createExclusive(ctx context.Context, store objectstore.Store, key string, body []byte, errOccupied error) error {
+	if err := objectstore.CreateWithRetry(ctx, store, key, body); !errors.Is(err, objectstore.ErrExists) {
 		return err
 	}
 	// The occupant may be an earlier attempt of this call, whose response was lost.
-	stored, err := objectstore.GetWithRetry(ctx, store, IdentityKey)
+	stored, err := objectstore.GetWithRetry(ctx, store, key)
 	if err == nil && !bytes.Equal(stored, body) {
-		return ErrAlreadyInitialized
+		return errOccupied
 	}
 	return err
 }
@@ -151,31 +130,52 @@ func createIdentity(ctx context.Context, store objectstore.Store, object identit
 // CheckVacant returns nil if the prefix can take a new cluster. Any foreign
 // object disqualifies it, because members delete objects under their prefix.
 func CheckVacant(ctx context.Context, store objectstore.Store) error {
-	var objects []objectstore.ObjectInfo
-	if err := objectstore.Retry(ctx, func(ctx context.Context) (err error) {
-		objects, err = store.List(ctx, "", 100)
-		return err
-	}); err != nil {
-		return err
-	}
-	for _, object := range objects {
-		// A console's "create folder" stores an object at the prefix itself.
-		if object.Key == "" || objectstore.IsSelfTestKey(object.Key) {
-			continue
-		}
-		switch body, err := objectstore.GetWithRetry(ctx, store, IdentityKey); {
-		case err == nil:
-			if _, err := decodeIdentity(body); errors.Is(err, errIncomplete) {
-				return err
-			}
-			return ErrAlreadyInitialized
-		case errors.Is(err, objectstore.ErrNotFound):
-			return fmt.Errorf("%w: found %q", ErrPrefixNotEmpty, object.Key)
-		default:
+	if bucket, isS3 := store.(*objectstore.S3); isS3 {
+		if err := checkNotNested(ctx, bucket); err != nil {
 			return err
 		}
 	}
-	return nil
+	key, err := findForeignKey(ctx, store)
+	if err != nil || key == "" {
+		return err
+	}
+	if err := checkUnreserved(ctx, store); err != nil {
+		return err
+	}
+	switch body, err := objectstore.GetWithRetry(ctx, store, IdentityKey); {
+	case err == nil:
+		if _, err := decodeIdentity(body); errors.Is(err, errIncomplete) {
+			return err
+		}
+		return ErrAlreadyInitialized
+	case errors.Is(err, objectstore.ErrNotFound):
+		return fmt.Errorf("%w: found %q", ErrPrefixNotEmpty, key)
+	default:
+		return err
+	}
+}
+
+// findForeignKey returns the first key that is not that of a self-test, or "".
+func findForeignKey(ctx context.Context, store objectstore.Store) (string, error) {
+	const pageLength = 100
+	for afterKey := ""; ; {
+		var objects []objectstore.ObjectInfo
+		if err := objectstore.Retry(ctx, func(ctx context.Context) (err error) {
+			objects, err = store.ListAfter(ctx, "", afterKey, pageLength)
+			return err
+		}); err != nil {
+			return "", err
+		}
+		for _, object := range objects {
+			// A console's "create folder" stores an object at the prefix itself.
+			if afterKey = object.Key; object.Key != "" && !objectstore.IsSelfTestKey(object.Key) {
+				return object.Key, nil
+			}
+		}
+		if len(objects) < pageLength {
+			return "", nil
+		}
+	}
 }
 
 // Load reads the identity, retrying transient errors for a few seconds before
@@ -183,6 +183,13 @@ func CheckVacant(ctx context.Context, store objectstore.Store) error {
 // is valid.
 func Load(ctx context.Context, store objectstore.Store) (Identity, error) {
 	body, err := objectstore.GetWithRetry(ctx, store, IdentityKey)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		if err := checkUnreserved(ctx, store); err != nil {
+			return Identity{}, err
+		}
+		// An activation may have ended the reservation between the two reads.
+		body, err = objectstore.GetWithRetry(ctx, store, IdentityKey)
+	}
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return Identity{}, fmt.Errorf("%w: %w", ErrNotInitialized, err)
 	}
@@ -209,10 +216,8 @@ func decodeIdentity(body []byte) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	if object.IsIncomplete && object.IsAwaited == MembersWait {
-		return Identity{}, ErrAwaitingCutOver
-	} else if object.IsIncomplete {
-		return Identity{}, errIncomplete
+	if object.IsIncomplete {
+		return Identity{}, object.IsAwaited.getError()
 	}
 	return object.Identity, object.validate()
 }

@@ -9,19 +9,31 @@ import (
 
 // ReplacePeerCA stores the identity of clusterID with a new CA. Of concurrent calls the last one wins.
 func ReplacePeerCA(ctx context.Context, store objectstore.Store, clusterID uint64) error {
-	identity, err := Load(ctx, store)
+	authority, err := newAuthority()
 	if err != nil {
 		return err
+	}
+	// Each attempt reads the identity again, because the prefix may have been given to another cluster during an outage.
+	return objectstore.Retry(ctx, func(ctx context.Context) error {
+		body, err := store.Get(ctx, IdentityKey)
+		if err != nil {
+			return err
+		}
+		if body, err = replaceAuthority(body, clusterID, authority); err != nil {
+			return objectstore.MarkPermanent(err)
+		}
+		return store.Put(ctx, IdentityKey, body)
+	})
+}
+
+func replaceAuthority(body []byte, clusterID uint64, authority Authority) ([]byte, error) {
+	identity, err := decodeIdentity(body)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", IdentityKey, err)
 	}
 	if identity.ClusterID != clusterID {
-		return fmt.Errorf("%s names cluster %x, expected %x", IdentityKey, identity.ClusterID, clusterID)
+		return nil, fmt.Errorf("%s names cluster %x, expected %x", IdentityKey, identity.ClusterID, clusterID)
 	}
-	if identity.PeerCA, err = newAuthority(); err != nil {
-		return err
-	}
-	body, err := identityObject{Identity: identity}.encode()
-	if err != nil {
-		return err
-	}
-	return objectstore.Retry(ctx, func(ctx context.Context) error { return store.Put(ctx, IdentityKey, body) })
+	identity.PeerCA = authority
+	return identityObject{Identity: identity}.encode()
 }

@@ -42,7 +42,17 @@ func Retry(ctx context.Context, request func(ctx context.Context) error) error {
 	}
 }
 
+type permanentError struct{ error }
+
+func (e permanentError) Unwrap() error { return e.error }
+
+// MarkPermanent wraps err so that Retry returns it without another attempt.
+func MarkPermanent(err error) error { return permanentError{err} }
+
 func isDefinite(err error) bool {
+	if _, isPermanent := errors.AsType[permanentError](err); isPermanent {
+		return true
+	}
 	for _, definite := range []error{ErrNotFound, ErrExists, ErrNoBucket, ErrWrongRegion, ErrAccessDenied, ErrRejected} {
 		if errors.Is(err, definite) {
 			return true

@@ -198,19 +198,19 @@ func TestRestoreRefusesBadInputWithoutWriting(t *testing.T) {
 	assert.Contains(t, requireFailure(t, store, "restore", path), "already initialised")
 }
 
-// interruptedStore ends the context instead of sending a Put once none remain.
+// interruptedStore ends the context instead of sending a create-only PUT once none remain. The reservation does not count.
 type interruptedStore struct {
 	objectstore.Store
 	remainingPuts atomic.Int64
 	cancel        context.CancelFunc
 }
 
-func (s *interruptedStore) Put(ctx context.Context, key string, body []byte) error {
-	if s.remainingPuts.Add(-1) < 0 {
+func (s *interruptedStore) Create(ctx context.Context, key string, body []byte) error {
+	if key != cluster.ReservationKey && s.remainingPuts.Add(-1) < 0 {
 		s.cancel()
 		return context.Canceled
 	}
-	return s.Store.Put(ctx, key, body)
+	return s.Store.Create(ctx, key, body)
 }
 
 func TestInterruptedLoadLeavesPrefixThatServeRefuses(t *testing.T) {

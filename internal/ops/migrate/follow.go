@@ -15,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/etcdsnapshot"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
@@ -38,9 +39,10 @@ type FollowOptions struct {
 // follower copies a running etcd into a local state, and that state into the bucket.
 type follower struct {
 	FollowOptions
-	mirror  *state.Mirror
-	upload  *seedUpload
-	changes clientv3.WatchChan
+	reserved *reservedStore
+	mirror   *state.Mirror
+	upload   *seedUpload
+	changes  clientv3.WatchChan
 	// cancelWatch ends changes.
 	cancelWatch context.CancelFunc
 	// permissions are those of the last snapshot.
@@ -53,23 +55,27 @@ type follower struct {
 // Follow creates a cluster from an etcd that keeps running, with the history that etcd has.
 // It returns what etcd held at the cut-over, when it no longer changed, and the cluster's revision.
 //
-// Members wait for the prefix until then. After an error, the prefix is empty again.
+// Members wait for the prefix until then. After an error it deletes its objects, if the prefix is still its own.
 func Follow(ctx context.Context, options FollowOptions) (summary state.Summary, revision int64, err error) {
 	f := &follower{FollowOptions: options}
+	keyTag := ""
+	if f.Identity.InitialSettings.FeatureVersion >= command.FeatureStrictApply {
+		keyTag = fmt.Sprintf("%016x-", f.Identity.ClusterID)
+	}
+	if f.reserved, err = reserveStore(ctx, f.Options, cluster.MembersWait, keyTag); err != nil {
+		return summary, 0, err
+	}
 	var final sourceStatus
-	isActivating := false
-	err = cluster.InitializeWithContents(ctx, options.Store, &f.Identity, cluster.MembersWait, func() (err error) {
-		if final, err = f.followUntilCutOver(ctx); err != nil {
-			return errors.Join(err, f.deleteObjects(ctx))
-		}
-		fitRequestLimit(&f.Identity.InitialSettings, f.largestBytes, f.Logger)
-		isActivating = true
-		return nil
-	})
-	if err != nil {
-		if isActivating {
-			err = fmt.Errorf("activate the prefix, with an unknown outcome (the import is complete if `tailrace status` succeeds): %w", err)
-		}
+	if err := f.reserved.runGuarded(ctx, func(ctx context.Context) (err error) {
+		final, err = f.followUntilCutOver(ctx)
+		return err
+	}); errors.Is(err, cluster.ErrReservationLost) {
+		return summary, 0, err
+	} else if err != nil {
+		return summary, 0, errors.Join(err, f.reserved.deleteObjects(ctx, f.Options))
+	}
+	fitRequestLimit(&f.Identity.InitialSettings, f.largestBytes, f.Logger)
+	if err := f.reserved.activatePrefix(ctx, f.Identity); err != nil {
 		return summary, 0, err
 	}
 	// No check can close the interval before the operator fences etcd, but this one reports a writer that was only pausing.
@@ -99,7 +105,7 @@ func (f *follower) followUntilCutOver(ctx context.Context) (final sourceStatus, 
 	if snapshotRevision := f.mirror.GetStats().Revision; snapshotRevision < revision {
 		f.startWatch(ctx, snapshotRevision)
 	}
-	f.upload = newSeedUpload(f.Options, machine)
+	f.upload = newSeedUpload(f.Options, f.reserved, machine)
 	// The second round uploads what has arrived during the first, which is the long one.
 	for range 2 {
 		if err := f.catchUpAndStage(ctx); err != nil {
@@ -235,28 +241,4 @@ func (f *follower) reloadAuth(ctx context.Context) error {
 		}
 		return err
 	})
-}
-
-// deleteObjects empties the reserved prefix. The identity goes last, so that the prefix stays reserved until then.
-func (f *follower) deleteObjects(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
-	defer cancel()
-	store := f.newRetryingStore()
-	objects, err := store.List(ctx, "", 0)
-	var keys []string
-	for _, object := range objects {
-		if object.Key != cluster.IdentityKey {
-			keys = append(keys, object.Key)
-		}
-	}
-	if err == nil && len(keys) > 0 {
-		err = store.Delete(ctx, keys...)
-	}
-	if err == nil {
-		err = store.Delete(ctx, cluster.IdentityKey)
-	}
-	if err != nil {
-		return fmt.Errorf("delete the objects of the unfinished import (delete them before using the prefix again): %w", err)
-	}
-	return nil
 }

@@ -67,13 +67,20 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 	if err := (scheduler.System{}).Sleep(ctx, time.Until(activationTime)); err != nil {
 		return 0, err
 	}
-	return revision, cluster.InitializeWithContents(ctx, options.Store, &options.Identity, cluster.MembersFail, func() error {
-		upload := newSeedUpload(options, machine)
+	store, err := reserveStore(ctx, options, cluster.MembersFail, "")
+	if err != nil {
+		return 0, err
+	}
+	if err := store.runGuarded(ctx, func(ctx context.Context) error {
+		upload := newSeedUpload(options, store, machine)
 		if err := upload.stage(ctx); err != nil {
 			return err
 		}
 		return upload.publish(ctx)
-	})
+	}); err != nil {
+		return 0, err
+	}
+	return revision, store.activatePrefix(ctx, options.Identity)
 }
 
 // createState builds a local state with source at revision, and verifies it.
@@ -111,8 +118,8 @@ func verifyState(ctx context.Context, options Options, source state.Contents, ma
 	return options.Verify(ctx, loaded)
 }
 
-func (o Options) newRetryingStore() retry.Store {
-	return retry.Store{Scheduler: scheduler.System{}, Store: o.Store, Logger: o.Logger, Timeout: requestTimeout}
+func (o Options) newRetryingStore(store objectstore.Store) retry.Store {
+	return retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: o.Logger, Timeout: requestTimeout}
 }
 
 // seedUpload stores a local state as the first checkpoint of a reserved prefix.
@@ -122,14 +129,16 @@ type seedUpload struct {
 	progress   *progress
 }
 
-func newSeedUpload(options Options, machine *state.Machine) *seedUpload {
-	store := &uploadTracker{Store: options.Store, progress: newProgress(options.Logger, "uploading the checkpoint", "bytes", machine.Store().DiskBytes())}
-	return &seedUpload{store: options.newRetryingStore(), progress: store.progress, checkpoint: checkpoint.NewSeedUpload(checkpoint.Config{
+func newSeedUpload(options Options, reserved *reservedStore, machine *state.Machine) *seedUpload {
+	store := &uploadTracker{Store: reserved, progress: newProgress(options.Logger, "uploading the checkpoint", "bytes", machine.Store().DiskBytes())}
+	upload := &seedUpload{store: options.newRetryingStore(reserved), progress: store.progress, checkpoint: checkpoint.NewSeedUpload(checkpoint.Config{
 		Scheduler: scheduler.System{}, Logger: options.Logger, FS: vfs.Default, Directory: filepath.Join(options.Directory, "checkpoint"),
 		Repository:    checkpoint.NewRepository(scheduler.System{}, store, options.Identity.ClusterID, options.Logger),
 		WriteSnapshot: machine.Checkpoint, GetRevisionAndDate: machine.GetManifestBounds,
 		ValidateFile: func(path string) error { return mvcc.ValidateFile(vfs.Default, path) },
 	})}
+	upload.checkpoint.SetKeyTag(reserved.keyTag)
+	return upload
 }
 
 func (u *seedUpload) stage(ctx context.Context) error {

@@ -67,14 +67,14 @@ func (c trackedContents) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
 	})
 }
 
-// uploadTracker reports the bytes that Put has stored.
+// uploadTracker reports the bytes that Create has stored.
 type uploadTracker struct {
 	objectstore.Store
 	progress *progress
 }
 
-func (u *uploadTracker) Put(ctx context.Context, key string, body []byte) error {
-	err := u.Store.Put(ctx, key, body)
+func (u *uploadTracker) Create(ctx context.Context, key string, body []byte) error {
+	err := u.Store.Create(ctx, key, body)
 	if err == nil {
 		u.progress.addCount(len(body))
 	}

@@ -4,13 +4,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
 
 const (
-	manifestVersion  = 1
-	maximumChunkSize = 64 << 20
+	manifestVersion = 1
+	// taggedManifestVersion is that of a manifest in which a file has a KeyTag.
+	taggedManifestVersion = 2
+	maximumChunkSize      = 64 << 20
 )
 
 // fileNamePattern keeps a manifest from naming a path outside the directory.
@@ -39,6 +42,8 @@ type File struct {
 	ChunkSize int64  `json:"chunk_size"`
 	// Checksums holds the XXH64 of each chunk.
 	Checksums []uint64 `json:"checksums"`
+	// KeyTag precedes Name in the keys of the chunks. Only a seed sets it, from feature version 4.
+	KeyTag string `json:"key_tag,omitempty"`
 }
 
 type manifestEnvelope struct {
@@ -105,12 +110,19 @@ func (f File) getChunkBounds(index int) (offset, length int64) {
 	return offset, min(f.ChunkSize, f.Size-offset)
 }
 
+func (m Manifest) getFormatVersion() int {
+	if slices.ContainsFunc(m.Files, func(file File) bool { return file.KeyTag != "" }) {
+		return taggedManifestVersion
+	}
+	return manifestVersion
+}
+
 func encodeManifest(manifest Manifest) ([]byte, error) {
 	body, err := json.Marshal(manifest)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(manifestEnvelope{FormatVersion: manifestVersion, Checksum: xxhash.Sum64(body), Manifest: body})
+	return json.Marshal(manifestEnvelope{FormatVersion: manifest.getFormatVersion(), Checksum: xxhash.Sum64(body), Manifest: body})
 }
 
 func decodeManifest(object []byte) (Manifest, error) {
@@ -118,7 +130,7 @@ func decodeManifest(object []byte) (Manifest, error) {
 	if err := json.Unmarshal(object, &envelope); err != nil {
 		return Manifest{}, err
 	}
-	if envelope.FormatVersion != manifestVersion {
+	if envelope.FormatVersion != manifestVersion && envelope.FormatVersion != taggedManifestVersion {
 		return Manifest{}, fmt.Errorf("unknown format version %d", envelope.FormatVersion)
 	}
 	if checksum := xxhash.Sum64(envelope.Manifest); checksum != envelope.Checksum {
@@ -127,6 +139,9 @@ func decodeManifest(object []byte) (Manifest, error) {
 	var manifest Manifest
 	if err := json.Unmarshal(envelope.Manifest, &manifest); err != nil {
 		return Manifest{}, err
+	}
+	if expected := manifest.getFormatVersion(); envelope.FormatVersion != expected {
+		return Manifest{}, fmt.Errorf("unknown format version %d for these files, expected %d", envelope.FormatVersion, expected)
 	}
 	return manifest, manifest.validate()
 }
@@ -137,6 +152,8 @@ func (m Manifest) validate() error {
 		switch {
 		case !fileNamePattern.MatchString(file.Name) || file.Name <= previousName:
 			return fmt.Errorf("file name %q is invalid or out of order", file.Name)
+		case !fileNamePattern.MatchString(file.KeyTag + file.Name):
+			return fmt.Errorf("file %s has the invalid key_tag %q", file.Name, file.KeyTag)
 		case file.OwnerID == 0 || file.OwnerID > m.ID:
 			return fmt.Errorf("file %s has owner_id %d in checkpoint %d", file.Name, file.OwnerID, m.ID)
 		case file.Size < 0 || file.ChunkSize < 1 || file.ChunkSize > maximumChunkSize || len(file.Checksums) != file.countChunks():

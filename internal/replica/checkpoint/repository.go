@@ -41,7 +41,7 @@ func FormatVerifiedKey(id uint64) string { return fmt.Sprintf("%s%020d", verifie
 func FormatRetainedKey(id uint64) string { return fmt.Sprintf("%s%020d", retainedPrefix, id) }
 
 func (f File) formatChunkKey(index int) string {
-	return fmt.Sprintf("%s%s.%d", formatDataPrefix(f.OwnerID), f.Name, index)
+	return fmt.Sprintf("%s%s%s.%d", formatDataPrefix(f.OwnerID), f.KeyTag, f.Name, index)
 }
 
 // parseOwnerID returns the checkpoint ID that follows prefix in key.

@@ -30,12 +30,15 @@ func NewSeedUpload(config Config) *SeedUpload {
 	config.Policy = config.applyDefaults()
 	return &SeedUpload{stagedFiles: map[string]File{}, transfer: upload{
 		config: &config, limiter: &rateLimiter{scheduler: config.Scheduler, bytesPerSecond: math.MaxInt64}, progress: newProgressRecord(),
-		writeObject: config.Repository.putObject, // A failed attempt may have left objects.
+		writeObject: config.Repository.createObject, // A late PUT must not replace an object of the prefix's next cluster.
 	}}
 }
 
+// SetKeyTag sets File.KeyTag of all files. It must precede the first Stage.
+func (s *SeedUpload) SetKeyTag(keyTag string) { s.transfer.keyTag = keyTag }
+
 // Stage takes a snapshot, and uploads and reads back its immutable files. The others wait for
-// Publish: their names repeat, so a late PUT of one snapshot could overwrite that of the next.
+// Publish: their names repeat from one snapshot to the next, and no object is overwritten.
 func (s *SeedUpload) Stage(ctx context.Context) (err error) {
 	config := s.transfer.config
 	if err := config.FS.RemoveAll(config.Directory); err != nil {

@@ -59,6 +59,8 @@ type upload struct {
 	storedFiles map[string]File
 	progress    *progressRecord
 	writeObject objectWriter
+	// keyTag is the File.KeyTag of each uploaded file.
+	keyTag string
 
 	processedBytes, uploadedBytes atomic.Int64
 }
@@ -153,7 +155,7 @@ func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64
 	if err != nil {
 		return File{}, err
 	}
-	file := File{Name: u.config.FS.PathBase(path), Size: info.Size(), OwnerID: checkpointID, ChunkSize: u.config.ChunkSize}
+	file := File{Name: u.config.FS.PathBase(path), Size: info.Size(), OwnerID: checkpointID, ChunkSize: u.config.ChunkSize, KeyTag: u.keyTag}
 	if isImmutable(file.Name) {
 		if isReusable, err := u.isReusable(ctx, input, file); err != nil || isReusable {
 			return u.storedFiles[file.Name], err

@@ -1,0 +1,146 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+// ReservationKey is the key of the object that reserves a prefix while an import or a restore uploads its contents.
+//
+// It is separate from the identity, which a loader thus never overwrites or deletes. An operator may have
+// given the prefix to another cluster by the time that a request of the loader takes effect.
+const ReservationKey = "reservation.json"
+
+const reservationFormatVersion = 1
+
+// ErrReservationLost reports a prefix that was emptied, or given to another cluster, during a load.
+var ErrReservationLost = errors.New("store prefix is no longer reserved for this command, which leaves it as it is (choose another prefix)")
+
+// StartPolicy says what a member does that starts before its prefix is complete.
+type StartPolicy bool
+
+// The start policies.
+const (
+	MembersFail StartPolicy = false
+	MembersWait StartPolicy = true
+)
+
+func (p StartPolicy) getError() error {
+	if p == MembersWait {
+		return ErrAwaitingCutOver
+	}
+	return errIncomplete
+}
+
+type reservationObject struct {
+	FormatVersion int         `json:"format_version"`
+	ClusterID     uint64      `json:"cluster_id,string"`
+	IsAwaited     StartPolicy `json:"awaited,omitempty"`
+}
+
+// Reservation is a loader's claim to a prefix. Load fails until Activate has succeeded.
+type Reservation struct {
+	store objectstore.Store
+	body  []byte
+}
+
+// ReservePrefix reserves an empty prefix for cluster clusterID. Of several concurrent calls at most one succeeds.
+func ReservePrefix(ctx context.Context, store objectstore.Store, clusterID uint64, policy StartPolicy) (Reservation, error) {
+	if err := CheckVacant(ctx, store); err != nil {
+		return Reservation{}, err
+	}
+	body, err := json.Marshal(reservationObject{FormatVersion: reservationFormatVersion, ClusterID: clusterID, IsAwaited: policy})
+	if err != nil {
+		return Reservation{}, err
+	}
+	if err := createExclusive(ctx, store, ReservationKey, body, errIncomplete); err != nil {
+		return Reservation{}, err
+	}
+	// A cluster may have been created since CheckVacant.
+	switch _, err := objectstore.GetWithRetry(ctx, store, IdentityKey); {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return Reservation{store, body}, nil
+	case err != nil:
+		return Reservation{}, err
+	}
+	return Reservation{}, errors.Join(ErrAlreadyInitialized, deleteReservation(ctx, store))
+}
+
+func deleteReservation(ctx context.Context, store objectstore.Store) error {
+	return objectstore.Retry(ctx, func(ctx context.Context) error { return store.Delete(ctx, ReservationKey) })
+}
+
+// CheckOwnership makes one attempt. It returns ErrReservationLost unless the prefix has this reservation and no identity.
+func (r Reservation) CheckOwnership(ctx context.Context) error {
+	if err := r.compareObject(r.store.Get(ctx, ReservationKey)); err != nil {
+		return err
+	}
+	switch _, err := r.store.Get(ctx, IdentityKey); {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return nil
+	case err != nil:
+		return err
+	}
+	return ErrReservationLost
+}
+
+// compareObject takes the result of a GET of ReservationKey.
+func (r Reservation) compareObject(stored []byte, err error) error {
+	if errors.Is(err, objectstore.ErrNotFound) || err == nil && !bytes.Equal(stored, r.body) {
+		return ErrReservationLost
+	}
+	return err
+}
+
+// Activate creates the identity object, from which members start, and ends the reservation.
+func (r Reservation) Activate(ctx context.Context, identity Identity) error {
+	body, err := identityObject{Identity: identity}.encode()
+	if err != nil {
+		return err
+	}
+	if err := createExclusive(ctx, activationStore{r.store, r}, IdentityKey, body, ErrReservationLost); err != nil {
+		return err
+	}
+	// The create-only PUT also succeeds in a prefix that was emptied just before it.
+	if err := r.compareObject(objectstore.GetWithRetry(ctx, r.store, ReservationKey)); err != nil {
+		return err
+	}
+	_ = deleteReservation(ctx, r.store) // Members ignore a reservation beside an identity.
+	return nil
+}
+
+// activationStore checks the reservation before each attempt of a Create.
+type activationStore struct {
+	objectstore.Store
+	reservation Reservation
+}
+
+func (s activationStore) Create(ctx context.Context, key string, body []byte) error {
+	switch err := s.reservation.compareObject(s.Get(ctx, ReservationKey)); {
+	case errors.Is(err, ErrReservationLost):
+		return objectstore.MarkPermanent(err)
+	case err != nil:
+		return err
+	}
+	return s.Store.Create(ctx, key, body)
+}
+
+// checkUnreserved returns errIncomplete or ErrAwaitingCutOver if the prefix is reserved.
+func checkUnreserved(ctx context.Context, store objectstore.Store) error {
+	body, err := objectstore.GetWithRetry(ctx, store, ReservationKey)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var object reservationObject
+	if json.Unmarshal(body, &object) != nil || object.FormatVersion != reservationFormatVersion {
+		return fmt.Errorf("%s: %w: found %d, expected %d", ReservationKey, errUnknownVersion, object.FormatVersion, reservationFormatVersion)
+	}
+	return object.IsAwaited.getError()
+}

@@ -1,0 +1,134 @@
+package migrate_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/ops/migrate"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
+)
+
+// singleKey is contents with one key of that name.
+type singleKey string
+
+func (singleKey) GetSummary() state.Summary {
+	return state.Summary{Revision: 2, KeyCount: 1, Auth: auth.NewState().RedactTokenKey()}
+}
+
+func (k singleKey) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
+	return visit(&mvccpb.KeyValue{Key: []byte(k), CreateRevision: 2, ModRevision: 2, Version: 1})
+}
+
+func (singleKey) ScanRequestIDs(func(id, record []byte) error) error { return nil }
+
+func loadKey(t *testing.T, store objectstore.Store, key singleKey) error {
+	assert.NoError(t, cluster.CheckVacant(t.Context(), store))
+	_, err := migrate.Load(t.Context(), migrate.Options{
+		Store: store, Identity: testassert.RequireOK(cluster.NewIdentity(8))(t), Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+	}, key)
+	return err
+}
+
+// delayingStore runs one mutation at a time, and calls delay when that has already left the loader.
+type delayingStore struct {
+	objectstore.Store
+	mutex sync.Mutex
+	delay func(key string)
+}
+
+func (s *delayingStore) runMutation(key string, mutate func(context.Context) error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.delay(key)
+	return mutate(context.Background())
+}
+
+func (s *delayingStore) Put(_ context.Context, key string, body []byte) error {
+	return s.runMutation(key, func(ctx context.Context) error { return s.Store.Put(ctx, key, body) })
+}
+
+func (s *delayingStore) Create(_ context.Context, key string, body []byte) error {
+	return s.runMutation(key, func(ctx context.Context) error { return s.Store.Create(ctx, key, body) })
+}
+
+func readObjects(t *testing.T, store objectstore.Store) map[string]string {
+	bodies := map[string]string{}
+	for _, object := range testassert.RequireOK(store.List(t.Context(), "", 0))(t) {
+		bodies[object.Key] = string(testassert.RequireOK(store.Get(t.Context(), object.Key))(t))
+	}
+	return bodies
+}
+
+func deleteObjects(t *testing.T, store objectstore.Store) {
+	for key := range readObjects(t, store) {
+		assert.NoError(t, store.Delete(t.Context(), key))
+	}
+}
+
+func TestDelayedPutOfLoadChangesNoObjectOfNextCluster(t *testing.T) {
+	t.Parallel()
+	server := teststore.Start(t, teststore.Devstore)
+	for delayedIndex := 0; ; delayedIndex++ {
+		bucket, putCount := server.Open(t, fmt.Sprint("s3://tailrace/", delayedIndex)), 0
+		var expected map[string]string
+		err := loadKey(t, &delayingStore{Store: bucket, delay: func(string) {
+			if putCount++; putCount == delayedIndex+1 {
+				deleteObjects(t, bucket)
+				assert.NoError(t, loadKey(t, bucket, "second"))
+				expected = readObjects(t, bucket)
+			}
+		}}, "first")
+		if expected == nil {
+			require.NoError(t, err)
+			require.Greater(t, delayedIndex, 5)
+			return
+		}
+		require.Error(t, err, "PUT %d was delayed", delayedIndex)
+		actual := readObjects(t, bucket)
+		for key, body := range expected {
+			require.Equal(t, body, actual[key], "%s after PUT %d was delayed", key, delayedIndex)
+		}
+	}
+}
+
+// initializeDuringLoad empties and initialises the prefix during the first PUT under delayedPrefix, and returns the retirement markers at the end.
+func initializeDuringLoad(t *testing.T, delayedPrefix string) []objectstore.ObjectInfo {
+	bucket := teststore.Start(t, teststore.Devstore).Open(t, "s3://tailrace/prefix")
+	identity := testassert.RequireOK(cluster.NewIdentity(8))(t)
+	initialize := sync.OnceFunc(func() {
+		deleteObjects(t, bucket)
+		assert.NoError(t, cluster.Initialize(t.Context(), bucket, identity))
+	})
+	require.ErrorContains(t, loadKey(t, &delayingStore{Store: bucket, delay: func(key string) {
+		if strings.HasPrefix(key, delayedPrefix) {
+			initialize()
+		}
+	}}, "key"), "no longer reserved")
+	require.Equal(t, identity, testassert.RequireOK(cluster.Load(t.Context(), bucket))(t))
+	return testassert.RequireOK(bucket.List(t.Context(), "retired/", 0))(t)
+}
+
+func TestLoadStopsInPrefixThatWasInitializedAgain(t *testing.T) {
+	t.Parallel()
+	assert.Empty(t, initializeDuringLoad(t, "checkpoints/"))
+}
+
+func TestDelayedMarkerOfLoadDoesNotRetireInitializedCluster(t *testing.T) {
+	t.Parallel()
+	markers := initializeDuringLoad(t, "retired/")
+	assert.Empty(knownbug.ExpectFailure(t, "6.1", knownbug.Always), markers)
+}

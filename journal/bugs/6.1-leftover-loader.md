@@ -1,0 +1,39 @@
+# 6.1 A leftover import or restore destroys the next cluster of its prefix
+
+Status: partly fixed
+
+## Found by
+
+Independent testers (models) of upgrades and of recovery.
+
+## How it showed
+
+An import or restore hung. The operator emptied the prefix, as the error advised, and created a cluster there. The first process then resumed: `import --follow`
+deleted every object, and `restore` overwrote the checkpoint and `cluster.json`. The clean-up also deleted a nested cluster, a late DELETE damaged the next import,
+and 100 objects of `check-store` hid an occupied prefix from `init`.
+
+## Cause
+
+A loader never checked that the prefix was still its own. It used plain PUTs, deleted whatever it listed, and all clusters share the names of their first objects.
+
+## Fix
+
+- The reservation is its own object, `reservation.json`, so activation is a create-only PUT of `cluster.json`, and no loader deletes that.
+- Every PUT is create-only. Each attempt of a mutation first checks the reservation, below the retry layer. `rotate-keys` also reads the identity in each attempt.
+- The clean-up deletes only keys that the process created. From feature version 4, the chunks of `import --follow` have the cluster ID in their keys.
+  After a DELETE of another key with an unknown outcome, the prefix stays reserved.
+- The check for an empty prefix reads all pages, and refuses a directory of another cluster, such as its `retired/`.
+
+A check before each request was rejected as the only measure: a pause after the check would still overwrite `cluster.json`. If-Match would be a new demand on stores.
+
+Open: one request that is already in flight for as long as the operator needs to empty the prefix and create a cluster. The PUT of `retired/0` then retires the first segment
+of a cluster from `init`; members find markers by listing, so its key cannot name its cluster. A DELETE of an untagged key (below feature version 4,
+or after an interruption while the manifest is published) damages the next seed.
+
+## Cost
+
+Two GETs for each mutation of a loader, and none for members. New formats: `reservation.json` 1 and manifest 2. A member of an earlier release exits at a reserved prefix instead of waiting.
+
+## Test
+
+`internal/ops/migrate/reserved_test.go` (with the expected failure `TestDelayedMarkerOfLoadDoesNotRetireInitializedCluster`), `internal/cluster/nesting_test.go`, `tests/etcd/follow_cleanup_test.go`.
