@@ -45,11 +45,16 @@ func restoreBucket(ctx context.Context, loader *loader, flags *bucketSourceFlags
 		return err
 	}
 	defer replayed.Close()
+	if err == nil {
+		err = replayed.CheckStopReports(ctx, point)
+	}
 	output := loader.command.OutOrStdout()
 	if gap, isGap := errors.AsType[*replay.GapError](err); isGap && !flags.acceptsGap {
 		return fmt.Errorf("%w (nothing was created; --accept-gap restores that revision and loses the later writes)", gap)
 	} else if isGap {
 		fmt.Fprintf(output, "Stopped at a gap: %v\n", gap)
+	} else if err != nil {
+		return err
 	}
 	fmt.Fprintf(output, "Replayed cluster %x to revision %d of %s (log position %d)\n",
 		source.Identity.ClusterID, replayed.Revision(), replay.FormatTime(replayed.GetTime()), replayed.Position())

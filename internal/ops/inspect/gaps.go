@@ -106,6 +106,12 @@ func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Descrip
 		return b.reportTruncation(ctx, descriptions, points.newest.Position+1)
 	}
 	problems := []Problem{}
+	for _, object := range objects {
+		// No member can read or claim such a position, whether or not it was committed.
+		if object.Size == 0 && object.position > witness.Position {
+			problems = append(problems, Problem{Key: object.Key, Position: object.position, Description: "is empty"})
+		}
+	}
 	if len(listGaps(objects, first, witness.Position)) == 0 {
 		return problems, ctx.Err()
 	}

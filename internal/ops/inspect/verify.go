@@ -22,6 +22,7 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
 const (
@@ -98,6 +99,9 @@ func (v *verifier) run(ctx context.Context) error {
 	if err := v.replayLog(ctx, objects); err != nil {
 		return err
 	}
+	if err := v.findUnlistedCheckpoints(ctx); err != nil {
+		return err
+	}
 	slices.SortStableFunc(v.Problems, func(a, b Problem) int { return cmp.Compare(a.Key, b.Key) })
 	v.IsWhole = !slices.ContainsFunc(v.Problems, func(problem Problem) bool { return !problem.IsSuperseded })
 	return nil
@@ -137,6 +141,23 @@ func (v *verifier) verifyCheckpoints(ctx context.Context) (err error) {
 		err = v.restoreCheckpoint(ctx, checkpoint.Manifest{})
 	}
 	return err
+}
+
+// findUnlistedCheckpoints compares the listing of the verified checkpoints with the catalog of the replayed state.
+func (v *verifier) findUnlistedCheckpoints(ctx context.Context) error {
+	ids, err := v.Repository.ListVerified(ctx)
+	current := v.machine.Catalog()
+	if err != nil || len(ids) > 0 && ids[0] > current.GetNewest().ID {
+		return err // The catalog is out of date.
+	}
+	for _, usable := range []catalog.Checkpoint{current.GetFallback(), current.GetNewest()} {
+		// Members list a checkpoint shortly after its verification, and only then remove the listing of its parent.
+		isListingDue := len(ids) > 0 && ids[0] > usable.ID || usable.ParentID != 0 && (len(ids) == 0 || slices.Min(ids) > usable.ParentID)
+		if usable.ID != 0 && isListingDue && !slices.Contains(ids, usable.ID) {
+			v.Problems = append(v.Problems, Problem{Key: checkpoint.FormatVerifiedKey(usable.ID), Description: "is missing, so no member can restore that checkpoint"})
+		}
+	}
+	return nil
 }
 
 func (v *verifier) verifyCheckpoint(ctx context.Context, id uint64) error {

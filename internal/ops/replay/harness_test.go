@@ -47,6 +47,8 @@ type fixture struct {
 	now          time.Time
 	sequence     uint64
 	lastChecksum uint32
+	// omitsPredecessors selects the format of entries below feature version 3.
+	omitsPredecessors bool
 }
 
 func newFixture(t *testing.T, settings command.Settings) *fixture {
@@ -78,7 +80,8 @@ func (f *fixture) encodeEntry(position uint64, batches ...log.Batch) []byte {
 // encodeEntryAfter follows docs/storage.md.
 func (f *fixture) encodeEntryAfter(position, predecessor uint64, batches ...log.Batch) []byte {
 	w := codec.Writer("TRLG\x02")
-	if position == 1 {
+	hasPredecessor := position > 1 && !f.omitsPredecessors
+	if !hasPredecessor {
 		w = codec.Writer("TRLG\x01")
 	}
 	w.WriteUint(f.Identity.ClusterID)
@@ -91,7 +94,7 @@ func (f *fixture) encodeEntryAfter(position, predecessor uint64, batches ...log.
 		w.WriteInt(batch.ExpiresAt)
 		w.WriteBytes(batch.Payload)
 	})
-	if position > 1 {
+	if hasPredecessor {
 		w.WriteUint(predecessor)
 		w.WriteUint(uint64(f.lastChecksum))
 	}

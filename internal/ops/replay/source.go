@@ -53,14 +53,6 @@ func (s *Source) FindFirstPosition(ctx context.Context) (uint64, error) {
 	return max(retiredCount*s.Identity.SegmentSize, 1), err
 }
 
-// ScanLog visits the log's objects from position first on, in order, until visit returns false.
-func (s *Source) ScanLog(ctx context.Context, first uint64, visit func(position uint64, object objectstore.ObjectInfo) bool) error {
-	return s.Store.Scan(ctx, log.KeyPrefix, log.FormatKey(first-1), func(object objectstore.ObjectInfo) bool {
-		position, isEntry := log.ParseKey(object.Key)
-		return !isEntry || visit(position, object)
-	})
-}
-
 // ReadEntry returns the entry at position, if it is intact and of this cluster. Its segment may be retired.
 func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry log.Entry, isValid bool) {
 	object, err := s.Store.Get(ctx, log.FormatKey(position))
@@ -74,9 +66,11 @@ func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry log.Entr
 // last entry among positions, which are in ascending order, show as committed.
 func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, records []registry.Record, positions []uint64) log.Witness {
 	var lastEntry log.Witness
+	lacksPredecessor := false
 	for _, position := range slices.Backward(positions) {
 		if entry, isValid := s.ReadEntry(ctx, position); isValid {
 			lastEntry = log.Witness{Position: entry.GetProvenPosition(), Key: log.FormatKey(position)}
+			lacksPredecessor = entry.Predecessor.Position == 0
 			break
 		}
 	}
@@ -84,7 +78,11 @@ func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, recor
 		_, isValid := s.ReadEntry(ctx, position)
 		return isValid
 	})
-	return slices.MaxFunc(slices.Concat([]log.Witness{lastEntry}, witnesses, []log.Witness{record}), func(a, b log.Witness) int { return cmp.Compare(a.Position, b.Position) })
+	highest := slices.MaxFunc(slices.Concat([]log.Witness{lastEntry}, witnesses, []log.Witness{record}), func(a, b log.Witness) int { return cmp.Compare(a.Position, b.Position) })
+	if lacksPredecessor {
+		return cmp.Or(s.findSuspectHole(ctx, highest.Position, positions), highest)
+	}
+	return highest
 }
 
 // Tail is the end of the log at one moment.
@@ -106,13 +104,21 @@ func (s *Source) FindTail(ctx context.Context) (Tail, error) {
 	if err != nil {
 		return Tail{}, err
 	}
+	reports, err := recovery.ReadStopReports(ctx, s.Store, s.Identity.ClusterID)
+	if err != nil {
+		return Tail{}, err
+	}
+	witnesses := []log.Witness{{Position: newest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(newest.ID)}}
+	for _, report := range reports {
+		witnesses = append(witnesses, log.Witness{Position: report.Position, Key: report.Key})
+	}
 	tail := Tail{Position: newest.Position}
 	var positions []uint64
 	err = s.ScanLog(ctx, newest.Position+1, func(position uint64, _ objectstore.ObjectInfo) bool {
 		positions, tail.Position = append(positions, position), position
 		return true
 	})
-	tail.Committed = s.FindWitness(ctx, []log.Witness{{Position: newest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(newest.ID)}}, records, positions)
+	tail.Committed = s.FindWitness(ctx, witnesses, records, positions)
 	tail.Position = max(tail.Position, tail.Committed.Position)
 	return tail, cmp.Or(err, ctx.Err())
 }

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,10 @@ const checksumCount = 256
 
 // GapError reports a committed entry that is missing or cannot be decoded.
 type GapError struct {
-	Position uint64
-	// Description completes the sentence that starts with the entry's key.
+	// Either Position is that of the entry, or ReportKey is that of a stop report.
+	Position  uint64
+	ReportKey string
+	// Description completes the sentence that starts with that object's key.
 	Description string
 	// Revision and Time are those of the state before the gap.
 	Revision int64
@@ -26,7 +29,7 @@ type GapError struct {
 }
 
 func (e *GapError) Error() string {
-	return fmt.Sprintf("%s %s; the last whole revision is %d, of %s", log.FormatKey(e.Position), e.Description, e.Revision, FormatTime(e.Time))
+	return fmt.Sprintf("%s %s; the last whole revision is %d, of %s", cmp.Or(e.ReportKey, log.FormatKey(e.Position)), e.Description, e.Revision, FormatTime(e.Time))
 }
 
 // State is a private copy of a cluster's state, in a temporary directory.

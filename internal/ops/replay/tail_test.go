@@ -1,0 +1,89 @@
+package replay_test
+
+import (
+	"context"
+	"encoding/json"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/ops/inspect"
+	"github.com/nilvane/tailrace/internal/ops/replay"
+	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+// emptyListingStore answers the next remainingCount listings of the log with an empty page.
+type emptyListingStore struct {
+	objectstore.Store
+	remainingCount atomic.Int64
+}
+
+func (s *emptyListingStore) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
+	if prefix == log.KeyPrefix && s.remainingCount.Add(-1) >= 0 {
+		return nil, nil
+	}
+	return s.Store.ListAfter(ctx, prefix, afterKey, limit)
+}
+
+func (f *fixture) verifyBucket() inspect.Verification {
+	return testassert.RequireOK((&inspect.Bucket{Source: f.Source}).Verify(f.t.Context(), f.t.TempDir()))(f.t)
+}
+
+func (f *fixture) requireGap(expectedPosition uint64, point replay.Point) {
+	f.t.Helper()
+	_, err := f.replayTo(point)
+	var gap *replay.GapError
+	require.ErrorAs(f.t, err, &gap)
+	require.Equal(f.t, expectedPosition, gap.Position)
+}
+
+func TestEmptyListingIsNotTheEndOfTheLog(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, command.DefaultSettings())
+	f.appendPuts(21)
+	store := &emptyListingStore{Store: f.bucket}
+	f.Store.Store = store
+	store.remainingCount.Store(2)
+	f.requireRevision(22, replay.Point{})
+	store.remainingCount.Store(2)
+	assert.EqualValues(t, 22, f.verifyBucket().Revision)
+	store.remainingCount.Store(1000)
+	_, err := f.replayTo(replay.Point{})
+	assert.ErrorContains(t, err, "omit "+log.FormatKey(21))
+}
+
+func TestStopReportProvesMissingEntries(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, command.DefaultSettings())
+	f.appendPuts(3)
+	report := recovery.StopReport{FormatVersion: 1, ClusterID: f.Identity.ClusterID, Position: 9, FaultKey: log.FormatKey(4)}
+	require.NoError(t, f.bucket.Put(t.Context(), "stops/0000000000000001", testassert.RequireOK(json.Marshal(report))(t)))
+	f.requireGap(4, replay.Point{})
+	f.requireGap(4, replay.Point{Time: f.now})
+	f.requireRevision(3, replay.Point{Revision: 3})
+}
+
+func TestHoleBelowManyEntriesWithoutPredecessorIsAGap(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, command.DefaultSettings())
+	f.omitsPredecessors = true
+	f.appendPuts(30)
+	require.NoError(t, f.bucket.Delete(t.Context(), log.FormatKey(6)))
+	f.requireGap(6, replay.Point{})
+	assert.False(t, f.verifyBucket().IsWhole)
+}
+
+func TestVerifyRefusesEmptyNewestEntry(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, command.DefaultSettings())
+	f.appendPuts(3)
+	require.True(t, f.verifyBucket().IsWhole)
+	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(3), nil))
+	assert.False(t, f.verifyBucket().IsWhole)
+}
