@@ -74,6 +74,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 			m.logger.Warn("closing the local state failed; the next start replays more of the log", "error", closeErr)
 		}
 	}()
+	g.Leases().SetAcceptsRenewals(false)
 	m.createBallast(g.State().Store().DiskBytes())
 	g.hub = watch.NewHub(g.State().Store(), watch.Options{WindowBytes: int(m.memory.WatchWindowBytes)})
 	defer g.hub.Close()
@@ -121,6 +122,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 		if err != nil {
 			return err
 		}
+		g.Leases().SetAcceptsRenewals(true)
 		m.logger.Info("serving clients", "urls", m.listener.AdvertisedURLs(), "position", g.State().Position(),
 			"revision", g.State().Revision(), "startup_time", time.Since(startedAt).Round(time.Millisecond))
 		if m.config.OnServing != nil {
@@ -130,6 +132,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 		if g.lag.waitForMustLeave(servingCtx, true) {
 			stop, startedAt = server.StopAsLeaderless, time.Now()
 		}
+		g.Leases().SetAcceptsRenewals(false)
 		drainCtx, cancelDrain := context.WithTimeout(replicaCtx, shutdownTimeout)
 		stop(drainCtx)
 		cancelDrain()

@@ -124,6 +124,7 @@ func (e *Expirer) Run(ctx context.Context) error {
 	for {
 		rank := time.Duration(max(min(e.config.GetRank(), maxRank), 0))
 		switch probe := e.selectProbe(rank); {
+		case e.isSuspended():
 		case !e.config.IsStoreReachable():
 			e.observePoll(false)
 		case probe == probeNone:

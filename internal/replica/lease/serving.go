@@ -27,11 +27,13 @@ type gracePeriod struct {
 // stands still during interruptions.
 //
 // An interruption is a time in which clients may have been unable to renew: the
-// store was unreachable, a barrier or a write failed or stalled, or the process
-// was paused or not yet running.
+// store was unreachable, a barrier or a write failed or stalled, the process
+// was paused, or the member did not serve clients.
 type servingClock struct {
 	now       time.Duration
 	isServing bool
+	// refusesRenewals is an interruption, whatever the polls find.
+	refusesRenewals bool
 	// advancedAt and servedAt, the end of the last successful poll, are scheduler times.
 	advancedAt, servedAt time.Duration
 	// latencies are those of the last two store calls. If both were slow, the
@@ -50,7 +52,7 @@ func (c *servingClock) isStoreSlow() bool { return c.getStallLimit() > minStallL
 
 // advance brings serving time up to the scheduler time now.
 func (c *servingClock) advance(now time.Duration) {
-	c.isServing = c.isServing && now-c.servedAt <= c.getStallLimit()
+	c.isServing = c.isServing && !c.refusesRenewals && now-c.servedAt <= c.getStallLimit()
 	if c.isServing {
 		c.now += now - c.advancedAt
 	}
@@ -68,7 +70,7 @@ func (c *servingClock) observePoll(now time.Duration, isAnswering bool) {
 		c.isServing, c.servedAt = false, c.servedAt-unnoticedOutage
 	}
 	c.advance(now)
-	if !isAnswering {
+	if !isAnswering || c.refusesRenewals {
 		return
 	}
 	if !c.isServing {
