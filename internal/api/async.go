@@ -112,6 +112,9 @@ func (c *asyncCall) admit(demand admission.Demand, slot admission.Resource, next
 func (c *asyncCall) passGates(demand admission.Demand, slot admission.Resource, next admittedStep) {
 	if c.isStep {
 		demand[admission.Serving] = 0
+		if c.Value(exemptKey{}) != nil && demand[admission.LogSpace] <= maxExemptCommandBytes {
+			demand = admission.Demand{}
+		}
 	} else {
 		demand[slot] = 1
 	}

@@ -31,7 +31,9 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		handler := method.Handler
 		switch "/" + description.ServiceName + "/" + method.MethodName {
 		case concurrencypb.Lock_Lock_FullMethodName, concurrencypb.Election_Campaign_FullMethodName:
-			handler = r.limitRate(r.wrapLongCall(handler))
+			handler = r.limitWaiters(r.limitRate(r.wrapLongCall(handler)))
+		case concurrencypb.Lock_Unlock_FullMethodName, concurrencypb.Election_Resign_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName:
+			handler = r.wrapRelease(handler)
 		case pb.Auth_Authenticate_FullMethodName: // Logins have their own bound, so they cause no refusal of other calls.
 			handler = wrapLogin(r.wrapLongCall(handler))
 		case grpc_health_v1.Health_Check_FullMethodName: // Overload is no reason to restart a member.

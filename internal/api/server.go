@@ -140,12 +140,13 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.abortCtx, s.abort = context.WithCancel(context.Background())
 	s.gateway = gateway.New(codec{}, maxJSONMessageBytes, metadataKeys)
 	s.gateway.SetPaceFunc(s.payForJSON)
+	s.gateway.SetPriorities(priorityByPath)
 	s.usageResponses = newSharedResults[uint32, *adminpb.UsageResponse]()
 	s.grpc = transport.New(transport.Config{
 		TakeClient: l.clients.TakeClient, RequestRefusal: errTooManyRequests, StreamRefusal: errNoStreamMemory, MetadataKeys: metadataKeys,
 		Codec: codec{}, MaxMessageBytes: maxMessageBytes, MaxStreams: l.config.getMaxStreams(), IsStalled: s.waiting.stall.isStalled, HandshakeTimeout: httpHeaderTimeout,
 		MinPingInterval: l.config.KeepaliveMinTime, KeepaliveInterval: l.config.KeepaliveInterval, KeepaliveTimeout: l.config.KeepaliveTimeout,
-		HTTPHandler: http.HandlerFunc(l.serveHTTP2),
+		HTTPHandler: http.HandlerFunc(l.serveHTTP2), PriorityByPath: priorityByPath,
 	})
 	s.updateMessageLimit()
 	s.registerServices(registrar{s})
@@ -179,7 +180,7 @@ func (s *Server) registerServices(registrar grpc.ServiceRegistrar) {
 	concurrencypb.RegisterElectionServer(registrar, &electionService{s})
 	adminpb.RegisterAdminServer(registrar, &adminService{s})
 	adminpb.RegisterHistoryServer(registrar, &historyService{s})
-	grpc_health_v1.RegisterHealthServer(registrar, s.health)
+	grpc_health_v1.RegisterHealthServer(registrar, healthService{s.health})
 }
 
 // Stop tells clients to move, ends their streams with Unavailable, and lets the

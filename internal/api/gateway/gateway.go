@@ -49,6 +49,12 @@ type Gateway struct {
 	routes          map[string]route
 	conversionSlots *semaphore.Weighted
 	pace            PaceFunc // nil without SetPaceFunc
+	priorityByPath  map[string]budget.Priority
+}
+
+// SetPriorities names the paths whose calls may use the reserve of their connection's budget. It precedes all calls.
+func (g *Gateway) SetPriorities(priorityByPath map[string]budget.Priority) {
+	g.priorityByPath = priorityByPath
 }
 
 // route is one method. Either unary or stream is set.
@@ -139,6 +145,7 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, t
 		return
 	}
 	transfer := newTransfer(budget.GetClient(ctx), writer, request.Body)
+	transfer.priority = g.priorityByPath[request.URL.Path]
 	defer transfer.close()
 	if target.unary == nil {
 		g.serveStream(ctx, transfer, target)

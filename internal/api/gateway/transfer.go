@@ -33,14 +33,16 @@ var (
 // read while another writes.
 type transfer struct {
 	client     *budget.Client
+	priority   budget.Priority
 	writer     http.ResponseWriter
 	controller *http.ResponseController
 	source     io.Reader
 	pacer      pacer
 
-	// inputBytes is the charge for requests, and messageBytes what has arrived of the current one.
-	inputBytes, messageBytes int64
-	inputStall               *stallTimer
+	// input is the charge for requests, and messageBytes what has arrived of the current one.
+	input        budget.Allocation
+	messageBytes int64
+	inputStall   *stallTimer
 }
 
 func newTransfer(client *budget.Client, writer http.ResponseWriter, body io.Reader) *transfer {
@@ -63,11 +65,7 @@ func (t *transfer) Read(buffer []byte) (int, error) {
 
 // chargeInput reports whether byteCount fits. The charge lasts until releaseInput.
 func (t *transfer) chargeInput(byteCount int64) bool {
-	if !t.client.Requests.TryCharge(byteCount) {
-		return false
-	}
-	t.inputBytes += byteCount
-	return true
+	return t.client.Resize(&t.input, &t.client.Requests, t.priority, t.input.GetSize()+byteCount)
 }
 
 // checkOverdraft ends a call whose response would add to a pool that is far past its capacity, as the gRPC transport does.
@@ -88,8 +86,7 @@ func (t *transfer) endMessage() {
 }
 
 func (t *transfer) releaseInput() {
-	t.client.Requests.Release(t.inputBytes)
-	t.inputBytes = 0
+	t.client.Resize(&t.input, &t.client.Requests, t.priority, 0)
 }
 
 func (t *transfer) close() {

@@ -50,7 +50,7 @@ func (s *Server) newHTTPMethod(h *requestHeaders) *method {
 	for _, field := range h.metadata {
 		request.Header.Add(field.key, field.value)
 	}
-	return &method{stream: func(_ any, stream grpc.ServerStream) error {
+	return &method{priority: s.config.PriorityByPath[target.Path], stream: func(_ any, stream grpc.ServerStream) error {
 		(&httpExchange{serverStream: stream.(*serverStream), header: http.Header{}, omitsBody: request.Method == http.MethodHead}).serve(s.config.HTTPHandler, request)
 		return nil
 	}}

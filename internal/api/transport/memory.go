@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -22,7 +23,9 @@ const (
 
 // callMemory is what a call holds of its connection's budget. The backlog accounts for itself.
 type callMemory struct {
-	overheadBytes, inputBytes int64
+	overhead, input budget.Allocation
+	// isReleased forbids further charges. A goroutine that receives from a stream can outlive the handler.
+	isReleased bool
 	// waitingSince is the start of the period in which movedBytes were sent or
 	// received. It is zero unless the call waits for its client.
 	waitingSince time.Time
@@ -59,10 +62,9 @@ func (c *connection) chargeOverhead(call *Call, metadataBytes int) error {
 	} else if call.method.unary != nil {
 		byteCount = unaryCallBytes
 	}
-	if byteCount += int64(metadataBytes); !c.getOverheadAccount(call).TryCharge(byteCount) {
+	if !c.client.Resize(&call.memory.overhead, c.getOverheadAccount(call), call.method.priority, byteCount+int64(metadataBytes)) {
 		return refusal
 	}
-	call.memory.overheadBytes = byteCount
 	return nil
 }
 
@@ -71,14 +73,7 @@ func (c *connection) chargeInput(call *Call, byteCount int) bool {
 	if call.stream != nil {
 		byteCount = max(byteCount-freeInputBytes, 0)
 	}
-	change := int64(byteCount) - call.memory.inputBytes
-	if change < 0 {
-		c.client.Requests.Release(-change)
-	} else if change > 0 && !c.client.Requests.TryCharge(change) {
-		return false
-	}
-	call.memory.inputBytes = int64(byteCount)
-	return true
+	return !call.memory.isReleased && c.client.Resize(&call.memory.input, &c.client.Requests, call.method.priority, int64(byteCount))
 }
 
 // chargeRequest accounts for a whole unary request until its handler finishes.
@@ -86,10 +81,11 @@ func (c *connection) chargeInput(call *Call, byteCount int) bool {
 func (c *connection) chargeRequest(call *Call, length int) bool { return c.chargeInput(call, 2*length) }
 
 func (c *connection) releaseMemory(call *Call) {
-	c.chargeInput(call, 0)
-	if call.memory.overheadBytes > 0 {
-		c.getOverheadAccount(call).Release(call.memory.overheadBytes)
+	if call.memory.overhead.GetSize() > 0 { // Otherwise the call was refused, and may have no method.
+		c.chargeInput(call, 0)
+		c.client.Resize(&call.memory.overhead, c.getOverheadAccount(call), call.method.priority, 0)
 	}
+	call.memory.isReleased = true
 }
 
 // getStallTimeout returns zero unless call waits for its client, with memory that another call may need.
@@ -97,16 +93,25 @@ func (c *connection) getStallTimeout(call *Call, inputTimeout, outputTimeout tim
 	switch {
 	case outputTimeout > 0 && call.getBacklogBytes() > 0 && (call.sendWindow <= 0 || c.sendWindow <= 0 || c.isSocketFull.Load()):
 		return outputTimeout
-	case call.memory.inputBytes > 0 && len(call.input) > 0:
+	case call.memory.input.GetSize() > 0 && len(call.input) > 0 && !c.isRenewalBacklog(call):
 		return inputTimeout
 	}
 	return 0
 }
 
+// isRenewalBacklog reports whether the input of a stream with high priority waits for its handler, and not for its client.
+func (c *connection) isRenewalBacklog(call *Call) bool {
+	if call.method.priority != budget.PriorityHigh || call.stream == nil || call.getBacklogBytes() > 0 {
+		return false
+	}
+	length, err := getMessageLength(call.input, c.server.getMaxMessageBytes())
+	return err == nil && length <= len(call.input)
+}
+
 // resetStalledCalls reclaims the memory of calls whose client sends or reads
 // too slowly. The calls of a connection share budget.MinTransferRate.
 func (c *connection) resetStalledCalls(now time.Time) {
-	inputTimeout, outputTimeout := c.client.Requests.GetStallTimeout(), c.client.Responses.GetStallTimeout()
+	inputTimeout, outputTimeout := cmp.Or(c.client.Reserve.GetStallTimeout(), c.client.Requests.GetStallTimeout()), c.client.Responses.GetStallTimeout()
 	if inputTimeout == 0 && outputTimeout == 0 && c.waitingCallCount == 0 {
 		return
 	}

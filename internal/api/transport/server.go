@@ -42,6 +42,8 @@ type Config struct {
 	TakeClient func(net.Conn) *budget.Client
 	// RequestRefusal and StreamRefusal end a call for which that budget has no memory.
 	RequestRefusal, StreamRefusal error
+	// PriorityByPath holds the gRPC and HTTP paths whose calls may use the reserve of that budget.
+	PriorityByPath map[string]budget.Priority
 	// MetadataKeys are the keys for GetMetadata. The server drops all others.
 	MetadataKeys []string
 	// MaxMessageBytes limits a request, both before and after decompression.
@@ -70,10 +72,11 @@ type AsyncHandler func(*Call)
 
 // method has exactly one handler.
 type method struct {
-	service any
-	async   AsyncHandler
-	unary   grpc.MethodHandler
-	stream  grpc.StreamHandler
+	service  any
+	async    AsyncHandler
+	unary    grpc.MethodHandler
+	stream   grpc.StreamHandler
+	priority budget.Priority
 }
 
 // Server serves gRPC on TCP and TLS connections.
@@ -115,17 +118,17 @@ func (s *Server) getMaxMessageBytes() int { return int(s.maxMessageBytes.Load())
 func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	prefix := "/" + description.ServiceName + "/"
 	for _, unary := range description.Methods {
-		s.methods[prefix+unary.MethodName] = &method{service: service, unary: unary.Handler}
+		s.methods[prefix+unary.MethodName] = &method{service: service, unary: unary.Handler, priority: s.config.PriorityByPath[prefix+unary.MethodName]}
 	}
 	for _, stream := range description.Streams {
-		s.methods[prefix+stream.StreamName] = &method{service: service, stream: stream.Handler}
+		s.methods[prefix+stream.StreamName] = &method{service: service, stream: stream.Handler, priority: s.config.PriorityByPath[prefix+stream.StreamName]}
 	}
 }
 
 // RegisterAsync sets or replaces the handler of a unary method, such as
 // "/package.Service/Method". It must precede Start.
 func (s *Server) RegisterAsync(path string, handler AsyncHandler) {
-	s.methods[path] = &method{async: handler}
+	s.methods[path] = &method{async: handler, priority: s.config.PriorityByPath[path]}
 }
 
 // Start serves the connections of listener until Accept fails. They must suit

@@ -29,8 +29,8 @@ var Unlimited = ClientLimits{RequestBytes: 1 << 60, StreamBytes: 1 << 60, Respon
 
 // Clients admits connections and holds their pools. It is safe for concurrent use.
 type Clients struct {
-	limits                       ClientLimits
-	requests, streams, responses *pool
+	limits                                ClientLimits
+	requests, streams, responses, reserve *pool
 	// refusedCount and evictedCount count connections, and resetCount calls.
 	refusedCount, evictedCount, resetCount atomic.Int64
 
@@ -42,8 +42,8 @@ type Clients struct {
 
 // hostUsage is what the connections of one host hold.
 type hostUsage struct {
-	connectionCount                          int
-	requestBytes, streamBytes, responseBytes atomic.Int64
+	connectionCount                                        int
+	requestBytes, streamBytes, responseBytes, reserveBytes atomic.Int64
 }
 
 func (c *Clients) countConnections(host netip.Addr) int {
@@ -58,6 +58,7 @@ func NewClients(limits ClientLimits) *Clients {
 	c := &Clients{
 		limits: limits, hosts: map[netip.Addr]*hostUsage{},
 		requests: newPool(limits.RequestBytes), streams: newPool(limits.StreamBytes), responses: newPool(limits.ResponseBytes),
+		reserve: newPool(limits.RequestBytes / reserveDivisor),
 	}
 	c.requests.prefersSmallCharges = true
 	return c
@@ -66,6 +67,10 @@ func NewClients(limits ClientLimits) *Clients {
 // Client is one connection's part of the budget.
 type Client struct {
 	Requests, Streams, Responses Account
+	// Reserve is what Resize charges to a call with a Priority when another account is full.
+	Reserve Account
+	// LockWaiterCount counts the open Lock and Campaign calls.
+	LockWaiterCount atomic.Int64
 
 	owner *Clients
 	host  netip.Addr
@@ -104,6 +109,8 @@ func (c *Clients) Admit(host netip.Addr, closeConnection func()) *Client {
 	client.Requests.initialize(c.requests, &usage.requestBytes)
 	client.Streams.initialize(c.streams, &usage.streamBytes)
 	client.Responses.initialize(c.responses, &usage.responseBytes)
+	client.Reserve.initialize(c.reserve, &usage.reserveBytes)
+	client.Reserve.Charge(allowanceBytes) // The connection limit pays for no allowance of this account.
 	client.element = c.connections.PushBack(client)
 	return client
 }
@@ -156,7 +163,7 @@ func (c *Clients) GetStatistics() Statistics {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return Statistics{
-		RequestBytes: c.requests.usedBytes.Load(), StreamBytes: c.streams.usedBytes.Load(), ResponseBytes: c.responses.usedBytes.Load(),
+		RequestBytes: c.requests.usedBytes.Load() + c.reserve.usedBytes.Load(), StreamBytes: c.streams.usedBytes.Load(), ResponseBytes: c.responses.usedBytes.Load(),
 		ConnectionCount:        c.connections.Len(),
 		RefusedConnectionCount: c.refusedCount.Load(), EvictedConnectionCount: c.evictedCount.Load(), ResetCallCount: c.resetCount.Load(),
 	}
