@@ -23,9 +23,12 @@ var ErrCreateOnlyViolated = errors.New("object store does not enforce create-onl
 // ErrStaleRead reports a store on which reads would miss writes and the collector would miss pins.
 var ErrStaleRead = errors.New("object store does not show a new object at once; use a strongly consistent store, with no cache in front of it")
 
+// ErrWrongListing reports a store on which members would misjudge what is pinned or truncated.
+var ErrWrongListing = errors.New("object store does not list exactly the keys after start-after; use a store that does")
+
 // RunSelfTest checks that the store lets exactly one of several concurrent
-// Create calls win and refuses a later one, and that Get, GetPrefix and List see a new
-// object. It takes four round trips, retries transient errors and deletes its objects.
+// Create calls win and refuses a later one, that Get, GetPrefix and List see a new object,
+// and that ListAfter starts where it should. It takes four round trips, retries transient errors and deletes its objects.
 func RunSelfTest(ctx context.Context, store Store) error {
 	var keys []string
 	var group errgroup.Group
@@ -40,6 +43,9 @@ func RunSelfTest(ctx context.Context, store Store) error {
 		keys = append(keys, key)
 		group.Go(func() error { return checkCreateOnly(ctx, store, key) })
 	}
+	listedPrefix := selfTestKeyPrefix + rand.Text() + "/"
+	keys = append(keys, formatListedKeys(listedPrefix)...)
+	group.Go(func() error { return checkListAfter(ctx, store, listedPrefix) })
 	err := group.Wait()
 	deleteErr := Retry(ctx, func(ctx context.Context) error { return store.Delete(ctx, keys...) })
 	if err == nil {

@@ -137,3 +137,23 @@ func TestSelfTestDetectsUnusablePrefixReads(t *testing.T) {
 	// Status 416 for a missing key reads as an empty object, so no member would claim that position.
 	assert.ErrorContains(t, objectstore.RunSelfTest(t.Context(), fixedPrefixStore{store, nil}), "never written")
 }
+
+// afterKeyOverride replaces the afterKey of each listing.
+type afterKeyOverride struct {
+	objectstore.Store
+	replace func(afterKey string) string
+}
+
+func (s afterKeyOverride) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
+	return s.Store.ListAfter(ctx, prefix, s.replace(afterKey), limit)
+}
+
+func TestSelfTestDetectsWrongStartAfter(t *testing.T) {
+	store := teststore.Start(t, teststore.Devstore).Open(t, devcluster.StoreURL)
+	for name, replace := range map[string]func(string) string{
+		"ignored":             func(string) string { return "" },
+		"skips its directory": func(afterKey string) string { return afterKey + "~" },
+	} {
+		assert.ErrorIs(t, objectstore.RunSelfTest(t.Context(), afterKeyOverride{store, replace}), objectstore.ErrWrongListing, name)
+	}
+}

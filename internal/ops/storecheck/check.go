@@ -46,7 +46,7 @@ func Run(ctx context.Context, store *objectstore.S3, options Options) (report Re
 	if err = objectstore.RunSelfTest(ctx, store); err == nil {
 		err = report.measureStore(ctx, store, options)
 	}
-	if errors.Is(err, objectstore.ErrCreateOnlyViolated) || errors.Is(err, objectstore.ErrStaleRead) {
+	if errors.Is(err, objectstore.ErrCreateOnlyViolated) || errors.Is(err, objectstore.ErrStaleRead) || errors.Is(err, objectstore.ErrWrongListing) {
 		report.Problems = append(report.Problems, err.Error())
 	} else if err != nil {
 		return Report{}, err
