@@ -178,9 +178,10 @@ func (p *protocol) handleClaimResult(result claimResult) {
 	}
 	s.claims.inFlightCount--
 	switch {
+	case result.err == nil && p.mayFollowTruncation(s):
+		p.confirm(s, confirmation{accept: func(s *slot) { p.acceptWin(s, result.entry) }})
 	case result.err == nil:
-		p.decide(s, result.entry)
-		p.announce(result.entry)
+		p.acceptWin(s, result.entry)
 	case errors.Is(result.err, objectstore.ErrExists):
 		// The object may be this member's own, from an attempt with an unknown outcome.
 		p.markOccupied(s, 0)
@@ -188,6 +189,11 @@ func (p *protocol) handleClaimResult(result claimResult) {
 			p.markLost(s)
 		}
 	}
+}
+
+func (p *protocol) acceptWin(s *slot, entry Entry) {
+	p.decide(s, entry)
+	p.announce(entry)
 }
 
 // markLost has the batches that target s move to another position.

@@ -20,6 +20,8 @@ type Pins interface {
 	// Release follows the last Acquire of a segment, whatever its result, and removes all its pins.
 	// It does not block.
 	Release(segment uint64)
+	// HasRetirementMarker reads the marker that precedes the removal of the segment's objects. It retries until ctx ends.
+	HasRetirementMarker(ctx context.Context, segment uint64) (bool, error)
 }
 
 // Transport sends messages to peers.

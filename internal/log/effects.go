@@ -34,6 +34,9 @@ func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effect
 	for _, request := range effects.fetches {
 		group.Go(func() error { return l.sendFetch(ctx, request) })
 	}
+	for _, request := range effects.confirmations {
+		group.Go(func() error { l.runConfirmation(ctx, request); return nil })
+	}
 	if effects.renewsPins {
 		for _, segment := range slices.Sorted(maps.Keys(l.pinHolders)) {
 			l.pinHolders[segment].renewal.Notify()

@@ -163,7 +163,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		return
 	}
 	isVacant := errors.Is(result.err, objectstore.ErrNotFound)
-	if isVacant && result.isTailVerified && !result.isExpected {
+	if isVacant && result.isTailVerified && result.latency <= p.tail.maxEvidenceAge && !result.isExpected {
 		// Nothing at or above a vacant position has been acknowledged.
 		p.barriers.addProof(result.barrierEpoch, result.position-1)
 		p.observeVacancy(result.position, result.sentAt)
@@ -206,11 +206,17 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		if s.decodeFailureCount++; s.decodeFailureCount >= maxDecodeFailures {
 			p.failure = describeUndecodableObject(s.position, result.decodeError)
 		}
+	case p.mayFollowTruncation(s):
+		p.confirm(s, confirmation{accept: func(s *slot) { p.acceptFetchedEntry(s, result) }})
 	default:
-		p.tailReader.meanEntryBytes += (len(result.body) - p.tailReader.meanEntryBytes) / 8
-		p.decide(s, result.entry)
-		p.shareEntry(s, result.body)
+		p.acceptFetchedEntry(s, result)
 	}
+}
+
+func (p *protocol) acceptFetchedEntry(s *slot, result fetchResult) {
+	p.tailReader.meanEntryBytes += (len(result.body) - p.tailReader.meanEntryBytes) / 8
+	p.decide(s, result.entry)
+	p.shareEntry(s, result.body)
 }
 
 func describeUndecodableObject(position uint64, cause error) error {

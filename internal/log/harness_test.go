@@ -163,6 +163,11 @@ func (m *testMember) Acquire(ctx context.Context, segment uint64) (bool, error) 
 	return err == nil && segment >= m.cluster.retiredSegmentCount, err
 }
 
+func (m *testMember) HasRetirementMarker(ctx context.Context, segment uint64) (bool, error) {
+	err := m.process.Sleep(ctx, 50*time.Millisecond)
+	return segment < m.cluster.retiredSegmentCount, err
+}
+
 func (m *testMember) Release(segment uint64) {
 	require.True(m.cluster.t, m.pinnedSegments[segment], "segment %d is released but not pinned", segment)
 	delete(m.pinnedSegments, segment)

@@ -344,6 +344,9 @@ type expiredMarkers struct{}
 func (expiredMarkers) Acquire(_ context.Context, segment uint64) (bool, error) {
 	return segment != 1, nil
 }
+func (expiredMarkers) HasRetirementMarker(_ context.Context, segment uint64) (bool, error) {
+	return segment == 1, nil
+}
 func (expiredMarkers) Release(uint64) {}
 
 func TestRetiredSegmentAheadDoesNotHideMissingEntry(t *testing.T) {

@@ -42,6 +42,7 @@ func (e *TombstoneError) Unwrap() error { return ErrTruncated }
 type effects struct {
 	claims           []claimRequest
 	fetches          []fetchRequest
+	confirmations    []confirmation
 	multicasts       []multicast
 	unicasts         []unicast
 	acquiredSegments []uint64
@@ -279,7 +280,8 @@ func (p *protocol) decide(s *slot, entry Entry) {
 	if position := entry.GetProvenPosition(); position > max(p.committed, p.tail.proof.Position) {
 		p.addWitness(Witness{Position: position, Key: FormatKey(entry.Position), IsProof: true})
 	}
-	if s.isOpen {
+	// A member that is far behind loses every race, to old entries.
+	if s.isOpen && (!p.isForeign(entry.ClaimantID) || p.storeTime-entry.Timestamp < tailTimeout.Milliseconds()) {
 		p.tail.seenAt = p.now
 	}
 	if s.missing != nil {
@@ -352,7 +354,8 @@ func (p *protocol) commitPrefix() {
 }
 
 func (p *protocol) handlePinResult(segment uint64, isValid bool) {
-	if p.pins.isNeeded(segment) {
+	// A retirement is final, also if an earlier check that found none arrives later.
+	if wasValid, isKnown := p.pins.isValid[segment]; p.pins.isNeeded(segment) && (wasValid || !isKnown) {
 		p.pins.isValid[segment] = isValid
 	}
 }

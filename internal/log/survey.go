@@ -32,6 +32,8 @@ type surveyResult struct {
 	plainEntryCount int
 	// readCount entries were read.
 	readCount int
+	// isRetired means that the segment of the position after committed has its retirement marker.
+	isRetired bool
 }
 
 func (l *Log) newRetryingStore() retry.Store {
@@ -48,6 +50,11 @@ func (l *Log) runSurvey(ctx context.Context, request surveyRequest) error {
 		if positions, err = l.listPositions(ctx, request.committed); err == nil {
 			err = l.readLastEntries(ctx, positions, &result)
 		}
+		return err
+	})
+	// A store that hides a pin from the collector's listing can hide the witnesses too.
+	group.Go(func() (err error) {
+		result.isRetired, err = l.config.Pins.HasRetirementMarker(ctx, (request.committed+1)/l.config.SegmentSize)
 		return err
 	})
 	if l.config.ListWitnesses != nil {

@@ -8,6 +8,8 @@ const (
 	// tailTimeout is how long a member may go without seeing the tail before it
 	// surveys the log again. An idle member reads the tail every idlePollInterval.
 	tailTimeout = 3 * time.Second
+	// evidenceAgeLimit bounds tailCheck.maxEvidenceAge, far below the default log retention.
+	evidenceAgeLimit = 16 * tailTimeout
 	// reportDelay lets a member that merely lags reach a reported position without a survey.
 	reportDelay = 2 * time.Second
 	// A starting member waits gapDelay at a gap that nothing proves to be damage, so
@@ -54,6 +56,9 @@ type tailCheck struct {
 	expiredAt time.Duration
 	// surveyedAt is when the last finished survey started.
 	surveyedAt time.Duration
+	// maxEvidenceAge is how long after its start a survey or a GET still shows the tail. A pause or an
+	// outage can delay either. It exceeds tailTimeout only as far as the store's surveys are slower.
+	maxEvidenceAge time.Duration
 	// Verification waits until gap is committed, or until gapDeadline.
 	gap         uint64
 	gapDeadline time.Duration
@@ -64,7 +69,10 @@ type tailCheck struct {
 }
 
 func newTailCheck() tailCheck {
-	return tailCheck{surveyAt: distantPast, pacedUntil: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture}
+	return tailCheck{
+		surveyAt: distantPast, pacedUntil: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture,
+		maxEvidenceAge: tailTimeout,
+	}
 }
 
 // isStarting reports whether the log has yet to release its first read.
@@ -106,9 +114,7 @@ func (p *protocol) checkTail() {
 		t.reportedPosition, t.surveyAt = 0, p.now
 	}
 	if !t.isVerified && t.surveyedAt >= t.expiredAt && (t.gap <= max(p.committed, t.proof.Position, t.record.Position) || p.isDue(t.gapDeadline)) {
-		t.isVerified, t.seenAt, t.gap = true, p.now, 0
-		// The probes so far prove nothing, and must be repeated.
-		p.barriers.lastEvidenceAt, p.tailReader.lastPollAt = distantPast, distantPast
+		p.verifyTail()
 	}
 	// Far below the proof, a survey would tell nothing new.
 	if !t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !p.health.isFailing(p.now) && p.isDue(max(t.surveyAt, t.pacedUntil)) {
@@ -117,8 +123,26 @@ func (p *protocol) checkTail() {
 	}
 }
 
+// verifyTail accepts the last survey, or has it repeated if it is too old.
+func (p *protocol) verifyTail() {
+	t := &p.tail
+	age := p.now - t.surveyedAt
+	if age > t.maxEvidenceAge {
+		t.maxEvidenceAge = min(2*t.maxEvidenceAge, evidenceAgeLimit)
+		t.expire(p.now)
+		return
+	}
+	t.isVerified, t.seenAt, t.gap = true, p.now, 0
+	t.maxEvidenceAge = max(min(t.maxEvidenceAge, 2*age), tailTimeout)
+	// The probes so far prove nothing, and must be repeated.
+	p.barriers.lastEvidenceAt, p.tailReader.lastPollAt = distantPast, distantPast
+}
+
 func (p *protocol) handleSurveyResult(result surveyResult) {
 	t := &p.tail
+	if result.isRetired {
+		p.handlePinResult((result.committed+1)/p.pins.segmentSize, false)
+	}
 	t.isSurveying, t.surveyedAt, t.gap = false, result.startedAt, 0
 	if result.readCount > cheapReadCount {
 		t.pacedUntil = p.now + minCheckInterval

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
 	"strconv"
@@ -36,6 +37,8 @@ type CollectorConfig struct {
 	SegmentSize uint64
 	// LogRetention is the least age of an entry that is removed.
 	LogRetention time.Duration
+	// GetOwnPinKey, if set, is Pins.GetLastKey of this member. A listing of the pins counts only if it reaches that key.
+	GetOwnPinKey func() string
 }
 
 // Collector removes the start of the log, in steps of bounded size. Any number
@@ -121,7 +124,7 @@ func (c *Collector) Collect(ctx context.Context, floor uint64) error {
 func (c *Collector) skipRetired(ctx context.Context, floor uint64) error {
 	// The first probe usually shows that no other collector has run.
 	for end, probed := floor/c.config.SegmentSize, c.nextSegment; c.nextSegment < end; probed = c.nextSegment + (end-c.nextSegment)/2 {
-		isRetired, err := IsRetired(ctx, c.store, probed)
+		isRetired, err := isMarkerListed(ctx, c.store, probed)
 		switch {
 		case err != nil:
 			return err
@@ -218,7 +221,7 @@ func (c *Collector) findPins(ctx context.Context, segments []segmentObjects) (ma
 		if current.segment < decidedEnd {
 			continue
 		}
-		pins, err := c.store.ListAfter(ctx, pinPrefix, strings.TrimSuffix(formatPinPrefix(current.segment), "/"), pageSize)
+		pins, err := c.listPins(ctx, current.segment)
 		if err != nil {
 			return nil, err
 		}
@@ -233,6 +236,28 @@ func (c *Collector) findPins(ctx context.Context, segments []segmentObjects) (ma
 		}
 	}
 	return pinKeys, nil
+}
+
+// listPins returns one page of the pins from segment on. A store can end a listing early without
+// an error, as MinIO does if it cannot open a directory. The member's own last pin reveals that.
+func (c *Collector) listPins(ctx context.Context, segment uint64) (pins []objectstore.ObjectInfo, err error) {
+	// SeaweedFS skips the whole directory if afterKey names it without the slash.
+	afterKey := formatPinPrefix(segment)
+	err = c.store.Do(ctx, pinPrefix, func(ctx context.Context) error {
+		var ownKey string
+		if c.config.GetOwnPinKey != nil {
+			if ownKey = c.config.GetOwnPinKey(); ownKey < afterKey {
+				return fmt.Errorf("this member has no pin after %s yet", afterKey)
+			}
+		}
+		pins, err = c.config.Store.ListAfter(ctx, pinPrefix, afterKey, pageSize)
+		// The pin may have been released meanwhile, in favour of a later one.
+		if err == nil && ownKey != "" && len(pins) < pageSize && (len(pins) == 0 || pins[len(pins)-1].Key < ownKey) {
+			return fmt.Errorf("%w: a LIST ended before %s", objectstore.ErrStaleRead, ownKey)
+		}
+		return err
+	})
+	return pins, err
 }
 
 func (c *Collector) writeTombstones(ctx context.Context) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
@@ -21,6 +22,23 @@ func formatRetiredKey(segment uint64) string { return fmt.Sprintf("%s%020d", ret
 // retired segments are always a prefix of the log. Markers are written concurrently,
 // and may have gaps. Without a pin, false may be out of date at once.
 func IsRetired(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
+	var isListed, isMarked bool
+	group, ctx := scheduler.NewGroup(ctx, store.Scheduler)
+	group.Go(func() (err error) {
+		isListed, err = isMarkerListed(ctx, store, segment)
+		return err
+	})
+	// A listing can be empty because of a fault in the store.
+	group.Go(func() (err error) {
+		isMarked, err = hasMarker(ctx, store, segment)
+		return err
+	})
+	err := group.Wait()
+	return isListed || isMarked, err
+}
+
+// isMarkerListed is IsRetired for a caller to which a false negative only costs work.
+func isMarkerListed(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
 	afterKey := ""
 	if segment > 0 {
 		afterKey = formatRetiredKey(segment - 1)
@@ -34,7 +52,7 @@ func IsRetired(ctx context.Context, store retry.Store, segment uint64) (bool, er
 func CountRetired(ctx context.Context, store retry.Store) (uint64, error) {
 	var count uint64
 	for step, isGrowing := uint64(1), true; step > 0; {
-		isRetired, err := IsRetired(ctx, store, count+step-1)
+		isRetired, err := isMarkerListed(ctx, store, count+step-1)
 		if err != nil {
 			return 0, err
 		}

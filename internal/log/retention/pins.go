@@ -156,6 +156,21 @@ func (p *Pins) replacePin(ctx context.Context, segment uint64, lostKey string) e
 	return nil
 }
 
+// HasRetirementMarker implements log.Pins.
+func (p *Pins) HasRetirementMarker(ctx context.Context, segment uint64) (bool, error) {
+	return hasMarker(ctx, p.store, segment)
+}
+
+// GetLastKey returns the key of the valid pin with the highest segment, or "".
+func (p *Pins) GetLastKey() (lastKey string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, key := range p.validKeys {
+		lastKey = max(lastKey, key)
+	}
+	return lastKey
+}
+
 // Release queues the pins on segment for deletion.
 func (p *Pins) Release(segment uint64) {
 	p.mutex.Lock()

@@ -45,7 +45,7 @@ type collection struct {
 func newCollection(m *Manager, log catalogLog) *collection {
 	collector := retention.NewCollector(retention.CollectorConfig{
 		Scheduler: m.config.Scheduler, Store: m.config.Store, Logger: m.config.Logger,
-		SegmentSize: m.config.Identity.SegmentSize, LogRetention: m.config.LogRetention,
+		SegmentSize: m.config.Identity.SegmentSize, LogRetention: m.config.LogRetention, GetOwnPinKey: m.pins.GetLastKey,
 	})
 	return &collection{Manager: m, log: log, collector: collector, hashes: loadCheckpointHashes(m.directory), nextSweepTime: m.config.Scheduler.Now()}
 }

@@ -92,7 +92,7 @@ func (w *simulatedCluster) waitForTruncation(ctx context.Context, position uint6
 	}
 }
 
-// drawTruncationFault makes the few requests that decide truncation fail or land late
+// drawTruncationFault makes the few requests that decide truncation fail, land late or list nothing
 // more often than the others. It returns nil for a request that it leaves alone.
 func (w *simulatedCluster) drawTruncationFault(operation simstore.Operation, key string) *simstore.Outcome {
 	isRelevant := operation == simstore.OperationDelete || strings.HasPrefix(key, "pins/") || strings.HasPrefix(key, "retired/")
@@ -100,9 +100,13 @@ func (w *simulatedCluster) drawTruncationFault(operation simstore.Operation, key
 		return nil
 	}
 	delay := w.DrawDuration(0, w.scenario.Duration>>w.Random.IntN(3))
+	misleading := &simstore.Outcome{Err: simstore.ErrConnectionReset, CommitDelay: delay}
+	if operation == simstore.OperationList {
+		misleading = &simstore.Outcome{IsListingEmpty: true}
+	}
 	return chooseOne(w.Random,
 		&simstore.Outcome{Err: simstore.ErrConnectionReset, DropRequest: true},
-		&simstore.Outcome{Err: simstore.ErrConnectionReset, CommitDelay: delay},
+		misleading,
 		&simstore.Outcome{ResponseDelay: delay / 8},
 	)
 }

@@ -4,6 +4,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -58,11 +59,11 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	return Result{Err: err, Digest: w.recorder.digest.Sum64(), Counts: w.recorder.copyCounts(), SimulatedTime: simulation.Now()}
 }
 
-// GetMistakeName returns the name of the operator's mistake that ends seed, or "", without running it.
+// GetMistakeName returns the name of the operator's mistake in seed, or "none".
 func GetMistakeName(seed uint64) string {
 	simulation := simscheduler.New(seed)
 	defer simulation.Close()
-	return drawScenario(seed, simulation.Random).Mistake.name
+	return cmp.Or(drawScenario(seed, simulation.Random).Mistake.name, "none")
 }
 
 // RunSeedTwice also fails if a second run, with tracing, differs from the first.
@@ -96,6 +97,7 @@ func newSimulatedCluster(simulation *simscheduler.Simulation, seed uint64, trace
 	w.oracle = newOracle(w)
 	w.bucket.DrawLatency = func() time.Duration { return w.scenario.drawLatency(simulation.Random) }
 	w.bucket.SplitLatency, w.bucket.ListPageSize = w.scenario.SplitLatency, w.scenario.ListPageSize
+	w.bucket.SkipsNamedDirectory = true
 	w.bucket.OnMutation = w.oracle.observeMutation
 	for index := range w.scenario.MemberCount {
 		w.members = append(w.members, newMember(w, index))

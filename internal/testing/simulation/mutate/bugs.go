@@ -31,8 +31,12 @@ func (b bug) getFirstSeed() uint64 {
 // barrier, or waits forever for an object that its peers have announced.
 const falseLog = "promise [123]|progress"
 
-// A member with an invalid pin usually finds evidence of the deleted position first, and stops.
-const falseLogOrGap = falseLog + "|" + falseAlarm + `.* stopped: .*log/\d+ is missing`
+// addBlindTrust also removes the surveys and confirmations, which hide most effects of an invalid pin.
+func addBlindTrust(substitutions []substitution) []substitution {
+	return append(substitutions,
+		substitution{"log/log.go", "p.expireTailCheck()", "p.tail.isVerified, p.tail.surveyAt = true, distantFuture"},
+		substitution{"log/fetch.go", " && result.latency <= p.tail.maxEvidenceAge", ""})
+}
 
 const falseAlarm = "no guard fires"
 
@@ -60,14 +64,19 @@ var requiredMistakes = map[string]string{
 	"ignore-member-records":        "copy",
 	"skip-periodic-self-test":      "create-only",
 	"ignore-second-winner":         "create-only",
+	// After a mistake, addBlindTrust alone would fail.
+	"skip-retirement-check-after-pin":         "none",
+	"use-unconfirmed-pin":                     "none",
+	"delete-pinned-segment":                   "none",
+	"release-pins-recorded-in-data-directory": "none",
 }
 
 var bugs = []bug{
 	// Claims.
 	{"412-counts-as-success", "promise [12]", []substitution{{"log/claim.go",
-		"case result.err == nil:\n\t\tp.decide(", "case isAnswer:\n\t\tp.decide("}}},
+		"case result.err == nil:\n\t\tp.acceptWin(", "case isAnswer:\n\t\tp.acceptWin("}}},
 	{"unknown-outcome-counts-as-success", "promise [12]", []substitution{{"log/claim.go",
-		"case result.err == nil:\n\t\tp.decide(", "case result.err == nil || !isAnswer:\n\t\tp.decide("}}},
+		"case result.err == nil:\n\t\tp.acceptWin(", "case result.err == nil || !isAnswer:\n\t\tp.acceptWin("}}},
 	{"acknowledge-before-hole-is-filled", "promise [12]", []substitution{{"log/fetch.go",
 		"case isVacant:\n\t\tif !s.wasVacant",
 		"case isVacant && s.position < p.frontier:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase isVacant:\n\t\tif !s.wasVacant"}}},
@@ -176,20 +185,20 @@ var bugs = []bug{
 		">= command.FeatureBoundedApply", ">= command.FeatureDeferredDeletion"}}},
 
 	// Truncation and checkpoints.
-	{"skip-retirement-check-after-pin", falseLogOrGap, []substitution{
+	{"skip-retirement-check-after-pin", falseLog, addBlindTrust([]substitution{
 		{"log/retention/pins.go", "\tif isRetired {", "\tif isRetired = false; isRetired {"},
-	}},
-	{"use-unconfirmed-pin", falseLog, []substitution{{"log/retention/pins.go",
-		"err := p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\tvar err error"}}},
-	{"delete-pinned-segment", falseLogOrGap, []substitution{{"log/retention/collector.go",
-		"; !isPinned {", "; !isPinned || true {"}}},
-	{"release-pins-recorded-in-data-directory", falseLog, []substitution{
+	})},
+	{"use-unconfirmed-pin", falseLog, addBlindTrust([]substitution{{"log/retention/pins.go",
+		"err := p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\tvar err error"}})},
+	{"delete-pinned-segment", falseLog, addBlindTrust([]substitution{{"log/retention/collector.go",
+		"; !isPinned {", "; !isPinned || true {"}})},
+	{"release-pins-recorded-in-data-directory", falseLog, addBlindTrust([]substitution{
 		{"log/retention/pins.go", "type PinsConfig struct {", "type PinsConfig struct {\n\tRecord func(string)\n\tRecorded []string"},
 		{"log/retention/pins.go", "return &Pins{", "return &Pins{releasedKeys: config.Recorded,"},
 		{"log/retention/pins.go", "p.validKeys[segment] = key\n\treturn true", "p.validKeys[segment] = key\n\tp.config.Record(key)\n\treturn true"},
 		{"replica/recovery/manager.go", "\"sync\"", "pinslices \"slices\"\n\tpinstrings \"strings\"\n\t\"sync\""},
 		{"replica/recovery/manager.go", "m.pins = retention.NewPins(retention.PinsConfig{", recordPins + "m.pins = retention.NewPins(retention.PinsConfig{Record: record, Recorded: recorded, "},
-	}},
+	})},
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"log/fetch.go",
 		"case len(result.body) == 0:", "case len(result.body) == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
 	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"replica/recovery/collection.go",

@@ -64,6 +64,8 @@ type Bucket struct {
 	Outage Outage
 	// IgnoresCreateOnly lets a create-only PUT overwrite an object.
 	IgnoresCreateOnly bool
+	// SkipsNamedDirectory makes a LIST after "a/b" omit the keys under "a/b/", as SeaweedFS does.
+	SkipsNamedDirectory bool
 	// ListPageSize is the number of keys in one LIST response. Only a single
 	// page is a consistent snapshot.
 	ListPageSize int

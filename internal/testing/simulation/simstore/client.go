@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -82,6 +83,9 @@ func (c *Client) List(ctx context.Context, prefix string, limit int) ([]objectst
 // ListAfter implements objectstore.Store.
 func (c *Client) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
 	var objects []objectstore.ObjectInfo
+	if c.bucket.SkipsNamedDirectory && afterKey != "" && !strings.HasSuffix(afterKey, "/") && len(c.bucket.findKeys(afterKey+"/", afterKey+"/")) > 0 {
+		afterKey += "/\xff"
+	}
 	for firstKey := max(prefix, afterKey+"\x00"); ; firstKey = objects[len(objects)-1].Key + "\x00" {
 		pageSize := c.bucket.ListPageSize
 		if limit > 0 {
@@ -89,8 +93,10 @@ func (c *Client) ListAfter(ctx context.Context, prefix, afterKey string, limit i
 		}
 		var page []objectstore.ObjectInfo
 		var isTruncated bool
-		err := c.sendRequest(ctx, OperationList, prefix, func(Outcome) error {
-			page, isTruncated = c.bucket.listPage(prefix, firstKey, pageSize)
+		err := c.sendRequest(ctx, OperationList, prefix, func(outcome Outcome) error {
+			if !outcome.IsListingEmpty {
+				page, isTruncated = c.bucket.listPage(prefix, firstKey, pageSize)
+			}
 			return nil
 		})
 		if err != nil {

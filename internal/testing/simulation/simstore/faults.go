@@ -22,6 +22,8 @@ type Outcome struct {
 	DropResponse bool
 	// Err replaces the response.
 	Err error
+	// IsListingEmpty makes a LIST succeed with no keys, as MinIO does if it cannot open a directory.
+	IsListingEmpty bool
 	// CommitDelay postpones the effect. An Err response does not wait for it.
 	CommitDelay time.Duration
 	// ResponseDelay postpones the response.

@@ -1,0 +1,103 @@
+package log
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+// startUnlinkedPair starts two members that serve, and that cannot hear each other.
+func (c *testCluster) startUnlinkedPair(ctx context.Context) (first, second *testMember) {
+	c.startMembers(ctx, 2)
+	c.cutPeerLinks(1)
+	for _, member := range c.members {
+		member.startRead()
+	}
+	c.sleep(ctx, 2*time.Second)
+	c.resetMeasurements()
+	return c.members[0], c.members[1]
+}
+
+func TestSurveyFromBeforePauseDoesNotVerifyTail(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		lagging, writer := c.startUnlinkedPair(ctx)
+		lagging.process.Pause()
+		c.sleep(ctx, 2*tailTimeout)
+		lagging.store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
+			if operation == simstore.OperationList {
+				lagging.store.Intercept = nil
+				c.simulation.AfterFunc(time.Millisecond, lagging.process.Pause)
+			}
+			return nil
+		}
+		lagging.process.Resume()
+		c.sleep(ctx, time.Second)
+		require.Nil(t, lagging.store.Intercept, "the member has sent no survey")
+		writer.writeEntries(ctx, 5)
+		c.sleep(ctx, 2*tailTimeout)
+		c.removeEntries(1, 3)
+		lagging.process.Resume()
+		lagging.startRead()
+		lagging.startWrite()
+		c.sleep(ctx, 5*time.Second)
+	})
+	c.members[0].requireStoppedAtGap(1)
+}
+
+func TestStoreSlowerThanTailTimeoutStillServes(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.bucket.DrawLatency = func() time.Duration { return tailTimeout + time.Second }
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.members[0].startRead()
+		c.sleep(ctx, time.Minute)
+		requireAllCompleted(t, c.members)
+	})
+}
+
+// The collector has missed the pin of a member whose requests reach the store only after the deletion.
+func TestDelayedRequestsDoNotTrustCollectedPosition(t *testing.T) {
+	for name, claimErr := range map[string]error{"won claim": nil, "unknown outcome": simstore.ErrConnectionReset} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			c.run(func(ctx context.Context) {
+				lagging, writer := c.startUnlinkedPair(ctx)
+				arrivalTime := c.simulation.Now() + 2*tailTimeout
+				lagging.store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
+					outcome := &simstore.Outcome{CommitDelay: max(arrivalTime-c.simulation.Now(), 0)}
+					if operation == simstore.OperationCreate {
+						outcome.Err = claimErr
+					}
+					return outcome
+				}
+				c.sleep(ctx, 100*time.Millisecond)
+				writer.writeEntries(ctx, 5)
+				lagging.startRead()
+				c.sleep(ctx, 100*time.Millisecond)
+				lagging.startWrite()
+				c.sleep(ctx, tailTimeout+time.Second)
+				writer.process.Pause()
+				c.retiredSegmentCount = 1
+				c.removeEntries(1, 5)
+				c.sleep(ctx, 10*time.Second)
+			})
+			require.Empty(t, c.members[0].writeLatencies, "acknowledged writes")
+			require.Empty(t, c.members[0].readLatencies, "served reads")
+			require.ErrorIs(t, c.members[0].runErr, ErrTruncated)
+		})
+	}
+}
+
+func TestLostRaceForOldEntryDoesNotRenewTailCheck(t *testing.T) {
+	p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
+	p.now, p.storeTime = time.Minute, time.Minute.Milliseconds()
+	s := p.getSlot(1)
+	p.markOpen(s)
+	p.decide(s, Entry{Position: 1, ClaimantID: 2})
+	require.Zero(t, p.tail.seenAt)
+}

@@ -1,0 +1,46 @@
+//go:build clients
+
+package faults
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
+)
+
+func TestCollectorFindsPinsOnRealStores(t *testing.T) {
+	const size = 4
+	for _, kind := range []teststore.Kind{teststore.MinIO, teststore.SeaweedFS, teststore.Versity} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			store, logger := teststore.Start(t, kind).Open(t, devcluster.StoreURL), slog.New(slog.DiscardHandler)
+			require.NoError(t, objectstore.RunSelfTest(t.Context(), store))
+			pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, Logger: logger})
+			for _, segment := range []uint64{0, 2, 4} {
+				_, err := pins.Acquire(t.Context(), segment)
+				require.NoError(t, err)
+			}
+			collector := retention.NewCollector(retention.CollectorConfig{
+				Scheduler: scheduler.System{}, Store: store, Logger: logger, SegmentSize: size, GetOwnPinKey: pins.GetLastKey,
+			})
+			for segment := range uint64(4) {
+				require.NoError(t, collector.Collect(t.Context(), (segment+1)*size))
+				_, err := store.Get(t.Context(), log.FormatKey(segment*size+1))
+				if segment%2 == 0 {
+					assert.NoError(t, err, "pinned segment %d has no tombstone", segment)
+				} else {
+					assert.ErrorIs(t, err, objectstore.ErrNotFound, "segment %d", segment)
+				}
+			}
+		})
+	}
+}
