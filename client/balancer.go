@@ -120,12 +120,13 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 		delete(c.monitors, picked.SubConn)
 		monitors[picked.SubConn] = current
 	}
-	for _, disconnected := range c.monitors {
-		disconnected.stop()
-	}
+	removed := c.monitors
 	maps.DeleteFunc(c.configuredClusterIDs, func(address string, _ uint64) bool { return !hasAddress[address] })
 	c.state, c.monitors = state, monitors
 	c.publishPicker()
+	for _, m := range removed {
+		m.startDraining()
+	}
 }
 
 // publishPicker needs c.mutex.

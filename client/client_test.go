@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -64,6 +65,9 @@ func (m *fakeMember) Range(ctx context.Context, _ *pb.RangeRequest) (*pb.RangeRe
 	return &pb.RangeResponse{Header: header}, err
 }
 
+// aliasPrefix makes a second name for an endpoint of connectInMemory.
+const aliasPrefix = "alias."
+
 // connectInMemory runs the servers, and returns a client that is connected to all of them. It needs
 // a synctest bubble, in which no timeout expires because of the scheduling of goroutines.
 func connectInMemory(t *testing.T, options client.Options, servers []*grpc.Server) *clientv3.Client {
@@ -75,7 +79,7 @@ func connectInMemory(t *testing.T, options client.Options, servers []*grpc.Serve
 		t.Cleanup(server.Stop)
 	}
 	dialer := grpc.WithContextDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
-		return listeners[endpoint].DialContext(ctx)
+		return listeners[strings.TrimPrefix(endpoint, aliasPrefix)].DialContext(ctx)
 	})
 	etcd, err := clientv3.New(clientv3.Config{Endpoints: endpoints, DialOptions: append(client.DialOptions(options), dialer), Logger: zap.NewNop()})
 	require.NoError(t, err)

@@ -130,7 +130,7 @@ func (m *monitor) identifyMember(ctx context.Context) {
 func (m *monitor) needsIdentification() bool {
 	m.conn.mutex.Lock()
 	defer m.conn.mutex.Unlock()
-	return !m.isIdentified
+	return !m.isIdentified && !m.isDraining()
 }
 
 // readClusterID is for members of release 0.1, in which only AuthStatus needs no credentials.

@@ -235,18 +235,20 @@ func (h *memberHealth) endStreams() {
 	clear(h.streams)
 }
 
-// addStream makes endStreams call cancel, until ctx ends.
-func (h *memberHealth) addStream(ctx context.Context, cancel context.CancelCauseFunc) {
+// addStream makes endStreams call cancel, until ctx ends or remove is called.
+func (h *memberHealth) addStream(ctx context.Context, cancel context.CancelCauseFunc) (remove func()) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.streams[&cancel] = struct{}{}; len(h.streams) == 1 {
 		notify(h.wakeup)
 	}
-	context.AfterFunc(ctx, func() {
+	remove = func() {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		delete(h.streams, &cancel)
-	})
+	}
+	context.AfterFunc(ctx, remove)
+	return remove
 }
 
 func notify(signal chan struct{}) {

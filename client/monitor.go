@@ -95,6 +95,8 @@ type monitor struct {
 	clusterID    uint64
 	// isForeign is set while the member belongs to another cluster. Behind a load balancer, that can change on one connection.
 	isForeign atomic.Bool
+	// drainingSince is nil while the connection takes new calls.
+	drainingSince atomic.Pointer[time.Time]
 
 	// reference is the result of another member at referenceAt. It becomes required at the next check of the lag.
 	reference, required probeResult
@@ -111,12 +113,16 @@ func (c *failoverConn) startMonitor(member readyMember, endpoint *EndpointState)
 }
 
 func (m *monitor) runChecks(ctx context.Context) {
+	defer m.stop()
 	health := m.member.health
 	m.referenceAt = time.Now()
 	hasAnswered := m.checkMember(ctx, m.interval, false)
 	go m.identifyMember(ctx)
 	for checkedAt := time.Now(); ctx.Err() == nil; {
 		heardAt, hasStreams := health.getActivity()
+		if m.isDraining() && !hasStreams {
+			return
+		}
 		isFailed, isSlow := health.getStatus(time.Now()).rank >= failedRank, hasStreams && m.isSkippedAsSlow()
 		interval, maxLag := m.interval, lagProbeIntervals*m.interval
 		// A slow member gets too few calls for them to show that it is silent or has stopped applying.
@@ -169,7 +175,7 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 	if renewsReference {
 		m.required, m.referenceAt = m.reference, startTime
 	}
-	own := m.member.sendProbe(ctx, timeout)
+	own := m.probeOwnMember(ctx, timeout)
 	isHealthy := own.isReady && (own.clusterID != m.required.clusterID || own.revision >= m.required.revision)
 	if own.hasAnswered {
 		described := own.description

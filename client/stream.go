@@ -19,7 +19,11 @@ var errMemberUnhealthy = status.Error(codes.Unavailable, "tailrace: the member i
 // newMovableContext returns a context for one call, which ends with errMemberUnhealthy once the selected member is unhealthy.
 func newMovableContext(parent context.Context, selected *selection) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(context.WithValue(parent, selectionKey{}, selected))
-	selected.picked = func(health *memberHealth) { health.addStream(ctx, cancel) }
+	removeStream := func() {}
+	selected.picked = func(health *memberHealth) {
+		removeStream() // gRPC picks again if the connection has not taken the call.
+		removeStream = health.addStream(ctx, cancel)
+	}
 	return ctx, cancel
 }
 
