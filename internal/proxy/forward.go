@@ -71,6 +71,7 @@ func (p *proxy) runLongCall(parent context.Context, run func(forwardedCall) erro
 	defer context.AfterFunc(p.drainCtx, cancel)()
 	call, err := p.newForwardedCall(ctx)
 	if err == nil {
+		p.members.offerUnverifiedToken(call.token)
 		err = call.convertError(run(call))
 	}
 	if err != nil && p.drainCtx.Err() != nil {
@@ -108,9 +109,7 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 	if err := invoke(call); err != nil {
 		return nil, call.convertError(convertTimeout(ctx, err))
 	}
-	if token := call.token; token != "" && p.members.recentToken.Load() == nil {
-		p.members.recentToken.Store(&token)
-	}
+	p.members.offerToken(call.token)
 	if list, isList := response.(*pb.MemberListResponse); isList {
 		// A client that follows the member list would otherwise leave the proxy.
 		for _, member := range list.Members {

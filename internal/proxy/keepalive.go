@@ -35,6 +35,7 @@ func (p *proxy) serveKeepAlive(call forwardedCall, stream grpc.ServerStream) err
 					return errUnexpectedResponse
 				}
 				pending = pending[1:]
+				p.members.offerToken(call.token)
 				if err := origin.sendResponse(response); err != nil {
 					return err
 				}

@@ -1,9 +1,10 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
-	"maps"
+	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,14 +12,23 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/client"
 )
 
-const memberListInterval = 2 * time.Second
+const (
+	memberListInterval = 2 * time.Second
+	// endpointLifetime is how long an endpoint is kept that is neither listed nor usable. The
+	// list alone cannot decide that: it loses running members while they cannot write to the store.
+	endpointLifetime = time.Minute
+	// maxReportedReasonCount limits the warnings about one fault, whose text can have a new port number each time.
+	maxReportedReasonCount = 8
+)
 
 // memberList holds the endpoints: those of --endpoints always, and those of the live members.
 type memberList struct {
@@ -31,50 +41,114 @@ type memberList struct {
 	// recentToken is that of a call since the last listing, or nil. Any user may list
 	// the members, so the proxy needs no account. It uses each token once, so that an idle one still expires.
 	recentToken atomic.Pointer[string]
+	// unverifiedToken is that of a stream or waiting call that has just begun. It is used if recentToken is nil.
+	unverifiedToken atomic.Pointer[string]
 }
 
 type knownEndpoint struct {
 	client.EndpointState
+	// seenAt is when the endpoint was last listed or usable.
+	seenAt time.Time
+	// reportedReasons have been logged since the endpoint was last usable.
+	reportedReasons []string
 }
 
-func (m *memberList) newResolverState(listed []endpoint) (state resolver.State) {
-	members := slices.Concat(m.seeds, listed)
-	maps.DeleteFunc(m.known, func(member endpoint, _ *knownEndpoint) bool { return !slices.Contains(members, member) })
-	for _, member := range members {
+// offerToken takes a token that a member has just accepted, or an empty one.
+func (m *memberList) offerToken(token string) {
+	if token != "" && m.recentToken.Load() == nil {
+		m.recentToken.Store(new(token))
+	}
+}
+
+func (m *memberList) offerUnverifiedToken(token string) {
+	if token != "" {
+		m.unverifiedToken.Store(&token)
+	}
+}
+
+func (m *memberList) updateEndpoints(listed []endpoint) (hasChanged bool) {
+	for _, member := range slices.Concat(m.seeds, listed) {
 		if m.known[member] == nil {
-			m.known[member] = &knownEndpoint{EndpointState: client.EndpointState{IsDiscovered: !slices.Contains(m.seeds, member)}}
+			m.known[member], hasChanged = &knownEndpoint{EndpointState: client.EndpointState{IsDiscovered: !slices.Contains(m.seeds, member)}}, true
 		}
+		m.known[member].seenAt = time.Now()
 	}
 	for member, known := range m.known {
-		state.Endpoints = append(state.Endpoints, known.NewEndpoint([]resolver.Address{{Addr: member.address, ServerName: member.address}}))
+		if known.GetError() == nil {
+			known.seenAt = time.Now()
+		} else if time.Since(known.seenAt) > endpointLifetime {
+			delete(m.known, member)
+			hasChanged = true
+		}
 	}
 	m.count.Store(int64(len(m.known)))
+	return hasChanged
+}
+
+func (m *memberList) newResolverState() (state resolver.State) {
+	for member, known := range m.known {
+		state.Endpoints = append(state.Endpoints, known.NewEndpoint(m.listAddresses(member)))
+	}
 	return state
 }
 
+// listAddresses has one entry for each name that the member's certificate may have, and gRPC tries them in order. A
+// discovered member may have that of a configured endpoint, as the pods behind a Kubernetes Service do.
+func (m *memberList) listAddresses(member endpoint) (addresses []resolver.Address) {
+	names := []endpoint{member}
+	if member.usesTLS && !slices.Contains(m.seeds, member) {
+		names = append(names, m.seeds...)
+	}
+	isAdded := map[string]bool{}
+	for _, name := range names {
+		if host, _, _ := net.SplitHostPort(name.address); !isAdded[host] {
+			isAdded[host], addresses = true, append(addresses, resolver.Address{Addr: member.address, ServerName: name.address})
+		}
+	}
+	return addresses
+}
+
+func (m *memberList) reportEndpoints(ctx context.Context) {
+	for member, known := range m.known {
+		switch err, reported := known.GetError(), known.reportedReasons; {
+		case err != nil && len(reported) < maxReportedReasonCount && !slices.Contains(reported, err.Error()):
+			known.reportedReasons = append(known.reportedReasons, err.Error())
+			slog.WarnContext(ctx, "cannot use a member", "address", member.address, "error", err)
+		case err == nil && len(reported) > 0:
+			known.reportedReasons = nil
+			slog.InfoContext(ctx, "a member is usable again", "address", member.address)
+		}
+	}
+}
+
 func (p *proxy) followMembers(ctx context.Context) {
-	var current []endpoint
-	for hasFailed := false; ctx.Err() == nil; sleep(ctx, memberListInterval) {
+	for hasFailed := false; ctx.Err() == nil; {
 		listed, err := p.listEndpoints(ctx)
 		switch {
 		case err != nil && !hasFailed && ctx.Err() == nil:
 			slog.WarnContext(ctx, "failed to list the members; keeping the known endpoints", "error", err)
-		case err == nil && !slices.Equal(listed, current):
-			current = listed
-			p.members.resolver.UpdateState(p.members.newResolverState(listed))
+		case err == nil && p.members.updateEndpoints(listed):
+			p.members.resolver.UpdateState(p.members.newResolverState())
 			slog.InfoContext(ctx, "the member list changed", "endpoints", p.members.count.Load())
 		}
 		hasFailed = err != nil
+		if sleep(ctx, memberListInterval); ctx.Err() == nil {
+			p.members.reportEndpoints(ctx)
+		}
 	}
 }
 
 func (p *proxy) listEndpoints(ctx context.Context) ([]endpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
-	if token := p.members.recentToken.Swap(nil); token != nil {
+	token := cmp.Or(p.members.recentToken.Swap(nil), p.members.unverifiedToken.Swap(nil))
+	if token != nil {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, *token)
 	}
 	response, err := pb.NewClusterClient(p.conn).MemberList(ctx, &pb.MemberListRequest{})
+	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
+		p.members.unverifiedToken.CompareAndSwap(nil, token)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +158,6 @@ func (p *proxy) listEndpoints(ctx context.Context) ([]endpoint, error) {
 			listed = append(listed, selected)
 		}
 	}
-	slices.SortFunc(listed, func(a, b endpoint) int { return strings.Compare(a.address, b.address) })
 	return listed, nil
 }
 

@@ -166,3 +166,18 @@ func TestCallsFollowRestoreWithFewerMembers(t *testing.T) {
 		sendPuts(t, conn)
 	})
 }
+
+// In a long outage of the store no member can write its record, so each one lists only itself.
+func TestUnlistedMemberIsKeptUntilItIsGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, members := startNetwork(t, true)
+		conn := network.connectThroughProxy(DefaultConfig(), "a")
+		network.listedHosts.Store(&[]string{"a"})
+		members[2].Stop()
+		time.Sleep(2 * time.Minute)
+		unlisted := network.startMember("c", 1)
+		sendPuts(t, conn)
+		require.Positive(t, members[1].putCount.Load())
+		require.Zero(t, unlisted.putCount.Load())
+	})
+}

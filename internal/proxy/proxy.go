@@ -111,7 +111,8 @@ func (p *proxy) dialMembers(tlsConfig *tls.Config, dialOptions []grpc.DialOption
 	if tlsConfig != nil {
 		transportCredentials = credentials.NewTLS(tlsConfig)
 	}
-	p.members.resolver.InitialState(p.members.newResolverState(nil))
+	p.members.updateEndpoints(nil)
+	p.members.resolver.InitialState(p.members.newResolverState())
 	reconnection := backoff.DefaultConfig
 	reconnection.BaseDelay, reconnection.MaxDelay = maxReconnectDelay/10, maxReconnectDelay
 	return grpc.NewClient("tailrace:///members", append(append(

@@ -3,6 +3,7 @@ package testcluster
 import (
 	"context"
 	"flag"
+	"os"
 	"slices"
 	"strings"
 
@@ -68,6 +69,14 @@ func (p *Proxy) NewClient() *clientv3.Client {
 
 // PID returns the process ID.
 func (p *Proxy) PID() int { return p.process.PID() }
+
+// ReadLog returns all that the cluster's proxies have logged.
+func (p *Proxy) ReadLog() string {
+	p.cluster.t.Helper()
+	text, err := os.ReadFile(p.spec.LogPath)
+	require.NoError(p.cluster.t, err)
+	return string(text)
+}
 
 // Start starts the process and waits until it is ready.
 func (p *Proxy) Start() {
