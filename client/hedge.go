@@ -202,7 +202,7 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		case c := <-finished:
 			runningCount--
 			h.recordCopy(ctx, kind, c, delay)
-			if classifyOutcome(c.err) != finalOutcome {
+			if kind.classifyOutcome(c.err) != finalOutcome {
 				if classifyOutcome(result) != unknownOutcome {
 					result = c.err
 				}

@@ -3,13 +3,17 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/google/uuid"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -33,6 +37,7 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 	// The proxy continues the list of its caller, whose last ID is for the first attempt only:
 	// if two attempts shared a put, the withdrawal of one would delete the key that the other has returned.
 	attempts, nextID := getInheritedAttempts(ctx)
+	mayHaveApplied := false
 	for selected, failureCount := new(selection), 1; ; failureCount, nextID = failureCount+1, "" {
 		id, err := uuid.NewV7()
 		if err != nil {
@@ -42,7 +47,16 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 		attempts = slices.DeleteFunc(attempts, func(earlier lockAttempt) bool { return time.Since(earlier.startTime) > lockAttemptLifetime })
 		attemptCtx := setMetadata(ctx, LockAttemptsKey, joinAttemptIDs(append(attempts, attempt)))
 		member, err := invokeMovable(attemptCtx, selected, response, send)
-		if outcome := classifyOutcome(err); outcome == finalOutcome || outcome == permanentRefusal || hasEnded(ctx) {
+		outcome := classifyWriteOutcome(err)
+		if outcome == finalOutcome || outcome == unknownOutcome && hasEnded(ctx) {
+			return err
+		}
+		// ErrGRPCNoLeader also ends a call that has put its key.
+		mayHaveApplied = mayHaveApplied || outcome == unknownOutcome || errors.Is(err, rpctypes.ErrGRPCNoLeader)
+		if mayHaveApplied && status.Code(err) != codes.Unavailable {
+			err = rpctypes.ErrGRPCTimeout
+		}
+		if outcome == permanentRefusal || hasEnded(ctx) {
 			return err
 		}
 		if member != nil {

@@ -73,7 +73,7 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 		} else {
 			member, err = invokeMovable(ctx, &selection{avoided: member}, response.(proto.Message), send)
 		}
-		outcome := classifyOutcome(err)
+		outcome := kind.classifyOutcome(err)
 		switch code := status.Code(err); {
 		case outcome == finalOutcome, outcome == unknownOutcome && ctx.Err() != nil:
 			return err
@@ -84,7 +84,7 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 		mayHaveApplied = mayHaveApplied || policy.isWrite && outcome == unknownOutcome
 		if outcome == permanentRefusal || attempt >= p.maxAttempts {
 			if mayHaveApplied {
-				return rpctypes.ErrGRPCTimeout
+				return selectTimeoutError(ctx, method)
 			}
 			return err
 		}
@@ -130,13 +130,13 @@ const (
 
 func classifyOutcome(err error) outcome {
 	switch code := status.Code(err); {
-	case err == nil:
+	case err == nil, errors.Is(err, errConnectionClosed):
 		return finalOutcome
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests), errors.Is(err, rpctypes.ErrGRPCNoLeader):
 		return transientRefusal
 	case code == codes.Internal && isEncodingError(status.Convert(err).Message()):
 		return finalOutcome
-	case code == codes.DeadlineExceeded, code == codes.Canceled, code == codes.Unavailable, code == codes.Internal:
+	case code == codes.DeadlineExceeded, code == codes.Canceled, code == codes.Unavailable, code == codes.Internal, errors.Is(err, errFinalTimeout):
 		return unknownOutcome
 	case code == codes.ResourceExhausted, code == codes.PermissionDenied, code == codes.Unauthenticated,
 		errors.Is(err, rpctypes.ErrGRPCUserEmpty), errors.Is(err, rpctypes.ErrGRPCAuthOldRevision):
