@@ -3,6 +3,7 @@ package compatibility_test
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -24,6 +26,7 @@ import (
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/state"
@@ -63,6 +66,8 @@ func TestGenerateFixture(t *testing.T) {
 	require.NoError(t, os.Mkdir(g.directory, 0o750))
 	settings := command.DefaultSettings()
 	settings.HistoryRetention, settings.DeferredDeletionKeys = time.Hour, deferredDeletionKeys
+	settings.PrefixQuotas = settings.PrefixQuotas.Update(map[string]int64{"checkpointed/": 1 << 30, "logged/": 1 << 30})
+	settings.UserRates = settings.UserRates.Update(map[string]int64{"logged": 1000})
 	g.cluster = testcluster.Start(t, testcluster.Options{MemberCount: 1, SegmentSize: 16, Settings: settings})
 	g.reader = newBucketReader(t, g.cluster.Store)
 	anonymous := g.cluster.NewClient()
@@ -116,6 +121,7 @@ func (g *generator) sendCommands(prefix string, follower *state.Machine) clientv
 	}
 	updateSettings(g.t, g.root, &adminpb.Settings{QuotaBytes: new(int64(len(prefix)) << 30)})
 	leaseID := g.sendLeaseCommands(prefix)
+	g.withdrawLockCall(prefix+"/lock", leaseID)
 	g.reader.waitForDeletions(follower)
 	g.deleteNewKeys(prefix+"/finished/", 20, leaseID)
 	require.True(g.t, g.reader.waitForDeletions(follower)[command.KindDeletionStep], "the deletion of %s/finished/ was not deferred", prefix)
@@ -194,11 +200,24 @@ func (g *generator) sendLeaseCommands(prefix string) clientv3.LeaseID {
 	return remainingID
 }
 
+// withdrawLockCall lets a Lock call time out. An earlier put of its key keeps the key, and so the record of the withdrawal.
+func (g *generator) withdrawLockCall(name string, leaseID clientv3.LeaseID) {
+	t := g.t
+	testassert.RequireOK(g.root.Put(t.Context(), name+"/owner", ""))(t)
+	testassert.RequireOK(g.root.Put(t.Context(), fmt.Sprintf("%s/%x", name, leaseID), "", clientv3.WithLease(leaseID)))(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := concurrencypb.NewLockClient(g.root.ActiveConnection()).Lock(ctx, &concurrencypb.LockRequest{Name: []byte(name), Lease: int64(leaseID)})
+	require.Error(t, err)
+}
+
 // truncateLog renews a lease, which adds no history, until the present log is deleted.
 func (g *generator) truncateLog(id clientv3.LeaseID) {
 	t, ctx, reader := g.t, g.t.Context(), g.reader
 	listLog := func() []objectstore.ObjectInfo {
-		return testassert.RequireOK(reader.store.List(ctx, log.KeyPrefix, 0))(t)
+		// The pin of a killed process keeps the tombstones of its segment.
+		isTombstone := func(object objectstore.ObjectInfo) bool { return object.Size == 0 }
+		return slices.DeleteFunc(testassert.RequireOK(reader.store.List(ctx, log.KeyPrefix, 0))(t), isTombstone)
 	}
 	objects := listLog()
 	testassert.WaitUntil(t, "the log is truncated", func() bool {
@@ -244,6 +263,7 @@ func (g *generator) recordFinalState() {
 	for kind := command.KindPut; kind <= command.KindDeletionStep; kind++ {
 		require.True(g.t, kinds[kind], "the log above the newest checkpoint has no %v command", kind)
 	}
+	require.True(g.t, kinds[command.KindWithdrawal], "the log above the newest checkpoint has no withdrawal")
 	require.True(g.t, machine.Store().HasPendingDeletions(), "the log does not end with an unfinished deletion")
 	g.InterruptedCheckpointID = machine.Catalog().Pending.ID
 	require.Equal(g.t, []string{fmt.Sprintf("checkpoints/data/%020d/progress.json", g.InterruptedCheckpointID)}, g.reader.listProgressKeys())

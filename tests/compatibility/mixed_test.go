@@ -1,7 +1,6 @@
 package compatibility_test
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -12,8 +11,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
@@ -32,30 +29,6 @@ var (
 	mixedSeed       = flag.Uint64("mixed-seed", 1, "seed of TestReleasesAgreeOnRandomRequests")
 	mixedRoundCount = flag.Int("mixed-rounds", 8, "number of rounds of requests in TestReleasesAgreeOnRandomRequests")
 )
-
-// sendCommand sends c as a client's request. It sends nothing if c is no KV or lease request.
-func sendCommand(ctx context.Context, connection *grpc.ClientConn, c command.Command) (err error) {
-	if c.RequestID != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, "tailrace-request-id", c.RequestID)
-	}
-	kv, leases, option := pb.NewKVClient(connection), pb.NewLeaseClient(connection), grpc.MaxCallRecvMsgSize(1<<30)
-	switch c.Kind() {
-	case command.KindPut:
-		_, err = kv.Put(ctx, c.Put, option)
-	case command.KindDeleteRange:
-		_, err = kv.DeleteRange(ctx, c.DeleteRange, option)
-	case command.KindTxn:
-		_, err = kv.Txn(ctx, c.Txn, option)
-	case command.KindCompact:
-		_, err = kv.Compact(ctx, c.Compact)
-	case command.KindLeaseGrant:
-		_, err = leases.LeaseGrant(ctx, c.LeaseGrant)
-	case command.KindLeaseRevoke:
-		_, err = leases.LeaseRevoke(ctx, c.LeaseRevoke)
-	default:
-	}
-	return err
-}
 
 // drawMixedRound returns random commands over the keys "a" to "h", with values that exceed the
 // size of a stored response together, and enough keys between them for a deferred deletion.
@@ -108,9 +81,9 @@ func TestReleasesAgreeOnRandomRequests(t *testing.T) {
 			first := g.IntN(2)
 			requests.Go(func() error {
 				// Many requests are refused. Only the agreement of the members matters.
-				_ = sendCommand(ctx, clients[first].ActiveConnection(), drawn)
+				_, _ = sendCommand(ctx, clients[first].ActiveConnection(), drawn)
 				if drawn.RequestID != "" {
-					_ = sendCommand(ctx, clients[1-first].ActiveConnection(), drawn)
+					_, _ = sendCommand(ctx, clients[1-first].ActiveConnection(), drawn)
 				}
 				return nil
 			})
@@ -121,18 +94,23 @@ func TestReleasesAgreeOnRandomRequests(t *testing.T) {
 		expected := testassert.RequireOK(clients[0].HashKV(ctx, c.Members[0].Endpoint(), g.Revision))(t)
 		require.Equal(t, expected.Hash, testassert.RequireOK(clients[1].HashKV(ctx, upgraded.Endpoint(), g.Revision))(t).Hash)
 	}
+	requireEqualHashes(t, c, uint64(*mixedRoundCount))
+}
+
+// requireEqualHashes stops both members, and compares their hashes, above minPosition, with those of a replay.
+func requireEqualHashes(t *testing.T, c *testcluster.Cluster, minPosition uint64) {
 	for _, member := range c.Members {
 		member.Stop()
 		require.NotContains(t, member.ReadLog(), "state hash")
 	}
 	reader := newBucketReader(t, c.Store)
 	store := retry.Store{Scheduler: scheduler.System{}, Store: reader.store, Logger: slog.New(slog.DiscardHandler), Timeout: time.Minute}
-	records := testassert.RequireOK(registry.ReadRecords(ctx, store))(t)
+	records := testassert.RequireOK(registry.ReadRecords(t.Context(), store))(t)
 	require.Len(t, records, 2)
 	hashes := reader.replayHashes(max(records[0].AppliedPosition, records[1].AppliedPosition))
 	for _, record := range records {
-		require.Greater(t, record.AppliedPosition, uint64(*mixedRoundCount))
+		require.Greater(t, record.AppliedPosition, minPosition)
 		require.Equal(t, hashes[record.AppliedPosition], record.Hash, "%s at position %d", record.Name, record.AppliedPosition)
 	}
-	t.Logf("revision %d, positions %d and %d", g.Revision, records[0].AppliedPosition, records[1].AppliedPosition)
+	t.Logf("positions %d and %d", records[0].AppliedPosition, records[1].AppliedPosition)
 }

@@ -1,24 +1,33 @@
 package faults
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/historycheck"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
-// TestRollingUpgrade replaces the members of the previous release one at a time, and
+// TestRollingUpgrade replaces the members of an earlier release one at a time, and
 // then raises the feature version, while a recorded workload runs and the log is truncated.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, UsePreviousRelease: true}, 250, historycheck.Keys, historycheck.Locks)
+	for _, release := range []string{testtool.PreviousRelease, testtool.FeatureVersion3Release} {
+		t.Run(release, func(t *testing.T) { runRollingUpgrade(t, release) })
+	}
+}
+
+func runRollingUpgrade(t *testing.T, release string) {
+	t.Parallel()
+	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, UsePreviousRelease: true, Release: release}, 250, historycheck.Keys, historycheck.Locks)
 	defer f.checkHistory()
 	raiseFeatureVersion := func() ([]byte, error) {
-		return testcluster.NewCommand(t, waitTimeout, "settings", "--endpoints", f.Members[0].Endpoint(), "--feature-version", "3").CombinedOutput()
+		return testcluster.NewCommand(t, waitTimeout, "settings", "--endpoints", f.Members[0].Endpoint(), "--feature-version", strconv.Itoa(command.FeatureVersion)).CombinedOutput()
 	}
 	// Each restore may read a checkpoint and a log that the other release wrote.
 	wipeAndRestore := func(target *member) {

@@ -49,6 +49,8 @@ type Options struct {
 	// UsePreviousRelease initialises the store with testtool.PreviousRelease, with that
 	// release's default settings, and starts members with it. See Member.Upgrade.
 	UsePreviousRelease bool
+	// Release, if set, replaces testtool.PreviousRelease in UsePreviousRelease.
+	Release string
 }
 
 // NewReferenceFaults returns the store of the reference load: 20-80 ms, and 1
@@ -76,7 +78,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	executable := testtool.BuildTailrace(t)
 	if options.UsePreviousRelease {
-		executable = testtool.BuildPreviousRelease(t)
+		executable = testtool.BuildRelease(t, cmp.Or(options.Release, testtool.PreviousRelease))
 	}
 	store := options.InitializedStore
 	if store == nil {
@@ -116,6 +118,9 @@ func initializeStore(t testing.TB, store *teststore.Server, executable string, o
 	require.Zero(t, options.Settings, "Options.UsePreviousRelease excludes Options.Settings")
 	initialization := exec.CommandContext(t.Context(), executable,
 		"init", "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint, "--segment-size", strconv.FormatUint(segmentSize, 10))
+	if options.Release == testtool.FeatureVersion3Release {
+		initialization.Args = append(initialization.Args, "--recovery-window", "0") // As in command.DefaultSettings.
+	}
 	initialization.Env = devcluster.BuildEnvironment(devcluster.AccessKey)
 	output, err := initialization.CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -15,14 +15,22 @@ const (
 	// PreviousRelease is the release from which members upgrade to this build.
 	PreviousRelease       = "0.1.2"
 	previousReleaseCommit = "cc6ec30dd94cea476e4bf5b0f7b49b7cdf6b8ed9"
+	// FeatureVersion3Release is the release that defines feature version 3. Members upgrade from it too.
+	FeatureVersion3Release = "0.2"
 )
 
-var buildPreviousRelease = sync.OnceValues(func() (string, error) {
-	root, err := findModuleRoot()
-	if err != nil {
-		return "", err
-	}
-	executable := filepath.Join(root, ".tools", "tailrace-"+PreviousRelease, "tailrace")
+var releaseCommits = map[string]string{
+	PreviousRelease:        previousReleaseCommit,
+	FeatureVersion3Release: "04ffa0f5ad071ae0f7232ac99bab2aae7fb1ab78",
+}
+
+// releaseMutex lets one test of a process extract a release, and the others find its binary.
+var releaseMutex sync.Mutex
+
+func buildRelease(root, release string) (string, error) {
+	releaseMutex.Lock()
+	defer releaseMutex.Unlock()
+	executable := filepath.Join(root, ".tools", "tailrace-"+release, "tailrace")
 	if _, err := os.Stat(executable); err == nil {
 		return executable, nil
 	}
@@ -33,7 +41,7 @@ var buildPreviousRelease = sync.OnceValues(func() (string, error) {
 	defer os.RemoveAll(sourceDirectory)
 	archive := filepath.Join(sourceDirectory, "source.tar")
 	for _, arguments := range [][]string{
-		{"git", "-C", root, "archive", "--output", archive, previousReleaseCommit},
+		{"git", "-C", root, "archive", "--output", archive, releaseCommits[release]},
 		{"tar", "-C", sourceDirectory, "-xf", archive},
 	} {
 		if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
@@ -41,19 +49,26 @@ var buildPreviousRelease = sync.OnceValues(func() (string, error) {
 		}
 	}
 	return executable, installLocked(sourceDirectory, executable, "./cmd/tailrace", true)
-})
+}
 
-// BuildPreviousRelease returns the path of the tailrace binary of PreviousRelease,
-// which it builds from the git history on first use. It skips the test if the
-// source tree has no history, as in a release archive or a shallow clone.
+// BuildPreviousRelease is BuildRelease for PreviousRelease.
 func BuildPreviousRelease(t testing.TB) string {
+	t.Helper()
+	return BuildRelease(t, PreviousRelease)
+}
+
+// BuildRelease returns the path of the tailrace binary of release, which it builds
+// from the git history on first use. Unless CI is set, it skips the test if the
+// source tree has no history, as in a release archive or a shallow clone.
+func BuildRelease(t testing.TB, release string) string {
 	t.Helper()
 	root, err := findModuleRoot()
 	require.NoError(t, err)
-	if err := exec.Command("git", "-C", root, "cat-file", "-e", previousReleaseCommit+"^{commit}").Run(); err != nil {
-		t.Skipf("the git history lacks commit %s of release %s: %v", previousReleaseCommit, PreviousRelease, err)
+	commit := releaseCommits[release]
+	if err := exec.Command("git", "-C", root, "cat-file", "-e", commit+"^{commit}").Run(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("the git history lacks commit %s of release %s: %v", commit, release, err)
 	}
-	executable, err := buildPreviousRelease()
+	executable, err := buildRelease(root, release)
 	require.NoError(t, err)
 	return executable
 }
