@@ -89,7 +89,7 @@ func (s *Store) NewBatch() (*Batch, error) {
 
 // Put writes a version of key and returns the previous one, or nil. Without
 // withPreviousValue, the result has no value and is valid only until the next Put.
-// The event aliases key and value, so the caller must not modify them.
+// The batch aliases key and value, so the caller must not modify them.
 func (b *Batch) Put(key, value []byte, lease int64, withPreviousValue bool) (*mvccpb.KeyValue, error) {
 	previous, err := b.getVersion(key, b.stats.Revision, !withPreviousValue, nil)
 	if err == nil {

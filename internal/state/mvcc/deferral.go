@@ -38,7 +38,7 @@ func (b *Batch) mayHaveKeys(keys keyRange, minCount int64) bool {
 // figures of Stats change only in AdvanceDeletions.
 //
 // It does nothing and returns zero if end is empty, or fewer than minCount keys are
-// selected. The caller must not modify key or end afterwards.
+// selected.
 func (b *Batch) DeleteRangeDeferred(key, end []byte, minCount int64) (int64, error) {
 	keys := newKeyRange(key, end)
 	if len(end) == 0 || !b.mayHaveKeys(keys, minCount) {
@@ -53,7 +53,7 @@ func (b *Batch) DeleteRangeDeferred(key, end []byte, minCount int64) (int64, err
 		return 0, b.store.fail(err)
 	}
 	previousRevision := b.stats.Revision
-	added := deletion{keys: keys, eventID: b.allocateEvents(uint32(count))}
+	added := deletion{keys: newKeyRange(bytes.Clone(key), bytes.Clone(end)), eventID: b.allocateEvents(uint32(count))}
 	if err := b.clearCounts(keys, previousRevision); err != nil {
 		return 0, b.store.fail(err)
 	}
@@ -113,7 +113,7 @@ func (b *Batch) addDeletion(added deletion, count int64, key, end []byte) {
 	b.store.counter.eventCount += int(count)
 	b.stats.KeyCount -= count
 	b.deletions, b.queue = append(slices.Clip(b.deletions), added), append(slices.Clip(b.queue), added)
-	b.events = append(b.events, Event{
+	b.appendEvent(Event{
 		Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: key, ModRevision: added.revision}, RangeEnd: end,
 		previous: version{subrevision: added.subrevision, lease: added.lease},
 	})

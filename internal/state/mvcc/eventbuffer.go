@@ -44,6 +44,19 @@ func (b *eventBuffer) recordEvent(key []byte, current, previous *version) {
 	if len(b.events) == cap(b.events) {
 		b.ReserveEvents(len(b.events)) // append grows a large slice by only a quarter.
 	}
+	b.appendEvent(event)
+}
+
+// appendEvent copies the keys and values of event, which may be slices of a whole decompressed
+// batch. Otherwise the event would keep far more memory than its Size.
+func (b *eventBuffer) appendEvent(event Event) {
+	buffer := make([]byte, 0, event.Size())
+	for _, field := range [...]*[]byte{&event.Kv.Key, &event.Kv.Value, &event.RangeEnd, &event.previous.value} {
+		if start := len(buffer); *field != nil {
+			buffer = append(buffer, *field...)
+			*field = slices.Clip(buffer[start:])
+		}
+	}
 	b.events = append(b.events, event)
 }
 
