@@ -217,13 +217,8 @@ func (c asyncCall) resumeAfter(pending replica.Pending, next continuation) {
 
 func (w *waitingCalls) runBatch(ctx context.Context, controller *admission.Controller, pending replica.Pending, batch *callBatch) {
 	batch.results, batch.err = pending.Wait(ctx)
-	if batch.err == nil {
+	if batch.err = convertCancellation(batch.err); batch.err == nil {
 		w.stall.recordSuccess()
-	} else if errors.Is(batch.err, context.Canceled) {
-		// clientv3 repeats even a write after a cancellation that it did not cause.
-		batch.err = rpctypes.ErrGRPCStopped
-	}
-	if batch.err == nil {
 		batch.stages, batch.hasStages = replica.MeasureStages(pending)
 	}
 	w.mutex.Lock()
@@ -237,6 +232,14 @@ func (w *waitingCalls) runBatch(ctx context.Context, controller *admission.Contr
 	if stages := &batch.stages; batch.hasStages && !stages.IsBarrier {
 		controller.RecordCommit(stages.Gather + stages.Store + stages.Apply + time.Since(batch.releasedAt))
 	}
+}
+
+// convertCancellation exists because clientv3 repeats even a write after a cancellation that it did not cause.
+func convertCancellation(err error) error {
+	if errors.Is(err, context.Canceled) {
+		return rpctypes.ErrGRPCStopped
+	}
+	return err
 }
 
 // callBatch is the calls that one outcome releases.

@@ -59,6 +59,11 @@ func proposeCommand[Response response](ctx context.Context, s *Server, proposal 
 	return runAsyncCall[Response](markAdmitted(ctx), s, startCommand, &proposal)
 }
 
+// finish ends every write that has passed admission, so its command may be in the log.
+func (w *asyncWrite) finish(result response, err error) {
+	w.asyncCall.finish(result, convertCancellation(err))
+}
+
 func (w *asyncWrite) run() error {
 	if identity, err := w.server.authorizeLocally(w.Context, (*auth.State).CheckAuthenticated); err == nil {
 		return w.propose(identity)
