@@ -35,7 +35,8 @@ var errNoStreamMemory = status.Error(codes.Unavailable,
 
 // runRead calls read with a rising maxBytes until the response fits, because its size is
 // unknown until the read has run. Each attempt waits for its connection's share of the memory
-// for responses. The state shares the processors between long reads.
+// for responses. The state shares the processors between long reads. A call that already holds
+// such memory must not call it: enough of those calls would wait for each other forever.
 func runRead(ctx context.Context, read func(maxBytes int64) error) error {
 	account, copyCount := &budget.GetClient(ctx).Responses, int64(grpcCopyCount)
 	if ctx.Value(connectionKey{}) != nil {
@@ -70,22 +71,31 @@ func (s *Server) canReadWithoutReservation(ctx context.Context, key []byte) bool
 	return budget.GetClient(ctx).Responses.IsWithinShare() && !s.state.Store().IsValueLarge(key, smallResponseBytes)
 }
 
-// runChunkedCall runs a short call that streams its response.
+// runChunkedCall runs a short call that streams its response. It reserves no memory, because
+// the call has yet to wait for its request and its barrier.
 func (s *Server) runChunkedCall(ctx context.Context, run func(context.Context) error) error {
-	return s.runReservedCall(ctx, chunkBytes, run)
-}
-
-// runReservedCall is runChunkedCall for a call that holds byteCount bytes.
-func (s *Server) runReservedCall(ctx context.Context, byteCount int64, run func(context.Context) error) error {
 	if err := s.waitForRate(ctx); err != nil {
 		return err
 	}
-	return s.runShortCall(ctx, admission.StoreSlots, func(ctx context.Context) error {
-		account := &budget.GetClient(ctx).Responses
-		if err := account.Reserve(ctx, byteCount); err != nil {
-			return err
-		}
-		defer account.Release(byteCount)
-		return run(ctx)
-	})
+	return s.runShortCall(ctx, admission.StoreSlots, run)
+}
+
+// runStreamedRead runs an authorized read that holds about byteCount bytes for as long as its
+// client takes to receive it. Such reads share a part of the memory for responses.
+func runStreamedRead(ctx context.Context, byteCount int64, read func() error) error {
+	account := &budget.GetClient(ctx).StreamedReads
+	return runReserved(ctx, account, min(byteCount, account.GetCapacity()/2), read)
+}
+
+// runChunkedRead is runStreamedRead for a read that reserves nothing itself.
+func runChunkedRead(ctx context.Context, byteCount int64, read func() error) error {
+	return runStreamedRead(ctx, byteCount, func() error { return runReserved(ctx, &budget.GetClient(ctx).Responses, byteCount, read) })
+}
+
+func runReserved(ctx context.Context, account *budget.Account, byteCount int64, run func() error) error {
+	if err := account.Reserve(ctx, byteCount); err != nil {
+		return err
+	}
+	defer account.Release(byteCount)
+	return run()
 }

@@ -53,10 +53,8 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 	for index, stream := range wrapped.Streams {
 		handler, run := stream.Handler, r.runLongCall
 		switch "/" + description.ServiceName + "/" + stream.StreamName {
-		case pb.KV_RangeStream_FullMethodName:
+		case pb.KV_RangeStream_FullMethodName, pb.Maintenance_Snapshot_FullMethodName:
 			run = r.runChunkedCall
-		case pb.Maintenance_Snapshot_FullMethodName:
-			run = r.runSnapshotCall
 		case pb.Watch_Watch_FullMethodName:
 			handler = r.guardWatch(handler)
 		}

@@ -14,6 +14,8 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/api/watch"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
 // The codes and texts are etcd's.
@@ -96,21 +98,25 @@ func (s *electionService) readLeader(ctx context.Context, tracker *candidateTrac
 	if err != nil {
 		return nil, err
 	}
-	// The tracker may lag behind the current revision, but a leader remains one while its key exists.
-	var response *pb.RangeResponse
-	if leader != (candidate{}) {
-		if response, err = s.readCandidates(ctx, &pb.RangeRequest{Key: []byte(leader.key), Revision: revision}); err != nil {
-			return nil, err
+	// Both reads share one reservation.
+	read := func(machine *state.Machine, ctx context.Context, identity auth.Identity, scan *pb.RangeRequest, maxBytes int64) (*pb.RangeResponse, error) {
+		// The tracker may lag behind the current revision, but a leader remains one while its key exists.
+		if leader != (candidate{}) {
+			response, err := machine.RangeContext(ctx, identity, &pb.RangeRequest{Key: []byte(leader.key), Revision: revision}, maxBytes)
+			if err != nil || len(response.Kvs) > 0 && response.Kvs[0].CreateRevision == leader.createRevision {
+				return response, err
+			}
 		}
+		response, err := machine.RangeContext(ctx, identity, scan, maxBytes)
+		s.candidates.examinedCount.Add(response.GetCount())
+		return response, err
 	}
-	if len(response.GetKvs()) == 0 || response.Kvs[0].CreateRevision != leader.createRevision {
-		if response, err = s.readCandidates(ctx, &pb.RangeRequest{
-			Key: tracker.keys.Key, RangeEnd: tracker.keys.End, Revision: revision,
-			SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
-		}); err != nil {
-			return nil, err
-		}
-		s.candidates.examinedCount.Add(response.Count)
+	response, err := readState(ctx, s.Server, &pb.RangeRequest{
+		Key: tracker.keys.Key, RangeEnd: tracker.keys.End, Revision: revision,
+		SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
+	}, true, read)
+	if err != nil {
+		return nil, err
 	}
 	result := &concurrencypb.LeaderResponse{Header: s.newHeader(cmp.Or(revision, response.Header.Revision))}
 	if len(response.Kvs) > 0 {

@@ -33,21 +33,25 @@ func (s *kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStre
 	// A sort target without an order is valid in etcd. Sorting needs the whole range, which then forms one chunk.
 	if !command.IsKeyOrdered(request) {
 		return s.confirmFutureRevision(stream.Context(), func() error {
-			sorted, err := executeRead(stream.Context(), s.Server, identity, request, (*state.Machine).RangeContext)
-			if err != nil {
-				return err
-			}
-			return stream.Send(&pb.RangeStreamResponse{RangeResponse: sorted})
+			return runStreamedRead(stream.Context(), chunkBytes, func() error {
+				sorted, err := executeRead(stream.Context(), s.Server, identity, request, (*state.Machine).RangeContext)
+				if err != nil {
+					return err
+				}
+				return stream.Send(&pb.RangeStreamResponse{RangeResponse: sorted})
+			})
 		})
 	}
 	// Only the first chunk can have a future revision, so a second attempt repeats nothing.
 	return s.confirmFutureRevision(stream.Context(), func() error {
-		return s.state.RangeStreamContext(s.withScanTurns(stream.Context()), identity, request, func(chunk *pb.RangeResponse) error {
-			meter.Pay(stream.Context(), getResponseCost(chunk))
-			if chunk.Header != nil {
-				s.completeHeader(chunk.Header)
-			}
-			return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
+		return runChunkedRead(stream.Context(), chunkBytes, func() error {
+			return s.state.RangeStreamContext(s.withScanTurns(stream.Context()), identity, request, func(chunk *pb.RangeResponse) error {
+				meter.Pay(stream.Context(), getResponseCost(chunk))
+				if chunk.Header != nil {
+					s.completeHeader(chunk.Header)
+				}
+				return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
+			})
 		})
 	})
 }

@@ -18,10 +18,10 @@ const maxSnapshotBlobBytes = 256 << 10
 // snapshotLeaseBytes is the memory of one lease in the summary of a backup, decoded and encoded.
 const snapshotLeaseBytes = 96
 
-// runSnapshotCall also reserves memory for the leases, which a backup lists at once.
-func (s *Server) runSnapshotCall(ctx context.Context, run func(context.Context) error) error {
+// runSnapshotRead also reserves memory for the leases, which a backup lists at once.
+func (s *Server) runSnapshotRead(ctx context.Context, read func() error) error {
 	leaseBytes := min(s.state.LeaseCount()*snapshotLeaseBytes, budget.GetClient(ctx).Responses.GetCapacity()/2)
-	return s.runReservedCall(ctx, chunkBytes+leaseBytes, run)
+	return runChunkedRead(ctx, chunkBytes+leaseBytes, read)
 }
 
 // Snapshot streams a backup that includes every write acknowledged before the
@@ -31,6 +31,10 @@ func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenan
 	if err != nil {
 		return err
 	}
+	return s.runSnapshotRead(stream.Context(), func() error { return s.sendSnapshot(identity, stream) })
+}
+
+func (s *maintenanceService) sendSnapshot(identity auth.Identity, stream pb.Maintenance_SnapshotServer) error {
 	contents, err := s.state.ExportPaced(s.withScanTurns(stream.Context()), identity)
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"net/netip"
 	"testing"
 
@@ -19,7 +18,7 @@ func TestSnapshotReservesMemoryForItsLeases(t *testing.T) {
 	require.NoError(t, f.backend.Barrier(t.Context()))
 	clients := budget.NewClients(budget.Unlimited)
 	ctx := budget.WithClient(t.Context(), clients.Admit(netip.Addr{}, func() {}))
-	require.NoError(t, f.server.runSnapshotCall(ctx, func(context.Context) error {
+	require.NoError(t, f.server.runSnapshotRead(ctx, func() error {
 		require.Greater(t, clients.GetStatistics().ResponseBytes, int64(chunkBytes+leaseCount*snapshotLeaseBytes/2))
 		return nil
 	}))

@@ -31,6 +31,7 @@ var Unlimited = ClientLimits{RequestBytes: 1 << 60, StreamBytes: 1 << 60, Respon
 type Clients struct {
 	limits                                ClientLimits
 	requests, streams, responses, reserve *pool
+	streamedReads                         *pool
 	// refusedCount and evictedCount count connections, and resetCount calls.
 	refusedCount, evictedCount, resetCount atomic.Int64
 
@@ -44,6 +45,7 @@ type Clients struct {
 type hostUsage struct {
 	connectionCount                                        int
 	requestBytes, streamBytes, responseBytes, reserveBytes atomic.Int64
+	streamedReadBytes                                      atomic.Int64
 }
 
 func (c *Clients) countConnections(host netip.Addr) int {
@@ -58,7 +60,7 @@ func NewClients(limits ClientLimits) *Clients {
 	c := &Clients{
 		limits: limits, hosts: map[netip.Addr]*hostUsage{},
 		requests: newPool(limits.RequestBytes), streams: newPool(limits.StreamBytes), responses: newPool(limits.ResponseBytes),
-		reserve: newPool(limits.RequestBytes / reserveDivisor),
+		reserve: newPool(limits.RequestBytes / reserveDivisor), streamedReads: newPool(limits.ResponseBytes / 2),
 	}
 	c.requests.prefersSmallCharges = true
 	return c
@@ -69,6 +71,8 @@ type Client struct {
 	Requests, Streams, Responses Account
 	// Reserve is what Resize charges to a call with a Priority when another account is full.
 	Reserve Account
+	// StreamedReads limits the part of Responses that reads hold while their clients receive, so that other reads find memory.
+	StreamedReads Account
 	// LockWaiterCount counts the open Lock and Campaign calls.
 	LockWaiterCount atomic.Int64
 
@@ -109,6 +113,8 @@ func (c *Clients) Admit(host netip.Addr, closeConnection func()) *Client {
 	client.Requests.initialize(c.requests, &usage.requestBytes)
 	client.Streams.initialize(c.streams, &usage.streamBytes)
 	client.Responses.initialize(c.responses, &usage.responseBytes)
+	client.StreamedReads.initialize(c.streamedReads, &usage.streamedReadBytes)
+	client.Responses.part = &client.StreamedReads
 	client.Reserve.initialize(c.reserve, &usage.reserveBytes)
 	client.Reserve.Charge(allowanceBytes) // The connection limit pays for no allowance of this account.
 	client.element = c.connections.PushBack(client)

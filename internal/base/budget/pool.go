@@ -72,6 +72,8 @@ type Account struct {
 	hostBytes *atomic.Int64
 	// turn lets one Reserve at a time wait on the pool.
 	turn chan struct{}
+	// part, unless nil, limits some of the calls that hold this account's memory.
+	part *Account
 }
 
 func (a *Account) initialize(source *pool, hostBytes *atomic.Int64) {
@@ -187,7 +189,9 @@ func (a *Account) GetStallTimeout() time.Duration {
 		return 0
 	case a.pool.getFreeBytes() < a.pool.capacityBytes/2 || a.pool.starvedCount.Load() > 0:
 		return contendedStallTimeout
-	case !a.IsWithinShare():
+	case a.part != nil && a.part.heldBytes.Load() > 0 && a.part.pool.starvedCount.Load() > 0:
+		return contendedStallTimeout
+	case !a.IsWithinShare(), a.part != nil && !a.part.IsWithinShare():
 		return ownStallTimeout
 	}
 	return 0
