@@ -85,7 +85,8 @@ type failoverConn struct {
 	// callCount counts the attempts and streams.
 	callCount atomic.Int64
 	// watchTargets has a member for each watch stream that was ended to balance the load, and is not yet open again.
-	watchTargets chan *memberHealth
+	watchTargets  chan *memberHealth
+	lastWatchMove atomic.Pointer[watchMove]
 
 	mutex sync.Mutex
 	// state is the last one of endpointsharding.
@@ -179,7 +180,7 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	p.conn.callCount.Add(1)
 	member := p.selectMember(selected)
 	if selected.placement != nil {
-		member = selected.placement.placeStream(p, member)
+		member, selected.mayMove = selected.placement.placeStream(p, member), p.conn.newWatchMoveCondition()
 	}
 	if selected.needsDescription && !member.health.isDescribed() {
 		return balancer.PickResult{}, errNoLockFailover
@@ -268,6 +269,7 @@ type selection struct {
 	needsDescription bool
 	// placement is set for a watch stream.
 	placement *watchPlacement
+	mayMove   moveCondition
 
 	// The picker sets these to its choice, and to whether it had one.
 	health         atomic.Pointer[memberHealth]

@@ -42,6 +42,8 @@ type memberHealth struct {
 	// isSilent lasts from a call or probe that only another member answered until this one sends anything.
 	// isUnready lasts from a probe that showed it as lagging or not ready until one shows it as healthy.
 	isSilent, isUnready bool
+	// faultTime is when the member last became silent or unready, having been neither.
+	faultTime time.Time
 	// silenced is closed while isSilent is set. needsProbe asks the monitor to check at once.
 	silenced   chan struct{}
 	needsProbe bool
@@ -49,11 +51,11 @@ type memberHealth struct {
 	skippedCount, trialInterval int
 	triedAt                     time.Time
 	// streams has the function that ends each stream or long call, so that it moves.
-	streams map[*context.CancelCauseFunc]struct{}
+	streams map[*context.CancelCauseFunc]moveCondition
 }
 
 func newMemberHealth() *memberHealth {
-	return &memberHealth{wakeup: make(chan struct{}, 1), silenced: make(chan struct{}), streams: map[*context.CancelCauseFunc]struct{}{}}
+	return &memberHealth{wakeup: make(chan struct{}, 1), silenced: make(chan struct{}), streams: map[*context.CancelCauseFunc]moveCondition{}}
 }
 
 // healthStatus orders members: a lower rank is better.
@@ -76,6 +78,12 @@ const (
 func (h *memberHealth) isSlow() bool {
 	return bits.OnesCount8(uint8(h.lateAttempts)) >= slowLateCount && h.lateAttempts&(1<<recoveryCount-1) != 0 ||
 		bits.OnesCount64(h.lateAttempts) >= chronicLateCount
+}
+
+func (h *memberHealth) recordFault(now time.Time) {
+	if !h.isSilent && !h.isUnready {
+		h.faultTime = now
+	}
 }
 
 func (h *memberHealth) setSilent(isSilent bool) {
@@ -148,6 +156,7 @@ func (h *memberHealth) observeOvertaken(now time.Time, hedgeDelay time.Duration)
 	if h.isSilent || !h.isSlow() || now.Sub(h.heardAt) < hedgeDelay {
 		return
 	}
+	h.recordFault(now)
 	h.setSilent(true)
 	h.needsProbe = true
 	notify(h.wakeup)
@@ -206,6 +215,7 @@ func (h *memberHealth) observeProbe(now time.Time, described description, isHeal
 func (h *memberHealth) observeUnhealthy(now time.Time, isSilent bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.recordFault(now)
 	h.failedAt, h.isUnready = now, h.isUnready || !isSilent
 	h.setSilent(isSilent)
 	h.endStreams()
@@ -215,7 +225,9 @@ func (h *memberHealth) observeUnhealthy(now time.Time, isSilent bool) {
 func (h *memberHealth) observeOtherCluster() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.endStreams()
+	for cancel := range h.streams {
+		(*cancel)(errMemberUnhealthy)
+	}
 	notify(h.wakeup)
 }
 
@@ -229,17 +241,19 @@ func (h *memberHealth) getActivity() (heardAt time.Time, hasStreams bool) {
 
 // endStreams is called only when another member has just answered, so the streams have one to move to.
 func (h *memberHealth) endStreams() {
-	for cancel := range h.streams {
-		(*cancel)(errMemberUnhealthy)
+	for cancel, mayMove := range h.streams {
+		if mayMove == nil || mayMove(h.faultTime) {
+			(*cancel)(errMemberUnhealthy)
+			delete(h.streams, cancel)
+		}
 	}
-	clear(h.streams)
 }
 
 // addStream makes endStreams call cancel, until ctx ends or remove is called.
-func (h *memberHealth) addStream(ctx context.Context, cancel context.CancelCauseFunc) (remove func()) {
+func (h *memberHealth) addStream(ctx context.Context, cancel context.CancelCauseFunc, mayMove moveCondition) (remove func()) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.streams[&cancel] = struct{}{}; len(h.streams) == 1 {
+	if h.streams[&cancel] = mayMove; len(h.streams) == 1 {
 		notify(h.wakeup)
 	}
 	remove = func() {

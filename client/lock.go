@@ -46,6 +46,7 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 		attempt := lockAttempt{cmp.Or(nextID, id.String()), time.Now()}
 		attempts = slices.DeleteFunc(attempts, func(earlier lockAttempt) bool { return time.Since(earlier.startTime) > lockAttemptLifetime })
 		attemptCtx := setMetadata(ctx, LockAttemptsKey, joinAttemptIDs(append(attempts, attempt)))
+		selected.mayMove = newLockMoveCondition(len(attempts))
 		member, err := invokeMovable(attemptCtx, selected, response, send)
 		outcome := classifyWriteOutcome(err)
 		if outcome == finalOutcome || outcome == unknownOutcome && hasEnded(ctx) {
@@ -66,8 +67,8 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 			}
 			attempts, selected = append(attempts, attempt), &selection{avoided: member, needsDescription: true}
 		}
-		// A call can wait for days, so only failures in quick succession count.
-		if time.Since(attempt.startTime) > exclusionPeriod {
+		// A call can wait for days, so only failures in quick succession count, and no moves.
+		if time.Since(attempt.startTime) > exclusionPeriod || errors.Is(err, errMemberUnhealthy) {
 			failureCount = 1
 		}
 		if failureCount >= p.maxAttempts || len(attempts) >= maxLockAttempts {

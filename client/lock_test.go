@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -25,5 +26,26 @@ func TestLockContinuesInheritedAttemptList(t *testing.T) {
 		ids := strings.Split(values[0], ",")
 		require.Len(t, ids, 3)
 		require.Equal(t, []string{"first", "second"}, ids[:2])
+	})
+}
+
+func TestLockSurvivesRepeatedShortFaults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedCluster(t, true)
+		result := startLock(t.Context(), conn)
+		member := (<-calls).member
+		for range 40 {
+			member.isSilent.Store(true)
+			time.Sleep(450 * time.Millisecond)
+			member.isSilent.Store(false)
+			time.Sleep(2 * time.Second)
+			require.Empty(t, result)
+			if len(calls) > 0 {
+				member = (<-calls).member
+			}
+		}
+		member.isSilent.Store(true)
+		time.Sleep(2 * time.Second)
+		require.Len(t, calls, 1, "the call still leaves a member with a longer fault")
 	})
 }

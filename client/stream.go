@@ -22,7 +22,7 @@ func newMovableContext(parent context.Context, selected *selection) (context.Con
 	removeStream := func() {}
 	selected.picked = func(health *memberHealth) {
 		removeStream() // gRPC picks again if the connection has not taken the call.
-		removeStream = health.addStream(ctx, cancel)
+		removeStream = health.addStream(ctx, cancel, selected.mayMove)
 	}
 	return ctx, cancel
 }

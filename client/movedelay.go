@@ -1,0 +1,55 @@
+package client
+
+import "time"
+
+const (
+	// repeatedFaultWindow is how soon after a move a fault counts as a repetition of the previous one.
+	repeatedFaultWindow = 2 * time.Second
+	maxWatchMoveDelay   = 5 * time.Minute
+	// promptLockMoveCount moves of a Lock or Campaign call have no delay.
+	promptLockMoveCount = 3
+)
+
+// moveCondition decides whether a stream or long call leaves a member that has been unhealthy since faultTime.
+// It is asked again at each check of the member. A nil condition always holds.
+type moveCondition func(faultTime time.Time) bool
+
+// newLockMoveCondition doubles the delay with each listed attempt, so that short faults never fill the list.
+func newLockMoveCondition(attemptCount int) moveCondition {
+	if attemptCount < promptLockMoveCount {
+		return nil
+	}
+	return func(faultTime time.Time) bool {
+		return attemptCount < maxLockAttempts-1 && time.Since(faultTime) >= streamSilenceTimeout<<(attemptCount-promptLockMoveCount)
+	}
+}
+
+// watchMove passes a delay from a watch stream that has left its member to the streams that open next.
+type watchMove struct {
+	time      time.Time
+	nextDelay time.Duration
+}
+
+// newWatchMoveCondition doubles the delay while streams meet a fault right after each move. Probes wait behind
+// a large response on a slow link, and without a delay the stream would request it from one member after another.
+func (c *failoverConn) newWatchMoveCondition() moveCondition {
+	interval, openTime := c.config.Load().ProbeInterval, time.Now()
+	var delay time.Duration
+	if last := c.lastWatchMove.Load(); last != nil && openTime.Sub(last.time) < repeatedFaultWindow {
+		delay = last.nextDelay
+	}
+	return func(faultTime time.Time) bool {
+		if faultTime.Sub(openTime) > repeatedFaultWindow+2*interval+delay {
+			return true
+		}
+		if min(time.Since(faultTime), time.Since(openTime)) < delay {
+			return false
+		}
+		// A stream with a short delay must not undo the longer one of another stream that has just moved.
+		next := min(max(2*delay, interval), maxWatchMoveDelay)
+		if last := c.lastWatchMove.Load(); last == nil || last.nextDelay <= next || time.Since(last.time) >= repeatedFaultWindow {
+			c.lastWatchMove.Store(&watchMove{time.Now(), next})
+		}
+		return true
+	}
+}
