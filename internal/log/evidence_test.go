@@ -101,3 +101,13 @@ func TestLostRaceForOldEntryDoesNotRenewTailCheck(t *testing.T) {
 	p.decide(s, Entry{Position: 1, ClaimantID: 2})
 	require.Zero(t, p.tail.seenAt)
 }
+
+func TestSelfTestFindsOverwritesBehindRateLimit(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.bucket.Preset, c.bucket.IgnoresCreateOnly = "r2", true
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.sleep(ctx, 40*time.Second)
+	})
+	require.ErrorContains(t, c.members[0].runErr, "was overwritten by a create-only PUT")
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -15,6 +16,8 @@ const (
 	selfTestKeyPrefix  = "selftest/"
 	selfTestKeyCount   = 3
 	selfTestRacerCount = 4
+	// keyWriteInterval outlasts R2's limit of one write a second for each key, which precedes its check of the condition.
+	keyWriteInterval = 1200 * time.Millisecond
 )
 
 // ErrCreateOnlyViolated reports a store on which the log would lose writes.
@@ -161,10 +164,18 @@ func FormatSelfTestKey(name string) string { return selfTestKeyPrefix + name }
 // repeat. It sends two create-only PUTs of key, which no other request may ever
 // have used, and returns *ContradictionError if both succeed. Any other error
 // says nothing of the store's safety. The caller deletes key.
-func CheckOverwriteRefused(ctx context.Context, store Store, key string) error {
+func CheckOverwriteRefused(ctx context.Context, store Store, key string, sleep func(context.Context, time.Duration) error) error {
 	if err := store.Create(ctx, key, []byte("first")); err != nil {
 		return err
 	}
+	err := attemptOverwrite(ctx, store, key)
+	if errors.Is(err, ErrConflict) && sleep(ctx, keyWriteInterval) == nil {
+		return attemptOverwrite(ctx, store, key)
+	}
+	return err
+}
+
+func attemptOverwrite(ctx context.Context, store Store, key string) error {
 	switch err := store.Create(ctx, key, []byte("second")); {
 	case err == nil:
 		return &ContradictionError{Key: key, Evidence: "was overwritten by a create-only PUT, so the store no longer enforces If-None-Match (has versioning been enabled?)"}
