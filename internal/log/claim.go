@@ -178,10 +178,11 @@ func (p *protocol) handleClaimResult(result claimResult) {
 	}
 	s.claims.inFlightCount--
 	switch {
-	case result.err == nil && p.mayFollowTruncation(s):
-		p.confirm(s, confirmation{accept: func(s *slot) { p.acceptWin(s, result.entry) }})
 	case result.err == nil:
-		p.acceptWin(s, result.entry)
+		p.acceptResponse(s, distantPast, func(s *slot) {
+			p.decide(s, result.entry)
+			p.announce(result.entry)
+		})
 	case errors.Is(result.err, objectstore.ErrExists):
 		// The object may be this member's own, from an attempt with an unknown outcome.
 		p.markOccupied(s, 0)
@@ -189,11 +190,6 @@ func (p *protocol) handleClaimResult(result claimResult) {
 			p.markLost(s)
 		}
 	}
-}
-
-func (p *protocol) acceptWin(s *slot, entry Entry) {
-	p.decide(s, entry)
-	p.announce(entry)
 }
 
 // markLost has the batches that target s move to another position.

@@ -3,6 +3,7 @@ package log
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -93,6 +94,9 @@ type Config struct {
 	// CheckIdentity returns nil if a fresh read shows that the prefix still belongs to
 	// ClusterID. It retries until ctx ends. Without it, a stray entry stops the log.
 	CheckIdentity func(ctx context.Context) error
+	// WaitForIdentity, if set, returns nil once a read that was sent at or after
+	// since has shown the same. It retries until ctx ends. Store.Create must include such a check.
+	WaitForIdentity func(ctx context.Context, since time.Duration) error
 	// OnDamage, if set, is told that an entry which this member has passed is
 	// missing or undecodable in the store. The log continues, and may report the
 	// position again. It does not block.

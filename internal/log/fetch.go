@@ -198,7 +198,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		}
 	case result.err != nil:
 	case result.isPrefixOnly:
-		p.handleObjectPrefix(s, result.body)
+		if s.isUnidentified() {
+			p.acceptResponse(s, p.now, func(s *slot) { p.handleObjectPrefix(s, result.body) })
+		}
 	case len(result.body) == 0:
 		p.failure = &TombstoneError{Position: s.position}
 	case result.decodeError != nil:
@@ -206,10 +208,8 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		if s.decodeFailureCount++; s.decodeFailureCount >= maxDecodeFailures {
 			p.failure = describeUndecodableObject(s.position, result.decodeError)
 		}
-	case p.mayFollowTruncation(s):
-		p.confirm(s, confirmation{accept: func(s *slot) { p.acceptFetchedEntry(s, result) }})
 	default:
-		p.acceptFetchedEntry(s, result)
+		p.acceptResponse(s, p.findLastWriteTime(result.entry), func(s *slot) { p.acceptFetchedEntry(s, result) })
 	}
 }
 

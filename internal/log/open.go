@@ -122,7 +122,7 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 
 // cutBatch pools open, which is also a barrier token for the reads that wait.
 func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
-	batch := &pooledBatch{target: target, createdAt: open.createdAt, isOwn: true, sentAt: p.now}
+	batch := &pooledBatch{target: target, createdAt: open.createdAt, isOwn: true, cutAt: p.now, sentAt: p.now}
 	batch.hasOrigin, batch.originID = true, p.group.self.ID
 	batch.barrierEpoch = p.sealEpoch()
 	p.barriers.tokenEpoch = batch.barrierEpoch

@@ -28,7 +28,7 @@ type pooledBatch struct {
 	// The remaining fields are set only for the batches that this member has cut (isOwn),
 	// or has taken from a follower (isAdopted).
 	isOwn, isAdopted bool
-	sentAt           time.Duration
+	cutAt, sentAt    time.Duration
 	submissionCount  int
 	barrierEpoch     uint64
 }

@@ -91,6 +91,8 @@ type protocol struct {
 	logger    *slog.Logger
 	random    *rand.Rand
 	intake    *intake
+	// checksIdentity means that Config.WaitForIdentity is set.
+	checksIdentity bool
 	// incarnation distinguishes this Log's batches from all others.
 	incarnation uint64
 	// lastCutSequence belongs to the newest batch with a payload.
@@ -157,6 +159,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		random:          rand.New(source),
 		intake:          intake,
 		incarnation:     incarnation,
+		checksIdentity:  config.WaitForIdentity != nil,
 		committed:       config.Position,
 		occupiedThrough: config.Position,
 		frontier:        config.Position,

@@ -111,6 +111,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		Position: r.machine.Position(), GetLogTime: r.machine.GetLogTime,
 		Apply: r.applyDelivery, Prefetch: r.decoder.prefetch, IsRetired: r.isRetired,
 		ListWitnesses: r.recovery.ListWitnesses, CheckIdentity: r.recovery.CheckIdentity, OnDamage: r.recovery.ReportDamage,
+		WaitForIdentity: r.recovery.WaitForIdentity,
 	})
 	r.writes.measureStages, r.reads.measureStages = r.measureWriteStages, r.measureReadStages
 	r.selectEntryFormat()

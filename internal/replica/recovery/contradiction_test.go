@@ -226,12 +226,6 @@ func TestLostPrefixStopsMembers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithoutCheckpoints(t, 2, func(f *fixture) {
 				writer, idle := f.members[0], f.members[1]
-				// No check of cluster.json from before the deletion is valid when the write arrives.
-				writer.client.Intercept = func(simstore.Operation, string) *simstore.Outcome {
-					return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
-				}
-				f.sleepFor(1500 * time.Millisecond)
-				writer.client.Intercept = nil
 				if f.removeObjects(""); clusterID != 0 {
 					f.setClusterID(clusterID)
 				}

@@ -17,12 +17,14 @@ import (
 )
 
 const (
-	// identityCheckInterval is the age at which an entry repeats the check.
+	// identityCheckInterval is the age at which an entry that was read repeats the check.
 	identityCheckInterval = time.Second
 	// identityCheckLifetime is the age at which an entry also waits for the result.
 	// A busy member never reaches it. journal/contradictions.md has the alternatives.
 	identityCheckLifetime = 1500 * time.Millisecond
-	identityCheckTimeout  = time.Second
+	// identityCheckTimeout only frees the connection, because a slow check is hedged.
+	identityCheckTimeout  = 15 * time.Second
+	minIdentityHedgeDelay = 100 * time.Millisecond
 )
 
 // identityGuard is a store that stops mutations once the prefix no longer belongs
@@ -38,16 +40,16 @@ type identityGuard struct {
 	mutex sync.Mutex
 	// confirmedAt is when the last successful check was sent, and startedAt the last background one.
 	confirmedAt, startedAt time.Duration
-	// finished opens when the last background check has ended.
-	finished scheduler.Latch
+	// answered opens at the next answer to a check.
+	answered scheduler.Latch
 	failure  error
 }
 
 func newIdentityGuard(config Config) *identityGuard {
-	expiredTime := config.Scheduler.Now() - identityCheckLifetime
+	expiredTime := config.Scheduler.Now() - 2*identityCheckLifetime
 	return &identityGuard{
 		Store: config.Store, scheduler: config.Scheduler, clusterID: config.Identity.ClusterID,
-		failed: config.Scheduler.NewSignal(), confirmedAt: expiredTime, startedAt: expiredTime,
+		failed: config.Scheduler.NewSignal(), answered: config.Scheduler.NewLatch(), confirmedAt: expiredTime, startedAt: expiredTime,
 	}
 }
 
@@ -72,6 +74,8 @@ func (g *identityGuard) checkIdentity(ctx context.Context) error {
 		g.failure = &objectstore.ContradictionError{Key: cluster.IdentityKey, Evidence: evidence}
 		g.failed.Notify()
 	}
+	g.answered.Open()
+	g.answered = g.scheduler.NewLatch()
 	return nil
 }
 
@@ -102,25 +106,41 @@ func (g *identityGuard) confirmIdentity(ctx context.Context) error {
 	return g.getFailure()
 }
 
-// startCheck starts a check if one is due, and returns its latch if an entry must wait for it.
-func (g *identityGuard) startCheck() scheduler.Latch {
+// startCheck starts a check, unless one was sent at or after since.
+func (g *identityGuard) startCheck(since time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	now := g.scheduler.Now()
-	if now-max(g.confirmedAt, g.startedAt) >= identityCheckInterval {
-		finished := g.scheduler.NewLatch()
-		g.startedAt, g.finished = now, finished
-		g.scheduler.Go(func() {
-			defer finished.Open()
-			ctx, cancel := g.scheduler.WithTimeout(context.Background(), identityCheckTimeout)
-			defer cancel()
-			_ = g.checkIdentity(ctx) // An error is no evidence, and must not stop writes.
-		})
+	if max(g.confirmedAt, g.startedAt) >= since {
+		return
 	}
-	if now-g.confirmedAt < identityCheckLifetime {
-		return nil
+	g.startedAt = g.scheduler.Now()
+	g.scheduler.Go(func() {
+		ctx, cancel := g.scheduler.WithTimeout(context.Background(), identityCheckTimeout)
+		defer cancel()
+		_ = g.checkIdentity(ctx) // An error is no evidence, and waitForCheck repeats the check.
+	})
+}
+
+// waitForCheck returns nil once a check that was sent at or after since has succeeded.
+func (g *identityGuard) waitForCheck(ctx context.Context, since time.Duration) error {
+	g.startCheck(since)
+	for startTime := g.scheduler.Now(); ; {
+		g.mutex.Lock()
+		isConfirmed, failure, answered := g.confirmedAt >= since, g.failure, g.answered
+		g.mutex.Unlock()
+		if isConfirmed || failure != nil {
+			return failure
+		}
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("read %s: %w", cluster.IdentityKey, err)
+		}
+		now := g.scheduler.Now()
+		hedgeDelay := min(max(now-startTime, 2*minIdentityHedgeDelay)/2, identityCheckInterval)
+		g.startCheck(now - hedgeDelay)
+		waitContext, cancel := g.scheduler.WithTimeout(ctx, hedgeDelay/2)
+		_ = answered.Wait(waitContext) // The next iteration checks ctx.
+		cancel()
 	}
-	return g.finished
 }
 
 func (g *identityGuard) Create(ctx context.Context, key string, body []byte) error {
@@ -148,8 +168,8 @@ func (g *identityGuard) Delete(ctx context.Context, keys ...string) error {
 // after a recent check. Peers pass on only entries that they have confirmed in this way.
 type logStore struct{ *identityGuard }
 
-// Create sends a claim together with the check, so that the first write after a
-// pause takes one round trip. The entry may thus become a stray in another cluster's log.
+// Create sends a check beside each claim, and so after the start of every write in it,
+// without another round trip. The entry may thus become a stray in another cluster's log.
 func (s logStore) Create(ctx context.Context, key string, body []byte) error {
 	if !strings.HasPrefix(key, log.KeyPrefix) {
 		return s.identityGuard.Create(ctx, key, body)
@@ -157,11 +177,12 @@ func (s logStore) Create(ctx context.Context, key string, body []byte) error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	finished := s.startCheck()
+	sentAt := s.scheduler.Now()
+	s.startCheck(sentAt)
 	if err := s.Store.Create(ctx, key, body); err != nil {
 		return err
 	}
-	return s.waitForCheck(ctx, finished)
+	return s.waitForCheck(ctx, sentAt)
 }
 
 func (s logStore) Get(ctx context.Context, key string) ([]byte, error) {
@@ -169,7 +190,7 @@ func (s logStore) Get(ctx context.Context, key string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return object, s.waitForCheck(ctx, s.startCheck())
+	return object, s.waitForRecentCheck(ctx)
 }
 
 func (s logStore) GetPrefix(ctx context.Context, key string, maxBytes int) ([]byte, error) {
@@ -177,17 +198,19 @@ func (s logStore) GetPrefix(ctx context.Context, key string, maxBytes int) ([]by
 	if err != nil {
 		return nil, err
 	}
-	return prefix, s.waitForCheck(ctx, s.startCheck())
+	return prefix, s.waitForRecentCheck(ctx)
 }
 
-// waitForCheck takes the result of startCheck.
-func (s logStore) waitForCheck(ctx context.Context, finished scheduler.Latch) error {
-	if finished != nil {
-		if err := finished.Wait(ctx); err != nil {
-			return err
-		}
-	}
-	return s.getFailure()
+// waitForRecentCheck repeats the check early, so that a busy member does not wait.
+func (s logStore) waitForRecentCheck(ctx context.Context) error {
+	now := s.scheduler.Now()
+	s.startCheck(now - identityCheckInterval)
+	return s.waitForCheck(ctx, now-identityCheckLifetime)
+}
+
+// WaitForIdentity implements log.Config.WaitForIdentity.
+func (m *Manager) WaitForIdentity(ctx context.Context, since time.Duration) error {
+	return m.guard.waitForCheck(ctx, since)
 }
 
 // CheckIdentity returns a contradiction if the prefix no longer belongs to this cluster.

@@ -23,7 +23,6 @@ const (
 	lagDuration = 4 * time.Second
 	// maxSelfTestInterval applies once for each member of a group.
 	maxSelfTestInterval = 38 * time.Second
-	maxIdentityAge      = 2 * time.Second
 	maxConflictDelay    = 5 * time.Second
 )
 
@@ -55,6 +54,7 @@ var guardMessages = []string{
 	"a log object that this member has applied",
 	"replacing an incomplete checkpoint",
 	"not serving until a running member",
+	"deleting retirement markers",
 }
 
 func (w *simulatedCluster) checkLogMessage(p *process, message string) {
@@ -171,7 +171,7 @@ func (w *simulatedCluster) deleteNewestEntries(ctx context.Context) {
 }
 
 // deletePrefix deletes every object, and may initialise another cluster. Every
-// member must stop, and none may acknowledge a write after maxIdentityAge.
+// member must stop, and none may acknowledge a write that begins afterwards.
 func (w *simulatedCluster) deletePrefix(ctx context.Context) {
 	w.runClients(ctx, time.Second)
 	w.mayGuardsFire, w.mayMembersStop, w.mayAnswersBeWrong = true, true, true
@@ -182,8 +182,7 @@ func (w *simulatedCluster) deletePrefix(ctx context.Context) {
 	if w.DrawChance(0.5) {
 		w.bucket.Set(cluster.IdentityKey, fmt.Appendf(nil, `{"cluster_id":"%d"}`, w.identity.ClusterID+1))
 	}
-	w.runClients(ctx, maxIdentityAge*time.Duration(w.Random.IntN(2)))
-	_ = w.Sleep(ctx, maxIdentityAge) // The context never ends.
+	w.runClients(ctx, chooseOne(w.Random, 0, 2*time.Second))
 	c := newClient(w, -1)
 	for _, m := range w.members {
 		proposal := command.Command{Put: c.newPut([]byte("key-0"))}

@@ -74,9 +74,9 @@ var requiredMistakes = map[string]string{
 var bugs = []bug{
 	// Claims.
 	{"412-counts-as-success", "promise [12]", []substitution{{"log/claim.go",
-		"case result.err == nil:\n\t\tp.acceptWin(", "case isAnswer:\n\t\tp.acceptWin("}}},
+		"case result.err == nil:\n\t\tp.acceptResponse(", "case isAnswer:\n\t\tp.acceptResponse("}}},
 	{"unknown-outcome-counts-as-success", "promise [12]", []substitution{{"log/claim.go",
-		"case result.err == nil:\n\t\tp.acceptWin(", "case result.err == nil || !isAnswer:\n\t\tp.acceptWin("}}},
+		"case result.err == nil:\n\t\tp.acceptResponse(", "case result.err == nil || !isAnswer:\n\t\tp.acceptResponse("}}},
 	{"acknowledge-before-hole-is-filled", "promise [12]", []substitution{{"log/fetch.go",
 		"case isVacant:\n\t\tif !s.wasVacant",
 		"case isVacant && s.position < p.frontier:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase isVacant:\n\t\tif !s.wasVacant"}}},
@@ -222,7 +222,7 @@ var bugs = []bug{
 	{"renewal-keeps-old-timer", "lease safety", []substitution{{"replica/lease/timers.go",
 		"t.RenewedPosition == change.RenewedPosition && ", ""}}},
 	{"outage-counts-toward-ttl", "lease safety", []substitution{{"replica/lease/serving.go",
-		"c.isServing = c.isServing && now-c.servedAt <= c.getStallLimit()", "c.isServing = c.advancedAt != 0"}}},
+		"c.isServing = c.isServing && !c.refusesRenewals && now-c.servedAt <= c.getStallLimit()", "c.isServing = c.advancedAt != 0"}}},
 	{"report-full-ttl-after-slow-renewal", "lease safety", []substitution{{"replica/lease/remaining.go",
 		"ttl-int64(lostSeconds)", "ttl-0*int64(lostSeconds)"}}},
 	{"count-reported-ttl-from-apply", "lease safety", []substitution{{"replica/lease/timers.go",
