@@ -112,6 +112,14 @@ func appendEntryHeader(object codec.Writer, entry Entry, clusterID uint64) codec
 	return object
 }
 
+// hasDamagedVersion reports whether the checksum of object is right with a known version in place of its own.
+func hasDamagedVersion(object []byte) bool {
+	return slices.ContainsFunc([]byte{plainFormatVersion, linkedFormatVersion}, func(version byte) bool {
+		checksum := crc32.Checksum(append([]byte(entryMagic), version), castagnoliTable)
+		return crc32.Update(checksum, castagnoliTable, object[entryPrefixBytes:len(object)-crc32.Size]) == ReadChecksum(object)
+	})
+}
+
 // DecodeEntry parses and verifies the object found at position. The payloads
 // of the result alias object.
 func DecodeEntry(object []byte, clusterID, position uint64) (Entry, error) {
@@ -120,6 +128,9 @@ func DecodeEntry(object []byte, clusterID, position uint64) (Entry, error) {
 	}
 	version := object[len(entryMagic)]
 	if version != plainFormatVersion && version != linkedFormatVersion {
+		if hasDamagedVersion(object) {
+			return Entry{}, fmt.Errorf("entry has format version %d, which its checksum contradicts", version)
+		}
 		return Entry{}, fmt.Errorf("%w: entry has format version %d, and this release reads only versions %d and %d", ErrUnknownFormat, version, plainFormatVersion, linkedFormatVersion)
 	}
 	content := object[:len(object)-crc32.Size]

@@ -21,8 +21,8 @@ const (
 // the entry, and surveys the bucket. If no peer supplies the entry:
 //
 //   - With a proof from the bucket, or the statements of two peers, the member stops.
-//   - With a member record, a starting member stops. Config.ListWitnesses omits
-//     a record that serving members contradict, and a serving member ignores all records.
+//   - With a member record, a member stops if it is starting, or did not see the tail when the record
+//     was written. Config.ListWitnesses omits a record that serving members contradict.
 //   - Otherwise the one peer is refuted and the position is vacant, so
 //     that the fault of one member does not stop the others.
 type missingEntry struct {
@@ -75,7 +75,7 @@ func (p *protocol) resolveMissingEntry() {
 		}
 	case s.position <= t.proof.Position:
 		// The next GET follows the proof, and decides.
-	case s.position <= t.record.Position && p.isStarting():
+	case s.position <= t.record.Position && (p.isStarting() || t.isRecordMissed):
 		if p.isDue(missing.foundAt + startingStopDelay) {
 			p.failOnMissingEntry(s, fmt.Sprintf("%s says that its member applied position %d (delete that record to accept the loss)", t.record.Key, t.record.Position))
 		}

@@ -32,6 +32,8 @@ type Witness struct {
 	// IsProof is true of log entries and verified checkpoints. It is false of a
 	// member record, which is the unconfirmed statement of one member.
 	IsProof bool
+	// WrittenAt is the store's time in a member record.
+	WrittenAt time.Time
 }
 
 // tailCheck keeps a member from taking a deleted entry for the tail.
@@ -46,8 +48,9 @@ type tailCheck struct {
 	// seenAt is when the member last saw a vacant position, or the end of a race.
 	seenAt time.Duration
 	// proof is the highest witness with IsProof. record is the highest other one
-	// of the last survey before the member served its first read.
-	proof, record Witness
+	// of the last survey before the member served its first read, unless isRecordMissed (see mayHaveMissed).
+	proof, record  Witness
+	isRecordMissed bool
 
 	isSurveying bool
 	// surveyAt is when the next survey is due, and pacedUntil the earliest time at which it starts.
@@ -154,6 +157,9 @@ func (p *protocol) handleSurveyResult(result surveyResult) {
 	for _, witness := range result.witnesses {
 		if witness.IsProof || p.isStarting() {
 			p.addWitness(witness)
+		} else if p.mayHaveMissed(witness) {
+			t.record, t.isRecordMissed = Witness{}, true
+			p.addWitness(witness)
 		}
 	}
 	if t.isVerified || !p.isStarting() || result.gap == 0 {
@@ -167,4 +173,15 @@ func (p *protocol) handleSurveyResult(result surveyResult) {
 		delay, t.surveyAt = suspectGapDelay, min(t.surveyAt, p.now+suspectSurveyInterval)
 	}
 	t.gapDeadline = min(t.gapDeadline, p.now+delay)
+}
+
+// mayHaveMissed reports whether record can be true of a time in which this member did not see the tail.
+// The member's own last sight of it refutes an earlier record, and one that is further ahead than
+// the PUT budget allows. So a wrong record stops no member that is serving.
+func (p *protocol) mayHaveMissed(record Witness) bool {
+	sightTime := time.UnixMilli(p.storeTime).Add(p.vacantAt - p.now)
+	// The store's dates have a resolution of a second.
+	growthTime := record.WrittenAt.Add(time.Second).Sub(sightTime)
+	return !p.tail.isVerified && growthTime > 0 &&
+		record.Position < p.vacantPosition+claimWindow+uint64(growthTime.Seconds()*float64(p.tuning.PutBudget))
 }

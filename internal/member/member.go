@@ -98,7 +98,11 @@ func (m *member) run(ctx context.Context) error {
 		}
 	}
 	if err := m.waitForStore(ctx); err != nil {
-		return errors.Join(err, recovery.ReadStop(vfs.Default, m.config.DataDirectory))
+		advice := recovery.ReadStop(vfs.Default, m.config.DataDirectory)
+		if advice == nil && errors.Is(err, cluster.ErrNotInitialized) {
+			advice = recovery.DescribeLostPrefix(vfs.Default, m.config.DataDirectory)
+		}
+		return errors.Join(err, advice)
 	}
 
 	// A second process on the same directory must fail before it replaces the first one's record.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -84,4 +86,16 @@ func hasMarker(ctx context.Context, store retry.Store, segment uint64) (bool, er
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// ListMarkersAbove returns the keys of the first markers above segment, by their segments.
+func ListMarkersAbove(ctx context.Context, store retry.Store, segment uint64) (map[uint64]string, error) {
+	markers, err := store.ListAfter(ctx, markerPrefix, formatRetiredKey(segment), pageSize)
+	keys := map[uint64]string{}
+	for _, marker := range markers {
+		if marked, err := strconv.ParseUint(strings.TrimPrefix(marker.Key, retiredPrefix), 10, 64); err == nil {
+			keys[marked] = marker.Key
+		}
+	}
+	return keys, err
 }

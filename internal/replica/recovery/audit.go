@@ -209,6 +209,12 @@ func (m *Manager) checkRepaired(ctx context.Context, stop *StopError) error {
 			return stop
 		}
 	}
+	if missingPosition, err := m.findUnrestorablePosition(ctx); err != nil {
+		return err
+	} else if missingPosition != 0 {
+		m.config.Logger.Error("the store still lacks an entry that this member has applied", "key", log.FormatKey(missingPosition))
+		return stop
+	}
 	if err := m.checkAppliedEntries(ctx); err != nil {
 		return err
 	}

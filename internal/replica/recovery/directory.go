@@ -24,9 +24,11 @@ const (
 	incomingName = "incoming"
 	replacedName = "replaced"
 	divergedName = "diverged"
-	appliedName  = "applied-entries"
-	stopName     = "contradiction.json"
-	ownerName    = "owner.json"
+	// unconfirmedName is also the name of the file that marks such a database while it is the state.
+	unconfirmedName = "unconfirmed"
+	appliedName     = "applied-entries"
+	stopName        = "contradiction.json"
+	ownerName       = "owner.json"
 )
 
 var errMalformed = errors.New("file is malformed")
@@ -48,7 +50,7 @@ func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read data directory: %w", err)
 	}
-	for _, name := range []string{stateName, pinsName, snapshotName, replayName, incomingName, replacedName, divergedName} {
+	for _, name := range []string{stateName, pinsName, snapshotName, replayName, incomingName, replacedName, divergedName, unconfirmedName} {
 		if slices.Contains(names, name) && !slices.Contains(names, lockName) {
 			return nil, fmt.Errorf("data directory %s contains %q but no %q, so it is not a member's (choose an empty --data-dir)", path, name, lockName)
 		}
@@ -193,18 +195,27 @@ func (d *dataDirectory) releaseReplaced(hasDiverged bool) error {
 	if !d.contains(replacedName) {
 		return nil
 	}
+	keptName := divergedName
 	if !hasDiverged {
-		return d.removeAll(replacedName)
+		if keptName = unconfirmedName; !d.contains(d.fs.PathJoin(replacedName, unconfirmedName)) {
+			return d.removeAll(replacedName)
+		}
 	}
-	if err := d.removeAll(divergedName); err != nil {
+	if err := d.removeAll(keptName); err != nil {
 		return err
 	}
-	return d.fs.Rename(d.getPath(replacedName), d.getPath(divergedName))
+	return d.fs.Rename(d.getPath(replacedName), d.getPath(keptName))
+}
+
+// markUnconfirmed makes releaseReplaced keep the state. A truncated log cannot show that the checkpoints
+// continue it: the bucket may have been rolled back, and the state may be the only copy of what was lost.
+func (d *dataDirectory) markUnconfirmed() error {
+	return localfs.CreateMarker(d.fs, d.fs.PathJoin(d.path, stateName, unconfirmedName))
 }
 
 // deleteStates frees the space of every database, and leaves the marker.
 func (d *dataDirectory) deleteStates() error {
-	if err := errors.Join(d.removeAll(divergedName), d.requireRestore()); err != nil {
+	if err := errors.Join(d.removeAll(divergedName, unconfirmedName), d.requireRestore()); err != nil {
 		return err
 	}
 	return errors.Join(d.removeAll(stateName, replacedName), d.createMarker())

@@ -13,6 +13,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
@@ -249,7 +252,7 @@ func (m *Manager) newCheckpointer(log catalogLog) *checkpoint.Checkpointer {
 		CatalogChanged:   m.checkpointerWakeup,
 		RestoredFiles:    m.restoredFiles,
 		IsDatabaseNew:    m.isDatabaseNew,
-		WriteSnapshot:    m.machine.Checkpoint,
+		WriteSnapshot:    m.writeSnapshot,
 		GetEntryChecksum: m.getManifestChecksum, GetRevisionAndDate: m.machine.GetManifestBounds,
 		ValidateFile:     func(path string) error { return mvcc.ValidateFile(m.directory.fs, path) },
 		IsStoreReachable: log.replica.IsStoreReachable, GetDamagedPosition: m.getDamagedPosition,
@@ -265,6 +268,15 @@ func (m *Manager) newCheckpointer(log catalogLog) *checkpoint.Checkpointer {
 			return ids
 		},
 	})
+}
+
+// writeSnapshot is the only reader of the open database's MANIFEST, and so the first to find it damaged.
+func (m *Manager) writeSnapshot(directory string) (position, hash uint64, err error) {
+	position, hash, err = m.machine.Checkpoint(directory)
+	if pebble.IsCorruptionError(err) || errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) || errors.Is(err, record.ErrUnexpectedEOF) {
+		err = fmt.Errorf("%w: %w", checkpoint.ErrLocalDamage, err)
+	}
+	return position, hash, err
 }
 
 // getServingPeers returns the records of the other members that appear to serve.

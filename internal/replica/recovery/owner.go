@@ -23,7 +23,7 @@ type ownerRecord struct {
 // loadOwner returns the zero value if the directory has no record, as one of release 0.1.
 func (d *dataDirectory) loadOwner() (owner ownerRecord, err error) {
 	switch err := d.readJSON(ownerName, &owner); {
-	case errors.Is(err, os.ErrNotExist), errors.Is(err, errMalformed):
+	case errors.Is(err, os.ErrNotExist), errors.Is(err, errMalformed), err == nil && owner.FormatVersion == 0:
 		return ownerRecord{}, nil
 	case err == nil && owner.FormatVersion != ownerFormatVersion:
 		return ownerRecord{}, fmt.Errorf("%s has format version %d, expected %d", d.getPath(ownerName), owner.FormatVersion, ownerFormatVersion)
@@ -38,9 +38,24 @@ func (d *dataDirectory) checkOwner(identity cluster.Identity) error {
 	if err != nil || owner.ClusterID == 0 || owner.ClusterID == identity.ClusterID || !d.contains(stateName) && !d.contains(replacedName) {
 		return err
 	}
-	return fmt.Errorf("%w: it has cluster ID %x, and %s has %x "+
-		"(if the old cluster's prefix is lost, `tailrace restore --from-data-dir %s --store NEW-URL` recovers its data)",
-		state.ErrWrongCluster, owner.ClusterID, cluster.IdentityKey, identity.ClusterID, d.path)
+	position := d.readLastPosition()
+	// Unlike the record, the applied entries have checksums, which include the cluster ID.
+	if position == 0 && d.readLastPositionOf(identity.ClusterID) != 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: it has cluster ID %x, and %s has %x. If the old cluster's prefix is lost, %s",
+		state.ErrWrongCluster, owner.ClusterID, cluster.IdentityKey, identity.ClusterID, formatRebuildAdvice(d.path, position))
+}
+
+// readLastPosition returns the last position that the directory has applied, or 0 if its files do not tell.
+func (d *dataDirectory) readLastPosition() uint64 {
+	owner, _ := d.loadOwner() // No entry matches the ID of an unreadable record.
+	return d.readLastPositionOf(owner.ClusterID)
+}
+
+func (d *dataDirectory) readLastPositionOf(clusterID uint64) uint64 {
+	applied, _ := loadAppliedEntries(d.fs, d.getPath(appliedName), clusterID) // An unreadable file counts as empty.
+	return applied.getLastPosition()
 }
 
 func (d *dataDirectory) saveOwner(identity cluster.Identity) error {

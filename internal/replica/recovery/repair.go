@@ -63,6 +63,7 @@ func (m *Manager) runSurveys(ctx context.Context, log checkpoint.Log, isResponsi
 		now := m.config.Store.EstimateTime()
 		for _, record := range m.config.Registry.GetRecords() {
 			if record.ID == m.config.MemberID {
+				m.freeUnconfirmedState(record)
 				continue
 			}
 			if !record.IsReady && record.IsLive(now) && record.IsProgressing(now, startPeriod) {
@@ -87,6 +88,9 @@ func (m *Manager) runSurveys(ctx context.Context, log checkpoint.Log, isResponsi
 // a report shows damaged content.
 func (m *Manager) surveyBucket(ctx context.Context, log checkpoint.Log, reportedPositions []uint64) error {
 	if err := m.CheckIdentity(ctx); err != nil {
+		return err
+	}
+	if err := m.deleteStrayMarkers(ctx); err != nil {
 		return err
 	}
 	current, appliedPosition := log.GetCatalog(), m.machine.Position()
@@ -125,6 +129,15 @@ func (m *Manager) findMissingPosition(ctx context.Context, basePosition, lastPos
 		}
 	}
 	return 0, err
+}
+
+// findUnrestorablePosition returns the highest applied position that neither the log nor the newest checkpoint holds, or 0.
+func (m *Manager) findUnrestorablePosition(ctx context.Context) (uint64, error) {
+	newest, err := m.findNewestManifest(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return m.findMissingPosition(ctx, newest.Position, m.applied.getLastPosition())
 }
 
 // waitForRepair returns nil once the entry that stop names is readable, or the

@@ -89,10 +89,7 @@ func (m *Manager) recordStop(stop *StopError) error {
 	}
 	report := StopReport{
 		FormatVersion: reportFormatVersion, ClusterID: m.config.Identity.ClusterID, MemberName: m.config.Registry.GetName(),
-		Position: m.applied.getLastPosition(), FaultKey: stop.Cause.Key, Evidence: stop.Cause.Evidence,
-	}
-	if m.machine != nil {
-		report.Position = max(report.Position, m.machine.Position())
+		Position: m.getLastPosition(), FaultKey: stop.Cause.Key, Evidence: stop.Cause.Evidence,
 	}
 	ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()

@@ -80,11 +80,9 @@ func (m *Manager) openState(ctx context.Context) error {
 	if err := m.discardForeignState(ctx); err != nil {
 		return err
 	}
-	// A member whose own stop has ended has compared the whole log.
-	if stop == nil || stop.kind == stopForGap {
-		if err := m.checkStopReports(ctx, max(position, m.applied.getLastPosition())); err != nil {
-			return err
-		}
+	// Of several repaired members, the most advanced one passes, and its start ends its report.
+	if err := m.checkStopReports(ctx, max(position, m.applied.getLastPosition())); err != nil {
+		return err
 	}
 	if err := m.restoreIfNecessary(ctx); err != nil {
 		return err
@@ -120,6 +118,9 @@ func (m *Manager) restoreIfNecessary(ctx context.Context) error {
 			return err
 		}
 		if errors.Is(err, errNoCheckpoint) {
+			if err := m.deleteStrayMarkers(ctx); err != nil {
+				return err
+			}
 			// The empty state cannot read position 1 either. The report makes running members check the checkpoints.
 			m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = 1 })
 			if markerKey, _ := retention.FindLastMarker(ctx, m.store); markerKey != "" { // Only the end of ctx is an error.
@@ -143,6 +144,12 @@ func (m *Manager) attemptRestore(ctx context.Context) error {
 		return err
 	}
 	if isTruncated {
+		if position > 0 {
+			// A full disk has no room to keep the database anyway.
+			if err := m.directory.markUnconfirmed(); err != nil && !isDiskFull(err) {
+				return err
+			}
+		}
 		return m.restoreNewest(ctx, position+1)
 	}
 	if isFaster, err := m.isRestoreFaster(ctx, position); err != nil || !isFaster {
@@ -231,7 +238,7 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	}
 	startTime := m.config.Scheduler.Now()
 	err := m.downloadIncoming(ctx, manifest)
-	if isDiskFull(err) && slices.ContainsFunc([]string{stateName, replacedName, divergedName}, m.directory.contains) {
+	if isDiskFull(err) && slices.ContainsFunc([]string{stateName, replacedName, divergedName, unconfirmedName}, m.directory.contains) {
 		if err = m.deleteReplaceableStates(ctx, manifest); err == nil {
 			err = m.downloadIncoming(ctx, manifest)
 		}
@@ -310,19 +317,25 @@ func (m *Manager) freeKeptStates(ctx context.Context, cause error) {
 	if !isDiskFull(cause) {
 		return
 	}
-	err := m.directory.removeAll(divergedName)
+	err := m.directory.removeAll(divergedName, unconfirmedName)
 	if err == nil && m.directory.contains(replacedName) {
-		var newest checkpoint.Manifest
 		var missingPosition uint64
-		if newest, err = m.findNewestManifest(ctx); err == nil {
-			missingPosition, err = m.findMissingPosition(ctx, newest.Position, m.applied.getLastPosition())
-		}
-		if err == nil && missingPosition == 0 {
+		if missingPosition, err = m.findUnrestorablePosition(ctx); err == nil && missingPosition == 0 {
 			err = m.directory.removeAll(replacedName)
 		}
 	}
 	if err != nil {
 		m.config.Logger.Warn("cannot free the space of an earlier database", "error", err)
+	}
+}
+
+// freeUnconfirmedState keeps a database that an ordinary truncation left behind from causing the disk alarm.
+func (m *Manager) freeUnconfirmedState(own registry.Record) {
+	if own.IsDiskShort && m.directory.contains(unconfirmedName) {
+		m.config.Logger.Warn("deleting an earlier database, because the disk is short of space", "directory", m.directory.getPath(unconfirmedName))
+		if err := m.directory.removeAll(unconfirmedName); err != nil {
+			m.config.Logger.Warn("cannot free the space of an earlier database", "error", err)
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type StopError struct {
 	Cause     *objectstore.ContradictionError
 	directory string
 	kind      stopKind
+	// position is the last one that the member has applied, or 0 if that is unknown.
+	position uint64
 }
 
 func (e *StopError) Unwrap() error { return e.Cause }
@@ -52,8 +54,18 @@ func (e *StopError) Error() string {
 	default:
 		repair = "Give it an empty directory if other members still serve."
 	}
-	return fmt.Sprintf("%v. This member has stopped and has kept %s, which may be the last correct copy of the data. Run `tailrace verify`. %s "+
-		"Otherwise create a new cluster from the most advanced member: `tailrace restore --from-data-dir %[2]s --store NEW-URL`", e.Cause, e.directory, repair)
+	return fmt.Sprintf("%v. This member has stopped and has kept %s, which may be the last correct copy of the data. Run `tailrace verify`. %s Otherwise %s",
+		e.Cause, e.directory, repair, formatRebuildAdvice(e.directory, e.position))
+}
+
+// formatRebuildAdvice names position, because a deleted prefix no longer shows which member is the most advanced.
+func formatRebuildAdvice(directory string, position uint64) string {
+	extent := "an unknown position"
+	if position != 0 {
+		extent = fmt.Sprint("position ", position)
+	}
+	return fmt.Sprintf("create a new cluster from the most advanced member, because the others lack acknowledged writes. This one has the log up to %s. "+
+		"Only if no other member's message names a higher one, run `tailrace restore --from-data-dir %s --store NEW-URL`", extent, directory)
 }
 
 // stopRecord keeps a stop in force across restarts, even if its evidence disappears.
@@ -71,13 +83,14 @@ func (d *dataDirectory) newStop(kind stopKind, key, evidence string) *StopError 
 // classifyContradiction returns the stop that cause requires, or nil.
 func (m *Manager) classifyContradiction(cause error) *StopError {
 	if stop, isStop := errors.AsType[*StopError](cause); isStop {
+		stop.position = m.getLastPosition()
 		return stop
 	}
 	contradiction, isContradiction := errors.AsType[*objectstore.ContradictionError](cause)
 	if !isContradiction {
 		return nil
 	}
-	stop := &StopError{Cause: contradiction, directory: m.directory.path, kind: stopUntilRepaired}
+	stop := &StopError{Cause: contradiction, directory: m.directory.path, kind: stopUntilRepaired, position: m.getLastPosition()}
 	switch position, isEntry := log.ParseKey(contradiction.Key); {
 	case isEntry && !contradiction.IsUnreadable:
 		stop.kind = stopPermanent
@@ -85,6 +98,14 @@ func (m *Manager) classifyContradiction(cause error) *StopError {
 		stop.kind = stopForGap
 	}
 	return stop
+}
+
+// getLastPosition returns the highest position that this data directory is known to have applied.
+func (m *Manager) getLastPosition() uint64 {
+	if m.machine == nil {
+		return m.applied.getLastPosition()
+	}
+	return max(m.applied.getLastPosition(), m.machine.Position())
 }
 
 // saveStop records stop for the next Open. It replaces no record but that of a gap.
@@ -123,9 +144,21 @@ func (d *dataDirectory) clearStop() error {
 
 // ReadStop returns the *StopError that the data directory at path records, or nil.
 func ReadStop(fs vfs.FS, path string) error {
-	stop, err := (&dataDirectory{fs: fs, path: path}).loadStop()
+	directory := &dataDirectory{fs: fs, path: path}
+	stop, err := directory.loadStop()
 	if stop != nil {
+		stop.position = directory.readLastPosition()
 		return stop
 	}
 	return err
+}
+
+// DescribeLostPrefix is for a prefix without a cluster. It returns the advice for the
+// data directory at path, or nil if that has no data.
+func DescribeLostPrefix(fs vfs.FS, path string) error {
+	position := (&dataDirectory{fs: fs, path: path}).readLastPosition()
+	if position == 0 {
+		return nil
+	}
+	return fmt.Errorf("the data directory holds a cluster's data. If its prefix is lost, %s", formatRebuildAdvice(path, position))
 }

@@ -29,7 +29,7 @@ func FindRecordWitness(records []registry.Record, clusterID uint64, now time.Tim
 			break
 		}
 		if hasEntry(position) {
-			return log.Witness{Position: position, Key: registry.FormatKey(record.ID)}
+			return log.Witness{Position: position, Key: registry.FormatKey(record.ID), WrittenAt: record.WrittenAt}
 		}
 		for _, other := range records {
 			hasServed := other.IsReady || other.IsStopped && other.DamagedPosition == 0 && other.AppliedPosition != 0
@@ -38,7 +38,7 @@ func FindRecordWitness(records []registry.Record, clusterID uint64, now time.Tim
 			}
 		}
 		if position > witness.Position && record.ClusterID != 0 {
-			witness = log.Witness{Position: position, Key: registry.FormatKey(record.ID)}
+			witness = log.Witness{Position: position, Key: registry.FormatKey(record.ID), WrittenAt: record.WrittenAt}
 		}
 	}
 	return witness
@@ -84,13 +84,63 @@ func (m *Manager) ListWitnesses(ctx context.Context) ([]log.Witness, error) {
 		witnesses[0] = log.Witness{Position: manifest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(manifest.ID), IsProof: true}
 		return err
 	})
-	group.Go(func() error {
-		records, err := registry.ReadRecords(ctx, m.store)
-		witnesses[1] = FindRecordWitness(records, m.config.Identity.ClusterID, m.config.Store.EstimateTime(), func(position uint64) bool {
-			return position <= m.machine.Position() || m.isEntryOfCluster(ctx, position)
-		})
-		return cmp.Or(err, ctx.Err())
+	group.Go(func() (err error) {
+		witnesses[1], err = m.readRecordWitness(ctx)
+		return err
 	})
 	err := group.Wait()
 	return witnesses, err
+}
+
+// readRecordWitness applies FindRecordWitness to the bucket. The record of a killed member
+// looks like that of a serving one for a while. If only such an older record contradicts the witness,
+// a starting member therefore waits until it is written again, or has expired.
+func (m *Manager) readRecordWitness(ctx context.Context) (log.Witness, error) {
+	var firstRecords []registry.Record
+	for {
+		records, err := registry.ReadRecords(ctx, m.store)
+		if err != nil {
+			return log.Witness{}, err
+		}
+		for index := range records {
+			// This member's own heartbeats continue while it does not see the log.
+			records[index].IsReady = records[index].IsReady && records[index].ID != m.config.MemberID
+		}
+		foundEntries := map[uint64]bool{}
+		findWitness := func(now time.Time) log.Witness {
+			return FindRecordWitness(records, m.config.Identity.ClusterID, now, func(position uint64) bool {
+				if _, isKnown := foundEntries[position]; !isKnown {
+					foundEntries[position] = position <= m.machine.Position() || m.isEntryOfCluster(ctx, position)
+				}
+				return foundEntries[position]
+			})
+		}
+		// No record is live at the zero time.
+		witness := findWitness(m.config.Store.EstimateTime())
+		if m.isReady() || findWitness(time.Time{}).Position <= witness.Position || firstRecords != nil && hasNewHeartbeat(firstRecords, records) {
+			return witness, ctx.Err()
+		}
+		if firstRecords == nil {
+			firstRecords = records
+			m.config.Logger.Warn("a member record is ahead of the log; waiting for another member to show that it still serves", "key", findWitness(time.Time{}).Key)
+		}
+		if err := m.config.Scheduler.Sleep(ctx, reportPollInterval); err != nil {
+			return log.Witness{}, err
+		}
+	}
+}
+
+// hasNewHeartbeat reports whether current has a serving member's record that previous lacks.
+func hasNewHeartbeat(previous, current []registry.Record) bool {
+	return slices.ContainsFunc(current, func(record registry.Record) bool {
+		return record.IsReady && !slices.ContainsFunc(previous, func(old registry.Record) bool {
+			return old.ID == record.ID && old.WrittenAt.Equal(record.WrittenAt)
+		})
+	})
+}
+
+func (m *Manager) isReady() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.progress.IsReady
 }
