@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -55,6 +56,7 @@ func (f *clientFlags) usesTLS() bool {
 func (f *clientFlags) connect(ctx context.Context) (client *clientv3.Client, err error) {
 	config := f.config
 	config.Context, config.Username = ctx, f.user
+	config.MaxCallSendMsgSize = math.MaxInt32 // The server's limit applies, which can exceed the client's default of 2 MiB.
 	if config.Password == "" {
 		config.Username, config.Password, _ = strings.Cut(f.user, ":")
 	}

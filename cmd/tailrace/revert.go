@@ -86,8 +86,13 @@ func (r revertReport) runPlan(ctx context.Context, plan *revert.Plan, isConfirme
 	if err != nil {
 		return fmt.Errorf("the revert stopped after about %d keys (resume it with %s): %w", outcome.Written, summary.FormatFlags(), err)
 	}
-	if err := r.format.write(r.output, outcome, outcome.WriteText); err != nil || outcome.Changed == 0 {
-		return err
+	err = r.format.write(r.output, outcome, outcome.WriteText)
+	if outcome.Changed > 0 {
+		err = errors.Join(err, fmt.Errorf("%d keys changed after the preview, and were not reverted", outcome.Changed))
 	}
-	return fmt.Errorf("%d keys changed after the preview, and were not reverted", outcome.Changed)
+	if outcome.TooLarge > 0 {
+		err = errors.Join(err, fmt.Errorf("%d keys are too large for a conditional write, and were not reverted (raise --max-request-bytes with `tailrace settings`, and resume with %s)",
+			outcome.TooLarge, summary.FormatFlags()))
+	}
+	return err
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/google/uuid"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -14,7 +16,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/state"
 )
 
 // A revert writes about 2,000 keys a second on a store at 20-80 ms, which is a fraction of the reference load.
@@ -36,16 +40,18 @@ type Outcome struct {
 	AlreadyReverted int `json:"already_reverted"`
 	// Changed were skipped, because they have changed since the preview.
 	Changed int `json:"changed"`
+	// TooLarge were skipped, because a conditional write of their value exceeds the cluster's --max-request-bytes.
+	TooLarge int `json:"too_large,omitzero"`
 }
 
 // transactionSize divides steps into transactions.
 type transactionSize struct{ keyCount, byteCount int }
 
 // addStep reports whether step ends a transaction and starts the next.
-func (t *transactionSize) addStep(step Step) (isFull bool) {
+func (t *transactionSize) addStep(step Step, limit transactionSize) (isFull bool) {
 	// The key appears in the comparison and in both branches.
 	size := 3*len(step.Key) + len(step.Target.GetValue())
-	if isFull = t.keyCount == maxTransactionKeys || t.keyCount > 0 && t.byteCount+size > maxTransactionBytes; isFull {
+	if isFull = t.keyCount == limit.keyCount || t.keyCount > 0 && t.byteCount+size > limit.byteCount; isFull {
 		*t = transactionSize{}
 	}
 	t.keyCount, t.byteCount = t.keyCount+1, t.byteCount+size
@@ -65,7 +71,7 @@ type writer struct {
 }
 
 // Apply writes each key only if it has not changed since the preview, and passes the others to
-// reportChange. That condition also makes it safe to repeat a transaction, or the whole plan.
+// reportChange. That condition also makes it safe to repeat the plan.
 func (p *Plan) Apply(ctx context.Context, reportChange func(Step) error) (Outcome, error) {
 	w := &writer{options: &p.options, reportChange: reportChange, liveLeases: map[int64]bool{}, loggedAt: time.Now()}
 	group, ctx := errgroup.WithContext(ctx)
@@ -82,7 +88,7 @@ func (p *Plan) Apply(ctx context.Context, reportChange func(Step) error) (Outcom
 		if step.Action == SkipLeased {
 			return nil
 		}
-		if transaction.addStep(step) {
+		if transaction.addStep(step, p.transactionLimit) {
 			flush()
 		}
 		steps = append(steps, step)
@@ -130,14 +136,17 @@ func (w *writer) writeSteps(ctx context.Context, steps []Step) error {
 	for index, step := range steps {
 		operations[index] = newOperation(step)
 	}
-	response, err := w.commitWithRetry(ctx, operations)
+	responses, err := w.commitOperations(ctx, operations)
+	if len(steps) == 1 && errors.Is(err, rpctypes.ErrRequestTooLarge) {
+		responses, err = w.commitLargeStep(ctx, steps[0])
+	}
 	if err != nil {
 		return err
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, step := range steps {
-		nested := response.Responses[index].GetResponseTxn()
+		nested := responses[index]
 		var current *mvccpb.KeyValue
 		if found := nested.Responses[0].GetResponseRange().GetKvs(); len(found) > 0 {
 			current = found[0]
@@ -147,6 +156,10 @@ func (w *writer) writeSteps(ctx context.Context, steps []Step) error {
 			w.outcome.Written++
 		case isEquivalent(current, step.Target):
 			w.outcome.AlreadyReverted++
+		case current.GetModRevision() == step.Preview.GetModRevision():
+			w.outcome.TooLarge++
+			step.Action = SkipTooLarge
+			err = cmp.Or(err, w.reportChange(step))
 		default:
 			w.outcome.Changed++
 			step.Action = SkipChanged
@@ -160,13 +173,44 @@ func (w *writer) writeSteps(ctx context.Context, steps []Step) error {
 	return err
 }
 
-func (w *writer) commitWithRetry(ctx context.Context, operations []clientv3.Op) (*clientv3.TxnResponse, error) {
+// commitOperations commits the results of newOperation together, and returns the response of each.
+func (w *writer) commitOperations(ctx context.Context, operations []clientv3.Op) (responses []*pb.TxnResponse, err error) {
+	if len(operations) == 1 {
+		response, err := w.commitWithRetry(ctx, operations[0])
+		return []*pb.TxnResponse{response}, err
+	}
+	response, err := w.commitWithRetry(ctx, clientv3.OpTxn(nil, operations, nil))
+	for _, nested := range response.GetResponses() {
+		responses = append(responses, nested.GetResponseTxn())
+	}
+	return responses, err
+}
+
+// commitLargeStep saves space by reading the key in a separate request. If the write is still too large, the response has only that read.
+func (w *writer) commitLargeStep(ctx context.Context, step Step) ([]*pb.TxnResponse, error) {
+	compares, writes, _ := newOperation(step).Txn()
+	response, err := w.commitWithRetry(ctx, clientv3.OpTxn(compares, writes, nil))
+	if response.GetSucceeded() || err != nil && !errors.Is(err, rpctypes.ErrRequestTooLarge) {
+		return []*pb.TxnResponse{response}, err
+	}
+	current, err := w.options.Client.Get(ctx, string(step.Key))
+	return []*pb.TxnResponse{{Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: (*pb.RangeResponse)(current)}}}}}, err
+}
+
+// commitWithRetry sends all attempts with one request ID. The comparison alone would
+// let a delayed attempt create a key again that was deleted after the revert.
+func (w *writer) commitWithRetry(ctx context.Context, transaction clientv3.Op) (*pb.TxnResponse, error) {
+	requestID := uuid.Must(uuid.NewV7()).String()
 	for attemptCount := 1; ; attemptCount++ {
-		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		response, err := w.options.Client.Txn(attemptContext).Then(operations...).Commit()
+		attemptContext, cancel := context.WithTimeout(client.WithRequestID(ctx, requestID), attemptTimeout)
+		response, err := w.options.Client.Do(attemptContext, transaction)
 		cancel()
+		if attemptCount == 1 && (errors.Is(err, state.ErrRequestIDTooOld) || errors.Is(err, state.ErrRequestIDInFuture)) {
+			requestID = uuid.NewString() // It has no timestamp, so the cluster stores it permanently.
+			continue
+		}
 		if err == nil || !isTransient(err) || attemptCount == maxAttemptCount {
-			return response, err
+			return (*pb.TxnResponse)(response.Txn()), err
 		}
 		if err := (scheduler.System{}).Sleep(ctx, retryDelay); err != nil {
 			return nil, err

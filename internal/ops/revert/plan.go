@@ -41,6 +41,8 @@ const (
 	SkipLeased Action = "skip-leased"
 	// SkipChanged leaves a key that has changed since the preview. Only Plan.Apply reports it.
 	SkipChanged Action = "skip-changed"
+	// SkipTooLarge leaves a key whose conditional write exceeds the cluster's limit. Only Plan.Apply reports it.
+	SkipTooLarge Action = "skip-too-large"
 )
 
 // Step is a key that differs between the preview and the target. A state without the key has nil.
@@ -52,8 +54,9 @@ type Step struct {
 
 // Plan is the difference between two revisions, so the same revisions always give the same plan.
 type Plan struct {
-	options         Options
-	preview, target snapshot
+	options          Options
+	preview, target  snapshot
+	transactionLimit transactionSize
 }
 
 // NewPlan reads both states, and changes nothing.
@@ -74,7 +77,10 @@ func NewPlan(ctx context.Context, options Options) (_ *Plan, err error) {
 	if previewRevision < p.target.revision {
 		return nil, fmt.Errorf("the preview's revision %d precedes the target's revision %d", previewRevision, p.target.revision)
 	}
-	p.preview, err = options.takeSnapshot(ctx, filepath.Join(options.Directory, "preview"), replay.Point{Revision: previewRevision})
+	if p.preview, err = options.takeSnapshot(ctx, filepath.Join(options.Directory, "preview"), replay.Point{Revision: previewRevision}); err != nil {
+		return nil, err
+	}
+	p.transactionLimit, err = options.findTransactionLimit(ctx)
 	return p, err
 }
 

@@ -73,7 +73,7 @@ func (p *Plan) Summarize(visit func(Step) error) (Summary, error) {
 	var transaction transactionSize
 	err := p.ScanSteps(func(step Step) error {
 		summary.Counts[step.Action]++
-		if step.Action != SkipLeased && transaction.addStep(step) {
+		if step.Action != SkipLeased && transaction.addStep(step, p.transactionLimit) {
 			summary.IsAtomic = false
 		}
 		return visit(step)
