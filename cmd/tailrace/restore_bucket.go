@@ -63,5 +63,12 @@ func restoreBucket(ctx context.Context, loader *loader, flags *bucketSourceFlags
 		return err
 	}
 	defer contents.Close()
+	if point.Revision == replayed.Revision() {
+		last, err := source.ReadLastSummary(ctx, loader.options.Directory, point.Revision)
+		if err != nil {
+			return fmt.Errorf("read the users and roles that precede revision %d: %w", point.Revision+1, err)
+		}
+		contents.SetLastSummary(last)
+	}
 	return loader.loadContents(ctx, contents)
 }

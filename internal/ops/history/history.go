@@ -32,23 +32,24 @@ func List(ctx context.Context, source *replay.Source, client *clientv3.Client, d
 		}
 		source.Store.Logger.Info("replaying the bucket's log instead of asking the members", "reason", err)
 	}
-	for {
+	for first := (replay.Point{Time: query.Since, AcceptsEarlierState: true}); ; {
 		// The window's start moves on while a replay runs.
-		err := listFromBucket(ctx, source, directory, query)
+		err := listFromBucket(ctx, source, directory, first, query)
 		if !errors.Is(err, replay.ErrOutsideWindow) && !errors.Is(err, replay.ErrTruncated) {
 			return err
 		}
 		start, startErr := source.FindWindowStart(ctx)
-		if startErr != nil || !start.Time.After(query.Since) || !query.Until.IsZero() && start.Time.After(query.Until) {
+		if startErr != nil || !start.Time.After(query.Since) || start.Position <= first.Position || !query.Until.IsZero() && start.Time.After(query.Until) {
 			return cmp.Or(startErr, err)
 		}
 		source.Store.Logger.Warn("omitting the changes before the recovery window", "window_start", replay.FormatTime(start.Time))
-		query.Since = start.Time
+		// start.Time is only an upper bound, so it would skip the first entries.
+		first = replay.Point{Position: start.Position}
 	}
 }
 
-func listFromBucket(ctx context.Context, source *replay.Source, directory string, query Query) (err error) {
-	replayed, err := source.Open(ctx, directory, replay.Point{Time: query.Since})
+func listFromBucket(ctx context.Context, source *replay.Source, directory string, first replay.Point, query Query) (err error) {
+	replayed, err := source.Open(ctx, directory, first)
 	if replayed != nil {
 		defer func() { err = errors.Join(err, replayed.Close()) }()
 	}
@@ -57,6 +58,9 @@ func listFromBucket(ctx context.Context, source *replay.Source, directory string
 	}
 	replayed.SetEventLimit(math.MaxInt64)
 	return replayed.Advance(ctx, replay.Point{Time: query.Until}, func(record *replay.Record, applied state.Applied) error {
+		if !replayed.GetTime().After(query.Since) {
+			return nil
+		}
 		return reportEntry(replayed.Machine, &query, record, applied.Events)
 	})
 }

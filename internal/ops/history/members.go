@@ -1,12 +1,14 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -25,6 +27,11 @@ import (
 // targetChunkBytes is the size of the events whose entries are read together.
 const targetChunkBytes = 32 << 20
 
+// watchTimeout is how long the watch may go without progress. A member that has lost the store keeps it open.
+const watchTimeout = 10 * time.Second
+
+var errWatchStalled = fmt.Errorf("the watch has not advanced for %v", watchTimeout)
+
 // errNotHeld is returned only before any change is reported.
 var errNotHeld = errors.New("the members do not hold this history")
 
@@ -41,7 +48,7 @@ func listFromMembers(ctx context.Context, source *replay.Source, client *clientv
 	h := &memberHistory{source: source, query: query}
 	// Successive calls reach different members, and one that has just started remembers little.
 	for range client.Endpoints() {
-		if h.origins, err = listOrigins(ctx, client, query.Filter); err == nil {
+		if h.origins, err = listOrigins(ctx, source, client, query.Filter); err == nil {
 			break
 		}
 	}
@@ -54,7 +61,7 @@ func listFromMembers(ctx context.Context, source *replay.Source, client *clientv
 	return err
 }
 
-func listOrigins(ctx context.Context, client *clientv3.Client, filter replay.Filter) (origins []state.Origins, _ error) {
+func listOrigins(ctx context.Context, source *replay.Source, client *clientv3.Client, filter replay.Filter) (origins []state.Origins, _ error) {
 	request := &adminpb.OriginsRequest{AfterDate: filter.Since.UnixMilli()}
 	for lastRevision := int64(math.MaxInt64); request.AfterRevision < lastRevision; {
 		response, err := adminpb.NewHistoryClient(client.ActiveConnection()).ListOrigins(ctx, request)
@@ -62,8 +69,10 @@ func listOrigins(ctx context.Context, client *clientv3.Client, filter replay.Fil
 			return origins, err
 		}
 		for _, entry := range response.Entries {
-			if !filter.Until.IsZero() && entry.Date > filter.Until.UnixMilli() {
-				return origins, nil
+			if isAfterEnd := !filter.Until.IsZero() && entry.Date > filter.Until.UnixMilli(); isAfterEnd || len(origins) == 0 {
+				if err := source.CheckDate(ctx, entry.Position, entry.Date); err != nil || isAfterEnd {
+					return origins, err
+				}
 			}
 			origins = append(origins, state.Origins{
 				Position: entry.Position, Date: entry.Date, BaseRevision: entry.BaseRevision, LastRevision: entry.LastRevision, RevisionCounts: entry.RevisionCounts,
@@ -76,9 +85,15 @@ func listOrigins(ctx context.Context, client *clientv3.Client, filter replay.Fil
 }
 
 // watchChanges uses the stream directly, because clientv3 would buffer all events that are not yet consumed.
-func (h *memberHistory) watchChanges(ctx context.Context, client *clientv3.Client) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (h *memberHistory) watchChanges(ctx context.Context, client *clientv3.Client) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stallTimer := time.AfterFunc(watchTimeout, func() { cancel(errWatchStalled) })
+	defer func() {
+		if stallTimer.Stop(); err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		cancel(nil)
+	}()
 	stream, err := pb.NewWatchClient(client.ActiveConnection()).Watch(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32))
 	if err != nil {
 		return err
@@ -115,10 +130,14 @@ func (h *memberHistory) watchChanges(ctx context.Context, client *clientv3.Clien
 			}
 		}
 		if isComplete || chunkBytes >= targetChunkBytes {
+			stallTimer.Stop()
 			if err := h.reportEvents(ctx, events); err != nil {
 				return err
 			}
 			events, chunkBytes = nil, 0
+		}
+		if len(response.Events) > 0 {
+			stallTimer.Reset(watchTimeout)
 		}
 	}
 	return nil
@@ -141,7 +160,8 @@ func (h *memberHistory) reportEvents(ctx context.Context, events []*mvccpb.Event
 			events, err = h.reportEntry(events, record)
 			return true, err
 		})
-		if !errors.Is(err, replay.ErrTruncated) {
+		// Only its entry has the user of a change.
+		if !errors.Is(err, replay.ErrTruncated) || h.query.User != "" {
 			return err
 		}
 		firstPosition, err := h.source.FindFirstPosition(ctx)

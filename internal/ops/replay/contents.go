@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -26,12 +27,44 @@ const (
 type Contents struct {
 	*state.Export
 	store *mvcc.Store
+	// last, if set, is the result of ReadLastSummary.
+	last *state.Summary
+}
+
+// GetSummary implements state.Contents.
+func (c Contents) GetSummary() state.Summary {
+	summary := c.Export.GetSummary()
+	if c.last != nil {
+		summary.Auth, summary.Settings = c.last.Auth, c.last.Settings
+	}
+	return summary
+}
+
+// SetLastSummary replaces the users, roles and settings with those of last.
+func (c *Contents) SetLastSummary(last *state.Summary) { c.last = last }
+
+// ReadLastSummary returns a summary with the users, roles and settings that the cluster had just before the revision after
+// revision. Their changes create no revision. Only its apply shows which command creates the next one, so this takes a replay of its own.
+func (s *Source) ReadLastSummary(ctx context.Context, parentDirectory string, revision int64) (_ *state.Summary, err error) {
+	replayed, err := s.Open(ctx, parentDirectory, Point{Revision: revision, includesNextRevision: true})
+	if replayed != nil {
+		defer func() { err = errors.Join(err, replayed.Close()) }()
+	}
+	if err != nil {
+		return nil, err
+	}
+	contents, err := replayed.ExportContents()
+	if err != nil {
+		return nil, err
+	}
+	defer contents.Close()
+	return new(contents.GetSummary()), nil
 }
 
 // ExportContents returns the contents of s, which must not advance until they are closed.
 func (s *State) ExportContents() (Contents, error) {
 	export, err := s.Export(auth.Identity{User: auth.RootName})
-	return Contents{export, s.Store()}, err
+	return Contents{Export: export, store: s.Store()}, err
 }
 
 // keyPages carries the keys of one range, in order. It is closed at the end of the range, or after an error.

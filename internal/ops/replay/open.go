@@ -56,7 +56,9 @@ func (s *Source) openBase(ctx context.Context, directory string, point Point) (*
 	if err != nil {
 		return nil, err
 	}
-	ids, _, err := s.splitCheckpoints(ctx, listedIDs, func(manifest checkpoint.Manifest) bool { return point.isBelow(manifest.MaxRevision, manifest.MaxDate) })
+	ids, _, err := s.splitCheckpoints(ctx, listedIDs, func(manifest checkpoint.Manifest) bool {
+		return point.isBelow(manifest.MaxRevision, manifest.MaxDate) || point.Position != 0 && manifest.Position > point.Position
+	})
 	if err != nil {
 		return nil, err
 	}

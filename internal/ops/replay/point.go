@@ -20,11 +20,17 @@ var ErrOutsideWindow = errors.New("outside the recovery window")
 // FormatTime returns instant in UTC.
 func FormatTime(instant time.Time) string { return instant.UTC().Format(timeLayout) }
 
-// Point selects a state by at most one of its fields. The zero value selects the newest state.
+// Point selects a state by at most one of Revision, Time and Position. The zero value selects the newest state.
 type Point struct {
 	Revision int64
 	// Time selects the state after the last entry up to it.
 	Time time.Time
+	// Position is that of a checkpoint.
+	Position uint64
+	// AcceptsEarlierState selects the earliest state of an ambiguous Time, instead of ErrAmbiguousTime.
+	AcceptsEarlierState bool
+	// includesNextRevision continues after Revision, through the command that creates the next one, or as far as the log is usable.
+	includesNextRevision bool
 }
 
 func (p Point) String() string {
@@ -33,6 +39,8 @@ func (p Point) String() string {
 		return fmt.Sprint("revision ", p.Revision)
 	case !p.Time.IsZero():
 		return FormatTime(p.Time)
+	case p.Position != 0:
+		return fmt.Sprint("position ", p.Position)
 	}
 	return "the newest state"
 }
@@ -119,6 +127,8 @@ func (s *Source) newOutsideWindowError(ctx context.Context, point Point) error {
 	switch {
 	case err != nil:
 		return err
+	case point.Position != 0 && point.Position < start.Position:
+		return fmt.Errorf("%v is %w", point, ErrOutsideWindow)
 	case start.Time.IsZero() || point == Point{} || !point.isBelow(start.Revision, start.Time.UnixMilli()) && start.Revision != 0:
 		return fmt.Errorf("no intact checkpoint that the log continues precedes %v (see `tailrace verify`)", point)
 	case start.Revision == 0:

@@ -50,32 +50,58 @@ func (s *State) GetTime() time.Time { return time.UnixMilli(s.Date()) }
 // Advance applies the log up to point, and passes each applied entry to observe, if that is set. It includes every write
 // up to point that was acknowledged before the call. A revision can end within an entry, so no other call may follow one with it.
 func (s *State) Advance(ctx context.Context, point Point, observe func(*Record, state.Applied) error) error {
+	lastRevision := point.Revision
+	if point.includesNextRevision {
+		lastRevision++
+	}
+	if lastRevision == s.Revision() || point.Position != 0 && point.Position == s.Position() {
+		return nil
+	}
 	tail, err := s.source.FindTail(ctx)
-	if err != nil || point.Revision == s.Revision() {
+	if err != nil {
 		return err
 	}
-	s.SetRevisionLimit(point.Revision)
+	s.SetRevisionLimit(lastRevision)
 	defer reportProgress(func() {
 		s.source.Store.Logger.Info("replaying the log", "position", s.Position(), "revision", s.Revision(), "log_time", FormatTime(s.GetTime()), "target", point.String())
 	})()
-	err = s.source.ReadLog(ctx, ListPositions(s.Position()+1, tail.Position), s.prefetchKeys, func(record *Record) (bool, error) {
+	var nextDate int64
+	var entryErr error
+	err = s.source.ReadLog(ctx, ListPositions(s.Position()+1, cmp.Or(point.Position, tail.Position)), s.prefetchKeys, func(record *Record) (_ bool, err error) {
 		if record.Err != nil {
-			return false, s.classifyUnreadable(record, tail)
+			entryErr = s.classifyUnreadable(record, tail)
+			return false, nil
 		}
-		if point.isBelow(0, s.Date()+s.GetLogTime(record.Entry.Timestamp)-s.LogTime()) {
+		if date := s.getNextDate(record); point.isBelow(0, date) {
+			nextDate = date
 			return false, nil
 		}
 		applied, err := s.applyRecord(record)
-		if err == nil && observe != nil {
+		if _, isUnusable := errors.AsType[unusableEntryError](err); isUnusable {
+			entryErr = err
+			return false, nil
+		} else if err == nil && observe != nil {
 			err = observe(record, applied)
 		}
-		return s.Revision() != point.Revision, err
+		return s.Revision() != lastRevision, err
 	})
-	if err == nil && s.Revision() < point.Revision {
+	switch {
+	case err != nil:
+		return err
+	case entryErr != nil && point.includesNextRevision && s.Revision() == point.Revision:
+		s.source.Store.Logger.Warn("taking the users, roles and settings from before an entry that cannot be replayed", "error", entryErr)
+	case entryErr != nil:
+		return entryErr
+	case s.Revision() < point.Revision:
 		return fmt.Errorf("%v does not exist yet: the log ends at revision %d", point, s.Revision())
+	case nextDate != 0:
+		return s.checkNextDate(ctx, point, nextDate, tail)
 	}
-	return err
+	return nil
 }
+
+// unusableEntryError is an error of applyRecord that the entry causes, and not the local disk.
+type unusableEntryError struct{ error }
 
 func (s *State) prefetchKeys(record *Record) {
 	for _, batch := range record.Decoded.Batches {
@@ -99,14 +125,14 @@ func (s *State) classifyUnreadable(record *Record, tail Tail) error {
 func (s *State) applyRecord(record *Record) (applied state.Applied, err error) {
 	named := record.Entry.Predecessor
 	if known := s.checksums[named.Position%checksumCount]; named.Checksum != 0 && known.Position == named.Position && known != named {
-		return applied, fmt.Errorf("%s has checksum %08x, but %s follows an entry with checksum %08x (see `tailrace verify`)",
-			log.FormatKey(named.Position), known.Checksum, log.FormatKey(record.Position), named.Checksum)
+		return applied, unusableEntryError{fmt.Errorf("%s has checksum %08x, but %s follows an entry with checksum %08x (see `tailrace verify`)",
+			log.FormatKey(named.Position), known.Checksum, log.FormatKey(record.Position), named.Checksum)}
 	}
 	s.checksums[record.Position%checksumCount] = log.Predecessor{Position: record.Position, Checksum: record.Entry.Checksum}
 	revision := s.Revision()
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%s crashes apply (%v); --revision %d selects the state before it", log.FormatKey(record.Position), cause, revision)
+			err = unusableEntryError{fmt.Errorf("%s crashes apply (%v); --revision %d selects the state before it", log.FormatKey(record.Position), cause, revision)}
 		}
 	}()
 	s.RetainHistoryFrom(revision)

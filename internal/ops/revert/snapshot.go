@@ -64,7 +64,8 @@ func (o *Options) findRevision(ctx context.Context, point replay.Point) (revisio
 		var response *adminpb.OriginsResponse
 		response, err = adminpb.NewHistoryClient(o.Client.ActiveConnection()).ListOrigins(ctx, &adminpb.OriginsRequest{AfterDate: point.Time.UnixMilli(), Limit: 1})
 		if err == nil && len(response.Entries) > 0 {
-			return response.Entries[0].BaseRevision, nil
+			next := response.Entries[0]
+			return next.BaseRevision, o.Source.CheckDate(ctx, next.Position, next.Date)
 		} else if err == nil {
 			return response.Revision, nil
 		}

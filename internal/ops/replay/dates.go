@@ -1,0 +1,106 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// dateToleranceMillis exceeds the differences between the members' estimates of the store's time.
+	dateToleranceMillis = 5000
+	// Two samples of findEarlierDate are at most 1/sampleDensity of their distance from its entry apart, in positions and in time.
+	sampleDensity = 8
+)
+
+// ErrAmbiguousTime reports a time that does not select one state, because the store's date was wrong for a while.
+var ErrAmbiguousTime = errors.New("the time is ambiguous")
+
+// CheckDate returns ErrAmbiguousTime if the log above position shows that date, in Unix milliseconds, was ahead there.
+func (s *Source) CheckDate(ctx context.Context, position uint64, date int64) error {
+	for attemptCount := 1; ; attemptCount++ {
+		tail, err := s.FindTail(ctx)
+		if err != nil {
+			return err
+		}
+		firstPosition, err := s.FindFirstPosition(ctx)
+		if err != nil {
+			return err
+		}
+		switch earlierPosition, err := s.findEarlierDate(ctx, max(position, firstPosition-1), date, tail.Position); {
+		case earlierPosition != 0:
+			return fmt.Errorf("%w: position %d has an earlier date than position %d", ErrAmbiguousTime, earlierPosition, position)
+		case !errors.Is(err, ErrTruncated) || attemptCount == maxAttemptCount:
+			return err
+		}
+	}
+}
+
+// findEarlierDate returns a position above position, up to lastPosition, whose entry has an earlier timestamp than
+// date, in Unix milliseconds. It returns 0 if it finds none. The rest of the log may take hours to read, so it takes samples.
+func (s *Source) findEarlierDate(ctx context.Context, position uint64, date int64, lastPosition uint64) (foundPosition uint64, err error) {
+	timestamps := map[uint64]int64{position: date}
+	var pending []uint64
+	for sample := position; sample < lastPosition; {
+		sample = min(sample+(sample-position)/sampleDensity+1, lastPosition)
+		pending = append(pending, sample)
+	}
+	for len(pending) > 0 && foundPosition == 0 && err == nil {
+		err = s.ReadLog(ctx, slices.Values(pending), nil, func(record *Record) (bool, error) {
+			// An entry that was claimed while position was still vacant can be of any age.
+			isOrdered := record.Entry.Predecessor.Position == 0 || record.Entry.Predecessor.Position >= position
+			if timestamps[record.Position] = record.Entry.Timestamp; record.Entry.Timestamp != 0 && isOrdered && record.Entry.Timestamp < date-dateToleranceMillis {
+				foundPosition = record.Position
+			}
+			return true, nil
+		})
+		pending = listMidpoints(timestamps, date)
+	}
+	return foundPosition, err
+}
+
+// listMidpoints returns a position between each two samples whose timestamps are far apart. An unreadable entry has timestamp 0.
+func listMidpoints(timestamps map[uint64]int64, date int64) (midpoints []uint64) {
+	positions := slices.Sorted(maps.Keys(timestamps))
+	for index, high := range positions[1:] {
+		low := positions[index]
+		if high > low+1 && timestamps[low] != 0 && timestamps[high]-timestamps[low] > max((timestamps[low]-date)/sampleDensity, dateToleranceMillis) {
+			midpoints = append(midpoints, low+(high-low)/2)
+		}
+	}
+	return midpoints
+}
+
+// getNextDate returns the date that s has after record.
+func (s *State) getNextDate(record *Record) int64 {
+	return s.Date() + s.GetLogTime(record.Entry.Timestamp) - s.LogTime()
+}
+
+// checkNextDate returns ErrAmbiguousTime if later entries contradict nextDate, at which the replay to point has stopped.
+// It then advances s, to name the other revision.
+func (s *State) checkNextDate(ctx context.Context, point Point, nextDate int64, tail Tail) error {
+	earlierPosition, err := s.source.findEarlierDate(ctx, s.Position()+1, nextDate, tail.Position)
+	if err != nil || earlierPosition == 0 {
+		return err
+	}
+	revision := s.Revision()
+	if point.AcceptsEarlierState {
+		s.source.Store.Logger.Warn("the log's date was ahead after this revision, so the next changes may be older than their times", "revision", revision)
+		return nil
+	}
+	if err := s.source.ReadLog(ctx, ListPositions(s.Position()+1, tail.Position), s.prefetchKeys, func(record *Record) (bool, error) {
+		if record.Err != nil || point.isBelow(0, record.Entry.Timestamp) && (record.Position > earlierPosition || record.Entry.Timestamp < nextDate-dateToleranceMillis) {
+			return false, nil
+		}
+		_, err := s.applyRecord(record)
+		return true, err
+	}); err != nil || s.Revision() == revision {
+		return err
+	}
+	return fmt.Errorf("%w: the log's date moved to %s after revision %d, and later moved back. The state at %v is between revisions %[3]d and %[5]d, "+
+		"and the later dates indicate %[5]d (select it with --revision; `tailrace history` without --until lists the revisions)",
+		ErrAmbiguousTime, FormatTime(time.UnixMilli(nextDate)), revision, point, s.Revision())
+}

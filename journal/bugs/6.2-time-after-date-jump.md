@@ -1,0 +1,31 @@
+# 6.2 A time after a date jump selects the state before the jump
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of recovery.
+
+## How it showed
+
+The store's date was an hour ahead for seconds. For the next hour, `--at` and `--until` stopped at the jump with status 0, and `revert` deleted good data.
+
+## Cause
+
+The replay and the members' index assumed that dates only rise.
+
+## Fix
+
+Where a time stops at an entry, the tools look for a later entry that is dated more than 5 s earlier. If one exists, they refuse and name both revisions; `--since` starts at the earlier one.
+Timestamps are used instead of corrections, because feature version 2 has none, and a correction takes seconds.
+
+Reading the rest of a day's log would take hours, so the search samples it, at distances that grow by an eighth both in positions and in time. It can miss a wrong date that
+lasted about as long as it was ahead, or a period of low dates that lies wholly between two samples with nearly equal dates.
+
+## Cost
+
+Further GETs for each time, logarithmic in the length of the later log. None for members.
+
+## Test
+
+`TestTimeAfterDateJumpIsRefused` in `internal/ops/replay`.
