@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,12 +53,12 @@ func newExportCommand() *cobra.Command {
 				if *ignoresLaterWrites {
 					return nil
 				}
-				return source.CheckRevision(ctx, summary.Revision)
+				return source.CheckUnchanged(ctx, state.Summary{Revision: summary.Revision, LeaseTTLs: summary.LeaseTTLs})
 			}
 			if err := checkRevision(); err != nil {
 				return err
 			}
-			if err := cmp.Or(destination.WriteContents(ctx, contents), checkRevision()); err != nil {
+			if err := destination.WriteContents(ctx, contents, *workDirectory, checkRevision); err != nil {
 				return fmt.Errorf("%w\nThe destination is incomplete: delete its keys before another export", err)
 			}
 			userCount, roleCount := summary.Auth.CountAccounts()

@@ -86,7 +86,7 @@ func (i importer) importRunningEtcd(ctx context.Context) error {
 			if *i.ignoresLaterWrites {
 				return nil
 			}
-			return etcd.CheckRevision(ctx, revision)
+			return etcd.CheckUnchanged(ctx, snapshot.GetSummary())
 		}
 		if err := checkRevision(); err != nil {
 			return err

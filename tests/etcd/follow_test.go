@@ -126,20 +126,22 @@ func TestFollowKeepsHistoryLeasesAndUsers(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 }
 
-// The copy lacks the events of etcd's oldest revision, so it must not accept a watch from there.
-func TestFollowOfIdleCompactedEtcdHidesItsOldestRevision(t *testing.T) {
+func TestFollowOfIdleCompactedEtcdKeepsItsOldestRevision(t *testing.T) {
 	t.Parallel()
 	ctx, source := t.Context(), startEtcd(t)
 	client := connectAs(t, "", source)
-	revision := testassert.RequireOK(client.Put(ctx, "key", "value"))(t).Header.Revision
-	testassert.RequireOK(client.Compact(ctx, revision))(t)
+	testassert.RequireOK(client.Txn(ctx).Then(clientv3.OpPut("key", "compacted"), clientv3.OpPut("deleted", "compacted")).Commit())(t)
+	changes := []clientv3.Op{clientv3.OpPut("key", "value"), clientv3.OpDelete("deleted"), clientv3.OpPut("created", "value")}
+	revision := testassert.RequireOK(client.Txn(ctx).Then(changes...).Commit())(t).Header.Revision
+	testassert.RequireOK(client.Compact(ctx, revision, clientv3.WithCompactPhysical()))(t)
 	follower := testcluster.StartFollower(t, nil, "--endpoints", source)
 	follower.FinishCutOver()
 	member := follower.AddMember()
 	member.WaitReady()
 
 	imported := connectAs(t, "", member.Endpoint())
-	response := <-imported.Watch(ctx, "key", clientv3.WithRev(revision))
+	require.Empty(t, cmp.Diff(readEvents(t, client, revision, revision), readEvents(t, imported, revision, revision), protocmp.Transform()))
+	response := <-imported.Watch(ctx, "key", clientv3.WithRev(revision-1))
 	require.ErrorIs(t, response.Err(), rpctypes.ErrCompacted)
 	putRevision := testassert.RequireOK(imported.Put(ctx, "key", "next"))(t).Header.Revision
 	events := readEvents(t, imported, revision+1, putRevision)

@@ -41,14 +41,16 @@ type Snapshot struct {
 	// heads is in key order.
 	heads        []head
 	historyCount int64
+	// placeholders replace the heads of their keys. That of a key which does not exist is nil.
+	placeholders map[string]*mvccpb.KeyValue
 }
 
 // Options configures Open.
 type Options struct {
 	// SkipsHashCheck accepts a file without a valid checksum, such as a member's own database.
 	SkipsHashCheck bool
-	// SeparatesHistory selects the keys at the oldest revision that is not compacted,
-	// instead of the newest. ScanHistory has the later changes.
+	// SeparatesHistory selects the keys before the oldest events, instead of the newest keys. ScanHistory has those
+	// events. Keys that they change first can be placeholders, so the caller must compact the summary's revision.
 	SeparatesHistory bool
 }
 
@@ -93,6 +95,11 @@ func (s *Snapshot) indexKeys(tx *bbolt.Tx, separatesHistory bool) error {
 	if tx.Bucket([]byte(keyBucket)) == nil {
 		return fmt.Errorf("file is not an etcd snapshot: it has no bucket %q", keyBucket)
 	}
+	if separatesHistory {
+		if err := s.separateOldestRevision(tx.Bucket([]byte(keyBucket))); err != nil {
+			return err
+		}
+	}
 	changeIDs := map[string][changeIDSize]byte{}
 	var keyValue mvccpb.KeyValue
 	if err := scanBucket(tx, keyBucket, func(changeID, value []byte) error {
@@ -114,6 +121,11 @@ func (s *Snapshot) indexKeys(tx *bbolt.Tx, separatesHistory bool) error {
 		return nil
 	}); err != nil {
 		return err
+	}
+	for key, placeholder := range s.placeholders {
+		if changeIDs[key] = [changeIDSize]byte{}; placeholder == nil {
+			delete(changeIDs, key)
+		}
 	}
 	s.heads, s.summary.KeyCount = make([]head, 0, len(changeIDs)), int64(len(changeIDs))
 	for key, changeID := range changeIDs {
@@ -181,10 +193,14 @@ func (s *Snapshot) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
 		changes := tx.Bucket([]byte(keyBucket))
 		var keyValue mvccpb.KeyValue
 		for index := range s.heads {
-			if err := proto.Unmarshal(changes.Get(s.heads[index].changeID[:]), &keyValue); err != nil {
-				return err
+			current := s.placeholders[s.heads[index].key]
+			if current == nil {
+				current = &keyValue
+				if err := proto.Unmarshal(changes.Get(s.heads[index].changeID[:]), current); err != nil {
+					return err
+				}
 			}
-			if err := visit(&keyValue); err != nil {
+			if err := visit(current); err != nil {
 				return err
 			}
 		}

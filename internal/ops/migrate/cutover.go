@@ -35,6 +35,9 @@ func (f *follower) stageQuietState(ctx context.Context) (sourceStatus, error) {
 	if err == nil && !before.auth.isDescribing(f.permissions) {
 		err = f.reloadAuth(ctx)
 	}
+	if err == nil && before.auth.isContradicting(f.permissions) {
+		err = errAuthDiffers
+	}
 	if err != nil {
 		return before, fmt.Errorf("%w: %w", errSourceUnsettled, err)
 	}

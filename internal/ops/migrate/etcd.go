@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -22,6 +23,8 @@ const comparisonPageBytes = 4 << 20
 // ErrSourceChanged reports writes that the source accepted after its snapshot.
 var ErrSourceChanged = errors.New("the source accepted writes that the copy would lose (stop its clients, or pass --ignore-later-writes)")
 
+var errAuthDiffers = errors.New("its users or roles differ from those of its snapshot")
+
 // Etcd is a running cluster with etcd's API.
 type Etcd struct {
 	Client *clientv3.Client
@@ -31,7 +34,12 @@ type Etcd struct {
 // SaveSnapshot downloads a snapshot. Unlike the other calls of etcd's API, it
 // yields the password hashes, and the leases and keys of one instant.
 func (e Etcd) SaveSnapshot(ctx context.Context, path string) error {
-	stream, err := pb.NewMaintenanceClient(e.Client.ActiveConnection()).Snapshot(ctx, &pb.SnapshotRequest{})
+	member, err := e.dialCurrentMember(ctx)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	stream, err := pb.NewMaintenanceClient(member.conn).Snapshot(ctx, &pb.SnapshotRequest{})
 	if err != nil {
 		return err
 	}
@@ -65,6 +73,28 @@ func (e Etcd) CheckRevision(ctx context.Context, revision int64) error {
 		return fmt.Errorf("%w: it is at revision %d, its snapshot at %d", ErrSourceChanged, currentRevision, revision)
 	}
 	return err
+}
+
+// CheckUnchanged is CheckRevision for the leases too, and for the users and roles unless copied.Auth is nil.
+// Their changes create no revision.
+func (e Etcd) CheckUnchanged(ctx context.Context, copied state.Summary) error {
+	member, err := e.dialCurrentMember(ctx)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	isMissing := func(lease clientv3.LeaseStatus) bool { return copied.LeaseTTLs[int64(lease.ID)] == 0 }
+	if len(member.leases) != len(copied.LeaseTTLs) || slices.ContainsFunc(member.leases, isMissing) {
+		return fmt.Errorf("%w: a lease was granted or has ended (it has %d, its snapshot %d)", ErrSourceChanged, len(member.leases), len(copied.LeaseTTLs))
+	}
+	if copied.Auth != nil {
+		if status, err := member.readAuthStatus(ctx); err != nil {
+			return err
+		} else if status.isContradicting(copied.Auth) {
+			return fmt.Errorf("%w: %w", ErrSourceChanged, errAuthDiffers)
+		}
+	}
+	return e.CheckRevision(ctx, copied.Revision)
 }
 
 // CompareKeys compares loaded with what etcd's API returns at revision. The

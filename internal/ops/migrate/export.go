@@ -6,14 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/state"
 )
@@ -35,24 +34,32 @@ func (e Etcd) CheckEmpty(ctx context.Context) error {
 }
 
 // WriteContents copies the keys and leases of source into an empty etcd, and compares the result with source.
-// It renews the leases until it returns.
-func (e Etcd) WriteContents(ctx context.Context, source state.Contents) error {
+// It then calls checkSource, and renews the leases last. directory takes a temporary file.
+func (e Etcd) WriteContents(ctx context.Context, source state.Contents, directory string, checkSource func() error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	leaseTTLs := source.GetSummary().LeaseTTLs
 	if err := e.grantLeases(ctx, leaseTTLs); err != nil {
 		return err
 	}
-	candidates, err := e.writeKeys(ctx, trackProgress(ctx, source, e.Logger, "writing keys"), leaseTTLs)
+	candidates, err := newLeasedKeys(directory)
 	if err != nil {
 		return err
 	}
-	// The oldest candidate of a lock or election holds it, so each needs its own revision, in the same order.
-	slices.SortStableFunc(candidates, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.CreateRevision, b.CreateRevision) })
-	for _, candidate := range candidates {
-		if err := e.commitPuts(ctx, []clientv3.Op{newPut(candidate, leaseTTLs)}); err != nil {
-			return err
+	defer candidates.Close()
+	if err := e.writeKeys(ctx, trackProgress(ctx, source, e.Logger, "writing keys"), leaseTTLs, candidates); err != nil {
+		return err
+	}
+	ordering := newProgress(e.Logger, "writing leased keys in the order of their creation", "keys", int64(len(candidates.records)))
+	if err := candidates.scanTransactions(func(group []*mvccpb.KeyValue) error {
+		puts := make([]clientv3.Op, len(group))
+		for index, keyValue := range group {
+			puts[index] = newPut(keyValue, leaseTTLs)
 		}
+		ordering.addCount(len(puts))
+		return e.commitPuts(ctx, puts)
+	}); err != nil {
+		return err
 	}
 
 	written, err := e.readStatus(ctx)
@@ -64,9 +71,42 @@ func (e Etcd) WriteContents(ctx context.Context, source state.Contents) error {
 			return fmt.Errorf("%w: lease %x has TTL %d, expected %d", errMismatch, id, written.leaseTTLs[id], leaseTTLs[id])
 		}
 	}
-	return e.compareKeys(ctx, source, written.revision, func(exported, actual *mvccpb.KeyValue) bool {
+	if err := e.compareKeys(ctx, source, written.revision, func(exported, actual *mvccpb.KeyValue) bool {
 		return bytes.Equal(exported.Key, actual.Key) && bytes.Equal(exported.Value, actual.Value) && selectLease(exported, leaseTTLs) == actual.Lease
-	})
+	}); err != nil {
+		return err
+	}
+	if err := checkSource(); err != nil {
+		return err
+	}
+	return e.renewLeases(ctx, leaseTTLs)
+}
+
+// renewLeases restarts each TTL. It fails if a lease, and so its keys, has expired during a stall of the export.
+// It uses one stream, because clientv3 logs in again for each.
+func (e Etcd) renewLeases(ctx context.Context, ttls map[int64]int64) error {
+	member, err := e.dialCurrentMember(ctx)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stallTimer := time.AfterFunc(etcdTimeout, cancel)
+	defer stallTimer.Stop()
+	stream, err := pb.NewLeaseClient(member.conn).LeaseKeepAlive(ctx)
+	if err != nil {
+		return fmt.Errorf("renew the leases in etcd: %w", err)
+	}
+	for id := range ttls {
+		stallTimer.Reset(etcdTimeout)
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) // Recv returns the stream's error.
+		response, err := stream.Recv()
+		if err != nil || response.TTL <= 0 {
+			return fmt.Errorf("renew lease %x in etcd: %w", id, cmp.Or(err, rpctypes.ErrLeaseNotFound))
+		}
+	}
+	return nil
 }
 
 func (e Etcd) grantLeases(ctx context.Context, ttls map[int64]int64) error {
@@ -92,8 +132,8 @@ func (e Etcd) grantLeases(ctx context.Context, ttls map[int64]int64) error {
 	return group.Wait()
 }
 
-// writeKeys writes all keys but the candidates of locks and elections, which it returns.
-func (e Etcd) writeKeys(ctx context.Context, source state.Contents, leaseTTLs map[int64]int64) (candidates []*mvccpb.KeyValue, err error) {
+// writeKeys writes all keys but those with a lease, which it adds to candidates.
+func (e Etcd) writeKeys(ctx context.Context, source state.Contents, leaseTTLs map[int64]int64, candidates *leasedKeys) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(txnConcurrency)
 	var puts []clientv3.Op
@@ -104,10 +144,9 @@ func (e Etcd) writeKeys(ctx context.Context, source state.Contents, leaseTTLs ma
 		}
 		puts, putBytes = nil, 0
 	}
-	err = source.ScanKeys(func(keyValue *mvccpb.KeyValue) error {
-		if keyValue.Lease != 0 && bytes.HasSuffix(keyValue.Key, fmt.Appendf(nil, "%x", keyValue.Lease)) {
-			candidates = append(candidates, proto.CloneOf(keyValue))
-			return nil
+	err := source.ScanKeys(func(keyValue *mvccpb.KeyValue) error {
+		if keyValue.Lease != 0 {
+			return candidates.addKey(keyValue)
 		}
 		size := len(keyValue.Key) + len(keyValue.Value)
 		if len(puts) == maxTxnPuts || putBytes+size > maxTxnBytes {
@@ -117,7 +156,7 @@ func (e Etcd) writeKeys(ctx context.Context, source state.Contents, leaseTTLs ma
 		return ctx.Err()
 	})
 	startTxn()
-	return candidates, cmp.Or(group.Wait(), err)
+	return cmp.Or(group.Wait(), err)
 }
 
 // selectLease returns 0 for a key whose lease is missing, which only an import can have left.

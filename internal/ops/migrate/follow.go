@@ -212,13 +212,18 @@ func (f *follower) stageCheckpoint(ctx context.Context) error {
 // runMaintenance does ahead of the cut-over what would lengthen it. etcd may be unreachable
 // meanwhile, because the watch resumes by itself and the cut-over asks again.
 func (f *follower) runMaintenance(ctx context.Context) error {
-	compactedRevision, sourceErr := f.Source.findCompactedRevision(ctx, f.mirror.GetStats())
+	var compactedRevision int64
+	member, sourceErr := f.Source.dialCurrentMember(ctx)
+	if sourceErr == nil {
+		defer member.Close()
+		compactedRevision, sourceErr = member.findCompactedRevision(ctx, f.mirror.GetStats())
+	}
 	if sourceErr == nil {
 		if err := f.mirror.Compact(compactedRevision); err != nil {
 			return err
 		}
 		var status authStatus
-		if status, sourceErr = f.Source.readAuthStatus(ctx); sourceErr == nil && status.hasRevision && !status.isDescribing(f.permissions) {
+		if status, sourceErr = member.readAuthStatus(ctx); sourceErr == nil && status.isContradicting(f.permissions) {
 			sourceErr = f.reloadAuth(ctx)
 		}
 	}

@@ -54,7 +54,12 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 	revision = summary.Revision + 1
 	var activationTime time.Time
 	if options.BumpsRevision {
-		revision, activationTime = computeStartRevision(summary, options.Store.EstimateTime()), time.Now().Add(clockResolution)
+		now := options.Store.EstimateTime()
+		revision, activationTime = computeStartRevision(summary, now), time.Now().Add(clockResolution)
+		if revision > selectClock(summary)(now) {
+			options.Logger.Warn("the source's revision is ahead of the clock, so a restore of another of its backups can start lower or higher than this one; "+
+				"compare the revisions before clients move between such clusters", "revision", revision)
+		}
 	}
 	measured := &measuredContents{Contents: source}
 	machine, err := createState(ctx, options, revision, measured)

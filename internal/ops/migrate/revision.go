@@ -27,20 +27,31 @@ func computeClockRevision(instant time.Time) int64 {
 	return max(instant.UnixMicro()-revisionEpoch, 0) / revisionPeriod.Microseconds()
 }
 
+// selectClock returns the clock revision that applies to source. Release 0.1 restored at the Unix time in microseconds.
+func selectClock(source state.Summary) func(time.Time) int64 {
+	if source.Revision >= revisionLimit {
+		// It did not wait for the estimates that lag behind its own.
+		return func(instant time.Time) int64 { return instant.Add(2 * clockResolution).UnixMicro() }
+	}
+	return computeClockRevision
+}
+
 // computeStartRevision returns a revision above all that source can have issued until now.
+// Only a start at the clock revision is also in order with the restores of other backups.
 func computeStartRevision(source state.Summary, now time.Time) int64 {
-	clockRevision, minRevision := computeClockRevision(now), source.Revision+minRevisionBump
+	readClock := selectClock(source)
+	clockRevision, minRevision := readClock(now), source.Revision+minRevisionBump
 	switch {
-	case source.Revision >= revisionLimit:
-		// Release 0.1 restored at the Unix time in microseconds.
-		return max(now.UnixMicro(), minRevision)
+	case minRevision <= clockRevision/2:
+		// The source would need months at the clock's own rate to reach it, whatever the time of its copy.
+		return clockRevision
 	case source.RequestFloor == 0:
 		// An etcd snapshot has no time, so it may be of any age. It advances through
 		// its remaining revisions in the proportion in which the clock revision has.
-		return max(clockRevision, minRevision+int64(float64(clockRevision)*(1-float64(minRevision)/revisionLimit)), minRevision)
+		return max(clockRevision, minRevision+int64(float64(clockRevision)*max(1-float64(minRevision)/revisionLimit, 0)), minRevision)
 	}
 	// RequestFloor is about the time of the copy. A source that was ahead then keeps its lead.
-	copyRevision := min(computeClockRevision(time.UnixMilli(source.RequestFloor)), clockRevision)
+	copyRevision := min(readClock(time.UnixMilli(source.RequestFloor)), clockRevision)
 	if source.Revision < copyRevision {
 		return clockRevision
 	}

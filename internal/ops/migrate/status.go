@@ -8,7 +8,6 @@ import (
 	"sort"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -50,6 +49,11 @@ func (s authStatus) isDescribing(permissions *auth.State) bool {
 	return s.isEmpty && userCount+roleCount == 0
 }
 
+// isContradicting reports whether permissions are known to be out of date.
+func (s authStatus) isContradicting(permissions *auth.State) bool {
+	return (s.hasRevision || s.isEmpty) && !s.isDescribing(permissions)
+}
+
 // describeDifference returns "" if later equals s.
 func (s sourceStatus) describeDifference(later sourceStatus) string {
 	switch {
@@ -64,96 +68,51 @@ func (s sourceStatus) describeDifference(later sourceStatus) string {
 }
 
 func (e Etcd) readRevision(ctx context.Context) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
-	defer cancel()
-	response, err := e.Client.Get(ctx, "\x00", clientv3.WithCountOnly())
+	member, err := e.dialCurrentMember(ctx)
 	if err != nil {
-		return 0, fmt.Errorf("read the source's revision: %w", err)
+		return 0, err
 	}
-	return response.Header.Revision, nil
+	defer member.Close()
+	return member.revision, nil
 }
 
 func (e Etcd) readStatus(ctx context.Context) (result sourceStatus, err error) {
+	member, err := e.dialCurrentMember(ctx)
+	if err != nil {
+		return result, err
+	}
+	defer member.Close()
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		response, err := e.Client.Get(ctx, "\x00", clientv3.WithFromKey(), clientv3.WithCountOnly())
+		response, err := member.Get(ctx, "\x00", clientv3.WithFromKey(), clientv3.WithCountOnly())
 		if err == nil {
 			result.revision, result.keyCount = response.Header.Revision, response.Count
 		}
 		return err
 	})
 	group.Go(func() (err error) {
-		result.leaseTTLs, err = e.readLeaseTTLs(ctx)
+		result.leaseTTLs, err = member.readLeaseTTLs(ctx)
 		return err
 	})
 	group.Go(func() (err error) {
-		result.auth, err = e.readAuthStatus(ctx)
+		result.auth, err = member.readAuthStatus(ctx)
 		return err
 	})
 	err = group.Wait()
 	return result, err
 }
 
-// listLeases asks a member that has just answered a linearizable read, because etcd lists leases without one.
-// It asks all members at once, so that a dead one does not lengthen the cut-over.
-func (e Etcd) listLeases(ctx context.Context) ([]clientv3.LeaseStatus, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		leases []clientv3.LeaseStatus
-		err    error
-	}
-	endpoints := e.Client.Endpoints()
-	results := make(chan result, len(endpoints))
-	for _, endpoint := range endpoints {
-		go func() {
-			leases, err := e.listLeasesOf(ctx, endpoint)
-			results <- result{leases, err}
-		}()
-	}
-	var err error
-	for range endpoints {
-		answer := <-results
-		if answer.err == nil {
-			return answer.leases, nil
-		}
-		err = errors.Join(err, answer.err)
-	}
-	return nil, err
-}
-
-func (e Etcd) listLeasesOf(ctx context.Context, endpoint string) ([]clientv3.LeaseStatus, error) {
-	conn, err := e.Client.Dial(endpoint)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	if _, err := clientv3.NewKVFromKVClient(pb.NewKVClient(conn), e.Client).Get(ctx, "\x00", clientv3.WithCountOnly()); err != nil {
-		return nil, err
-	}
-	lessor := clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(conn), e.Client, etcdTimeout)
-	defer lessor.Close()
-	response, err := lessor.Leases(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return response.Leases, nil
-}
-
 // readLeaseTTLs returns the granted TTL of each lease.
-func (e Etcd) readLeaseTTLs(ctx context.Context) (map[int64]int64, error) {
-	leases, err := e.listLeases(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("list etcd's leases: %w", err)
-	}
+func (m *sourceMember) readLeaseTTLs(ctx context.Context) (map[int64]int64, error) {
+	leases := m.leases
 	ttls := make([]int64, len(leases))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(leaseConcurrency)
 	for index, lease := range leases {
 		group.Go(func() error {
-			response, err := e.Client.TimeToLive(ctx, lease.ID)
+			response, err := m.TimeToLive(ctx, lease.ID)
 			if err == nil {
 				ttls[index] = response.GrantedTTL
 			}
@@ -172,17 +131,17 @@ func (e Etcd) readLeaseTTLs(ctx context.Context) (map[int64]int64, error) {
 	return ttlsByID, nil
 }
 
-func (e Etcd) readAuthStatus(ctx context.Context) (authStatus, error) {
+func (m *sourceMember) readAuthStatus(ctx context.Context) (authStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
-	response, err := e.Client.AuthStatus(ctx)
+	response, err := m.AuthStatus(ctx)
 	if err == nil {
 		return authStatus{hasRevision: true, isEnabled: response.Enabled, revision: response.AuthRevision}, nil
 	} else if status.Code(err) != codes.Unimplemented {
 		return authStatus{}, fmt.Errorf("read etcd's auth status: %w", err)
 	}
-	users, usersErr := e.Client.UserList(ctx)
-	roles, rolesErr := e.Client.RoleList(ctx)
+	users, usersErr := m.UserList(ctx)
+	roles, rolesErr := m.RoleList(ctx)
 	if err := errors.Join(usersErr, rolesErr); err != nil {
 		return authStatus{}, fmt.Errorf("list etcd's users and roles: %w", err)
 	}
@@ -190,11 +149,11 @@ func (e Etcd) readAuthStatus(ctx context.Context) (authStatus, error) {
 }
 
 // findCompactedRevision returns the oldest revision of stats that etcd can still read. No call reports it directly.
-func (e Etcd) findCompactedRevision(ctx context.Context, stats mvcc.Stats) (revision int64, err error) {
+func (m *sourceMember) findCompactedRevision(ctx context.Context, stats mvcc.Stats) (revision int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
 	isReadable := func(offset int) bool {
-		_, readErr := e.Client.Get(ctx, "\x00", clientv3.WithCountOnly(), clientv3.WithRev(stats.CompactedRevision+int64(offset)))
+		_, readErr := m.Get(ctx, "\x00", clientv3.WithCountOnly(), clientv3.WithRev(stats.CompactedRevision+int64(offset)))
 		if err == nil && !errors.Is(readErr, rpctypes.ErrCompacted) {
 			err = readErr
 		}
