@@ -221,6 +221,15 @@ func (h *memberHealth) observeUnhealthy(now time.Time, isSilent bool) {
 	h.endStreams()
 }
 
+// observeUnready records a failed health check. It ends no stream, because no other member may be ready either.
+func (h *memberHealth) observeUnready(now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.recordFault(now)
+	h.isUnready = true
+	notify(h.wakeup)
+}
+
 // observeOtherCluster records that the member does not belong to the cluster that gets the calls.
 func (h *memberHealth) observeOtherCluster() {
 	h.mutex.Lock()

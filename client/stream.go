@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -32,6 +33,12 @@ func invokeMovable(ctx context.Context, selected *selection, response proto.Mess
 	attemptCtx, cancel := newMovableContext(ctx, selected)
 	defer cancel(nil)
 	err := send(attemptCtx, response)
+	// The next check then asks another member, even outside the client's zone.
+	if check, isCheck := response.(*grpc_health_v1.HealthCheckResponse); isCheck && err == nil && check.Status == grpc_health_v1.HealthCheckResponse_NOT_SERVING {
+		if health := selected.health.Load(); health != nil {
+			health.observeUnready(time.Now())
+		}
+	}
 	return selected.health.Load(), convertMovableError(attemptCtx, selected, err)
 }
 

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -86,21 +87,30 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 		return nil, err
 	}
 	invoke := func(call forwardedCall) error { return p.conn.Invoke(call.ctx, target.name, request, response) }
-	switch target.name {
-	case concurrencypb.Lock_Lock_FullMethodName, concurrencypb.Election_Campaign_FullMethodName, pb.Maintenance_HashKV_FullMethodName:
+	if target.name == concurrencypb.Lock_Lock_FullMethodName || target.name == concurrencypb.Election_Campaign_FullMethodName {
 		return response, p.runLongCall(ctx, invoke)
-	case pb.Auth_Authenticate_FullMethodName:
-		if err := p.runLongCall(ctx, invoke); !errors.Is(err, rpctypes.ErrGRPCStopped) {
-			return response, err
-		}
-		// clientv3 ends its watches if the login that resumes them fails with one of etcd's errors.
-		return nil, status.Error(codes.Unavailable, "tailrace: the proxy is stopping")
 	}
 	callCtx := ctx
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		callCtx, cancel = context.WithTimeout(ctx, defaultCallTimeout)
 		defer cancel()
+	}
+	switch request := request.(type) {
+	case *pb.HashKVRequest:
+		// The hash of a large state takes longer than defaultCallTimeout, so that limits only the wait for a member.
+		if err := p.waitForConnection(callCtx); err != nil {
+			return nil, err
+		}
+		return response, p.runLongCall(ctx, invoke)
+	case *pb.AuthenticateRequest:
+		if err := convertTimeout(ctx, p.runLongCall(callCtx, invoke)); !errors.Is(err, rpctypes.ErrGRPCStopped) && !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			return response, err
+		}
+		// clientv3 ends its watches if the login that resumes them fails with one of etcd's errors.
+		return nil, status.Error(codes.Unavailable, "tailrace: the login timed out, or the proxy is stopping")
+	case *pb.CompactionRequest:
+		p.advanceWatches(callCtx, request.Revision)
 	}
 	call, err := p.newForwardedCall(callCtx)
 	if err != nil {
@@ -117,6 +127,15 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 		}
 	}
 	return response, nil
+}
+
+func (p *proxy) waitForConnection(ctx context.Context) error {
+	for state := p.conn.GetState(); state != connectivity.Ready; state = p.conn.GetState() {
+		if !p.conn.WaitForStateChange(ctx, state) {
+			return errNoReachableMember
+		}
+	}
+	return nil
 }
 
 // convertTimeout hides the end of defaultCallTimeout. clientv3 repeats a write after a

@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"time"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -14,6 +16,8 @@ var errUnexpectedResponse = status.Error(codes.Internal, "tailrace: a member sen
 func (p *proxy) serveKeepAlive(call forwardedCall, stream grpc.ServerStream) error {
 	origin := startDownstream[pb.LeaseKeepAliveRequest](call.ctx, stream)
 	var pending []*pb.LeaseKeepAliveRequest
+	// waitingSince is the time of the last response, or of the first request after it.
+	var waitingSince time.Time
 	return runResumable(p, call, pb.Lease_LeaseKeepAlive_FullMethodName, func(member *upstream[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]) error {
 		for _, request := range pending {
 			member.sendRequest(request)
@@ -22,19 +26,24 @@ func (p *proxy) serveKeepAlive(call forwardedCall, stream grpc.ServerStream) err
 			select {
 			case request, isOpen := <-origin.getRequests(len(pending)):
 				if isOpen {
-					pending = append(pending, request)
+					if pending = append(pending, request); len(pending) == 1 {
+						waitingSince = time.Now()
+					}
 					member.sendRequest(request)
 				} else if err := origin.finishRequests(); err != nil {
 					return err
 				}
 			case response, isOpen := <-member.responses:
+				if !isOpen && len(pending) > 0 && time.Since(waitingSince) >= defaultCallTimeout {
+					return finalError{member.err}
+				}
 				if !isOpen {
 					return member.err
 				}
 				if len(pending) == 0 {
 					return errUnexpectedResponse
 				}
-				pending = pending[1:]
+				pending, waitingSince = pending[1:], time.Now()
 				p.members.offerToken(call.token)
 				if err := origin.sendResponse(response); err != nil {
 					return err

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
+	_ "google.golang.org/grpc/encoding/gzip" // Members accept compressed requests too.
 	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -65,6 +66,8 @@ type proxy struct {
 	revisions client.RevisionTracker
 	members   memberList
 	gate      accessGate
+	// watchStreams has each open *watchStream as a key.
+	watchStreams sync.Map
 }
 
 // Run serves until ctx ends.

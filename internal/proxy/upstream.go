@@ -25,12 +25,19 @@ const (
 	resumeDelayUnit = 10 * time.Millisecond
 )
 
+var (
+	errCallerStalled = errors.New("the caller does not read its responses")
+	// errNoReachableMember differs from ErrGRPCNoLeader, after which clientv3 ends its watches instead of resuming them.
+	errNoReachableMember = status.Error(codes.Unavailable, "tailrace: the proxy reaches no member")
+)
+
 // upstream is a stream to one member. Its sender never blocks, because a
 // member that cannot send its responses stops reading requests.
 type upstream[Request, Response any] struct {
 	// responses is closed when the stream ends, and err is then set.
 	responses chan *Response
 	err       error
+	cancel    context.CancelCauseFunc
 
 	mutex    sync.Mutex
 	requests []*Request
@@ -67,7 +74,12 @@ func (u *upstream[Request, Response]) runReceiver(ctx context.Context, stream gr
 	defer close(u.responses)
 	for {
 		response := new(Response)
-		if u.err = stream.RecvMsg(response); u.err != nil {
+		if err := stream.RecvMsg(response); err != nil {
+			// A stopping member can end a stream within a message, or reset it.
+			if code := status.Code(err); ctx.Err() == nil && (code == codes.Internal || code == codes.Canceled || errors.Is(err, io.EOF)) {
+				err = status.Errorf(codes.Unavailable, "tailrace: the member ended the stream: %v", err)
+			}
+			u.err = err
 			return
 		}
 		select {
@@ -91,6 +103,10 @@ func runResumable[Request, Response any](p *proxy, call forwardedCall, methodNam
 		if final, isFinal := errors.AsType[finalError](err); isFinal {
 			return final.error
 		}
+		if errors.Is(err, errCallerStalled) {
+			resumeCount = 0
+			continue
+		}
 		// One member without the store is hidden, but an outage of the store is not.
 		if errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 			noLeaderCount++
@@ -106,23 +122,27 @@ func runResumable[Request, Response any](p *proxy, call forwardedCall, methodNam
 type finalError struct{ error }
 
 func runUpstream[Request, Response any](p *proxy, call forwardedCall, methodName string, serve func(*upstream[Request, Response]) error) error {
-	ctx, cancel := context.WithCancel(call.ctx)
-	defer cancel()
-	stopTimeout := func() bool { return true }
-	if call.requiresLeader {
-		stopTimeout = time.AfterFunc(leaderTimeout, cancel).Stop
-	}
+	ctx, cancel := context.WithCancelCause(call.ctx)
+	defer cancel(nil)
+	stopTimeout := time.AfterFunc(leaderTimeout, func() { cancel(nil) }).Stop
 	stream, err := p.conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, methodName)
 	if !stopTimeout() {
-		return finalError{rpctypes.ErrGRPCNoLeader}
+		if call.requiresLeader {
+			return finalError{rpctypes.ErrGRPCNoLeader}
+		}
+		return finalError{errNoReachableMember}
 	}
 	if err != nil {
 		return err
 	}
-	u := &upstream[Request, Response]{responses: make(chan *Response), wakeup: make(chan struct{}, 1)}
+	u := &upstream[Request, Response]{responses: make(chan *Response), cancel: cancel, wakeup: make(chan struct{}, 1)}
 	go u.runSender(ctx, stream)
 	go u.runReceiver(ctx, stream)
-	return serve(u)
+	err = serve(u)
+	if _, isFinal := errors.AsType[finalError](err); !isFinal && errors.Is(context.Cause(ctx), errCallerStalled) {
+		return errCallerStalled
+	}
+	return err
 }
 
 // downstream is the stream of a caller.

@@ -21,6 +21,9 @@ const (
 	progressInterval = 5 * time.Second
 	// progressRetryDelay follows a progress response from a member that lags behind the caller.
 	progressRetryDelay = 20 * time.Millisecond
+	// stallTimeout is how long a caller may leave a response unread before its stream to the member is closed.
+	// The unsent responses hold memory there that all callers share. The watches resume once the caller reads.
+	stallTimeout = time.Second
 )
 
 var (
@@ -39,6 +42,8 @@ type watcher struct {
 	// resumesWithOverlap makes a resumed watch start one revision early, because
 	// a member answers no progress request while a watch starts in the future.
 	resumesWithOverlap bool
+	// isResuming lasts from a move until the new member reports that the watch has caught up.
+	isResuming bool
 	// isCompacted is set for a watch that has ended, but keeps its ID until the caller cancels it.
 	isCompacted bool
 }
@@ -66,9 +71,12 @@ type watchStream struct {
 	progressCount       int
 	minProgressRevision int64
 	progressTimer       *time.Timer
+	newBarriers         chan progressBarrier
+	barriers            []progressBarrier
 
 	// These belong to the present member.
-	member *upstream[pb.WatchRequest, pb.WatchResponse]
+	member     *upstream[pb.WatchRequest, pb.WatchResponse]
+	stallTimer *time.Timer
 	// resumingCount create responses, for existing watches, precede those for pending.
 	resumingCount int
 	// fragments are held until the last one, so that a failure never splits a revision.
@@ -79,8 +87,11 @@ func (p *proxy) serveWatch(call forwardedCall, stream grpc.ServerStream) error {
 	s := &watchStream{
 		proxy: p, call: call, origin: startDownstream[pb.WatchRequest](call.ctx, stream),
 		byID: map[int64]*watcher{}, byUpstreamID: map[int64]*watcher{}, progressTimer: time.NewTimer(progressInterval),
+		newBarriers: make(chan progressBarrier, maxQueuedBarrierCount),
 	}
 	defer s.progressTimer.Stop()
+	p.watchStreams.Store(s, nil)
+	defer p.watchStreams.Delete(s)
 	return runResumable(p, call, pb.Watch_Watch_FullMethodName, s.serveMember)
 }
 
@@ -99,6 +110,10 @@ func (s *watchStream) serveMember(member *upstream[pb.WatchRequest, pb.WatchResp
 				return member.err
 			}
 			err = s.handleResponse(response)
+		case barrier := <-s.newBarriers:
+			if s.barriers = append(s.barriers, barrier); s.passBarriers() {
+				member.sendRequest(progressRequest)
+			}
 		case <-s.progressTimer.C:
 			s.progressTimer.Reset(progressInterval)
 			member.sendRequest(progressRequest)
@@ -107,8 +122,16 @@ func (s *watchStream) serveMember(member *upstream[pb.WatchRequest, pb.WatchResp
 	return err
 }
 
+func (s *watchStream) sendResponse(response *pb.WatchResponse) error {
+	s.stallTimer.Reset(stallTimeout)
+	defer s.stallTimer.Stop()
+	return s.origin.sendResponse(response)
+}
+
 func (s *watchStream) resumeWatches(member *upstream[pb.WatchRequest, pb.WatchResponse]) {
 	s.member, s.resumingCount, s.fragments = member, 0, nil
+	s.stallTimer = time.AfterFunc(stallTimeout, func() { member.cancel(errCallerStalled) })
+	s.stallTimer.Stop()
 	for _, w := range s.byID {
 		if w.isCompacted {
 			continue
@@ -118,6 +141,7 @@ func (s *watchStream) resumeWatches(member *upstream[pb.WatchRequest, pb.WatchRe
 			startRevision--
 		}
 		s.sendCreateRequest(w.request, w.upstreamID, startRevision)
+		w.isResuming = true
 		s.resumingCount++
 	}
 	for _, request := range s.pending {
@@ -161,7 +185,7 @@ func (s *watchStream) runLocalRequests() error {
 			delete(s.byID, w.id)
 			delete(s.byUpstreamID, w.upstreamID)
 			s.sendCancelRequest(w.upstreamID)
-			if err := s.origin.sendResponse(&pb.WatchResponse{Header: s.newHeader(request.minRevision), WatchId: w.id, Canceled: true}); err != nil {
+			if err := s.sendResponse(&pb.WatchResponse{Header: s.newHeader(request.minRevision), WatchId: w.id, Canceled: true}); err != nil {
 				return err
 			}
 		}
@@ -197,11 +221,19 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 	case w == nil: // The caller has cancelled it.
 	case response.Canceled:
 		if w.resumesWithOverlap && response.CompactRevision == w.nextRevision {
-			w.resumesWithOverlap = false
+			for _, other := range s.byID {
+				other.resumesWithOverlap = other.resumesWithOverlap && other.nextRevision > response.CompactRevision
+			}
 			return errOverlapCompacted
 		}
+		// The watch may have missed nothing. Clients handle the end of a stream with its member, but
+		// not all of them expect a watch that was up to date to be canceled: Patroni 3.0 would wait for good.
+		if w.isResuming && response.CompactRevision != 0 {
+			return finalError{status.Errorf(codes.Unavailable,
+				"tailrace: a watch could not resume at revision %d on another member, because the history is compacted at %d", w.nextRevision, response.CompactRevision)}
+		}
 		w.isCompacted, response.WatchId = true, w.id
-		return s.origin.sendResponse(response)
+		return s.sendResponse(response)
 	case response.Fragment:
 		s.fragments = append(s.fragments, response)
 		return nil
@@ -210,7 +242,7 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 	case response.Header.GetRevision() >= w.nextRevision-1:
 		w.advanceTo(response.Header.GetRevision())
 		response.WatchId = w.id
-		return s.origin.sendResponse(response)
+		return s.sendResponse(response)
 	}
 	s.fragments = nil
 	return nil
@@ -246,7 +278,7 @@ func (s *watchStream) finishCreation(response *pb.WatchResponse) error {
 		}
 		s.byID[w.id], s.byUpstreamID[w.upstreamID], response.WatchId = w, w, w.id
 	}
-	if err := s.origin.sendResponse(response); err != nil {
+	if err := s.sendResponse(response); err != nil {
 		return err
 	}
 	return s.runLocalRequests()
@@ -267,7 +299,7 @@ func (s *watchStream) deliverEvents(w *watcher, last *pb.WatchResponse) error {
 		if len(response.Events) == 0 {
 			continue
 		}
-		if err := s.origin.sendResponse(response); err != nil {
+		if err := s.sendResponse(response); err != nil {
 			return err
 		}
 	}
@@ -280,15 +312,19 @@ func (s *watchStream) handleProgress(response *pb.WatchResponse) error {
 	revision, isBehind := response.Header.GetRevision(), response.Header.GetRevision() < s.minProgressRevision
 	for _, w := range s.byID {
 		w.advanceTo(revision)
+		w.isResuming = false
 		// Clients resume after the revision, so an earlier one would make them repeat events.
 		isBehind = isBehind || !w.isCompacted && revision < w.nextRevision-1
+	}
+	if s.passBarriers() {
+		s.progressTimer.Reset(progressRetryDelay)
 	}
 	if isBehind && s.progressCount > 0 {
 		s.progressTimer.Reset(progressRetryDelay)
 		return nil
 	}
 	for ; s.progressCount > 0; s.progressCount-- {
-		if err := s.origin.sendResponse(response); err != nil {
+		if err := s.sendResponse(response); err != nil {
 			return err
 		}
 	}

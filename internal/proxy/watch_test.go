@@ -85,6 +85,7 @@ func startProxy(t *testing.T) (member *fakeMember, dial func() *grpc.ClientConn)
 // watchFixture is one stream of a caller, with the proxy's present stream to the member.
 type watchFixture struct {
 	*fakeMember
+	conn     *grpc.ClientConn
 	caller   pb.Watch_WatchClient
 	upstream grpc.ServerStream
 }
@@ -93,8 +94,9 @@ func startWatchFixture(t *testing.T) *watchFixture {
 	member, dial := startProxy(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	caller := testassert.RequireOK(pb.NewWatchClient(dial()).Watch(ctx))(t)
-	return &watchFixture{member, caller, <-member.streams}
+	conn := dial()
+	caller := testassert.RequireOK(pb.NewWatchClient(conn).Watch(ctx))(t)
+	return &watchFixture{member, conn, caller, <-member.streams}
 }
 
 func (f *watchFixture) requestWatch(create *pb.WatchCreateRequest) {
@@ -198,7 +200,9 @@ func TestIdleWatchResumesAtProgressAndIsCompactedOnlyAfterIt(t *testing.T) {
 		f.upstream = <-f.streams
 		require.EqualValues(t, 51, f.acceptWatch(60).StartRevision)
 		f.respond(0, &pb.WatchResponse{WatchId: id, Canceled: true, CompactRevision: 52})
-		require.EqualValues(t, 52, f.receiveResponse().CompactRevision)
+		_, err := f.caller.Recv()
+		require.Equal(t, codes.Unavailable, status.Code(err), "the stream ends, as it would with its member")
+		require.ErrorContains(t, err, "compacted at 52")
 	})
 }
 

@@ -1,0 +1,150 @@
+package proxy
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+func TestCompactWaitsForProgressOfIdleWatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		f.startWatch()
+		startTime, result := time.Now(), make(chan error, 1)
+		go func() {
+			_, err := pb.NewKVClient(f.conn).Compact(t.Context(), &pb.CompactionRequest{Revision: 20})
+			result <- err
+		}()
+		for _, revision := range []int64{19, 20} {
+			f.receiveUpstream(func(request *pb.WatchRequest) bool { return request.GetProgressRequest() != nil })
+			synctest.Wait()
+			require.Empty(t, result)
+			f.respond(revision, &pb.WatchResponse{WatchId: streamWatchID})
+		}
+		require.Equal(t, codes.Unimplemented, status.Code(<-result))
+		require.Equal(t, progressRetryDelay, time.Since(startTime))
+		f.failMember()
+		require.EqualValues(t, 20, f.acceptWatch(20).StartRevision)
+	})
+}
+
+func TestCompactedOverlapIsDroppedForAllWatchesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		f.startWatch()
+		f.startWatch()
+		f.failMember()
+		f.respond(0, &pb.WatchResponse{WatchId: f.acceptWatch(20).WatchId, Canceled: true, CompactRevision: startRevision + 1})
+		f.upstream = <-f.streams
+		for range 2 {
+			require.EqualValues(t, startRevision+1, f.acceptWatch(20).StartRevision)
+		}
+	})
+}
+
+func TestWatchFromCompactedRevisionIsCanceled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		f.requestWatch(&pb.WatchCreateRequest{StartRevision: 2})
+		f.respond(0, &pb.WatchResponse{WatchId: f.acceptWatch(startRevision).WatchId, Canceled: true, CompactRevision: 5})
+		require.True(t, f.receiveResponse().Created)
+		require.EqualValues(t, 5, f.receiveResponse().CompactRevision)
+	})
+}
+
+// gRPC reports a stream that a stopping member ends within a message as Internal.
+func TestWatchResumesAfterAnyEndOfItsMember(t *testing.T) {
+	for _, code := range []codes.Code{codes.Internal, codes.Canceled, codes.OK} {
+		t.Run(code.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startWatchFixture(t)
+				f.startWatch()
+				f.errs <- status.Error(code, "unexpected EOF")
+				time.Sleep(time.Second)
+				require.Len(t, f.streams, 1)
+			})
+		})
+	}
+}
+
+func TestStreamsAndLoginsEndWithoutMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, members := startNetwork(t, true)
+		conn := network.connectThroughProxy(DefaultConfig(), "a")
+		for _, member := range members {
+			member.Stop()
+		}
+		watch := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
+		renewals := testassert.RequireOK(pb.NewLeaseClient(conn).LeaseKeepAlive(t.Context()))(t)
+		results := make(chan error, 3)
+		go func() { results <- watch.RecvMsg(new(pb.WatchResponse)) }()
+		go func() { results <- renewals.RecvMsg(new(pb.LeaseKeepAliveResponse)) }()
+		go func() {
+			_, err := pb.NewAuthClient(conn).Authenticate(t.Context(), new(pb.AuthenticateRequest))
+			results <- err
+		}()
+		time.Sleep(leaderTimeout + time.Second)
+		require.Len(t, results, 2)
+		time.Sleep(defaultCallTimeout - leaderTimeout)
+		require.Len(t, results, 3)
+		for range 3 {
+			// clientv3 ends its watches after an error that rpctypes knows.
+			require.Equal(t, codes.Unavailable, status.Code(rpctypes.Error(<-results)))
+		}
+	})
+}
+
+func TestRenewalEndsIfEveryMemberTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member, dial := startProxy(t)
+		caller := testassert.RequireOK(pb.NewLeaseClient(dial()).LeaseKeepAlive(t.Context()))(t)
+		require.NoError(t, caller.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+		for startTime := time.Now(); time.Since(startTime) < defaultCallTimeout; member.errs <- rpctypes.ErrGRPCTimeout {
+			<-member.streams
+			time.Sleep(7 * time.Second)
+		}
+		time.Sleep(time.Second)
+		require.Empty(t, member.streams)
+		_, err := caller.Recv()
+		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+	})
+}
+
+// The unsent responses would hold the memory that a member grants to all callers of the proxy together.
+func TestCallerThatDoesNotReadReleasesItsMemberStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		id, first := f.startWatch(), f.upstream
+		newResponse := func(revision int64) *pb.WatchResponse {
+			return &pb.WatchResponse{WatchId: id, Events: []*mvccpb.Event{{Kv: &mvccpb.KeyValue{ModRevision: revision, Value: make([]byte, 1<<20)}}}}
+		}
+		go func() {
+			for revision := int64(startRevision + 1); first.SendMsg(newResponse(revision)) == nil; {
+				revision++
+			}
+		}()
+		time.Sleep(2 * time.Second)
+		require.Error(t, first.Context().Err())
+		revisions := make(chan int64, 100)
+		go func() {
+			for response, err := f.caller.Recv(); err == nil; response, err = f.caller.Recv() {
+				revisions <- response.Events[0].Kv.ModRevision
+			}
+		}()
+		f.upstream = <-f.streams
+		overlap := f.acceptWatch(1000).StartRevision
+		f.sendEvents(id, false, overlap, overlap+1)
+		for expected := int64(startRevision + 1); expected <= overlap+1; expected++ {
+			require.Equal(t, expected, <-revisions)
+		}
+	})
+}
