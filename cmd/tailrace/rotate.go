@@ -14,6 +14,7 @@ func newRotateKeysCommand() *cobra.Command {
 		Short: "Replace the CA of the peer links and the key that signs tokens",
 		Long: "Replace the CA of the peer links and the key that signs tokens, while the cluster serves. Both are in the\n" +
 			"bucket, so run this after you have revoked a leaked credential of the bucket. Clients log in again.\n" +
+			"It cannot replace the key of an outside issuer (--auth-token jwt), whose tokens stay valid.\n" +
 			"With authentication on, this needs the root role.",
 		Args: cobra.NoArgs,
 	}
@@ -30,7 +31,7 @@ func newRotateKeysCommand() *cobra.Command {
 		}
 		message := "Replaced the peer CA. There is no token key, because authentication is disabled."
 		if response.TokenKeyReplaced {
-			message = "Replaced the peer CA and the token key."
+			message = "Replaced the peer CA and the token key. If members have --auth-token jwt, outside tokens stay valid until you replace that key too."
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), message)
 		return err

@@ -39,7 +39,8 @@ func (s *adminService) checkMembersHave(ctx context.Context, featureVersion uint
 // concurrent updates of different fields all take effect.
 func (s *adminService) UpdateSettings(ctx context.Context, update *adminpb.Settings) (*adminpb.Settings, error) {
 	for {
-		if _, err := s.authorizeAfterBarrier(ctx, (*auth.State).CheckAdmin); err != nil {
+		identity, err := s.authorizeAfterBarrier(ctx, (*auth.State).CheckAdmin)
+		if err != nil {
 			return nil, err
 		}
 		current := s.state.Settings()
@@ -58,7 +59,7 @@ func (s *adminService) UpdateSettings(ctx context.Context, update *adminpb.Setti
 				return nil, err
 			}
 		}
-		result, err := s.backend.Propose(ctx, command.Command{Settings: &next, ExpectedSettings: current})
+		result, err := s.backend.Propose(ctx, command.Command{Identity: identity, Settings: &next, ExpectedSettings: current})
 		switch {
 		case err != nil:
 			return nil, err

@@ -9,16 +9,17 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-var errAuthDisabled = status.Error(codes.PermissionDenied, "tailrace: authentication is disabled, so this member serves only loopback clients")
+// requireAuthKey is set by a proxy whose certificate must not admit its callers. It only removes access, so it needs no trust.
+const requireAuthKey = "tailrace-require-auth"
+
+var errAuthDisabled = auth.ErrAuthDisabled
 
 // permissionCheck is a method expression of auth.State, or a function like one.
 type permissionCheck func(*auth.State, auth.Identity) error
@@ -43,7 +44,7 @@ func (s *Server) authorizeAfterBarrier(ctx context.Context, check permissionChec
 func (s *Server) authorizeLocally(ctx context.Context, check permissionCheck) (auth.Identity, error) {
 	authState := s.state.Auth()
 	if !authState.IsEnabled() {
-		if s.listener.needsAuthEnabled && !isLoopbackCall(ctx) {
+		if s.requiresAuth(ctx) {
 			return auth.Identity{}, errAuthDisabled
 		}
 		return auth.Identity{}, check(authState, auth.Identity{})
@@ -52,13 +53,19 @@ func (s *Server) authorizeLocally(ctx context.Context, check permissionCheck) (a
 	if err != nil {
 		return auth.Identity{}, err
 	}
+	identity.Conditions.RequiresAuth = s.requiresAuth(ctx)
 	return identity, check(authState, identity)
+}
+
+// requiresAuth reports whether the caller has no access while authentication is disabled.
+func (s *Server) requiresAuth(ctx context.Context) bool {
+	return s.listener.needsAuthEnabled && !isLoopbackCall(ctx) || getMetadata(ctx, requireAuthKey) != ""
 }
 
 // identifyCaller prefers a token to a client certificate, as etcd does.
 func (s *Server) identifyCaller(ctx context.Context, authState *auth.State) (auth.Identity, error) {
-	if pinned, isPinned := ctx.Value(pinnedIdentityKey{}).(pinnedIdentity); isPinned && authState.HasTokenKeyOf(pinned.authState) {
-		return pinned.identity, nil
+	if pinned, isPinned := ctx.Value(pinnedIdentityKey{}).(auth.Identity); isPinned {
+		return pinned, nil
 	}
 	if token := getToken(ctx); token != "" {
 		return s.tokens.verifyToken(token, authState, time.Now())
@@ -77,18 +84,11 @@ func getToken(ctx context.Context) string {
 
 type pinnedIdentityKey struct{}
 
-type pinnedIdentity struct {
-	identity auth.Identity
-	// authState is no newer than the state that verified identity.
-	authState *auth.State
-}
-
 // pinIdentity makes a token that is valid now last as long as a stream, which
 // cannot present another. Changes to permissions, the password and the token key still take effect.
 func (s *Server) pinIdentity(ctx context.Context) context.Context {
-	authState := s.state.Auth()
 	if identity, err := s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated); err == nil && identity.User != "" {
-		return context.WithValue(ctx, pinnedIdentityKey{}, pinnedIdentity{identity, authState})
+		return context.WithValue(ctx, pinnedIdentityKey{}, identity)
 	}
 	return ctx
 }

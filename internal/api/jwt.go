@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -75,16 +76,26 @@ func parseVerificationKey[Public, Private any](content []byte, isPublic bool, pa
 // isJWT relies on the alphabet of the members' own tokens, which has no dot.
 func isJWT(token string) bool { return strings.Contains(token, ".") }
 
-// verifyToken requires an expiry, because no change of a password ends an outside token.
-func (v *jwtVerifier) verifyToken(token string, now time.Time) (identity auth.Identity, expiresAt time.Time, err error) {
+// verifyToken requires an expiry, because no rotation of keys ends an outside token.
+func (v *jwtVerifier) verifyToken(token string, authState *auth.State, now time.Time) (identity auth.Identity, expiresAt time.Time, err error) {
 	var claims struct {
 		jwt.RegisteredClaims
 		User string `json:"username"`
+		// Revision is ignored unless it is a number.
+		Revision any `json:"revision"`
 	}
 	if _, err := jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return v.key, nil },
 		jwt.WithValidMethods([]string{v.method}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }),
 	); err != nil || claims.User == "" {
 		return auth.Identity{}, time.Time{}, rpctypes.ErrGRPCInvalidAuthToken
 	}
-	return auth.Identity{User: claims.User}, claims.ExpiresAt.Time, nil
+	verified := auth.OutsideClaims{User: claims.User}
+	if revision, _ := claims.Revision.(float64); revision > 0 && revision < math.MaxInt64 {
+		verified.Revision = uint64(revision)
+	}
+	if claims.IssuedAt != nil {
+		verified.IssuedAt = claims.IssuedAt.Time
+	}
+	identity, err = authState.VerifyOutsideClaims(verified)
+	return identity, claims.ExpiresAt.Time, err
 }

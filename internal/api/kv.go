@@ -4,6 +4,7 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
@@ -42,10 +43,14 @@ func (s *kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStre
 			})
 		})
 	}
-	// Only the first chunk can have a future revision, so a second attempt repeats nothing.
+	hasSentChunk := false
 	return s.confirmFutureRevision(stream.Context(), func() error {
+		if hasSentChunk { // A revocation has ended the first attempt, and a second would repeat its chunks.
+			return rpctypes.ErrGRPCPermissionDenied
+		}
 		return runChunkedRead(stream.Context(), chunkBytes, func() error {
 			return s.state.RangeStreamContext(s.withScanTurns(stream.Context()), identity, request, func(chunk *pb.RangeResponse) error {
+				hasSentChunk = true
 				meter.Pay(stream.Context(), getResponseCost(chunk))
 				if chunk.Header != nil {
 					s.completeHeader(chunk.Header)

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/state"
@@ -69,7 +68,7 @@ type asyncRead struct {
 	asyncCall
 	rangeRequest *pb.RangeRequest
 	txnRequest   *pb.TxnRequest
-	// hasPassedBarrier makes a "future revision" final.
+	// hasPassedBarrier makes a "future revision" or a denial final.
 	hasPassedBarrier bool
 	allowsStale      bool
 	minRevision      int64
@@ -154,7 +153,7 @@ func (r *asyncRead) answer(identity auth.Identity) {
 			defer rangeBufferPool.Put(buffer)
 		}
 		result, err := r.server.state.RangeInto(buffer, identity, r.rangeRequest, smallResponseBytes)
-		if !errors.Is(err, state.ErrResponseTooLarge) && (r.hasPassedBarrier || !errors.Is(err, rpctypes.ErrGRPCFutureRev)) {
+		if !errors.Is(err, state.ErrResponseTooLarge) && (r.hasPassedBarrier || !mayResultFromLag(err)) {
 			r.server.chargeRead(r.Context, result)
 			r.finish(result, err)
 			return

@@ -61,7 +61,7 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) e
 				requests = nil
 				continue
 			}
-			identity, err := s.authorize(ctx, (*auth.State).CheckAuthenticated)
+			identity, err := s.authorize(ctx, (*auth.State).CheckUser)
 			if err != nil {
 				return err
 			}
@@ -100,7 +100,7 @@ func (c *keepAliveCall) sendResponses(ctx context.Context, transport pb.Lease_Le
 
 // retryRenewals retries all that need it together, so that they share a store round trip.
 func (c *keepAliveCall) retryRenewals(ctx context.Context) error {
-	identity, err := c.authorize(ctx, (*auth.State).CheckAuthenticated)
+	identity, err := c.authorize(ctx, (*auth.State).CheckUser)
 	if err != nil {
 		return err
 	}

@@ -57,6 +57,9 @@ type Listener struct {
 	advertisedURLs   []string
 	needsAuthEnabled bool
 	tagKey           *TagKey
+	// hasCheckedAuth is set once a Server has started with needsAuthEnabled. Later ones, as after
+	// a restore, also start while authentication is disabled, and refuse each remote call.
+	hasCheckedAuth bool
 
 	serverMutex sync.Mutex
 	server      *Server // nil while no generation is ready

@@ -123,15 +123,16 @@ type Server struct {
 // Serve starts to serve generation. The previous Server must have stopped.
 func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
-		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
+		listener: l, config: &l.config, backend: versionedBackend{generation.Backend}, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers,
 		replacePeerCA: generation.ReplacePeerCA, usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second, outside: l.jwtVerifier},
 	}
-	if l.needsAuthEnabled && !s.state.Auth().IsEnabled() {
+	if l.needsAuthEnabled && !l.hasCheckedAuth && !s.state.Auth().IsEnabled() {
 		return nil, errors.New("--listen-client-urls has an address beyond loopback, but clients are not authenticated: " +
 			"set --trusted-ca-file, enable authentication through a loopback listener first, or set --allow-insecure")
 	}
+	l.hasCheckedAuth = l.needsAuthEnabled
 	var err error
 	if s.admission, err = s.newAdmissionController(); err != nil {
 		return nil, err

@@ -40,16 +40,22 @@ func (s *maintenanceService) sendSnapshot(identity auth.Identity, stream pb.Main
 		return err
 	}
 	defer contents.Close()
-	return backup.Write(contents.WrapOutput(snapshotWriter{stream, s.newHeader(contents.GetSummary().Revision)}), contents)
+	checkAccess := func() error { return s.state.Auth().CheckAdmin(identity) }
+	return backup.Write(contents.WrapOutput(snapshotWriter{stream, s.newHeader(contents.GetSummary().Revision), checkAccess}), contents)
 }
 
 type snapshotWriter struct {
 	stream pb.Maintenance_SnapshotServer
 	header *pb.ResponseHeader
+	// checkAccess runs before each message, so that a revocation ends the stream.
+	checkAccess func() error
 }
 
 func (w snapshotWriter) Write(data []byte) (int, error) {
 	for blob := range slices.Chunk(data, maxSnapshotBlobBytes) {
+		if err := w.checkAccess(); err != nil {
+			return 0, err
+		}
 		if err := w.stream.Send(&pb.SnapshotResponse{Header: w.header, Blob: blob, Version: gateway.EtcdClusterVersion}); err != nil {
 			return 0, err
 		}

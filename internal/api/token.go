@@ -45,9 +45,10 @@ func (c *tokenCache) verifyToken(token string, authState *auth.State, now time.T
 	if !isFresh || entry.authState != authState {
 		var err error
 		if entry = (&cachedToken{verifiedAt: verifiedAt, authState: authState}); c.outside != nil && isJWT(token) {
-			entry.identity, entry.expiresAt, err = c.outside.verifyToken(token, now)
+			entry.identity, entry.expiresAt, err = c.outside.verifyToken(token, authState, now)
 		} else {
 			entry.identity, err = authState.VerifyToken(token, verifiedAt)
+			entry.identity.Conditions.TokenKeyID = authState.GetTokenKeyID()
 		}
 		if err != nil {
 			return auth.Identity{}, err

@@ -65,16 +65,16 @@ func (w *asyncWrite) finish(result response, err error) {
 }
 
 func (w *asyncWrite) run() error {
-	if identity, err := w.server.authorizeLocally(w.Context, (*auth.State).CheckAuthenticated); err == nil {
+	if identity, err := w.server.authorizeLocally(w.Context, (*auth.State).CheckUser); err == nil && w.server.canApplyAuthorize(identity, &w.proposal) {
 		return w.propose(identity)
 	}
 	go w.proposeAfterAuthorization()
 	return nil
 }
 
-// proposeAfterAuthorization may wait for a barrier, because only a refusal after one is final.
+// proposeAfterAuthorization waits for a barrier, because only a decision after one is final.
 func (w *asyncWrite) proposeAfterAuthorization() {
-	identity, err := w.server.authorize(w.Context, (*auth.State).CheckAuthenticated)
+	identity, err := w.server.authorizeAfterBarrier(w.Context, (*auth.State).CheckUser)
 	if err == nil {
 		err = w.propose(identity)
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	authCheckInterval    = 2 * time.Second
 	startupRetryInterval = 100 * time.Millisecond
+	// requireAuthKey makes a member refuse a call, and end a stream, while authentication is disabled.
+	requireAuthKey = "tailrace-require-auth"
 )
 
 var errCertificateUse = status.Error(codes.PermissionDenied,
@@ -25,7 +27,8 @@ var errRevisionUnknown = status.Error(codes.Unavailable, "tailrace: the proxy ha
 
 // accessGate holds callers back until the proxy has read the cluster's current revision, so
 // that stale reads do not go back in time across a restart of the proxy. It also refuses
-// them while the proxy's certificate is all that protects the cluster.
+// them while the proxy's certificate is all that protects the cluster, because members
+// before release 0.3 ignore requireAuthKey.
 type accessGate struct {
 	requiresAuth  bool
 	opened        chan struct{}

@@ -66,6 +66,9 @@ func (p *proxy) newForwardedCall(ctx context.Context) (forwardedCall, error) {
 	outgoing := metadata.MD{
 		rpctypes.TokenFieldNameGRPC: {cmp.Or(call.token, anonymousToken)}, callerKey: {strconv.FormatUint(getCaller(ctx).number, 10)},
 	}
+	if p.gate.requiresAuth {
+		outgoing.Set(requireAuthKey, "true")
+	}
 	for _, key := range forwardedKeys {
 		if values := metadata.ValueFromIncomingContext(ctx, key); len(values) > 0 {
 			outgoing[key] = values

@@ -29,7 +29,11 @@ func (a *applier) updateAuth(operation *auth.Operation) error {
 	if err := a.meter.reserve(work{keys: int64(min(a.auth.CountVisitedRoles(operation.User), auth.MaxRolesPerUser))}); err != nil {
 		return err
 	}
-	next, records, err := a.auth.ApplyToRecords(operation)
+	var date int64
+	if a.settings.FeatureVersion >= command.FeatureStrictApply {
+		date = a.getDate()
+	}
+	next, records, err := a.auth.ApplyToRecordsAt(operation, date)
 	if err != nil {
 		return err
 	}

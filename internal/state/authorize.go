@@ -27,7 +27,18 @@ var errScanEnded = errors.New("scan ended early")
 // authorize checks the sender's permissions as of this point in the log.
 func (a *applier) authorize(c *command.Command) error {
 	if !a.auth.IsEnabled() {
-		return nil
+		return a.auth.CheckAuthRequirement(a.identity)
+	}
+	if a.settings.FeatureVersion >= command.FeatureStrictApply {
+		// A client's change of the settings always has ExpectedSettings.
+		if c.Settings != nil && c.ExpectedSettings != (command.Settings{}) {
+			return a.auth.CheckAdmin(a.identity)
+		}
+		if c.Kind().IsFromClient() {
+			if err := a.auth.CheckUser(a.identity); err != nil {
+				return err
+			}
+		}
 	}
 	switch c.Kind() {
 	case command.KindPut:
@@ -171,7 +182,7 @@ func authorizeAttachedKeys(
 	if permissions.CheckAdmin(identity) == nil {
 		return nil
 	}
-	if err := permissions.CheckAuthenticated(identity); err != nil {
+	if err := permissions.CheckUser(identity); err != nil {
 		return err
 	}
 	return scanAttachedKeys(reader, attachments, func(key []byte) error { return checkKey(identity, key, nil) })

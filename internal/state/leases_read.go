@@ -23,7 +23,7 @@ func (m *Machine) LeaseTimeToLive(ctx context.Context, identity auth.Identity, r
 	defer pacer.releaseSlot()
 	view, err := m.openView(func(permissions *auth.State, reader mvcc.Reader) error {
 		if !request.Keys {
-			return permissions.CheckAuthenticated(identity)
+			return permissions.CheckUser(identity)
 		}
 		return authorizeAttachedKeys(permissions, identity, pacer.wrapReader(reader), getAttachmentRange(request.ID), permissions.CheckRead)
 	})

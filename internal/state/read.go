@@ -29,10 +29,7 @@ func (m *Machine) openView(authorize func(*auth.State, mvcc.Reader) error) (*mvc
 		return nil, err
 	}
 	newer := m.newestAuth.Load()
-	if older.IsEnabled() {
-		err = authorize(older, view)
-	}
-	if err == nil && newer != older && newer.IsEnabled() {
+	if err = authorize(older, view); err == nil && newer != older {
 		err = authorize(newer, view)
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -69,12 +71,15 @@ func TestCallersNeverGetRightsOfCertificate(t *testing.T) {
 	_, err := app.Put(ctx, "other", "value")
 	require.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
 
-	testassert.RequireOK(testcluster.NewClient(t, clientv3.Config{Endpoints: []string{endpoint}, TLS: authority.NewClientConfig(root)}).AuthDisable(ctx))(t)
 	anonymous := proxy.NewClient()
-	testassert.WaitUntil(t, "the proxy refuses callers", func() bool {
-		_, err := anonymous.Get(ctx, "key")
-		return err != nil && strings.Contains(err.Error(), "--share-certificate")
-	})
+	openStream := testassert.RequireOK(pb.NewWatchClient(anonymous.ActiveConnection()).Watch(ctx))(t)
+	testassert.RequireOK(testcluster.NewClient(t, clientv3.Config{Endpoints: []string{endpoint}, TLS: authority.NewClientConfig(root)}).AuthDisable(ctx))(t)
+	_, err = anonymous.Get(ctx, "key")
+	require.ErrorContains(t, err, "--share-certificate")
+	// Recv returns the cause of a failed Send.
+	_ = openStream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}})
+	response, err := openStream.Recv()
+	require.Contains(t, fmt.Sprint(response.GetCancelReason(), err), "--share-certificate")
 }
 
 func TestProxyFollowsMemberListWithAuthentication(t *testing.T) {

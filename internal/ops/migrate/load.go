@@ -20,6 +20,7 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
@@ -94,6 +95,11 @@ func createState(ctx context.Context, options Options, revision int64, source st
 	stateOptions := state.Options{
 		ClusterID: options.Identity.ClusterID, InitialSettings: options.Identity.InitialSettings,
 		Directory: filepath.Join(options.Directory, "state"), CacheSize: cacheSize,
+	}
+	if options.Identity.InitialSettings.FeatureVersion < command.FeatureStrictApply {
+		summary := source.GetSummary()
+		summary.Auth = summary.Auth.OmitCredentialDates()
+		source = summaryOverride{source, summary}
 	}
 	if err := state.Create(stateOptions, seed, trackProgress(ctx, source, options.Logger, "loading keys")); err != nil {
 		return nil, err

@@ -28,6 +28,8 @@ var errTooManyRoles = status.Errorf(codes.FailedPrecondition,
 type change struct {
 	*State
 	records []Record
+	// date is in Unix milliseconds, or 0 if it must not be stored.
+	date int64
 }
 
 // Apply returns the state after operation, or the error for the client, for a
@@ -49,6 +51,12 @@ func (s *State) Apply(operation *Operation) (*State, error) {
 // returns those to write. Their number does not depend on the size of the
 // state, except that the first change of a state without records returns all.
 func (s *State) ApplyToRecords(operation *Operation) (*State, []Record, error) {
+	return s.ApplyToRecordsAt(operation, 0)
+}
+
+// ApplyToRecordsAt is ApplyToRecords, and stores date with a new user or password.
+// date is in Unix milliseconds, and needs feature version 4 unless it is 0.
+func (s *State) ApplyToRecordsAt(operation *Operation, date int64) (*State, []Record, error) {
 	if s.isSatisfied(operation) {
 		return s, nil, nil
 	}
@@ -56,6 +64,7 @@ func (s *State) ApplyToRecords(operation *Operation) (*State, []Record, error) {
 		return nil, nil, errTooManyRoles
 	}
 	next := s.beginChange()
+	next.date = date
 	if err := next.applyOperation(operation); err != nil {
 		return nil, nil, err
 	}
@@ -147,6 +156,7 @@ func (c *change) addUser(operation *Operation) error {
 		passwordHash:       bytes.Clone(operation.Secret),
 		noPassword:         operation.NoPassword,
 		credentialRevision: c.revision,
+		credentialDate:     c.date,
 	})
 	return nil
 }
@@ -169,6 +179,7 @@ func (c *change) updateUser(operation *Operation) error {
 		return nil
 	case UserChangePassword:
 		account.passwordHash, account.credentialRevision = bytes.Clone(operation.Secret), c.revision
+		account.credentialDate, account.isPasswordChanged = c.date, c.date != 0
 	case UserGrantRole:
 		if c.findDefinedRole(operation.Role) == nil && operation.Role != RootName {
 			return rpctypes.ErrGRPCRoleNotFound

@@ -4,14 +4,40 @@ import (
 	"bytes"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 )
 
+// ErrAuthDisabled refuses an identity with Conditions.RequiresAuth.
+var ErrAuthDisabled = status.Error(codes.PermissionDenied,
+	"tailrace: authentication is disabled, so this member serves only loopback clients and clients with a trusted certificate; a proxy with --cert also needs --share-certificate")
+
+// CheckAuthRequirement fails if identity requires authentication, and that is disabled.
+func (s *State) CheckAuthRequirement(identity Identity) error {
+	if identity.Conditions.RequiresAuth && !s.IsEnabled() {
+		return ErrAuthDisabled
+	}
+	return nil
+}
+
+// CheckUser is CheckAuthenticated, and also refuses a client certificate that names no user.
+func (s *State) CheckUser(identity Identity) error {
+	if !s.IsEnabled() {
+		return s.CheckAuthRequirement(identity)
+	}
+	account, err := s.findCaller(identity)
+	if err == nil && account == nil {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	return err
+}
+
 // CheckAuthenticated requires a valid identity while authentication is enabled.
 func (s *State) CheckAuthenticated(identity Identity) error {
 	if !s.IsEnabled() {
-		return nil
+		return s.CheckAuthRequirement(identity)
 	}
 	_, err := s.findCaller(identity)
 	return err
@@ -21,6 +47,9 @@ func (s *State) CheckAuthenticated(identity Identity) error {
 func (s *State) findCaller(identity Identity) (*user, error) {
 	if identity.User == "" {
 		return nil, rpctypes.ErrGRPCUserEmpty
+	}
+	if keyID := identity.Conditions.TokenKeyID; keyID != 0 && keyID != s.GetTokenKeyID() {
+		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	account := s.users.get(identity.User)
 	if identity.CredentialRevision != 0 && (account == nil || identity.CredentialRevision != account.credentialRevision) {
@@ -32,7 +61,7 @@ func (s *State) findCaller(identity Identity) (*user, error) {
 // CheckAdmin requires the root role while authentication is enabled.
 func (s *State) CheckAdmin(identity Identity) error {
 	if !s.IsEnabled() {
-		return nil
+		return s.CheckAuthRequirement(identity)
 	}
 	switch account, err := s.findCaller(identity); {
 	case err != nil:
@@ -62,7 +91,7 @@ func (s *State) CheckWrite(identity Identity, key, end []byte) error {
 // CheckRange requires permission on keys. meter may be nil.
 func (s *State) CheckRange(identity Identity, keys keyrange.Range, needed Access, meter Meter) error {
 	if !s.IsEnabled() {
-		return nil
+		return s.CheckAuthRequirement(identity)
 	}
 	account, err := s.findCaller(identity)
 	if err != nil || s.isAdmin(account) {
@@ -112,7 +141,7 @@ func (s *State) CountVisitedRoles(name string) int { return s.countSearchedRoles
 // end of a writable range that begins there, or nil if that has no end.
 func (s *State) FindWritableEnd(identity Identity, key []byte) ([]byte, error) {
 	if !s.IsEnabled() {
-		return nil, nil
+		return nil, s.CheckAuthRequirement(identity)
 	}
 	account, err := s.findCaller(identity)
 	if err != nil || s.isAdmin(account) {
@@ -130,7 +159,7 @@ func (s *State) FindWritableEnd(identity Identity, key []byte) ([]byte, error) {
 // RetainsReadAccess reports whether identity may read, in s, every key that it
 // may read in older.
 func (s *State) RetainsReadAccess(older *State, identity Identity) bool {
-	if s.IsEnabled() && identity.CredentialRevision != 0 && !s.HasTokenKeyOf(older) {
+	if s.CheckAuthRequirement(identity) != nil {
 		return false
 	}
 	if s.CheckAdmin(identity) == nil {

@@ -12,6 +12,17 @@ import (
 
 // The formats in this file are versioned by the command and the state that contain them.
 
+// Encode appends the conditions to w.
+func (c Conditions) Encode(w *codec.Writer) {
+	w.WriteUint(uint64(c.TokenKeyID))
+	w.WriteBool(c.RequiresAuth)
+}
+
+// DecodeConditions reads what Conditions.Encode wrote.
+func DecodeConditions(r *codec.Reader) Conditions {
+	return Conditions{TokenKeyID: uint32(r.ReadUint()), RequiresAuth: r.ReadBool()}
+}
+
 // Encode appends the operation to w.
 func (o *Operation) Encode(w *codec.Writer) {
 	w.WriteUint(uint64(o.Kind))
@@ -87,14 +98,46 @@ func (s *State) loadUser(name string, account *user, roleNames []string) {
 	s.users.set(name, account)
 }
 
+// The flags of a user's credentials. All but the first need feature version 4.
+const (
+	noPasswordFlag = 1 << iota
+	credentialDateFlag
+	passwordChangedFlag
+	firstUnknownFlag
+)
+
 func (u *user) encodeCredentials(w *codec.Writer) {
+	var flags uint64
+	if u.noPassword {
+		flags |= noPasswordFlag
+	}
+	if u.credentialDate != 0 {
+		flags |= credentialDateFlag
+	}
+	if u.isPasswordChanged {
+		flags |= passwordChangedFlag
+	}
 	w.WriteBytes(u.passwordHash)
-	w.WriteBool(u.noPassword)
+	w.WriteUint(flags)
 	w.WriteUint(u.credentialRevision)
+	if u.credentialDate != 0 {
+		w.WriteInt(u.credentialDate)
+	}
 }
 
 func decodeCredentials(r *codec.Reader) *user {
-	return &user{passwordHash: r.ReadBytes(), noPassword: r.ReadBool(), credentialRevision: r.ReadUint()}
+	passwordHash, flags := r.ReadBytes(), r.ReadUint()
+	if flags >= firstUnknownFlag {
+		r.Fail(fmt.Errorf("%w: credential flags %#x", ErrUnknownRecordsVersion, flags))
+	}
+	account := &user{
+		passwordHash: passwordHash, credentialRevision: r.ReadUint(),
+		noPassword: flags&noPasswordFlag != 0, isPasswordChanged: flags&passwordChangedFlag != 0,
+	}
+	if flags&credentialDateFlag != 0 {
+		account.credentialDate = r.ReadInt()
+	}
+	return account
 }
 
 func writePermission(w *codec.Writer, permission Permission) {

@@ -23,6 +23,17 @@ type Identity struct {
 	// CredentialRevision is the auth revision at which the password behind a
 	// token was set. It is 0 for a client certificate.
 	CredentialRevision uint64
+	// Conditions needs feature version 4 in a command, unless it is zero.
+	Conditions Conditions
+}
+
+// Conditions holds what a member relied on when it accepted a caller. Every check
+// of the Identity repeats them, because that member's state may have been outdated.
+type Conditions struct {
+	// TokenKeyID, unless 0, is the State.GetTokenKeyID that verified the caller's token.
+	TokenKeyID uint32
+	// RequiresAuth denies all access while authentication is disabled.
+	RequiresAuth bool
 }
 
 // user is immutable once it is in a State.
@@ -30,6 +41,10 @@ type user struct {
 	passwordHash       []byte
 	noPassword         bool
 	credentialRevision uint64
+	// credentialDate is the Unix time of credentialRevision in milliseconds, and isPasswordChanged tells
+	// UserChangePassword from UserAdd. Both are zero if that change preceded feature version 4.
+	credentialDate    int64
+	isPasswordChanged bool
 	// roleIDs is sorted. It may hold deleted roles, whose IDs are never used
 	// again, so that the deletion of a role changes no user.
 	roleIDs []uint64

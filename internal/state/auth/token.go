@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
@@ -128,6 +129,9 @@ func (s *State) VerifyToken(token string, now time.Time) (Identity, error) {
 
 // HasTokenKeyOf reports whether s and other sign tokens with the same key.
 func (s *State) HasTokenKeyOf(other *State) bool { return hmac.Equal(s.tokenKey, other.tokenKey) }
+
+// GetTokenKeyID returns a nonzero digest of the token key. It is an apply rule.
+func (s *State) GetTokenKeyID() uint32 { return max(uint32(xxhash.Sum64(s.tokenKey)), 1) }
 
 func computeMAC(key, message []byte) []byte {
 	mac := hmac.New(sha256.New, key)

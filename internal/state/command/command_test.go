@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/testing/protocmp"
 
+	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 )
@@ -32,6 +33,7 @@ func TestEncodingRoundTrips(t *testing.T) {
 	for range 500 {
 		original := generator.DrawCommand()
 		original.ClientAddress = addresses[generator.IntN(len(addresses))]
+		original.Identity.Conditions = auth.Conditions{TokenKeyID: generator.Uint32N(2) * generator.Uint32(), RequiresAuth: generator.IntN(2) == 0}
 		kinds[original.Kind()] = true
 		encoded := command.Encode(original)
 		decoded, err := command.Decode(encoded)
@@ -48,9 +50,9 @@ func TestEncodingRoundTrips(t *testing.T) {
 
 func TestDecodeRefusesUnknownVersions(t *testing.T) {
 	encoded := command.Encode(command.Command{Put: newPut("k", "v", 0)})
-	encoded[0] = 5
+	encoded[0] = 9
 	_, err := command.Decode(encoded)
-	require.ErrorContains(t, err, "unknown format version 5")
+	require.ErrorContains(t, err, "unknown format version 9")
 
 	_, err = command.Decode(command.Encode(command.Command{Settings: &command.Settings{FeatureVersion: command.FeatureVersion + 1}}))
 	require.ErrorContains(t, err, "feature version")

@@ -22,6 +22,8 @@ const formatVersion = 1
 const (
 	proofFlag   = 1
 	addressFlag = 2
+	// conditionsFlag needs FeatureStrictApply.
+	conditionsFlag = 4
 )
 
 // Encode returns the log encoding of c.
@@ -34,6 +36,10 @@ func Encode(c Command) []byte {
 	if c.ClientAddress.IsValid() {
 		version += addressFlag
 	}
+	conditions := c.Identity.Conditions
+	if conditions != (auth.Conditions{}) {
+		version += conditionsFlag
+	}
 	w.WriteUint(version)
 	w.WriteString(c.RequestID)
 	w.WriteString(c.Identity.User)
@@ -44,6 +50,9 @@ func Encode(c Command) []byte {
 	}
 	if c.ClientAddress.IsValid() {
 		writeAddress(&w, c.ClientAddress)
+	}
+	if conditions != (auth.Conditions{}) {
+		conditions.Encode(&w)
 	}
 	return w
 }
@@ -142,7 +151,7 @@ func (c *Command) EncodePayload(w *codec.Writer) {
 func Decode(data []byte) (Command, error) {
 	r := codec.NewReader(data)
 	version := r.ReadUint()
-	if version < formatVersion || version > formatVersion+proofFlag+addressFlag {
+	if version < formatVersion || version > formatVersion+proofFlag+addressFlag+conditionsFlag {
 		r.Fail(fmt.Errorf("unknown format version %d", version))
 	}
 	c := Command{RequestID: r.ReadString(), Identity: auth.Identity{User: r.ReadString(), CredentialRevision: r.ReadUint()}}
@@ -192,6 +201,9 @@ func Decode(data []byte) (Command, error) {
 	}
 	if (version-formatVersion)&addressFlag != 0 {
 		c.ClientAddress = readAddress(r)
+	}
+	if (version-formatVersion)&conditionsFlag != 0 {
+		c.Identity.Conditions = auth.DecodeConditions(r)
 	}
 	if err := r.Finish(); err != nil {
 		return Command{}, fmt.Errorf("decode command: %w", err)
