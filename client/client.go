@@ -25,6 +25,8 @@ const (
 	MinRevisionKey = "tailrace-min-revision"
 	// LockAttemptsKey lists the ID of each attempt of a Lock or Campaign call, the present one last.
 	LockAttemptsKey = "tailrace-lock-attempts"
+	// LockRepeatableKey marks a Lock or Campaign call whose caller chose the request ID, and may use it again.
+	LockRepeatableKey = "tailrace-lock-repeatable"
 )
 
 // The values that replace zero fields of Options.

@@ -97,3 +97,11 @@ func joinAttemptIDs(attempts []lockAttempt) string {
 	}
 	return strings.Join(ids, ",")
 }
+
+// markRepeatableLock precedes ensureRequestID. A caller of the proxy that lists its attempts has decided this itself.
+func markRepeatableLock(ctx context.Context) context.Context {
+	if outgoing, _ := metadata.FromOutgoingContext(ctx); len(outgoing[RequestIDKey]) > 0 && len(outgoing[LockAttemptsKey]) == 0 {
+		return metadata.AppendToOutgoingContext(ctx, LockRepeatableKey, "true")
+	}
+	return ctx
+}

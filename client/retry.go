@@ -45,6 +45,9 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 	if policy.strategy == passThrough {
 		return invoke(ctx, method, request, response, conn, options...)
 	}
+	if policy.strategy == failOverCandidate {
+		ctx = markRepeatableLock(ctx)
+	}
 	if policy.isWrite {
 		if ctx, err = ensureRequestID(ctx); err != nil {
 			return err

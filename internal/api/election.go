@@ -39,6 +39,7 @@ func (s *electionService) Campaign(ctx context.Context, request *concurrencypb.C
 
 func (s *electionService) Proclaim(ctx context.Context, request *concurrencypb.ProclaimRequest) (*concurrencypb.ProclaimResponse, error) {
 	put := &pb.PutRequest{Key: request.Leader.GetKey(), Value: request.Value, Lease: request.Leader.GetLease()}
+	put.IgnoreLease = put.Lease == 0 // Without a lease, the leader would outlive its caller.
 	response, err := s.executeIfLeader(ctx, request.Leader, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
 	if err != nil {
 		return nil, err

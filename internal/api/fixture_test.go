@@ -54,6 +54,8 @@ type localBackend struct {
 	barrierCount atomic.Int64
 	// backlogLength is the number of committed positions that the backend reports as not applied.
 	backlogLength atomic.Uint64
+	// dateOffset is the time.Duration by which the date of the store is ahead.
+	dateOffset atomic.Int64
 
 	mutex sync.Mutex
 	// lagging holds commands that other members applied, and this one has not.
@@ -78,8 +80,8 @@ func (b *localBackend) applyCommands(proposals ...command.Command) (state.Result
 	if len(proposals) == 0 {
 		return state.Result{}, nil
 	}
-	position, now := b.machine.Position()+1, time.Now().UnixMilli()
-	batch := state.Batch{Incarnation: 1, Sequence: position, ExpiresAt: max(now, b.machine.LogTime()), Commands: proposals, NeedsResults: true}
+	position, now := b.machine.Position()+1, time.Now().Add(time.Duration(b.dateOffset.Load())).UnixMilli()
+	batch := state.Batch{Incarnation: 1, Sequence: position, ExpiresAt: b.machine.GetLogTime(now), Commands: proposals, NeedsResults: true}
 	applied, err := b.machine.Apply([]state.Entry{{Position: position, Timestamp: now, Batches: []state.Batch{batch}}})
 	if err != nil {
 		return state.Result{}, err

@@ -55,26 +55,37 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 	if err != nil {
 		return nil, nil, err
 	}
+	creationID := attempts.grantID
 	if leaseID == 0 {
 		granted, err := proposeCommand[*pb.LeaseGrantResponse](ctx, s, command.Command{RequestID: attempts.grantID, LeaseGrant: &pb.LeaseGrantRequest{TTL: defaultSessionTTL}})
 		if err != nil {
 			return nil, nil, err
 		}
-		leaseID = granted.ID
+		leaseID, creationID = granted.ID, deriveRequestID(creationID, "creation")
 	}
 	put := &pb.PutRequest{Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Value: value, Lease: leaseID, PrevKv: true}
 	if err := s.getLimits().ValidatePut(put); err != nil {
 		return nil, nil, err
 	}
 	call := s.newCandidacy(ctx, name, put, attempts.putID)
-	if err := call.addCandidate(); err != nil {
+	if attempts.isRepeatable {
+		call, err = s.joinSharedCandidate(ctx, name, put, creationID, attempts)
+	} else {
+		call.abandonedIDs = attempts.abandonedIDs
+		err = call.addCandidate()
+	}
+	if err != nil {
 		return nil, nil, err
 	}
-	if err := call.runDetached(func(ctx context.Context) error { return call.revokeAbandonedPuts(ctx, attempts.abandonedIDs) }); err != nil {
+	if err := call.runDetached(call.revokeAbandonedPuts); err != nil {
+		call.withdrawUnknownPuts(call.abandonedIDs)
 		call.withdrawCandidate()
 		return nil, nil, err
 	}
 	owner, header, err := s.waitForOwnership(ctx, getCandidateRange(name), candidate{call.createRevision, string(put.Key)})
+	if err == nil && call.creation != nil {
+		err = call.creation.recordOutcome(outcomeReturned, errSessionExpired)
+	}
 	if err == nil && call.canWithdrawOwner(owner) {
 		err = checkResponseMargin(ctx)
 	}

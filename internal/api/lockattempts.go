@@ -11,13 +11,15 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/state"
-	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
 	lockAttemptsKey = "tailrace-lock-attempts"
-	maxLockAttempts = 16
+	// lockRepeatableKey accompanies lockAttemptsKey if the caller chose the request ID, and so may use it again.
+	lockRepeatableKey = "tailrace-lock-repeatable"
+	maxLockAttempts   = 16
 )
 
 // lockAttempts identifies the attempts of a Lock or Campaign call that its client
@@ -25,15 +27,20 @@ const (
 type lockAttempts struct {
 	// grantID is the same in all attempts, so that they share one lease.
 	grantID string
+	// isRepeatable is set if grantID may also have attempts that are not listed.
+	isRepeatable bool
 	// putID is the request ID of this attempt's put, and abandonedIDs are those of the earlier attempts.
 	putID        string
 	abandonedIDs []string
 }
 
 func parseLockAttempts(ctx context.Context) (attempts lockAttempts, err error) {
-	text := getMetadata(ctx, lockAttemptsKey)
-	if text == "" {
-		return attempts, nil
+	// A proxy of release 0.2 sends its caller's list and its own as two values.
+	text := strings.Join(transport.GetMetadata(ctx, lockAttemptsKey), ",")
+	attempts.grantID, err = parseRequestID(ctx)
+	attempts.isRepeatable = attempts.grantID != "" && (text == "" || getMetadata(ctx, lockRepeatableKey) != "")
+	if err != nil || text == "" {
+		return attempts, err
 	}
 	ids := strings.SplitN(text, ",", maxLockAttempts+1)
 	for index, id := range ids {
@@ -44,22 +51,21 @@ func parseLockAttempts(ctx context.Context) (attempts lockAttempts, err error) {
 		}
 	}
 	attempts.putID, attempts.abandonedIDs = ids[len(ids)-1], ids[:len(ids)-1]
-	attempts.grantID, err = parseRequestID(ctx)
-	return attempts, err
+	return attempts, nil
 }
 
 // revokeAbandonedPuts ends the part of the earlier attempts in the key. It follows this attempt's
 // put, which keeps the key and its create revision. It precedes the response, so no put of an
 // earlier attempt can create the key again after Unlock.
-func (c *candidacy) revokeAbandonedPuts(ctx context.Context, ids []string) error {
-	for _, id := range ids {
-		_, err := proposeCommand[*pb.TxnResponse](ctx, c.server, command.Command{RequestID: id, Txn: &pb.TxnRequest{}})
+func (c *candidacy) revokeAbandonedPuts(ctx context.Context) error {
+	for _, id := range c.abandonedIDs {
+		_, err := proposeCommand[*pb.TxnResponse](ctx, c.server, newEmptyTxnCommand(id))
 		switch {
 		case err == nil, errors.Is(err, state.ErrRequestIDTooOld): // The put cannot apply any more.
 			continue
 		case !errors.Is(err, state.ErrRequestIDReused):
 			return err
-		case !c.hasWithdrawals:
+		case !c.hasWithdrawals():
 			continue
 		}
 		// The put has applied, so repeating it only returns its version.

@@ -16,7 +16,12 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-const cleanupRetryInterval = 250 * time.Millisecond
+const (
+	cleanupRetryInterval = 250 * time.Millisecond
+	// maxCleanupRetryInterval ends the repetition of a dropped withdrawal after about 17 minutes.
+	// Calls that have succeeded can leave no room for it for as long as the key exists.
+	maxCleanupRetryInterval = time.Minute
+)
 
 // candidacy is the part that one Lock or Campaign call has in its key. Calls
 // with the same lease share the key, on any members, and their puts apply in any
@@ -25,11 +30,14 @@ const cleanupRetryInterval = 250 * time.Millisecond
 type candidacy struct {
 	server *Server
 	// callCtx supplies the caller's identity, also after the call has ended.
-	callCtx context.Context
-	name    []byte
-	put     command.Command
-	// hasWithdrawals is false while members without command.Withdrawal may run.
-	hasWithdrawals bool
+	callCtx   context.Context
+	name, key []byte
+	put       command.Command
+	// user is the caller as of the put, and abandonedIDs are those of lockAttempts.
+	user         string
+	abandonedIDs []string
+	// creation is set by joinSharedCandidate.
+	creation *candidacy
 
 	// These describe the put once it is applied.
 	createRevision, putRevision, version int64
@@ -37,17 +45,15 @@ type candidacy struct {
 
 // newCandidacy takes the request ID that the client has chosen for put, or an empty one.
 func (s *Server) newCandidacy(ctx context.Context, name []byte, put *pb.PutRequest, putID string) *candidacy {
-	c := &candidacy{
-		server: s, callCtx: ctx, name: name, put: command.Command{RequestID: putID, Put: put},
-		hasWithdrawals: s.state.Settings().FeatureVersion >= command.FeatureBoundedApply,
-	}
-	if c.hasWithdrawals && putID == "" {
-		c.put.RequestID = newRequestID(max(time.Now().UnixMilli(), s.state.LogTime()))
-	}
-	return c
+	return &candidacy{server: s, callCtx: ctx, name: name, key: put.Key, put: command.Command{RequestID: putID, Put: put}}
 }
 
-// newRequestID returns a UUIDv7 with the given timestamp, because apply refuses one that is far behind log time.
+// hasWithdrawals is false while members without command.Withdrawal may run. That can end while a call waits.
+func (c *candidacy) hasWithdrawals() bool {
+	return c.server.state.Settings().FeatureVersion >= command.FeatureBoundedApply
+}
+
+// newRequestID returns a UUIDv7 with the given timestamp, because apply refuses one that is far from the log's date.
 func newRequestID(unixMillis int64) string {
 	id := uuid.Must(uuid.NewV7()) // crypto/rand does not fail.
 	binary.BigEndian.PutUint64(id[:], uint64(unixMillis)<<16|uint64(binary.BigEndian.Uint16(id[6:])))
@@ -64,31 +70,91 @@ func (c *candidacy) runDetached(step func(context.Context) error) error {
 
 // addCandidate leaves no candidate behind if it fails, even if the put applies later.
 func (c *candidacy) addCandidate() error {
-	err := c.runDetached(c.proposePut)
-	if c.hasWithdrawals && errors.Is(err, rpctypes.ErrGRPCTimeout) {
-		c.retryInBackground(c.withdrawUnknownPut)
+	c.user = c.server.getCaller(c.callCtx).Client.User
+	propose := c.proposePut
+	if c.put.RequestID == "" && c.hasWithdrawals() {
+		propose = c.proposePutWithNewID
+	}
+	err := c.runDetached(propose)
+	if errors.Is(err, rpctypes.ErrGRPCTimeout) && c.put.RequestID != "" {
+		c.withdrawUnknownPuts(append([]string{c.put.RequestID}, c.abandonedIDs...))
 	}
 	return err
 }
 
-func (c *candidacy) proposePut(ctx context.Context) error {
-	added, err := proposeCommand[*pb.PutResponse](ctx, c.server, c.put)
-	if err == nil {
-		c.putRevision, c.version = added.Header.Revision, added.PrevKv.GetVersion()+1
-		c.createRevision = cmp.Or(added.PrevKv.GetCreateRevision(), c.putRevision)
+// withdrawUnknownPuts withdraws the copies of c.put with ids in the background, whether or not they have applied.
+func (c *candidacy) withdrawUnknownPuts(ids []string) {
+	if !c.hasWithdrawals() {
+		return
 	}
-	return err
+	c.user = cmp.Or(c.server.getCaller(c.callCtx).Client.User, c.user) // A member that lagged may not have known the user.
+	for _, id := range ids {
+		unknown := *c
+		unknown.put.RequestID = id
+		c.retryInBackground(unknown.withdrawUnknownPut)
+	}
+}
+
+// proposePutWithNewID lets no wrong clock or date fail the call. If apply refuses the timestamp of
+// the member's clock, it tries the log's date, which that entry has updated, and then no ID.
+func (c *candidacy) proposePutWithNewID(ctx context.Context) error {
+	timestamp := time.Now().UnixMilli()
+	for range 2 {
+		c.put.RequestID = newRequestID(timestamp)
+		if err := c.proposePut(ctx); !errors.Is(err, state.ErrRequestIDTooOld) && !errors.Is(err, state.ErrRequestIDInFuture) {
+			return err
+		}
+		timestamp = c.server.state.Date()
+	}
+	c.put.RequestID = ""
+	return c.proposePut(ctx)
+}
+
+func (c *candidacy) proposePut(ctx context.Context) error {
+	return c.recordPut(proposeCommand[response](ctx, c.server, c.put))
+}
+
+// recordPut takes the outcome of c.put.
+func (c *candidacy) recordPut(result response, err error) error {
+	if err != nil {
+		return err
+	}
+	if join, isJoin := result.(*pb.TxnResponse); isJoin {
+		if !join.Succeeded {
+			return errSessionExpired
+		}
+		result = join.Responses[0].GetResponsePut()
+	}
+	added := result.(*pb.PutResponse)
+	c.putRevision, c.version = added.Header.Revision, added.PrevKv.GetVersion()+1
+	c.createRevision = cmp.Or(added.PrevKv.GetCreateRevision(), c.putRevision)
+	return nil
+}
+
+func newEmptyTxnCommand(requestID string) command.Command {
+	return command.Command{RequestID: requestID, Txn: &pb.TxnRequest{}}
 }
 
 // withdrawUnknownPut first spends the put's request ID on an empty transaction.
 // If that succeeds, the put can never apply. Otherwise it has applied, and
 // repeating it only returns its response.
 func (c *candidacy) withdrawUnknownPut(ctx context.Context) error {
-	_, err := proposeCommand[*pb.TxnResponse](ctx, c.server, command.Command{RequestID: c.put.RequestID, Txn: &pb.TxnRequest{}})
-	if !errors.Is(err, state.ErrRequestIDReused) {
+	// Neither command changes a key, so they need no token, which may have ended.
+	propose := func(proposal command.Command) (response, error) {
+		proposal.Identity.User = c.user
+		result, err := c.server.backend.Propose(ctx, proposal)
+		if err == nil {
+			result, err = c.server.completeResult(ctx, proposal, result)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return getResponse[response](result)
+	}
+	if _, err := propose(newEmptyTxnCommand(c.put.RequestID)); !errors.Is(err, state.ErrRequestIDReused) {
 		return err
 	}
-	if err := c.proposePut(ctx); err != nil {
+	if err := c.recordPut(propose(c.put)); err != nil {
 		return err
 	}
 	return c.proposeWithdrawal(ctx)
@@ -96,24 +162,33 @@ func (c *candidacy) withdrawUnknownPut(ctx context.Context) error {
 
 // canWithdrawOwner reports whether withdrawCandidate can release owner if this call fails now.
 func (c *candidacy) canWithdrawOwner(owner *mvccpb.KeyValue) bool {
-	return c.hasWithdrawals || owner.Version == 1
+	return c.hasWithdrawals() || owner.Version == 1
 }
 
-// withdrawCandidate waits for the first attempt, so that a caller that still listens finds its key gone.
+// withdrawCandidate waits for the first attempt, except in an outage, so that a caller that still listens finds its key gone.
 func (c *candidacy) withdrawCandidate() {
-	if isTransient(c.runDetached(c.proposeWithdrawal)) {
+	if !c.server.backend.IsStoreReachable() || needsCleanupRetry(c.runDetached(c.proposeWithdrawal)) {
 		c.retryInBackground(c.proposeWithdrawal)
+	}
+	if c.creation != nil {
+		c.creation.withdrawCandidate()
 	}
 }
 
 func (c *candidacy) proposeWithdrawal(ctx context.Context) error {
-	if !c.hasWithdrawals {
+	if !c.hasWithdrawals() {
 		_, err := proposeCommand[*pb.TxnResponse](ctx, c.server, command.Command{Txn: c.newRemoval()})
 		return err
 	}
-	withdrawal := &command.Withdrawal{Key: c.put.Put.Key, CreateRevision: c.createRevision, Version: c.version}
-	_, err := c.server.backend.Propose(ctx, command.Command{Withdrawal: withdrawal})
-	return err
+	withdrawal := &command.Withdrawal{Key: c.key, CreateRevision: c.createRevision, Version: c.version}
+	if _, err := c.server.backend.Propose(ctx, command.Command{Withdrawal: withdrawal}); err != nil {
+		return err
+	}
+	return c.server.state.CheckWithdrawn(withdrawal)
+}
+
+func needsCleanupRetry(err error) bool {
+	return isTransient(err) || errors.Is(err, state.ErrWithdrawalDropped)
 }
 
 func isTransient(err error) bool {
@@ -125,13 +200,19 @@ func isTransient(err error) bool {
 func (c *candidacy) retryInBackground(step func(context.Context) error) {
 	s := c.server
 	s.tasks.Go(func() {
-		for isLastAttempt := false; !isLastAttempt; {
+		interval := cleanupRetryInterval
+		for isLastAttempt := false; !isLastAttempt && interval <= maxCleanupRetryInterval; {
 			select {
 			case <-s.drainCtx.Done():
 				isLastAttempt = true
-			case <-time.After(cleanupRetryInterval):
+			case <-time.After(interval):
 			}
-			if s.backend.IsStoreReachable() && !isTransient(c.runDetached(step)) {
+			if !s.backend.IsStoreReachable() {
+				continue
+			}
+			if err := c.runDetached(step); errors.Is(err, state.ErrWithdrawalDropped) {
+				interval += interval / 16
+			} else if !isTransient(err) {
 				return
 			}
 		}
@@ -143,7 +224,7 @@ func (c *candidacy) retryInBackground(step func(context.Context) error) {
 // shows in the mod revision. After an earlier put, only an older candidate that
 // still exists proves that the key has never been the owner.
 func (c *candidacy) newRemoval() *pb.TxnRequest {
-	key := c.put.Put.Key
+	key := c.key
 	removal := newDeleteOperation(key)
 	if c.createRevision != c.putRevision {
 		candidates := getCandidateRange(c.name)

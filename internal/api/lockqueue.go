@@ -39,6 +39,11 @@ func newCandidateQueue(maxBytes int) *candidateQueue {
 
 func (q *candidateQueue) isComplete() bool { return q.firstOmitted == candidate{} }
 
+// lacksCandidate reports whether target is known not to exist.
+func (q *candidateQueue) lacksCandidate(target candidate) bool {
+	return (q.isComplete() || target.isOlderThan(q.firstOmitted)) && q.byKey[target.key] != target
+}
+
 // addCandidate does nothing for a candidate that the queue already holds.
 func (q *candidateQueue) addCandidate(added candidate) {
 	if _, found := q.byKey[added.key]; found || !q.isComplete() && !added.isOlderThan(q.firstOmitted) {

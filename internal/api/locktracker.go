@@ -182,6 +182,14 @@ func (t *candidateTracker) replaceQueue(queue *candidateQueue, revision int64) {
 	defer t.mutex.Unlock()
 	defer t.signalAdvance()
 	t.queue, t.successions = queue, nil
+	// The scan replaces events, which may have deleted the key of any waiter.
+	t.waiters.Clone().Ascend(func(waiter *turnWaiter) bool {
+		if queue.lacksCandidate(waiter.candidate) {
+			t.waiters.Delete(waiter)
+			close(waiter.woken)
+		}
+		return true
+	})
 	t.finishRevision(revision)
 }
 
@@ -265,7 +273,7 @@ func (t *candidateTracker) waitForTurn(ctx context.Context, own candidate) error
 		return err
 	}
 	t.mutex.Lock()
-	if t.err != nil || t.hasNoOlderCandidate(own) || t.queue.isComplete() && t.queue.byKey[own.key] != own {
+	if t.err != nil || t.hasNoOlderCandidate(own) || t.queue.lacksCandidate(own) {
 		defer t.mutex.Unlock()
 		return t.err
 	}

@@ -19,7 +19,7 @@ const (
 
 // metadataKeys are all that the services read. The transports drop the others.
 var metadataKeys = []string{
-	requestIDKey, minRevisionKey, lockAttemptsKey, callerKey, requireAuthKey,
+	requestIDKey, minRevisionKey, lockAttemptsKey, lockRepeatableKey, callerKey, requireAuthKey,
 	rpctypes.MetadataRequireLeaderKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
 }
 

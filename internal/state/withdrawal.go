@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -82,4 +83,27 @@ func (a *applier) withdrawCandidate(withdrawal *command.Withdrawal) error {
 	}
 	a.writeHashedRecord(recordKey, withdrawn.encode)
 	return nil
+}
+
+// ErrWithdrawalDropped reports a withdrawal past maxWithdrawnRuns. A repetition finds room once other calls have failed.
+var ErrWithdrawalDropped = errors.New("too many calls of the key are withdrawn out of order")
+
+// CheckWithdrawn returns ErrWithdrawalDropped if the key of an applied withdrawal exists without a record of it.
+func (m *Machine) CheckWithdrawn(withdrawal *command.Withdrawal) error {
+	view, err := m.store.NewView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	current, err := view.Get(withdrawal.Key, true)
+	if err != nil || current.GetCreateRevision() != withdrawal.CreateRevision {
+		return err
+	}
+	var withdrawn withdrawals
+	isAttached, err := readRecord(view, formatLeaseKey(prefixAttachment, current.Lease, withdrawal.Key), withdrawn.decode)
+	isRecorded := slices.ContainsFunc(withdrawn.runs, func(run versionRun) bool { return run.first <= withdrawal.Version && withdrawal.Version <= run.last })
+	if err == nil && isAttached && !isRecorded {
+		return ErrWithdrawalDropped
+	}
+	return err
 }

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"github.com/google/uuid"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// candidateOutcome is what became of a key that the attempts under one request ID share.
+// The first one that is recorded stands.
+type candidateOutcome string
+
+const (
+	// outcomeReturned lets attempts return the key, and none create it again.
+	outcomeReturned candidateOutcome = "returned"
+	// outcomeAbandoned lets no attempt return the key, which is deleted, and one create it again.
+	outcomeAbandoned candidateOutcome = "abandoned"
+)
+
+// deriveRequestID returns the ID of one step of the call with id. It keeps the timestamp of a UUIDv7, so both expire together.
+func deriveRequestID(id, step string) string {
+	parsed, err := uuid.Parse(id)
+	if err != nil || parsed.Version() != 7 || parsed.Variant() != uuid.RFC4122 {
+		return uuid.NewSHA1(uuid.Nil, []byte(step+"/"+id)).String()
+	}
+	derived := uuid.NewSHA1(parsed, []byte(step))
+	copy(derived[:7], parsed[:]) // The timestamp and the version.
+	return derived.String()
+}
+
+// joinSharedCandidate is addCandidate for a call that its caller may repeat under its request ID.
+//
+// The put that creates the key has an ID that all attempts share, so it applies once. No attempt
+// relies on it, because any that fails withdraws it. Each keeps the key by a put of its own, which
+// neither changes the value nor creates the key.
+func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.PutRequest, creationID string, attempts lockAttempts) (*candidacy, error) {
+	for ; ctx.Err() == nil; creationID = deriveRequestID(creationID, "creation") {
+		creation := s.newCandidacy(ctx, name, put, creationID)
+		err := creation.addCandidate()
+		if errors.Is(err, state.ErrRequestIDReused) {
+			// This repeats a response if withdrawUnknownPut has spent the ID, and fails if another request has.
+			if _, err = proposeCommand[response](ctx, s, newEmptyTxnCommand(creationID)); err == nil {
+				continue
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		call := creation.newJoin(attempts)
+		if err = call.addCandidate(); err == nil {
+			return call, nil
+		} else if !errors.Is(err, errSessionExpired) {
+			creation.withdrawCandidate()
+			return nil, err
+		}
+		returnedErr := status.Errorf(codes.AlreadyExists, "tailrace: request was processed at revision %d, but its key was deleted since", creation.putRevision)
+		if err := creation.recordOutcome(outcomeAbandoned, returnedErr); err != nil {
+			return nil, err
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// newJoin returns an attempt's own part in the key of c. Its put fails with errSessionExpired if that key is gone.
+func (c *candidacy) newJoin(attempts lockAttempts) *candidacy {
+	exists := &pb.Compare{Key: c.key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: c.createRevision}}
+	put := &pb.PutRequest{Key: c.key, IgnoreValue: true, IgnoreLease: true, PrevKv: true}
+	join := *c
+	join.creation, join.abandonedIDs = c, attempts.abandonedIDs
+	join.put = command.Command{RequestID: attempts.putID, Txn: &pb.TxnRequest{
+		Compare: []*pb.Compare{exists}, Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}},
+	}}
+	return &join
+}
+
+// recordOutcome returns conflictErr if the key that c has created has the other outcome.
+// A transaction without an effect suffices, because a request ID accepts only its first payload.
+func (c *candidacy) recordOutcome(outcome candidateOutcome, conflictErr error) error {
+	payload := &pb.Compare{Key: c.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(outcome)}}
+	_, err := proposeCommand[response](c.callCtx, c.server, command.Command{
+		RequestID: deriveRequestID(c.put.RequestID, "outcome"), Txn: &pb.TxnRequest{Compare: []*pb.Compare{payload}},
+	})
+	switch {
+	case errors.Is(err, state.ErrRequestIDReused):
+		return conflictErr
+	case errors.Is(err, state.ErrRequestIDTooOld), status.Code(err) == codes.AlreadyExists:
+		return nil // Apply refuses every later attempt as too old, or has this outcome without its response.
+	}
+	return err
+}

@@ -1,0 +1,95 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+func forEachRequestIDForm(t *testing.T, test func(*testing.T, lockFixture, string)) {
+	t.Run("permanent", func(t *testing.T) { test(t, startWithdrawalFixture(t), "permanent") })
+	t.Run("UUIDv7", func(t *testing.T) {
+		f := startWithdrawalFixture(t)
+		test(t, f, f.newAttemptID())
+	})
+}
+
+func TestRepeatedLockReturnsItsFirstKey(t *testing.T) {
+	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
+		ctx, request := metadata.AppendToOutgoingContext(newHangTimeoutContext(t), requestIDKey, id), &concurrencypb.LockRequest{Name: []byte("free")}
+		first := testassert.RequireOK(f.locks.Lock(ctx, request))(t)
+		require.Equal(t, first.Key, testassert.RequireOK(f.locks.Lock(ctx, request))(t).Key)
+		for _, other := range []*concurrencypb.LockRequest{{Name: []byte("other")}, {Name: request.Name, Lease: 2}} {
+			require.ErrorIs(t, getError(f.locks.Lock(ctx, other)), state.ErrRequestIDReused)
+		}
+	})
+}
+
+func TestRepeatedCampaignUndoesNoProclaimOrResign(t *testing.T) {
+	test := func(t *testing.T, f lockFixture, id string) {
+		ctx, election := withMetadata(t, requestIDKey, id), concurrencypb.NewElectionClient(f.dial())
+		request := &concurrencypb.CampaignRequest{Name: []byte("election"), Lease: 2, Value: []byte("old")}
+		leader := testassert.RequireOK(election.Campaign(ctx, request))(t).Leader
+		testassert.RequireOK(election.Proclaim(t.Context(), &concurrencypb.ProclaimRequest{Leader: leader, Value: []byte("new")}))(t)
+		require.Equal(t, leader.Rev, testassert.RequireOK(election.Campaign(ctx, request))(t).Leader.Rev)
+		require.Equal(t, "new", string(testassert.RequireOK(f.client.Get(t.Context(), "election/2"))(t).Kvs[0].Value))
+		testassert.RequireOK(election.Resign(t.Context(), &concurrencypb.ResignRequest{Leader: leader}))(t)
+		require.Equal(t, codes.AlreadyExists, status.Code(getError(election.Campaign(ctx, request))))
+		require.Zero(t, f.countKeys("election/2"))
+	}
+	forEachRequestIDForm(t, test)
+	t.Run("no withdrawals", func(t *testing.T) { test(t, startLockFixture(t), "permanent") })
+}
+
+func TestFailedLockCanBeRepeatedUnderItsRequestID(t *testing.T) {
+	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
+		// An attempt puts the key once, and the first attempt also creates it.
+		startAttempt := func(putCount int64) (<-chan error, context.CancelFunc) {
+			ctx, cancel := context.WithCancel(withMetadata(t, requestIDKey, id))
+			revision := f.backend.machine.Revision()
+			result := f.startLock(ctx, 2)
+			f.waitForRevision(revision + putCount)
+			return result, cancel
+		}
+		_, cancel := startAttempt(2)
+		cancel()
+		waitUntil(t, func() bool { return f.countKeys("lock/2") == 0 })
+
+		_, cancel = startAttempt(2)
+		hedge, _ := startAttempt(1)
+		position := f.backend.machine.Position()
+		cancel()
+		waitUntil(t, func() bool { return f.backend.machine.Position() == position+2 })
+		f.unlockKey("lock/1")
+		require.NoError(t, <-hedge)
+		require.EqualValues(t, 1, f.countKeys("lock/2"))
+	})
+}
+
+func TestLockWithUnknownOutcomeLeavesNoKeyAndCanBeRepeated(t *testing.T) {
+	for _, appliesFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("applied=", appliesFirst), func(t *testing.T) {
+			forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
+				backend := &timingOutBackend{Backend: f.backend, appliesFirst: appliesFirst}
+				member := f.newMember(backend)
+				_, _, err := member.acquireOwnership(metadata.NewIncomingContext(t.Context(), metadata.Pairs(requestIDKey, id)), []byte("lock"), 2, nil)
+				require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+				member.tasks.Wait()
+				testassert.RequireOK(f.backend.applyCommands(backend.firstPut))(t) // A batch that was delayed.
+				require.Zero(t, f.countKeys("lock/2"))
+				f.unlockKey("lock/1")
+				require.NoError(t, <-f.startLock(withMetadata(t, requestIDKey, id), 2))
+			})
+		})
+	}
+}

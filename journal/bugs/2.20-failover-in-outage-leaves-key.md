@@ -1,0 +1,27 @@
+# 2.20 A Lock that failed over during an outage failed, and then held the lock
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of client histories.
+
+## How it showed
+
+A waiting call's member was killed during an outage of the store. The call timed out on a second member, and its key held the lock afterwards.
+
+## Cause
+
+The second member revokes earlier attempts after its own put. When that timed out, it cleaned up only its own.
+
+## Fix
+
+It now withdraws the earlier attempts' puts in the background too. Under a [caller's request ID](2.4-lock-ignores-request-id.md) it can do so only once it has learned the key's create revision; before that, the documented limit for a killed member applies.
+
+## Cost
+
+A further attempt of the same call can lose its turn.
+
+## Test
+
+`TestAttemptThatTimesOutAlsoWithdrawsPutOfKilledMember` in `internal/api`.

@@ -1,0 +1,40 @@
+# 2.4 Lock and Campaign ignored the request ID
+
+Status: fixed
+
+## Found by
+
+Independent testers (models) of the clients and of coordination.
+
+## How it showed
+
+A repeated Lock without a lease got a second lease and waited behind itself. A repeated Campaign overwrote a proclaimed value, or created the key again after Resign.
+
+## Cause
+
+The ID was read only beside the Go client's list of attempts, and then covered only the grant. Every attempt put the key under an ID of its own.
+
+## Fix
+
+At every feature version, a call under its caller's ID takes three steps, all ordinary commands:
+
+1. It creates the key under an ID that all attempts share, so that put applies once.
+2. It puts the key again under its own ID, if the create revision is the same, and without changing the value. A failed attempt withdraws both puts, so the key stays while another attempt has a part in it.
+3. Before it returns the key, it records "returned" under a derived ID. An attempt that finds the key deleted records "abandoned" under the same ID.
+   The first record stands: after "abandoned" the call starts again with the next derived ID, and after "returned" it fails with `AlreadyExists`.
+
+Rejected on paper:
+
+- The request ID as the only put's ID. One attempt's withdrawal then deletes the key that another has returned, as in 2.1.
+- Returning the first response after a release. A caller that never saw it would take itself for the owner.
+- Refusing every repetition once the key is deleted. A graceful stop withdraws the key, and the failover must then put it again.
+
+The Go client's generated IDs need none of this, because its list names all their attempts. It marks an ID that its caller chose with `tailrace-lock-repeatable`.
+
+## Cost
+
+Two more round trips and one more event for a call under its caller's ID, and up to three round trips for each earlier attempt that failed (counted, not timed). Other calls are unchanged.
+
+## Test
+
+`internal/api/lockonce_test.go`, and `TestOnlyRequestIDOfCallerMakesLockRepeatable` in `client`.
