@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -42,6 +43,7 @@ type Certificates struct {
 	mutex     sync.Mutex
 	contents  [][]byte
 	parsed    *parsedFiles
+	revoked   revokedSerials
 	lastError string
 }
 
@@ -110,14 +112,18 @@ func (c *Certificates) reloadFiles() error {
 	if slices.EqualFunc(contents, c.contents, bytes.Equal) {
 		return nil
 	}
-	parsed, err := c.options.parseFiles(contents[0], contents[1], contents[2], contents[3])
+	revoked, err := c.loadRevocations(contents[3])
+	if err != nil {
+		return err
+	}
+	parsed, err := c.options.parseFiles(contents[0], contents[1], contents[2], revoked)
 	if err == nil {
-		c.contents, c.parsed = contents, parsed
+		c.contents, c.parsed, c.revoked = contents, parsed, revoked
 	}
 	return err
 }
 
-func (o *TLSOptions) parseFiles(chain, key, trustedCAs, revocationLists []byte) (*parsedFiles, error) {
+func (o *TLSOptions) parseFiles(chain, key, trustedCAs []byte, revoked revokedSerials) (*parsedFiles, error) {
 	certificate, err := tls.X509KeyPair(chain, key)
 	if err != nil {
 		return nil, fmt.Errorf("load certificate %q with key %q: %w", o.CertificateFile, o.KeyFile, err)
@@ -130,10 +136,6 @@ func (o *TLSOptions) parseFiles(chain, key, trustedCAs, revocationLists []byte) 
 		config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, x509.NewCertPool()
 		if !config.ClientCAs.AppendCertsFromPEM(trustedCAs) {
 			return nil, fmt.Errorf("trusted CA file %q holds no PEM certificate", o.TrustedCAFile)
-		}
-		revoked, err := o.parseRevocationLists(revocationLists)
-		if err != nil {
-			return nil, err
 		}
 		// Unlike VerifyPeerCertificate, this also runs for a resumed session.
 		config.VerifyConnection = func(state tls.ConnectionState) error { return o.checkClient(state.VerifiedChains[0], revoked) }
@@ -160,28 +162,79 @@ func findFirstExpiry(content []byte) (first time.Time) {
 	return first
 }
 
-type certificateID struct{ issuer, serialNumber string }
+// revokedSerials has a set of serial numbers for each issuer with a revocation list.
+type revokedSerials map[string]map[string]bool
 
-func (o *TLSOptions) parseRevocationLists(content []byte) (map[certificateID]bool, error) {
-	revoked, lists := map[certificateID]bool{}, decodePEM(content)
-	if lists == nil && o.RevocationListFile != "" {
-		lists = [][]byte{content}
+// splitRevocationLists returns the DER parts of content. pem.Decode alone skips a damaged or incomplete block.
+func splitRevocationLists(content []byte) ([][]byte, error) {
+	const beginMarker, endMarker = "-----BEGIN", "-----END"
+	lists := decodePEM(content)
+	if lists == nil {
+		return [][]byte{content}, nil
 	}
-	for _, encoded := range lists {
-		list, err := x509.ParseRevocationList(encoded)
+	isWhole := bytes.Count(content, []byte(beginMarker)) == len(lists) && bytes.Count(content, []byte(endMarker)) == len(lists)
+	sections := bytes.Split(content, []byte(endMarker))
+	_, rest, _ := bytes.Cut(sections[len(sections)-1], []byte("\n"))
+	for line := range bytes.Lines(rest) {
+		if line = bytes.TrimSpace(line); len(line) > 0 && line[0] != '#' {
+			isWhole = false
+		}
+	}
+	if !isWhole {
+		return nil, errors.New("a PEM block is incomplete or damaged, or text other than a # comment follows the last one")
+	}
+	return lists, nil
+}
+
+func parseRevocationLists(content []byte) (revokedSerials, error) {
+	parts, err := splitRevocationLists(content)
+	if err != nil {
+		return nil, err
+	}
+	revoked := revokedSerials{}
+	for len(parts) > 0 {
+		list, err := x509.ParseRevocationList(parts[0])
 		if err != nil {
-			return nil, fmt.Errorf("revocation list %q: %w", o.RevocationListFile, err)
+			return nil, err
+		}
+		// The parser ignores what follows the first list.
+		if parts[0] = parts[0][len(list.Raw):]; len(bytes.TrimSpace(parts[0])) == 0 {
+			parts = parts[1:]
+		}
+		issuer := list.Issuer.String()
+		if revoked[issuer] == nil {
+			revoked[issuer] = map[string]bool{}
 		}
 		for _, entry := range list.RevokedCertificateEntries {
-			revoked[certificateID{list.Issuer.String(), entry.SerialNumber.String()}] = true
+			revoked[issuer][entry.SerialNumber.String()] = true
 		}
 	}
 	return revoked, nil
 }
 
-func (o *TLSOptions) checkClient(chain []*x509.Certificate, revoked map[certificateID]bool) error {
+// loadRevocations keeps the previous list of an issuer that has none in content,
+// because a file that is truncated between two lists looks whole.
+func (c *Certificates) loadRevocations(content []byte) (revokedSerials, error) {
+	path := c.options.RevocationListFile
+	if path == "" {
+		return revokedSerials{}, nil
+	}
+	revoked, err := parseRevocationLists(content)
+	if err != nil {
+		return nil, fmt.Errorf("revocation list %q: %w", path, err)
+	}
+	for issuer, serials := range c.revoked {
+		if revoked[issuer] == nil && len(serials) > 0 {
+			revoked[issuer] = serials
+			c.logger.Warn("the revocation list of an issuer is missing; the previous one stays in use", "file", path, "issuer", issuer)
+		}
+	}
+	return revoked, nil
+}
+
+func (o *TLSOptions) checkClient(chain []*x509.Certificate, revoked revokedSerials) error {
 	for _, certificate := range chain {
-		if len(revoked) > 0 && revoked[certificateID{certificate.Issuer.String(), certificate.SerialNumber.String()}] {
+		if len(revoked) > 0 && revoked[certificate.Issuer.String()][certificate.SerialNumber.String()] {
 			return fmt.Errorf("certificate %x of %q is revoked", certificate.SerialNumber, certificate.Subject)
 		}
 	}

@@ -1,0 +1,56 @@
+package api
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"log/slog"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/api/clientport"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcert"
+)
+
+func newRevocationList(t *testing.T, issuer, revoked *testcert.Certificate) []byte {
+	list := &x509.RevocationList{
+		Number: big.NewInt(1), RevokedCertificateEntries: []x509.RevocationListEntry{{SerialNumber: revoked.Leaf.SerialNumber, RevocationTime: time.Now()}},
+	}
+	return testassert.RequireOK(x509.CreateRevocationList(rand.Reader, list, issuer.Leaf, issuer.PrivateKey.(crypto.Signer)))(t)
+}
+
+func TestTruncatedRevocationListAdmitsNoRevokedCertificate(t *testing.T) {
+	for name, encode := range map[string]func([]byte) []byte{
+		"PEM": func(der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: der}) },
+		"DER": func(der []byte) []byte { return der },
+	} {
+		t.Run(name, func(t *testing.T) {
+			path, other := filepath.Join(t.TempDir(), "crl"), testcert.NewAuthority(t)
+			other.Leaf.RawSubject, other.Leaf.Subject.CommonName = nil, "other issuer"
+			first := encode(newRevocationList(t, other, other))
+			require.NoError(t, os.WriteFile(path, first, 0o600))
+			var options clientport.TLSOptions
+			f, authority := openTLSFixture(t, func(c *Config, authority *testcert.Certificate) {
+				c.TrustedCAFile, c.ClientCRLFile = authority.CertificateFile, path
+				options = clientport.TLSOptions{CertificateFile: c.CertFile, KeyFile: c.KeyFile, TrustedCAFile: c.TrustedCAFile, RevocationListFile: path}
+			})
+			client := authority.Issue(t, "client")
+			whole := slices.Concat(first, encode(newRevocationList(t, authority, client)))
+			for _, length := range []int{len(whole), len(whole) - 5, len(first) + 40, len(first) + 3, len(first), 0} {
+				require.NoError(t, os.WriteFile(path, whole[:length], 0o600))
+				require.Error(t, getError(checkHandshake(f, authority.NewClientConfig(client))), length)
+				testassert.RequireOK(checkHandshake(f, authority.NewClientConfig(authority.Issue(t, "valid"))))(t)
+				_, err := clientport.LoadCertificates(options, slog.New(slog.DiscardHandler))
+				require.Equal(t, length == len(whole) || length == len(first), err == nil, length)
+			}
+		})
+	}
+}
