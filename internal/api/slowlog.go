@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 )
 
@@ -37,7 +39,10 @@ func (s *Server) logSlowCall(ctx context.Context, method string, duration time.D
 		"method", method, "duration", duration.Round(time.Millisecond), "user", source.User, "host", source.Host,
 		"key", string(source.Key[:min(len(source.Key), maxLoggedKeyBytes)]), "request_bytes", requestBytes, "response_bytes", call.getResponseBytes(),
 	}
-	if call.err != nil {
+	if call.err != nil && call.request == nil {
+		// The error of a decoder may quote a value or a password.
+		attributes = append(attributes, "error", status.Code(call.err).String())
+	} else if call.err != nil {
 		attributes = append(attributes, "error", call.err)
 	}
 	s.listener.logger.Warn("slow request", attributes...)
