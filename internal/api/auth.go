@@ -25,11 +25,20 @@ func newAuthService(server *Server) *authService {
 	return &authService{Server: server, hashes: newHashQueue(max(1, runtime.GOMAXPROCS(0)/2), server.config.MaxInflightRequests), tags: newTagChecker()}
 }
 
+// proxyAnonymousToken is what a proxy sends for a caller without a token.
+const proxyAnonymousToken = "anonymous"
+
+// AuthStatus needs no credentials, but refuses invalid ones, as etcd does.
 func (s *authService) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (*pb.AuthStatusResponse, error) {
 	if err := s.backend.Barrier(ctx); err != nil {
 		return nil, err
 	}
 	authState := s.state.Auth()
+	if authState.IsEnabled() && getToken(ctx) != proxyAnonymousToken {
+		if _, err := s.identifyCaller(ctx, authState); err != nil {
+			return nil, err
+		}
+	}
 	return &pb.AuthStatusResponse{Header: s.newCurrentHeader(), Enabled: authState.IsEnabled(), AuthRevision: authState.Revision()}, nil
 }
 

@@ -43,6 +43,8 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 			handler = r.limitRate(r.wrapShortCall(handler, admission.LocalSlots))
 		case adminpb.Admin_GetUsage_FullMethodName: // No rate keeps an operator from seeing the load, or from changing that rate.
 			handler = r.wrapShortCall(handler, admission.LocalSlots)
+		case adminpb.Admin_ExtendToken_FullMethodName: // It is a proxy's call, so it does not count toward the user's rate.
+			handler = r.wrapShortCall(handler, admission.LocalSlots)
 		case adminpb.Admin_UpdateSettings_FullMethodName:
 			handler = r.wrapShortCall(handler, admission.StoreSlots)
 		default:

@@ -6,7 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
-	"time"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/credentials"
@@ -62,13 +62,25 @@ func (s *Server) requiresAuth(ctx context.Context) bool {
 	return s.listener.needsAuthEnabled && !isLoopbackCall(ctx) || getMetadata(ctx, requireAuthKey) != ""
 }
 
-// identifyCaller prefers a token to a client certificate, as etcd does.
 func (s *Server) identifyCaller(ctx context.Context, authState *auth.State) (auth.Identity, error) {
-	if pinned, isPinned := ctx.Value(pinnedIdentityKey{}).(auth.Identity); isPinned {
-		return pinned, nil
+	pin, isLongCall := ctx.Value(pinnedIdentityKey{}).(*atomic.Pointer[auth.Identity])
+	if !isLongCall {
+		return s.verifyCredentials(ctx, authState)
 	}
+	if pinned := pin.Load(); pinned != nil && authState.CheckAuthenticated(*pinned) == nil {
+		return *pinned, nil
+	}
+	identity, err := s.verifyCredentials(ctx, authState)
+	if err == nil && identity.User != "" {
+		pin.Store(new(identity))
+	}
+	return identity, err
+}
+
+// verifyCredentials prefers a token to a client certificate, as etcd does.
+func (s *Server) verifyCredentials(ctx context.Context, authState *auth.State) (auth.Identity, error) {
 	if token := getToken(ctx); token != "" {
-		return s.tokens.verifyToken(token, authState, time.Now())
+		return s.tokens.verifyCallToken(ctx, token, authState)
 	}
 	if client, found := peer.FromContext(ctx); found && s.config.ClientCertAuth {
 		if info, ok := client.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
@@ -84,12 +96,11 @@ func getToken(ctx context.Context) string {
 
 type pinnedIdentityKey struct{}
 
-// pinIdentity makes a token that is valid now last as long as a stream, which
+// pinIdentity makes a token that has been valid once last as long as a stream, which
 // cannot present another. Changes to permissions, the password and the token key still take effect.
 func (s *Server) pinIdentity(ctx context.Context) context.Context {
-	if identity, err := s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated); err == nil && identity.User != "" {
-		return context.WithValue(ctx, pinnedIdentityKey{}, identity)
-	}
+	ctx = context.WithValue(ctx, pinnedIdentityKey{}, new(atomic.Pointer[auth.Identity]))
+	_, _ = s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated) // On a member that lags, a later check pins the identity.
 	return ctx
 }
 

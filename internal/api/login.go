@@ -99,7 +99,7 @@ func getRemoteAddress(ctx context.Context) netip.AddrPort {
 
 func (s *authService) newLoginResponse(authState *auth.State, identity auth.Identity, password string) *pb.AuthenticateResponse {
 	// A user gets one token each second, so logins without a hash cannot fill the tokenCache.
-	claims := auth.NewClaims(identity, time.Now().Add(s.tokens.ttl+time.Second).Truncate(time.Second))
+	claims := auth.NewClaims(identity, s.tokens.computeExpiry(time.Now()))
 	if s.state.Settings().FeatureVersion >= command.FeatureBoundedApply {
 		claims.TagPassword(s.listener.tagKey.getKey(), password)
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -20,6 +21,7 @@ const (
 // metadataKeys are all that the services read. The transports drop the others.
 var metadataKeys = []string{
 	requestIDKey, minRevisionKey, lockAttemptsKey, lockRepeatableKey, callerKey, requireAuthKey,
+	adminpb.TokenExtensionKey, rpctypes.MetadataClientAPIVersionKey,
 	rpctypes.MetadataRequireLeaderKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
 }
 

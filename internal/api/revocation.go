@@ -2,7 +2,10 @@ package api
 
 import (
 	"context"
+	"errors"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,6 +16,8 @@ import (
 // errAccessReduced is Unavailable so that clients create their watches again,
 // which checks each of them.
 var errAccessReduced = status.Error(codes.Unavailable, "tailrace: the permissions of this watch stream were reduced; create its watches again")
+
+var errTokenKeyReplaced = status.Error(codes.Unavailable, "tailrace: the key of this watch stream's token was replaced; log in again and open another stream")
 
 // guardedStream ends a watch stream instead of sending a response once its
 // caller has lost any read access. The auth state changes before later events
@@ -46,6 +51,9 @@ func (s *Server) authorizeRead(ctx context.Context, key, end []byte) error {
 		permitting = state
 		return state.CheckRead(identity, key, end)
 	})
+	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && s.needsNewStreamForLogin(ctx) {
+		return errTokenKeyReplaced
+	}
 	if err != nil {
 		return err
 	}
@@ -53,6 +61,14 @@ func (s *Server) authorizeRead(ctx context.Context, key, end []byte) error {
 	guarded.recheckAccess(permitting)
 	guarded.checked, guarded.identity = permitting, identity
 	return nil
+}
+
+// needsNewStreamForLogin recognizes a rotation between the login of clientv3 and its first watch.
+// That client logs in for each stream, and never repeats a refused watch. Other clients log in only
+// after the refusal. With a fixed token, the retries end at the token's expiry.
+func (s *Server) needsNewStreamForLogin(ctx context.Context) bool {
+	now, _ := s.tokens.readClocks(time.Now())
+	return getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != "" && s.state.Auth().IsUnexpiredTokenOfOtherKey(getToken(ctx), now)
 }
 
 func (g *guardedStream) recheckAccess(current *auth.State) {

@@ -72,6 +72,8 @@ type Generation struct {
 	Zone      string
 	// SendToPeers, unless nil, sends a message to every peer without blocking.
 	SendToPeers func(message []byte)
+	// EstimateStoreTime may be nil.
+	EstimateStoreTime func() time.Time
 	// ReplacePeerCA stores a new CA, and adopts it.
 	ReplacePeerCA func(context.Context) error
 }
@@ -126,7 +128,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 		listener: l, config: &l.config, backend: versionedBackend{generation.Backend}, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers,
 		replacePeerCA: generation.ReplacePeerCA, usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
-		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second, outside: l.jwtVerifier},
+		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second, outside: l.jwtVerifier, estimateStoreTime: generation.EstimateStoreTime},
 	}
 	if l.needsAuthEnabled && !l.hasCheckedAuth && !s.state.Auth().IsEnabled() {
 		return nil, errors.New("--listen-client-urls has an address beyond loopback, but clients are not authenticated: " +

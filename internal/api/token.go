@@ -16,12 +16,14 @@ type tokenCache struct {
 	ttl time.Duration
 	// outside is nil unless --auth-token names a key.
 	outside *jwtVerifier
-	entries sync.Map // token to *cachedToken
+	// estimateStoreTime, unless nil, is a clock that all members share.
+	estimateStoreTime func() time.Time
+	entries           sync.Map // token to *cachedToken
 }
 
 type cachedToken struct {
 	identity auth.Identity
-	// verifiedAt is a time at which the token's own expiry had not passed.
+	// verifiedAt is a time at which the token, or an extension of it, had not expired.
 	verifiedAt time.Time
 	authState  *auth.State
 	// expiresAt is set for an outside token, which no use extends.
@@ -32,6 +34,25 @@ type cachedToken struct {
 
 func (t *cachedToken) getIdleTime(now time.Time) time.Duration {
 	return now.Sub(t.verifiedAt) - time.Duration(t.usedAfter.Load())
+}
+
+// readClocks orders the local time now and the store's time. A token is issued by the later
+// and checked by the earlier, so that skew between members does not shorten its life.
+func (c *tokenCache) readClocks(now time.Time) (earlier, later time.Time) {
+	if c.estimateStoreTime == nil {
+		return now, now
+	}
+	storeTime := c.estimateStoreTime()
+	if storeTime.Before(now) {
+		return storeTime, now
+	}
+	return now, storeTime
+}
+
+// computeExpiry returns the expiry of a new token or extension, in whole seconds.
+func (c *tokenCache) computeExpiry(now time.Time) time.Time {
+	_, later := c.readClocks(now)
+	return later.Add(c.ttl + time.Second).Truncate(time.Second)
 }
 
 func (c *tokenCache) verifyToken(token string, authState *auth.State, now time.Time) (auth.Identity, error) {
@@ -47,7 +68,11 @@ func (c *tokenCache) verifyToken(token string, authState *auth.State, now time.T
 		if entry = (&cachedToken{verifiedAt: verifiedAt, authState: authState}); c.outside != nil && isJWT(token) {
 			entry.identity, entry.expiresAt, err = c.outside.verifyToken(token, authState, now)
 		} else {
-			entry.identity, err = authState.VerifyToken(token, verifiedAt)
+			var expiryClock time.Time // A use has replaced the expiry of a fresh token.
+			if !isFresh {
+				expiryClock, _ = c.readClocks(now)
+			}
+			entry.identity, err = authState.VerifyToken(token, expiryClock)
 			entry.identity.Conditions.TokenKeyID = authState.GetTokenKeyID()
 		}
 		if err != nil {

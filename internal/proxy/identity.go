@@ -82,6 +82,7 @@ func (p *proxy) newForwardedCall(ctx context.Context) (forwardedCall, error) {
 			}
 		}
 	}
+	p.holdToken(ctx, call.token)
 	call.ctx = metadata.NewOutgoingContext(ctx, outgoing)
 	return call, nil
 }

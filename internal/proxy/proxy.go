@@ -66,6 +66,7 @@ type proxy struct {
 	revisions client.RevisionTracker
 	members   memberList
 	gate      accessGate
+	tokens    tokenExtensions
 	// watchStreams has each open *watchStream as a key.
 	watchStreams sync.Map
 }
@@ -79,7 +80,7 @@ func runOnNetwork(ctx context.Context, config Config, listen func(url string) (p
 	if err != nil {
 		return err
 	}
-	p := &proxy{config: config, drainCtx: ctx}
+	p := &proxy{config: config, drainCtx: ctx, tokens: tokenExtensions{byToken: map[string]*extendedToken{}}}
 	p.members.seeds, p.members.resolver, p.members.known = seeds, manual.NewBuilderWithScheme("tailrace"), map[endpoint]*knownEndpoint{}
 	p.gate.requiresAuth, p.gate.opened = config.CertFile != "" && !config.ShareCertificate, make(chan struct{})
 	defer p.closePorts()
@@ -121,7 +122,7 @@ func (p *proxy) dialMembers(tlsConfig *tls.Config, dialOptions []grpc.DialOption
 	return grpc.NewClient("tailrace:///members", append(append(
 		client.DialOptions(client.Options{Zone: p.config.Zone, ProbeInterval: p.config.ProbeInterval, Revisions: &p.revisions}),
 		grpc.WithResolvers(p.members.resolver), grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithIdleTimeout(0),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithIdleTimeout(0), grpc.WithPerRPCCredentials(&p.tokens),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: pingInterval}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingInterval}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.WaitForReady(true)),

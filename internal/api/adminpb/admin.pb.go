@@ -265,6 +265,113 @@ func (x *RotateKeysResponse) GetTokenKeyReplaced() bool {
 	return false
 }
 
+type ExtendTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the metadata, the token would count as used, and stay valid for twice the TTL after its real last use.
+	Token string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The previous extension, if there is one.
+	Extension     string `protobuf:"bytes,2,opt,name=extension,proto3" json:"extension,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendTokenRequest) Reset() {
+	*x = ExtendTokenRequest{}
+	mi := &file_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendTokenRequest) ProtoMessage() {}
+
+func (x *ExtendTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendTokenRequest.ProtoReflect.Descriptor instead.
+func (*ExtendTokenRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExtendTokenRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *ExtendTokenRequest) GetExtension() string {
+	if x != nil {
+		return x.Extension
+	}
+	return ""
+}
+
+type ExtendTokenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With this in the metadata tailrace-token-extension, the token does not expire for ttl_nanoseconds.
+	Extension      string `protobuf:"bytes,1,opt,name=extension,proto3" json:"extension,omitempty"`
+	TtlNanoseconds int64  `protobuf:"varint,2,opt,name=ttl_nanoseconds,json=ttlNanoseconds,proto3" json:"ttl_nanoseconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ExtendTokenResponse) Reset() {
+	*x = ExtendTokenResponse{}
+	mi := &file_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendTokenResponse) ProtoMessage() {}
+
+func (x *ExtendTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendTokenResponse.ProtoReflect.Descriptor instead.
+func (*ExtendTokenResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ExtendTokenResponse) GetExtension() string {
+	if x != nil {
+		return x.Extension
+	}
+	return ""
+}
+
+func (x *ExtendTokenResponse) GetTtlNanoseconds() int64 {
+	if x != nil {
+		return x.TtlNanoseconds
+	}
+	return 0
+}
+
 type UsageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// prefix_depth is the number of directories by which keys are grouped. Zero selects 2.
@@ -275,7 +382,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +394,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +407,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UsageRequest) GetPrefixDepth() uint32 {
@@ -324,7 +431,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +443,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +456,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UsageResponse) GetMemberId() uint64 {
@@ -405,7 +512,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +524,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +537,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UsageRow) GetName() []byte {
@@ -536,7 +643,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x1c_recovery_window_nanoseconds\"\x13\n" +
 	"\x11RotateKeysRequest\"B\n" +
 	"\x12RotateKeysResponse\x12,\n" +
-	"\x12token_key_replaced\x18\x01 \x01(\bR\x10tokenKeyReplaced\"1\n" +
+	"\x12token_key_replaced\x18\x01 \x01(\bR\x10tokenKeyReplaced\"H\n" +
+	"\x12ExtendTokenRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1c\n" +
+	"\textension\x18\x02 \x01(\tR\textension\"\\\n" +
+	"\x13ExtendTokenResponse\x12\x1c\n" +
+	"\textension\x18\x01 \x01(\tR\textension\x12'\n" +
+	"\x0fttl_nanoseconds\x18\x02 \x01(\x03R\x0ettlNanoseconds\"1\n" +
 	"\fUsageRequest\x12!\n" +
 	"\fprefix_depth\x18\x01 \x01(\rR\vprefixDepth\"\xe2\x01\n" +
 	"\rUsageResponse\x12\x1b\n" +
@@ -553,12 +666,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x05bytes\x18\x05 \x01(\x01R\x05bytes\x12\x16\n" +
 	"\x06events\x18\x06 \x01(\x01R\x06events\x12\x1c\n" +
 	"\tthrottled\x18\a \x01(\x01R\tthrottled\x12\x18\n" +
-	"\arefused\x18\b \x01(\x01R\arefused2\xb9\x02\n" +
+	"\arefused\x18\b \x01(\x01R\arefused2\x89\x03\n" +
 	"\x05Admin\x12^\n" +
 	"\x0eUpdateSettings\x12\x14.tailracepb.Settings\x1a\x14.tailracepb.Settings\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v3/tailrace/settings\x12^\n" +
 	"\bGetUsage\x12\x18.tailracepb.UsageRequest\x1a\x19.tailracepb.UsageResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v3/tailrace/usage\x12p\n" +
 	"\n" +
-	"RotateKeys\x12\x1d.tailracepb.RotateKeysRequest\x1a\x1e.tailracepb.RotateKeysResponse\"#\x82\xd3\xe4\x93\x02\x1d:\x01*\"\x18/v3/tailrace/rotate-keysB2Z0github.com/nilvane/tailrace/internal/api/adminpbb\x06proto3"
+	"RotateKeys\x12\x1d.tailracepb.RotateKeysRequest\x1a\x1e.tailracepb.RotateKeysResponse\"#\x82\xd3\xe4\x93\x02\x1d:\x01*\"\x18/v3/tailrace/rotate-keys\x12N\n" +
+	"\vExtendToken\x12\x1e.tailracepb.ExtendTokenRequest\x1a\x1f.tailracepb.ExtendTokenResponseB2Z0github.com/nilvane/tailrace/internal/api/adminpbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -572,35 +686,39 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_admin_proto_goTypes = []any{
-	(*Settings)(nil),           // 0: tailracepb.Settings
-	(*RotateKeysRequest)(nil),  // 1: tailracepb.RotateKeysRequest
-	(*RotateKeysResponse)(nil), // 2: tailracepb.RotateKeysResponse
-	(*UsageRequest)(nil),       // 3: tailracepb.UsageRequest
-	(*UsageResponse)(nil),      // 4: tailracepb.UsageResponse
-	(*UsageRow)(nil),           // 5: tailracepb.UsageRow
-	nil,                        // 6: tailracepb.Settings.UserRatesEntry
-	nil,                        // 7: tailracepb.Settings.PrefixQuotasEntry
+	(*Settings)(nil),            // 0: tailracepb.Settings
+	(*RotateKeysRequest)(nil),   // 1: tailracepb.RotateKeysRequest
+	(*RotateKeysResponse)(nil),  // 2: tailracepb.RotateKeysResponse
+	(*ExtendTokenRequest)(nil),  // 3: tailracepb.ExtendTokenRequest
+	(*ExtendTokenResponse)(nil), // 4: tailracepb.ExtendTokenResponse
+	(*UsageRequest)(nil),        // 5: tailracepb.UsageRequest
+	(*UsageResponse)(nil),       // 6: tailracepb.UsageResponse
+	(*UsageRow)(nil),            // 7: tailracepb.UsageRow
+	nil,                         // 8: tailracepb.Settings.UserRatesEntry
+	nil,                         // 9: tailracepb.Settings.PrefixQuotasEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	6, // 0: tailracepb.Settings.user_rates:type_name -> tailracepb.Settings.UserRatesEntry
-	7, // 1: tailracepb.Settings.prefix_quotas:type_name -> tailracepb.Settings.PrefixQuotasEntry
-	5, // 2: tailracepb.UsageResponse.total:type_name -> tailracepb.UsageRow
-	5, // 3: tailracepb.UsageResponse.users:type_name -> tailracepb.UsageRow
-	5, // 4: tailracepb.UsageResponse.hosts:type_name -> tailracepb.UsageRow
-	5, // 5: tailracepb.UsageResponse.prefixes:type_name -> tailracepb.UsageRow
-	0, // 6: tailracepb.Admin.UpdateSettings:input_type -> tailracepb.Settings
-	3, // 7: tailracepb.Admin.GetUsage:input_type -> tailracepb.UsageRequest
-	1, // 8: tailracepb.Admin.RotateKeys:input_type -> tailracepb.RotateKeysRequest
-	0, // 9: tailracepb.Admin.UpdateSettings:output_type -> tailracepb.Settings
-	4, // 10: tailracepb.Admin.GetUsage:output_type -> tailracepb.UsageResponse
-	2, // 11: tailracepb.Admin.RotateKeys:output_type -> tailracepb.RotateKeysResponse
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8,  // 0: tailracepb.Settings.user_rates:type_name -> tailracepb.Settings.UserRatesEntry
+	9,  // 1: tailracepb.Settings.prefix_quotas:type_name -> tailracepb.Settings.PrefixQuotasEntry
+	7,  // 2: tailracepb.UsageResponse.total:type_name -> tailracepb.UsageRow
+	7,  // 3: tailracepb.UsageResponse.users:type_name -> tailracepb.UsageRow
+	7,  // 4: tailracepb.UsageResponse.hosts:type_name -> tailracepb.UsageRow
+	7,  // 5: tailracepb.UsageResponse.prefixes:type_name -> tailracepb.UsageRow
+	0,  // 6: tailracepb.Admin.UpdateSettings:input_type -> tailracepb.Settings
+	5,  // 7: tailracepb.Admin.GetUsage:input_type -> tailracepb.UsageRequest
+	1,  // 8: tailracepb.Admin.RotateKeys:input_type -> tailracepb.RotateKeysRequest
+	3,  // 9: tailracepb.Admin.ExtendToken:input_type -> tailracepb.ExtendTokenRequest
+	0,  // 10: tailracepb.Admin.UpdateSettings:output_type -> tailracepb.Settings
+	6,  // 11: tailracepb.Admin.GetUsage:output_type -> tailracepb.UsageResponse
+	2,  // 12: tailracepb.Admin.RotateKeys:output_type -> tailracepb.RotateKeysResponse
+	4,  // 13: tailracepb.Admin.ExtendToken:output_type -> tailracepb.ExtendTokenResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -617,7 +735,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

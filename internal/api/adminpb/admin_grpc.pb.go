@@ -24,6 +24,7 @@ const (
 	Admin_UpdateSettings_FullMethodName = "/tailracepb.Admin/UpdateSettings"
 	Admin_GetUsage_FullMethodName       = "/tailracepb.Admin/GetUsage"
 	Admin_RotateKeys_FullMethodName     = "/tailracepb.Admin/RotateKeys"
+	Admin_ExtendToken_FullMethodName    = "/tailracepb.Admin/ExtendToken"
 )
 
 // AdminClient is the client API for Admin service.
@@ -36,6 +37,8 @@ type AdminClient interface {
 	GetUsage(ctx context.Context, in *UsageRequest, opts ...grpc.CallOption) (*UsageResponse, error)
 	// RotateKeys replaces the CA of the peer links and the key that signs tokens.
 	RotateKeys(ctx context.Context, in *RotateKeysRequest, opts ...grpc.CallOption) (*RotateKeysResponse, error)
+	// ExtendToken lets a proxy keep a token valid on members that have not seen it.
+	ExtendToken(ctx context.Context, in *ExtendTokenRequest, opts ...grpc.CallOption) (*ExtendTokenResponse, error)
 }
 
 type adminClient struct {
@@ -76,6 +79,16 @@ func (c *adminClient) RotateKeys(ctx context.Context, in *RotateKeysRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) ExtendToken(ctx context.Context, in *ExtendTokenRequest, opts ...grpc.CallOption) (*ExtendTokenResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExtendTokenResponse)
+	err := c.cc.Invoke(ctx, Admin_ExtendToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations should embed UnimplementedAdminServer
 // for forward compatibility.
@@ -86,6 +99,8 @@ type AdminServer interface {
 	GetUsage(context.Context, *UsageRequest) (*UsageResponse, error)
 	// RotateKeys replaces the CA of the peer links and the key that signs tokens.
 	RotateKeys(context.Context, *RotateKeysRequest) (*RotateKeysResponse, error)
+	// ExtendToken lets a proxy keep a token valid on members that have not seen it.
+	ExtendToken(context.Context, *ExtendTokenRequest) (*ExtendTokenResponse, error)
 }
 
 // UnimplementedAdminServer should be embedded to have
@@ -103,6 +118,9 @@ func (UnimplementedAdminServer) GetUsage(context.Context, *UsageRequest) (*Usage
 }
 func (UnimplementedAdminServer) RotateKeys(context.Context, *RotateKeysRequest) (*RotateKeysResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RotateKeys not implemented")
+}
+func (UnimplementedAdminServer) ExtendToken(context.Context, *ExtendTokenRequest) (*ExtendTokenResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExtendToken not implemented")
 }
 func (UnimplementedAdminServer) testEmbeddedByValue() {}
 
@@ -178,6 +196,24 @@ func _Admin_RotateKeys_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ExtendToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExtendTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ExtendToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ExtendToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ExtendToken(ctx, req.(*ExtendTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -196,6 +232,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RotateKeys",
 			Handler:    _Admin_RotateKeys_Handler,
+		},
+		{
+			MethodName: "ExtendToken",
+			Handler:    _Admin_ExtendToken_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

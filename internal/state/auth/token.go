@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,6 +18,8 @@ const (
 	// taggedTokenVersion adds a password tag. Release 0.1.2 refuses such a token.
 	taggedTokenVersion = 2
 	passwordTagSize    = 16
+	// extensionVersion differs from every version of a token, so that neither passes for the other.
+	extensionVersion = 64
 )
 
 // Claims is the content of a token.
@@ -90,31 +93,68 @@ func (s *State) Authenticate(name, password string, expiresAt time.Time) (string
 	return s.IssueToken(NewClaims(identity, expiresAt)), nil
 }
 
-// ReadClaims checks everything about token but its expiry.
-func (s *State) ReadClaims(token string) (Claims, error) {
-	decoded, err := base64.RawURLEncoding.DecodeString(token)
-	if err != nil || len(decoded) < sha256.Size || !s.IsEnabled() {
-		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
+// splitSigned decodes a token or an extension. Both parts are nil if text is malformed.
+func splitSigned(text string) (signature, signed []byte) {
+	decoded, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(decoded) < sha256.Size {
+		return nil, nil
 	}
-	signature, signed := decoded[:sha256.Size], decoded[sha256.Size:]
-	if !hmac.Equal(signature, computeMAC(s.tokenKey, signed)) {
-		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
-	}
-	var claims Claims
+	return decoded[:sha256.Size], decoded[sha256.Size:]
+}
+
+func (s *State) hasSigned(signature, message []byte) bool {
+	return s.IsEnabled() && hmac.Equal(signature, computeMAC(s.tokenKey, message))
+}
+
+func decodeClaims(signed []byte) (claims Claims, isValid bool) {
 	r := codec.NewReader(signed)
 	switch r.ReadUint() {
 	case tokenVersion:
 	case taggedTokenVersion:
 		claims.passwordTag = r.ReadBytes()
 	default:
-		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
+		return Claims{}, false
 	}
 	claims.User, claims.CredentialRevision, claims.expiresAtMillis = r.ReadString(), r.ReadUint(), r.ReadInt()
+	return claims, r.Finish() == nil
+}
+
+// ReadClaims checks everything about token but its expiry.
+func (s *State) ReadClaims(token string) (Claims, error) {
+	signature, signed := splitSigned(token)
+	if !s.hasSigned(signature, signed) {
+		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	claims, isValid := decodeClaims(signed)
 	// The revision must match even if it is 0, or a forged token would pass for a certificate, whose streams outlast the key.
-	if account := s.users.get(claims.User); r.Finish() != nil || account == nil || account.credentialRevision != claims.CredentialRevision {
+	if account := s.users.get(claims.User); !isValid || account == nil || account.credentialRevision != claims.CredentialRevision {
 		return Claims{}, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return claims, nil
+}
+
+// IsUnexpiredTokenOfOtherKey reports whether token may have failed only because its key
+// was replaced. Anyone can forge such a token, so the result must grant nothing.
+func (s *State) IsUnexpiredTokenOfOtherKey(token string, now time.Time) bool {
+	signature, signed := splitSigned(token)
+	claims, isValid := decodeClaims(signed)
+	return isValid && now.UnixMilli() < claims.expiresAtMillis && !s.hasSigned(signature, signed)
+}
+
+// IssueExtension signs a later expiry for token. The extension grants nothing without the token.
+func (s *State) IssueExtension(token string, expiresAt time.Time) string {
+	var w codec.Writer
+	w.WriteUint(extensionVersion)
+	w.WriteInt(expiresAt.UnixMilli())
+	return base64.RawURLEncoding.EncodeToString(append(computeMAC(s.tokenKey, slices.Concat(w, []byte(token))), w...))
+}
+
+// IsExtended reports whether extension is one of token, and has not expired.
+func (s *State) IsExtended(token, extension string, now time.Time) bool {
+	signature, signed := splitSigned(extension)
+	r := codec.NewReader(signed)
+	return r.ReadUint() == extensionVersion && now.UnixMilli() < r.ReadInt() && r.Finish() == nil &&
+		s.hasSigned(signature, slices.Concat(signed, []byte(token)))
 }
 
 // VerifyToken returns the identity in token. A member that lags may not know
