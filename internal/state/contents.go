@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"io"
 	"maps"
 	"slices"
@@ -30,9 +29,11 @@ type Contents interface {
 // Summary is the part of Contents that a member holds in memory.
 type Summary struct {
 	Revision, KeyCount int64
-	// RequestFloor is above the timestamp of every UUIDv7 request ID that has taken effect.
+	// RequestFloor is above the timestamp of every UUIDv7 request ID that has taken effect. It is 0 only for etcd.
 	RequestFloor int64
-	Settings     command.Settings
+	// FutureRequests is nil if it would refuse the same IDs as RequestFloor, and in a backup below feature version 4.
+	FutureRequests *FutureRequests
+	Settings       command.Settings
 	// Auth has its token key redacted.
 	Auth *auth.State
 	// LeaseTTLs maps lease IDs to granted TTLs in seconds.
@@ -75,33 +76,16 @@ func (m *Machine) openExport(identity auth.Identity, pacer *readPacer) (*Export,
 	_, settingsErr := readRecord(view, []byte{prefixSettings}, func(r *codec.Reader) { e.summary.Settings = command.DecodeSettings(r) })
 	permissions, authErr := readAuth(e.reader)
 	leasesErr := scanLeases(e.reader, func(lease Lease) { e.summary.LeaseTTLs[lease.ID] = lease.TTL })
-	var floorErr error
-	e.summary.RequestFloor, floorErr = findRequestCeiling(e.reader, m.options.ClusterID)
+	future, floorErr := readFutureRequests(e.reader, m.options.ClusterID)
 	if err := cmp.Or(settingsErr, authErr, leasesErr, floorErr); err != nil {
 		e.Close()
 		return nil, err
 	}
+	if e.summary.RequestFloor = future.getCeiling(); e.summary.RequestFloor > future.floor {
+		e.summary.FutureRequests = future
+	}
 	e.summary.Auth = permissions.RedactTokenKey()
 	return e, nil
-}
-
-// findRequestCeiling returns the end of the bucket of the log's date or, if a
-// client's clock is ahead, of the newest bucket that holds a response.
-func findRequestCeiling(reader mvcc.Reader, clusterID uint64) (int64, error) {
-	stored, err := readProgress(reader, clusterID)
-	if err != nil {
-		return 0, err
-	}
-	var dates calendar
-	if _, err := readRecord(reader, []byte{prefixCalendar}, dates.decode); err != nil {
-		return 0, err
-	}
-	newestBucket := (stored.logTime - dates.timeOffset) / bucketMillis
-	err = scanRecords(reader, formatChunkKey(newestBucket, 0), []byte{prefixResponses + 1}, func(key, _ []byte) error {
-		newestBucket = int64(binary.BigEndian.Uint64(key[1:]))
-		return nil
-	})
-	return max(stored.requestFloor, dates.untrackedEnd, (newestBucket+1)*bucketMillis), err
 }
 
 // Close releases the export.
@@ -159,9 +143,12 @@ func (s *Summary) Encode(w *codec.Writer) {
 		w.WriteInt(id)
 		w.WriteInt(s.LeaseTTLs[id])
 	}
+	if s.FutureRequests != nil {
+		s.FutureRequests.encode(w)
+	}
 }
 
-// DecodeSummary reads what Summary.Encode wrote.
+// DecodeSummary reads what Summary.Encode wrote, which must be the rest of r.
 func DecodeSummary(r *codec.Reader) Summary {
 	s := Summary{
 		Revision: r.ReadInt(), KeyCount: r.ReadInt(), RequestFloor: r.ReadInt(),
@@ -170,6 +157,9 @@ func DecodeSummary(r *codec.Reader) Summary {
 	for range r.ReadCount() {
 		id := r.ReadInt()
 		s.LeaseTTLs[id] = r.ReadInt()
+	}
+	if r.HasMore() {
+		s.FutureRequests = decodeFutureRequests(r)
 	}
 	return s
 }

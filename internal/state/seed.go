@@ -29,12 +29,12 @@ func Create(options Options, seed Seed, contents Contents) error {
 		if seed.Revision == summary.Revision {
 			loader.AcceptKeysAtRevision() // Mirror.HideSeedRevision follows.
 		}
-		// Responses are not transferred, so the floor must refuse every UUIDv7 issued so far.
-		// No valid one is more than a window ahead: a higher floor comes from a wrong date of the store.
-		floor := min(max(summary.RequestFloor, seed.LogTime), seed.LogTime+RequestWindow.Milliseconds()+bucketMillis)
 		start := progress{
 			clusterID: options.ClusterID, hash: options.ClusterID, position: seed.Position, logTime: seed.LogTime,
-			leaseCount: int64(len(summary.LeaseTTLs)), requestFloor: floor / bucketMillis * bucketMillis,
+			leaseCount: int64(len(summary.LeaseTTLs)),
+		}
+		if err := loadRequestFloor(loader, summary, &start); err != nil {
+			return err
 		}
 		if err := contents.ScanRequestIDs(func(id, record []byte) error {
 			start.requestIDCount++

@@ -26,6 +26,7 @@ func (o summaryOverride) GetSummary() state.Summary { return o.summary }
 func compareContents(source, loaded state.Contents) error {
 	summary, original := loaded.GetSummary(), source.GetSummary()
 	summary.Revision, summary.RequestFloor, summary.Settings = original.Revision, original.RequestFloor, original.Settings
+	summary.FutureRequests = original.FutureRequests
 	expected, actual := sha256.New(), sha256.New()
 	group, ctx := errgroup.WithContext(context.Background())
 	group.Go(func() error { return backup.WriteRecords(cancelableWriter{ctx, expected}, source) })

@@ -62,6 +62,9 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 				"compare the revisions before clients move between such clusters", "revision", revision)
 		}
 	}
+	if floor := time.UnixMilli(summary.RequestFloor); summary.FutureRequests == nil && floor.After(options.Store.EstimateTime().Add(2*clockResolution)) {
+		options.Logger.Warn("a client's clock was ahead, so the cluster refuses UUIDv7 request IDs up to this time, and for at most 10 minutes", "end_time", floor.UTC())
+	}
 	measured := &measuredContents{Contents: source}
 	machine, err := createState(ctx, options, revision, measured)
 	if err != nil {

@@ -71,8 +71,8 @@ func Open(input *io.SectionReader) (*File, error) {
 	if _, err := input.ReadAt(version[:], int64(len(magic))); err != nil {
 		return nil, err
 	}
-	if version[0] != formatVersion {
-		return nil, fmt.Errorf("backup has format version %d, and this release reads only version %d", version[0], formatVersion)
+	if version[0] != formatVersion && version[0] != futureRequestsFormatVersion {
+		return nil, fmt.Errorf("backup has format version %d, and this release reads only versions %d and %d", version[0], formatVersion, futureRequestsFormatVersion)
 	}
 	f := &File{input: input}
 	if err := f.scanRecords(recordSummary, func(r *codec.Reader) error {
@@ -83,6 +83,9 @@ func Open(input *io.SectionReader) (*File, error) {
 	}
 	if f.summary.Auth == nil {
 		return nil, errors.New("backup has no summary record")
+	}
+	if expected := selectFormatVersion(f.summary); version[0] != expected {
+		return nil, fmt.Errorf("backup has format version %d, but the summary of version %d", version[0], expected)
 	}
 	return f, nil
 }

@@ -22,12 +22,15 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
 	magic         = "TAILRACE BACKUP\n"
 	formatVersion = 1
-	blockSize     = 512
+	// futureRequestsFormatVersion is that of a backup whose summary has FutureRequests.
+	futureRequestsFormatVersion = 2
+	blockSize                   = 512
 	// writeBytes is the usual size of one write to the output.
 	writeBytes = 256 << 10
 	// windowBytes keeps the memory of Write within the 4 MiB that a member reserves for a Snapshot call.
@@ -42,11 +45,27 @@ const (
 	recordEnd
 )
 
+// getStoredSummary keeps a backup readable by every release that supports its feature version.
+func getStoredSummary(contents state.Contents) state.Summary {
+	summary := contents.GetSummary()
+	if summary.Settings.FeatureVersion < command.FeatureStrictApply {
+		summary.FutureRequests = nil
+	}
+	return summary
+}
+
+func selectFormatVersion(summary state.Summary) byte {
+	if summary.FutureRequests != nil {
+		return futureRequestsFormatVersion
+	}
+	return formatVersion
+}
+
 // Write streams contents to output in bounded memory.
 func Write(output io.Writer, contents state.Contents) error {
 	buffered, checksum := bufio.NewWriterSize(output, writeBytes), sha256.New()
 	body := &countingWriter{output: io.MultiWriter(buffered, checksum)}
-	if _, err := body.Write(append([]byte(magic), formatVersion)); err != nil {
+	if _, err := body.Write(append([]byte(magic), selectFormatVersion(getStoredSummary(contents)))); err != nil {
 		return err
 	}
 	// One goroutine leaves the other cores to clients.
@@ -81,7 +100,7 @@ func WriteRecords(output io.Writer, contents state.Contents) error {
 		_, err := output.Write(record)
 		return err
 	}
-	summary := contents.GetSummary()
+	summary := getStoredSummary(contents)
 	if err := writeRecord(recordSummary, summary.Encode); err != nil {
 		return err
 	}

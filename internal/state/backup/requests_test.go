@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+// requestFixture is a state whose times are offsets from one date.
+type requestFixture struct {
+	*state.Machine
+	t *testing.T
+}
+
+func toUnixMillis(offset time.Duration) int64 { return 1_800_000_000_000 + offset.Milliseconds() }
+
+// openRequestFixture starts from contents, unless they are nil, one second after the date.
+func openRequestFixture(t *testing.T, settings command.Settings, contents state.Contents) requestFixture {
+	options := state.Options{ClusterID: 1, InitialSettings: settings, Directory: t.TempDir(), CacheSize: 16 << 20}
+	if contents != nil {
+		require.NoError(t, state.Create(options, state.Seed{Position: 8, LogTime: toUnixMillis(time.Second), Revision: 1e6, CheckpointID: 1}, contents))
+	}
+	machine := testassert.RequireOK(state.Open(options))(t)
+	t.Cleanup(func() { require.NoError(t, machine.Close()) })
+	return requestFixture{machine, t}
+}
+
+// applyCommands returns the error of the first command.
+func (f requestFixture) applyCommands(now time.Duration, commands ...command.Command) error {
+	position := f.Position() + 1
+	batch := state.Batch{Incarnation: 1, Sequence: position, ExpiresAt: math.MaxInt64, NeedsResults: true, Commands: commands}
+	applied := testassert.RequireOK(f.Apply([]state.Entry{{Position: position, Timestamp: toUnixMillis(now), Batches: []state.Batch{batch}}}))(f.t)
+	return applied.Outcomes[0].Results[0].Err
+}
+
+func newPutWithID(timestamp time.Duration, suffix uint64) command.Command {
+	return command.Command{Put: commandtest.NewPut("key", "", 0), RequestID: commandtest.FormatUUIDv7(toUnixMillis(timestamp), suffix)}
+}
+
+func (f requestFixture) restoreBackup() requestFixture {
+	export := testassert.RequireOK(f.Export(auth.Identity{}))(f.t)
+	defer export.Close()
+	var file bytes.Buffer
+	require.NoError(f.t, Write(&file, export))
+	if f.Settings().FeatureVersion < command.FeatureStrictApply {
+		require.EqualValues(f.t, formatVersion, file.Bytes()[len(magic)])
+	}
+	return openRequestFixture(f.t, f.Settings(), testassert.RequireOK(openBytes(file.Bytes()))(f.t))
+}
+
+func TestRestoreRefusesOnlyTheRequestIDsThatWereAhead(t *testing.T) {
+	source := openRequestFixture(t, command.DefaultSettings(), nil)
+	require.NoError(t, source.applyCommands(0, newPutWithID(9*time.Minute, 1)))
+	restored := source.restoreBackup().restoreBackup()
+	assert.NoError(t, restored.applyCommands(2*time.Second, newPutWithID(2*time.Second, 1)))
+	assert.NoError(t, restored.applyCommands(2*time.Second, newPutWithID(9*time.Minute, 2)))
+	for _, now := range []time.Duration{2 * time.Second, 15 * time.Minute, time.Hour} {
+		assert.Error(t, restored.applyCommands(now, newPutWithID(9*time.Minute, 1)), now)
+	}
+}
+
+func TestRestoreRepeatsNoneOfManyRequestIDsThatWereAhead(t *testing.T) {
+	source := openRequestFixture(t, command.DefaultSettings(), nil)
+	const bucketCount = 40
+	for bucket := range time.Duration(bucketCount) {
+		commands := make([]command.Command, 1000)
+		for index := range commands {
+			commands[index] = newPutWithID(time.Minute+bucket*time.Second, uint64(index))
+		}
+		require.NoError(t, source.applyCommands(0, commands...))
+	}
+	restored := source.restoreBackup()
+	for bucket := range time.Duration(bucketCount) {
+		assert.Error(t, restored.applyCommands(2*time.Second, newPutWithID(time.Minute+bucket*time.Second, 0)))
+	}
+}
+
+func TestRestoreRefusesRequestIDThatADateJumpEvicted(t *testing.T) {
+	settings := command.DefaultSettings()
+	for settings.FeatureVersion = command.FeatureBoundedApply; settings.FeatureVersion <= command.FeatureStrictApply; settings.FeatureVersion++ {
+		source := openRequestFixture(t, settings, nil)
+		require.NoError(t, source.applyCommands(0, newPutWithID(5*time.Minute, 1)))
+		correction := command.TimeCorrection{Offset: time.Hour.Milliseconds(), AheadSince: toUnixMillis(0)}
+		require.NoError(t, source.applyCommands(time.Hour, command.Command{TimeCorrection: &correction}))
+		assert.ErrorIs(t, source.restoreBackup().applyCommands(2*time.Second, newPutWithID(5*time.Minute, 1)), state.ErrRequestIDTooOld)
+	}
+}
+
+func TestImportAcceptsRequestIDOfClockThatIsBehind(t *testing.T) {
+	imported := openRequestFixture(t, command.DefaultSettings(), fixedContents{})
+	assert.NoError(t, imported.applyCommands(2*time.Second, newPutWithID(-2*time.Minute, 1)))
+	assert.ErrorIs(t, imported.applyCommands(2*time.Second, newPutWithID(-11*time.Minute, 1)), state.ErrRequestIDTooOld)
+}
+
+func TestRestoreAcceptsRequestIDOfClockThatIsBehind(t *testing.T) {
+	restored := openRequestFixture(t, command.DefaultSettings(), nil).restoreBackup()
+	assert.NoError(knownbug.ExpectFailure(t, "6.9", knownbug.Always), restored.applyCommands(2*time.Second, newPutWithID(-2*time.Minute, 1)))
+}

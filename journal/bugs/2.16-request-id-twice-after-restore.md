@@ -1,0 +1,27 @@
+# 2.16 A request ID applies twice after a date jump and a restore
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) who checked client histories.
+
+## How it showed
+
+A client whose clock was 5 minutes ahead wrote, and the store's date jumped and was corrected. A cluster restored from a later backup applied the retry again.
+
+## Cause
+
+The jump evicted the ID. The source refused it through its evicted spans, which the backup's floor ignored.
+
+## Fix
+
+The floor covers the spans. Where [the IDs ahead of the date](6.9-restore-refuses-request-ids.md) are carried, so are the spans. Backups of earlier releases lack the information.
+
+## Cost
+
+Below feature version 4, the restore of such a backup file refuses UUIDv7s for up to 10 minutes.
+
+## Test
+
+`TestRestoreRefusesRequestIDThatADateJumpEvicted` in `internal/state/backup`.
