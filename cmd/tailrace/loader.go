@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,7 +39,9 @@ func addLoadFlags(command *cobra.Command, showsDefaultSettings bool) *loader {
 	}
 }
 
+// addWorkDirectoryFlag also turns a closed output pipe into an error, because SIGPIPE would leave the temporary files.
 func addWorkDirectoryFlag(command *cobra.Command) *string {
+	command.PreRun = func(*cobra.Command, []string) { signal.Ignore(syscall.SIGPIPE) }
 	return command.Flags().String("work-dir", ".", "`directory` for temporary files, which are as large as the data")
 }
 

@@ -7,11 +7,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -48,8 +47,9 @@ type Verification struct {
 type verifier struct {
 	*Bucket
 	Verification
-	directory string
-	inventory checkpoint.Inventory
+	// cacheDirectory keeps the files that earlier attempts have downloaded.
+	directory, cacheDirectory string
+	inventory                 checkpoint.Inventory
 	// machine is restored from the newest usable checkpoint, or empty.
 	machine *state.Machine
 }
@@ -58,14 +58,18 @@ type verifier struct {
 // revision, it restores the newest usable checkpoint to directory and replays the log.
 // The rest of the recovery window is checked by listings. Members may run meanwhile.
 func (b *Bucket) Verify(ctx context.Context, directory string) (Verification, error) {
-	return repeatWhileCollected(func() (Verification, error) {
-		v := &verifier{Bucket: b, directory: directory, Verification: Verification{ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Problems: []Problem{}}}
+	verification, err := repeatWhileCollected(func() (Verification, error) {
+		v := &verifier{
+			Bucket: b, directory: filepath.Join(directory, "state"), cacheDirectory: filepath.Join(directory, "files"),
+			Verification: Verification{ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Problems: []Problem{}},
+		}
 		err := v.run(ctx)
 		if v.machine != nil {
 			err = errors.Join(err, v.machine.Close())
 		}
-		return v.Verification, errors.Join(err, os.RemoveAll(directory))
+		return v.Verification, err
 	})
+	return verification, errors.Join(err, os.RemoveAll(directory))
 }
 
 func (v *verifier) run(ctx context.Context) error {
@@ -180,7 +184,7 @@ func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Ma
 	if err := os.RemoveAll(v.directory); err != nil {
 		return err
 	}
-	if err := v.Repository.Download(ctx, manifest, vfs.Default, v.directory, new(atomic.Int64)); err != nil {
+	if err := v.DownloadCheckpoint(ctx, manifest, v.directory, v.cacheDirectory); err != nil {
 		return err
 	}
 	machine, err := state.Open(state.Options{

@@ -91,12 +91,12 @@ func (s *State) checkNextDate(ctx context.Context, point Point, nextDate int64, 
 		s.source.Store.Logger.Warn("the log's date was ahead after this revision, so the next changes may be older than their times", "revision", revision)
 		return nil
 	}
-	if err := s.source.ReadLog(ctx, ListPositions(s.Position()+1, tail.Position), s.prefetchKeys, func(record *Record) (bool, error) {
-		if record.Err != nil || point.isBelow(0, record.Entry.Timestamp) && (record.Position > earlierPosition || record.Entry.Timestamp < nextDate-dateToleranceMillis) {
-			return false, nil
+	if err := s.source.ReadLog(ctx, ListPositions(s.Position()+1, tail.Position), s.prefetchKeys, func(record *Record) (proceed bool, err error) {
+		isAfterJump := record.Position > earlierPosition || record.Entry.Timestamp < nextDate-dateToleranceMillis
+		if proceed = record.Err == nil && (!isAfterJump || !point.isBelow(0, record.Entry.Timestamp)); proceed {
+			_, err = s.applyRecord(record)
 		}
-		_, err := s.applyRecord(record)
-		return true, err
+		return proceed, err
 	}); err != nil || s.Revision() == revision {
 		return err
 	}

@@ -47,7 +47,7 @@ func TestHistoryHasFirstChangesOfWindowBelowFeatureVersion3(t *testing.T) {
 	since := f.now
 	f.appendPuts(segmentSize)
 	f.uploadCheckpoint()
-	f.retireSegment(0)
+	f.retireFirstSegment()
 	f.appendPuts(2)
 	assert.Equal(t, []string{"put key@10", "put key@11"}, f.listChanges(since))
 }

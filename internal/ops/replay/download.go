@@ -21,10 +21,10 @@ const (
 	progressInterval    = 5 * time.Second
 )
 
-// downloadCheckpoint writes the files of manifest to the vacant directory. It takes the immutable
+// DownloadCheckpoint writes the files of manifest to the vacant directory. It takes the immutable
 // ones from cacheDirectory, or adds them to it. A running cluster may drop a checkpoint during its
 // download, and the next attempt then needs only the files that have changed.
-func (s *Source) downloadCheckpoint(ctx context.Context, manifest checkpoint.Manifest, directory, cacheDirectory string) error {
+func (s *Source) DownloadCheckpoint(ctx context.Context, manifest checkpoint.Manifest, directory, cacheDirectory string) error {
 	if err := errors.Join(os.MkdirAll(directory, 0o700), os.MkdirAll(cacheDirectory, 0o700)); err != nil {
 		return err
 	}

@@ -100,7 +100,7 @@ func (s *Source) openCheckpoint(ctx context.Context, directory string, id uint64
 	if err := errors.Join(recovery.CheckCheckpointEntry(ctx, s.Store, s.Identity, manifest), os.RemoveAll(stateDirectory)); err != nil {
 		return nil, err
 	}
-	if err := s.downloadCheckpoint(ctx, manifest, stateDirectory, filepath.Join(directory, cacheName)); err != nil {
+	if err := s.DownloadCheckpoint(ctx, manifest, stateDirectory, filepath.Join(directory, cacheName)); err != nil {
 		return nil, err
 	}
 	cacheSize := min(max(manifest.GetSize()/8, minCacheSize), maxCacheSize)

@@ -31,8 +31,8 @@ func (f *fixture) appendPuts(count int) {
 	}
 }
 
-func (f *fixture) retireSegment(segment uint64) {
-	require.NoError(f.t, f.bucket.Put(f.t.Context(), fmt.Sprintf("retired/%020d", segment), nil))
+func (f *fixture) retireFirstSegment() {
+	require.NoError(f.t, f.bucket.Put(f.t.Context(), fmt.Sprintf("retired/%020d", 0), nil))
 }
 
 // replayTo returns the revision that Open reaches, and checks that nothing remains on disk.
@@ -119,7 +119,7 @@ func TestLatePutInSegmentRetiredDuringReplayIsNotApplied(t *testing.T) {
 	f.appendPuts(2 * segmentSize)
 	truncate := sync.OnceFunc(func() {
 		f.uploadCheckpoint()
-		f.retireSegment(0)
+		f.retireFirstSegment()
 		assert.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(3), late))
 	})
 	f.Store.Store = hookedStore{f.bucket, func(key string) {
@@ -141,7 +141,7 @@ func TestDamagedCheckpointIsSkipped(t *testing.T) {
 	chunkKey := testassert.RequireOK(f.bucket.List(t.Context(), "checkpoints/data/", 1))(t)[0].Key
 	require.NoError(t, f.bucket.Delete(t.Context(), chunkKey))
 	f.requireRevision(f.reference.Revision(), replay.Point{})
-	f.retireSegment(0)
+	f.retireFirstSegment()
 	_, err := f.replayTo(replay.Point{})
 	assert.ErrorContains(t, err, "no intact checkpoint")
 }
@@ -163,7 +163,7 @@ func TestHistoryStartsWithTheWindow(t *testing.T) {
 	since := f.now
 	f.appendPuts(segmentSize)
 	f.uploadCheckpoint()
-	f.retireSegment(0)
+	f.retireFirstSegment()
 	f.appendPuts(2)
 	assert.Equal(t, []string{"put key@10", "put key@11"}, f.listChanges(since))
 }

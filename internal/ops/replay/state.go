@@ -66,32 +66,25 @@ func (s *State) Advance(ctx context.Context, point Point, observe func(*Record, 
 		s.source.Store.Logger.Info("replaying the log", "position", s.Position(), "revision", s.Revision(), "log_time", FormatTime(s.GetTime()), "target", point.String())
 	})()
 	var nextDate int64
-	var entryErr error
-	err = s.source.ReadLog(ctx, ListPositions(s.Position()+1, cmp.Or(point.Position, tail.Position)), s.prefetchKeys, func(record *Record) (_ bool, err error) {
+	err = s.source.ReadLog(ctx, ListPositions(s.Position()+1, cmp.Or(point.Position, tail.Position)), s.prefetchKeys, func(record *Record) (bool, error) {
 		if record.Err != nil {
-			entryErr = s.classifyUnreadable(record, tail)
-			return false, nil
+			return false, s.classifyUnreadable(record, tail)
 		}
 		if date := s.getNextDate(record); point.isBelow(0, date) {
 			nextDate = date
 			return false, nil
 		}
 		applied, err := s.applyRecord(record)
-		if _, isUnusable := errors.AsType[unusableEntryError](err); isUnusable {
-			entryErr = err
-			return false, nil
-		} else if err == nil && observe != nil {
+		if err == nil && observe != nil {
 			err = observe(record, applied)
 		}
 		return s.Revision() != lastRevision, err
 	})
 	switch {
+	case (errors.As(err, new(*GapError)) || errors.As(err, new(unusableEntryError))) && point.includesNextRevision && s.Revision() == point.Revision:
+		s.source.Store.Logger.Warn("taking the users, roles and settings from before an entry that cannot be replayed", "error", err)
 	case err != nil:
 		return err
-	case entryErr != nil && point.includesNextRevision && s.Revision() == point.Revision:
-		s.source.Store.Logger.Warn("taking the users, roles and settings from before an entry that cannot be replayed", "error", entryErr)
-	case entryErr != nil:
-		return entryErr
 	case s.Revision() < point.Revision:
 		return fmt.Errorf("%v does not exist yet: the log ends at revision %d", point, s.Revision())
 	case nextDate != 0:

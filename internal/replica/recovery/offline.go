@@ -69,10 +69,13 @@ func (d *dataDirectory) openMostAdvanced(options state.Options) (*state.Machine,
 		}
 		return nil, errors.Join(fmt.Errorf("data directory %s has no database with data", d.path), openErr)
 	}
-	// A file that cannot be read only removes the warning.
+	// A file that cannot be read counts as empty.
 	if applied, _ := loadAppliedEntries(d.fs, d.getPath(appliedName), owner.ClusterID); applied.getLastPosition() > machine.Position() {
 		options.Logger.Warn("the member was killed before it had stored all entries that it applied; another member's directory may have them",
 			"stored_position", machine.Position(), "applied_position", applied.getLastPosition())
+	} else if applied.getLastPosition() < machine.Position() {
+		options.Logger.Warn("the data directory does not record the last applied entry, as in release 0.1; if the member was killed, the database can lack its last 30 s of writes",
+			"stored_position", machine.Position())
 	}
 	return machine, nil
 }

@@ -1,0 +1,26 @@
+package recovery
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+func TestStoppedStateWithoutAppliedEntriesWarnsOfMissingWrites(t *testing.T) {
+	directory := testassert.RequireOK(lockDataDirectory(vfs.Default, t.TempDir()))(t)
+	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, Directory: directory.getPath(stateName), CacheSize: incomingCacheSize}))(t)
+	testassert.RequireOK(machine.Apply([]state.Entry{{Position: 1}}))(t)
+	require.NoError(t, machine.Close())
+	require.NoError(t, directory.lock.Close())
+
+	var output strings.Builder
+	options := state.Options{Directory: directory.path, FS: vfs.Default, CacheSize: incomingCacheSize, Logger: slog.New(slog.NewTextHandler(&output, nil))}
+	require.NoError(t, testassert.RequireOK(OpenStoppedState(options))(t).Close())
+	require.Contains(t, output.String(), "if the member was killed")
+}
