@@ -77,15 +77,19 @@ func (w *simulatedCluster) checkRoles(ctx context.Context) {
 		return
 	}
 	w.waitUntil(ctx, propertyProgress, "all members followed one core", func(context.Context) bool {
-		coreCount := 0
+		coreCount, followerCount := 0, 0
 		for _, m := range w.members {
-			if g := m.process.generation; g == nil || g.Log().Status().GroupSize != len(w.members) {
+			// A member counts only the peers that it knows, and an idle one reads the records only once a minute.
+			g := m.process.generation
+			if g == nil || g.Log().Status().GroupSize != m.process.peerCount+1 {
 				return false
 			}
-			if m.isInCore() {
-				coreCount++
+			if followerCount += g.Log().Status().FollowerCount; m.isInCore() {
+				if coreCount++; g.Log().Status().GroupSize != len(w.members) {
+					return false
+				}
 			}
 		}
-		return coreCount == w.scenario.Tuning.CoreSize
+		return coreCount == w.scenario.Tuning.CoreSize && coreCount+followerCount == len(w.members)
 	})
 }

@@ -53,6 +53,8 @@ type process struct {
 	// pinKeys are those of all pins that the process has requested.
 	pinKeys        []string
 	recentMessages []receivedMessage
+	// peerCount other members are known to the log.
+	peerCount int
 }
 
 // generation is one open replica.
@@ -167,6 +169,7 @@ func (p *process) updatePeers() {
 			peers = append(peers, log.Peer{ID: id, Zone: other.record.Zone})
 		}
 	}
+	p.peerCount = len(peers)
 	p.generation.Log().SetPeers(peers)
 }
 
