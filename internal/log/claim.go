@@ -33,7 +33,8 @@ func (p *protocol) resolvePositions() {
 		if !s.isOccupied && position <= p.committed+claimWindow && !p.role.isFollower && p.tail.isVerified {
 			p.claimIfDue(s)
 		}
-		if position <= fetchLimit && (s.isOccupied || !p.reliesOnParent()) && !p.isPolled(s) && p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
+		if position <= fetchLimit && (s.isOccupied || !p.reliesOnParent()) && !p.isPolled(s) && !p.isHeldByReplayWindow(s) &&
+			p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
 			isPrefixOnly := s.isUnidentified() && len(s.candidates) > 0 && p.prefersFingerprints()
 			p.fetch(s, isPrefixOnly)
 			if isPrefixOnly {
@@ -57,6 +58,12 @@ func (p *protocol) claimIfDue(s *slot) {
 		p.markOpen(s)
 		p.counters.HoleCount++
 	}
+	if p.needsVacancyCheck(s) {
+		if s.fetches.count == 0 || s.fetches.lastSentAt < s.openedAt {
+			p.fetch(s, false)
+		}
+		return
+	}
 	for plan := &p.budget.plan; ; {
 		race := p.describeRace(s)
 		if !p.isDue(plan.ComputeClaimTime(race)) || (!s.isPlanned || !plan.IsPlanned(race)) && !p.acquireRetry() {
@@ -64,6 +71,14 @@ func (p *protocol) claimIfDue(s *slot) {
 		}
 		p.claim(s)
 	}
+}
+
+// needsVacancyCheck reports whether a GET must precede the claim of s. A member that hears none of the others would
+// otherwise send its first claim after a quiet time to an acknowledged entry, and leave that to one check of the store.
+// MinIO skips the check if a disk read fails. Under contention, claims of occupied positions are unavoidable.
+func (p *protocol) needsVacancyCheck(s *slot) bool {
+	isUnlinked := len(p.members) == 1 && p.budget.peerCount > 0 && len(p.downstream.followers) == 0
+	return isUnlinked && s.claims.count == 0 && !s.isHole && !p.schedule.IsBusy(p.now) && (!s.wasVacant || s.vacantAt < s.openedAt)
 }
 
 // getResolveDelay returns how long a claim of s may take before it is presumed lost.

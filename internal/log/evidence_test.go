@@ -55,7 +55,7 @@ func TestStoreSlowerThanTailTimeoutStillServes(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 1)
 		c.members[0].startRead()
-		c.sleep(ctx, time.Minute)
+		c.sleep(ctx, 5*evidenceAgeLimit) // The fifth survey may take the longest time.
 		requireAllCompleted(t, c.members)
 	})
 }

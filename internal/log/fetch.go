@@ -59,6 +59,7 @@ type tailReader struct {
 	readAhead      uint64
 	lastPollAt     time.Duration
 	meanEntryBytes int
+	replay         replayWindow
 }
 
 // computeFetchLimit returns the highest position that may be fetched now.
@@ -186,7 +187,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	if !result.isUncounted {
 		s.fetches.inFlightCount--
 	}
-	if result.err == nil && s.isOpen {
+	if !s.isOpen {
+		p.tailReader.replay.observeResult(result)
+	} else if result.err == nil {
 		p.barriers.findAge.observe(max(p.now-s.openedAt, 1))
 	}
 	switch {
@@ -232,6 +235,6 @@ func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {
 		p.tailReader.readAhead--
 	case result.err != nil, p.reliesOnParent():
 	case p.slots[result.position] != nil && !p.slots[result.position].isOpen:
-		p.tailReader.readAhead = min(p.tailReader.readAhead+1, fetchWindow)
+		p.tailReader.readAhead = min(p.tailReader.readAhead+1, p.tailReader.replay.size)
 	}
 }

@@ -37,8 +37,8 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 		return
 	}
 	p.requestProof(requestedEpoch)
-	if p.health.isFailing(p.now) {
-		return // followTail keeps probing at a low rate.
+	if p.health.isFailing(p.now) || !p.tail.isVerified {
+		return // No 404 would arrive, or count. followTail keeps probing at a low rate.
 	}
 	if p.reliesOnProber() {
 		if s := p.getTailSlot(1); s != nil && p.isDue(b.lastProbeAt+p.getProbeSnapshot().ComputeSampleInterval()) {

@@ -171,7 +171,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		health:          storeHealth{slowdown: 1},
 		contention:      newContention(),
 		opener:          opener{lastOpenAt: distantPast, pacedUntil: distantPast},
-		tailReader:      tailReader{lastPollAt: distantPast},
+		tailReader:      tailReader{lastPollAt: distantPast, replay: replayWindow{size: initialReplayWindow, answeredSentAt: distantPast}},
 		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
 		growth:          growthMeter{measuredAt: distantPast, largeEntryBytes: cmp.Or(tuning.LargeEntryBytes, defaultLargeEntryBytes)},
 		relay:           relay{lastRequestAt: distantPast},

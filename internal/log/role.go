@@ -145,7 +145,8 @@ func (p *protocol) isCoreNeeded() bool {
 	if u.parent == nil {
 		return p.isDue(u.orphanedAt + racerTimeout + p.getQueueDelay())
 	}
-	if u.vacancyCount == 0 || !p.isFitToClaim() || u.isLate() {
+	// A late member would slow the races, unless no other can claim.
+	if u.vacancyCount == 0 || !p.isFitToClaim() || u.isLate() && len(u.view.coreIDs) > 0 {
 		r.vacantSince = distantFuture
 		return false
 	}

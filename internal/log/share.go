@@ -72,7 +72,8 @@ func (p *protocol) updateCore() {
 			p.health.slowdown *= idleSlowdownDecay
 		}
 	}
-	canClaim := !p.isStraggler && !p.isLate() && !isThrottledAlone && p.isFitToClaim()
+	hasClaimingPeer := slices.ContainsFunc(p.members[1:], func(peer *peerState) bool { return peer.canClaim })
+	canClaim := !p.isStraggler && (!p.isLate() || !hasClaimingPeer) && !isThrottledAlone && p.isFitToClaim()
 	if canClaim == p.group.self.canClaim && !p.isDue(p.nextHeartbeatAt) {
 		return
 	}

@@ -26,6 +26,8 @@ type surveyRequest struct {
 type surveyResult struct {
 	surveyRequest
 	witnesses []Witness
+	// lastPosition is that of the last entry of this cluster, or 0.
+	lastPosition uint64
 	// gap is the lowest vacant position below an entry of this cluster, or 0.
 	gap uint64
 	// plainEntryCount counts the objects above gap, if the last entry names no predecessor.
@@ -116,6 +118,7 @@ func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *s
 			continue // A deleted or damaged object, or one of another cluster, proves nothing.
 		}
 		result.witnesses = append(result.witnesses, Witness{Position: entry.GetProvenPosition(), Key: key, IsProof: true})
+		result.lastPosition = max(result.lastPosition, entry.Position)
 		isPlain := entry.Predecessor.Position == 0
 		if entry.Position > gap && result.gap == 0 {
 			if result.gap = gap; isPlain {

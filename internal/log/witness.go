@@ -162,6 +162,10 @@ func (p *protocol) handleSurveyResult(result surveyResult) {
 			p.addWitness(witness)
 		}
 	}
+	if result.gap == 0 {
+		// Otherwise every probe would download one of the last entries again.
+		p.occupiedThrough = max(p.occupiedThrough, result.lastPosition)
+	}
 	if t.isVerified || !p.isStarting() || result.gap == 0 {
 		return
 	}

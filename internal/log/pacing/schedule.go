@@ -14,6 +14,10 @@ const (
 	keepEntryCount  = 4
 	busyWindow      = time.Second
 	busyPeriod      = 3 * time.Second
+	// With more than maxGroupCount groups, a round is too long for a group that lost its class to regain it
+	// in time. The schedule is then suspended for crowdedPeriod, because open races are faster.
+	maxGroupCount = 16
+	crowdedPeriod = time.Minute
 	// writerTimeout is how long a group keeps its class without records.
 	writerTimeout = 5 * time.Second
 	// A group loses its class after timeoutRoundCount slow PUTs, or at least
@@ -57,7 +61,7 @@ type groupState struct {
 type Schedule struct {
 	// groups have written a marker recently, and are sorted by ID.
 	groups []groupState
-	// blockedUntil follows the entry of a foreign claimant that writes no markers.
+	// blockedUntil follows the entry of a foreign claimant that writes no markers, or too many groups.
 	blockedUntil, busyUntil time.Duration
 	// writeCount entries with records have been seen since countedSince.
 	writeCount   int
@@ -113,7 +117,7 @@ func (s *Schedule) ObserveMarker(marker Marker, hasRecords bool, now time.Durati
 
 // ObserveUnmarkedEntry suspends the schedule, because that entry's foreign claimant does not follow it.
 func (s *Schedule) ObserveUnmarkedEntry(now time.Duration) {
-	s.blockedUntil = now + minGroupTimeout
+	s.blockedUntil = max(s.blockedUntil, now+minGroupTimeout)
 }
 
 // Synchronize corrects the due times by a foreign entry that has just become known. minLatency is that of a fast PUT.
@@ -154,6 +158,9 @@ func (s *Schedule) Update(view View, now time.Duration) {
 	s.groups = slices.DeleteFunc(s.groups, func(g groupState) bool {
 		return now-g.seenAt > timeout || now-g.wroteAt > writerTimeout || g.GroupID != view.GroupID && !view.IsForeign(g.GroupID)
 	})
+	if len(s.groups) > maxGroupCount {
+		s.blockedUntil = now + crowdedPeriod
+	}
 	class := slices.IndexFunc(s.groups, func(g groupState) bool { return g.GroupID == view.GroupID })
 	if !view.CanFollow || class < 0 || len(s.groups) < 2 || now < s.blockedUntil || !s.IsBusy(now) {
 		s.classCount, s.interval, s.lag = 0, 0, 0

@@ -1,0 +1,72 @@
+package log
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+)
+
+func TestUnlinkedMemberDoesNotClaimAcknowledgedPosition(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.tuning.RacerCount = 1
+	c.bucket.DrawLatency = func() time.Duration { return 20 * time.Millisecond }
+	c.run(func(ctx context.Context) {
+		first, second := c.startUnlinkedPair(ctx)
+		c.bucket.IgnoresCreateOnly = true
+		for range 5 {
+			first.writeEntries(ctx, 1)
+			second.writeEntries(ctx, 1)
+			c.sleep(ctx, 300*time.Millisecond)
+		}
+	})
+	requireAllCompleted(t, c.members)
+	require.GreaterOrEqual(t, c.acknowledgedPosition, uint64(10))
+}
+
+func TestConcurrentClaimsOnOverwritingStoreHaveOneWinner(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.bucket.DrawLatency = func() time.Duration { return 20 * time.Millisecond }
+	c.run(func(ctx context.Context) {
+		first, second := c.startUnlinkedPair(ctx)
+		c.bucket.IgnoresCreateOnly, c.isBucketDamaged = true, true
+		first.startWrite()
+		second.startWrite()
+		c.sleep(ctx, time.Second)
+		acknowledgedCount := uint64(len(first.writeLatencies) + len(second.writeLatencies))
+		assert.LessOrEqual(knownbug.ExpectFailure(t, "1.9", knownbug.Always), acknowledgedCount, c.acknowledgedPosition)
+	})
+}
+
+func TestFailoverToLaggingReplicaReusesNoPosition(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		first, second := c.startUnlinkedPair(ctx)
+		second.process.Pause()
+		c.sleep(ctx, 100*time.Millisecond)
+		first.writeEntries(ctx, 1)
+		c.removeEntries(1, 1)
+		second.process.Resume()
+		second.startWrite()
+		c.sleep(ctx, time.Second)
+		assert.Empty(knownbug.ExpectFailure(t, "1.9", knownbug.Always), second.writeLatencies)
+	})
+}
+
+// The store loses its newest objects in a power loss, and the members lose their disks with it.
+func TestStoreThatDoesNotSyncLosesNoAcknowledgedWrite(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.storeLog(10)
+	c.removeEntries(6, 10)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.members[0].startRead()
+		c.sleep(ctx, 10*time.Second)
+	})
+	assert.NotContains(knownbug.ExpectFailure(t, "1.24", knownbug.Always), fmt.Sprint(c.members[0].runErr), "was acknowledged before it")
+}

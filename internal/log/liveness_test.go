@@ -1,0 +1,84 @@
+package log
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+func TestDistantFollowerJoinsCoreThatHasLostTheStore(t *testing.T) {
+	t.Parallel()
+	const distantID = 8
+	figures := measureScale(t, scaleScenario{memberCount: distantID, writeRate: 50, duration: 15 * time.Second, inject: func(c *faultyCluster) {
+		require.True(t, c.members[distantID-1].Status().IsFollower)
+		c.drawDelay = func(senderID, receiverID uint64) time.Duration {
+			if senderID == distantID || receiverID == distantID {
+				return 25 * time.Millisecond
+			}
+			return 0
+		}
+		c.simulation.AfterFunc(4*time.Second, func() {
+			for _, member := range c.members[:distantID-1] {
+				member.store.Outage = simstore.OutageRefuse
+			}
+		})
+	}}, 1)
+	require.Less(t, figures["write-p100-ms"], 3000.0)
+}
+
+func TestReplayDoesNotFloodSlowLink(t *testing.T) {
+	t.Parallel()
+	const entryCount, entryTime = 50, 400 * time.Millisecond
+	c := newTestCluster(t, 1)
+	c.storeLog(entryCount)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		var idleAt time.Duration
+		c.members[0].store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+			if _, exists := c.bucket.Lookup(key); !exists || operation != simstore.OperationGet {
+				return nil
+			}
+			idleAt = max(idleAt, c.simulation.Now()) + entryTime
+			return &simstore.Outcome{ResponseDelay: idleAt - c.simulation.Now()}
+		}
+		c.members[0].startRead()
+		c.sleep(ctx, 2*entryCount*entryTime)
+		requireAllCompleted(t, c.members)
+	})
+}
+
+// measureUnlinkedWrites returns the 99.5th percentile of the write latency, in milliseconds, at 2 writes a second on each member.
+func measureUnlinkedWrites(t *testing.T, memberCount int) float64 {
+	t.Parallel()
+	c := newTestCluster(t, 0)
+	c.adjustConfig = func(config *Config) { config.Transport = nil }
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, memberCount)
+		c.sleep(ctx, time.Second)
+		c.runLoad(ctx, 40*time.Second, 2, 0)
+		c.sleep(ctx, RetryPeriod)
+	})
+	var latencies []time.Duration
+	for _, member := range c.members {
+		latencies = slices.Concat(latencies, member.writeLatencies, slices.Repeat([]time.Duration{RetryPeriod}, len(member.writeStartedAt)))
+	}
+	return computePercentile(latencies, 99.5)
+}
+
+// callTimeoutMilliseconds is when a client's write fails.
+const callTimeoutMilliseconds = 7000.0
+
+func TestWritesOf24UnlinkedMembersDoNotTimeOut(t *testing.T) {
+	require.Less(t, measureUnlinkedWrites(t, 24), callTimeoutMilliseconds)
+}
+
+func TestWritesOf35UnlinkedMembersDoNotTimeOut(t *testing.T) {
+	assert.Less(knownbug.ExpectFailure(t, "1.22", knownbug.Always), measureUnlinkedWrites(t, 35), callTimeoutMilliseconds)
+}
