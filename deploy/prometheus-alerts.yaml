@@ -33,7 +33,8 @@ groups:
         annotations: {summary: Write p99 is above 250 ms.}
       - alert: TailraceRequestsFail
         expr: |
-          sum(rate(grpc_server_handled_total{job="tailrace", grpc_type="unary", grpc_code=~"Unavailable|ResourceExhausted"}[5m]))
+          sum(rate(grpc_server_handled_total{job="tailrace", grpc_type="unary", grpc_code=~"Unavailable|ResourceExhausted|DeadlineExceeded"}[5m])
+            unless grpc_server_handled_total{job="tailrace", grpc_method=~"Lock|Campaign", grpc_code="DeadlineExceeded"})
             / sum(rate(grpc_server_handled_total{job="tailrace", grpc_type="unary"}[5m])) > 0.01
         for: 5m
         labels: {severity: critical}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -65,6 +66,16 @@ func (m *metrics) resolveMethod(callType, service, method string) *methodMetrics
 		method: method, handled: handled, succeeded: handled.WithLabelValues(codes.OK.String()),
 		refused: sync.OnceValue(func() prometheus.Counter { return handled.WithLabelValues(status.Code(errTooManyRequests).String()) }),
 	}
+}
+
+// selectCountedError returns the result that the client saw. Calls that share a barrier or an entry continue after their deadline.
+func selectCountedError(ctx context.Context, endedAt time.Time, err error) error {
+	// The client's own timer runs ahead by the transit time of its request.
+	const cancellationLead = 50 * time.Millisecond
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && (endedAt.After(deadline) || status.Code(err) == codes.Canceled && deadline.Sub(endedAt) < cancellationLead) {
+		return status.FromContextError(context.DeadlineExceeded).Err()
+	}
+	return err
 }
 
 func (m *methodMetrics) observeUnary(duration time.Duration, err error) {

@@ -18,7 +18,7 @@ const (
 // observeCall adds a unary call that has just ended to the metrics, the usage and the slow-request log.
 func (s *Server) observeCall(ctx context.Context, metrics *methodMetrics, startedAt time.Time, call *finishedCall) {
 	duration := time.Since(startedAt)
-	metrics.observeUnary(duration, call.err)
+	metrics.observeUnary(duration, selectCountedError(ctx, startedAt.Add(duration), call.err))
 	s.recordCall(ctx, call)
 	if threshold := s.config.SlowRequestDuration; duration >= threshold && threshold > 0 {
 		s.logSlowCall(ctx, metrics.method, duration, call)

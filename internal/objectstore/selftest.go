@@ -51,6 +51,12 @@ func RunSelfTest(ctx context.Context, store Store) error {
 	group.Go(func() error { return checkListAfter(ctx, store, listedPrefix) })
 	err := group.Wait()
 	deleteErr := Retry(ctx, func(ctx context.Context) error { return store.Delete(ctx, keys...) })
+	if deleteErr != nil && ctx.Err() != nil {
+		// An interrupted test gets one more attempt.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retryAttemptTimeout)
+		defer cancel()
+		_ = store.Delete(ctx, keys...) // The interruption is the result.
+	}
 	if err == nil {
 		err = deleteErr
 	}
