@@ -81,13 +81,13 @@ func newAsyncHandler[Request any](s *Server, metrics *methodMetrics, isRead bool
 }
 
 // runAsyncCall blocks until the call finishes. Its wait for the store ends with
-// the backend's timeout, not with ctx, so no step runs after it returns.
+// the backend's timeout, not with ctx, except at the deadline of a JSON call.
 func runAsyncCall[Response response, Request any](ctx context.Context, s *Server, start startFunction[Request], request *Request) (none Response, err error) {
 	outcomes := make(chan callOutcome, 1)
 	if err := start(asyncCall{Context: ctx, server: s, request: request, outcome: outcomes, isStep: ctx.Value(admittedKey{}) != nil}, request); err != nil {
 		return none, err
 	}
-	outcome := <-outcomes
+	outcome := s.waitForOutcome(ctx, outcomes, request)
 	if outcome.err != nil {
 		return none, outcome.err
 	}

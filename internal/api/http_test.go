@@ -87,5 +87,5 @@ func TestGatewayWatchIsFullDuplexAndEndsAtStop(t *testing.T) {
 	require.Contains(t, readLine(), `"watch_id":"1"`)
 
 	f.server.Stop(t.Context())
-	require.JSONEq(t, `{"error":{"code":14,"grpc_code":14,"http_code":503,"message":"etcdserver: server stopped"}}`, readLine())
+	require.JSONEq(t, `{"error":{"code":14,"grpc_code":14,"http_code":503,"http_status":"Service Unavailable","message":"etcdserver: server stopped"}}`, readLine())
 }

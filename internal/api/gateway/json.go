@@ -114,16 +114,18 @@ func newErrorBody(failure *status.Status) errorBody {
 // streamErrorBody has the fields of both etcd 3.5 and later versions.
 type streamErrorBody struct {
 	Error struct {
-		Code     codes.Code `json:"code"`
-		GRPCCode codes.Code `json:"grpc_code"`
-		HTTPCode int        `json:"http_code"`
-		Message  string     `json:"message"`
+		Code       codes.Code `json:"code"`
+		GRPCCode   codes.Code `json:"grpc_code"`
+		HTTPCode   int        `json:"http_code"`
+		Message    string     `json:"message"`
+		HTTPStatus string     `json:"http_status"`
 	} `json:"error"`
 }
 
 func newStreamErrorBody(failure *status.Status) (body streamErrorBody) {
 	body.Error.Code, body.Error.GRPCCode = failure.Code(), failure.Code()
 	body.Error.HTTPCode, body.Error.Message = runtime.HTTPStatusFromCode(failure.Code()), failure.Message()
+	body.Error.HTTPStatus = http.StatusText(body.Error.HTTPCode)
 	return body
 }
 

@@ -32,8 +32,9 @@ type httpStream struct {
 	body         io.LimitedReader
 	decoder      *json.Decoder
 	receiveErr   error
-	sendMutex    sync.Mutex // Guards the next two fields.
+	sendMutex    sync.Mutex // Guards the next three fields.
 	hasSent      bool
+	isInMessage  bool
 	isFinished   bool
 }
 
@@ -56,6 +57,7 @@ func (g *Gateway) serveStream(ctx context.Context, transfer *transfer, target ro
 		// after an unread body, and finishReceiving makes the connection unusable.
 		writer.Header().Set("Connection", "close")
 		err = stream.controller.EnableFullDuplex()
+		transfer.keepsMessagesWhole = true
 	}
 	if err == nil {
 		writer.Header().Set("Content-Type", contentType)
@@ -70,6 +72,11 @@ func (s *httpStream) finishSending(err error) {
 	defer s.sendMutex.Unlock()
 	s.isFinished = true
 	if err == nil {
+		return
+	}
+	if s.isInMessage {
+		// No valid JSON can follow, and a completed message would pass for the whole revision. So the response breaks off.
+		_ = s.controller.SetWriteDeadline(time.Now())
 		return
 	}
 	body := newStreamErrorBody(status.Convert(err))
@@ -142,11 +149,10 @@ func (s *httpStream) SendMsg(message any) error {
 		if part.GetMessageLength() == 0 {
 			prefix, text = ",", text[bytes.IndexByte(text, '[')+1:]
 		}
-		if !part.IsLastPart() {
+		if s.isInMessage = !part.IsLastPart(); s.isInMessage {
 			suffix, text = "", bytes.TrimSuffix(text, []byte("]}"))
 		}
 	}
-	// One write makes one HTTP chunk, which some clients parse as one message.
 	if err := s.write(slices.Concat([]byte(prefix), text, []byte(suffix))); err != nil {
 		return err
 	}

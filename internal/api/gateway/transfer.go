@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 	requestCopyCount = 3
 	// minWatchedBytes is the size from which a transfer is checked for a stall.
 	minWatchedBytes    = 4 << 10
+	maxPieceBytes      = 64 << 10
 	stallCheckInterval = 250 * time.Millisecond
 )
 
@@ -38,6 +40,8 @@ type transfer struct {
 	controller *http.ResponseController
 	source     io.Reader
 	pacer      pacer
+	// keepsMessagesWhole makes each write one HTTP chunk, which some watch clients parse as one message.
+	keepsMessagesWhole bool
 
 	// input is the charge for requests, and messageBytes what has arrived of the current one.
 	input        budget.Allocation
@@ -94,19 +98,30 @@ func (t *transfer) close() {
 	t.releaseInput()
 }
 
-// write sends text as one HTTP chunk.
+// write sends text in pieces, each of which shows the client's progress, unless keepsMessagesWhole is set.
 func (t *transfer) write(text []byte) error {
-	if len(text) >= minWatchedBytes {
-		t.client.Responses.Charge(int64(len(text)))
-		defer t.client.Responses.Release(int64(len(text)))
+	if len(text) < minWatchedBytes {
+		_, err := t.writer.Write(text)
+		return err
+	}
+	t.client.Responses.Charge(int64(len(text)))
+	defer t.client.Responses.Release(int64(len(text)))
+	timer := t.startStallTimer(&t.client.Responses, t.controller.SetWriteDeadline)
+	defer timer.stop()
+	pieceBytes := maxPieceBytes
+	if t.keepsMessagesWhole {
 		// One write shows no progress, so it gets the time that a fast client needs.
 		const assumedRate = 64 * budget.MinTransferRate
-		timer := t.startStallTimer(&t.client.Responses, t.controller.SetWriteDeadline)
+		pieceBytes = len(text)
 		timer.addBytes(len(text) / (assumedRate / budget.MinTransferRate))
-		defer timer.stop()
 	}
-	_, err := t.writer.Write(text)
-	return err
+	for piece := range slices.Chunk(text, pieceBytes) {
+		if _, err := t.writer.Write(piece); err != nil {
+			return err
+		}
+		timer.addBytes(len(piece))
+	}
+	return nil
 }
 
 // stallTimer interrupts a transfer that falls behind budget.MinTransferRate.

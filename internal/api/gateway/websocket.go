@@ -54,7 +54,10 @@ func (g *Gateway) serveWebSocket(writer http.ResponseWriter, request *http.Reque
 	g.serveCall(exchange, request, target)
 
 	// The errors below cannot reach a client that is gone. The reader ends with the client's answer, or at the deadline.
-	_, _ = exchange.SetReadDeadline(time.Time{}), exchange.finishMessage()
+	_ = exchange.SetReadDeadline(time.Time{})
+	if target.unary != nil { // A stream's message without a line break is incomplete.
+		_ = exchange.finishMessage()
+	}
 	body.Close()
 	deadline := time.Now().Add(closeTimeout)
 	_ = conn.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(websocket.CloseNormalClosure, ""), deadline)

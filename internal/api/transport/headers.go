@@ -150,6 +150,9 @@ func (h *requestHeaders) isWellFormed() bool {
 // serve, and otherwise nil.
 func (h *requestHeaders) encodeRefusal(isKnownMethod bool) []byte {
 	encode := func(httpStatus int, code codes.Code, format string, arguments ...any) []byte {
+		if httpStatus == http.StatusOK && !h.isGRPC() {
+			return encodeHTTPRefusal(status.Errorf(code, format, arguments...))
+		}
 		block := appendField(appendField(nil, ":status", strconv.Itoa(httpStatus)), "content-type", grpcContentType)
 		return appendStatus(appendField(block, "grpc-accept-encoding", encodingGzip), status.Errorf(code, format, arguments...))
 	}

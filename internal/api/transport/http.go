@@ -13,16 +13,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
-// httpFieldNames are the request headers that Config.HTTPHandler sees, beside those with
-// httpMetadataPrefix and Config.MetadataKeys.
+// httpFieldNames are the request headers that Config.HTTPHandler sees, beside
+// Config.MetadataKeys with and without httpMetadataPrefix.
 var httpFieldNames = []string{"accept", "accept-encoding", "origin", "sec-fetch-site"}
 
 const httpMetadataPrefix = "grpc-metadata-"
@@ -30,7 +32,16 @@ const httpMetadataPrefix = "grpc-metadata-"
 func (h *requestHeaders) isGRPC() bool { return strings.HasPrefix(h.contentType, grpcContentType) }
 
 func (h *requestHeaders) isHTTPField(name string) bool {
-	return !h.isGRPC() && (slices.Contains(httpFieldNames, name) || strings.HasPrefix(name, httpMetadataPrefix))
+	if h.isGRPC() {
+		return false
+	}
+	key, hasPrefix := strings.CutPrefix(name, httpMetadataPrefix)
+	return slices.Contains(httpFieldNames, name) || hasPrefix && slices.Contains(h.metadataKeys, key)
+}
+
+// encodeHTTPRefusal returns the whole response to a request that is not gRPC, whose client takes status 200 for a success.
+func encodeHTTPRefusal(err error) []byte {
+	return appendStatus(appendField(nil, ":status", strconv.Itoa(runtime.HTTPStatusFromCode(status.Code(err)))), err)
 }
 
 // newHTTPMethod returns the method of a request that is not gRPC, or nil if Config.HTTPHandler cannot serve it.

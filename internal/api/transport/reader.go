@@ -266,7 +266,11 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 		return nil, nil
 	}
 	if err := c.chargeOverhead(call, headers.metadataBytes); err != nil {
-		c.endStream(call, call.encodeTrailers(err))
+		if headers.isGRPC() {
+			c.endStream(call, call.encodeTrailers(err))
+		} else {
+			c.endStream(call, encodeHTTPRefusal(err))
+		}
 		return nil, nil
 	}
 	if call.method.stream != nil {
