@@ -22,7 +22,9 @@ type authService struct {
 
 // newAuthService keeps bcrypt to half of the cores, so that a wave of logins does not delay other requests.
 func newAuthService(server *Server) *authService {
-	return &authService{Server: server, hashes: newHashQueue(max(1, runtime.GOMAXPROCS(0)/2), server.config.MaxInflightRequests), tags: newTagChecker()}
+	service := &authService{Server: server, hashes: newHashQueue(max(1, runtime.GOMAXPROCS(0)/2), server.config.MaxInflightRequests), tags: newTagChecker()}
+	server.tasks.Go(func() { service.runLoginMonitor(server.drainCtx) })
+	return service
 }
 
 // proxyAnonymousToken is what a proxy sends for a caller without a token.

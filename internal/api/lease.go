@@ -17,13 +17,13 @@ const maxRenewalAttempts = 3
 type leaseService struct {
 	pb.UnsafeLeaseServer
 	*Server
-	renewals *renewalQueue
 }
 
 func newLeaseService(s *Server) *leaseService {
-	service := &leaseService{Server: s, renewals: &renewalQueue{server: s, busyStreams: map[*renewalStream]struct{}{}}}
-	s.tasks.Go(func() { service.renewals.runBypassMonitor(s.drainCtx) })
-	return service
+	renewals := &renewalQueue{server: s, busyStreams: map[*renewalStream]struct{}{}}
+	s.renewals = renewals
+	s.tasks.Go(func() { renewals.runStallMonitor(s.drainCtx) })
+	return &leaseService{Server: s}
 }
 
 func (s *leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {

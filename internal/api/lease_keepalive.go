@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -40,6 +41,9 @@ type keepAliveCall struct {
 	*leaseService
 	stream  *renewalStream
 	pending []keepAliveRequest
+	// denial ends the stream once all other pending requests are answered. Their
+	// client would otherwise abandon them, because it repeats the denied one on each stream.
+	denial error
 }
 
 // LeaseKeepAlive answers each request once and in order, from a command that was proposed after it arrived.
@@ -48,11 +52,12 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) e
 	defer cancel(nil)
 	requests := receiveRequests(ctx, cancel, transport.Recv)
 	call := keepAliveCall{leaseService: s, stream: s.renewals.openStream(cancel)}
+	call.stream.divertClient = newClientDiverter(ctx)
 	defer call.stream.close()
 
-	for requests != nil || len(call.pending) > 0 {
+	for requests != nil && call.denial == nil || len(call.pending) > 0 {
 		admitted := requests
-		if len(call.pending) >= maxPendingRenewals {
+		if len(call.pending) >= maxPendingRenewals || call.denial != nil {
 			admitted = nil
 		}
 		select {
@@ -74,7 +79,7 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) e
 			return context.Cause(ctx)
 		}
 	}
-	return nil
+	return call.denial
 }
 
 // sendResponses answers the oldest requests, up to the first whose renewal is not done.
@@ -85,15 +90,16 @@ func (c *keepAliveCall) sendResponses(ctx context.Context, transport pb.Lease_Le
 		if ttl == 0 && oldest.needsRetry() {
 			return c.retryRenewals(ctx)
 		}
+		c.pending[0], c.pending = keepAliveRequest{}, c.pending[1:]
 		if oldest.err != nil {
-			return oldest.err
+			c.denial = cmp.Or(c.denial, oldest.err)
+			continue
 		}
 		oldest.response.TTL = ttl
 		c.completeHeader(oldest.response.Header)
 		if err := transport.Send(oldest.response); err != nil {
 			return err
 		}
-		c.pending[0], c.pending = keepAliveRequest{}, c.pending[1:]
 	}
 	return nil
 }

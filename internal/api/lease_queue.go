@@ -14,7 +14,6 @@ import (
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
-	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
@@ -42,6 +41,10 @@ type renewal struct {
 	// proposedAt is zero until the proposal, and index locates the result.
 	proposedAt time.Time
 	index      int
+	// sequence identifies the renewal in its hedges, the last of which was sent at hedgedAt.
+	sequence   uint64
+	hedgeCount int
+	hedgedAt   time.Time
 
 	// The remaining fields are set before isDone. grantedTTL is 0 if the lease is missing.
 	isDone     atomic.Bool
@@ -56,6 +59,8 @@ type renewalStream struct {
 	queue      *renewalQueue
 	hasResults chan struct{}
 	fail       context.CancelCauseFunc
+	// divertClient makes the client open its next stream on another member.
+	divertClient func()
 
 	// newest has the last renewal of each lease, until it is done.
 	newest map[int64]*renewal
@@ -105,10 +110,13 @@ type renewalQueue struct {
 	// waiting holds the streams with ready renewals, and busyStreams those with any.
 	waiting     streamHeap
 	busyStreams map[*renewalStream]struct{}
+	hedges      renewalHedges
+	// latency is that of the last renewal that got a result.
+	latency time.Duration
 }
 
 func (q *renewalQueue) openStream(fail context.CancelCauseFunc) *renewalStream {
-	return &renewalStream{queue: q, hasResults: make(chan struct{}, 1), fail: fail}
+	return &renewalStream{queue: q, hasResults: make(chan struct{}, 1), fail: fail, divertClient: func() {}}
 }
 
 // close drops the renewals that are not yet proposed.
@@ -180,7 +188,7 @@ func (q *renewalQueue) proposeReady() {
 		ready := s.ready
 		s.ready = nil
 		for _, r := range ready {
-			pending, index, err := q.server.backend.StartProposal(command.Command{Identity: r.identity, LeaseRenew: &pb.LeaseKeepAliveRequest{ID: r.id}})
+			pending, index, err := q.server.backend.StartProposal(r.newCommand())
 			if err != nil {
 				s.fail(err)
 				break
@@ -188,6 +196,7 @@ func (q *renewalQueue) proposeReady() {
 			r.proposedAt, r.index = now, index
 			q.proposedCount++
 			s.proposedCount++
+			q.hedges.addProposed(r)
 			asyncCall{server: q.server}.resumeAfter(pending, r)
 		}
 	}
@@ -198,8 +207,10 @@ func (r *renewal) resume(results []state.Result, err error) {
 	s, q := r.stream, r.stream.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.proposedCount--
-	s.proposedCount--
+	if r.isDone.Load() {
+		return // A hedge was faster.
+	}
+	q.removeProposed(r)
 	if err != nil {
 		// The store is failing, so the waiting streams would only time out one window after another.
 		s.fail(err)
@@ -210,8 +221,20 @@ func (r *renewal) resume(results []state.Result, err error) {
 		}
 		return
 	}
-	r.response, r.err = getResponse[*pb.LeaseKeepAliveResponse](results[r.index])
-	r.grantedTTL = r.response.GetTTL()
+	response, err := getResponse[*pb.LeaseKeepAliveResponse](results[r.index])
+	q.finishRenewal(r, response, err)
+}
+
+func (q *renewalQueue) removeProposed(r *renewal) {
+	q.proposedCount--
+	r.stream.proposedCount--
+	delete(q.hedges.proposed, r.sequence)
+}
+
+// finishRenewal takes the result of apply for r.
+func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResponse, err error) {
+	s := r.stream
+	r.response, r.grantedTTL, r.err, q.latency = response, response.GetTTL(), err, time.Since(r.proposedAt)
 	r.isDone.Store(true)
 	switch next := s.newest[r.id]; {
 	case s.isClosed:
@@ -225,18 +248,4 @@ func (r *renewal) resume(results []state.Result, err error) {
 	}
 	wakeup.Notify(s.hasResults)
 	q.proposeReady()
-}
-
-// runBypassMonitor ends the streams whose renewals cannot commit while other members
-// count their TTLs, so that their clients move to one of those in time.
-func (q *renewalQueue) runBypassMonitor(ctx context.Context) {
-	wakeup.RunPeriodically(ctx, monitorInterval, func(time.Time) {
-		if q.server.backend.Leases().IsBypassed() {
-			q.mutex.Lock()
-			for s := range q.busyStreams {
-				s.fail(errBypassed)
-			}
-			q.mutex.Unlock()
-		}
-	})
 }

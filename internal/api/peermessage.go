@@ -17,6 +17,12 @@ const topicHeavyWrites peerTopic = 1
 
 const topicUserDemands peerTopic = 2
 
+const (
+	topicHedgeRequests peerTopic = 3
+	topicHedgeResults  peerTopic = 4
+	topicLoginBacklog  peerTopic = 5
+)
+
 // IsPeerMessage reports whether a message from a peer is for Listener.ReceivePeerMessage.
 func IsPeerMessage(message []byte) bool {
 	return len(message) > len(peerMessagePrefix) && bytes.HasPrefix(message, []byte(peerMessagePrefix))
@@ -33,12 +39,20 @@ func (l *Listener) ReceivePeerMessage(memberID uint64, message []byte) {
 		server.admission.SetPeerDemands(memberID, admission.DecodeUserDemands(payload))
 	case topicHeavyWrites:
 		server.admission.ReceiveReport(memberID, payload)
+	case topicHedgeRequests:
+		server.renewals.receiveHedgeRequests(memberID, payload)
+	case topicHedgeResults:
+		server.renewals.receiveHedgeResults(memberID, payload)
+	case topicLoginBacklog:
+		server.backend.Leases().SuspendFor(loginSuspension)
 	}
 }
+
+func newPeerMessage(topic peerTopic) []byte { return append([]byte(peerMessagePrefix), byte(topic)) }
 
 // broadcast sends payload to the Server of every peer. It does not block, and the message may be lost.
 func (s *Server) broadcast(topic peerTopic, payload []byte) {
 	if s.sendToPeers != nil {
-		s.sendToPeers(append(append([]byte(peerMessagePrefix), byte(topic)), payload...))
+		s.sendToPeers(append(newPeerMessage(topic), payload...))
 	}
 }

@@ -72,6 +72,8 @@ type Generation struct {
 	Zone      string
 	// SendToPeers, unless nil, sends a message to every peer without blocking.
 	SendToPeers func(message []byte)
+	// Peers may be nil.
+	Peers Peers
 	// EstimateStoreTime may be nil.
 	EstimateStoreTime func() time.Time
 	// ReplacePeerCA stores a new CA, and adopts it.
@@ -91,6 +93,9 @@ type Server struct {
 	sendToPeers   func(message []byte)
 	replacePeerCA func(context.Context) error
 	replacedKey   replacedTokenKey
+
+	peers    Peers
+	renewals *renewalQueue
 
 	grpc    *transport.Server
 	gateway *gateway.Gateway
@@ -126,7 +131,7 @@ type Server struct {
 func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
 		listener: l, config: &l.config, backend: versionedBackend{generation.Backend}, state: generation.Backend.State(),
-		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers,
+		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers, peers: generation.Peers,
 		replacePeerCA: generation.ReplacePeerCA, usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second, outside: l.jwtVerifier, estimateStoreTime: generation.EstimateStoreTime},
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api"
 	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/peer"
@@ -49,6 +50,8 @@ type peerLinks struct {
 	tagKey tagKeySharing
 	// listener gets the messages between the members' API servers.
 	listener atomic.Pointer[api.Listener]
+	// receivedAt is the scheduler time of the last message.
+	receivedAt atomic.Int64
 
 	// mutex orders the updates of the log's peers.
 	mutex     sync.Mutex
@@ -59,6 +62,7 @@ type peerLinks struct {
 // onConnect is called for each peer that dials in.
 func (p *peerLinks) start(config peer.Config, onConnect func(memberID uint64)) (err error) {
 	config.OnMessage = func(memberID uint64, message []byte) {
+		p.receivedAt.Store(int64(scheduler.System{}.Now()))
 		if api.IsTagKeyMessage(message) {
 			p.tagKey.receiveMessage(memberID, message)
 		} else if api.IsPeerMessage(message) {

@@ -91,6 +91,8 @@ type Server struct {
 	link            linkMonitor
 	load            loadMonitor
 	tasks           sync.WaitGroup
+	// acceptsAt is nil, or the end of the last delay of DivertClient.
+	acceptsAt atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
 	listener    net.Listener
@@ -145,6 +147,7 @@ func (s *Server) Start(listener net.Listener) (err error) {
 			if err != nil {
 				return
 			}
+			s.waitForDivertedClients()
 			s.addConnection(conn)
 		}
 	})

@@ -110,6 +110,9 @@ func (e *Expirer) Observe(changes state.LeaseChanges) {
 	}
 }
 
+// GetLogStatus does not block.
+func (e *Expirer) GetLogStatus() LogStatus { return e.config.GetLogStatus() }
+
 // IsBypassed reports whether other members commit entries while this one cannot.
 // They then expire the leases of this member's clients, unless those move.
 func (e *Expirer) IsBypassed() bool {
@@ -124,7 +127,7 @@ func (e *Expirer) Run(ctx context.Context) error {
 	for {
 		rank := time.Duration(max(min(e.config.GetRank(), maxRank), 0))
 		switch probe := e.selectProbe(rank); {
-		case e.isSuspended():
+		case e.IsSuspended():
 		case !e.config.IsStoreReachable():
 			e.observePoll(false)
 		case probe == probeNone:

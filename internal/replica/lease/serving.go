@@ -32,8 +32,9 @@ type gracePeriod struct {
 type servingClock struct {
 	now       time.Duration
 	isServing bool
-	// refusesRenewals is an interruption, whatever the polls find.
+	// refusesRenewals is an interruption, whatever the polls find. So is the scheduler time before suspendedUntil.
 	refusesRenewals bool
+	suspendedUntil  time.Duration
 	// advancedAt and servedAt, the end of the last successful poll, are scheduler times.
 	advancedAt, servedAt time.Duration
 	// latencies are those of the last two store calls. If both were slow, the
@@ -52,7 +53,7 @@ func (c *servingClock) isStoreSlow() bool { return c.getStallLimit() > minStallL
 
 // advance brings serving time up to the scheduler time now.
 func (c *servingClock) advance(now time.Duration) {
-	c.isServing = c.isServing && !c.refusesRenewals && now-c.servedAt <= c.getStallLimit()
+	c.isServing = c.isServing && !c.isSuspended(now) && now-c.servedAt <= c.getStallLimit()
 	if c.isServing {
 		c.now += now - c.advancedAt
 	}
@@ -70,7 +71,7 @@ func (c *servingClock) observePoll(now time.Duration, isAnswering bool) {
 		c.isServing, c.servedAt = false, c.servedAt-unnoticedOutage
 	}
 	c.advance(now)
-	if !isAnswering || c.refusesRenewals {
+	if !isAnswering || c.isSuspended(now) {
 		return
 	}
 	if !c.isServing {

@@ -1,5 +1,7 @@
 package lease
 
+import "time"
+
 // SetAcceptsRenewals records whether this member serves clients, as it initially does. While it does
 // not, it counts no time and proposes nothing, because it cannot know that any other member serves.
 func (e *Expirer) SetAcceptsRenewals(acceptsRenewals bool) {
@@ -9,8 +11,22 @@ func (e *Expirer) SetAcceptsRenewals(acceptsRenewals bool) {
 	e.timers.serving.refusesRenewals = !acceptsRenewals
 }
 
-func (e *Expirer) isSuspended() bool {
+// SuspendFor interrupts the timers for duration from now, because clients cannot renew.
+func (e *Expirer) SuspendFor(duration time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.timers.serving.refusesRenewals
+	now := e.config.Scheduler.Now()
+	e.timers.serving.advance(now)
+	e.timers.serving.suspendedUntil = now + duration
+}
+
+func (c *servingClock) isSuspended(now time.Duration) bool {
+	return c.refusesRenewals || now < c.suspendedUntil
+}
+
+// IsSuspended reports whether SetAcceptsRenewals or SuspendFor interrupts the timers.
+func (e *Expirer) IsSuspended() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.timers.serving.isSuspended(e.config.Scheduler.Now())
 }

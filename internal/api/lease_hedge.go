@@ -1,0 +1,194 @@
+package api
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	wire "github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+// A member that lags behind the log learns the result of a renewal too late, while members
+// that keep up count the TTL. It therefore hedges: a peer proposes a copy, and returns its result.
+const (
+	minHedgeLag = 50 * time.Millisecond
+	// minHedgeDelay is the least time from a proposal to its hedge, and between its hedges.
+	minHedgeDelay = 150 * time.Millisecond
+	// hedgeLifetime keeps a peer that was paused from renewing a lease that is abandoned by then.
+	// It covers the difference between two estimates of the store's time.
+	hedgeLifetime = 4 * time.Second
+	// maxServedHedges limits the renewals that a member has in the log for its peers.
+	maxServedHedges = renewalWindow << maxWindowDoublings
+)
+
+// Peers connects the lease renewals of a Server to the other members. No method blocks.
+type Peers interface {
+	ListPeerIDs() []uint64
+	// SendToPeer may lose the message.
+	SendToPeer(memberID uint64, message []byte)
+	// GetPeerSilence returns the time since the last message from any peer, or 0 before the first.
+	GetPeerSilence() time.Duration
+	// GetLag returns how long this member has known of its oldest unapplied entry.
+	GetLag() time.Duration
+}
+
+// renewalHedges is guarded by the mutex of its renewalQueue.
+type renewalHedges struct {
+	// proposed holds the renewals that wait for a result, by their sequence.
+	proposed map[uint64]*renewal
+	// lastSequence starts at random, so that no result for an earlier Server matches.
+	lastSequence uint64
+	// preferredPeerID is the last peer that answered.
+	preferredPeerID uint64
+	servedCount     atomic.Int64
+}
+
+type hedgeRequest struct {
+	sequence uint64
+	proposal command.Command
+}
+
+type hedgeResult struct {
+	sequence      uint64
+	revision, ttl int64
+	err           error
+}
+
+func (r *renewal) newCommand() command.Command {
+	return command.Command{Identity: r.identity, LeaseRenew: &pb.LeaseKeepAliveRequest{ID: r.id}}
+}
+
+func (h *renewalHedges) addProposed(r *renewal) {
+	if h.proposed == nil {
+		h.proposed, h.lastSequence = map[uint64]*renewal{}, rand.Uint64()
+	}
+	h.lastSequence++
+	r.sequence, r.hedgedAt, h.proposed[h.lastSequence] = h.lastSequence, r.proposedAt, r
+}
+
+// sendHedges asks one more peer for each renewal that is overdue.
+func (q *renewalQueue) sendHedges() {
+	peers := q.server.peers
+	lag := peers.GetLag()
+	if lag < minHedgeLag {
+		return
+	}
+	for peerID, requests := range q.takeHedges(peers.ListPeerIDs()) {
+		for chunk := range slices.Chunk(requests, renewalWindow) {
+			w := wire.Writer(newPeerMessage(topicHedgeRequests))
+			w.WriteInt(int64(lag))
+			w.WriteInt(q.server.backend.Leases().GetLogStatus().StoreTime)
+			wire.WriteList(&w, chunk, func(w *wire.Writer, request hedgeRequest) {
+				w.WriteUint(request.sequence)
+				w.WriteBytes(command.Encode(request.proposal))
+			})
+			peers.SendToPeer(peerID, w)
+		}
+	}
+}
+
+// takeHedges tries the peers in turn, and doubles the delay after each round.
+func (q *renewalQueue) takeHedges(peerIDs []uint64) (requestsByPeerID map[uint64][]hedgeRequest) {
+	if len(peerIDs) == 0 {
+		return nil
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	firstIndex := slices.Index(peerIDs, q.hedges.preferredPeerID)
+	if firstIndex < 0 {
+		firstIndex = int(q.server.memberID % uint64(len(peerIDs)))
+	}
+	requestsByPeerID, now := map[uint64][]hedgeRequest{}, time.Now()
+	for sequence, r := range q.hedges.proposed {
+		if now.Sub(r.hedgedAt) >= max(r.allowedDelay, minHedgeDelay)<<(r.hedgeCount/len(peerIDs)) {
+			peerID := peerIDs[(firstIndex+r.hedgeCount)%len(peerIDs)]
+			requestsByPeerID[peerID] = append(requestsByPeerID[peerID], hedgeRequest{sequence, r.newCommand()})
+			r.hedgedAt, r.hedgeCount = now, r.hedgeCount+1
+		}
+	}
+	return requestsByPeerID
+}
+
+// receiveHedgeRequests serves a peer only if this member lags much less. It ignores an invalid payload.
+func (q *renewalQueue) receiveHedgeRequests(peerID uint64, payload []byte) {
+	r, backend := wire.NewReader(payload), q.server.backend
+	peerLag, sentAt := time.Duration(r.ReadInt()), r.ReadInt()
+	if 2*q.server.peers.GetLag() > peerLag || !backend.IsStoreReachable() || backend.Leases().GetLogStatus().StoreTime-sentAt > hedgeLifetime.Milliseconds() {
+		return
+	}
+	requests := wire.ReadList(r, func() hedgeRequest {
+		sequence := r.ReadUint()
+		proposal, err := command.Decode(r.ReadBytes())
+		if err != nil {
+			r.Fail(err)
+		}
+		return hedgeRequest{sequence, proposal}
+	})
+	if r.Finish() != nil || slices.ContainsFunc(requests, func(request hedgeRequest) bool { return request.proposal.Kind() != command.KindLeaseRenew }) {
+		return
+	}
+	count := int64(len(requests))
+	if q.hedges.servedCount.Add(count) > maxServedHedges {
+		q.hedges.servedCount.Add(-count)
+		return
+	}
+	go func() {
+		defer q.hedges.servedCount.Add(-count)
+		w := wire.Writer(newPeerMessage(topicHedgeResults))
+		wire.WriteList(&w, q.proposeHedges(requests), func(w *wire.Writer, result hedgeResult) {
+			w.WriteUint(result.sequence)
+			w.WriteInt(result.revision)
+			w.WriteInt(result.ttl)
+			w.WriteUint(uint64(status.Code(result.err)))
+			w.WriteString(status.Convert(result.err).Message())
+		})
+		q.server.peers.SendToPeer(peerID, w)
+	}()
+}
+
+// proposeHedges returns the results of those requests that were applied.
+func (q *renewalQueue) proposeHedges(requests []hedgeRequest) (results []hedgeResult) {
+	var pendings []replica.Pending
+	var resultIndexes []int
+	for _, request := range requests {
+		pending, resultIndex, err := q.server.backend.StartProposal(request.proposal)
+		if err != nil {
+			break
+		}
+		pendings, resultIndexes = append(pendings, pending), append(resultIndexes, resultIndex)
+	}
+	for index, pending := range pendings {
+		if applied, err := pending.Wait(q.server.abortCtx); err == nil {
+			response, err := getResponse[*pb.LeaseKeepAliveResponse](applied[resultIndexes[index]])
+			results = append(results, hedgeResult{requests[index].sequence, response.GetHeader().GetRevision(), response.GetTTL(), err})
+		}
+	}
+	return results
+}
+
+// receiveHedgeResults ignores an invalid payload.
+func (q *renewalQueue) receiveHedgeResults(peerID uint64, payload []byte) {
+	r := wire.NewReader(payload)
+	results := wire.ReadList(r, func() hedgeResult {
+		return hedgeResult{r.ReadUint(), r.ReadInt(), r.ReadInt(), status.Error(codes.Code(r.ReadUint()), r.ReadString())}
+	})
+	if r.Finish() != nil {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, result := range results {
+		if hedged := q.hedges.proposed[result.sequence]; hedged != nil {
+			q.hedges.preferredPeerID = peerID
+			q.removeProposed(hedged)
+			q.finishRenewal(hedged, &pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{Revision: result.revision}, ID: hedged.id, TTL: result.ttl}, result.err)
+		}
+	}
+}

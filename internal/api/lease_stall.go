@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/api/transport"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
+)
+
+const (
+	// A member that cannot write and does not hear all other members has to assume that they can. Its writes count as
+	// stalled after minPartitionedStall, or after minIsolatedStall if all its peers have just become silent too.
+	minPartitionedStall = time.Second
+	minIsolatedStall    = 400 * time.Millisecond
+	// stallLatencyFactor tells a stall from a slow store.
+	stallLatencyFactor = 3
+	// maxIsolatedSilence ends the time in which that silence is recent. Streams with "hasleader" have ended before.
+	maxIsolatedSilence = 3 * time.Second
+	// maxUrgentDelay is the allowedDelay of a lease whose client has only a few attempts left.
+	maxUrgentDelay = firstResponseTimeout / renewalDelayDivisor
+	// divertDelay exceeds the 500 ms after which clientv3 opens its next keep-alive stream.
+	divertDelay = 800 * time.Millisecond
+)
+
+var errPartitioned = status.Error(codes.Unavailable, "tailrace: this member cannot write to the store, and does not hear all other members")
+
+// runStallMonitor acts on the renewals that get no result while other members may count their
+// TTLs. It hedges them, or ends their streams so that the clients move to one of those in time.
+func (q *renewalQueue) runStallMonitor(ctx context.Context) {
+	wakeup.RunPeriodically(ctx, monitorInterval, func(time.Time) {
+		if q.server.peers != nil {
+			q.sendHedges()
+			q.endPartitionedStreams()
+		}
+		if q.server.backend.Leases().IsBypassed() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			for s := range q.busyStreams {
+				s.fail(errBypassed)
+			}
+		}
+	})
+}
+
+func (q *renewalQueue) endPartitionedStreams() {
+	backend := q.server.backend
+	stall, silence := backend.Leases().GetLogStatus().WriteStall, q.server.peers.GetPeerSilence()
+	if stall < minIsolatedStall {
+		return
+	}
+	memberCount := len(backend.Members())
+	isIsolated := memberCount > 1 && silence >= minIsolatedStall && silence < maxIsolatedSilence
+	isPartitioned := stall >= minPartitionedStall && backend.GetApplyProgress().MemberCount < memberCount
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if stall < stallLatencyFactor*q.latency {
+		return
+	}
+	for s := range q.busyStreams {
+		switch {
+		case isIsolated && s.isUrgent():
+			// A client that balances its calls could otherwise return here until its lease has expired.
+			s.divertClient()
+			s.fail(errPartitioned)
+		case isPartitioned:
+			s.fail(errPartitioned)
+		}
+	}
+}
+
+func newClientDiverter(ctx context.Context) func() {
+	return func() { transport.DivertClient(ctx, divertDelay) }
+}
+
+func (s *renewalStream) isUrgent() bool {
+	for _, r := range s.newest {
+		if r.allowedDelay <= maxUrgentDelay {
+			return true
+		}
+	}
+	return false
+}
