@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -56,6 +57,8 @@ type connection struct {
 	// ctx carries the peer and client.
 	ctx    context.Context
 	reader frameReader
+	// renewalStreamCount counts the calls for which isRenewalStream holds.
+	renewalStreamCount atomic.Int64
 
 	mutex sync.Mutex
 	// changed wakes the reader when it waits for output to be sent or calls to finish.
@@ -199,6 +202,9 @@ func (c *connection) closeStream(call *Call) {
 
 func (c *connection) releaseCall(call *Call) {
 	c.releaseMemory(call)
+	if call.isRenewalStream() {
+		c.renewalStreamCount.Add(-1)
+	}
 	c.callCount--
 	if c.client.SetCallCount(c.callCount); c.callCount == 0 && c.phase == phaseClosed {
 		c.changed.Broadcast()

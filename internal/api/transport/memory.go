@@ -101,7 +101,7 @@ func (c *connection) getStallTimeout(call *Call, inputTimeout, outputTimeout tim
 
 // isRenewalBacklog reports whether the input of a stream with high priority waits for its handler, and not for its client.
 func (c *connection) isRenewalBacklog(call *Call) bool {
-	if call.method.priority != budget.PriorityHigh || call.stream == nil || call.getBacklogBytes() > 0 {
+	if !call.isRenewalStream() || call.getBacklogBytes() > 0 {
 		return false
 	}
 	length, err := getMessageLength(call.input, c.server.getMaxMessageBytes())

@@ -45,7 +45,7 @@ func (r *frameReader) initialize() {
 // consumeInput handles the frames that data completes, and then sends all
 // replies in one write. It does not retain data.
 func (c *connection) consumeInput(data []byte) (isOpen bool) {
-	r := &c.reader
+	r, slot := &c.reader, c.acquireReadSlot(len(data))
 	c.mutex.Lock()
 	c.isReading = true
 	c.pings.hasInput = true
@@ -83,6 +83,9 @@ func (c *connection) consumeInput(data []byte) (isOpen bool) {
 	c.isReading = false
 	isOpen, isCongested := c.phase != phaseClosed, c.getOutputLength() > maxOutputBytes
 	c.unlockAndFlush()
+	if slot != nil {
+		<-slot
+	}
 	if isCongested {
 		c.waitForOutput()
 	}
@@ -274,7 +277,9 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 		return nil, nil
 	}
 	if call.method.stream != nil {
-		call.stream = newServerStream(call)
+		if call.stream = newServerStream(call); call.isRenewalStream() {
+			c.renewalStreamCount.Add(1)
+		}
 		return call, nil
 	}
 	return c.receiveUnary(call, nil), nil

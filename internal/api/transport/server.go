@@ -88,6 +88,7 @@ type Server struct {
 	poller          *netpoll.Poller
 	flushes         flushQueue
 	bulk            bulkSlots
+	readSlots       readSlots
 	link            linkMonitor
 	load            loadMonitor
 	tasks           sync.WaitGroup
@@ -104,7 +105,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		config: config, methods: map[string]*method{}, connections: map[*connection]struct{}{},
-		bulk: bulkSlots{held: make(chan struct{}, bulkSlotCount)},
+		bulk: bulkSlots{held: make(chan struct{}, bulkSlotCount)}, readSlots: newReadSlots(),
 	}
 	s.SetMaxMessageBytes(config.MaxMessageBytes)
 	return s
