@@ -95,6 +95,9 @@ func (l *Listener) checkHealth(request *http.Request) error {
 	defer cancel()
 	defer context.AfterFunc(*server.leaderCtx.Load(), cancel)()
 	if !server.backend.IsStoreReachable() || server.backend.Barrier(ctx) != nil || !server.backend.IsStoreReachable() {
+		if server.backend.IsStoreReachable() && server.peers != nil && server.peers.GetLag() > stallTimeout {
+			return errors.New("the member cannot keep up with the log")
+		}
 		return errStoreUnreachable
 	}
 	return nil

@@ -29,6 +29,8 @@ const (
 	// censusInterval is how often a lagging member reads the others' records.
 	censusInterval = time.Second
 	censusTimeout  = 5 * time.Second
+	// maxCensusAge is the time after which an outage of the store is reported.
+	maxCensusAge = 2500 * time.Millisecond
 	// recentRecordAge covers three heartbeats of a member whose log is busy.
 	recentRecordAge = 15 * time.Second
 )
@@ -46,6 +48,8 @@ type lagState struct {
 	meanLag       admission.DecayingMean
 	// isLagging is set from reportedLag until the member has caught up.
 	isLagging atomic.Bool
+	// censusAt is the time of the last successful read of the records during a lag, or nil.
+	censusAt atomic.Pointer[time.Time]
 	// isOverloaded is set while the member's own clients may be the cause.
 	isOverloaded atomic.Bool
 	// mustLeave is set while clients should use the other members. changed follows each change.
@@ -54,6 +58,16 @@ type lagState struct {
 }
 
 func (s *lagState) getLag() time.Duration { return time.Duration(s.lag.Load()) }
+
+// IsStoreReachable implements api.Backend. A log whose entries wait for apply stops reading
+// the store, so the reads of the records then stand in for its confirmations.
+func (g *generation) IsStoreReachable() bool {
+	if g.Replica.IsStoreReachable() {
+		return true
+	}
+	censusAt := g.lag.censusAt.Load()
+	return censusAt != nil && time.Since(*censusAt) < maxCensusAge && g.GetWriteStall() < maxCensusAge && time.Duration(g.lag.applyLag.Load()) >= reportedLag
+}
 
 // startLagMonitor keeps g.lag up to date until stop is called. None of it uses the disk, which may be stalled.
 func (m *member) startLagMonitor(ctx context.Context, g *generation) (stop func()) {
@@ -137,6 +151,7 @@ func (m *member) runLagDecisions(ctx context.Context, g *generation) {
 			m.setMustLeave(g, false, nil) // Without the store, this member's stale reads are as good as any.
 			continue
 		}
+		g.lag.censusAt.Store(new(time.Now()))
 		records, applied, status := m.registry.GetRecords(), g.State().Position(), g.Log().Status()
 		census := takeCensus(records, m.id, m.store.EstimateTime(), applied, status.GroupSize)
 		isShrinking := trend.observeBacklog(time.Now(), measureBacklog(records, status.Frontier, applied))

@@ -32,9 +32,9 @@ const (
 	deferredDeletionKeys = 1024
 )
 
-// errorLine matches what a member logs about wrong hashes and damaged files. It
+// errorLine matches what a member logs about wrong hashes, damaged files and a growing lag. It
 // repairs those by itself, so they would not show in the history.
-var errorLine = regexp.MustCompile(`(?m)^.*(level=ERROR|hash|DATA RACE).*$`)
+var errorLine = regexp.MustCompile(`(?m)^.*(level=ERROR|hash|cannot keep up|DATA RACE).*$`)
 
 // fixture is a cluster under a recorded workload that truncates its log all the time.
 type fixture struct {

@@ -106,8 +106,8 @@ func TestStaleReadsWorkThroughStoreOutage(t *testing.T) {
 				}
 			})
 			for timeoutCount.Load() == 0 || time.Since(startedAt) < 10*time.Second {
-				// A test of package api shows that it does not wait for a put to time out, without a clock.
-				ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+				// The timeout is below that of the puts, for which the read must not wait.
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 				response, err := kv.Range(ctx, &pb.RangeRequest{Key: put.Key, Serializable: true})
 				cancel()
 				require.NoError(t, err)

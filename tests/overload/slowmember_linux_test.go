@@ -115,6 +115,7 @@ func TestLaggingMajorityGoesOnServing(t *testing.T) {
 	cluster := startSmallCluster(t)
 	stalled := cluster.Members[:2]
 	stalls := []func() func(){restartOnOwnDisk(t, stalled[0]), restartOnOwnDisk(t, stalled[1])}
+	leaseID := testassert.RequireOK(cluster.NewClient().Grant(t.Context(), 600))(t).ID
 	for _, stall := range stalls {
 		stall()
 	}
@@ -123,7 +124,13 @@ func TestLaggingMajorityGoesOnServing(t *testing.T) {
 		waitForLog(t, member, "it goes on serving, because too few other members keep up")
 	}
 	for _, member := range stalled {
+		member.WaitReady()
 		requireStaleRead(t, member)
+	}
+	for _, member := range stalled {
+		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+		require.NoError(t, getError(member.NewClient().KeepAliveOnce(ctx, leaseID)))
+		cancel()
 	}
 }
 
@@ -136,6 +143,8 @@ func TestLaggingMemberReturnsWhenTheOthersAreGone(t *testing.T) {
 	cluster.Members[1].Kill()
 	cluster.Members[2].Kill()
 	waitForLog(t, stalled, "it goes on serving")
+	time.Sleep(3 * time.Second) // The last confirmation from a peer is now too old to count.
+	stalled.WaitReady()
 	requireStaleRead(t, stalled)
 }
 
