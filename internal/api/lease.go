@@ -37,6 +37,9 @@ func (s *leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantReq
 	}
 	response.TTL = lease.AdjustTTL(response.TTL, time.Since(start))
 	for attempt := 1; response.TTL == 0; attempt++ {
+		if ctx.Err() != nil {
+			return nil, rpctypes.ErrGRPCTimeout // No client waits for the TTL.
+		}
 		start = time.Now()
 		renewed, err := proposeCommand[*pb.LeaseKeepAliveResponse](ctx, s.Server, command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: response.ID}})
 		if response.TTL = lease.AdjustTTL(renewed.GetTTL(), time.Since(start)); err != nil || renewed.TTL == 0 || response.TTL == 0 && attempt == maxRenewalAttempts {

@@ -137,5 +137,6 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 		stop(drainCtx)
 		cancelDrain()
 	}
+	g.Leases().LogElapsedTime(replicaCtx)
 	return ctx.Err()
 }

@@ -51,6 +51,8 @@ type applier struct {
 	// The fields below are valid during one call of Apply.
 	batch        *mvcc.Batch
 	leaseChanges []LeaseChange
+	// entryTimestamp is below the date while an earlier, wrong one keeps that ahead.
+	entryTimestamp int64
 	// resultBytes and eventBytes are the memory of the results and events so far.
 	resultBytes, eventBytes int64
 	// resultKeyCount and entryResponseKeyCount are the work that this entry spent on results and on stored responses.
@@ -156,7 +158,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	elapsedMillis := a.getLogTime(entry.Timestamp) - a.logTime
 	a.meter.startEntry(elapsedMillis)
 	a.holds.advanceTime(elapsedMillis)
-	a.position, a.logTime = entry.Position, a.getLogTime(entry.Timestamp)
+	a.position, a.logTime, a.entryTimestamp = entry.Position, a.getLogTime(entry.Timestamp), entry.Timestamp
 	a.entryResponseBytes, a.hasDeletionStep, a.hasClientCommand = 0, false, false
 	a.resultKeyCount, a.entryResponseKeyCount = 0, 0
 	a.batches.removeExpired(a.logTime)

@@ -131,7 +131,7 @@ func (m *Machine) SnapshotLeases() LeaseChanges {
 func (a *applier) newLeaseChange(lease *leaseState) LeaseChange {
 	change := LeaseChange{Lease: lease.Lease, Cohort: lease.cohort}
 	if lease.RenewedPosition == a.position {
-		change.RenewedDate = a.getDate()
+		change.RenewedDate = cmp.Or(lease.RenewedDate, a.getDate())
 	}
 	return change
 }
@@ -178,10 +178,23 @@ func (a *applier) renewLease(id int64) int64 {
 		return 0
 	}
 	lease.RenewedPosition, lease.RenewedDate = a.position, selectStoredDate(a.settings, a.getDate())
+	if a.settings.FeatureVersion >= command.FeatureStrictApply {
+		lease.RenewedDate = a.entryTimestamp
+	}
 	lease.ClockStart = ClockNotStarted
 	a.setCohort(lease, a.cohorts.selectForRenewal(a.position))
 	a.storeLease(lease)
 	return lease.TTL
+}
+
+// repeatGrant completes the stored response to a retry, and reports whether its lease exists. From FeatureStrictApply it
+// promises no TTL, so that the proposer renews the lease only if a client still waits. A late hedge then does not extend it.
+func (a *applier) repeatGrant(grant *pb.LeaseGrantResponse) bool {
+	if a.settings.FeatureVersion < command.FeatureStrictApply {
+		return a.renewLease(grant.ID) != 0
+	}
+	grant.TTL = 0
+	return a.leases[grant.ID] != nil
 }
 
 func (a *applier) executeRenew(id int64) *pb.LeaseKeepAliveResponse {

@@ -256,7 +256,7 @@ func (a *applier) repeatResponse(c *command.Command, record *requestRecord) (pro
 		}
 	}
 	// The client starts the TTL when this response arrives, so the lease must last that long.
-	if grant, isGrant := response.(*pb.LeaseGrantResponse); isGrant && a.renewLease(grant.ID) == 0 {
+	if grant, isGrant := response.(*pb.LeaseGrantResponse); isGrant && !a.repeatGrant(grant) {
 		return nil, rpctypes.ErrGRPCLeaseNotFound
 	}
 	return response, nil

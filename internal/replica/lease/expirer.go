@@ -4,6 +4,7 @@ package lease
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"slices"
@@ -35,12 +36,17 @@ const (
 	// expirySpacing apart, so that they are in different entries.
 	maxPendingExpiries = 5
 	expirySpacing      = 15 * time.Millisecond
+	// maxRemainderCommands follow an expiry whose leases have too many keys for one command.
+	maxRemainderCommands = 64
+	lastTickTimeout      = 500 * time.Millisecond
 
 	// A member is bypassed once its writes have stalled for minBypassedStall,
 	// of which bypassDelay has passed since it applied another member's entry.
 	minBypassedStall = time.Second
 	bypassDelay      = 500 * time.Millisecond
 )
+
+var errNotApplied = errors.New("the expiry was not applied")
 
 // Config connects an Expirer to its member.
 type Config struct {
@@ -102,6 +108,7 @@ func (e *Expirer) Observe(changes state.LeaseChanges) {
 	e.bounds.observeVacancy(status.Vacancy, e.timers.position)
 	e.timers.update(changes, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, status.StoreTime) })
 	e.appliedAt = now
+	e.timers.serving.confirm(now)
 	if e.bypassedAt < now-status.WriteStall && status.WriteStall > writeProbeInterval {
 		e.bypassedAt = now
 	}
@@ -168,12 +175,16 @@ func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 	now := e.config.Scheduler.Now()
 	e.timers.serving.advance(now)
 	e.bounds.observeVacancy(e.config.GetLogStatus().Vacancy, e.timers.position)
+	e.timers.serving.confirm(e.bounds.reached.At)
+	e.timers.rewindOverdueTimers()
 	_, remaining := e.timers.findEarliest()
+	// A tick follows a barrier. Otherwise it could log the unnoticed start of an outage as serving time.
+	isNearTick := e.getTimeSinceTick()+pollInterval-rank*rankDelay >= e.timers.getTickInterval()
 	needsVacancy := e.appliedAt > e.bounds.reached.At && now-e.bounds.reached.At > maxVacancyAge
 	switch isNearDeadline := remaining <= probeWindow; {
 	case e.isExpiryDue(rank), isNearDeadline && now-e.appliedAt >= writeProbeInterval+rank*writeProbeRankDelay:
 		return probeWrite
-	case isNearDeadline, remaining != never && (needsVacancy || e.timers.serving.isStoreSlow()):
+	case isNearDeadline, isNearTick, remaining != never && (needsVacancy || e.timers.serving.isStoreSlow()):
 		return probeBarrier
 	}
 	return probeNone
@@ -204,6 +215,7 @@ func (e *Expirer) callStore(ctx context.Context, call func(context.Context) erro
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.timers.serving.confirm(startedAt)
 	e.timers.serving.observeLatency(e.config.Scheduler.Now() - startedAt)
 	e.bounds.observeVacancy(Vacancy{Position: e.timers.position + 1, At: startedAt}, e.timers.position)
 	return true
@@ -246,20 +258,57 @@ func (e *Expirer) takeExpiry(rank time.Duration) *command.LeaseExpire {
 
 // proposeExpiry reports whether expiry had an effect and may have left due leases, so that the next should follow at once.
 func (e *Expirer) proposeExpiry(ctx context.Context, expiry *command.LeaseExpire) bool {
-	isApplied := e.propose(ctx, command.Command{LeaseExpire: expiry})
+	isApplied := e.propose(ctx, command.Command{LeaseExpire: expiry}) && e.proposeRemainder(ctx, expiry)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	remainingCount := e.timers.requeue(expiry.IDs)
 	return isApplied && remainingCount < len(expiry.IDs) && (remainingCount > 0 || len(expiry.IDs) == maxExpiriesPerCommand)
 }
 
+// proposeRemainder divides the leases that expiry had no allowance for among concurrent
+// commands, each of which gets its own. It reports whether all of those were applied.
+func (e *Expirer) proposeRemainder(ctx context.Context, expiry *command.LeaseExpire) bool {
+	e.mutex.Lock()
+	ids := slices.DeleteFunc(slices.Clone(expiry.IDs), func(id int64) bool {
+		t := e.timers.timers[id]
+		return t == nil || t.queueIndex != notQueued || !e.timers.serving.isServing || e.timers.getRemainingTime(t) > 0
+	})
+	e.mutex.Unlock()
+	parts := slices.Collect(slices.Chunk(ids, len(ids)/maxRemainderCommands+1))
+	return scheduler.ForEach(ctx, e.config.Scheduler, len(parts), maxRemainderCommands, func(ctx context.Context, index int) error {
+		if !e.propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{Position: expiry.Position, LogTime: expiry.LogTime, IDs: parts[index]}}) {
+			return errNotApplied
+		}
+		return nil
+	}) == nil
+}
+
+// getTimeSinceTick returns serving time. The caller holds the mutex.
+func (e *Expirer) getTimeSinceTick() time.Duration { return e.timers.serving.now - e.timers.tickedAt }
+
 // newTickIfDue returns nil if no tick is due.
 func (e *Expirer) newTickIfDue(rank time.Duration) *command.LeaseTick {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	elapsed := e.timers.serving.now - e.timers.tickedAt
-	if !e.timers.serving.isServing || elapsed-rank*rankDelay < e.timers.getTickInterval() {
+	if !e.timers.serving.isServing || e.getTimeSinceTick()-rank*rankDelay < e.timers.getTickInterval() {
 		return nil
 	}
-	return &command.LeaseTick{Sequence: e.timers.clock.TickCount, ElapsedMillis: uint32(min(elapsed.Milliseconds(), math.MaxUint32))}
+	return e.newTick()
+}
+
+func (e *Expirer) newTick() *command.LeaseTick {
+	return &command.LeaseTick{Sequence: e.timers.clock.TickCount, ElapsedMillis: uint32(min(e.getTimeSinceTick().Milliseconds(), math.MaxUint32))}
+}
+
+// LogElapsedTime proposes a last tick of a member that stops. The time since the previous one
+// would otherwise be lost if all members are replaced before the next.
+func (e *Expirer) LogElapsedTime(ctx context.Context) {
+	e.mutex.Lock()
+	tick, isNeeded := e.newTick(), e.timers.getTickInterval() != never && e.getTimeSinceTick() >= minTickInterval
+	e.mutex.Unlock()
+	if isNeeded && e.config.IsStoreReachable() {
+		ctx, cancel := e.config.Scheduler.WithTimeout(ctx, lastTickTimeout)
+		defer cancel()
+		e.propose(ctx, command.Command{LeaseTick: tick})
+	}
 }

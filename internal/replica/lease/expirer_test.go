@@ -31,6 +31,10 @@ type cluster struct {
 	outageStart, outageEnd time.Duration
 	// allowsReads limits the outage to writes, and no member then notices it.
 	allowsReads bool
+	// readsTail makes each member see a vacancy once a second, except in the last outage.
+	readsTail bool
+	// dateOffset is the error of the store's time.
+	dateOffset time.Duration
 	// proposalCounts leaves out the probes.
 	proposalCounts map[command.Kind]int
 }
@@ -106,7 +110,7 @@ func (c *cluster) replaceMember(rank int) {
 			return c.allowsReads || c.sim.Now() < c.outageStart+detectionDelay || c.sim.Now() >= c.outageEnd
 		},
 		GetRank:      func() int { return rank },
-		GetLogStatus: func() LogStatus { return LogStatus{StoreTime: startTime + c.sim.Now().Milliseconds()} },
+		GetLogStatus: c.getLogStatus,
 	}, c.machine.SnapshotLeases())
 	m.process.Go(func() { _ = m.Run(c.ctx) })
 	m.process.Go(func() {
@@ -117,10 +121,18 @@ func (c *cluster) replaceMember(rank int) {
 	c.members[rank] = m
 }
 
+func (c *cluster) getLogStatus() LogStatus {
+	status := LogStatus{StoreTime: startTime + (c.sim.Now() + c.dateOffset).Milliseconds()}
+	if readAt := c.sim.Now().Truncate(time.Second); c.readsTail && (readAt <= c.outageStart || readAt >= c.outageEnd) {
+		status.Vacancy = Vacancy{Position: c.machine.Position() + 1, At: readAt}
+	}
+	return status
+}
+
 func (c *cluster) commit(commands ...command.Command) {
 	position := c.machine.Position() + 1
 	applied, err := c.machine.Apply([]state.Entry{{
-		Position: position, Timestamp: startTime + c.sim.Now().Milliseconds(),
+		Position: position, Timestamp: c.getLogStatus().StoreTime,
 		Batches: []state.Batch{{Sequence: position, ExpiresAt: math.MaxInt64, Commands: commands}},
 	}})
 	require.NoError(c.t, err)

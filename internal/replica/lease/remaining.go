@@ -72,7 +72,8 @@ func (e *Expirer) GetRemainingTTL(id int64) int64 {
 		return 0
 	}
 	age := e.config.Scheduler.Now() - t.committedAfter
-	if t.committedAfter == unknownTime {
+	// The lease clock never runs fast, so a lower age than it shows comes from a wrong date.
+	if t.committedAfter == unknownTime || age < t.getTTL()-(t.end-e.timers.serving.now) {
 		age = e.timers.boundAgeByClock(t)
 	}
 	// As in etcd, the result is below the granted TTL.
@@ -94,7 +95,6 @@ func (s *timerSet) boundAgeByClock(t *timer) time.Duration {
 	if start == state.ClockNotStarted {
 		return tickSpacing
 	}
-	const minTickInterval = maxGracePeriod / ticksPerTTL
 	clockAge := time.Duration(max(s.clock.Millis-start, 0)) * time.Millisecond
 	tickCount := min(clockAge/minTickInterval, time.Duration(s.clock.TickCount))
 	return clockAge + tickCount*tickDelay + 2*tickSpacing

@@ -37,6 +37,10 @@ type servingClock struct {
 	suspendedUntil  time.Duration
 	// advancedAt and servedAt, the end of the last successful poll, are scheduler times.
 	advancedAt, servedAt time.Duration
+	// confirmedAt is the last scheduler time at which the store is known to have answered.
+	confirmedAt time.Duration
+	// rewound is the time that interrupt has taken back since the last rewindOverdueTimers.
+	rewound time.Duration
 	// latencies are those of the last two store calls. If both were slow, the
 	// store is slow and not stalled, and leases must still expire.
 	latencies [2]time.Duration
@@ -53,12 +57,27 @@ func (c *servingClock) isStoreSlow() bool { return c.getStallLimit() > minStallL
 
 // advance brings serving time up to the scheduler time now.
 func (c *servingClock) advance(now time.Duration) {
-	c.isServing = c.isServing && !c.isSuspended(now) && now-c.servedAt <= c.getStallLimit()
-	if c.isServing {
+	if c.isServing && now-c.servedAt > c.getStallLimit() {
+		c.interrupt()
+	}
+	if c.isServing = c.isServing && !c.isSuspended(now); c.isServing {
 		c.now += now - c.advancedAt
 	}
 	c.advancedAt = now
 }
+
+// interrupt stops the clock, and takes back the time in which the outage may have been unnoticed.
+// That time still counts toward grace periods, because its errors would add up to more than they allow.
+func (c *servingClock) interrupt() {
+	unconfirmed := min(max(c.advancedAt-c.confirmedAt, 0), unnoticedOutage+pollInterval)
+	c.isServing, c.now, c.rewound = false, c.now-unconfirmed, c.rewound+unconfirmed
+	for index := range c.gracePeriods {
+		c.gracePeriods[index].start -= unconfirmed
+	}
+}
+
+// confirm records that the store answered at the scheduler time at.
+func (c *servingClock) confirm(at time.Duration) { c.confirmedAt = max(c.confirmedAt, at) }
 
 // observeLatency records the duration of a store call, after the poll that it belongs to.
 func (c *servingClock) observeLatency(latency time.Duration) {
@@ -68,7 +87,8 @@ func (c *servingClock) observeLatency(latency time.Duration) {
 // observePoll records whether the store is answering at the scheduler time now.
 func (c *servingClock) observePoll(now time.Duration, isAnswering bool) {
 	if c.isServing && !isAnswering {
-		c.isServing, c.servedAt = false, c.servedAt-unnoticedOutage
+		c.interrupt()
+		c.servedAt -= unnoticedOutage
 	}
 	c.advance(now)
 	if !isAnswering || c.isSuspended(now) {
@@ -78,6 +98,7 @@ func (c *servingClock) observePoll(now time.Duration, isAnswering bool) {
 		// Renewals wait in the member through a short stall, and commit when it ends.
 		// After a longer one, clients must also reconnect and perhaps log in.
 		c.startGracePeriod(min(max(2*(now-c.servedAt-minStallLimit), minGracePeriod), maxGracePeriod))
+		c.confirm(now)
 	}
 	c.isServing, c.servedAt = true, now
 }
@@ -92,7 +113,7 @@ func (c *servingClock) startGracePeriod(length time.Duration) {
 // addGracePeriod returns until when a lease may be renewed, if its ttl ends at end.
 // A grace period counts from end at the latest, so all of them together add at most one.
 func (c *servingClock) addGracePeriod(end, ttl time.Duration) time.Duration {
-	extended := max(end, min(ttl, maxGracePeriod)) // The start of the member is an interruption too.
+	extended := max(end, min(end, 0)+min(ttl, maxGracePeriod)) // The start of the member is an interruption too.
 	for _, grace := range c.gracePeriods {
 		extended = max(extended, min(grace.start, end)+min(grace.length, ttl))
 	}

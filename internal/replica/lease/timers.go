@@ -15,6 +15,10 @@ const (
 	// member that saw the renewal is replaced: two tick intervals.
 	ticksPerTTL     = 10
 	maxTickInterval = time.Minute
+	// maxFirstTickDelay bounds the first of those intervals, from a renewal to the next tick.
+	maxFirstTickDelay = 5 * time.Second
+	// minTickInterval is the least that a tick adds to the lease clock.
+	minTickInterval = maxGracePeriod / ticksPerTTL
 	// maxClockLead is how far the lease clock may gain on serving time before the timers adopt it.
 	maxClockLead = 250 * time.Millisecond
 
@@ -61,6 +65,8 @@ type timerSet struct {
 	clock    state.LeaseClock
 	// tickedAt is the serving time at which this member learned of the last tick.
 	tickedAt time.Duration
+	// needsFirstTick is set if a lease that gains from ticks was renewed after the last one.
+	needsFirstTick bool
 	// clockLead is how much the lease clock has gained on serving time since the
 	// timers adopted it. It gains while this member catches up with the log.
 	clockLead time.Duration
@@ -75,6 +81,7 @@ func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state
 	if changes.Clock != s.clock {
 		gain := time.Duration(changes.Clock.Millis-s.clock.Millis)*time.Millisecond - (now - s.tickedAt)
 		s.clock, s.tickedAt, s.clockLead = changes.Clock, now, max(s.clockLead+gain, 0)
+		s.needsFirstTick = false
 	}
 	for _, change := range changes.Changes {
 		t := s.timers[change.ID]
@@ -98,6 +105,7 @@ func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state
 		}
 		t.LeaseChange, t.committedAfter = change, boundCommitTime(change.Lease)
 		t.end = min(now+t.getTTL(), s.computeEndByClock(t))
+		s.needsFirstTick = s.needsFirstTick || t.TTL > maxGraceSeconds && t.getClockStart() == state.ClockNotStarted
 		s.countsByTTL[min(t.TTL, maxTickedSeconds)]++
 		s.getQueue(t).insert(t)
 	}
@@ -133,12 +141,35 @@ func (s *timerSet) adoptLeaseClock(yield func()) {
 	}
 }
 
+// rewindOverdueTimers keeps the leases whose TTL had ended before an outage from gaining by servingClock.interrupt.
+func (s *timerSet) rewindOverdueTimers() {
+	if s.serving.rewound == 0 {
+		return
+	}
+	var overdue []*timer
+	for index := range s.queues {
+		for queue := &s.queues[index]; len(*queue) > 0 && (*queue)[0].timer.end <= s.serving.now; {
+			overdue = append(overdue, (*queue)[0].timer)
+			queue.remove((*queue)[0].timer)
+		}
+	}
+	for _, t := range overdue {
+		t.end -= s.serving.rewound
+		s.getQueue(t).insert(t)
+	}
+	s.serving.rewound = 0
+}
+
 // getTickInterval returns never if no lease gains from ticks. A new member
 // gives a full TTL to a lease that is no longer than the grace period.
 func (s *timerSet) getTickInterval() time.Duration {
 	for ttl := maxGraceSeconds + 1; ttl <= maxTickedSeconds; ttl++ {
 		if s.countsByTTL[ttl] > 0 {
-			return time.Duration(ttl) * time.Second / ticksPerTTL
+			interval := time.Duration(ttl) * time.Second / ticksPerTTL
+			if s.needsFirstTick {
+				return min(interval, maxFirstTickDelay)
+			}
+			return interval
 		}
 	}
 	return never
@@ -152,11 +183,16 @@ func (s *timerSet) findEarliest() (earliest *timer, remaining time.Duration) {
 			continue
 		}
 		t := queue[0].timer
-		if untilDeadline := s.serving.addGracePeriod(t.end, t.getTTL()) + expiryMargin - s.serving.now; untilDeadline < remaining {
+		if untilDeadline := s.getRemainingTime(t); untilDeadline < remaining {
 			earliest, remaining = t, untilDeadline
 		}
 	}
 	return earliest, remaining
+}
+
+// getRemainingTime returns the serving time until t may be expired.
+func (s *timerSet) getRemainingTime(t *timer) time.Duration {
+	return s.serving.addGracePeriod(t.end, t.getTTL()) + expiryMargin - s.serving.now
 }
 
 // takeExpired dequeues up to limit timers whose deadline passed at least delay ago. requeue follows.
