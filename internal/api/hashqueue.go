@@ -62,7 +62,7 @@ type hashClass struct {
 // hashShare holds the admitted calls of one client.
 type hashShare struct {
 	class       *hashClass
-	connections map[netip.AddrPort]*hashConnection
+	connections map[any]*hashConnection
 	turns       list.List // of each *hashConnection that has waiters
 	// turn is the share's element in the turns of class while it has waiters.
 	turn *list.Element
@@ -89,14 +89,14 @@ func newHashQueue(slotCount int, maxWeight int64) *hashQueue {
 	return &hashQueue{maxWeight: maxWeight, freeSlotCount: slotCount, shares: map[hashClient]*hashShare{}}
 }
 
-// admitCall counts a call from address until leave.
-func (q *hashQueue) admitCall(client hashClient, address netip.AddrPort, requestBytes int) (connection *hashConnection, leave func(), err error) {
+// admitCall counts a call until leave. address is any comparable value that identifies its connection.
+func (q *hashQueue) admitCall(client hashClient, address any, requestBytes int) (connection *hashConnection, leave func(), err error) {
 	weight := int64(1 + requestBytes/loginWeightBytes)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	share := q.shares[client]
 	if share == nil {
-		share = &hashShare{class: &q.anonymous, connections: map[netip.AddrPort]*hashConnection{}}
+		share = &hashShare{class: &q.anonymous, connections: map[any]*hashConnection{}}
 		if client.user != "" {
 			share.class = &q.users
 		}

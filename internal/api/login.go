@@ -44,7 +44,7 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 	if _, hasToken := s.readOwnClaims(ctx, s.state.Auth(), request.Name); !hasToken {
 		client = hashClient{host: address.Addr()}
 	}
-	connection, leave, err := s.hashes.admitCall(client, address, proto.Size(request))
+	connection, leave, err := s.hashes.admitCall(client, getCallerConnection(ctx), proto.Size(request))
 	if err != nil {
 		return nil, err
 	}

@@ -137,6 +137,7 @@ type datedClient struct {
 }
 
 func (c *datedClient) Do(request *http.Request) (*http.Response, error) {
+	sentAt := time.Since(c.start)
 	response, err := c.client.Do(request)
 	if err != nil {
 		return nil, err
@@ -144,7 +145,7 @@ func (c *datedClient) Do(request *http.Request) (*http.Response, error) {
 	status := response.StatusCode
 	isAnswer := status < http.StatusMultipleChoices || status == http.StatusNotFound || status == http.StatusPreconditionFailed
 	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && isAnswer {
-		c.clock.Observe(date, time.Now(), time.Since(c.start))
+		c.clock.ObserveResponse(date, time.Now(), sentAt, time.Since(c.start))
 	}
 	return response, nil
 }

@@ -54,9 +54,17 @@ func (c *connection) getOverheadAccount(call *Call) *budget.Account {
 	return &c.client.Requests
 }
 
+// getRequestRefusal treats a login as a part of the stream that its client is about to open.
+func (c *connection) getRequestRefusal(call *Call) error {
+	if call.method.priority == budget.PriorityLogin {
+		return c.server.config.StreamRefusal
+	}
+	return c.server.config.RequestRefusal
+}
+
 // chargeOverhead returns an error if the connection has no memory for a new call.
 func (c *connection) chargeOverhead(call *Call, metadataBytes int) error {
-	byteCount, refusal := int64(asyncCallBytes), c.server.config.RequestRefusal
+	byteCount, refusal := int64(asyncCallBytes), c.getRequestRefusal(call)
 	if call.method.stream != nil {
 		byteCount, refusal = streamCallBytes, c.server.config.StreamRefusal
 	} else if call.method.unary != nil {

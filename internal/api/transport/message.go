@@ -41,7 +41,7 @@ func (c *Call) decodeMessage(encoded []byte, message any) (err error) {
 			return err
 		}
 		if !c.chargeDecompressed(len(payload)) {
-			return config.RequestRefusal
+			return c.conn.getRequestRefusal(c)
 		}
 	} else if flag != 0 {
 		return status.Errorf(codes.Internal, "grpc: compression flag %d does not match grpc-encoding", flag)

@@ -336,7 +336,7 @@ func (c *connection) receiveUnary(call *Call, data []byte) (ready *Call) {
 	// An AsyncHandler returns before the framer's buffer is reused.
 	if len(call.input) > 0 || !call.isInputEnded || call.method.async == nil {
 		if !c.bufferInput(call, data) {
-			c.endStream(call, call.encodeTrailers(c.server.config.RequestRefusal))
+			c.endStream(call, call.encodeTrailers(c.getRequestRefusal(call)))
 			return nil
 		}
 		data = call.input
@@ -346,7 +346,7 @@ func (c *connection) receiveUnary(call *Call, data []byte) (ready *Call) {
 		err = status.Error(codes.Internal, "grpc: a unary call needs exactly one request message")
 	}
 	if err == nil && call.isInputEnded && !c.chargeRequest(call, length) {
-		err = c.server.config.RequestRefusal
+		err = c.getRequestRefusal(call)
 	}
 	switch {
 	case err != nil:

@@ -276,6 +276,10 @@ func (e *Expirer) proposeRemainder(ctx context.Context, expiry *command.LeaseExp
 	e.mutex.Unlock()
 	parts := slices.Collect(slices.Chunk(ids, len(ids)/maxRemainderCommands+1))
 	return scheduler.ForEach(ctx, e.config.Scheduler, len(parts), maxRemainderCommands, func(ctx context.Context, index int) error {
+		// An entry has an allowance too, so the commands are spread over several.
+		if err := e.config.Scheduler.Sleep(ctx, time.Duration(index)*expirySpacing/2); err != nil {
+			return err
+		}
 		if !e.propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{Position: expiry.Position, LogTime: expiry.LogTime, IDs: parts[index]}}) {
 			return errNotApplied
 		}

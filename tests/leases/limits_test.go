@@ -1,0 +1,55 @@
+package leases_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+)
+
+func TestRenewedLeaseSurvivesRefusedWritesDuringAnUpgrade(t *testing.T) {
+	const ttl = 5 * time.Second
+	ctx := startTest(t)
+	expected := knownbug.ExpectFailure(t, "3.7", knownbug.Intermittent)
+	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true, ProxyPeerLinks: true})
+	upgraded := cluster.Members[1]
+	upgraded.Upgrade()
+	cluster.CutFromPeers(upgraded)
+	client := upgraded.NewClient()
+	id := testassert.RequireOK(grantWithKey(ctx, client, ttl))(t)
+	renewFor := func(duration time.Duration) {
+		renewalCtx, cancel := context.WithTimeout(ctx, duration)
+		defer cancel()
+		for ; renewalCtx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			_, _ = client.KeepAliveOnce(renewalCtx, id)
+		}
+	}
+	refuseWrites(t, cluster, map[string]devstore.Failure{devstore.AllClients: devstore.FailureError})
+	renewFor(2 * ttl)
+	// The other member recovers first, well within the grace period.
+	refuseWrites(t, cluster, map[string]devstore.Failure{upgraded.Name: devstore.FailureError})
+	renewFor(2 * time.Second)
+	refuseWrites(t, cluster, nil)
+	renewFor(ttl)
+	assert.Equal(expected, 1, countKeys(ctx, t, client))
+}
+
+func TestKeepAliveSurvivesAnOutageJustShorterThanTheTTL(t *testing.T) {
+	const ttl = 9 * time.Second
+	ctx := startTest(t)
+	expected := knownbug.ExpectFailure(t, "3.12", knownbug.Intermittent)
+	cluster := startCluster(t, testcluster.Options{MemberCount: 1})
+	held := holdLeases(ctx, t, newClients(cluster, 1), 1, ttl)
+	<-held[0]
+	time.Sleep(ttl/3 - 500*time.Millisecond)
+	cluster.CutFromStore(devstore.FailureError)
+	time.Sleep(ttl - 500*time.Millisecond)
+	cluster.HealStore()
+	assert.Zero(expected, held.countClosed())
+}
