@@ -1,0 +1,31 @@
+# Leases that were renewed through lagging members expired
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of clusters under stress. The project had recorded the case of frozen disks.
+
+## How it showed
+
+Two of three members lagged behind a bulk load, or had frozen disks. They stayed in service, and 16 of 30 renewed leases of 10 s expired.
+
+## Cause
+
+A member answers a renewal only once it has applied it. Clients gave up after one TTL without a response, while the member that kept up counted the time.
+
+## Fix
+
+A lagging member hedges an overdue renewal: a peer with at most half its lag proposes a copy, and returns the result (`internal/api/lease_hedge.go`). A peer ignores a request that is over 4 s old.
+
+Two other designs were rejected without a trial. Ending the streams fails clients with one endpoint, and sends the others to a random member that may lag too. Suspending the timers lets any bulk load delay all expiries, and `clientv3` gives up anyway.
+
+Without peer links, or with peers of release 0.2, the fault remains.
+
+## Cost
+
+Each renewal is inserted into a map and removed from it. A hedged one is two commands. The speed was not measured.
+
+## Test
+
+`TestLaggingMemberRenewsThroughAPeer` in `internal/api`, and `TestLaggingMajorityGoesOnServing` in `tests/overload`.

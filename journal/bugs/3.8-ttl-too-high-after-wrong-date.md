@@ -1,0 +1,29 @@
+# LeaseTimeToLive reported too much after a wrong store date
+
+Status: partly fixed
+
+## Found by
+
+An independent tester (a model) of client histories. The project had recorded a step back of the date.
+
+## How it showed
+
+A restarted member reported 38 s where 20 s were left.
+
+## Cause
+
+A member that did not see a renewal takes its age from the stored date and the store's time. The stored date was the maximum of all entries, so it stayed ahead after a wrong one. The store's time can also go back.
+
+## Fix
+
+From feature version 4 a renewal stores its own entry's timestamp. At every version, an age below that on the lease clock is discarded for the looser bound of that clock.
+
+A step back that is smaller than the lease clock's lag, which is up to one tick interval and 5 s, still goes unnoticed. So does any step for a TTL of up to 10 s, if it is smaller than the lease's age. Always using the looser bound would close that, but break the documented precision of 4 s.
+
+## Cost
+
+Not measured.
+
+## Test
+
+`TestRemainingTTLIsALowerBoundAfterAWrongDate` in `internal/replica/lease`. `TestRemainingTTLIsALowerBoundAfterASmallStepOfTheDate` is an expected failure.

@@ -1,0 +1,35 @@
+# Abandoned leases expired late or never
+
+Status: partly fixed
+
+## Found by
+
+Independent testers (models) of coordination, the state machine and the clients.
+
+## How it showed
+
+Abandoned leases outlasted their bound after a rolling restart, during repeated restarts, with 1,000 keys each, beside costly transactions, and after a late hedge of their grant.
+
+## Cause
+
+- A new member lost the time from a renewal to the next tick, and since the last tick.
+- Each start gave every lease 10 s, however long it was overdue.
+- Leases that exceeded an expiry's allowance waited for the next round trip.
+- Apply renewed a lease at each repeat of its grant.
+
+## Fix
+
+- A tick follows a renewal within 5 s, and a stopping member logs a last one.
+- The grace period of a start counts from the lease's end at the latest, like all others.
+- The remaining leases go into up to 64 commands, which are spread over entries.
+- From feature version 4, apply answers a repeated grant with a TTL of 0. The member then renews the lease only if the call is still open.
+
+A lease of up to 10 s has no ticks, so it still lasts while no member runs for its whole TTL. Expiry is also limited by the work allowed for each log entry, so enough attached keys still delay it.
+
+## Cost
+
+At most one more command every 5 s while leases above 50 s are renewed. A stop takes up to 0.5 s longer. A repeated grant takes a second round trip.
+
+## Test
+
+`TestRollingRestartDelaysExpiryByLessThanAGracePeriod`, `TestRepeatedRestartsDoNotPreventExpiry` and `TestLeasesWithManyKeysExpireTogether` in `internal/replica/lease`, and `TestRepeatedGrantRenewsItsLeaseOnlyForAWaitingClient` in `internal/api`. `TestRepeatedRestartsDoNotPreventExpiryOfShortLeases` is an expected failure.
