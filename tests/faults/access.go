@@ -24,6 +24,8 @@ const (
 	userPassword       = "first"
 	maxAccessTime      = 300 * time.Millisecond
 	administratorCount = 2
+	// tokenTTL is the default of --auth-token-ttl, which the members must not lower.
+	tokenTTL = 5 * time.Minute
 	// revokedValue is written only after a revocation, so the user's watch must not deliver it.
 	revokedValue = "revoked"
 )
@@ -35,7 +37,12 @@ type account struct {
 	name, key       string
 	losesCredential bool
 	// token is the newest one from userPassword.
-	token atomic.Pointer[string]
+	token atomic.Pointer[issuedToken]
+}
+
+type issuedToken struct {
+	text  string
+	login historycheck.Interval
 }
 
 type adminStep func(context.Context, pb.AuthClient) error
@@ -163,9 +170,10 @@ func (w *accessWorkload) grantAccess(losesCredential bool) (*account, error) {
 		newAdminStep(pb.AuthClient.RoleGrantPermission, &pb.AuthRoleGrantPermissionRequest{Name: a.name, Perm: &authpb.Permission{PermType: authpb.Permission_READWRITE, Key: []byte(a.key)}}),
 		newAdminStep(pb.AuthClient.UserAdd, &pb.AuthUserAddRequest{Name: a.name, HashedPassword: hashPassword(userPassword)}),
 		func(ctx context.Context, client pb.AuthClient) error {
+			start := w.getTime()
 			response, err := client.Authenticate(ctx, &pb.AuthenticateRequest{Name: a.name, Password: userPassword})
 			if err == nil {
-				a.token.Store(&response.Token)
+				a.token.Store(&issuedToken{response.Token, historycheck.Interval{Start: start, End: w.getTime()}})
 			}
 			return err
 		},
@@ -210,7 +218,7 @@ func (w *accessWorkload) grantThenRevoke(ctx context.Context) {
 
 // watchAcrossRevocation records an allowed attempt if the user's watch delivers revokedValue.
 func (w *accessWorkload) watchAcrossRevocation(ctx context.Context, member *session, a *account, revokedWriteTime <-chan time.Duration) {
-	ctx, cancel := context.WithTimeout(withToken(ctx, *a.token.Load()), requestTimeout)
+	ctx, cancel := context.WithTimeout(withToken(ctx, a.token.Load().text), requestTimeout)
 	defer cancel()
 	stream, err := pb.NewWatchClient(member.ActiveConnection()).Watch(ctx)
 	if err == nil {
@@ -267,12 +275,13 @@ func (w *accessWorkload) attemptAll(ctx context.Context) error {
 // attemptAccess returns an error if the member neither allowed nor denied the action.
 func (w *accessWorkload) attemptAccess(ctx context.Context, member *session, a *account, action string) error {
 	attempt := historycheck.Attempt{Endpoint: member.name, Action: action, Interval: historycheck.Interval{Start: w.getTime()}}
-	err := w.sendAction(ctx, member, a, action)
+	err := w.sendAction(ctx, member, a, &attempt)
 	if attempt.IsAllowed = err == nil; err != nil {
 		attempt.Error = err.Error()
 		hasError := func(expected error) bool { return strings.Contains(attempt.Error, expected.Error()) }
-		attempt.HasExpiredToken = hasError(rpctypes.ErrInvalidAuthToken)
-		if !attempt.HasExpiredToken && !hasError(rpctypes.ErrPermissionDenied) && !hasError(rpctypes.ErrAuthFailed) {
+		attempt.HasInvalidToken = hasError(rpctypes.ErrInvalidAuthToken)
+		attempt.HasExpiredToken = attempt.HasInvalidToken && w.getTime()-attempt.Login.Start >= tokenTTL
+		if !attempt.HasInvalidToken && !hasError(rpctypes.ErrPermissionDenied) && !hasError(rpctypes.ErrAuthFailed) {
 			return err
 		}
 	}
@@ -280,22 +289,23 @@ func (w *accessWorkload) attemptAccess(ctx context.Context, member *session, a *
 	return nil
 }
 
-func (w *accessWorkload) sendAction(ctx context.Context, member *session, a *account, action string) error {
-	token := *a.token.Load()
-	if action == "log in" {
-		var err error
-		if token, err = member.requestToken(ctx, a.name, userPassword); err != nil {
+func (w *accessWorkload) sendAction(ctx context.Context, member *session, a *account, attempt *historycheck.Attempt) error {
+	token := a.token.Load()
+	if attempt.Action == "log in" {
+		text, err := member.requestToken(ctx, a.name, userPassword)
+		if err != nil {
 			return err
 		}
-		if a.token.Store(&token); a.losesCredential {
+		token = &issuedToken{text, historycheck.Interval{Start: attempt.Start, End: w.getTime()}}
+		if a.token.Store(token); a.losesCredential {
 			return nil
 		}
 	}
-	if action != "put" {
-		_, err := member.Get(withToken(ctx, token), a.key)
+	if attempt.Login = token.login; attempt.Action != "put" {
+		_, err := member.Get(withToken(ctx, token.text), a.key)
 		return err
 	}
-	response, err := member.Put(withToken(ctx, token), a.key, "")
+	response, err := member.Put(withToken(ctx, token.text), a.key, "")
 	if err == nil {
 		member.writeCount.Add(1)
 		w.observeRevision(response.Header.Revision)

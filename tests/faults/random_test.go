@@ -47,7 +47,10 @@ var exhaustPrefixQuota = fault{"exhaust a prefix quota, and wipe a member", func
 var rotateKeys = fault{"rotate the keys while members are paused and down", func(f *fixture, target *member, others []*member) {
 	target.Kill()
 	f.runWhilePaused(others[:1], func() {
+		rotation := historycheck.Interval{Start: f.recorder.getTime()}
 		f.runAdminCommand(others[1:], "rotate-keys")
+		rotation.End = f.recorder.getTime()
+		f.recorder.updateHistory(func(h *historycheck.History) { h.Rotations = append(h.Rotations, rotation) })
 		f.waitForWrites(others[1:]...)
 	})
 	f.startMembers(target)

@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -68,7 +67,7 @@ func (r *Recorder) runWatch(ctx context.Context, session *session, keyRange hist
 	for response := range session.Watch(ctx, keyRange.Key, append(buildRangeOptions(keyRange, startRevision), clientv3.WithPrevKV())...) {
 		if err := response.Err(); err != nil {
 			if ctx.Err() == nil && response.CompactRevision == 0 {
-				slog.WarnContext(ctx, "a watch ended", "watch", watch.Name, "error", err)
+				watch.Error = err.Error()
 			}
 			continue
 		}

@@ -1,6 +1,9 @@
 package historycheck
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Right is the access of one user to one key, from its grant to its revocation.
 type Right struct {
@@ -21,12 +24,29 @@ type Attempt struct {
 	Interval
 	IsAllowed bool
 	Error     string `json:",omitempty"`
-	// HasExpiredToken means that the denial may be due to the age of the token.
+	// Login is the call that returned the attempt's token. It is zero if there is no token.
+	Login Interval `json:",omitzero"`
+	// HasInvalidToken means that the member refused the token, and HasExpiredToken that its age may be the reason.
+	HasInvalidToken bool `json:",omitempty"`
 	HasExpiredToken bool `json:",omitempty"`
 }
 
+// mayHaveLostToken reports whether an expiry or one of rotations explains a denial.
+func (a Attempt) mayHaveLostToken(rotations []Interval) bool {
+	return a.HasExpiredToken || a.HasInvalidToken && slices.ContainsFunc(rotations, func(rotation Interval) bool {
+		return rotation.End > a.Login.Start && rotation.Start < a.End
+	})
+}
+
+// usesReplacedKey reports whether one of rotations lies wholly between the login and the attempt.
+func (a Attempt) usesReplacedKey(rotations []Interval) bool {
+	return a.Login.End != 0 && slices.ContainsFunc(rotations, func(rotation Interval) bool {
+		return a.Login.End < rotation.Start && rotation.End < a.Start
+	})
+}
+
 // getRevocationTime returns when a client first knew of the revocation.
-func (r Right) getRevocationTime() time.Duration {
+func (r Right) getRevocationTime(rotations []Interval) time.Duration {
 	if r.Method == "" {
 		return never
 	}
@@ -35,7 +55,7 @@ func (r Right) getRevocationTime() time.Duration {
 		known = r.Revocation.End
 	}
 	for _, attempt := range r.Attempts {
-		if !attempt.IsAllowed && !attempt.HasExpiredToken && attempt.Start > r.GrantTime {
+		if !attempt.IsAllowed && !attempt.mayHaveLostToken(rotations) && attempt.Start > r.GrantTime {
 			known = min(known, attempt.End)
 		}
 	}
@@ -44,10 +64,13 @@ func (r Right) getRevocationTime() time.Duration {
 
 func checkRevocations(r *resolution, report reportFunc) {
 	for _, right := range r.Rights {
-		revocationTime := right.getRevocationTime()
+		revocationTime := right.getRevocationTime(r.Rotations)
 		for _, attempt := range right.Attempts {
 			if attempt.IsAllowed && attempt.Start > revocationTime {
 				report("%q for %s was visible at %v, before %+v", right.Method, right.User, revocationTime, attempt)
+			}
+			if attempt.IsAllowed && attempt.usesReplacedKey(r.Rotations) {
+				report("the token key was replaced before %+v of %s", attempt, right.User)
 			}
 		}
 	}
@@ -57,7 +80,7 @@ func checkGrants(r *resolution, report reportFunc) {
 	for _, right := range r.Rights {
 		for _, attempt := range right.Attempts {
 			isGranted := attempt.Start > right.GrantTime && (right.Method == "" || attempt.End < right.Revocation.Start)
-			if isGranted && !attempt.IsAllowed && !attempt.HasExpiredToken {
+			if isGranted && !attempt.IsAllowed && !attempt.mayHaveLostToken(r.Rotations) {
 				report("%s had access from %v, before %+v", right.User, right.GrantTime, attempt)
 			}
 		}

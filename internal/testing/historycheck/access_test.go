@@ -18,9 +18,15 @@ func newValidRights() []Right {
 var revocationDefects = map[string]func(*History){
 	"access after the acknowledgement": func(h *History) { h.Rights[0].Attempts[2].IsAllowed, h.Rights[0].Attempts[3].IsAllowed = true, true },
 	"access after a denial":            func(h *History) { h.Rights[0].Attempts[1].Start = 50 },
+	"access with a replaced key": func(h *History) {
+		h.Rights[1].Attempts[1].Login, h.Rotations = Interval{11, 12}, []Interval{{70, 75}}
+	},
 }
 
 var grantDefects = map[string]func(*History){
 	"a denial before the revocation": func(h *History) { h.Rights[0].Attempts[0].IsAllowed = false },
 	"a denial without a revocation":  func(h *History) { h.Rights[1].Attempts[1].IsAllowed = false },
+	"an invalid token without an expiry or a later rotation": func(h *History) {
+		h.Rights[1].Attempts[1], h.Rotations = Attempt{Interval: Interval{80, 85}, Login: Interval{76, 78}, HasInvalidToken: true}, []Interval{{70, 75}}
+	},
 }

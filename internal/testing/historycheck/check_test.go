@@ -165,6 +165,7 @@ var defects = map[string]map[string]func(*History){
 		"a retry gets another response": setResponse(repeatedPut, 3),
 	},
 	"watches": {
+		"an error ends the watch":         func(h *History) { h.Watches[1].Error = "invalid auth token" },
 		"gap":                             func(h *History) { h.Watches[1].Responses = slices.Delete(h.Watches[1].Responses, 0, 1) },
 		"duplicate":                       func(h *History) { appendEvent(h, Event{c8, c7}) },
 		"reordering":                      func(h *History) { slices.Reverse(h.Watches[1].Responses[0].Events) },

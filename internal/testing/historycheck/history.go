@@ -32,6 +32,8 @@ type History struct {
 	Locks  LockHistory
 	Ranges RangeHistory
 	Rights []Right
+	// Rotations holds the replacements of the token key, each from its first call to its acknowledgement.
+	Rotations []Interval
 }
 
 // Workload is a set of requests with its own checks.
@@ -151,6 +153,8 @@ type Watch struct {
 	KeyRange
 	StartRevision int64
 	Responses     []WatchResponse
+	// Error is set if anything but a compaction or its own client ended the watch.
+	Error string `json:",omitempty"`
 }
 
 // WatchResponse without Events is a progress notification for Revision.

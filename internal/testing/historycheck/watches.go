@@ -14,6 +14,9 @@ func checkWatches(r *resolution, report reportFunc) {
 }
 
 func checkWatch(r *resolution, log *eventLog, watch Watch, report reportFunc) {
+	if watch.Error != "" {
+		report("watch %s ended with: %s", watch.Name, watch.Error)
+	}
 	deliveredRevision := watch.StartRevision - 1
 	for _, response := range watch.Responses {
 		lastRevision := max(deliveredRevision, response.Revision)
