@@ -1,0 +1,30 @@
+# 5.1 A token still wrote after its key was replaced
+
+Status: fixed; for keep-alive streams, from feature version 4
+
+## Found by
+
+An independent tester (a model) of access control.
+
+## How it showed
+
+After `rotate-keys`, or after authentication was disabled and enabled, an old token made puts and granted the root role through a member that had been paused briefly.
+
+## Cause
+
+Only the proposer checked the signature, against its own state. Apply saw a user and a password revision, and neither changes with the key. Changes to the settings had no identity at all.
+
+## Fix
+
+The identity carries a digest of the key that verified it (`auth.Conditions`), and every permission check compares it: at apply, on reads and on open streams. Apply also authorizes settings.
+Below feature version 4 a command cannot hold the digest, so such a write passes a read barrier first. Keep-alive streams do not, because they authorize their requests one at a time.
+
+Raising every user's password revision at a rotation was rejected: it would void the password tags, and all clients would need a hash at once.
+
+## Cost
+
+From feature version 4, a command with a token has up to 6 more bytes. Below it, a write with a token needs one more round trip to the store. Neither was timed.
+
+## Test
+
+`TestLaggingMemberRefusesRevokedCredentials` (changes × credentials × calls, at versions 3 and 4) and `TestApplyAuthorizesSettings` in `internal/api`. `TestCommandsOfFeatureVersion3KeepTheirFormat` guards the older format.

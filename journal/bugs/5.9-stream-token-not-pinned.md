@@ -1,0 +1,27 @@
+# 5.9 A stream that opened on a lagging member lost its token
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of client histories.
+
+## How it showed
+
+On a stream that opened before its member knew the user, a watch that was created after `--auth-token-ttl` got `invalid auth token`.
+
+## Cause
+
+The stream's identity was pinned once, from the local state at its start.
+
+## Fix
+
+The first check that passes pins it.
+
+## Cost
+
+None.
+
+## Test
+
+`TestStreamOnLaggingMemberOutlastsItsToken` in `internal/api`.

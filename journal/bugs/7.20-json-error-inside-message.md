@@ -1,0 +1,27 @@
+# 7.20 A stream put its error inside a large JSON message
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of client histories.
+
+## How it showed
+
+A member stopped while it sent a revision of 30 MiB. The client read a complete line that was invalid JSON.
+
+## Cause
+
+The error line was appended although the previous message was incomplete.
+
+## Fix
+
+The response breaks off instead, without a line break. Completing the message was rejected, because a client would take it for the whole revision.
+
+## Cost
+
+The client sees a broken connection instead of the error's text.
+
+## Test
+
+`TestErrorInsideMessageAbortsTheResponse` in `internal/api/gateway`.
