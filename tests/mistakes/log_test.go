@@ -119,9 +119,10 @@ func TestEmptyMemberRefusesLogWithMissingEntries(t *testing.T) {
 func TestEmptyMemberBesideRunningOnesNeverTakesGapForTail(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]testcluster.Options{
-		"with peer links":                    {},
-		"without peer links":                 {ProxyPeerLinks: true},
-		"with peers of the previous release": {UsePreviousRelease: true},
+		"with peer links":                         {},
+		"without peer links":                      {ProxyPeerLinks: true},
+		"with peers of the previous release":      {UsePreviousRelease: true},
+		"with late peers of the previous release": {UsePreviousRelease: true, ProxyPeerLinks: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -138,14 +139,12 @@ func TestEmptyMemberBesideRunningOnesNeverTakesGapForTail(t *testing.T) {
 			empty.Executable = testtool.BuildTailrace(t)
 			empty.Start()
 			stop := sendRequests(t, empty)
-			if options.UsePreviousRelease {
-				// Those peers supply the entry only if they connect in time, and write no checkpoint for a gap.
-				testassert.WaitUntil(t, "the member serves or waits for a checkpoint", func() bool {
-					return empty.IsReady() || strings.Contains(empty.ReadLog(), "not serving until a running member has written a checkpoint")
+			if options.UsePreviousRelease && options.ProxyPeerLinks {
+				// Those peers write no checkpoint for a gap, so the member must ask them for the entry again.
+				testassert.WaitUntil(t, "the member waits for a checkpoint", func() bool {
+					return strings.Contains(empty.ReadLog(), "not serving until a running member has written a checkpoint")
 				})
-				if !empty.IsReady() {
-					c.Members[1].Upgrade()
-				}
+				c.HealPeerLinks()
 			}
 			empty.WaitReady()
 			stop()

@@ -24,6 +24,8 @@ const (
 	// its record every reportPollInterval, in case it reports damage.
 	startPeriod        = time.Minute
 	reportPollInterval = 2 * time.Second
+	// relayRetryDelay is how long a member waits for a checkpoint of release 0.1, which writes none for a gap.
+	relayRetryDelay = 5 * time.Second
 )
 
 // getBasePosition returns the position above which a restore may need the log.
@@ -140,11 +142,12 @@ func (m *Manager) findUnrestorablePosition(ctx context.Context) (uint64, error) 
 	return m.findMissingPosition(ctx, newest.Position, m.applied.getLastPosition())
 }
 
-// waitForRepair returns nil once the entry that stop names is readable, or the
-// state is above it. It returns stop if no running member can write a checkpoint.
+// waitForRepair returns nil once the entry that stop names is readable, the state is
+// above it, or peers should be asked for it again. It returns stop if no running member can write a checkpoint.
 func (m *Manager) waitForRepair(ctx context.Context, stop *StopError) error {
 	position, _ := log.ParseKey(stop.Cause.Key)
 	m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = position })
+	relayRetryTime := m.config.Scheduler.Now() + relayRetryDelay
 	for nextLogTime := m.config.Scheduler.Now(); m.machine == nil || m.machine.Position() < position; {
 		if condition, err := m.examineEntry(ctx, position); err != nil {
 			return err
@@ -169,6 +172,9 @@ func (m *Manager) waitForRepair(ctx context.Context, stop *StopError) error {
 		case !slices.ContainsFunc(records, m.canRepair):
 			// The next start finds the gap again, unless a wrong member record was its only evidence.
 			return errors.Join(stop, m.directory.clearStop())
+		case m.machine != nil && m.config.Scheduler.Now() >= relayRetryTime && !slices.ContainsFunc(records, m.repairsOnReport):
+			// The log asks those peers for the entry again, since they may have connected too late, and otherwise reports the gap again.
+			return m.directory.clearStop()
 		case m.config.Scheduler.Now() >= nextLogTime:
 			nextLogTime = m.config.Scheduler.Now() + progressLogPeriod
 			m.config.Logger.Error("not serving until a running member has written a checkpoint above a missing or damaged log object (see `tailrace verify`)", "error", stop.Cause)
@@ -182,4 +188,9 @@ func (m *Manager) waitForRepair(ctx context.Context, stop *StopError) error {
 
 func (m *Manager) canRepair(record registry.Record) bool {
 	return record.ID != m.config.MemberID && record.DamagedPosition == 0 && record.IsLive(m.config.Store.EstimateTime())
+}
+
+// repairsOnReport is false for a member of release 0.1, whose record has no cluster ID.
+func (m *Manager) repairsOnReport(record registry.Record) bool {
+	return m.canRepair(record) && record.ClusterID != 0
 }
