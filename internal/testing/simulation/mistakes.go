@@ -114,7 +114,7 @@ func (w *simulatedCluster) removeEntries(firstPosition, lastPosition uint64) {
 func (w *simulatedCluster) deleteEntries(ctx context.Context, isRange bool) {
 	target := chooseOne(w.Random, w.members...)
 	w.runClients(ctx, time.Second)
-	inject := chooseOne(w.Random, injectPause, injectRestart((*member).wipe), injectRestart(stopCleanly), injectRestart(rollBackOrWipeDisk))
+	inject := chooseOne(w.Random, injectPause, injectPauseDuringSurvey, injectRestart((*member).wipe), injectRestart(stopCleanly), injectRestart(rollBackOrWipeDisk))
 	inject(w, target, func() {
 		w.runClients(ctx, lagDuration+w.DrawDuration(0, lagDuration))
 		// A paused member may be about to send a PUT of a position that it knows to be in use.
@@ -134,6 +134,13 @@ func (w *simulatedCluster) deleteEntries(ctx context.Context, isRange bool) {
 		w.removeEntries(firstPosition, lastPosition)
 	})
 	w.runClients(ctx, 3*lagDuration)
+}
+
+// injectPauseDuringSurvey aims at the survey that follows an earlier pause.
+func injectPauseDuringSurvey(w *simulatedCluster, target *member, wait func()) {
+	injectPause(w, target, func() { _ = w.Sleep(context.Background(), lagDuration) }) // The context never ends.
+	_ = w.Sleep(context.Background(), w.DrawDuration(0, 2*w.scenario.MedianLatency))
+	injectPause(w, target, wait)
 }
 
 func rollBackOrWipeDisk(m *member) {
@@ -160,6 +167,10 @@ func (w *simulatedCluster) deleteNewestEntries(ctx context.Context) {
 	if provenPosition := w.oracle.provenPosition; provenPosition > 0 && w.DrawChance(0.5) {
 		w.removeEntries(provenPosition, provenPosition)
 	} else {
+		if w.DrawChance(0.5) {
+			// The record of a member that was killed earlier still looks like that of a serving one.
+			w.storeRecordOf(2, registry.Record{WrittenAt: w.bucket.Now().Add(-lagDuration), Progress: registry.Progress{IsReady: true}})
+		}
 		w.storeRecord(lastPosition)
 		w.removeEntries(lastPosition-w.Random.Uint64N(min(lastPosition, 3)), lastPosition)
 	}
@@ -199,12 +210,11 @@ func (w *simulatedCluster) countRunningMembers() int {
 }
 
 func (w *simulatedCluster) storeRecord(position uint64) {
-	const memberID = 1
-	record := registry.Record{
-		FormatVersion: 1, Member: registry.Member{ID: memberID, Name: "other"}, IsStopped: true, WrittenAt: w.bucket.Now(),
-		Progress: registry.Progress{AppliedPosition: position, DurablePosition: position},
-	}
-	record.ClusterID = w.identity.ClusterID
+	w.storeRecordOf(1, registry.Record{IsStopped: true, WrittenAt: w.bucket.Now(), Progress: registry.Progress{AppliedPosition: position, DurablePosition: position}})
+}
+
+func (w *simulatedCluster) storeRecordOf(memberID uint64, record registry.Record) {
+	record.FormatVersion, record.ClusterID, record.Member = 1, w.identity.ClusterID, registry.Member{ID: memberID, Name: "other"}
 	body, err := json.Marshal(record)
 	if err != nil {
 		w.Fail(err)
