@@ -62,8 +62,14 @@ func (p *protocol) matchFingerprint(s *slot) {
 		fingerprint.WriteCount(len(c.batchIDs))
 		writeBatchID(&fingerprint, c.batchIDs[0])
 		if bytes.HasPrefix(s.objectPrefix, fingerprint) {
-			p.handleAnnouncement(announcement(c))
-			p.broadcast(announcement(c))
+			identitySince := p.now
+			if batches, isComplete := p.pool.lookUp(c.batchIDs); isComplete {
+				identitySince = p.findLastWriteTime(batches)
+			}
+			p.acceptResponse(s, identitySince, func(*slot) {
+				p.handleAnnouncement(announcement(c))
+				p.broadcast(announcement(c))
+			})
 			return
 		}
 	}

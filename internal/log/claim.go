@@ -20,7 +20,7 @@ func (p *protocol) resolvePositions() {
 	fetchLimit := p.computeFetchLimit()
 	for position := p.committed + 1; position <= min(p.frontier, max(fetchLimit, p.committed+claimWindow)); position++ {
 		s := p.getSlot(position)
-		if s.entry != nil || !p.pins.isPinned(position) {
+		if s.entry != nil || !p.pins.isPinned(position) || !p.hasRoomFor(position) {
 			continue
 		}
 		p.requestMissingBatches(s)

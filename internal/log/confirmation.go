@@ -24,11 +24,11 @@ func (p *protocol) mayFollowTruncation(s *slot) bool {
 	return s.isOpen && (!p.tail.isVerified || p.tail.expiredAt > s.openedAt)
 }
 
-// findLastWriteTime returns a time by which the writes of this group in entry had begun, or distantPast if it has none.
+// findLastWriteTime returns a time by which the writes of this group in batches had begun, or distantPast if there are none.
 // A deleted prefix accepts every claim, so they may be acknowledged only after a later check of the identity.
-func (p *protocol) findLastWriteTime(entry Entry) time.Duration {
+func (p *protocol) findLastWriteTime(batches []Batch) time.Duration {
 	lastTime := distantPast
-	for _, batch := range entry.Batches {
+	for _, batch := range batches {
 		if pooled := p.pool.byID[batch.ID]; pooled != nil && !pooled.isDecided && len(batch.Payload) > 0 {
 			lastTime = max(lastTime, pooled.createdAt, pooled.cutAt)
 		}

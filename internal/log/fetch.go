@@ -62,9 +62,19 @@ type tailReader struct {
 	replay         replayWindow
 }
 
+func (p *protocol) getBufferBytes() int {
+	return min(fetchBudgetBytes, cmp.Or(p.tuning.BufferBytes, fetchBudgetBytes))
+}
+
+// hasRoomFor reports whether this member keeps batches for position. One that has fallen
+// behind its group, as with a stalled disk, fetches the other entries once it reaches them.
+func (p *protocol) hasRoomFor(position uint64) bool {
+	return position <= p.committed+claimWindow || position <= p.committed+peerWindow && p.decidedBytes+p.pool.undecidedBytes < p.getBufferBytes()
+}
+
 // computeFetchLimit returns the highest position that may be fetched now.
 func (p *protocol) computeFetchLimit() uint64 {
-	budgetBytes := min(fetchBudgetBytes, cmp.Or(p.tuning.BufferBytes, fetchBudgetBytes))
+	budgetBytes := p.getBufferBytes()
 	// An entry's size is unknown until it has arrived, so with little memory the mean is not trusted.
 	window := min(cmp.Or(p.tuning.BufferBytes/assumedEntryBytes, fetchWindow), fetchWindow)
 	return p.committed + uint64(max(min(budgetBytes/(p.tailReader.meanEntryBytes+1), window), 8))
@@ -201,9 +211,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		}
 	case result.err != nil:
 	case result.isPrefixOnly:
-		if s.isUnidentified() {
-			p.acceptResponse(s, p.now, func(s *slot) { p.handleObjectPrefix(s, result.body) })
-		}
+		p.handleObjectPrefix(s, result.body)
 	case len(result.body) == 0:
 		p.failure = &TombstoneError{Position: s.position}
 	case result.decodeError != nil:
@@ -212,7 +220,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 			p.failure = describeUndecodableObject(s.position, result.decodeError)
 		}
 	default:
-		p.acceptResponse(s, p.findLastWriteTime(result.entry), func(s *slot) { p.acceptFetchedEntry(s, result) })
+		p.acceptResponse(s, p.findLastWriteTime(result.entry.Batches), func(s *slot) { p.acceptFetchedEntry(s, result) })
 	}
 }
 

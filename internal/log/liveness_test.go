@@ -82,3 +82,36 @@ func TestWritesOf24UnlinkedMembersDoNotTimeOut(t *testing.T) {
 func TestWritesOf35UnlinkedMembersDoNotTimeOut(t *testing.T) {
 	assert.Less(knownbug.ExpectFailure(t, "1.22", knownbug.Always), measureUnlinkedWrites(t, 35), callTimeoutMilliseconds)
 }
+
+func TestStalledMemberBoundsBatchesOfItsPeers(t *testing.T) {
+	const batchBytes = 256 << 10
+	p := newProtocol(Config{MemberID: 1, SegmentSize: 1024, Tuning: Tuning{BufferBytes: 8 << 20}}, newTestCluster(t, 1).simulation, &intake{}, 1)
+	p.setPeers([]Peer{{ID: 2}})
+	p.isConsumerFull = true
+	payload := make([]byte, batchBytes)
+	for position := uint64(1); position <= peerWindow; position++ {
+		entry := Entry{Position: position, ClaimantID: 2, Batches: []Batch{{ID: BatchID{Incarnation: 2, Sequence: position}, Payload: payload}}}
+		object := encodeEntry(entry, p.clusterID)
+		entry.Checksum = ReadChecksum(object)
+		p.receive(2, []message{
+			proposal{target: position, batches: entry.Batches}, update{batches: entry.Batches},
+			batchResponse{position: position, batches: entry.Batches}, entryResponse{position, object},
+		}[position%4])
+		p.receive(2, describeEntry(entry))
+		p.commitPrefix()
+	}
+	require.LessOrEqual(t, len(p.pool.batches), claimWindow+1)
+	require.True(t, p.slots[peerWindow].isOccupied)
+}
+
+func TestClonesOfOneMemberShareThePutBudget(t *testing.T) {
+	const seconds = 5
+	c := newTestCluster(t, 1)
+	c.tuning.PutBudget = 30
+	c.adjustConfig = func(config *Config) { config.Transport, config.MemberID = nil, 1 }
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 3)
+		c.runLoad(ctx, seconds*time.Second, 200, 0)
+	})
+	assert.Less(knownbug.ExpectFailure(t, "8.7", knownbug.Always), c.bucket.RequestCounts[simstore.OperationCreate], 2*c.tuning.PutBudget*seconds)
+}

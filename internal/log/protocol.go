@@ -108,6 +108,8 @@ type protocol struct {
 	frontier uint64
 	logTime  int64
 	slots    map[uint64]*slot
+	// decidedBytes is the size of the entries in slots.
+	decidedBytes int
 	// confirmedAt is when this member last learnt something from the store, directly or through a peer.
 	confirmedAt time.Duration
 	// vacantPosition and vacantAt are those of Status.
@@ -276,6 +278,7 @@ func (p *protocol) decide(s *slot, entry Entry) {
 		p.suspectConflict(s.position)
 	}
 	s.entry, s.announcement = &entry, nil
+	p.decidedBytes += estimateEncodedBytes(entry.Batches)
 	p.observeRace(s)
 	if entry.IsStray() {
 		p.logger.Warn("a log object of another cluster counts as an empty entry", "key", FormatKey(s.position))
@@ -341,6 +344,7 @@ func (p *protocol) commitPrefix() {
 			break
 		}
 		delete(p.slots, s.position)
+		p.decidedBytes -= estimateEncodedBytes(s.entry.Batches)
 		p.committed = s.position
 		p.checksums.add(s.position, s.entry.Checksum)
 		p.observeCommit(s)

@@ -58,7 +58,7 @@ func (p *protocol) handleEntryRequest(senderID uint64, m entryRequest) {
 }
 
 func (p *protocol) handleEntryResponse(m entryResponse) {
-	if s := p.getSlot(m.position); s != nil && s.entry == nil {
+	if s := p.getSlot(m.position); s != nil && s.entry == nil && p.hasRoomFor(m.position) {
 		if entry, err := DecodeEntry(m.object, p.clusterID, m.position); err == nil {
 			p.decide(s, entry)
 		}

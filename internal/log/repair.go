@@ -67,7 +67,7 @@ func (p *protocol) handleBatchRequest(senderID uint64, m batchRequest) {
 }
 
 func (p *protocol) handleBatchResponse(m batchResponse) {
-	if p.getSlot(m.position) == nil {
+	if p.getSlot(m.position) == nil || !p.hasRoomFor(m.position) {
 		return
 	}
 	for _, batch := range m.batches {

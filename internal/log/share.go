@@ -232,7 +232,7 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 	if sender.isBidirectional {
 		p.observeOpening(m.target)
 	}
-	if m.target > p.committed+peerWindow {
+	if !p.hasRoomFor(m.target) {
 		return
 	}
 	for _, batch := range m.batches {

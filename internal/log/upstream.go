@@ -271,7 +271,7 @@ func (p *protocol) handleUpdate(m update) {
 			// The batch has returned from the core, so the racers have it. The followers learn the same.
 			pooled.claimCount = 1
 			p.downstream.observeBatch(batch)
-		case pooled == nil && p.frontier <= p.committed+peerWindow:
+		case pooled == nil && p.hasRoomFor(p.frontier):
 			p.addToPool(&pooledBatch{Batch: batch, target: p.frontier, createdAt: p.now, isPassive: true})
 		}
 	}

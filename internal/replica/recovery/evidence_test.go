@@ -2,7 +2,6 @@ package recovery_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -137,18 +137,26 @@ func TestRecordOfKilledMemberDoesNotHideLaterRecord(t *testing.T) {
 	})
 }
 
+// loseEntryDuringPause pauses all members but the first, which writes an entry and its record, and stops. The entry is then deleted.
+func (f *fixture) loseEntryDuringPause() {
+	for _, member := range f.members[1:] {
+		member.process.Pause()
+	}
+	f.sleepFor(time.Second)
+	f.writeKeys(f.members[0], 1)
+	f.sleepFor(35 * time.Second)
+	f.members[0].stop()
+	f.removeEntriesAbove(100)
+	for _, member := range f.members[1:] {
+		member.process.Resume()
+	}
+}
+
 func TestResumedMemberHeedsRecordFromItsPause(t *testing.T) {
 	runWithoutCheckpoints(t, 2, func(f *fixture) {
-		writer, paused := f.members[0], f.members[1]
-		paused.process.Pause()
-		f.sleepFor(time.Second)
-		f.writeKeys(writer, 1)
-		f.sleepFor(35 * time.Second) // The writer's next record names the entry.
-		writer.stop()
-		f.removeEntriesAbove(100)
-		paused.process.Resume()
-		require.Error(f.t, paused.replica.Barrier(context.Background()))
-		assert.Equal(f.t, log.FormatKey(101), f.requireStop(paused))
+		f.loseEntryDuringPause()
+		require.Error(f.t, f.members[1].replica.Barrier(f.ctx))
+		assert.Equal(f.t, log.FormatKey(101), f.requireStop(f.members[1]))
 	})
 }
 
@@ -247,5 +255,12 @@ func TestDamagedManifestOfOpenDatabaseCausesRestore(t *testing.T) {
 		require.NoError(f.t, errors.Join(err, file.Close()))
 		position := member.replica.State().Position()
 		f.writeUntil(member, "checkpoints continue", func() bool { return f.countRetiredPositions() > position })
+	})
+}
+
+func TestTwoResumedMembersHeedRecordFromTheirPause(t *testing.T) {
+	runWithoutCheckpoints(t, 3, func(f *fixture) {
+		f.loseEntryDuringPause()
+		assert.Error(knownbug.ExpectFailure(f.t, "1.6", knownbug.Always), f.members[1].replica.Barrier(f.ctx))
 	})
 }
