@@ -1,0 +1,31 @@
+# 1.24 A power loss of MinIO, SeaweedFS or versitygw loses acknowledged writes
+
+Status: open
+
+## Found by
+
+An independent tester (a model) of the core.
+
+## How it showed
+
+The store ran on an ext4 image, of which only the written blocks were kept. MinIO lost the last entry, and SeaweedFS all of them. versitygw left damaged entries.
+Running members stopped. Members with empty directories served without the writes on the first two.
+
+## Cause
+
+With their defaults, these stores answer a PUT before it is on the disk. The manual called them safe.
+
+## Fix
+
+No fix in Tailrace is possible. The S3 API cannot request or show a sync, and the bucket afterwards is one that existed earlier, witnesses included.
+
+The remedy is in the store's setup. With its file system mounted `sync,dirsync`, none of the three lost a write, with running members or with empty ones (one run each).
+`docs/stores.md` now requires that, and `docs/guarantees.md` lists the assumption.
+
+## Cost
+
+The cost of that mount option was not measured.
+
+## Test
+
+`TestStoreThatDoesNotSyncLosesNoAcknowledgedWrite` in `internal/log` is expected to fail.

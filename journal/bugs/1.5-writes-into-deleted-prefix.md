@@ -1,0 +1,36 @@
+# 1.5 Writes are acknowledged into a deleted prefix
+
+Status: fixed
+
+## Found by
+
+The project had recorded it, and an independent tester (a model) reproduced it on real processes.
+
+## How it showed
+
+Puts were acknowledged for 1.5 s after the deletion, and for a minute or more while GETs of `cluster.json` were slow or failed.
+
+## Cause
+
+A check of `cluster.json` was valid for 1.5 s, and one that failed or took more than 1 s counted as passed.
+
+## Fix
+
+Each claim has a GET of `cluster.json` beside it, and wins only once that or a later one has succeeded. An entry that is read instead, and that holds writes of the member's group,
+waits for a check that was sent after those writes arrived. A slow check is hedged, and a failed one is repeated. Writes then time out, and the member keeps running.
+
+## Cost
+
+One GET for each claim, and a winner waits for the slower of two requests. Seven members on a simulated store at 20-80 ms
+(`BenchmarkPeerFaults/before/none`, three seeds, with a stand-in for the check added to its harness):
+
+| | Write p50 / p99, ms | Read p99, ms | GET/s |
+|---|---|---|---|
+| Without the check | 41 / 71 | 49 | 821 |
+| With it | 56 / 89 | 73 | 1,063 |
+
+A first version sent a new check for each fingerprint that was read, and had 59 / 92 ms and 1,264 GET/s.
+
+## Test
+
+`TestWriteAfterDeletionOfPrefixIsNeverAcknowledged` and `TestUnreadableIdentityFailsWritesAndStopsNoMember` in `internal/replica/recovery`, and the "deleted prefix" mistake of the simulation.

@@ -1,0 +1,37 @@
+# 1.9 Members without peer links acknowledge two writes at one revision
+
+Status: partly fixed
+
+## Found by
+
+The project had recorded it. An independent tester (a model) of the dependencies found that MinIO overwrites after one failed disk read.
+
+## How it showed
+
+Two conflicting transactions both succeeded: on a store that ignored `If-None-Match`, on MinIO after a failed read, and after the endpoint moved to a replica that lacked the last entry.
+
+## Cause
+
+The create-only PUT is the only arbiter. A member without peers also depended on it needlessly: it polls the tail once a second, so its first claim often went to an acknowledged entry.
+
+## Fix
+
+A member that knows of others and hears none now reads a position before it claims it, unless the log is busy. One missed check on a quiet log then overwrites nothing.
+In three runs of the MinIO case, two passed. In the third, a PUT of the member overwrote an entry that it knew, and it stopped and reported that.
+
+No complete fix exists:
+
+- **A lagging replica.** The second member sees exactly what it would see if the first had never written, and must then serve (I3). No request to that store tells the two runs apart.
+- **A store that overwrites** offers only reads and writes. Those cannot decide between two members of which either may pause. With a GET before and after the PUT,
+  both find the position vacant, A writes, reads back and acknowledges, and then B's delayed PUT replaces A's entry. A protocol with rounds and one key for each member
+  would be safe, but it is another log format, with several round trips for each write.
+
+The checks of predecessors and the self-test notice both faults afterwards, and stop the members.
+
+## Cost
+
+One more round trip for each write on a quiet log, on a member that hears none of the other live members. That includes the last survivor, until the records of the others expire.
+
+## Test
+
+`TestUnlinkedMemberDoesNotClaimAcknowledgedPosition` in `internal/log`. `TestConcurrentClaimsOnOverwritingStoreHaveOneWinner` and `TestFailoverToLaggingReplicaReusesNoPosition` are expected to fail.

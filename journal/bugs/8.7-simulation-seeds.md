@@ -1,0 +1,31 @@
+# 8.7 Two unexplained simulation seeds
+
+Status: partly fixed
+
+## Found by
+
+The simulation, at release 0.2.
+
+## How it showed
+
+Seed 1031001373 reported that the members did not follow one core within a minute. In seed 52000681, clones exceeded the PUT budget.
+
+## Cause
+
+The first was a fault of the check, as its trace shows. All eight members followed one core of three. The record of one was deleted at 16.83 s and written again at 16.89 s.
+A follower listed the records in between, and its next listing was due 60.25 s later. Its group size, which is capped by the peers that it knows, stayed 7.
+
+In the second, processes with one member ID neither hear nor count each other, so each spends the whole budget until the registry gives it another ID.
+
+## Fix
+
+The check now requires the core to count all members, the followers of all parents to add up, and each member to count all that it knows. Release 0.2 passes the seed with it.
+The budget of clones is open, and no fix was tried. It costs only requests.
+
+## Cost
+
+None.
+
+## Test
+
+`TestClonesOfOneMemberShareThePutBudget` in `internal/log` is expected to fail.
