@@ -148,3 +148,26 @@ func TestCallerThatDoesNotReadReleasesItsMemberStream(t *testing.T) {
 		}
 	})
 }
+
+// A member answers no progress request while a watch starts in the future, so the other watches would not advance.
+func TestFutureWatchStartsAtCurrentRevisionOnMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		f.requestWatch(&pb.WatchCreateRequest{StartRevision: 1000})
+		f.acceptWatch(startRevision)
+		require.True(t, f.receiveResponse().Created)
+		require.EqualValues(t, startRevision, f.acceptWatch(startRevision).StartRevision)
+		require.NoError(t, f.caller.Send(progressRequest))
+		f.receiveUpstream(func(request *pb.WatchRequest) bool { return request.GetProgressRequest() != nil })
+		f.respond(50, &pb.WatchResponse{WatchId: streamWatchID})
+		f.failMember()
+		resumed := f.acceptWatch(60)
+		require.EqualValues(t, 50, resumed.StartRevision)
+		f.respond(0, &pb.WatchResponse{WatchId: resumed.WatchId, Canceled: true, CompactRevision: 55})
+		f.upstream = <-f.streams
+		resumed = f.acceptWatch(60)
+		require.EqualValues(t, 55, resumed.StartRevision)
+		f.sendEvents(resumed.WatchId, false, 999, 1000)
+		require.Equal(t, []int64{1000}, f.receiveRevisions())
+	})
+}

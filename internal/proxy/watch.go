@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,6 +43,8 @@ type watcher struct {
 	// resumesWithOverlap makes a resumed watch start one revision early, because
 	// a member answers no progress request while a watch starts in the future.
 	resumesWithOverlap bool
+	// earlyRevision, unless 0, replaces a nextRevision that is far in the future, for the same reason.
+	earlyRevision int64
 	// isResuming lasts from a move until the new member reports that the watch has caught up.
 	isResuming bool
 	// isCompacted is set for a watch that has ended, but keeps its ID until the caller cancels it.
@@ -77,6 +80,8 @@ type watchStream struct {
 	// These belong to the present member.
 	member     *upstream[pb.WatchRequest, pb.WatchResponse]
 	stallTimer *time.Timer
+	// futureWatches have yet to be created again at their earlyRevision.
+	futureWatches []*watcher
 	// resumingCount create responses, for existing watches, precede those for pending.
 	resumingCount int
 	// fragments are held until the last one, so that a failure never splits a revision.
@@ -129,7 +134,7 @@ func (s *watchStream) sendResponse(response *pb.WatchResponse) error {
 }
 
 func (s *watchStream) resumeWatches(member *upstream[pb.WatchRequest, pb.WatchResponse]) {
-	s.member, s.resumingCount, s.fragments = member, 0, nil
+	s.member, s.resumingCount, s.fragments, s.futureWatches = member, 0, nil, nil
 	s.stallTimer = time.AfterFunc(stallTimeout, func() { member.cancel(errCallerStalled) })
 	s.stallTimer.Stop()
 	for _, w := range s.byID {
@@ -140,7 +145,7 @@ func (s *watchStream) resumeWatches(member *upstream[pb.WatchRequest, pb.WatchRe
 		if w.resumesWithOverlap {
 			startRevision--
 		}
-		s.sendCreateRequest(w.request, w.upstreamID, startRevision)
+		s.sendCreateRequest(w.request, w.upstreamID, cmp.Or(w.earlyRevision, startRevision))
 		w.isResuming = true
 		s.resumingCount++
 	}
@@ -220,9 +225,10 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 		return s.handleProgress(response)
 	case w == nil: // The caller has cancelled it.
 	case response.Canceled:
-		if w.resumesWithOverlap && response.CompactRevision == w.nextRevision {
+		if (w.resumesWithOverlap || w.earlyRevision != 0) && response.CompactRevision != 0 && response.CompactRevision <= w.nextRevision {
 			for _, other := range s.byID {
 				other.resumesWithOverlap = other.resumesWithOverlap && other.nextRevision > response.CompactRevision
+				other.advanceEarlyRevision(response.CompactRevision)
 			}
 			return errOverlapCompacted
 		}
@@ -276,16 +282,50 @@ func (s *watchStream) finishCreation(response *pb.WatchResponse) error {
 			response.Header = s.newHeader(max(response.Header.GetRevision(), request.minRevision))
 			w.advanceTo(response.Header.Revision)
 		}
+		if revision := response.Header.GetRevision(); w.nextRevision > revision+1 {
+			w.earlyRevision, s.futureWatches = revision, append(s.futureWatches, w)
+		}
 		s.byID[w.id], s.byUpstreamID[w.upstreamID], response.WatchId = w, w, w.id
 	}
 	if err := s.sendResponse(response); err != nil {
 		return err
 	}
-	return s.runLocalRequests()
+	if err := s.runLocalRequests(); err != nil {
+		return err
+	}
+	if len(s.pending) == 0 {
+		s.restartFutureWatches()
+	}
+	return nil
+}
+
+// restartFutureWatches needs pending to be empty, because the responses are counted in resumingCount.
+func (s *watchStream) restartFutureWatches() {
+	for _, w := range s.futureWatches {
+		if s.byUpstreamID[w.upstreamID] != w || w.earlyRevision == 0 || w.isCompacted {
+			continue
+		}
+		s.sendCancelRequest(w.upstreamID)
+		delete(s.byUpstreamID, w.upstreamID)
+		s.lastUpstreamID++
+		w.upstreamID, s.byUpstreamID[s.lastUpstreamID] = s.lastUpstreamID, w
+		s.sendCreateRequest(w.request, w.upstreamID, w.earlyRevision)
+		s.resumingCount++
+	}
+	s.futureWatches = nil
+}
+
+func (w *watcher) advanceEarlyRevision(revision int64) {
+	if revision >= w.nextRevision {
+		w.earlyRevision = 0
+	} else if w.earlyRevision != 0 {
+		w.earlyRevision = max(w.earlyRevision, revision)
+	}
 }
 
 // advanceTo records that the caller has every event through revision.
 func (w *watcher) advanceTo(revision int64) {
+	w.advanceEarlyRevision(revision)
 	if revision >= w.nextRevision {
 		w.nextRevision, w.resumesWithOverlap = revision+1, true
 	}
@@ -313,6 +353,9 @@ func (s *watchStream) handleProgress(response *pb.WatchResponse) error {
 	for _, w := range s.byID {
 		w.advanceTo(revision)
 		w.isResuming = false
+		if w.earlyRevision != 0 && max(revision, s.minProgressRevision) < w.nextRevision-1 {
+			s.progressCount = 0 // A member drops the caller's requests too.
+		}
 		// Clients resume after the revision, so an earlier one would make them repeat events.
 		isBehind = isBehind || !w.isCompacted && revision < w.nextRevision-1
 	}
