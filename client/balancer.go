@@ -133,7 +133,7 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 // publishPicker needs c.mutex.
 func (c *failoverConn) publishPicker() {
 	c.selectCluster()
-	picker, state := &failoverPicker{conn: c, zone: c.config.Load().Zone}, c.state
+	picker, state := &failoverPicker{conn: c, zone: c.config.Load().Zone, clusterID: c.clusterID}, c.state
 	picker.nextIndex.Store(rand.Uint32())
 	var foreign []*memberHealth
 	for _, m := range c.monitors {
@@ -168,6 +168,7 @@ type failoverPicker struct {
 	conn *failoverConn
 	// zone is the client's own, or empty.
 	zone      string
+	clusterID uint64
 	members   []readyMember
 	nextIndex atomic.Uint32
 }
@@ -185,6 +186,10 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	if selected.needsDescription && !member.health.isDescribed() {
 		return balancer.PickResult{}, errNoLockFailover
 	}
+	if tracker, isStaleRead := info.Ctx.Value(trackerKey{}).(*RevisionTracker); isStaleRead {
+		tracker.observeSelectedCluster(p.clusterID)
+	}
+	selected.conn.Store(p.conn)
 	selected.health.Store(member.health)
 	selected.hasAlternative.Store(len(p.members) > 1)
 	if selected.picked != nil {
@@ -272,6 +277,7 @@ type selection struct {
 	mayMove   moveCondition
 
 	// The picker sets these to its choice, and to whether it had one.
+	conn           atomic.Pointer[failoverConn]
 	health         atomic.Pointer[memberHealth]
 	hasAlternative atomic.Bool
 	// picked, unless nil, is called with each choice.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/metadata"
 )
 
@@ -39,6 +40,13 @@ const (
 // windowBytes is a static flow-control window. It turns off gRPC's bandwidth
 // pings, which double a member's system calls. See journal/client-listener.md.
 const windowBytes = 4 << 20
+
+const (
+	// maxReconnectDelay replaces gRPC's 2 minutes, for which a member that has returned would stay unused.
+	maxReconnectDelay = 2 * time.Second
+	// connectTimeout is gRPC's default.
+	connectTimeout = 20 * time.Second
+)
 
 // Options configures DialOptions. The zero value is valid.
 type Options struct {
@@ -69,8 +77,11 @@ func DialOptions(options Options) []grpc.DialOption {
 	}
 	revisions := cmp.Or(options.Revisions, new(RevisionTracker))
 	config := balancerConfig{Zone: options.Zone, ProbeInterval: cmp.Or(max(options.ProbeInterval, 0), DefaultProbeInterval)}
+	reconnection := backoff.DefaultConfig
+	reconnection.MaxDelay = maxReconnectDelay
 	return []grpc.DialOption{
-		grpc.WithChainUnaryInterceptor(interceptLogin, revisions.interceptUnary, retries.interceptUnary),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: connectTimeout}),
+		grpc.WithChainUnaryInterceptor(interceptLogin, retries.interceptUnary, revisions.interceptUnary),
 		grpc.WithChainStreamInterceptor(revisions.interceptStream, interceptMovableStream),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),

@@ -133,7 +133,7 @@ func (m *monitor) needsIdentification() bool {
 	return !m.isIdentified && !m.isDraining()
 }
 
-// readClusterID is for members of release 0.1, in which only AuthStatus needs no credentials.
+// readClusterID uses the one default read that needs no credentials. Members of release 0.1 serve it too.
 func (m readyMember) readClusterID(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, exclusionPeriod)
 	defer cancel()

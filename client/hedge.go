@@ -104,6 +104,17 @@ func (h *hedger) getDelay(kind callKind) time.Duration {
 	return initialHedgeDelay
 }
 
+// getLastLatency returns the lower latency of the last two answered calls of kind, or 0.
+func (h *hedger) getLastLatency(kind callKind) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	window := &h.latencies[kind]
+	if window.sampleCount < 2 {
+		return 0
+	}
+	return min(window.samples[(window.sampleCount-1)%latencySampleCount], window.samples[(window.sampleCount-2)%latencySampleCount])
+}
+
 // takeCredit reports whether a late call may be hedged. A hedge is free if the call's member
 // isSilent, because it then replaces the first copy instead of adding to it.
 func (h *hedger) takeCredit(kind callKind, isSilent, mayUseReserve bool) bool {

@@ -202,17 +202,21 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 	return own.hasAnswered
 }
 
+// drawOtherMembers returns up to maxReferenceCount members, in random order.
+func (c *failoverConn) drawOtherMembers(own *memberHealth) (others []readyMember) {
+	if picker := c.picker.Load(); picker != nil {
+		others = slices.DeleteFunc(slices.Clone(picker.members), func(other readyMember) bool { return other.health == own })
+	}
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others[:min(len(others), maxReferenceCount)]
+}
+
 // probeOthers returns the first result of a ready member, or the zero value. It asks
 // one member, and further ones only while none has answered.
 func (m *monitor) probeOthers(ctx context.Context) probeResult {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var others []readyMember
-	if picker := m.conn.picker.Load(); picker != nil {
-		others = slices.DeleteFunc(slices.Clone(picker.members), func(other readyMember) bool { return other == m.member })
-	}
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	others = others[:min(len(others), maxReferenceCount)]
+	others := m.conn.drawOtherMembers(m.member.health)
 	results := make(chan probeResult, len(others))
 	for runningCount := 0; runningCount > 0 || len(others) > 0; {
 		var next <-chan time.Time

@@ -113,3 +113,13 @@ func TestCallsEndSoonAfterClose(t *testing.T) {
 		require.True(t, clientv3.IsConnCanceled(<-startLock(t.Context(), cluster.ActiveConnection())))
 	})
 }
+
+// Members take an empty ID as none, so a retry under it would apply again.
+func TestEmptyRequestIDIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, withoutTimeout, failWith())
+		_, err := cluster.Put(client.WithRequestID(t.Context(), ""), "key", "value")
+		require.NoError(t, err)
+		require.NotEmpty(t, cluster.getCalls()[0].metadata[client.RequestIDKey][0])
+	})
+}

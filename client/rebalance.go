@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// Each watch stream looks for returned members after a random time of one to three times
-	// minRebalanceInterval, so that a member with cold caches gets its streams gradually.
+	// Each watch stream looks for returned members after a random time, so that a member with cold
+	// caches gets its streams gradually. With the reconnection, that takes at most 30 s.
 	minRebalanceInterval = 10 * time.Second
+	maxRebalanceInterval = 27 * time.Second
 	// maxResumeAge is below the default history of 5 minutes. clientv3 resumes an idle watch at the revision
 	// of its creation or of its last progress notification, and fails it if that revision is compacted.
 	maxResumeAge = 3 * time.Minute
@@ -66,14 +67,14 @@ func (w *watchPlacement) observeProgress() {
 }
 
 // runRebalancing returns once ctx has ended, or once it has called cancel so that the stream moves.
-func (w *watchPlacement) runRebalancing(ctx context.Context, cancel context.CancelCauseFunc) {
+func (w *watchPlacement) runRebalancing(ctx context.Context, cancel context.CancelCauseFunc, refreshProgress func(context.Context) bool) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(minRebalanceInterval + rand.N(2*minRebalanceInterval)):
+		case <-time.After(minRebalanceInterval + rand.N(maxRebalanceInterval-minRebalanceInterval)):
 		}
-		if w.reserveTarget() {
+		if refreshProgress(ctx) && w.reserveTarget() {
 			cancel(errRebalanced)
 		}
 	}

@@ -64,8 +64,8 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 	}
 
 	var member *memberHealth
-	timeout, mayHaveApplied := p.attemptTimeout, false
 	kind := classifyCall(request, policy.isWrite)
+	timeout, mayHaveApplied := max(p.attemptTimeout, 2*p.hedger.getLastLatency(kind)), false
 	for attempt := 1; ; attempt++ {
 		backoffStep := attempt
 		if p.hedger.isInOutage(kind) {
@@ -81,7 +81,7 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 		case outcome == finalOutcome, outcome == unknownOutcome && ctx.Err() != nil:
 			return err
 		case code == codes.DeadlineExceeded || code == codes.Canceled:
-			timeout *= 2
+			timeout = extendTimeout(ctx, timeout)
 			err = rpctypes.ErrGRPCTimeout
 		}
 		mayHaveApplied = mayHaveApplied || policy.isWrite && outcome == unknownOutcome
@@ -97,6 +97,15 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 	}
 }
 
+// extendTimeout doubles timeout. The next attempt gets all the time until the deadline if the
+// one after it would be no longer, because with a slow store that one would time out too.
+func extendTimeout(ctx context.Context, timeout time.Duration) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 4*timeout {
+		return 4 * timeout
+	}
+	return 2 * timeout
+}
+
 // storesResult reports whether option writes to a variable of the caller, which two copies
 // of a call cannot share. Such a variable describes the first copy.
 func storesResult(option grpc.CallOption) bool {
@@ -108,7 +117,7 @@ func storesResult(option grpc.CallOption) bool {
 }
 
 func ensureRequestID(ctx context.Context) (context.Context, error) {
-	if outgoing, _ := metadata.FromOutgoingContext(ctx); len(outgoing[RequestIDKey]) > 0 {
+	if outgoing, _ := metadata.FromOutgoingContext(ctx); len(outgoing[RequestIDKey]) > 0 && outgoing[RequestIDKey][0] != "" {
 		return ctx, nil
 	}
 	requestID, err := uuid.NewV7()

@@ -23,6 +23,28 @@ type RevisionTracker struct {
 	mutex     sync.Mutex
 	clusterID uint64
 	highest   int64
+	// selectedClusterID is the balancer's last choice.
+	selectedClusterID uint64
+}
+
+// trackerKey passes the tracker from a stale read to the picker.
+type trackerKey struct{}
+
+// observeSelectedCluster is needed because a new cluster answers no read that waits for the revision of the old one.
+func (t *RevisionTracker) observeSelectedCluster(clusterID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if clusterID != t.selectedClusterID {
+		t.selectedClusterID = clusterID
+		t.setClusterID(clusterID)
+	}
+}
+
+// setClusterID forgets the revision of another cluster, which a new one at the same endpoints may never reach.
+func (t *RevisionTracker) setClusterID(clusterID uint64) {
+	if clusterID != 0 && clusterID != t.clusterID {
+		t.clusterID, t.highest = clusterID, 0
+	}
 }
 
 // GetHighest returns the highest revision that the client has seen.
@@ -43,22 +65,23 @@ func (t *RevisionTracker) observeResponse(response any) {
 	header := withHeader.GetHeader()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	// A new cluster at the same endpoints may never reach the revision of the old one.
-	if clusterID := header.GetClusterId(); clusterID != 0 && clusterID != t.clusterID {
-		t.clusterID, t.highest = clusterID, 0
-	}
+	t.setClusterID(header.GetClusterId())
 	t.highest = max(t.highest, header.GetRevision())
 }
 
 func (t *RevisionTracker) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	if allowsStaleRead(request) {
-		ctx = WithMinRevision(ctx, t.GetHighest())
+		ctx = t.prepareStaleRead(ctx)
 	}
 	err := invoke(ctx, method, request, response, conn, options...)
 	if err == nil {
 		t.observeResponse(response)
 	}
 	return err
+}
+
+func (t *RevisionTracker) prepareStaleRead(ctx context.Context) context.Context {
+	return context.WithValue(WithMinRevision(ctx, t.GetHighest()), trackerKey{}, t)
 }
 
 func allowsStaleRead(request any) bool {
@@ -74,7 +97,7 @@ func allowsStaleRead(request any) bool {
 
 func (t *RevisionTracker) interceptStream(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	if method == pb.KV_RangeStream_FullMethodName {
-		ctx = WithMinRevision(ctx, t.GetHighest())
+		ctx = t.prepareStaleRead(ctx)
 	}
 	stream, err := open(ctx, description, conn, method, options...)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -71,27 +72,56 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 		return nil, convertMovableError(streamCtx, selected, err)
 	}
 	context.AfterFunc(stream.Context(), func() { cancel(nil) })
-	if selected.placement != nil {
-		go selected.placement.runRebalancing(streamCtx, cancel)
+	movable := movableStream{stream, ctx, streamCtx, selected}
+	if selected.placement == nil {
+		return movable, nil
 	}
-	return movableStream{stream, streamCtx, selected}, nil
+	watch := newProgressStream(ctx, conn, movable, selected.placement)
+	go watch.runProgressRequests(streamCtx)
+	go selected.placement.runRebalancing(streamCtx, cancel, watch.refreshProgress)
+	return watch, nil
 }
 
 type movableStream struct {
 	grpc.ClientStream
-	ctx      context.Context
-	selected *selection
+	callerCtx, ctx context.Context
+	selected       *selection
 }
 
 func (s movableStream) RecvMsg(response any) error {
 	if err := s.ClientStream.RecvMsg(response); err != nil {
-		return convertMovableError(s.ctx, s.selected, err)
+		// clientv3 does not resume after ErrGRPCNoLeader, so the caller gets that only in an outage of the store.
+		if err = convertMovableError(s.ctx, s.selected, err); errors.Is(err, rpctypes.ErrGRPCNoLeader) && s.hasOtherMemberWithStore() {
+			return errMemberUnhealthy
+		}
+		return err
 	}
 	if health := s.selected.health.Load(); health != nil {
 		health.observeMessage(time.Now())
 	}
-	if watch, isWatch := response.(*pb.WatchResponse); isWatch && watch.WatchId == streamWatchID && !watch.Created {
-		s.selected.placement.observeProgress()
-	}
 	return nil
+}
+
+// hasOtherMemberWithStore needs a default read, because a member passes probes for some time after it has lost the store.
+func (s movableStream) hasOtherMemberWithStore() bool {
+	conn := s.selected.conn.Load()
+	if conn == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(s.callerCtx, metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)), conn.config.Load().ProbeInterval)
+	defer cancel()
+	others := conn.drawOtherMembers(s.selected.health.Load())
+	results := make(chan error, len(others))
+	for _, other := range others {
+		go func() {
+			_, err := other.readClusterID(ctx)
+			results <- err
+		}()
+	}
+	for range others {
+		if <-results == nil {
+			return true
+		}
+	}
+	return false
 }

@@ -1,0 +1,271 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	progressInterval = 5 * time.Second
+	// progressTimeout is how long a stream that could move to balance the load waits for progress.
+	progressTimeout = 500 * time.Millisecond
+)
+
+var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+
+// failedStreams has each failed *progressStream by its streamOwner, until the next stream opens or the context ends.
+var failedStreams sync.Map
+
+// streamOwner is the same for the successive streams of one group of clientv3's watches, which has its own context.
+type streamOwner struct {
+	conn *grpc.ClientConn
+	done <-chan struct{}
+}
+
+// resumeRequest is the part of a create request that determines its events.
+type resumeRequest struct {
+	key, rangeEnd, filters string
+	startRevision          int64
+}
+
+// watchPosition is the request with which clientv3 would resume a watch, which has no event from there through emptyRevision.
+type watchPosition struct {
+	resumeRequest
+	emptyRevision int64
+	// precedesWatch is set if startRevision is that of the create response. An event at it is not one of this watch.
+	precedesWatch bool
+}
+
+// progressStream lets idle watches resume at a recent revision. clientv3 resumes a watch at its last event, and
+// ends it if that revision is compacted. The stream requests progress, hides those responses from its
+// caller, and raises the start revision of each resumed watch past the revisions that they have proved empty.
+type progressStream struct {
+	grpc.ClientStream
+	ownerCtx  context.Context
+	owner     streamOwner
+	placement *watchPlacement
+	// sendMutex is held while a request is sent, which can wait for flow control.
+	sendMutex    sync.Mutex
+	isSendClosed bool
+	progressed   chan struct{}
+
+	mutex sync.Mutex
+	// inherited has the watches of the previous stream until they resume, and pending the unanswered create requests.
+	inherited map[resumeRequest][]watchPosition
+	pending   []watchPosition
+	byID      map[int64]*watchPosition
+	// The counts are those of unanswered progress requests. Members drop some, so responses cannot be matched to them.
+	ownRequestCount, callerRequestCount int
+	callerRequestTime                   time.Time
+	// stopCleanup is set once the stream is in failedStreams.
+	stopCleanup func() bool
+}
+
+func newProgressStream(ownerCtx context.Context, conn *grpc.ClientConn, stream grpc.ClientStream, placement *watchPlacement) *progressStream {
+	s := &progressStream{
+		ClientStream: stream, ownerCtx: ownerCtx, owner: streamOwner{conn, ownerCtx.Done()}, placement: placement,
+		progressed: make(chan struct{}, 1), byID: map[int64]*watchPosition{},
+	}
+	if previous, exists := failedStreams.LoadAndDelete(s.owner); exists {
+		s.inherited = previous.(*progressStream).takePositions()
+	}
+	return s
+}
+
+func (s *progressStream) takePositions() map[resumeRequest][]watchPosition {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stopCleanup()
+	all := slices.Clone(s.pending)
+	for _, positions := range s.inherited {
+		all = append(all, positions...)
+	}
+	for _, position := range s.byID {
+		all = append(all, *position)
+	}
+	needsStartRevision := map[resumeRequest]bool{}
+	for _, position := range all {
+		if !position.precedesWatch {
+			needsStartRevision[position.resumeRequest] = true
+		}
+	}
+	positions := map[resumeRequest][]watchPosition{}
+	for _, position := range all {
+		// Another watch with an equal request would lose its first event. clientv3 may hold one back behind a pending one.
+		if !position.precedesWatch || !needsStartRevision[position.resumeRequest] && len(s.pending) == 0 {
+			positions[position.resumeRequest] = append(positions[position.resumeRequest], position)
+		}
+	}
+	return positions
+}
+
+func (s *progressStream) SendMsg(message any) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	if request, isRequest := message.(*pb.WatchRequest); isRequest {
+		message = s.observeRequest(request)
+	}
+	return s.ClientStream.SendMsg(message)
+}
+
+func (s *progressStream) CloseSend() error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	s.isSendClosed = true
+	return s.ClientStream.CloseSend()
+}
+
+// observeRequest returns the request to send.
+func (s *progressStream) observeRequest(request *pb.WatchRequest) *pb.WatchRequest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if request.GetProgressRequest() != nil {
+		s.callerRequestCount, s.callerRequestTime = s.callerRequestCount+1, time.Now()
+	}
+	create := request.GetCreateRequest()
+	if create == nil {
+		return request
+	}
+	position := watchPosition{resumeRequest: resumeRequest{string(create.Key), string(create.RangeEnd), fmt.Sprint(create.Filters), create.StartRevision}}
+	if positions := s.inherited[position.resumeRequest]; len(positions) > 0 {
+		s.inherited[position.resumeRequest], position = positions[1:], positions[0]
+	}
+	s.pending = append(s.pending, position)
+	if position.emptyRevision > create.StartRevision && create.StartRevision > 0 {
+		request = proto.CloneOf(request)
+		request.GetCreateRequest().StartRevision = position.emptyRevision
+	}
+	return request
+}
+
+func (s *progressStream) RecvMsg(message any) error {
+	for {
+		if err := s.ClientStream.RecvMsg(message); err != nil {
+			s.recordFailure()
+			return err
+		}
+		if response, isResponse := message.(*pb.WatchResponse); !isResponse || s.observeResponse(response) {
+			return nil
+		}
+	}
+}
+
+func (s *progressStream) recordFailure() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.owner.done != nil && s.stopCleanup == nil {
+		failedStreams.Store(s.owner, s)
+		s.stopCleanup = context.AfterFunc(s.ownerCtx, func() { failedStreams.Delete(s.owner) })
+	}
+}
+
+// observeResponse reports whether the caller gets response.
+func (s *progressStream) observeResponse(response *pb.WatchResponse) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch position, revision := s.byID[response.WatchId], response.Header.GetRevision(); {
+	case response.Created && len(s.pending) > 0:
+		position, s.pending = new(s.pending[0]), s.pending[1:]
+		if position.startRevision == 0 {
+			position.startRevision, position.precedesWatch = revision, true
+		}
+		if !response.Canceled {
+			s.byID[response.WatchId] = position
+		}
+	case response.Canceled:
+		delete(s.byID, response.WatchId)
+	case response.WatchId == streamWatchID:
+		return s.observeProgress(revision)
+	case position != nil && !response.Fragment:
+		if count := len(response.Events); count > 0 {
+			revision = response.Events[count-1].Kv.GetModRevision()
+		}
+		position.startRevision, position.precedesWatch = revision+1, false
+	}
+	return true
+}
+
+func (s *progressStream) observeProgress(revision int64) (isForCaller bool) {
+	isForCaller = s.callerRequestCount > 0 || s.ownRequestCount == 0 || time.Since(s.callerRequestTime) < progressInterval
+	if s.callerRequestCount > 0 {
+		s.callerRequestCount--
+	} else {
+		s.ownRequestCount = max(s.ownRequestCount-1, 0)
+	}
+	for _, position := range s.byID {
+		position.emptyRevision = max(position.emptyRevision, revision)
+		if isForCaller {
+			position.startRevision, position.precedesWatch = max(position.startRevision, revision+1), false
+		}
+	}
+	if isForCaller {
+		s.placement.observeProgress()
+	}
+	if len(s.pending) == 0 {
+		notify(s.progressed)
+	}
+	return isForCaller
+}
+
+func (s *progressStream) runProgressRequests(ctx context.Context) {
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		s.mutex.Lock()
+		if len(s.pending) == 0 {
+			s.inherited = nil // The rest were canceled.
+		}
+		isDue := time.Since(s.callerRequestTime) >= progressInterval
+		s.mutex.Unlock()
+		if isDue {
+			s.requestProgress()
+		}
+	}
+}
+
+// requestProgress does nothing on a stream without watches.
+func (s *progressStream) requestProgress() (hasWatches bool) {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	s.mutex.Lock()
+	hasWatches = len(s.byID) > 0
+	isSent := hasWatches && !s.isSendClosed
+	if isSent {
+		s.ownRequestCount++
+	}
+	s.mutex.Unlock()
+	if isSent {
+		_ = s.ClientStream.SendMsg(progressRequest) // RecvMsg returns the cause of a failure.
+	}
+	return hasWatches
+}
+
+// refreshProgress reports whether every watch would now resume at the member's current revision.
+func (s *progressStream) refreshProgress(ctx context.Context) bool {
+	select {
+	case <-s.progressed:
+	default:
+	}
+	if !s.requestProgress() {
+		return true
+	}
+	select {
+	case <-s.progressed:
+		return true
+	case <-ctx.Done():
+	case <-time.After(progressTimeout):
+	}
+	return false
+}

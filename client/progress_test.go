@@ -1,0 +1,220 @@
+package client_test
+
+import (
+	"context"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+// watchCluster has two members, which answer create and progress requests at revision.
+type watchCluster struct {
+	*clientv3.Client
+	clusterID  atomic.Uint64
+	revision   atomic.Int64
+	lacksStore atomic.Bool
+	creates    chan *pb.WatchCreateRequest
+	// The present watch stream sends responses, and ends with errs.
+	responses chan *pb.WatchResponse
+	errs      chan error
+	t         *testing.T
+	// stream is used as clientv3 uses it. The watcher of clientv3 cannot run in a synctest bubble.
+	stream    pb.Watch_WatchClient
+	received  chan *pb.WatchResponse
+	streamErr error
+}
+
+func startWatchCluster(t *testing.T, options client.Options) *watchCluster {
+	c := &watchCluster{t: t, creates: make(chan *pb.WatchCreateRequest, 16), responses: make(chan *pb.WatchResponse), errs: make(chan error)}
+	c.clusterID.Store(1)
+	c.revision.Store(10)
+	var servers []*grpc.Server
+	for index := range uint64(2) {
+		servers = append(servers, grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return c.serveCall(index+1, stream) })))
+	}
+	c.Client = connectInMemory(t, options, servers)
+	return c
+}
+
+func (c *watchCluster) serveCall(memberID uint64, stream grpc.ServerStream) error {
+	ctx, header := stream.Context(), &pb.ResponseHeader{ClusterId: c.clusterID.Load(), MemberId: memberID, Revision: c.revision.Load()}
+	switch method, _ := grpc.Method(ctx); method {
+	case pb.Watch_Watch_FullMethodName:
+		return c.serveWatch(stream)
+	case pb.Auth_AuthStatus_FullMethodName:
+		if c.lacksStore.Load() {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		return stream.SendMsg(&pb.AuthStatusResponse{Header: header})
+	case pb.KV_Range_FullMethodName:
+		if minRevision, _ := strconv.ParseInt(metadata.ValueFromIncomingContext(ctx, client.MinRevisionKey)[0], 10, 64); minRevision > header.Revision {
+			return rpctypes.ErrGRPCTimeout
+		}
+		return stream.SendMsg(&pb.RangeResponse{Header: header})
+	}
+	_ = stream.SetHeader(metadata.Pairs("tailrace-zone-bin", strconv.FormatUint(memberID, 10)))
+	return stream.SendMsg(header)
+}
+
+func (c *watchCluster) serveWatch(stream grpc.ServerStream) error {
+	requests := make(chan *pb.WatchRequest, 16)
+	go func() {
+		for request := new(pb.WatchRequest); stream.RecvMsg(request) == nil; request = new(pb.WatchRequest) {
+			requests <- request
+		}
+	}()
+	for nextID := int64(0); ; {
+		response := &pb.WatchResponse{WatchId: clientv3.InvalidWatchID}
+		select {
+		case <-stream.Context().Done():
+			return nil
+		case err := <-c.errs:
+			return err
+		case response = <-c.responses:
+		case request := <-requests:
+			if create := request.GetCreateRequest(); create != nil {
+				c.creates <- create
+				response.Created, response.WatchId, nextID = true, nextID, nextID+1
+			}
+		}
+		response.Header = &pb.ResponseHeader{Revision: c.revision.Load()}
+		if err := stream.SendMsg(response); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *watchCluster) openStream() {
+	c.stream, c.received = testassert.RequireOK(pb.NewWatchClient(c.ActiveConnection()).Watch(c.t.Context()))(c.t), make(chan *pb.WatchResponse, 16)
+	go func() {
+		defer close(c.received)
+		response, err := c.stream.Recv()
+		for ; err == nil; response, err = c.stream.Recv() {
+			c.received <- response
+		}
+		c.streamErr = err
+	}()
+}
+
+// startWatch returns the start revision that the member has received.
+func (c *watchCluster) startWatch(key string, revision int64) int64 {
+	create := &pb.WatchCreateRequest{Key: []byte(key), StartRevision: revision}
+	require.NoError(c.t, c.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+	require.True(c.t, (<-c.received).Created)
+	return (<-c.creates).StartRevision
+}
+
+// failStream opens the next stream, and returns the error with which the previous one has ended.
+func (c *watchCluster) failStream(err error) error {
+	defer c.openStream()
+	c.errs <- err
+	for response := range c.received {
+		require.NotEmpty(c.t, response.Events, "the caller has requested no progress")
+	}
+	return c.streamErr
+}
+
+func newEventResponse(id, revision int64, isFragment bool) *pb.WatchResponse {
+	return &pb.WatchResponse{WatchId: id, Fragment: isFragment, Events: []*mvccpb.Event{{Kv: &mvccpb.KeyValue{ModRevision: revision}}}}
+}
+
+func TestResumedWatchSkipsOnlyRevisionsThatAreKnownToBeEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.openStream()
+		c.startWatch("event", 0)
+		c.startWatch("fragment", 0)
+		c.startWatch("explicit", 5)
+		c.startWatch("idle", 0)
+		c.revision.Store(50)
+		time.Sleep(6 * time.Second)
+		c.revision.Store(60)
+		c.startWatch("late", 5)
+		c.responses <- newEventResponse(0, 55, false)
+		c.responses <- newEventResponse(1, 56, true)
+		for range 2 {
+			require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+			require.EqualValues(t, 56, c.startWatch("event", 56))
+			require.EqualValues(t, 50, c.startWatch("fragment", 10))
+			require.EqualValues(t, 50, c.startWatch("explicit", 5))
+			require.EqualValues(t, 9, c.startWatch("idle", 9))
+			require.EqualValues(t, 50, c.startWatch("idle", 10))
+			require.EqualValues(t, 5, c.startWatch("late", 5))
+		}
+		require.NoError(t, c.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}}))
+		require.EqualValues(t, 60, (<-c.received).Header.Revision)
+	})
+}
+
+// clientv3 resumes both watches with the same request, but only the first may skip revision 10.
+func TestAmbiguousResumptionSkipsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.openStream()
+		c.startWatch("key", 0)
+		c.revision.Store(50)
+		time.Sleep(6 * time.Second)
+		c.startWatch("key", 10)
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		for range 2 {
+			require.EqualValues(t, 10, c.startWatch("key", 10))
+		}
+	})
+}
+
+func TestRebalancedWatchResumesAtCurrentRevision(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{Zone: "2"})
+		endpoints := c.Endpoints()
+		c.SetEndpoints(endpoints[0])
+		c.openStream()
+		c.startWatch("key", 0)
+		c.SetEndpoints(endpoints...)
+		for c.stream.Context().Err() == nil {
+			require.Less(t, c.revision.Add(1), int64(100))
+			time.Sleep(time.Second)
+		}
+		<-c.received
+		c.openStream()
+		require.Equal(t, c.revision.Load(), c.startWatch("key", 10))
+	})
+}
+
+func TestLeaderWatchEndsOnlyIfNoMemberHasStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.openStream()
+		require.Equal(t, codes.Unavailable, status.Code(rpctypes.Error(c.failStream(rpctypes.ErrGRPCNoLeader))), "clientv3 resumes after this error")
+		c.lacksStore.Store(true)
+		require.ErrorIs(t, c.failStream(rpctypes.ErrGRPCNoLeader), rpctypes.ErrGRPCNoLeader)
+	})
+}
+
+func TestStaleReadReachesNewCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		testassert.RequireOK(c.Get(ctx, "key", clientv3.WithSerializable()))(t)
+		c.clusterID.Store(2)
+		c.revision.Store(1)
+		c.SetEndpoints(aliasPrefix + c.Endpoints()[0])
+		testassert.RequireOK(c.Get(ctx, "key", clientv3.WithSerializable()))(t)
+	})
+}
