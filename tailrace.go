@@ -10,6 +10,7 @@ package tailrace
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/release"
@@ -22,7 +23,11 @@ func Version() string { return release.Version }
 // Run runs a member until ctx ends, then stops it gracefully and returns nil.
 // It returns an error if the member cannot start, or has to stop by itself.
 func Run(ctx context.Context, config Config) error {
-	return runMember(ctx, config, nil)
+	// The member takes a deadline for a failure of the request that it ends, so it gets only a cancellation.
+	runCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	return runMember(runCtx, config, nil)
 }
 
 func runMember(ctx context.Context, config Config, onServing func(clientURLs []string)) error {
@@ -30,6 +35,13 @@ func runMember(ctx context.Context, config Config, onServing func(clientURLs []s
 	store, err := config.Store.open(ctx, logger)
 	if err != nil {
 		return err
+	}
+	if config.DataDirectory != "" { // member.Run refuses an empty one.
+		releaseDirectory, err := reserveDirectory(config.DataDirectory)
+		if err != nil {
+			return fmt.Errorf("--data-dir: %w", err)
+		}
+		defer releaseDirectory()
 	}
 	memberConfig := config.buildMemberConfig()
 	memberConfig.OnServing = onServing
