@@ -33,7 +33,7 @@ const (
 // Config configures a Recorder.
 type Config struct {
 	Endpoints []string
-	// ProxyEndpoint, unless empty, adds a plain client of a `tailrace proxy` of Endpoints.
+	// ProxyEndpoint, unless empty, adds two clients of a `tailrace proxy` of Endpoints: a plain one, and one with the interceptors of package client.
 	ProxyEndpoint string
 	// Workloads is Access alone, or Keys with any of Locks and RangeDeletions.
 	Workloads []historycheck.Workload
@@ -95,7 +95,7 @@ type Recorder struct {
 	rootPrefix, prefix string
 	startTime          time.Time
 	// members has a plain client of each endpoint. sessions also has a plain
-	// client of all endpoints, one with the interceptors of package client, and that of the proxy.
+	// client of all endpoints, one with the interceptors of package client, and those of the proxy.
 	members, sessions []*session
 
 	valueCount      atomic.Int64
@@ -180,7 +180,7 @@ func (r *Recorder) startTasks(ctx context.Context) error {
 	r.members = r.sessions
 	err = errors.Join(err, r.addSession("", r.config.Endpoints), r.addSession("interceptors", r.config.Endpoints, client.DialOptions(client.Options{})...))
 	if endpoint := r.config.ProxyEndpoint; endpoint != "" {
-		err = errors.Join(err, r.addSession(endpoint, []string{endpoint}))
+		err = errors.Join(err, r.addSession(endpoint, []string{endpoint}), r.addSession("interceptors through proxy", []string{endpoint}, client.DialOptions(client.Options{})...))
 	}
 	if err != nil {
 		return err
