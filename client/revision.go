@@ -9,7 +9,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 )
+
+// rangeHeaderKey has the encoded response header in the metadata of a RangeStream, of whose chunks only the last has one.
+const rangeHeaderKey = "tailrace-range-header-bin"
 
 // WithMinRevision makes reads wait until the member has applied revision. Use
 // it for a revision that another client observed.
@@ -103,18 +107,29 @@ func (t *RevisionTracker) interceptStream(ctx context.Context, description *grpc
 	if err != nil {
 		return nil, err
 	}
-	return trackedStream{stream, t}, nil
+	return &trackedStream{ClientStream: stream, tracker: t, needsMetadata: method == pb.KV_RangeStream_FullMethodName}, nil
 }
 
 type trackedStream struct {
 	grpc.ClientStream
 	tracker *RevisionTracker
+	// needsMetadata is set until the first chunk of a RangeStream.
+	needsMetadata bool
 }
 
-func (s trackedStream) RecvMsg(response any) error {
-	err := s.ClientStream.RecvMsg(response)
-	if err == nil {
-		s.tracker.observeResponse(response)
+func (s *trackedStream) RecvMsg(response any) error {
+	if err := s.ClientStream.RecvMsg(response); err != nil {
+		return err
 	}
-	return err
+	if s.needsMetadata {
+		s.needsMetadata = false
+		fields, _ := s.Header() // The response has followed the header.
+		for _, encoded := range fields[rangeHeaderKey] {
+			if header := new(pb.ResponseHeader); proto.Unmarshal([]byte(encoded), header) == nil {
+				s.tracker.observeResponse(&pb.RangeResponse{Header: header})
+			}
+		}
+	}
+	s.tracker.observeResponse(response)
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -25,6 +26,8 @@ const (
 	defaultCallTimeout = 30 * time.Second
 	// leaderTimeout is how long a call with "hasleader" waits for any member to be reachable.
 	leaderTimeout = 5 * time.Second
+	// rangeHeaderKey tells package client the revision of a RangeStream before its last chunk.
+	rangeHeaderKey = "tailrace-range-header-bin"
 )
 
 // method is one method of the members' API.
@@ -160,12 +163,18 @@ func (p *proxy) forwardServerStream(call forwardedCall, target method, downstrea
 	if err := stream.SendMsg(request); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	for {
+	for isFirst := true; ; isFirst = false {
 		response := target.responseType.New().Interface()
 		if err := stream.RecvMsg(response); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if isFirst {
+			fields, _ := stream.Header() // The response has followed the header.
+			if err := downstream.SetHeader(metadata.MD{rangeHeaderKey: fields[rangeHeaderKey]}); err != nil {
+				return err
+			}
 		}
 		if err := downstream.SendMsg(response); err != nil {
 			return err
