@@ -27,7 +27,10 @@ func Run(ctx context.Context, config Config) error {
 	runCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
-	return runMember(runCtx, config, nil)
+	if err := runMember(runCtx, config, nil); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
 }
 
 func runMember(ctx context.Context, config Config, onServing func(clientURLs []string)) error {
