@@ -77,10 +77,7 @@ func (k kubectl) waitUntilReady(server *devcluster.Process) {
 
 // startAPIServer returns a ready kube-apiserver, with RBAC and frequent compactions.
 func startAPIServer(t *testing.T, cluster *testcluster.Cluster, access tlsAccess) (*devcluster.Process, kubectl) {
-	if *testcluster.ThroughProxy {
-		access.endpoints = []string{cluster.StartProxy(access.endpoints, "--share-certificate",
-			"--cacert", access.authority.CertificateFile, "--cert", access.identity.CertificateFile, "--key", access.identity.KeyFile).Endpoint()}
-	}
+	access.endpoints = access.selectEndpoints(cluster, "--share-certificate")
 	address := teststore.ReserveAddress(t)
 	host, port, err := net.SplitHostPort(address)
 	require.NoError(t, err)

@@ -41,6 +41,8 @@ type librarySuite struct {
 	// commandLine is followed by the files to run.
 	commandLine           []string
 	apiFile, securityFile string
+	// needsTLSForTokens is set for a library that cannot use a password through the proxy, which serves without TLS.
+	needsTLSForTokens bool
 }
 
 func (s librarySuite) run(t *testing.T) {
@@ -53,9 +55,14 @@ func (s librarySuite) run(t *testing.T) {
 		t.Parallel()
 		cluster := startCluster(t, command.DefaultSettings())
 		access := enableTLS(t, cluster)
+		if *testcluster.ThroughProxy && s.needsTLSForTokens {
+			require.NoError(t, s.runFile(t, s.apiFile, access.selectEndpoints(cluster, "--share-certificate")))
+			return
+		}
 		enableAuth(t, cluster.NewClient())
+		endpoints := access.selectEndpoints(cluster)
 		for _, file := range []string{s.apiFile, s.securityFile} {
-			err := s.runFile(t, file, access.endpoints, append(access.listEnvironment(), "PASSWORD="+password)...)
+			err := s.runFile(t, file, endpoints, append(access.listEnvironment(), "PASSWORD="+password)...)
 			require.NoError(t, err, file)
 		}
 	})
@@ -66,12 +73,12 @@ func (s librarySuite) runFile(t *testing.T, file string, endpoints []string, env
 	defer cancel()
 	program := exec.CommandContext(ctx, s.commandLine[0], append(s.commandLine[1:], file)...)
 	program.Dir, program.Env = s.directory, append(os.Environ(), environment...)
-	program.Env = append(program.Env, "ENDPOINTS="+strings.Join(endpoints, ","))
+	program.Env = append(program.Env, "ENDPOINTS="+strings.Join(endpoints, ","), "THROUGH_PROXY="+strconv.FormatBool(*testcluster.ThroughProxy))
 	program.Stdout, program.Stderr = t.Output(), t.Output()
 	return program.Run()
 }
 
-var nodeSuite = librarySuite{"node", []string{"node", "--test", "--test-force-exit", "--test-reporter=spec"}, "api.test.js", "security.test.js"}
+var nodeSuite = librarySuite{"node", []string{"node", "--test", "--test-force-exit", "--test-reporter=spec"}, "api.test.js", "security.test.js", false}
 
 func TestNodeEtcd3(t *testing.T) {
 	t.Parallel()
@@ -87,7 +94,7 @@ func TestNodeEtcd3ResumesWatchDuringRollingRestart(t *testing.T) {
 	var watcher errgroup.Group
 	endpoints := cluster.ClientEndpoints()
 	watcher.Go(func() error {
-		return nodeSuite.runFile(t, "failover.test.js", endpoints, "THROUGH_PROXY="+strconv.FormatBool(*testcluster.ThroughProxy))
+		return nodeSuite.runFile(t, "failover.test.js", endpoints)
 	})
 	defer func() { require.NoError(t, watcher.Wait()) }()
 	require.Len(t, (<-client.Watch(ctx, "started", clientv3.WithRev(1))).Events, 1)
@@ -108,5 +115,5 @@ func TestNodeEtcd3ResumesWatchDuringRollingRestart(t *testing.T) {
 func TestPythonEtcd3(t *testing.T) {
 	t.Parallel()
 	// Only Debian's own interpreter finds Debian's Python packages.
-	librarySuite{"python", []string{"/usr/bin/python3", "-B", "-m", "unittest", "--verbose"}, "test_api.py", "test_security.py"}.run(t)
+	librarySuite{"python", []string{"/usr/bin/python3", "-B", "-m", "unittest", "--verbose"}, "test_api.py", "test_security.py", true}.run(t)
 }

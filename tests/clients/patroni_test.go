@@ -27,7 +27,8 @@ type patroniNode struct {
 	process         *devcluster.Process
 }
 
-func startPatroni(t *testing.T, cluster *testcluster.Cluster, name string) *patroniNode {
+// startPatroni logs in as root if it runs through a proxy.
+func startPatroni(t *testing.T, endpoints []string, name string) *patroniNode {
 	// The user postgres could not enter the parent directory of t.TempDir.
 	directory, err := os.MkdirTemp("", "tailrace-patroni-")
 	require.NoError(t, err)
@@ -36,14 +37,18 @@ func startPatroni(t *testing.T, cluster *testcluster.Cluster, name string) *patr
 	binaryDirectory, err := runProgram(t.Context(), "pg_config", "--bindir")
 	require.NoError(t, err)
 	var hosts []string
-	for _, endpoint := range cluster.ClientEndpoints() {
+	for _, endpoint := range endpoints {
 		hosts = append(hosts, strings.TrimPrefix(endpoint, "http://"))
 	}
 	apiAddress := teststore.ReserveAddress(t)
 	type object = map[string]any
+	etcdConfig := object{"hosts": hosts}
+	if *testcluster.ThroughProxy {
+		etcdConfig["username"], etcdConfig["password"], etcdConfig["use_proxies"] = "root", password, true
+	}
 	config, err := json.Marshal(object{ // JSON is valid YAML.
 		"scope": "test", "name": name,
-		"etcd3":     object{"hosts": hosts},
+		"etcd3":     etcdConfig,
 		"restapi":   object{"listen": apiAddress, "connect_address": apiAddress},
 		"bootstrap": object{"dcs": object{"loop_wait": 2}, "initdb": []string{"no-sync", "no-locale"}},
 		"watchdog":  object{"mode": "off"},
@@ -106,9 +111,15 @@ func TestPatroniSwitchover(t *testing.T) {
 	t.Parallel()
 	const selectRows = "SELECT string_agg(origin, ' ' ORDER BY origin) FROM writes"
 	cluster := startCluster(t, command.DefaultSettings())
-	first := startPatroni(t, cluster, "first")
+	selectEndpoints := cluster.Endpoints
+	if *testcluster.ThroughProxy {
+		access := enableTLS(t, cluster)
+		enableAuth(t, cluster.NewClient())
+		selectEndpoints = func() []string { return access.selectEndpoints(cluster) }
+	}
+	first := startPatroni(t, selectEndpoints(), "first")
 	first.waitForResult("SELECT pg_is_in_recovery()", "f")
-	second := startPatroni(t, cluster, "second")
+	second := startPatroni(t, selectEndpoints(), "second")
 	waitForRoles(t, first, second)
 	_, err := first.runQuery("CREATE TABLE writes AS SELECT 'first' AS origin")
 	require.NoError(t, err)

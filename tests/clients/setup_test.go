@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +42,15 @@ type tlsAccess struct {
 
 func (a tlsAccess) listEnvironment() []string {
 	return []string{"CA_FILE=" + a.authority.CertificateFile, "CERT_FILE=" + a.identity.CertificateFile, "KEY_FILE=" + a.identity.KeyFile}
+}
+
+// selectEndpoints returns a.endpoints, or with -through-proxy that of a new proxy of them, once for each member.
+func (a tlsAccess) selectEndpoints(cluster *testcluster.Cluster, proxyFlags ...string) []string {
+	if !*testcluster.ThroughProxy {
+		return a.endpoints
+	}
+	proxy := cluster.StartProxy(a.endpoints, append(proxyFlags, "--cacert", a.authority.CertificateFile, "--cert", a.identity.CertificateFile, "--key", a.identity.KeyFile)...)
+	return slices.Repeat([]string{proxy.Endpoint()}, len(a.endpoints))
 }
 
 // enableTLS gives each member a second client URL, which requires a client certificate.

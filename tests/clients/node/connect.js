@@ -1,11 +1,12 @@
 const { readFileSync } = require('node:fs');
 const { Etcd3 } = require('etcd3');
 
-const { ENDPOINTS, PASSWORD, CA_FILE, CERT_FILE, KEY_FILE } = process.env;
+const { ENDPOINTS, PASSWORD, CA_FILE, CERT_FILE, KEY_FILE, THROUGH_PROXY } = process.env;
 const endpoints = ENDPOINTS.split(',');
 const secureOptions = CA_FILE && {
   auth: { username: 'root', password: PASSWORD },
-  credentials: {
+  // The proxy serves without TLS.
+  credentials: THROUGH_PROXY === 'true' ? undefined : {
     rootCertificate: readFileSync(CA_FILE),
     certChain: readFileSync(CERT_FILE),
     privateKey: readFileSync(KEY_FILE),

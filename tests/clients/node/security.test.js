@@ -43,7 +43,7 @@ test('a wrong password is refused', async t => {
   await assert.rejects(client.get('/app/key').exec(), etcd3.EtcdAuthenticationFailedError);
 });
 
-test('a client without a certificate is refused', async t => {
+test('a client without a certificate is refused', { skip: !secureOptions.credentials }, async t => {
   const [client] = connectToMembers(t, { credentials: { rootCertificate: secureOptions.credentials.rootCertificate } });
   await assert.rejects(client.get('/app/key').exec(), etcd3.GRPCUnavailableError);
 });
