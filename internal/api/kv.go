@@ -50,6 +50,11 @@ func (s *kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStre
 		}
 		return runChunkedRead(stream.Context(), chunkBytes, func() error {
 			return s.state.RangeStreamContext(s.withScanTurns(stream.Context()), identity, request, func(chunk *pb.RangeResponse) error {
+				if !hasSentChunk && chunk.Header == nil {
+					if err := s.setRangeHeader(stream); err != nil {
+						return err
+					}
+				}
 				hasSentChunk = true
 				meter.Pay(stream.Context(), getResponseCost(chunk))
 				if chunk.Header != nil {
