@@ -97,6 +97,9 @@ func (r *Registry) writeRecord(ctx context.Context, isStopped bool) error {
 		r.mutex.Lock()
 		r.lastRecord = record
 		r.mutex.Unlock()
-		return r.config.Store.Put(ctx, key, body)
+		if err = r.config.Store.Put(ctx, key, body); err == nil {
+			r.observeStoredRecord()
+		}
+		return err
 	})
 }

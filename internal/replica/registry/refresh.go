@@ -118,6 +118,7 @@ func (r *Registry) publishRecords(loaded []cachedRecord) {
 	r.mutex.Lock()
 	isChanged := !slices.EqualFunc(liveMembers, r.liveMembers, Member.isEqual)
 	r.records, r.liveMembers, r.runningIDs = records, liveMembers, runningIDs
+	r.updateAdvertisedMembers()
 	r.mutex.Unlock()
 	if isChanged && r.config.OnChange != nil {
 		r.config.OnChange(liveMembers)

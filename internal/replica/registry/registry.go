@@ -67,6 +67,9 @@ type Registry struct {
 	nextRefresh scheduler.Latch
 	rotation    rotation
 
+	advertisedMembers []Member
+	heartbeats        heartbeatRun
+
 	// runningIDs are the members that have written a record since the first refresh.
 	runningIDs map[uint64]bool
 	// lastRecord is changed only by the heartbeat task, which reads it without mutex.
@@ -88,6 +91,7 @@ func New(config Config) *Registry {
 		heartbeatRequested: config.Scheduler.NewSignal(),
 		refreshRequested:   config.Scheduler.NewSignal(),
 		liveMembers:        []Member{config.Member},
+		advertisedMembers:  []Member{config.Member},
 		warnedIDs:          map[uint64]bool{},
 		lastRecord: Record{
 			FormatVersion: formatVersion, ClusterID: config.ClusterID, Incarnation: max(config.Scheduler.Uint64(), 1), Member: config.Member,
