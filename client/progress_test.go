@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -19,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -160,6 +162,21 @@ func TestResumedWatchSkipsOnlyRevisionsThatAreKnownToBeEmpty(t *testing.T) {
 		require.NoError(t, c.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}}))
 		require.EqualValues(t, 60, (<-c.received).Header.Revision)
 	})
+}
+
+func TestIdleWatchResumesRightAfterCompaction(t *testing.T) {
+	const compactRevision = 50
+	var startRevision int64
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.openStream()
+		c.startWatch("key", 0)
+		c.revision.Store(compactRevision)
+		time.Sleep(time.Second)
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		startRevision = c.startWatch("key", 10)
+	})
+	assert.EqualValues(knownbug.ExpectFailure(t, "7.14", knownbug.Always), compactRevision, startRevision)
 }
 
 // clientv3 resumes both watches with the same request, but only the first may skip revision 10.
