@@ -51,6 +51,9 @@ func newImportCommand() *cobra.Command {
 		case fileOptions.SkipsHashCheck && !hasFile:
 			return errors.New("--skip-hash-check needs a file")
 		case hasFile:
+			if !*i.ignoresLaterWrites {
+				slog.Warn("a file does not show whether etcd accepted later writes; if it did, import with --ignore-later-writes, or their revisions are issued again")
+			}
 			return i.run(func(ctx context.Context) error { return useSnapshot(ctx, arguments[0], fileOptions, i.loadContents) })
 		case *follows:
 			return i.followRunningEtcd()

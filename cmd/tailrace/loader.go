@@ -25,6 +25,8 @@ type loader struct {
 	settings      *settingsFlags
 	segmentSize   *uint64
 	workDirectory *string
+	// keepsFeatureVersion refuses one below that of the source, whose contents may depend on it.
+	keepsFeatureVersion bool
 
 	options   migrate.Options
 	location  objectstore.Location
@@ -94,6 +96,9 @@ func (l *loader) selectSettings(sourceSettings command.Settings) error {
 		return err
 	}
 	l.options.Identity.InitialSettings = update.ApplyTo(sourceSettings)
+	if version := l.options.Identity.InitialSettings.FeatureVersion; l.keepsFeatureVersion && version < sourceSettings.FeatureVersion {
+		return fmt.Errorf("--feature-version cannot be lowered from the source's %d to %d", sourceSettings.FeatureVersion, version)
+	}
 	return command.ValidateSettings(l.options.Identity.InitialSettings)
 }
 

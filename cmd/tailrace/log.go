@@ -5,11 +5,24 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 )
+
+// positionValue is always decimal, because the keys of the log pad positions with zeros.
+type positionValue uint64
+
+func (v *positionValue) Type() string   { return "uint64" }
+func (v *positionValue) String() string { return strconv.FormatUint(uint64(*v), 10) }
+
+func (v *positionValue) Set(text string) error {
+	position, err := strconv.ParseUint(text, 10, 64)
+	*v = positionValue(position)
+	return err
+}
 
 func newLogCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -23,7 +36,7 @@ func newLogCommand() *cobra.Command {
 	flags, output := addStoreFlags(command), addOutputFlag(command.Flags())
 	filter := addFilterFlags(command.Flags())
 	var query inspect.LogQuery
-	command.Flags().Uint64Var(&query.From, "from", 0, "first `position` (default: --since with a filter, else the last --count entries)")
+	command.Flags().Var((*positionValue)(&query.From), "from", "first `position` (default: --since with a filter, else the last --count entries)")
 	command.Flags().IntVar(&query.Count, "count", 20, "`number` of entries to show; unlimited by default with a filter")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if query.Count < 1 {

@@ -31,7 +31,7 @@ func newRestoreCommand() *cobra.Command {
 		Args: cobra.MaximumNArgs(1),
 	}
 	loader := addLoadFlags(command, false)
-	loader.options.BumpsRevision = true
+	loader.options.BumpsRevision, loader.keepsFeatureVersion = true, true
 	dataDirectory := command.Flags().String("from-data-dir", "", "data `directory` of a stopped member to restore instead of a file; its database is only read")
 	bucket := addBucketSourceFlags(command.Flags())
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -72,7 +72,7 @@ func restoreBackup(loader *loader, path string) error {
 }
 
 func restoreDataDirectory(loader *loader, path string) error {
-	stopped, err := recovery.OpenStoppedState(state.Options{Directory: path, FS: vfs.Default, CacheSize: sourceCacheSize, Logger: slog.Default()})
+	stopped, err := recovery.OpenStoppedState(state.Options{Directory: path, FS: sourceFS{vfs.Default}, CacheSize: sourceCacheSize, Logger: slog.Default()})
 	if err != nil {
 		return fmt.Errorf("--from-data-dir: %w", err)
 	}

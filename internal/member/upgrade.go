@@ -2,6 +2,8 @@ package member
 
 import (
 	"context"
+	"net"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +15,8 @@ import (
 
 // legacyRefreshInterval limits the refreshes for a refused peer, which may dial forever.
 const legacyRefreshInterval = time.Second
+
+const silentMemberDialTimeout = 2 * time.Second
 
 // legacyPolicy implements peer.LegacyPolicy.
 type legacyPolicy struct {
@@ -53,14 +57,47 @@ func (g *generation) ListMembersWithout(ctx context.Context, featureVersion uint
 	// A member that cannot reach the store has no live record, but still serves through its peers.
 	for _, legacy := range g.transport.ListLegacyPeers() {
 		if !slices.ContainsFunc(live, func(listed registry.Member) bool { return listed.ID == legacy.ID }) {
-			live = append(slices.Clip(live), registry.Member{Name: legacy.URL})
+			live = append(slices.Clip(live), registry.Member{ID: legacy.ID, Name: legacy.URL})
 		}
 	}
-	for _, other := range live {
+	for _, other := range slices.Concat(live, g.listSilentMembers(ctx, live, featureVersion)) {
 		if !other.HasFeatureVersion(featureVersion) {
 			names = append(names, other.Name)
 		}
 	}
 	slices.Sort(names)
-	return names, nil
+	return names, ctx.Err()
+}
+
+// listSilentMembers returns the members without featureVersion that live omits, but whose peer
+// port still accepts connections. They may be serving through peers other than this member.
+func (g *generation) listSilentMembers(ctx context.Context, live []registry.Member, featureVersion uint64) (members []registry.Member) {
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for _, record := range g.registry.GetRecords() {
+		isReplaced := slices.ContainsFunc(live, func(other registry.Member) bool {
+			return other.ID == record.ID || slices.ContainsFunc(other.PeerURLs, func(peerURL string) bool { return slices.Contains(record.PeerURLs, peerURL) })
+		})
+		if isReplaced || record.IsStopped || record.HasFeatureVersion(featureVersion) {
+			continue
+		}
+		probes.Go(func() {
+			if slices.ContainsFunc(record.PeerURLs, func(peerURL string) bool { return isListening(ctx, peerURL) }) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				members = append(members, record.Member)
+			}
+		})
+	}
+	probes.Wait()
+	return members
+}
+
+func isListening(ctx context.Context, peerURL string) bool {
+	parsed, err := url.Parse(peerURL)
+	if err != nil {
+		return false
+	}
+	conn, err := (&net.Dialer{Timeout: silentMemberDialTimeout}).DialContext(ctx, "tcp", parsed.Host)
+	return err == nil && conn.Close() == nil
 }

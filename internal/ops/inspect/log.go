@@ -142,7 +142,9 @@ func (e *Entry) describeRecord(record *replay.Record, query LogQuery) error {
 func (q *LogQuery) filtersCommands() bool { return q.Keys.Key != nil || q.User != "" }
 
 func (q *LogQuery) selectsCommand(c *command.Command) bool {
-	return (q.User == "" || c.Identity.User == q.User) && (q.Keys.Key == nil || q.mayWriteKey(c.Put, c.DeleteRange, c.Txn))
+	// The log does not show which keys a lease has.
+	mayDeleteKey := c.LeaseRevoke != nil || c.LeaseExpire != nil && len(c.LeaseExpire.IDs) > 0 || c.Withdrawal != nil && q.Keys.Contains(c.Withdrawal.Key)
+	return (q.User == "" || c.Identity.User == q.User) && (q.Keys.Key == nil || mayDeleteKey || q.mayWriteKey(c.Put, c.DeleteRange, c.Txn))
 }
 
 // mayWriteKey takes the requests of a command or an operation, of which at most one is set.

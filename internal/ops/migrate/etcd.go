@@ -34,7 +34,7 @@ type Etcd struct {
 // SaveSnapshot downloads a snapshot. Unlike the other calls of etcd's API, it
 // yields the password hashes, and the leases and keys of one instant.
 func (e Etcd) SaveSnapshot(ctx context.Context, path string) error {
-	member, err := e.dialCurrentMember(ctx)
+	member, err := e.dialCurrentMember(ctx, withoutLeases)
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (e Etcd) CheckRevision(ctx context.Context, revision int64) error {
 // CheckUnchanged is CheckRevision for the leases too, and for the users and roles unless copied.Auth is nil.
 // Their changes create no revision.
 func (e Etcd) CheckUnchanged(ctx context.Context, copied state.Summary) error {
-	member, err := e.dialCurrentMember(ctx)
+	member, err := e.dialCurrentMember(ctx, withLeases)
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func (e Etcd) WriteContents(ctx context.Context, source state.Contents, director
 // renewLeases restarts each TTL. It fails if a lease, and so its keys, has expired during a stall of the export.
 // It uses one stream, because clientv3 logs in again for each.
 func (e Etcd) renewLeases(ctx context.Context, ttls map[int64]int64) error {
-	member, err := e.dialCurrentMember(ctx)
+	member, err := e.dialCurrentMember(ctx, withoutLeases)
 	if err != nil {
 		return err
 	}
@@ -98,12 +98,19 @@ func (e Etcd) renewLeases(ctx context.Context, ttls map[int64]int64) error {
 	if err != nil {
 		return fmt.Errorf("renew the leases in etcd: %w", err)
 	}
-	for id := range ttls {
+	go func() {
+		for id := range ttls {
+			if stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) != nil {
+				return // Recv returns the stream's error.
+			}
+		}
+	}()
+	for range ttls {
 		stallTimer.Reset(etcdTimeout)
-		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) // Recv returns the stream's error.
-		response, err := stream.Recv()
-		if err != nil || response.TTL <= 0 {
-			return fmt.Errorf("renew lease %x in etcd: %w", id, cmp.Or(err, rpctypes.ErrLeaseNotFound))
+		if response, err := stream.Recv(); err != nil {
+			return fmt.Errorf("renew the leases in etcd: %w", err)
+		} else if response.TTL <= 0 {
+			return fmt.Errorf("renew lease %x in etcd: %w", response.ID, rpctypes.ErrLeaseNotFound)
 		}
 	}
 	return nil

@@ -213,7 +213,7 @@ func (f *follower) stageCheckpoint(ctx context.Context) error {
 // meanwhile, because the watch resumes by itself and the cut-over asks again.
 func (f *follower) runMaintenance(ctx context.Context) error {
 	var compactedRevision int64
-	member, sourceErr := f.Source.dialCurrentMember(ctx)
+	member, sourceErr := f.Source.dialCurrentMember(ctx, withoutLeases)
 	if sourceErr == nil {
 		defer member.Close()
 		compactedRevision, sourceErr = member.findCompactedRevision(ctx, f.mirror.GetStats())

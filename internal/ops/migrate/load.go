@@ -55,8 +55,8 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 	revision = summary.Revision + 1
 	var activationTime time.Time
 	if options.BumpsRevision {
-		now := options.Store.EstimateTime()
-		revision, activationTime = computeStartRevision(summary, now), time.Now().Add(clockResolution)
+		now, delay := selectStartTime(options.Store.EstimateTime(), options.Logger)
+		revision, activationTime = computeStartRevision(summary, now), time.Now().Add(delay)
 		if revision > selectClock(summary)(now) {
 			options.Logger.Warn("the source's revision is ahead of the clock, so a restore of another of its backups can start lower or higher than this one; "+
 				"compare the revisions before clients move between such clusters", "revision", revision)

@@ -18,6 +18,11 @@ import (
 
 const readRetryDelay = 100 * time.Millisecond
 
+// leaseListing selects whether sourceMember.leases is set. A listing is costly with many leases.
+type leaseListing bool
+
+const withLeases, withoutLeases leaseListing = true, false
+
 // sourceMember is a connection to one member that has just answered a linearizable read.
 // A member that is cut off from its leader answers other calls from an old state, or not at all.
 type sourceMember struct {
@@ -33,7 +38,7 @@ type sourceMember struct {
 func (m *sourceMember) Close() error { return errors.Join(m.Lease.Close(), m.conn.Close()) }
 
 // dialCurrentMember asks all members at once, so that a dead one does not lengthen the cut-over.
-func (e Etcd) dialCurrentMember(ctx context.Context) (member *sourceMember, err error) {
+func (e Etcd) dialCurrentMember(ctx context.Context, listing leaseListing) (member *sourceMember, err error) {
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
 	type result struct {
@@ -45,7 +50,7 @@ func (e Etcd) dialCurrentMember(ctx context.Context) (member *sourceMember, err 
 	endpoints := e.Client.Endpoints()
 	for _, endpoint := range endpoints {
 		go func() {
-			member, err := e.dialMember(ctx, endpoint)
+			member, err := e.dialMember(ctx, endpoint, listing)
 			select {
 			case results <- result{member, err}:
 			case <-decided:
@@ -62,10 +67,10 @@ func (e Etcd) dialCurrentMember(ctx context.Context) (member *sourceMember, err 
 		}
 		err = errors.Join(err, answer.err)
 	}
-	return nil, fmt.Errorf("read the source's revision and leases: %w", err)
+	return nil, fmt.Errorf("find a member that is current: %w", err)
 }
 
-func (e Etcd) dialMember(ctx context.Context, endpoint string) (*sourceMember, error) {
+func (e Etcd) dialMember(ctx context.Context, endpoint string, listing leaseListing) (*sourceMember, error) {
 	conn, err := e.Client.Dial(endpoint)
 	if err != nil {
 		return nil, err
@@ -77,7 +82,7 @@ func (e Etcd) dialMember(ctx context.Context, endpoint string) (*sourceMember, e
 	}
 	for {
 		// An election fails a read, and these clients repeat none.
-		if err = member.readRevisionAndLeases(ctx); err == nil {
+		if err = member.readRevisionAndLeases(ctx, listing); err == nil {
 			return member, nil
 		} else if !isUnavailable(err) || (scheduler.System{}).Sleep(ctx, readRetryDelay) != nil {
 			return nil, errors.Join(err, member.Close())
@@ -85,14 +90,17 @@ func (e Etcd) dialMember(ctx context.Context, endpoint string) (*sourceMember, e
 	}
 }
 
-func (m *sourceMember) readRevisionAndLeases(ctx context.Context) error {
+func (m *sourceMember) readRevisionAndLeases(ctx context.Context, listing leaseListing) error {
 	keys, err := m.Get(ctx, "\x00", clientv3.WithCountOnly())
 	if err != nil {
 		return err
 	}
+	if m.revision = keys.Header.Revision; listing == withoutLeases {
+		return nil
+	}
 	leases, err := m.Leases(ctx)
 	if err == nil {
-		m.revision, m.leases = keys.Header.Revision, leases.Leases
+		m.leases = leases.Leases
 	}
 	return err
 }

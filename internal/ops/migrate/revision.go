@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"log/slog"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/state"
@@ -21,7 +22,24 @@ const (
 	minRevisionBump = 1_000_000_000
 	// clockResolution is that of the Date header, by which an estimate of the store's time may lag.
 	clockResolution = time.Second
+	// maxClockWait bounds the wait for the earlier of two clocks.
+	maxClockWait = time.Minute
 )
+
+// selectStartTime returns the later of storeTime and the host's time, because a clock that is behind would repeat
+// revisions. After delay both clocks have passed it, so that a later restore with either starts higher.
+func selectStartTime(storeTime time.Time, logger *slog.Logger) (now time.Time, delay time.Duration) {
+	now = time.Now().Round(0)
+	if delay = now.Sub(storeTime).Abs(); storeTime.After(now) {
+		now = storeTime
+	}
+	if delay > maxClockWait {
+		logger.Warn("the clocks of this host and the store differ, so the revision follows the later one; another restore before that time can start lower",
+			"difference", delay.Round(time.Second), "start_time", now.UTC())
+		delay = 0
+	}
+	return now, delay + clockResolution
+}
 
 func computeClockRevision(instant time.Time) int64 {
 	return max(instant.UnixMicro()-revisionEpoch, 0) / revisionPeriod.Microseconds()

@@ -22,7 +22,7 @@ import (
 const (
 	// etcdTimeout bounds a group of small calls, which the client would otherwise repeat for ever.
 	etcdTimeout      = 30 * time.Second
-	leaseConcurrency = 64
+	leaseConcurrency = 1024
 )
 
 // sourceStatus changes with every change of etcd that an import keeps.
@@ -68,7 +68,7 @@ func (s sourceStatus) describeDifference(later sourceStatus) string {
 }
 
 func (e Etcd) readRevision(ctx context.Context) (int64, error) {
-	member, err := e.dialCurrentMember(ctx)
+	member, err := e.dialCurrentMember(ctx, withoutLeases)
 	if err != nil {
 		return 0, err
 	}
@@ -77,15 +77,15 @@ func (e Etcd) readRevision(ctx context.Context) (int64, error) {
 }
 
 func (e Etcd) readStatus(ctx context.Context) (result sourceStatus, err error) {
-	member, err := e.dialCurrentMember(ctx)
+	member, err := e.dialCurrentMember(ctx, withLeases)
 	if err != nil {
 		return result, err
 	}
 	defer member.Close()
-	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
-	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
+		ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+		defer cancel()
 		response, err := member.Get(ctx, "\x00", clientv3.WithFromKey(), clientv3.WithCountOnly())
 		if err == nil {
 			result.revision, result.keyCount = response.Header.Revision, response.Count
@@ -112,6 +112,8 @@ func (m *sourceMember) readLeaseTTLs(ctx context.Context) (map[int64]int64, erro
 	group.SetLimit(leaseConcurrency)
 	for index, lease := range leases {
 		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+			defer cancel()
 			response, err := m.TimeToLive(ctx, lease.ID)
 			if err == nil {
 				ttls[index] = response.GrantedTTL

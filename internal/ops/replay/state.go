@@ -107,6 +107,8 @@ func (s *State) classifyUnreadable(record *Record, tail Tail) error {
 	gap := &GapError{Position: record.Position, Description: "cannot be decoded: " + record.Err.Error(), Revision: s.Revision(), Time: s.GetTime()}
 	if errors.Is(record.Err, objectstore.ErrNotFound) {
 		if record.Position > tail.Committed.Position {
+			s.source.Store.Logger.Warn("the replay ends at a vacant position below later entries; that is normal under load or after a crash, "+
+				"but a replica may lack acknowledged writes there", "key", log.FormatKey(record.Position), "last_position", tail.Position)
 			return nil
 		}
 		gap.Description = fmt.Sprintf("is missing, but %s shows that position %d is committed", tail.Committed.Key, tail.Committed.Position)

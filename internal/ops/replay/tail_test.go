@@ -3,6 +3,8 @@ package replay_test
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -86,4 +89,19 @@ func TestVerifyRefusesEmptyNewestEntry(t *testing.T) {
 	require.True(t, f.verifyBucket().IsWhole)
 	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(3), nil))
 	assert.False(t, f.verifyBucket().IsWhole)
+}
+
+func TestReplicaWithoutUnprovenEntryIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, command.DefaultSettings())
+	f.appendPuts(3)
+	pipelined := f.encodeEntryAfter(5, 3)
+	f.appendPuts(1)
+	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(5), pipelined))
+	require.NoError(t, f.bucket.Delete(t.Context(), log.FormatKey(4)))
+	var output strings.Builder
+	f.Store.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	_, err := f.replayTo(replay.Point{})
+	assert.Contains(t, output.String(), "the replay ends at a vacant position")
+	assert.Error(knownbug.ExpectFailure(t, "6.19", knownbug.Always), err)
 }

@@ -1,0 +1,73 @@
+package undo_test
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
+)
+
+// restoreWithDateOffset restores into a new store whose date is wrong by offset, and returns the start revision.
+func (f *fixture) restoreWithDateOffset(offset time.Duration) (*teststore.Server, int) {
+	store := teststore.Start(f.t, teststore.Devstore)
+	store.UpdateFaults(f.t, func(faults *devstore.Faults) { faults.DateOffset = offset })
+	output := testassert.RequireOK(runCommand(f.t, store, "restore", "--from", devcluster.StoreURL, "--from-s3-endpoint", f.Store.Endpoint))(f.t)
+	store.UpdateFaults(f.t, func(faults *devstore.Faults) { faults.DateOffset = 0 })
+	return store, testassert.RequireOK(strconv.Atoi(regexp.MustCompile(`with revision (\d+)`).FindStringSubmatch(output)[1]))(f.t)
+}
+
+func TestRestoreStartsAboveEarlierOneIfStoreDateIsBehind(t *testing.T) {
+	f := startFixture(t, 1, time.Hour)
+	f.putKey("key", "value")
+	_, firstRevision := f.restoreWithDateOffset(0)
+	_, secondRevision := f.restoreWithDateOffset(-time.Hour)
+	assert.Greater(t, secondRevision, firstRevision)
+}
+
+func TestRestoredLeaseReportsItsTTLAfterLateStart(t *testing.T) {
+	f := startFixture(t, 1, time.Hour)
+	lease := f.grantLease()
+	// The first member starts two hours after the restore.
+	store, _ := f.restoreWithDateOffset(-2 * time.Hour)
+	client := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store}).NewClient()
+	assert.Positive(knownbug.ExpectFailure(t, "6.23", knownbug.Always), testassert.RequireOK(client.TimeToLive(t.Context(), lease))(t).TTL)
+}
+
+func TestRestoreRefusesLowerFeatureVersion(t *testing.T) {
+	f := startFixture(t, 1, time.Hour)
+	f.putKey("key", "value")
+	_, err := runCommand(t, f.Store, "restore", "--from", devcluster.StoreURL, "--store", "s3://tailrace/copy", "--feature-version", "3")
+	assert.ErrorContains(t, err, "cannot be lowered")
+}
+
+func TestLogTakesPaddedPositionAndShowsRevocations(t *testing.T) {
+	f := startFixture(t, 1, time.Hour)
+	lease := f.grantLease()
+	for range 10 {
+		f.putKey("key", "value", clientv3.WithLease(lease))
+	}
+	testassert.RequireOK(f.client.Revoke(t.Context(), lease))(t)
+	assert.Regexp(t, "^10 ", f.requireOutput("log", "--from", fmt.Sprintf("%020d", 10), "--count", "1"))
+	assert.Contains(t, f.requireOutput("log", "key"), "LeaseRevoke")
+}
+
+func TestVerifyNamesDamagedEntryOfTheWindow(t *testing.T) {
+	f := startFixture(t, 1, time.Hour)
+	f.retainCheckpoints(2)
+	f.Members[0].Stop()
+	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(1), []byte("damaged")))
+	assert.Contains(knownbug.ExpectFailure(t, "6.20", knownbug.Always), f.requireOutput("verify"), log.FormatKey(1))
+}
