@@ -52,6 +52,17 @@ type Identity struct {
 	InitialSettings command.Settings `json:"initial_settings,omitzero"`
 	// PeerCA signs the certificates of peer links.
 	PeerCA Authority `json:"peer_ca"`
+	// IsSeeded is set, from feature version 4, if the cluster starts from the checkpoint of an import or a restore.
+	// Its first segment then counts as retired without a marker, whose late PUT would truncate the prefix's next cluster.
+	IsSeeded bool `json:"seeded,omitempty"`
+}
+
+// GetFirstPosition returns the lowest position that can have an entry, or the seed's own.
+func (i Identity) GetFirstPosition() uint64 {
+	if i.IsSeeded {
+		return i.SegmentSize
+	}
+	return 1
 }
 
 type identityObject struct {

@@ -1,6 +1,6 @@
 # 6.1 A leftover import or restore destroys the next cluster of its prefix
 
-Status: partly fixed
+Status: fixed from feature version 4
 
 ## Found by
 
@@ -26,9 +26,11 @@ A loader never checked that the prefix was still its own. It used plain PUTs, de
 
 A check before each request was rejected as the only measure: a pause after the check would still overwrite `cluster.json`. If-Match would be a new demand on stores.
 
-Open: one request that is already in flight for as long as the operator needs to empty the prefix and create a cluster. The PUT of `retired/0` then retires the first segment
-of a cluster from `init`; members find markers by listing, so its key cannot name its cluster. A DELETE of an untagged key (below feature version 4,
-or after an interruption while the manifest is published) damages the next seed.
+Members find retirement markers by listing, so the key of `retired/0` cannot name its cluster. From feature version 4, `seeded` in `cluster.json` replaces that marker,
+and an import that has begun to publish its manifest deletes nothing.
+
+Below that version, one request remains harmful if it is in flight for as long as the operator needs to empty the prefix and create a cluster:
+that marker retires the first segment of a cluster from `init`, and a DELETE damages the next seed.
 
 ## Cost
 
@@ -36,4 +38,4 @@ Two GETs for each mutation of a loader, and none for members. New formats: `rese
 
 ## Test
 
-`internal/ops/migrate/reserved_test.go` (with the expected failure `TestDelayedMarkerOfLoadDoesNotRetireInitializedCluster`), `internal/cluster/nesting_test.go`, `tests/etcd/follow_cleanup_test.go`.
+`internal/ops/migrate/reserved_test.go` (with an expected failure at version 3 in `TestDelayedMarkerOfLoadDoesNotRetireInitializedCluster`), `internal/cluster/nesting_test.go`, `tests/etcd/follow_cleanup_test.go`.

@@ -15,7 +15,6 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/etcdsnapshot"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
-	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
@@ -59,7 +58,7 @@ type follower struct {
 func Follow(ctx context.Context, options FollowOptions) (summary state.Summary, revision int64, err error) {
 	f := &follower{FollowOptions: options}
 	keyTag := ""
-	if f.Identity.InitialSettings.FeatureVersion >= command.FeatureStrictApply {
+	if f.hasStrictApply() {
 		keyTag = fmt.Sprintf("%016x-", f.Identity.ClusterID)
 	}
 	if f.reserved, err = reserveStore(ctx, f.Options, cluster.MembersWait, keyTag); err != nil {
@@ -75,7 +74,7 @@ func Follow(ctx context.Context, options FollowOptions) (summary state.Summary, 
 		return summary, 0, errors.Join(err, f.reserved.deleteObjects(ctx, f.Options))
 	}
 	fitRequestLimit(&f.Identity.InitialSettings, f.largestBytes, f.Logger)
-	if err := f.reserved.activatePrefix(ctx, f.Identity); err != nil {
+	if err := f.reserved.activatePrefix(ctx, f.Options); err != nil {
 		return summary, 0, err
 	}
 	// No check can close the interval before the operator fences etcd, but this one reports a writer that was only pausing.

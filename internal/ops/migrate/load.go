@@ -89,7 +89,7 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 	}); err != nil {
 		return 0, err
 	}
-	return revision, store.activatePrefix(ctx, options.Identity)
+	return revision, store.activatePrefix(ctx, options)
 }
 
 // createState builds a local state with source at revision, and verifies it.
@@ -132,6 +132,11 @@ func verifyState(ctx context.Context, options Options, source state.Contents, ma
 	return options.Verify(ctx, loaded)
 }
 
+// hasStrictApply reports whether the new cluster excludes members that lack File.KeyTag and Identity.IsSeeded.
+func (o Options) hasStrictApply() bool {
+	return o.Identity.InitialSettings.FeatureVersion >= command.FeatureStrictApply
+}
+
 func (o Options) newRetryingStore(store objectstore.Store) retry.Store {
 	return retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: o.Logger, Timeout: requestTimeout}
 }
@@ -140,7 +145,9 @@ func (o Options) newRetryingStore(store objectstore.Store) retry.Store {
 type seedUpload struct {
 	checkpoint *checkpoint.SeedUpload
 	store      retry.Store
-	progress   *progress
+	// needsMarker is set if Identity.IsSeeded is not.
+	needsMarker bool
+	progress    *progress
 }
 
 func newSeedUpload(options Options, reserved *reservedStore, machine *state.Machine) *seedUpload {
@@ -151,6 +158,7 @@ func newSeedUpload(options Options, reserved *reservedStore, machine *state.Mach
 		WriteSnapshot: machine.Checkpoint, GetRevisionAndDate: machine.GetManifestBounds,
 		ValidateFile: func(path string) error { return mvcc.ValidateFile(vfs.Default, path) },
 	})}
+	upload.needsMarker = !options.hasStrictApply()
 	upload.checkpoint.SetKeyTag(reserved.keyTag)
 	return upload
 }
@@ -166,6 +174,9 @@ func (u *seedUpload) stage(ctx context.Context) error {
 func (u *seedUpload) publish(ctx context.Context) error {
 	if _, err := u.checkpoint.Publish(ctx); err != nil {
 		return cmp.Or(ctx.Err(), err)
+	}
+	if !u.needsMarker {
+		return nil
 	}
 	return retention.RetireFirstSegment(ctx, u.store)
 }

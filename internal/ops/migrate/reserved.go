@@ -13,7 +13,10 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
-var errDeletionPending = errors.New("a DELETE without a response may still take effect, so the prefix stays reserved")
+var (
+	errDeletionPending = errors.New("a DELETE without a response may still take effect, so the prefix stays reserved")
+	errManifestSent    = errors.New("a late DELETE of its manifest could damage the next cluster, so the prefix stays reserved")
+)
 
 // reservedStore is the store of a loader. Each attempt of a mutation first checks the reservation.
 //
@@ -86,14 +89,21 @@ func (s *reservedStore) Delete(ctx context.Context, keys ...string) error {
 	for _, key := range keys {
 		if err == nil {
 			delete(s.createdKeys, key)
-		} else if s.keyTag == "" || !strings.Contains(key, s.keyTag) {
+		} else if s.isSharedKey(key) {
 			s.hasPendingDeletion = true
 		}
 	}
 	return err
 }
 
-func (s *reservedStore) activatePrefix(ctx context.Context, identity cluster.Identity) error {
+// isSharedKey reports whether the prefix's next cluster may use key too.
+func (s *reservedStore) isSharedKey(key string) bool {
+	return s.keyTag == "" || !strings.Contains(key, s.keyTag)
+}
+
+func (s *reservedStore) activatePrefix(ctx context.Context, options Options) error {
+	identity := options.Identity
+	identity.IsSeeded = options.hasStrictApply()
 	err := s.reservation.Activate(ctx, identity)
 	if err != nil && !errors.Is(err, cluster.ErrReservationLost) {
 		return fmt.Errorf("activate the prefix, with an unknown outcome (the cluster is complete if `tailrace status` shows cluster %x): %w", identity.ClusterID, err)
@@ -107,8 +117,11 @@ func (s *reservedStore) deleteObjects(ctx context.Context, options Options) erro
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
 	defer cancel()
 	err := s.runGuarded(ctx, func(ctx context.Context) error {
-		store := options.newRetryingStore(s)
-		if err := store.Delete(ctx, slices.Sorted(maps.Keys(s.createdKeys))...); err != nil {
+		store, keys := options.newRetryingStore(s), slices.Sorted(maps.Keys(s.createdKeys))
+		if s.keyTag != "" && slices.ContainsFunc(keys, s.isSharedKey) {
+			return errManifestSent
+		}
+		if err := store.Delete(ctx, keys...); err != nil {
 			return err
 		}
 		if s.hasPendingDeletion {

@@ -17,6 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/migrate"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -35,10 +36,12 @@ func (k singleKey) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
 
 func (singleKey) ScanRequestIDs(func(id, record []byte) error) error { return nil }
 
-func loadKey(t *testing.T, store objectstore.Store, key singleKey) error {
+func loadKey(t *testing.T, store objectstore.Store, key singleKey, featureVersion uint64) error {
+	identity := testassert.RequireOK(cluster.NewIdentity(8))(t)
+	identity.InitialSettings.FeatureVersion = featureVersion
 	assert.NoError(t, cluster.CheckVacant(t.Context(), store))
 	_, err := migrate.Load(t.Context(), migrate.Options{
-		Store: store, Identity: testassert.RequireOK(cluster.NewIdentity(8))(t), Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		Store: store, Identity: identity, Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
 	}, key)
 	return err
 }
@@ -88,10 +91,10 @@ func TestDelayedPutOfLoadChangesNoObjectOfNextCluster(t *testing.T) {
 		err := loadKey(t, &delayingStore{Store: bucket, delay: func(string) {
 			if putCount++; putCount == delayedIndex+1 {
 				deleteObjects(t, bucket)
-				assert.NoError(t, loadKey(t, bucket, "second"))
+				assert.NoError(t, loadKey(t, bucket, "second", command.FeatureBoundedApply))
 				expected = readObjects(t, bucket)
 			}
-		}}, "first")
+		}}, "first", command.FeatureBoundedApply)
 		if expected == nil {
 			require.NoError(t, err)
 			require.Greater(t, delayedIndex, 5)
@@ -105,8 +108,8 @@ func TestDelayedPutOfLoadChangesNoObjectOfNextCluster(t *testing.T) {
 	}
 }
 
-// initializeDuringLoad empties and initialises the prefix during the first PUT under delayedPrefix, and returns the retirement markers at the end.
-func initializeDuringLoad(t *testing.T, delayedPrefix string) []objectstore.ObjectInfo {
+// checkLoadRetiresNothing empties and initialises the prefix during the first PUT under delayedPrefix, or during the activation.
+func checkLoadRetiresNothing(t *testing.T, target assert.TestingT, delayedPrefix string, featureVersion uint64) {
 	bucket := teststore.Start(t, teststore.Devstore).Open(t, "s3://tailrace/prefix")
 	identity := testassert.RequireOK(cluster.NewIdentity(8))(t)
 	initialize := sync.OnceFunc(func() {
@@ -114,21 +117,21 @@ func initializeDuringLoad(t *testing.T, delayedPrefix string) []objectstore.Obje
 		assert.NoError(t, cluster.Initialize(t.Context(), bucket, identity))
 	})
 	require.ErrorContains(t, loadKey(t, &delayingStore{Store: bucket, delay: func(key string) {
-		if strings.HasPrefix(key, delayedPrefix) {
+		if strings.HasPrefix(key, delayedPrefix) || key == cluster.IdentityKey {
 			initialize()
 		}
-	}}, "key"), "no longer reserved")
+	}}, "key", featureVersion), "no longer reserved")
 	require.Equal(t, identity, testassert.RequireOK(cluster.Load(t.Context(), bucket))(t))
-	return testassert.RequireOK(bucket.List(t.Context(), "retired/", 0))(t)
+	assert.Empty(target, testassert.RequireOK(bucket.List(t.Context(), "retired/", 0))(t))
 }
 
 func TestLoadStopsInPrefixThatWasInitializedAgain(t *testing.T) {
 	t.Parallel()
-	assert.Empty(t, initializeDuringLoad(t, "checkpoints/"))
+	checkLoadRetiresNothing(t, t, "checkpoints/", command.FeatureBoundedApply)
 }
 
 func TestDelayedMarkerOfLoadDoesNotRetireInitializedCluster(t *testing.T) {
 	t.Parallel()
-	markers := initializeDuringLoad(t, "retired/")
-	assert.Empty(knownbug.ExpectFailure(t, "6.1", knownbug.Always), markers)
+	checkLoadRetiresNothing(t, t, "retired/", command.FeatureStrictApply)
+	checkLoadRetiresNothing(t, knownbug.ExpectFailure(t, "6.1", knownbug.Always), "retired/", command.FeatureBoundedApply)
 }

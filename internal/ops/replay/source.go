@@ -44,13 +44,16 @@ func OpenSource(ctx context.Context, store objectstore.Store, logger *slog.Logge
 
 // IsRetired reports whether the segment of position is retired.
 func (s *Source) IsRetired(ctx context.Context, position uint64) (bool, error) {
+	if position < s.Identity.GetFirstPosition() {
+		return true, nil
+	}
 	return retention.IsRetired(ctx, s.Store, position/s.Identity.SegmentSize)
 }
 
 // FindFirstPosition returns the lowest position that is not retired.
 func (s *Source) FindFirstPosition(ctx context.Context) (uint64, error) {
 	retiredCount, err := retention.CountRetired(ctx, s.Store)
-	return max(retiredCount*s.Identity.SegmentSize, 1), err
+	return max(retiredCount*s.Identity.SegmentSize, s.Identity.GetFirstPosition()), err
 }
 
 // ReadEntry returns the entry at position, if it is intact and of this cluster. Its segment may be retired.

@@ -336,6 +336,9 @@ func (m *Manager) ClassifyFailure(cause error) error {
 
 // isTruncatedAbove reports whether the log no longer continues from position.
 func (m *Manager) isTruncatedAbove(ctx context.Context, position uint64) (bool, error) {
+	if position+1 < m.config.Identity.GetFirstPosition() {
+		return true, nil
+	}
 	return retention.IsRetired(ctx, m.store, (position+1)/m.config.Identity.SegmentSize)
 }
 
