@@ -3,11 +3,10 @@ package objectstore
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"log/slog"
 	"net/http"
@@ -154,16 +153,33 @@ func (s *S3) Create(ctx context.Context, key string, body []byte) error {
 	return s.observe("create", key, func() error { return s.putObject(ctx, key, body, aws.String("*")) })
 }
 
-// putObject sends the checksum as a plain header. Without one, some stores
-// commit an aborted upload as a truncated object (journal/object-store-client.md).
+// putObject sends a checksum, without which a store commits a body that was damaged or cut short in
+// transit. It is Content-MD5, because SeaweedFS ignores the faster x-amz-checksum-crc32.
 func (s *S3) putObject(ctx context.Context, key string, body []byte, ifNoneMatch *string) error {
-	checksum := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))
-	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
+	checksum := md5.Sum(body)
+	output, err := s.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &s.location.Bucket, Key: s.qualifyKey(key), Body: bytes.NewReader(body),
-		ChecksumCRC32: aws.String(base64.StdEncoding.EncodeToString(checksum)), IfNoneMatch: ifNoneMatch,
+		ContentMD5: aws.String(base64.StdEncoding.EncodeToString(checksum[:])), IfNoneMatch: ifNoneMatch,
 		ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID,
 	})
-	return err
+	if err != nil || aws.ToString(output.ETag) != "" {
+		return err
+	}
+	// The response may come from a gateway that stored nothing. The development store of release 0.2 sends no ETag either.
+	if !s.hasObject(ctx, key, body) {
+		return errors.Join(errors.New("response lacks an ETag, and a read does not confirm the object"), ctx.Err())
+	}
+	return nil
+}
+
+// hasObject reports whether a read shows body at key. It uses a listing for an empty body, which any bare status 200 would match.
+func (s *S3) hasObject(ctx context.Context, key string, body []byte) bool {
+	if len(body) == 0 {
+		objects, err := s.List(ctx, key, 1)
+		return err == nil && len(objects) == 1 && objects[0].Key == key && objects[0].Size == 0
+	}
+	stored, err := s.Get(ctx, key)
+	return err == nil && bytes.Equal(stored, body)
 }
 
 // List implements Store.

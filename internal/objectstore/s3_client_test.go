@@ -28,6 +28,8 @@ func openStoreWithHandler(t testing.TB, handler http.HandlerFunc) *objectstore.S
 	return (&teststore.Server{Endpoint: server.URL}).Open(t, devcluster.StoreURL)
 }
 
+func setETag(writer http.ResponseWriter) { writer.Header().Set("ETag", `"1"`) }
+
 func formatErrorBody(code string) string { return fmt.Sprintf("<Error><Code>%s</Code></Error>", code) }
 
 func TestRetryCorrectsSkewedClock(t *testing.T) {
@@ -47,6 +49,7 @@ func TestRetryCorrectsSkewedClock(t *testing.T) {
 func TestClockIgnoresDateOfProxyError(t *testing.T) {
 	var isStoreDown atomic.Bool
 	store := openStoreWithHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
+		setETag(writer)
 		if isStoreDown.Load() {
 			writer.Header().Set("Date", time.Now().UTC().AddDate(1, 0, 0).Format(http.TimeFormat))
 			writer.WriteHeader(http.StatusBadGateway)

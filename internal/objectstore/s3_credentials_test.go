@@ -27,6 +27,7 @@ func TestRejectedTokenRefreshesCredentials(t *testing.T) {
 		}))
 		t.Cleanup(issuer.Close)
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			setETag(writer)
 			if strings.Contains(request.Header.Get("Authorization"), "Credential=key1/") {
 				writer.WriteHeader(http.StatusBadRequest)
 				_, _ = io.WriteString(writer, formatErrorBody(code))

@@ -66,7 +66,8 @@ func classifyError(err error) (outcome string, classified error) {
 	// The SDK signs later requests with the time of this response, so the 403 is transient.
 	case code == "RequestTimeTooSkewed":
 		return "error", err
-	case status == http.StatusForbidden, status == http.StatusUnauthorized:
+	// DeleteObjects reports a denial for each key, with status 200.
+	case status == http.StatusForbidden, status == http.StatusUnauthorized, code == "AccessDenied":
 		return "error", fmt.Errorf("%w: %w", ErrAccessDenied, err)
 	case status == http.StatusBadRequest && !slices.Contains(transientBadRequestCodes, code), status == http.StatusMethodNotAllowed, status == http.StatusNotImplemented:
 		return "error", fmt.Errorf("%w: %w", ErrRejected, err)

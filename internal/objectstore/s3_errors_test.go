@@ -82,7 +82,10 @@ func TestRedirectNamesRegion(t *testing.T) {
 
 func TestEncryptionHeadersAreSentAndSigned(t *testing.T) {
 	var header atomic.Pointer[http.Header]
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { header.Store(&request.Header) }))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header.Store(&request.Header)
+		setETag(writer)
+	}))
 	defer server.Close()
 	open := func(encryption, keyID string) (*objectstore.S3, error) {
 		return objectstore.OpenS3(t.Context(), objectstore.S3Options{

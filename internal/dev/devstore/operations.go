@@ -2,8 +2,11 @@ package devstore
 
 import (
 	"cmp"
+	"crypto/md5"
 	"encoding/base64"
 	"encoding/xml"
+	"fmt"
+	"hash"
 	"hash/crc32"
 	"io"
 	"net/http"
@@ -103,17 +106,20 @@ func preparePut(bucket *bucket, request s3Request, isCreateOnly bool, dateOffset
 	if isCreateOnly && bucket.hasKey(request.key) {
 		return newFailedAction(errPreconditionFailed)
 	}
-	checksum := crc32.NewIEEE()
-	staged, err := bucket.stageUpload(request.key, io.TeeReader(request.Body, checksum))
+	checksum, digest := crc32.NewIEEE(), md5.New()
+	staged, err := bucket.stageUpload(request.key, io.TeeReader(request.Body, io.MultiWriter(checksum, digest)))
 	if err != nil {
 		return newFailedAction(err)
 	}
-	if expected := request.Header.Get("X-Amz-Checksum-Crc32"); expected != "" && expected != base64.StdEncoding.EncodeToString(checksum.Sum(nil)) {
-		staged.discard()
-		return newFailedAction(errBadDigest)
+	for name, actual := range map[string]hash.Hash{"X-Amz-Checksum-Crc32": checksum, "Content-MD5": digest} {
+		if expected := request.Header.Get(name); expected != "" && expected != base64.StdEncoding.EncodeToString(actual.Sum(nil)) {
+			staged.discard()
+			return newFailedAction(errBadDigest)
+		}
 	}
 	prepared := newAction(func() error { return bucket.commitUpload(staged, isCreateOnly, dateOffset) })
 	prepared.discard = staged.discard
+	prepared.respond = func(writer http.ResponseWriter) { writer.Header().Set("ETag", fmt.Sprintf(`"%x"`, digest.Sum(nil))) }
 	return prepared
 }
 

@@ -31,7 +31,7 @@ var (
 	errKeyRateLimit       = newS3Error(http.StatusTooManyRequests, "TooManyRequests", "a key accepts one write a second")
 	errNoLifecycle        = newS3Error(http.StatusNotFound, "NoSuchLifecycleConfiguration", "the bucket has no lifecycle rules")
 	errInjected           = newS3Error(http.StatusInternalServerError, "InternalError", "injected failure")
-	errBadDigest          = newS3Error(http.StatusBadRequest, "BadDigest", "the body does not match x-amz-checksum-crc32")
+	errBadDigest          = newS3Error(http.StatusBadRequest, "BadDigest", "the body does not match Content-MD5 or x-amz-checksum-crc32")
 	errInvalidBucketName  = newS3Error(http.StatusBadRequest, "InvalidBucketName", "the bucket name is not valid")
 	errKeyTooLong         = newS3Error(http.StatusBadRequest, "KeyTooLongError", "the URL-escaped key exceeds 253 bytes")
 	errInvalidMaxKeys     = newS3Error(http.StatusBadRequest, "InvalidArgument", "max-keys must be a positive integer")
