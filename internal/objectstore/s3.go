@@ -34,9 +34,10 @@ type S3 struct {
 	logger     *slog.Logger
 	encryption types.ServerSideEncryption
 	// kmsKeyID is nil unless a key is selected.
-	kmsKeyID  *string
-	transport *datedClient
-	requests  *prometheus.HistogramVec
+	kmsKeyID    *string
+	transport   *datedClient
+	credentials *reloadingCredentials
+	requests    *prometheus.HistogramVec
 
 	putCount, getCount atomic.Uint64
 }
@@ -75,7 +76,7 @@ func (s *S3) observe(operation, key string, request func() error) error {
 	outcome, err := classifyError(request())
 	s.requests.WithLabelValues(operation, outcome).Observe(time.Since(start).Seconds())
 	if err != nil {
-		s.invalidateRejectedCredentials(err)
+		s.credentials.noteRejection(err)
 		return fmt.Errorf("%s %s/%s: %w", operation, s.location, key, err)
 	}
 	return nil

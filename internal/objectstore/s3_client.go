@@ -54,9 +54,10 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 	if err != nil {
 		return nil, err
 	}
+	logger := cmp.Or(options.Logger, slog.Default())
 	loadOptions := []func(*config.LoadOptions) error{
 		config.WithCredentialsProvider(options.Credentials), config.WithRegion(options.Region), config.WithSharedConfigProfile(options.Profile),
-		config.WithLogger(newSDKLogger(cmp.Or(options.Logger, slog.Default()))),
+		config.WithLogger(newSDKLogger(logger)),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 			transport.MaxIdleConns = idleConnectionCount
 			transport.MaxIdleConnsPerHost = idleConnectionCount
@@ -87,9 +88,10 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 		return nil, fmt.Errorf("no AWS credentials (set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE): %w", err)
 	}
 
-	transport := &datedClient{client: awsConfig.HTTPClient, start: time.Now()}
+	credentials := &reloadingCredentials{loadOptions: loadOptions, logger: logger, provider: awsConfig.Credentials}
+	transport := &datedClient{client: newConnectionTracker(awsConfig.HTTPClient.(*awshttp.BuildableClient)), start: time.Now()}
 	client := s3.NewFromConfig(awsConfig, func(s3Options *s3.Options) {
-		s3Options.HTTPClient = transport
+		s3Options.HTTPClient, s3Options.Credentials = transport, credentials
 		// A hidden retry would report the caller's own PUT as a lost race.
 		s3Options.Retryer = aws.NopRetryer{}
 		s3Options.RetryMaxAttempts = 0
@@ -108,7 +110,7 @@ func OpenS3(ctx context.Context, options S3Options) (*S3, error) {
 		Help:    "Duration of object store requests, by operation and outcome.",
 		Buckets: prometheus.ExponentialBuckets(0.0025, 2, 12),
 	}, []string{"operation", "outcome"})
-	store := &S3{client: client, location: location, logger: cmp.Or(options.Logger, slog.Default()), transport: transport, requests: requests}
+	store := &S3{client: client, location: location, logger: logger, transport: transport, credentials: credentials, requests: requests}
 	if err := store.selectEncryption(types.ServerSideEncryption(options.Encryption), options.KMSKeyID); err != nil {
 		return nil, err
 	}
