@@ -171,3 +171,15 @@ func TestFutureWatchStartsAtCurrentRevisionOnMember(t *testing.T) {
 		require.Equal(t, []int64{1000}, f.receiveRevisions())
 	})
 }
+
+func TestProgressDuringRestartOfFutureWatchSkipsNoEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		f.requestWatch(&pb.WatchCreateRequest{StartRevision: 15})
+		f.sendEvents(f.acceptWatch(startRevision).WatchId, false, 15)
+		f.respond(20, &pb.WatchResponse{WatchId: streamWatchID})
+		f.sendEvents(f.acceptWatch(21).WatchId, false, 15, 21)
+		require.True(t, f.receiveResponse().Created)
+		require.Equal(t, []int64{15, 21}, f.receiveRevisions())
+	})
+}

@@ -349,6 +349,11 @@ func (s *watchStream) deliverEvents(w *watcher, last *pb.WatchResponse) error {
 }
 
 func (s *watchStream) handleProgress(response *pb.WatchResponse) error {
+	// The response says nothing about a watch that is being created again.
+	if s.resumingCount > 0 {
+		s.progressTimer.Reset(progressRetryDelay)
+		return nil
+	}
 	revision, isBehind := response.Header.GetRevision(), response.Header.GetRevision() < s.minProgressRevision
 	for _, w := range s.byID {
 		w.advanceTo(revision)

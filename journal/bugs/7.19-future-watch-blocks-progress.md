@@ -17,6 +17,7 @@ Members drop progress requests while a watch starts in the future, as etcd does,
 ## Fix
 
 The proxy starts such a watch at the current revision on the member, and drops the events before the caller's start revision.
+The first version applied a progress response to a watch that it was creating again, which could skip events.
 
 ## Cost
 
@@ -24,4 +25,4 @@ One more create request for each such watch, and the dropped events.
 
 ## Test
 
-`TestFutureWatchStartsAtCurrentRevisionOnMember`.
+`TestFutureWatchStartsAtCurrentRevisionOnMember`, `TestProgressDuringRestartOfFutureWatchSkipsNoEvent`.
