@@ -33,7 +33,7 @@ type generation struct {
 // Members implements api.Backend.
 func (g *generation) Members() []*pb.Member {
 	var members []*pb.Member
-	for _, live := range g.registry.GetLiveMembers() {
+	for _, live := range g.registry.GetAdvertisedMembers() {
 		// A copy of a prefix has the original's records, and clients must not follow them there.
 		if len(live.PeerURLs) > 0 && g.transport.IsOnOtherPrefix(peer.Member{ID: live.ID, Zone: live.Zone, URL: live.PeerURLs[0]}) {
 			continue
