@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -33,7 +34,9 @@ const (
 var (
 	errDiskShort = errors.New("the file system of --data-dir has too little free space")
 	// errDiskCritical is Unavailable, because another member may have space.
-	errDiskCritical = status.Error(codes.Unavailable, "tailrace: this member's disk is almost full, so it accepts no puts or lease grants")
+	errDiskCritical    = status.Error(codes.Unavailable, "tailrace: this member's disk is almost full, so it accepts no puts or lease grants")
+	errNoResponseSpace = status.Error(codes.Unavailable,
+		"tailrace: this member's disk is almost full, so it cannot store the response for a request ID; omit prev_kv and ranges from the write")
 )
 
 // diskState is the latest assessment of this member's disk. Apply never reads it.
@@ -84,6 +87,17 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// reportNeededDiskSpace logs the size at which the disk would not be short, unless it has that size.
+func (m *member) reportNeededDiskSpace() {
+	usage, err := vfs.Default.GetDiskUsage(m.config.DataDirectory)
+	if err != nil || !m.disk.isShort.Load() {
+		return
+	}
+	usedBytes := int64(usage.TotalBytes - usage.AvailBytes)
+	m.logger.Error("the file system of --data-dir is too small; enlarge it, or move the directory",
+		"size_mib", usage.TotalBytes>>20, "needed_size_mib", (usedBytes+getDiskReserve(math.MaxInt64, usedBytes)*5/4)>>20)
+}
+
 // createBallast does nothing unless the disk is short. It also follows each
 // open, because the replay may fill the disk again.
 func (m *member) createBallast(databaseBytes int64) {
@@ -116,12 +130,20 @@ func (m *member) checkDisk() error {
 	return nil
 }
 
-// checkGrowth keeps a fast writer from filling all disks before the alarm is in the log.
+// checkGrowth refuses what would fill the disks or the memory of all members, where apply would not.
+// That includes a fast writer before the alarm is in the log.
 func (g *generation) checkGrowth(proposal *command.Command) error {
-	if g.disk.isCritical.Load() && state.IsGrowth(proposal) && !g.State().HasDiskAlarm() {
-		return errDiskCritical
+	if g.disk.isCritical.Load() {
+		switch hasAlarm := g.State().HasDiskAlarm(); {
+		case state.IsGrowth(proposal):
+			if !hasAlarm {
+				return errDiskCritical
+			}
+		case (!hasAlarm || g.State().Settings().FeatureVersion < command.FeatureStrictApply) && state.MayStoreLargeResponse(proposal):
+			return errNoResponseSpace
+		}
 	}
-	return nil
+	return g.checkLeaseLimit(proposal.LeaseGrant)
 }
 
 // Propose implements api.Backend.

@@ -29,6 +29,7 @@ const (
 	// discards, so that watchers which keep up are not canceled.
 	compactionInterval = time.Second
 	minReclaimInterval = 2 * time.Second
+	idleEntryInterval  = 2 * time.Second
 )
 
 // startDiskAlarm takes this member's part in the cluster's response to full
@@ -36,11 +37,13 @@ const (
 // root role could send, so it works at every feature version.
 func (m *member) startDiskAlarm(ctx context.Context, g *generation) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
+	m.updateLeaseLimit(g)
 	var tasks sync.WaitGroup
+	tasks.Go(func() { g.runIdleEntries(ctx) })
 	tasks.Go(func() { m.runAlarmUpdates(ctx, g) })
 	tasks.Go(func() { m.runSpaceMonitor(ctx, g) })
 	tasks.Go(func() { m.runAlarmCompactions(ctx, g) })
-	tasks.Go(func() { m.runReclaims(ctx, g.State().Store()) })
+	tasks.Go(func() { m.runReclaims(ctx, g.State()) })
 	return func() {
 		cancel()
 		tasks.Wait()
@@ -121,18 +124,31 @@ func (m *member) runAlarmCompactions(ctx context.Context, g *generation) {
 	}
 }
 
-// runReclaims frees the space of compacted history on a short disk. Pebble
+// runIdleEntries advances the time of an idle log while space is short, because history
+// and stored responses age only with it, and the shortage refuses the writes that would.
+func (g *generation) runIdleEntries(ctx context.Context) {
+	for position := g.State().Position(); sleep(ctx, idleEntryInterval); position = g.State().Position() {
+		if g.State().IsWaitingForLogTime() && g.GetCommittedPosition() <= position {
+			_, _ = g.Replica.Propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{}}) // The next iteration retries.
+		}
+	}
+}
+
+// runReclaims frees the space of compacted history and evicted responses on a short disk. Pebble
 // would otherwise wait for more writes, which the alarm refuses.
-func (m *member) runReclaims(ctx context.Context, store *mvcc.Store) {
-	reclaimedRevision := int64(-1)
+func (m *member) runReclaims(ctx context.Context, machine *state.Machine) {
+	store, reclaimedRevision := machine.Store(), int64(-1)
+	var peakChunkCount int64
 	for delay := minReclaimInterval; sleep(ctx, delay); {
 		revision, startedAt := store.GetCollectedRevision(), time.Now()
-		if !m.disk.isShort.Load() || revision <= reclaimedRevision {
+		chunkCount := machine.CountResponseChunks()
+		peakChunkCount = max(peakChunkCount, chunkCount)
+		if !m.disk.isShort.Load() || revision <= reclaimedRevision && chunkCount == peakChunkCount {
 			delay = diskSampleInterval
 			continue
 		}
 		if err := store.ReclaimSpace(ctx); err == nil {
-			reclaimedRevision = revision
+			reclaimedRevision, peakChunkCount = revision, chunkCount
 		} else if ctx.Err() == nil {
 			m.logger.Warn("cannot reclaim disk space", "error", err)
 		}

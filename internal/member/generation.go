@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +29,8 @@ type generation struct {
 	disk      *diskState
 	lag       lagState
 	diskBytes slowValue
+	// leaseLimit is that of the smallest live member.
+	leaseLimit atomic.Int64
 }
 
 // Members implements api.Backend.
@@ -63,7 +66,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry,
 		Transport: m.peers.transport, Tuning: m.config.Tuning,
 		Checkpoints: m.config.Checkpoints, LogRetention: m.config.LogRetention,
-		CacheSize: m.memory.CacheBytes, ApplyMemoryBytes: m.memory.ApplyBytes,
+		CacheSize: m.memory.CacheBytes, ApplyMemoryBytes: m.memory.ApplyBytes, MaxLeaseCount: m.getMaxLeaseCount(),
 		OnEvents: func(events []mvcc.Event) { g.hub.Publish(events) },
 	})
 	if err != nil {

@@ -40,12 +40,13 @@ func (m *member) waitToReopen(ctx context.Context, backoff *reopenBackoff, cause
 	_, isContradiction := errors.AsType[*objectstore.ContradictionError](cause)
 	isShortage := mvcc.IsShortage(cause) && !isContradiction
 	if !isShortage && !errors.Is(cause, replica.ErrRestoreRequired) {
-		return cause
+		return addLeaseMemoryAdvice(cause)
 	}
 	delay := backoff.getNextDelay(time.Now())
 	if isShortage {
 		m.logger.Error("out of disk space, memory or file descriptors; the database is kept and will be opened again", "error", cause, "retry_delay", delay)
 		m.releaseBallast()
+		m.reportNeededDiskSpace()
 	} else {
 		m.restoreCount.Add(1)
 		m.logger.Warn("restoring from a checkpoint", "reason", cause, "delay", delay)

@@ -28,6 +28,22 @@ type spaceCondition struct {
 	startMessage, endMessage string
 	// subject tells the conditions of one kind apart.
 	subject string
+	// isPrefix is set if subject is a prefix with a quota.
+	isPrefix bool
+}
+
+// getUsage returns the figures of the condition's quota, which are zero if that was removed.
+func (c spaceCondition) getUsage(machine *state.Machine, space *registry.Space) state.PrefixUsage {
+	if !c.isPrefix {
+		return state.PrefixUsage{QuotaBytes: space.QuotaBytes, UsedBytes: space.UsedBytes, HistoryBytes: space.HistoryBytes}
+	}
+	all, _ := machine.ListPrefixUsage() // space has only the fullest ones.
+	for _, usage := range slices.Concat(space.Prefixes, all) {
+		if usage.Prefix == c.subject {
+			return usage
+		}
+	}
+	return state.PrefixUsage{}
 }
 
 var quotaWarning = spaceCondition{
@@ -38,6 +54,7 @@ var quotaWarning = spaceCondition{
 func (m *member) runSpaceMonitor(ctx context.Context, g *generation) {
 	var conditions map[spaceCondition]bool
 	for isRunning := true; isRunning; isRunning = sleep(ctx, spaceInterval) {
+		m.updateLeaseLimit(g)
 		space, err := measureSpace(g.State())
 		if err != nil {
 			continue // A failure of the disk ends the generation, which reports it.
@@ -47,8 +64,9 @@ func (m *member) runSpaceMonitor(ctx context.Context, g *generation) {
 		logChanges := func(level slog.Level, from, to map[spaceCondition]bool, getMessage func(spaceCondition) string) {
 			for condition := range to {
 				if !from[condition] {
+					usage := condition.getUsage(g.State(), space)
 					m.logger.Log(ctx, level, getMessage(condition), "subject", cmp.Or(condition.subject, "cluster"),
-						"used_bytes", space.UsedBytes, "history_bytes", space.HistoryBytes, "quota_bytes", space.QuotaBytes)
+						"used_bytes", usage.UsedBytes, "history_bytes", usage.HistoryBytes, "quota_bytes", usage.QuotaBytes)
 				}
 			}
 		}
@@ -106,11 +124,11 @@ func listConditions(space *registry.Space, hasQuotaWarning bool) map[spaceCondit
 		}] = true
 	}
 	for _, alarm := range space.Alarms {
-		conditions[spaceCondition{"an alarm is active", "an alarm has ended", alarm.Type + ": " + alarm.Cause}] = true
+		conditions[spaceCondition{"an alarm is active", "an alarm has ended", alarm.Type + ": " + alarm.Cause, false}] = true
 	}
 	for _, prefix := range space.Prefixes {
 		if prefix.UsedBytes >= prefix.QuotaBytes {
-			conditions[spaceCondition{"the quota of a prefix is exhausted, so its puts are refused", "the quota of a prefix has room again", prefix.Prefix}] = true
+			conditions[spaceCondition{"the quota of a prefix is exhausted, so its puts are refused", "the quota of a prefix has room again", prefix.Prefix, true}] = true
 		}
 	}
 	return conditions

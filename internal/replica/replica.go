@@ -6,6 +6,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -57,6 +58,8 @@ type Config struct {
 	Deterministic bool
 	// ApplyMemoryBytes scales the events and the prefetched batches that apply holds. Zero selects 256 MiB.
 	ApplyMemoryBytes int64
+	// MaxLeaseCount is that of state.Options.
+	MaxLeaseCount int64
 	// OnApplied, if set, observes each call of Apply before its writes are
 	// acknowledged. It does not block.
 	OnApplied func(entries []state.Entry, applied state.Applied)
@@ -94,13 +97,16 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	r.recovery, err = recovery.Open(ctx, recovery.Config{
 		Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger,
 		Identity: config.Identity, MemberID: config.MemberID, Registry: config.Registry,
-		State:       state.Options{Directory: config.Directory, FS: config.FS, CacheSize: config.CacheSize, Deterministic: config.Deterministic},
+		State:       state.Options{Directory: config.Directory, FS: config.FS, CacheSize: config.CacheSize, Deterministic: config.Deterministic, MaxLeaseCount: config.MaxLeaseCount},
 		Checkpoints: config.Checkpoints, LogRetention: config.LogRetention, DecodeEntry: DecodeEntry,
 	})
 	if err != nil {
 		return nil, err
 	}
 	r.machine, r.deletionPending = r.recovery.Machine(), config.Scheduler.NewSignal()
+	if err := r.machine.CheckLeaseCount(); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
 	memoryBytes := cmp.Or(config.ApplyMemoryBytes, defaultMemoryBytes)
 	r.machine.SetEventLimit(memoryBytes / eventMemoryDivisor)
 	r.decoder = newBatchDecoder(config.Scheduler, r.machine, memoryBytes/prefetchMemoryDivisor)

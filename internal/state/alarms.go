@@ -38,7 +38,7 @@ func (a alarm) toProto() *pb.AlarmMember {
 }
 
 func (s *snapshot) getUsedBytes(stats mvcc.Stats) int64 {
-	return stats.LiveBytes + stats.HistoryBytes + recordBytes*(s.leaseCount+s.requestIDCount)
+	return stats.LiveBytes + stats.HistoryBytes + s.responseBytes + recordBytes*(s.leaseCount+s.requestIDCount)
 }
 
 func (s *snapshot) isQuotaExhausted(stats mvcc.Stats) bool {
@@ -70,7 +70,7 @@ func (a *applier) checkAlarms(c *command.Command) error {
 		return rpctypes.ErrGRPCCorrupt
 	}
 	isFull := a.hasAlarm(pb.AlarmType_NOSPACE) || a.isQuotaExhausted(a.batch.Stats())
-	if isFull && IsGrowth(c) {
+	if isFull && IsGrowth(c) || c.LeaseGrant != nil && !a.hasLeaseSpace() {
 		return rpctypes.ErrGRPCNoSpace
 	}
 	return nil
@@ -83,6 +83,13 @@ func IsGrowth(c *command.Command) bool {
 
 // HasDiskAlarm reports whether the members have logged that all their disks are short of space.
 func (m *Machine) HasDiskAlarm() bool { return slices.Contains(m.committed.Load().alarms, diskAlarm) }
+
+// IsWaitingForLogTime reports whether space is short, and later entries may free some even if they are empty.
+func (m *Machine) IsWaitingForLogTime() bool {
+	s, stats := m.committed.Load(), m.store.Stats()
+	return (s.isShortOfSpace(stats) || slices.Contains(s.alarms, diskAlarm)) &&
+		(s.settings.AutoCompaction && stats.HistoryBytes > 0 && stats.CompactedRevision < stats.Revision || s.chunkCount > 0 || s.responseBytes > 0 || s.hasRetryHolds)
+}
 
 func containsPut(request *pb.TxnRequest) bool {
 	for _, branch := range command.GetBranches(request) {

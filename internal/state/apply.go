@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math/bits"
+	"net/netip"
 
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -42,6 +43,8 @@ type applier struct {
 	holds     historyHolds
 	accounts  prefixAccounts
 	churn     churnSketch
+	// responseUsage is empty below FeatureStrictApply.
+	responseUsage responseUsage
 	// eventLimit bounds the memory of the events of one call of Apply.
 	eventLimit int64
 	// revisionLimit is 0 unless SetRevisionLimit has set it.
@@ -72,6 +75,9 @@ type applier struct {
 	needsResult bool
 	// plannedPutBytes is the size of the puts that checkChurn has admitted.
 	plannedPutBytes int64
+	// plannedAccounts are those whose plannedBytes is set.
+	plannedAccounts []*prefixAccount
+	clientAddress   netip.AddrPort
 	// hasPrepaidDeletions is set if checkDeletionBacklog has paid for deleting the small ranges key by key.
 	hasPrepaidDeletions bool
 	// repeated is set if the command is a retry whose response is deferred.
@@ -115,6 +121,9 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 		if err := a.applyEntry(&entries[i], applied); err != nil {
 			return err
 		}
+		if err := m.CheckLeaseCount(); err != nil {
+			return err
+		}
 		applied.Hashes = append(applied.Hashes, a.hash)
 		responseBytes += a.entryResponseBytes
 	}
@@ -125,6 +134,7 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	}
 	a.storePrefixAccounts()
 	a.storeChurn()
+	a.storeResponseUsage()
 	a.retainHistory()
 	m.newestAuth.Store(a.auth)
 	events, err := batch.Commit()
@@ -166,7 +176,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 		return err
 	}
 	a.expireRetryHolds(a.hasAlarm(pb.AlarmType_NOSPACE))
-	if err := a.compactHistory(); err != nil {
+	if err := a.compactHistory(elapsedMillis); err != nil {
 		return err
 	}
 	baseRevision := a.batch.Stats().Revision
@@ -256,7 +266,8 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 
 func (a *applier) applyCommand(c *command.Command) (proto.Message, error) {
 	a.hasClientCommand = a.hasClientCommand || c.Kind().IsFromClient()
-	a.identity, a.plannedPutBytes = c.Identity, 0
+	a.identity, a.clientAddress, a.plannedPutBytes = c.Identity, c.ClientAddress, 0
+	a.resetPlannedAccounts()
 	err := c.Validate(a.settings.WorkLimits)
 	if err == nil {
 		err = a.authorize(c)

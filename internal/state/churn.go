@@ -36,21 +36,27 @@ type churnSource struct {
 
 // findSources returns the sources of a put. A narrower one reaches its limit first, so that the rest of a wider one can go on.
 // Those without a size stop a client whose smaller puts would each take most of what the larger ones left.
-func findSources(user string, key []byte, size int64) (sources [sourceKindCount]churnSource, count int) {
+func (a *applier) findSources(key []byte, size int64) (sources [sourceKindCount + 1]churnSource, count int) {
+	user := a.identity.User
 	userHash, groupHash := xxhash.Sum64String(user), xxhash.Sum64(keyrange.GetGroup(key, sourceGroupDepth))
 	sizeHash := mixHash(userHash + uint64(bits.Len64(uint64(size))/2))
 	addSource := func(hash uint64, factor int64) {
-		// Each index has a row of its own, so a flood of narrow sources does not inflate the wide ones.
-		rowStart := 2 * uint64(count) * churnRowLength
+		// Each index has a row of its own, so a flood of narrow sources does not inflate the wide ones. Hosts and connections share the last.
+		rowStart := 2 * uint64(min(count, sourceKindCount-1)) * churnRowLength
 		sources[count] = churnSource{[2]uint64{rowStart + hash%churnRowLength, rowStart + churnRowLength + hash>>32%churnRowLength}, factor}
 		count++
 	}
 	addSource(mixHash(sizeHash+groupHash), 4)
 	addSource(sizeHash, 16)
 	addSource(mixHash(userHash+groupHash), 16)
-	// Without authentication this source would hold every client.
+	// Without authentication this source would hold every client, so the address replaces the user.
 	if user != "" {
 		addSource(mixHash(userHash), 64)
+	} else if a.isStrict() && a.clientAddress.IsValid() {
+		host := a.clientAddress.Addr().As16()
+		hostHash := xxhash.Sum64(host[:])
+		addSource(hostHash, 64)
+		addSource(mixHash(hostHash+uint64(a.clientAddress.Port())), 32)
 	}
 	return sources, count
 }
@@ -86,7 +92,7 @@ func (a *applier) checkChurn(key []byte, valueSize int64) error {
 	size, historyBytes := int64(len(key))+valueSize+putOverheadBytes, a.batch.Stats().HistoryBytes
 	a.plannedPutBytes += size
 	freeBytes = max(freeBytes-a.plannedPutBytes, 0)
-	sources, count := findSources(a.identity.User, key, size)
+	sources, count := a.findSources(key, size)
 	for _, source := range sources[:count] {
 		if a.churn.estimateHistory(source, historyBytes)/source.factor > freeBytes {
 			a.requestCompaction(causeChurn)
@@ -106,7 +112,7 @@ func (a *applier) recordChurn(key []byte, valueSize int64) {
 		return
 	}
 	size := int64(len(key)) + valueSize + putOverheadBytes
-	sources, count := findSources(a.identity.User, key, size)
+	sources, count := a.findSources(key, size)
 	for _, source := range sources[:count] {
 		for _, index := range source.cellIndexes {
 			c.cells[index] += size

@@ -9,6 +9,9 @@ import (
 // history size. It bounds the mark list and sets the step of automatic compaction.
 const markCount = 32
 
+// maxLogTimeLagMillis is how long log time may stand still on a busy log. It is an apply rule.
+const maxLogTimeLagMillis = 1000
+
 // historyMark records that revision was current at logTime.
 type historyMark struct {
 	logTime, revision, totalHistoryBytes int64
@@ -16,13 +19,14 @@ type historyMark struct {
 
 // compactHistory runs before each entry. It compacts to the marks that are older
 // than the retention time, one by one, while there is too much history.
-func (a *applier) compactHistory() error {
+func (a *applier) compactHistory(elapsedMillis int64) error {
 	previousCount := len(a.marks)
+	hasNewMark := a.isStrict() && a.markRecentHistory(elapsedMillis)
 	for len(a.marks) != 0 {
 		oldest, stats := a.marks[0], a.batch.Stats()
 		if a.settings.AutoCompaction && oldest.revision > stats.CompactedRevision {
 			isOversized := stats.HistoryBytes > a.settings.HistoryBytes || a.isShortOfSpace(stats)
-			if !isOversized || a.logTime-oldest.logTime < a.settings.HistoryRetention.Milliseconds() {
+			if !isOversized || !a.isBeyondRetention(oldest) {
 				break
 			}
 			if err := a.batch.Compact(oldest.revision); err != nil {
@@ -32,14 +36,47 @@ func (a *applier) compactHistory() error {
 		a.marks = a.marks[1:]
 	}
 	stats := a.batch.Stats()
-	needsMark := a.needsMark(stats)
-	if needsMark {
+	if !a.isStrict() && a.needsMark(stats) {
+		hasNewMark = true
 		a.marks = append(a.marks, historyMark{logTime: a.logTime, revision: stats.Revision, totalHistoryBytes: stats.TotalHistoryBytes})
 	}
-	if needsMark || len(a.marks) != previousCount {
+	if hasNewMark || len(a.marks) != previousCount {
 		a.writeHashedRecord([]byte{prefixMarks}, a.encodeMarks)
 	}
 	return nil
+}
+
+func (a *applier) isBeyondRetention(mark historyMark) bool {
+	return a.logTime-mark.logTime >= a.settings.HistoryRetention.Milliseconds()
+}
+
+// markRecentHistory replaces needsMark from FeatureStrictApply on. It marks history of any size, so that
+// its age is known when a quota fills. elapsedMillis is the log time since the previous entry.
+func (a *applier) markRecentHistory(elapsedMillis int64) (hasNewMark bool) {
+	stats := a.batch.Stats()
+	start := historyMark{revision: stats.CompactedRevision, totalHistoryBytes: stats.TotalHistoryBytes - stats.HistoryBytes}
+	newest, stepBytes := start, a.settings.HistoryBytes/markCount
+	if len(a.marks) != 0 {
+		newest = a.marks[len(a.marks)-1]
+	}
+	growth, intervalMillis := stats.TotalHistoryBytes-newest.totalHistoryBytes, a.settings.HistoryRetention.Milliseconds()/markCount
+	if growth <= stepBytes && !a.isShortOfSpace(stats) {
+		intervalMillis = max(intervalMillis, maxLogTimeLagMillis)
+	}
+	if hasNewMark = a.settings.AutoCompaction && growth > 0 && a.logTime-newest.logTime >= intervalMillis; hasNewMark {
+		// The revision has been current since the previous entry, however long the log was idle.
+		logTime := a.logTime - max(elapsedMillis-maxLogTimeLagMillis, 0)
+		a.marks = append(a.marks, historyMark{logTime: logTime, revision: stats.Revision, totalHistoryBytes: stats.TotalHistoryBytes})
+	}
+	// Beyond the retention only sizes matter, so one mark for each step is enough.
+	kept, previous := a.marks[:0], start
+	for index, mark := range a.marks {
+		if index+1 == len(a.marks) || !a.isBeyondRetention(a.marks[index+1]) || mark.totalHistoryBytes-previous.totalHistoryBytes > stepBytes {
+			kept, previous = append(kept, mark), mark
+		}
+	}
+	a.marks = kept
+	return hasNewMark
 }
 
 func (a *applier) needsMark(stats mvcc.Stats) bool {
@@ -57,8 +94,8 @@ func (a *applier) needsMark(stats mvcc.Stats) bool {
 	return growth > a.settings.HistoryBytes/markCount || growth > 0 && a.isShortOfSpace(stats)
 }
 
-func (a *applier) isShortOfSpace(stats mvcc.Stats) bool {
-	return a.isQuotaExhausted(stats) || a.compactionRequest.getCauses(stats.CompactedRevision) != 0
+func (s *snapshot) isShortOfSpace(stats mvcc.Stats) bool {
+	return s.isQuotaExhausted(stats) || s.compactionRequest.getCauses(stats.CompactedRevision) != 0
 }
 
 func (a *applier) encodeMarks(w *codec.Writer) {

@@ -43,21 +43,29 @@ func (h *historyHolds) advanceTime(elapsedMillis int64) {
 	h.localTime += min(elapsedMillis, maxHoldStepMillis)
 }
 
+func getHoldEnd(timestamp int64) int64 { return (timestamp/holdStepMillis + 1) * holdStepMillis }
+
+// isFromWrongDate reports whether end is beyond that of any valid request ID, as after a TimeCorrection.
+func (a *applier) isFromWrongDate(end int64) bool {
+	return end > getHoldEnd(a.getDate()+RequestWindow.Milliseconds())
+}
+
 // holdForRetries keeps revision for as long as a request with timestamp is remembered.
 func (a *applier) holdForRetries(timestamp, revision int64) {
-	added := retryHold{end: (timestamp/holdStepMillis + 1) * holdStepMillis, revision: revision}
+	added := retryHold{end: getHoldEnd(timestamp), revision: revision}
 	if slices.ContainsFunc(a.holds.retries, func(hold retryHold) bool { return hold.end >= added.end && hold.revision <= added.revision }) {
 		return
 	}
 	a.setRetryHolds(append(slices.DeleteFunc(a.holds.retries, func(hold retryHold) bool { return hold.end == added.end }), added))
 }
 
-// expireRetryHolds runs before each entry. While an alarm reports a lack of space,
-// compaction must free it, so a retry may then lose its response.
+// expireRetryHolds runs before each entry. Below FeatureStrictApply, a lack of space
+// ends the holds of compacted history, so a retry may then lose its response.
 func (a *applier) expireRetryHolds(lacksSpace bool) {
 	previousCount := len(a.holds.retries)
 	kept := slices.DeleteFunc(a.holds.retries, func(hold retryHold) bool {
-		return hold.end <= a.requestFloor || lacksSpace && hold.revision < a.batch.Stats().CompactedRevision
+		isExpendable := lacksSpace && (!a.isStrict() || a.isFromWrongDate(hold.end))
+		return hold.end <= a.requestFloor || isExpendable && hold.revision < a.batch.Stats().CompactedRevision
 	})
 	if len(kept) != previousCount {
 		a.setRetryHolds(kept)
@@ -65,7 +73,7 @@ func (a *applier) expireRetryHolds(lacksSpace bool) {
 }
 
 func (a *applier) setRetryHolds(holds []retryHold) {
-	a.holds.retries = holds
+	a.holds.retries, a.hasRetryHolds = holds, len(holds) > 0
 	a.writeHashedRecord([]byte{prefixHolds}, a.holds.encode)
 	// The cost of a scan depends on the holds, so the batch must not learn of them only at its commit.
 	a.retainHistory()

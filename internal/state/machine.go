@@ -24,6 +24,8 @@ type Options struct {
 	// InitialSettings apply until the log changes them. They are the same on all
 	// members. The zero value selects command.FallbackSettings.
 	InitialSettings command.Settings
+	// MaxLeaseCount, unless 0, is the number of leases above which Open does not load them and Apply fails.
+	MaxLeaseCount int64
 
 	Directory     string
 	FS            vfs.FS
@@ -48,6 +50,9 @@ type snapshot struct {
 
 	compactionRequest   compactionRequest
 	isMeasuringPrefixes bool
+	hasRetryHolds       bool
+	// responseBytes is what the stored responses count toward the quota.
+	responseBytes int64
 }
 
 // Machine is the state of one member. Apply and SnapshotLeases belong to one
@@ -160,6 +165,7 @@ func (m *Machine) load(readOnly bool) error {
 		{prefixAlarms, a.decodeAlarms},
 		{prefixCatalog, a.decodeCatalog},
 		{prefixChurn, a.churn.decode},
+		{prefixResponseUsage, a.responseUsage.decode},
 		{prefixCompactionRequest, a.compactionRequest.decode},
 		{prefixSettings, func(r *codec.Reader) { a.settings = command.DecodeSettings(r) }},
 	} {
@@ -167,6 +173,7 @@ func (m *Machine) load(readOnly bool) error {
 			return err
 		}
 	}
+	a.responseBytes, a.hasRetryHolds = a.responseUsage.sumBytes(), len(a.holds.retries) > 0
 	a.meter.configure(&a.settings)
 	a.query.meter, a.query.isInWrite, a.eventLimit = &a.meter, true, defaultEventLimit
 	if a.auth, err = readAuth(view); err != nil {
@@ -184,7 +191,10 @@ func (m *Machine) load(readOnly bool) error {
 			return err
 		}
 	}
-	return a.loadLeases(view)
+	if m.applyErr = m.CheckLeaseCount(); m.applyErr == nil {
+		return a.loadLeases(view)
+	}
+	return nil
 }
 
 // SetEventLimit bounds the memory of Applied.Events. It must not run concurrently with Apply.

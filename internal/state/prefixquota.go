@@ -38,6 +38,8 @@ type prefixAccount struct {
 	quotaBytes int64
 	// parent has the longest other prefix that prefix starts with, or is nil.
 	parent *prefixAccount
+	// plannedBytes is the size of the current command's puts that checkPrefixQuotas has admitted.
+	plannedBytes int64
 	// isDirty is set while the record differs from the remaining fields.
 	isDirty bool
 
@@ -211,23 +213,37 @@ func (a *applier) storePrefixAccounts() {
 	}
 }
 
+func (a *applier) resetPlannedAccounts() {
+	for _, account := range a.plannedAccounts {
+		account.plannedBytes = 0
+	}
+	a.plannedAccounts = a.plannedAccounts[:0]
+}
+
 // checkPrefixQuotas refuses a put of key under a prefix whose quota is exhausted.
-func (a *applier) checkPrefixQuotas(key []byte) error {
+// From FeatureStrictApply on, the earlier puts of its transaction count.
+func (a *applier) checkPrefixQuotas(key []byte, valueSize int64) error {
 	for account := a.accounts.findInnermost(key); account != nil; account = account.parent {
 		historyBytes := account.getHistoryBytes(a.batch.Stats().CompactedRevision)
-		if account.liveBytes+historyBytes >= account.quotaBytes {
+		if liveBytes := account.liveBytes + account.plannedBytes; liveBytes+historyBytes >= account.quotaBytes {
 			if historyBytes > 0 {
 				a.requestCompaction(causePrefixQuota)
 			}
 			return prefixQuotaError{status.Newf(codes.ResourceExhausted,
 				"tailrace: prefix %q has used its quota of %d bytes, with %d of keys and values and %d of history; "+
-					"delete keys and compact, or raise it with tailrace settings --prefix-quota", account.prefix, account.quotaBytes, account.liveBytes, historyBytes)}
+					"delete keys and compact, or raise it with tailrace settings --prefix-quota", account.prefix, account.quotaBytes, liveBytes, historyBytes)}
+		}
+		if a.isStrict() {
+			if account.plannedBytes == 0 {
+				a.plannedAccounts = append(a.plannedAccounts, account)
+			}
+			account.plannedBytes += int64(len(key)) + valueSize
 		}
 	}
 	return nil
 }
 
-// prefixQuotaError is a kind of ErrGRPCNoSpace, so a request ID does not remember it.
+// prefixQuotaError is a kind of ErrGRPCNoSpace, so a request ID does not remember it below FeatureStrictApply.
 type prefixQuotaError struct{ status *status.Status }
 
 func (e prefixQuotaError) Error() string              { return e.status.Err().Error() }

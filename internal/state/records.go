@@ -35,6 +35,7 @@ const (
 	prefixAuthRecord = 'u'                   // + key of an auth.Record; these replace prefixAuth
 
 	prefixCompactionRequest = 'O'
+	prefixResponseUsage     = 'E'
 )
 
 // progress holds the scalars that nearly every entry changes.

@@ -163,6 +163,8 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 	found, err := a.findRequest(id, &record)
 	if err == nil && found && (record.fingerprint != fingerprint || record.user != c.Identity.User) {
 		err = ErrRequestIDReused
+	} else if err == nil && !found && !id.isUUIDv7 {
+		err = a.checkPermanentIDSpace()
 	}
 	if err != nil {
 		a.hashError(err)
@@ -175,9 +177,15 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 	// Every member builds the response up to the same size, whether or not it proposed c.
 	a.query.budget = a.newStoredBudget()
 	baseRevision := a.batch.Stats().Revision
-	response, refusal := a.execute(c)
-	// Remembering a NOSPACE refusal would grow the state beyond its quota.
-	if refusal != nil && (!isClientError(refusal) || isDeferral(refusal) || errors.Is(refusal, rpctypes.ErrGRPCNoSpace)) {
+	var response proto.Message
+	refusal := a.checkResponseSpace(c)
+	if refusal == nil {
+		response, refusal = a.execute(c)
+	} else {
+		a.hashError(refusal)
+	}
+	// A refusal for space is recorded too, or a delayed attempt could apply once there is space again.
+	if refusal != nil && (!isClientError(refusal) || isDeferral(refusal) || !a.isStrict() && errors.Is(refusal, rpctypes.ErrGRPCNoSpace)) {
 		return nil, refusal
 	}
 	record = requestRecord{user: c.Identity.User, fingerprint: fingerprint, revision: a.batch.Stats().Revision, date: a.getDate()}
@@ -196,18 +204,21 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 	return response, refusal
 }
 
-// recordResponse adds response to record: whole if it fits the budget, and otherwise its outline.
+// recordResponse adds response to record: whole if it fits the budget and has space, and otherwise its outline.
 func (a *applier) recordResponse(c *command.Command, id requestID, response proto.Message, baseRevision int64, record *requestRecord) (err error) {
 	budget := &a.query.budget
 	a.entryResponseKeyCount += budget.keyCount
 	switch {
-	case !budget.isExceeded():
+	case !budget.isExceeded() && a.canStoreWholeResponse(budget.used):
 		record.response = responseWhole
 		a.entryResponseBytes += budget.peak
 		a.meter.addStoredResponse(budget.peak)
 	case !a.meter.isEnabled:
 		return nil
 	default:
+		if !budget.isExceeded() {
+			response = proto.Clone(response) // The first attempt keeps the keys and values.
+		}
 		record.response, record.baseRevision = responseOutline, baseRevision
 		a.holdForRetries(id.timestamp, newDeferredResponse(c, response, baseRevision, record.revision).oldestRevision)
 		// What was read in vain counts too, so that an entry of such requests stops reading.
@@ -215,6 +226,9 @@ func (a *applier) recordResponse(c *command.Command, id requestID, response prot
 	}
 	a.responseBuffer, err = proto.MarshalOptions{}.MarshalAppend(a.responseBuffer[:0], response)
 	record.body = a.responseBuffer
+	if record.response == responseWhole && budget.used > maxUnchargedResponseBytes || hasLargeOutline(c.Txn) {
+		a.chargeResponse(id.timestamp, int64(len(record.body)))
+	}
 	return err
 }
 
@@ -295,6 +309,7 @@ func (a *applier) evictResponses() error {
 	}
 	previousFloor := a.requestFloor
 	a.requestFloor = floor
+	defer a.releaseEvictedResponses()
 	isTracked := a.settings.FeatureVersion >= command.FeatureBoundedApply
 	if isTracked && !a.calendar.isTracking {
 		a.calendar.startTracking(previousFloor)

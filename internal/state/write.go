@@ -31,10 +31,11 @@ func (a *applier) checkPut(request *pb.PutRequest) error {
 			return err
 		}
 	}
-	if err := a.checkPrefixQuotas(request.Key); err != nil {
+	valueSize := int64(len(request.Value)) + cost.bytes
+	if err := a.checkPrefixQuotas(request.Key, valueSize); err != nil {
 		return err
 	}
-	if err := a.checkChurn(request.Key, int64(len(request.Value))+cost.bytes); err != nil {
+	if err := a.checkChurn(request.Key, valueSize); err != nil {
 		return err
 	}
 	return a.meter.reservePut(cost)

@@ -19,6 +19,8 @@ const (
 	minWorkingBytes = 128 << 20
 	// connectionBytes is the memory of a TLS connection and the allowances of its accounts.
 	connectionBytes = 64 << 10
+	// workingBytesPerLease lets leases, at about 300 bytes each, take less than a third of the memory beside the caches.
+	workingBytesPerLease = 1 << 10
 )
 
 // Memory is one member's budget and its parts, in bytes. The parts are limits,
@@ -33,7 +35,9 @@ type Memory struct {
 	ApplyBytes int64
 	// WatchWindowBytes covers the recent events that watchers share.
 	WatchWindowBytes int64
-	Clients          ClientLimits
+	// LeaseCount is the number of leases that fit in what the other parts leave free.
+	LeaseCount int64
+	Clients    ClientLimits
 }
 
 // GetAvailableMemory returns the limit of the process's cgroup, but at most
@@ -66,6 +70,7 @@ func DivideMemory(totalBytes, cacheBytes int64) Memory {
 		TotalBytes: totalBytes, ProcessBytes: processBytes, CacheBytes: cacheBytes,
 		ApplyBytes:       min(workingBytes/8, 1<<30),
 		WatchWindowBytes: min(workingBytes/32, 64<<20),
+		LeaseCount:       workingBytes / workingBytesPerLease,
 		Clients: ClientLimits{
 			RequestBytes: workingBytes / 8, StreamBytes: workingBytes / 8, ResponseBytes: workingBytes / 3,
 			ConnectionCount: int(workingBytes / 4 / connectionBytes),

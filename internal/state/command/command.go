@@ -21,7 +21,7 @@ type Command struct {
 	// Identity is the sender. Its permissions are checked at apply time.
 	Identity auth.Identity
 	// ClientAddress is the remote end of the sender's connection. It needs
-	// FeatureBoundedApply, and is recorded only for `tailrace history`.
+	// FeatureBoundedApply, and is recorded for `tailrace history` and the limit on churn.
 	ClientAddress netip.AddrPort
 
 	Put         *pb.PutRequest
@@ -104,7 +104,7 @@ type Settings struct {
 	AutoCompaction   bool          `json:"auto_compaction"`
 	HistoryRetention time.Duration `json:"history_retention_nanoseconds"`
 	HistoryBytes     int64         `json:"history_bytes"`
-	// QuotaBytes limits live data, history, leases and remembered request IDs together.
+	// QuotaBytes limits live data, history, leases, remembered request IDs and their responses together.
 	QuotaBytes int64 `json:"quota_bytes"`
 	// DeferredDeletionKeys is the number of keys from which a deletion is deferred.
 	// Zero selects 8,192. It has no flag: tests lower it to reach that path.

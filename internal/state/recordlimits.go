@@ -1,0 +1,46 @@
+package state
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// These are apply rules from FeatureStrictApply on: changing one needs a new feature version.
+const (
+	// Leases may take leaseQuotaFactor times the free part of the quota.
+	leaseQuotaFactor = 4
+	// permanentIDQuotaDivisor selects the part of the quota for the request IDs that are never evicted. It does not
+	// depend on the free part, because a refusal that is not recorded must hold for every later attempt.
+	permanentIDQuotaDivisor = 2
+)
+
+func (a *applier) hasLeaseSpace() bool {
+	freeBytes, _ := a.getFreeQuota()
+	return !a.isStrict() || recordBytes*a.leaseCount/leaseQuotaFactor <= freeBytes
+}
+
+// checkPermanentIDSpace precedes the first use of a request ID that is not a UUIDv7.
+func (a *applier) checkPermanentIDSpace() error {
+	if !a.isStrict() || recordBytes*a.requestIDCount < a.settings.QuotaBytes/permanentIDQuotaDivisor {
+		return nil
+	}
+	return status.Errorf(codes.ResourceExhausted,
+		"tailrace: %d request IDs that are not UUIDv7 take half of the quota, which is the limit; use UUIDv7 IDs, or raise it with tailrace settings --quota", a.requestIDCount)
+}
+
+// LeaseCountError reports a state with more leases than Options.MaxLeaseCount.
+type LeaseCountError struct{ LeaseCount int64 }
+
+func (e *LeaseCountError) Error() string {
+	return fmt.Sprintf("the state has %d leases, which do not fit in this member's memory", e.LeaseCount)
+}
+
+// CheckLeaseCount returns a LeaseCountError if m can only be read. It must not run concurrently with Apply.
+func (m *Machine) CheckLeaseCount() error {
+	if limit := m.options.MaxLeaseCount; limit != 0 && m.applier.leaseCount > limit {
+		return &LeaseCountError{LeaseCount: m.applier.leaseCount}
+	}
+	return nil
+}
