@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 
 var errPartitioned = status.Error(codes.Unavailable, "tailrace: this member cannot write to the store, and does not hear all other members")
 
+var errRenewalsLag = status.Error(codes.Unavailable, "tailrace: this member lags too far behind the log to renew the lease in time")
+
 // runStallMonitor acts on the renewals that get no result while other members may count their
 // TTLs. It hedges them, or ends their streams so that the clients move to one of those in time.
 func (q *renewalQueue) runStallMonitor(ctx context.Context) {
@@ -35,6 +38,7 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context) {
 		if q.server.peers != nil {
 			q.sendHedges()
 			q.endPartitionedStreams()
+			q.endLaggingStreams()
 		}
 		if q.server.backend.Leases().IsBypassed() {
 			q.mutex.Lock()
@@ -83,4 +87,20 @@ func (s *renewalStream) isUrgent() bool {
 		}
 	}
 	return false
+}
+
+// endLaggingStreams is for a member that hears no peer to hedge with. From a lag of a third of
+// the TTL, responses come too late for clientv3, so its only chance is another member.
+func (q *renewalQueue) endLaggingStreams() {
+	backend, lag := q.server.backend, q.server.peers.GetLag()
+	if lag < minPartitionedStall || backend.GetApplyProgress().MemberCount > 1 || len(backend.Members()) <= 1 {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, r := range q.hedges.proposed {
+		if age, remaining := backend.Leases().GetTimer(r.id); lag >= cmp.Or(age+remaining, 3*firstResponseTimeout)/3 {
+			r.stream.fail(errRenewalsLag)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -15,6 +16,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -143,4 +145,17 @@ func TestDeniedRenewalEndsItsStreamAfterTheOtherResponses(t *testing.T) {
 	openGate()
 	require.EqualValues(t, 2, testassert.RequireOK(stream.Recv())(t).ID)
 	require.ErrorIs(t, getError(stream.Recv()), rpctypes.ErrGRPCPermissionDenied)
+}
+
+func TestLaggingMemberWithoutPeerLinksEndsKeepAliveStreams(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.3", knownbug.Always)
+	f := startPeerFixture(t)
+	f.linked.Store(openFixture(t).listener) // It has no Server, so it drops all messages.
+	f.backend.closeGate(t)
+	f.lag.Store(int64(400 * time.Second))
+	_, err := sendRenewals(t.Context(), t, f.dial(), 1).Recv()
+	// A client with only this endpoint would need a response.
+	if !assert.NoError(expected, err) {
+		require.ErrorIs(t, err, errRenewalsLag)
+	}
 }

@@ -1,6 +1,6 @@
 # Leases that were renewed through lagging members expired
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -18,9 +18,9 @@ A member answers a renewal only once it has applied it. Clients gave up after on
 
 A lagging member hedges an overdue renewal: a peer with at most half its lag proposes a copy, and returns the result (`internal/api/lease_hedge.go`). A peer ignores a request that is over 4 s old.
 
-Two other designs were rejected without a trial. Ending the streams fails clients with one endpoint, and sends the others to a random member that may lag too. Suspending the timers lets any bulk load delay all expiries, and `clientv3` gives up anyway.
+Two other designs were rejected without a trial. Always ending the streams fails clients with one endpoint, and sends the others to a random member that may lag too. Suspending the timers lets any bulk load delay all expiries, and `clientv3` gives up anyway.
 
-Without peer links, or with peers of release 0.2, the fault remains.
+That needs a link to a peer of release 0.3. A member that hears no peer ends a stream once it lags by a third of the TTL. Its client still loses the lease unless it finds a member that keeps up.
 
 ## Cost
 
@@ -28,4 +28,4 @@ Each renewal is inserted into a map and removed from it. A hedged one is two com
 
 ## Test
 
-`TestLaggingMemberRenewsThroughAPeer` in `internal/api`, and `TestLaggingMajorityGoesOnServing` in `tests/overload`.
+`TestLaggingMemberRenewsThroughAPeer` in `internal/api`, and `TestLaggingMajorityGoesOnServing` in `tests/overload`. `TestLaggingMemberWithoutPeerLinksEndsKeepAliveStreams` is an expected failure.
