@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
@@ -59,6 +60,11 @@ func startFixtureWith(t *testing.T, options testcluster.Options, requestRate int
 }
 
 func startRecordedCluster(t *testing.T, options testcluster.Options, hasProxy bool, requestRate int, workloads ...historycheck.Workload) *fixture {
+	return startRecordedClusterAs(t, "", options, hasProxy, requestRate, workloads...)
+}
+
+// startRecordedClusterAs enables authentication, unless user is empty. user must otherwise be root.
+func startRecordedClusterAs(t *testing.T, user string, options testcluster.Options, hasProxy bool, requestRate int, workloads ...historycheck.Workload) *fixture {
 	options.ProxyPeerLinks = true
 	if options.Store == "" {
 		options.Faults = &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01}
@@ -73,6 +79,13 @@ func startRecordedCluster(t *testing.T, options testcluster.Options, hasProxy bo
 	}
 	if config.hasWorkload(historycheck.Access) {
 		config.RootPassword = "secret"
+	}
+	if user != "" {
+		config.User, config.Password = user, "secret"
+		admin := pb.NewAuthClient(cluster.NewClient().ActiveConnection())
+		testassert.RequireOK(admin.UserAdd(ctx, &pb.AuthUserAddRequest{Name: user, HashedPassword: hashPassword(config.Password)}))(t)
+		testassert.RequireOK(admin.UserGrantRole(ctx, &pb.AuthUserGrantRoleRequest{User: user, Role: "root"}))(t)
+		testassert.RequireOK(admin.AuthEnable(ctx, &pb.AuthEnableRequest{}))(t)
 	}
 	var proxy *testcluster.Proxy
 	if hasProxy {

@@ -1,10 +1,12 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -56,9 +58,12 @@ var rotateKeys = fault{"rotate the keys while members are paused and down", func
 	f.startMembers(target)
 }}
 
-// runAdminCommand repeats a command of tailrace on random members until it succeeds.
+// transientFailure matches the errors that a fault explains.
+var transientFailure = regexp.MustCompile(`Unavailable|timed out|deadline exceeded|too many requests|no leader|server stopped`)
+
+// runAdminCommand repeats a command of tailrace on random members while it fails with a transientFailure.
 func (f *fixture) runAdminCommand(members []*member, arguments ...string) {
-	if password := f.recorder.config.RootPassword; password != "" {
+	if password := cmp.Or(f.recorder.config.RootPassword, f.recorder.config.Password); password != "" {
 		arguments = append(arguments, "--user", "root:"+password)
 	}
 	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
@@ -66,6 +71,7 @@ func (f *fixture) runAdminCommand(members []*member, arguments ...string) {
 	require.NoError(f.t, retryUntilSuccess(ctx, func(context.Context) error {
 		endpoint := drawElement(members).Endpoint()
 		if output, err := testcluster.NewCommand(f.t, waitTimeout, append(arguments, "--endpoints", endpoint)...).CombinedOutput(); err != nil {
+			require.Regexp(f.t, transientFailure, string(output), arguments)
 			return fmt.Errorf("%v on %s: %w: %s", arguments, endpoint, err, output)
 		}
 		return nil
@@ -91,19 +97,35 @@ func runRandomFaults(t *testing.T, faults []fault, workloads ...historycheck.Wor
 	f := startFixtureWith(t, testcluster.Options{MemberCount: *randomMemberCount, SegmentSize: segmentSize, Settings: settings}, 600, workloads...)
 	defer f.verifyStore()
 	defer f.checkHistory()
-	for deadline := time.Now().Add(*randomDuration); time.Now().Before(deadline); f.HealPeerLinks() {
-		for range drawElement([]int{0, 0, 4, 20}) {
-			f.CutPeerLink(drawElement(f.Members), drawElement(f.Members))
-		}
-		f.runWithStoreFaults(func(store *devstore.Faults) {
-			store.Preset = latency.Preset(*storePreset)
-			store.Latency = parseLatency(t, drawElement([]string{"uniform:1ms-5ms", "uniform:20ms-80ms", "lognormal:p50=20ms,p99=200ms"}))
-			if rand.N(3) == 0 {
-				AddRequestFailures(store)
-			}
-			t.Logf("store: %+v", *store)
-		}, func() { f.runFault(drawElement(faults)) })
+	for deadline := time.Now().Add(*randomDuration); time.Now().Before(deadline); {
+		f.runOverlappingFault(drawElement(faults))
 	}
+}
+
+// TestOverlappingFaultsWithAuthentication is a short form of TestRandomFaults, with followers and a proxy.
+func TestOverlappingFaultsWithAuthentication(t *testing.T) {
+	f := startRecordedClusterAs(t, "root", testcluster.Options{MemberCount: 9, SegmentSize: segmentSize}, true, 250, historycheck.Keys, historycheck.Locks)
+	defer f.checkHistory()
+	for _, fault := range selectFaults(t, "kill a member", "stop a member", "pause all members but one", "wipe a zone", "kill all members", "cut all members off from the store") {
+		f.runOverlappingFault(fault)
+		f.runOverlappingFault(rotateKeys)
+	}
+}
+
+// runOverlappingFault adds random store faults and peer partitions to fault.
+func (f *fixture) runOverlappingFault(fault fault) {
+	defer f.HealPeerLinks()
+	for range drawElement([]int{0, 0, 4, 20}) {
+		f.CutPeerLink(drawElement(f.Members), drawElement(f.Members))
+	}
+	f.runWithStoreFaults(func(store *devstore.Faults) {
+		store.Preset = latency.Preset(*storePreset)
+		store.Latency = parseLatency(f.t, drawElement([]string{"uniform:1ms-5ms", "uniform:20ms-80ms", "lognormal:p50=20ms,p99=200ms"}))
+		if rand.N(3) == 0 {
+			AddRequestFailures(store)
+		}
+		f.t.Logf("store: %+v", *store)
+	}, func() { f.runFault(fault) })
 }
 
 func (f *fixture) verifyStore() {
