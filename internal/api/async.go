@@ -35,7 +35,7 @@ type asyncCall struct {
 	// request is nil until it is decoded.
 	request any
 
-	// transport, metrics and startedAt are those of a call from newAsyncHandler.
+	// transport, metrics and startedAt are those of a call from newAsyncHandler. Every write has startedAt.
 	transport *transport.Call
 	metrics   *methodMetrics
 	startedAt time.Time

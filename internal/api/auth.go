@@ -58,20 +58,36 @@ func changeAuth[Response response](ctx context.Context, s *authService, request 
 	if err != nil {
 		return none, err
 	}
-	return proposeRequest[Response](ctx, s.Server, command.Command{Auth: operation})
+	result, err := proposeRequest[response](ctx, s.Server, command.Command{Auth: operation})
+	if repeated, isRepeat := result.(repeatedAuthResponse); isRepeat {
+		result, err = repeated.response, s.checkRepeatedPassword(ctx, identity, request, operation)
+	}
+	if err != nil {
+		return none, err
+	}
+	return result.(Response), nil
 }
 
 func (s *authService) newOperation(ctx context.Context, identity auth.Identity, request proto.Message) (operation *auth.Operation, err error) {
 	if !auth.HashesPassword(request) {
 		return auth.NewOperation(request, s.config.BcryptCost)
 	}
+	err = s.runUserHash(ctx, identity, request, func() (err error) {
+		operation, err = auth.NewOperation(request, s.config.BcryptCost)
+		return err
+	})
+	return operation, err
+}
+
+// runUserHash runs hash in the turn of the caller.
+func (s *authService) runUserHash(ctx context.Context, identity auth.Identity, request proto.Message, hash func() error) error {
 	connection, leave, err := s.hashes.admitCall(hashClient{user: identity.User}, getRemoteAddress(ctx), proto.Size(request))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer leave()
-	waitErr := s.hashes.runHash(ctx, connection, func() { operation, err = auth.NewOperation(request, s.config.BcryptCost) })
-	return operation, cmp.Or(waitErr, err)
+	waitErr := s.hashes.runHash(ctx, connection, func() { err = hash() })
+	return cmp.Or(waitErr, err)
 }
 
 func (s *authService) UserGet(ctx context.Context, request *pb.AuthUserGetRequest) (response *pb.AuthUserGetResponse, err error) {

@@ -22,9 +22,11 @@ const (
 
 // completeResult does the work that apply left to the proposer, outside the apply
 // path: it proposes a deferred command again, and reads a deferred response.
-func (s *Server) completeResult(ctx context.Context, proposal command.Command, result state.Result) (_ state.Result, err error) {
+func (s *Server) completeResult(ctx context.Context, proposal command.Command, acceptedAt time.Time, result state.Result) (_ state.Result, err error) {
 	for backoff := minDeferralBackoff; result.NeedsProposal(); backoff = min(2*backoff, maxDeferralBackoff) {
-		if errors.Is(result.Err, state.ErrProofRequired) {
+		if needsProof := errors.Is(result.Err, state.ErrProofRequired); needsProof && proposal.CompareProof != nil {
+			proposal.CompareProof, err = s.state.ReplaceProof(s.withScanTurns(ctx), proposal.Txn)
+		} else if needsProof {
 			proposal.CompareProof, err = s.state.ProveCompares(s.withScanTurns(ctx), proposal.Txn, nil)
 		} else if err = (scheduler.System{}).Sleep(ctx, rand.N(backoff)); err == nil && proposal.CompareProof != nil {
 			proposal.CompareProof, err = s.state.ProveCompares(s.withScanTurns(ctx), proposal.Txn, proposal.CompareProof)
@@ -33,7 +35,7 @@ func (s *Server) completeResult(ctx context.Context, proposal command.Command, r
 			err = s.waitForAdmission(ctx, getWriteDemand(&proposal))
 		}
 		if err == nil {
-			result, err = s.proposeWithinLimit(ctx, proposal)
+			result, err = s.proposeWithinLimit(ctx, proposal, acceptedAt)
 		}
 		if err != nil {
 			return state.Result{}, err

@@ -56,6 +56,9 @@ func startTxnCall(call asyncCall, request *pb.TxnRequest) error {
 	if command.IsReadOnlyTxn(request) {
 		return (&asyncRead{asyncCall: call, txnRequest: request}).start(command.IsSerializableTxn(request))
 	}
+	if err := command.CheckPutsKeepNoDeletedKey(request); err != nil {
+		return err
+	}
 	if call.server.isLateAcquisition(call.Context, request) {
 		call.finishBlocking(waitForDeadline)
 		return nil

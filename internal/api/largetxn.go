@@ -1,9 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -34,22 +37,36 @@ func countOperations(request *pb.TxnRequest) int64 {
 func isLargeTxn(request *pb.TxnRequest) bool { return countOperations(request) > maxSmallTxnOperations }
 
 // proposeWithinLimit is Backend.Propose, except that a large transaction waits for earlier ones.
-func (s *Server) proposeWithinLimit(ctx context.Context, proposal command.Command) (state.Result, error) {
-	if !isLargeTxn(proposal.Txn) {
-		return s.backend.Propose(ctx, proposal)
+func (s *Server) proposeWithinLimit(ctx context.Context, proposal command.Command, acceptedAt time.Time) (state.Result, error) {
+	if isLargeTxn(proposal.Txn) {
+		count := min(countOperations(proposal.Txn), maxProposedOperations)
+		if err := s.acquireOperations(ctx, count, acceptedAt); err != nil {
+			return state.Result{}, err
+		}
+		defer s.proposedOperations.Release(count)
+		// A cancelled call's command stays in the log, so it keeps its share until it is applied or times out.
+		ctx = s.abortCtx
 	}
-	count := min(countOperations(proposal.Txn), maxProposedOperations)
-	if err := s.proposedOperations.Acquire(ctx, count); err != nil {
+	if err := s.recordDelay(&proposal, acceptedAt); err != nil {
 		return state.Result{}, err
 	}
-	defer s.proposedOperations.Release(count)
-	// A cancelled call's command stays in the log, so it keeps its share until it is applied or times out.
-	return s.backend.Propose(s.abortCtx, proposal)
+	return s.backend.Propose(ctx, proposal)
+}
+
+// acquireOperations times out at the end of writeLifetime, or once the store is unreachable.
+func (s *Server) acquireOperations(ctx context.Context, count int64, acceptedAt time.Time) error {
+	waitCtx, cancel := context.WithDeadline(ctx, acceptedAt.Add(writeLifetime))
+	defer cancel()
+	defer context.AfterFunc(*s.leaderCtx.Load(), cancel)()
+	if s.proposedOperations.Acquire(waitCtx, count) != nil {
+		return cmp.Or(ctx.Err(), rpctypes.ErrGRPCTimeout)
+	}
+	return nil
 }
 
 // proposeLargeTxn is the rest of a write whose command is a large transaction.
 func (w *asyncWrite) proposeLargeTxn() {
-	if result, err := w.server.proposeWithinLimit(w.Context, w.proposal); err != nil {
+	if result, err := w.server.proposeWithinLimit(w.Context, w.proposal, w.startedAt); err != nil {
 		w.finish(nil, err)
 	} else {
 		w.completeAndFinish(result)

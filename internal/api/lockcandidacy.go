@@ -144,7 +144,7 @@ func (c *candidacy) withdrawUnknownPut(ctx context.Context) error {
 		proposal.Identity.User = c.user
 		result, err := c.server.backend.Propose(ctx, proposal)
 		if err == nil {
-			result, err = c.server.completeResult(ctx, proposal, result)
+			result, err = c.server.completeResult(ctx, proposal, time.Now(), result)
 		}
 		if err != nil {
 			return nil, err

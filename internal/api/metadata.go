@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 
@@ -43,7 +44,7 @@ func parseRequestID(ctx context.Context) (string, error) {
 	case 0:
 		return "", nil
 	case 1:
-		return values[0], command.ValidateRequestID(values[0])
+		return values[0], cmp.Or(command.ValidateRequestID(values[0]), command.CheckRequestIDIsDistinct(values[0]))
 	}
 	return "", status.Errorf(codes.InvalidArgument, "tailrace: %s has %d values, expected one", requestIDKey, len(values))
 }

@@ -35,6 +35,9 @@ func startWrite(call asyncCall, proposal command.Command) (err error) {
 
 func startCommand(call asyncCall, proposal *command.Command) error {
 	w := &asyncWrite{asyncCall: call, proposal: *proposal}
+	if w.startedAt.IsZero() {
+		w.startedAt = time.Now()
+	}
 	var demand admission.Demand
 	if proposal.LeaseRenew == nil {
 		if demand = getWriteDemand(proposal); demand[admission.HeavyReads] > 0 {
@@ -88,6 +91,9 @@ func (w *asyncWrite) propose(identity auth.Identity) error {
 		go w.proposeLargeTxn()
 		return nil
 	}
+	if err := w.server.recordDelay(&w.proposal, w.startedAt); err != nil {
+		return err
+	}
 	pending, index, err := w.server.backend.StartProposal(w.proposal)
 	if err == nil {
 		w.resultIndex = index
@@ -115,7 +121,7 @@ func (w *asyncWrite) resume(results []state.Result, err error) {
 }
 
 func (w *asyncWrite) completeAndFinish(result state.Result) {
-	if completed, err := w.server.completeResult(w.Context, w.proposal, result); err != nil {
+	if completed, err := w.server.completeResult(w.Context, w.proposal, w.startedAt, result); err != nil {
 		w.finish(nil, err)
 	} else {
 		w.finishResult(completed)
@@ -131,5 +137,8 @@ func (w *asyncWrite) finishResult(result state.Result) {
 	}
 	answer, err := getResponse[response](result)
 	w.server.chargeRead(w.Context, answer)
+	if result.IsAuthRepeat {
+		answer = repeatedAuthResponse{answer}
+	}
 	w.finish(answer, err)
 }

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 // scriptedBackend answers each proposal with the next of results, and waits while there is none.
@@ -72,5 +75,23 @@ func TestAbortedWriteEndsWithErrorThatClientsDoNotRepeat(t *testing.T) {
 				require.ErrorIs(t, <-result, rpctypes.ErrGRPCStopped)
 			})
 		}
+	}
+}
+
+func TestQueuedLargeTransactionTimesOutInOutage(t *testing.T) {
+	f := startFixture(t)
+	require.True(t, f.server.proposedOperations.TryAcquire(maxProposedOperations))
+	f.backend.isUnreachable.Store(true)
+	require.ErrorIs(t, getError(pb.NewKVClient(f.dial()).Txn(newHangTimeoutContext(t), newSquareTxn(30))), rpctypes.ErrGRPCTimeout)
+}
+
+// The fixture's batches expire at the time of their entry, so apply refuses every command that has a delay.
+func TestDeferralsDoNotExtendTheLifetimeOfAWrite(t *testing.T) {
+	for version, voidDelay := range map[uint64]time.Duration{command.FeatureBoundedApply: writeLifetime, command.FeatureStrictApply: minRecordedDelay} {
+		f := startFixture(t)
+		testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(version)))(t)
+		result, err := f.server.completeResult(t.Context(), newPutCommand("key", ""), time.Now().Add(-voidDelay), state.Result{Err: state.ErrDeferred})
+		require.ErrorIs(t, cmp.Or(err, result.Err), rpctypes.ErrGRPCTimeout)
+		require.EqualValues(t, 1, f.backend.machine.Revision())
 	}
 }

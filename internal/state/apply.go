@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -80,6 +81,8 @@ type applier struct {
 	clientAddress   netip.AddrPort
 	// hasPrepaidDeletions is set if checkDeletionBacklog has paid for deleting the small ranges key by key.
 	hasPrepaidDeletions bool
+	// isRepeat is set if the command is a retry.
+	isRepeat bool
 	// repeated is set if the command is a retry whose response is deferred.
 	repeated *DeferredResponse
 	// scratch and responseBuffer are reused for encoding.
@@ -248,7 +251,7 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 		}
 		a.query.budget, a.repeated = a.newLocalBudget(a.needsResult), nil
 		a.meter.startCommand()
-		response, err := a.applyCommand(&commands[i])
+		response, err := a.applyCommand(&commands[i], batch.ExpiresAt)
 		a.meter.finishCommand(err != nil)
 		if err != nil && !isClientError(err) {
 			return Outcome{}, err
@@ -264,11 +267,15 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 	return outcome, nil
 }
 
-func (a *applier) applyCommand(c *command.Command) (proto.Message, error) {
+func (a *applier) applyCommand(c *command.Command, batchExpiresAt int64) (proto.Message, error) {
 	a.hasClientCommand = a.hasClientCommand || c.Kind().IsFromClient()
 	a.identity, a.clientAddress, a.plannedPutBytes = c.Identity, c.ClientAddress, 0
 	a.resetPlannedAccounts()
+	a.isRepeat, a.query.keepsLeases = false, a.settings.FeatureVersion >= command.FeatureStrictApply
 	err := c.Validate(a.settings.WorkLimits)
+	if err == nil && batchExpiresAt-c.DelayMillis < a.logTime {
+		err = rpctypes.ErrGRPCTimeout
+	}
 	if err == nil {
 		err = a.authorize(c)
 	}

@@ -149,10 +149,10 @@ func (q *query) findCounterexamples(compares []*pb.Compare, stopsAtFirst bool) (
 				if !endsAfter(compares[index], keyValue.Key) {
 					return true
 				}
-				if !matchCompare(compares[index], keyValue) {
+				if !matchCompare(compares[index], keyValue) && (counterexamples[index] == nil || q.rankKey(keyValue.Key) < q.rankKey(counterexamples[index])) {
 					counterexamples[index], hasFailed = keyValue.Key, true
 				}
-				return counterexamples[index] != nil
+				return counterexamples[index] != nil && q.counterexampleSeed == 0
 			})
 			if hasFailed && stopsAtFirst {
 				return false
@@ -164,6 +164,11 @@ func (q *query) findCounterexamples(compares []*pb.Compare, stopsAtFirst bool) (
 		}
 	}
 	return counterexamples, nil
+}
+
+// rankKey orders keys at random, differently for each counterexampleSeed.
+func (q *query) rankKey(key []byte) uint64 {
+	return uint64(hashBytes(key)) * (2*q.counterexampleSeed + 1)
 }
 
 func (c *comparer) setProven(compares []*pb.Compare, counterexamples [][]byte) {
@@ -263,6 +268,19 @@ func (m *Machine) ProveCompares(ctx context.Context, request *pb.TxnRequest, pre
 		return m.ProveCompares(ctx, request, nil)
 	}
 	return updated, err
+}
+
+// ReplaceProof follows a proof that apply could not use. It draws its counterexamples
+// at random, because the first key of a queue is gone before each proof of it commits.
+func (m *Machine) ReplaceProof(ctx context.Context, request *pb.TxnRequest) (*command.CompareProof, error) {
+	proof, err := m.buildProof(ctx, func(q *query, _ *mvcc.View) ([][]byte, error) {
+		q.counterexampleSeed = m.Position()
+		return q.findCounterexamples(command.ListRangeCompares(request), false)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return m.ProveCompares(ctx, request, proof)
 }
 
 func (m *Machine) buildProof(ctx context.Context, find func(*query, *mvcc.View) ([][]byte, error)) (*command.CompareProof, error) {

@@ -120,6 +120,7 @@ func (m *Machine) ReadResponse(ctx context.Context, d *DeferredResponse, maxByte
 	q := m.newReadQuery(ctx, history, maxBytes)
 	changes := &overlay{Reader: q.reader, baseRevision: d.baseRevision}
 	q.reader, q.isInWrite = changes, true
+	q.keepsLeases = m.Settings().FeatureVersion >= command.FeatureStrictApply
 	response := proto.Clone(d.outline)
 	err = q.finishRead(visitOperations(d.operation, response, func(operation *pb.RequestOp, response proto.Message) error {
 		if !q.budget.examine(lookupCost) {

@@ -21,6 +21,10 @@ type query struct {
 	comparer comparer
 	// isInWrite is set in apply, and while a deferred response is read.
 	isInWrite bool
+	// keepsLeases is set from FeatureStrictApply on. See trimKeyValues.
+	keepsLeases bool
+	// counterexampleSeed, unless 0, makes findCounterexamples draw from all keys that fail a comparison.
+	counterexampleSeed uint64
 	// path is reused by executeTxn.
 	path []bool
 	// compareBuffer and rangeBuffer may be nil. With rangeBuffer, the query has one range.
@@ -88,7 +92,7 @@ func (q *query) executeRange(request *pb.RangeRequest) (*pb.RangeResponse, error
 	if err != nil {
 		return nil, err
 	}
-	trimKeyValues(request, response.Kvs, q.isInWrite)
+	trimKeyValues(request, response.Kvs, q.isInWrite && !q.keepsLeases)
 	return response, nil
 }
 
@@ -97,7 +101,7 @@ func newStoreQuery(request *pb.RangeRequest) mvcc.Query {
 }
 
 // trimKeyValues removes the values from a keys-only response. The lease stays as in etcd 3.4, on which
-// clients rely. In a write, whose response is a result of apply, the rule of etcd 3.7 and release 0.1.2 holds.
+// clients rely. In a write, whose response is a result of apply, the rule of etcd 3.7 holds below FeatureStrictApply.
 func trimKeyValues(request *pb.RangeRequest, keyValues []*mvccpb.KeyValue, isInWrite bool) {
 	if !request.KeysOnly {
 		return

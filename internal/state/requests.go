@@ -171,6 +171,7 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 		return nil, err
 	}
 	if found {
+		a.isRepeat = true
 		return a.repeatResponse(c, &record)
 	}
 

@@ -73,6 +73,8 @@ type Result struct {
 	Err error
 	// Deferred replaces Response if that must be read with Machine.ReadResponse.
 	Deferred *DeferredResponse
+	// IsAuthRepeat marks the stored Response of a change of access. Apply has not compared the passwords.
+	IsAuthRepeat bool
 }
 
 // NeedsProposal reports whether the command had no effect, and must be proposed again.

@@ -49,20 +49,18 @@ func TestKeysOnlyRangeHasLease(t *testing.T) {
 	}
 }
 
-// This transaction passes validation, because the delete is unbounded, and makes etcd panic in apply.
+// This transaction passes etcd's validation, because the delete is unbounded, and makes etcd panic in apply.
 func TestPutOfDeletedKeyWithIgnoreValue(t *testing.T) {
 	t.Parallel()
 	key := []byte("a")
 	client := pb.NewKVClient(dial(t, startTailrace(t).Endpoints()[0]))
 	_, err := client.Put(t.Context(), &pb.PutRequest{Key: key, Value: []byte("old")})
 	require.NoError(t, err)
-	response, err := client.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{
+	_, err = client.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{
 		{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: []byte{0}}}},
 		{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, IgnoreValue: true}}},
 		{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}},
 	}})
-	require.NoError(t, err)
-	created := response.Responses[2].GetResponseRange().Kvs[0]
-	require.Empty(t, created.Value)
-	require.Equal(t, response.Header.Revision, created.CreateRevision)
+	require.ErrorContains(t, err, "duplicate key given in txn request")
+	require.Equal(t, "old", string(testassert.RequireOK(client.Range(t.Context(), &pb.RangeRequest{Key: key}))(t).Kvs[0].Value))
 }

@@ -48,7 +48,7 @@ func (s *stream) reportProgress(revision int64, isComplete bool) error {
 	return s.answerProgressRequests(revision)
 }
 
-// answerProgressRequests drops the requests, as etcd does, if a watcher starts after revision.
+// answerProgressRequests drops the requests, as etcd does, if a watcher starts after the next revision.
 func (s *stream) answerProgressRequests(revision int64) error {
 	requestCount := s.progress.requestCount
 	s.progress.requestCount = 0

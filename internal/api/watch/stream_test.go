@@ -318,3 +318,11 @@ func TestUndecidedAuthorizationEndsStream(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 }
+
+func TestProgressRequestIsAnsweredForWatchFromNextRevision(t *testing.T) {
+	f := newFixture(t, Options{})
+	c := f.connect(Connection{})
+	require.True(t, c.create(&pb.WatchCreateRequest{Key: keyA, StartRevision: 2}).Created)
+	c.requestProgress()
+	requireProgress(t, c, -1, 1)
+}

@@ -73,8 +73,5 @@ func (o watcherOptions) includesPrevKV(revision int64) bool {
 // acceptsProgress reports whether a progress response may carry revision. Clients resume after
 // that revision, so an earlier one would move them before their start.
 func (w *watcher) acceptsProgress(revision int64) bool {
-	if w.options.hasExplicitStart {
-		return revision >= w.startRevision
-	}
 	return revision >= w.startRevision-1
 }

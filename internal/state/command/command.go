@@ -23,6 +23,9 @@ type Command struct {
 	// ClientAddress is the remote end of the sender's connection. It needs
 	// FeatureBoundedApply, and is recorded for `tailrace history` and the limit on churn.
 	ClientAddress netip.AddrPort
+	// DelayMillis is how long the proposer has held the request. The command expires
+	// that much earlier than its batch. It needs FeatureStrictApply.
+	DelayMillis int64
 
 	Put         *pb.PutRequest
 	DeleteRange *pb.DeleteRangeRequest

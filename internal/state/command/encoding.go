@@ -22,8 +22,9 @@ const formatVersion = 1
 const (
 	proofFlag   = 1
 	addressFlag = 2
-	// conditionsFlag needs FeatureStrictApply.
+	// conditionsFlag and delayFlag need FeatureStrictApply.
 	conditionsFlag = 4
+	delayFlag      = 8
 )
 
 // Encode returns the log encoding of c.
@@ -40,6 +41,9 @@ func Encode(c Command) []byte {
 	if conditions != (auth.Conditions{}) {
 		version += conditionsFlag
 	}
+	if c.DelayMillis != 0 {
+		version += delayFlag
+	}
 	w.WriteUint(version)
 	w.WriteString(c.RequestID)
 	w.WriteString(c.Identity.User)
@@ -53,6 +57,9 @@ func Encode(c Command) []byte {
 	}
 	if conditions != (auth.Conditions{}) {
 		conditions.Encode(&w)
+	}
+	if c.DelayMillis != 0 {
+		w.WriteInt(c.DelayMillis)
 	}
 	return w
 }
@@ -151,7 +158,7 @@ func (c *Command) EncodePayload(w *codec.Writer) {
 func Decode(data []byte) (Command, error) {
 	r := codec.NewReader(data)
 	version := r.ReadUint()
-	if version < formatVersion || version > formatVersion+proofFlag+addressFlag+conditionsFlag {
+	if version < formatVersion || version > formatVersion+proofFlag+addressFlag+conditionsFlag+delayFlag {
 		r.Fail(fmt.Errorf("unknown format version %d", version))
 	}
 	c := Command{RequestID: r.ReadString(), Identity: auth.Identity{User: r.ReadString(), CredentialRevision: r.ReadUint()}}
@@ -204,6 +211,9 @@ func Decode(data []byte) (Command, error) {
 	}
 	if (version-formatVersion)&conditionsFlag != 0 {
 		c.Identity.Conditions = auth.DecodeConditions(r)
+	}
+	if (version-formatVersion)&delayFlag != 0 {
+		c.DelayMillis = r.ReadInt()
 	}
 	if err := r.Finish(); err != nil {
 		return Command{}, fmt.Errorf("decode command: %w", err)
