@@ -36,21 +36,22 @@ func startRangeCall(call asyncCall, request *pb.RangeRequest) error {
 }
 
 func startPutCall(call asyncCall, request *pb.PutRequest) error {
-	if err := call.server.getLimits().ValidatePut(request); err != nil {
+	if err := validateWrite(call.Context, call.server, command.WorkLimits.ValidatePut, request); err != nil {
 		return err
 	}
 	return startWrite(call, command.Command{Put: request})
 }
 
 func startDeleteRangeCall(call asyncCall, request *pb.DeleteRangeRequest) error {
-	if err := call.server.getLimits().ValidateDeleteRange(request); err != nil {
+	if err := validateWrite(call.Context, call.server, command.WorkLimits.ValidateDeleteRange, request); err != nil {
 		return err
 	}
 	return startWrite(call, command.Command{DeleteRange: request})
 }
 
 func startTxnCall(call asyncCall, request *pb.TxnRequest) error {
-	if err := call.server.getLimits().ValidateTxn(request); err != nil {
+	if err := call.server.getLimits().ValidateTxn(request); err != nil &&
+		(command.IsReadOnlyTxn(request) || validateWrite(call.Context, call.server, command.WorkLimits.ValidateTxn, request) != nil) {
 		return err
 	}
 	if command.IsReadOnlyTxn(request) {

@@ -93,6 +93,7 @@ type Server struct {
 	sendToPeers   func(message []byte)
 	replacePeerCA func(context.Context) error
 	replacedKey   replacedTokenKey
+	retryLimits   retryLimits
 
 	peers    Peers
 	renewals *renewalQueue
@@ -212,7 +213,7 @@ func (s *Server) Stop(ctx context.Context) {
 func (s *Server) getLimits() command.WorkLimits { return s.state.Settings().WorkLimits }
 
 func (s *Server) updateMessageLimit() {
-	s.grpc.SetMaxMessageBytes(int(s.getLimits().GetRequestBytes()) + messageOverheadBytes)
+	s.grpc.SetMaxMessageBytes(int(s.updateRetryLimits().GetRequestBytes()) + messageOverheadBytes)
 }
 
 // monitorStore presents an unreachable store as the loss of etcd's leader. It also follows the limit of a request, and the token key.

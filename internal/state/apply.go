@@ -272,7 +272,7 @@ func (a *applier) applyCommand(c *command.Command, batchExpiresAt int64) (proto.
 	a.identity, a.clientAddress, a.plannedPutBytes = c.Identity, c.ClientAddress, 0
 	a.resetPlannedAccounts()
 	a.isRepeat, a.query.keepsLeases = false, a.settings.FeatureVersion >= command.FeatureStrictApply
-	err := c.Validate(a.settings.WorkLimits)
+	err := a.validateCommand(c)
 	if err == nil && batchExpiresAt-c.DelayMillis < a.logTime {
 		err = rpctypes.ErrGRPCTimeout
 	}

@@ -1,6 +1,6 @@
-# The Go client and the proxy reported an applied write as refused
+# An applied write was reported as refused
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -18,12 +18,13 @@ The client took every error that it did not know as recorded under the request I
 
 `client/outcome.go` lists the errors that every copy gets. Any other one refuses only its copy, and becomes `ErrTimeout` after an attempt with an unknown outcome. A list of the unrecorded errors was rejected, because each new error would be unsafe by default.
 For the three repeated methods, `clientv3` gets the timeout's text with the code `Unknown`, which it reports as `ErrTimeout` and does not repeat.
-This covers the attempts of one call. What a member answers when a caller repeats an ID in a later call is the member's part.
+For a caller that repeats an ID itself, apply looks for the record before it enforces a limit, from feature version 4. For 10 minutes after a limit is lowered, members pass on writes with an ID that fit the old one.
+A member that started since does not know the old limit, and still refuses. Passing on every write with an ID was rejected, because any client could then fill the log with oversized ones.
 
 ## Cost
 
-A recorded refusal that is not on the list, such as `user name not found`, is reported as an unknown outcome after a failed attempt.
+A recorded refusal that is not on the list, such as `user name not found`, is reported as an unknown outcome after a failed attempt. Apply computes the size of each transaction with an ID.
 
 ## Test
 
-`TestRefusalIsReportedOnlyIfNoAttemptMayHaveApplied`, `TestLockHasUnknownOutcomeIfItsFailoverIsRefused`, `TestRepeatableWritesEndAfterMaxAttempts`.
+`TestRefusalIsReportedOnlyIfNoAttemptMayHaveApplied`, `TestLockHasUnknownOutcomeIfItsFailoverIsRefused`, `TestRepeatableWritesEndAfterMaxAttempts`, and `TestRetryGetsFirstResponseAfterLimitsAreLowered`, whose subtest is expected to fail.
