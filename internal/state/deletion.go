@@ -60,6 +60,9 @@ func (a *applier) checkDeleteRange(request *pb.DeleteRangeRequest) error {
 	if scanned, err := a.scanKeyWork(request.Key, request.RangeEnd, scanWork.isTiny); err != nil || scanned.isTiny() {
 		return err
 	}
+	if a.isStrict() {
+		a.meter.waiveOnce(rangeDeletionCost) // checkDeletionBacklog still bounds the tombstones.
+	}
 	if err := a.meter.reserve(work{keys: rangeDeletionCost - tinyDeletionCost}); err != nil {
 		return err
 	}

@@ -79,6 +79,8 @@ type workMeter struct {
 	// putKeys is the part of command that its first MaxTxnOperations puts cost. It neither adds debt nor waits for any, because
 	// it is proportional to their size in the log, which admission control bounds without a second proposal.
 	putKeys int64
+	// waivedKeys is the part of command that waiveOnce has allowed beyond smallWork.
+	waivedKeys int64
 	// debt is the work of costly commands that log time has yet to repay. It keeps
 	// consecutive entries, each within its limit, from building a backlog.
 	debt work
@@ -109,7 +111,7 @@ func (m *workMeter) startEntry(elapsedMillis int64) {
 }
 
 func (m *workMeter) startCommand() {
-	m.command, m.exempted, m.copyBytes, m.putKeys = work{}, work{}, 0, 0
+	m.command, m.exempted, m.copyBytes, m.putKeys, m.waivedKeys = work{}, work{}, 0, 0, 0
 	switch {
 	case m.isEntryExhausted():
 		m.allowance = trivialWork
@@ -124,7 +126,7 @@ func (m *workMeter) finishCommand(hasFailed bool) {
 	if hasFailed {
 		m.add(work{bytes: -m.copyBytes})
 	}
-	if total := m.command.plus(m.exempted).plus(work{keys: -m.putKeys}); m.isEnabled && total.exceeds(smallWork) {
+	if total := m.command.plus(m.exempted).plus(work{keys: -m.putKeys - m.waivedKeys}); m.isEnabled && total.exceeds(smallWork) {
 		m.debt = m.debt.plus(total)
 	}
 }
@@ -133,6 +135,14 @@ func (m *workMeter) finishCommand(hasFailed bool) {
 func (m *workMeter) raiseAllowance(allowance work) {
 	if !m.isEntryExhausted() && !m.allowance.exceeds(allowance) {
 		m.allowance = allowance
+	}
+}
+
+// waiveOnce lets a command that others' debt would defer examine keyCount more keys, which add no debt.
+func (m *workMeter) waiveOnce(keyCount int64) {
+	if m.waivedKeys == 0 && m.isThrottled() && !m.isEntryExhausted() {
+		m.waivedKeys = keyCount
+		m.allowance.keys += keyCount
 	}
 }
 
