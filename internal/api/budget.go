@@ -38,11 +38,8 @@ var errNoStreamMemory = status.Error(codes.Unavailable,
 // for responses. The state shares the processors between long reads. A call that already holds
 // such memory must not call it: enough of those calls would wait for each other forever.
 func runRead(ctx context.Context, read func(maxBytes int64) error) error {
-	account, copyCount := &budget.GetClient(ctx).Responses, int64(grpcCopyCount)
-	if ctx.Value(connectionKey{}) != nil {
-		copyCount = jsonCopyCount
-	}
-	limitBytes := min(account.GetCapacity()/4*3/copyCount, largeResponseBytes)
+	account := &budget.GetClient(ctx).Responses
+	limitBytes, copyCount := getResponseLimit(ctx)
 	for maxBytes := int64(mediumResponseBytes); ; maxBytes = min(maxBytes*responseGrowthFactor, limitBytes) {
 		reservedBytes := copyCount * maxBytes
 		if err := account.Reserve(ctx, reservedBytes); err != nil {
@@ -61,6 +58,15 @@ func runRead(ctx context.Context, read func(maxBytes int64) error) error {
 			return err
 		}
 	}
+}
+
+// getResponseLimit returns the size of the largest response of the call, and how often it is held.
+func getResponseLimit(ctx context.Context) (limitBytes, copyCount int64) {
+	copyCount = grpcCopyCount
+	if ctx.Value(connectionKey{}) != nil {
+		copyCount = jsonCopyCount
+	}
+	return min(budget.GetClient(ctx).Responses.GetCapacity()/4*3/copyCount, largeResponseBytes), copyCount
 }
 
 // longCallKey marks the context of a call without a natural end.

@@ -36,6 +36,8 @@ type candidateTrackers struct {
 	lingeringCount int
 	// examinedCount is the number of keys and events that all trackers have read.
 	examinedCount atomic.Int64
+	// queueBytes is the memory of all queues and successions.
+	queueBytes atomic.Int64
 }
 
 // candidateTracker follows the candidates of one name for all calls on this
@@ -131,6 +133,7 @@ func (s *Server) runTracker(ctx context.Context, tracker *candidateTracker) {
 	for err == nil || errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		err = s.followCandidates(ctx, tracker)
 	}
+	tracker.queue.releaseMemory()
 	if ctx.Err() != nil {
 		err = rpctypes.ErrGRPCStopped
 	}
@@ -144,6 +147,7 @@ func (s *Server) runTracker(ctx context.Context, tracker *candidateTracker) {
 func (s *Server) followCandidates(ctx context.Context, tracker *candidateTracker) error {
 	queue, revision, err := s.scanCandidates(ctx, tracker.keys)
 	if err != nil {
+		queue.releaseMemory()
 		return err
 	}
 	tracker.replaceQueue(queue, revision)
@@ -169,6 +173,7 @@ func (s *Server) scanCandidates(ctx context.Context, keys keyrange.Range) (queue
 	}
 	defer view.Close()
 	queue = newCandidateQueue(maxQueueBytes)
+	queue.sharedBytes = &s.candidates.queueBytes
 	err = s.state.ScanPaced(ctx, view, mvcc.Query{Key: keys.Key, End: keys.End, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
 		s.candidates.examinedCount.Add(1)
 		queue.addCandidate(candidate{keyValue.CreateRevision, string(keyValue.Key)})
@@ -181,6 +186,7 @@ func (t *candidateTracker) replaceQueue(queue *candidateQueue, revision int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	defer t.signalAdvance()
+	t.queue.releaseMemory()
 	t.queue, t.successions = queue, nil
 	// The scan replaces events, which may have deleted the key of any waiter.
 	t.waiters.Clone().Ascend(func(waiter *turnWaiter) bool {
@@ -221,7 +227,7 @@ func (t *candidateTracker) finishRevision(revision int64) (isKnown bool) {
 		return false
 	}
 	if count := len(t.successions); count == 0 || t.successions[count-1].owner != owner {
-		t.successions = append(t.successions[max(count+1-maxSuccessionCount, 0):], succession{revision, owner})
+		t.addSuccession(succession{revision, owner})
 	}
 	t.revision = revision
 	for {
@@ -231,6 +237,16 @@ func (t *candidateTracker) finishRevision(revision int64) (isKnown bool) {
 		}
 		t.waiters.DeleteMin()
 		close(waiter.woken)
+	}
+}
+
+// addSuccession charges the successions to the queue, with which they are replaced.
+func (t *candidateTracker) addSuccession(added succession) {
+	t.successions = append(t.successions, added)
+	for t.queue.addUsedBytes(added.owner.getSize()); len(t.successions) > maxSuccessionCount || len(t.successions) > 1 && t.queue.exceedsShare(); {
+		t.queue.addUsedBytes(-t.successions[0].owner.getSize())
+		t.successions[0] = succession{}
+		t.successions = t.successions[1:]
 	}
 }
 

@@ -153,7 +153,8 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.usageResponses = newSharedResults[uint32, *adminpb.UsageResponse]()
 	s.grpc = transport.New(transport.Config{
 		TakeClient: l.clients.TakeClient, RequestRefusal: errTooManyRequests, StreamRefusal: errNoStreamMemory, MetadataKeys: metadataKeys,
-		Codec: codec{}, MaxMessageBytes: maxMessageBytes, MaxStreams: l.config.getMaxStreams(), IsStalled: s.waiting.stall.isStalled, HandshakeTimeout: httpHeaderTimeout,
+		Codec: codec{}, EstimateDecodedBytes: estimateDecodedBytes,
+		MaxMessageBytes: maxMessageBytes, MaxStreams: l.config.getMaxStreams(), IsStalled: s.waiting.stall.isStalled, HandshakeTimeout: httpHeaderTimeout,
 		MinPingInterval: l.config.KeepaliveMinTime, KeepaliveInterval: l.config.KeepaliveInterval, KeepaliveTimeout: l.config.KeepaliveTimeout,
 		HTTPHandler: http.HandlerFunc(l.serveHTTP2), PriorityByPath: priorityByPath,
 	})

@@ -23,6 +23,8 @@ type asyncWrite struct {
 	applyCost int64
 	// isRetry is set for the second proposal of a command that lacked an identity.
 	isRetry bool
+	// hasUncheckedReads is set until needsResponseCheck has run for a command that returns values.
+	hasUncheckedReads bool
 }
 
 // startWrite proposes the one command of a call, under the call's request ID.
@@ -42,6 +44,7 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 	if proposal.LeaseRenew == nil {
 		if demand = getWriteDemand(proposal); demand[admission.HeavyReads] > 0 {
 			demand[admission.HeavyWrites] += call.server.estimateReturnedBytes(proposal)
+			w.hasUncheckedReads = true
 		}
 	}
 	w.applyCost, w.proposal.ClientAddress = demand[admission.Apply], call.server.getRecordedAddress(call.Context, proposal)
@@ -87,7 +90,11 @@ func (w *asyncWrite) proposeAfterAuthorization() {
 }
 
 func (w *asyncWrite) propose(identity auth.Identity) error {
-	if w.proposal.Identity = identity; isLargeTxn(w.proposal.Txn) {
+	if w.proposal.Identity = identity; w.needsResponseCheck() {
+		go w.proposeAfterResponseCheck()
+		return nil
+	}
+	if isLargeTxn(w.proposal.Txn) {
 		go w.proposeLargeTxn()
 		return nil
 	}

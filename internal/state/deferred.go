@@ -38,17 +38,20 @@ func (d *DeferredResponse) NewTooLargeError() error {
 	return newLostResponseError(d.revision, "its response is too large")
 }
 
-// newDeferredResponse takes ownership of response.
-func newDeferredResponse(c *command.Command, response proto.Message, baseRevision, revision int64) *DeferredResponse {
-	d := &DeferredResponse{outline: response, baseRevision: baseRevision, oldestRevision: baseRevision, revision: revision}
+func newRootOperation(c *command.Command) *pb.RequestOp {
 	switch c.Kind() {
 	case command.KindPut:
-		d.operation = &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: c.Put}}
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: c.Put}}
 	case command.KindDeleteRange:
-		d.operation = &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: c.DeleteRange}}
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: c.DeleteRange}}
 	default:
-		d.operation = &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: c.Txn}}
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: c.Txn}}
 	}
+}
+
+// newDeferredResponse takes ownership of response.
+func newDeferredResponse(c *command.Command, response proto.Message, baseRevision, revision int64) *DeferredResponse {
+	d := &DeferredResponse{operation: newRootOperation(c), outline: response, baseRevision: baseRevision, oldestRevision: baseRevision, revision: revision}
 	_ = visitOperations(d.operation, response, func(operation *pb.RequestOp, response proto.Message) error { // ReadResponse reports a mismatch.
 		switch response := response.(type) {
 		case *pb.PutResponse:

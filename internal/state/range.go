@@ -137,10 +137,17 @@ func (q *query) collectSorted(request *pb.RangeRequest, response *pb.RangeRespon
 	keys := newStoreQuery(request)
 	defersValues := request.SortTarget != pb.RangeRequest_VALUE && !request.KeysOnly && request.Limit > 0
 	keys.KeysOnly = request.SortTarget != pb.RangeRequest_VALUE && (request.KeysOnly || defersValues)
+	// In apply, the memory of the values decides what is stored.
+	abbreviatesValues := request.KeysOnly && request.SortTarget == pb.RangeRequest_VALUE && q.budget.pacer != nil
+	var sortErr error
 	sortAndTruncate := func() {
-		slices.SortStableFunc(response.Kvs, func(a, b *mvccpb.KeyValue) int {
+		slices.SortStableFunc(response.Kvs, func(a, b *mvccpb.KeyValue) (order int) {
 			if request.SortOrder == pb.RangeRequest_DESCEND {
 				a, b = b, a
+			}
+			if abbreviatesValues && sortErr == nil && !q.budget.isExceeded() {
+				order, sortErr = q.compareAbbreviated(a, b, request.Revision)
+				return order
 			}
 			return compareSortKeys(request.SortTarget, a, b)
 		})
@@ -160,6 +167,9 @@ func (q *query) collectSorted(request *pb.RangeRequest, response *pb.RangeRespon
 		if request.Limit > 0 && int64(len(response.Kvs))/2 >= request.Limit {
 			sortAndTruncate()
 		}
+		if abbreviatesValues {
+			keyValue.Key, keyValue.Value = bytes.Clone(keyValue.Key), abbreviateValue(keyValue.Value) // Both may share one allocation.
+		}
 		response.Kvs = append(response.Kvs, keyValue)
 		return q.budget.charge(keyValue)
 	}); err != nil {
@@ -172,7 +182,7 @@ func (q *query) collectSorted(request *pb.RangeRequest, response *pb.RangeRespon
 	if defersValues {
 		return q.loadValues(response.Kvs, request.Revision)
 	}
-	return nil
+	return sortErr
 }
 
 func (q *query) loadValues(keyValues []*mvccpb.KeyValue, revision int64) error {

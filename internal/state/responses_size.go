@@ -1,7 +1,12 @@
 package state
 
 import (
+	"cmp"
+	"context"
+	"errors"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -34,4 +39,82 @@ func appendReturnedRanges(ranges []*pb.RangeRequest, c *command.Command) []*pb.R
 		}
 	}
 	return ranges
+}
+
+// MayExceedResponseSize reports, without a read, whether CheckResponseSize could fail.
+func (m *Machine) MayExceedResponseSize(c *command.Command, maxBytes int64) bool {
+	stats, byteCount := m.store.Stats(), int64(0)
+	for _, read := range appendReturnedRanges(nil, c) {
+		bound := stats.LiveBytes + keyValueOverhead*stats.KeyCount
+		if read.Revision > 0 {
+			bound += keyValueOverhead * stats.HistoryBytes
+		}
+		if len(read.RangeEnd) == 0 {
+			bound = min(bound, command.MaxRequestBytesLimit)
+		} else if read.Limit > 0 && read.Limit < bound/command.MaxRequestBytesLimit {
+			bound = min(bound, 2*read.Limit*command.MaxRequestBytesLimit) // A sort holds twice the limit.
+		}
+		if byteCount += bound; byteCount > min(maxBytes, maxDeferredResponseBytes) {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckResponseSize returns ErrResponseTooLarge if ReadResponse would fail for c, were it applied
+// now. It leaves every other refusal to apply.
+func (m *Machine) CheckResponseSize(ctx context.Context, c *command.Command, maxBytes int64) error {
+	view, err := m.store.NewView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	q, permissions := m.newReadQuery(ctx, view, min(maxBytes, maxDeferredResponseBytes)), m.Auth()
+	var operations []*pb.RequestOp
+	err = q.visitChosenOperations(newRootOperation(c), func(key, end []byte) error { return permissions.CheckRead(c.Identity, key, end) },
+		func(operation *pb.RequestOp) { operations = append(operations, operation) })
+	changes := &overlay{Reader: q.reader, baseRevision: view.Stats().Revision}
+	q.reader = changes
+	for index := 0; index < len(operations) && err == nil && q.budget.examine(lookupCost); index++ {
+		err = q.fillResponse(changes, operations[index], newOperationResponse(operations[index]))
+	}
+	if err = q.finishRead(err); errors.Is(err, ErrResponseTooLarge) {
+		return err
+	}
+	return ctx.Err()
+}
+
+// visitChosenOperations visits the puts, deletions and ranges that operation would execute, up to the first denied read.
+func (q *query) visitChosenOperations(operation *pb.RequestOp, checkRead func(key, end []byte) error, visit func(*pb.RequestOp)) (err error) {
+	request := operation.GetRequestTxn()
+	if request == nil {
+		if read := cmp.Or(operation.GetRequestRange(), getReturnedRange(operation.GetRequestPut(), operation.GetRequestDeleteRange(), nil)); read != nil {
+			err = checkRead(read.Key, read.RangeEnd)
+		}
+		visit(operation)
+		return err
+	}
+	succeeded := true
+	for index := 0; index < len(request.Compare) && succeeded && err == nil; index++ {
+		compare := request.Compare[index]
+		if err = checkRead(compare.Key, compare.RangeEnd); err == nil {
+			succeeded, err = q.evaluateCompare(compare)
+		}
+	}
+	for _, nested := range selectBranch(request, succeeded) {
+		if err == nil {
+			err = q.visitChosenOperations(nested, checkRead, visit)
+		}
+	}
+	return err
+}
+
+func newOperationResponse(operation *pb.RequestOp) proto.Message {
+	switch {
+	case operation.GetRequestPut() != nil:
+		return &pb.PutResponse{}
+	case operation.GetRequestDeleteRange() != nil:
+		return &pb.DeleteRangeResponse{}
+	}
+	return &pb.RangeResponse{}
 }

@@ -139,6 +139,7 @@ func TestOneShortMemberGoesUnreadyAlone(t *testing.T) {
 	undoSecond := fillDisk(t, short, 0)
 	putValues(t, client, 80, 256<<10)
 	waitForLog(t, short, "retry_delay=400ms")
+	waitForLog(t, short, "needed_size_mib=")
 	require.True(t, healthy.IsReady())
 	require.Empty(t, testassert.RequireOK(client.AlarmList(t.Context()))(t).Alarms)
 	require.Negative(t, readMetric(t, healthy, "compacted_revision"))

@@ -46,8 +46,30 @@ func (c *Call) decodeMessage(encoded []byte, message any) (err error) {
 	} else if flag != 0 {
 		return status.Errorf(codes.Internal, "grpc: compression flag %d does not match grpc-encoding", flag)
 	}
+	if config.EstimateDecodedBytes != nil {
+		if err := c.chargeDecoded(config.EstimateDecodedBytes(payload, message)); err != nil {
+			return err
+		}
+	}
 	if err := config.Codec.Decode(payload, message); err != nil {
 		return status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
+	}
+	return nil
+}
+
+// chargeDecoded adds byteCount to the charge for the request.
+func (c *Call) chargeDecoded(byteCount int) error {
+	if byteCount == 0 {
+		return nil
+	}
+	if limitBytes := c.conn.client.Requests.GetCapacity() / 2; int64(byteCount) > limitBytes {
+		return status.Errorf(codes.ResourceExhausted,
+			"tailrace: the decoded request takes %d bytes, more than this member's limit of %d; split it, or raise --memory-mib", byteCount, limitBytes)
+	}
+	c.conn.mutex.Lock()
+	defer c.conn.mutex.Unlock()
+	if !c.conn.chargeInput(c, int(c.memory.input.GetSize())+byteCount) {
+		return c.conn.getRequestRefusal(c)
 	}
 	return nil
 }

@@ -35,9 +35,11 @@ type Codec interface {
 	Marshal(message any) (mem.BufferSlice, error)
 }
 
-// Config holds the settings of a Server. All are required.
+// Config holds the settings of a Server. All are required, unless noted.
 type Config struct {
 	Codec Codec
+	// EstimateDecodedBytes, if set, returns the memory that a unary request takes beyond len(data) once it is decoded.
+	EstimateDecodedBytes func(data []byte, message any) int
 	// TakeClient returns the budget of a connection from the listener. The server closes it.
 	TakeClient func(net.Conn) *budget.Client
 	// RequestRefusal and StreamRefusal end a call for which that budget has no memory.

@@ -1,0 +1,84 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+// newRepeatedRead returns a write whose response exceeds testLimits once "large" has 1.4 MiB.
+func newRepeatedRead() *pb.TxnRequest {
+	request := commandtest.NewTxn(commandtest.NewPut("marker", "", 0), commandtest.NewRange("large", ""))
+	request.Success = append(request.Success, slices.Repeat(request.Success[1:], 120)...)
+	return request
+}
+
+func TestWriteWithTooLargeAResponseIsRefusedWithoutEffect(t *testing.T) {
+	f := startFixture(t)
+	kv, request := pb.NewKVClient(f.dial()), newRepeatedRead()
+	testassert.RequireOK(f.backend.applyCommands(newPutCommand("large", strings.Repeat("x", 1400<<10))))(t)
+	revision := f.backend.State().Revision()
+	require.Equal(t, codes.ResourceExhausted, status.Code(getError(kv.Txn(t.Context(), request))))
+	require.Equal(t, revision, f.backend.State().Revision())
+
+	testassert.RequireOK(kv.Txn(t.Context(), &pb.TxnRequest{Failure: request.Success}))(t)
+	request.Success[0] = commandtest.NewTxn(commandtest.NewDelete("large", "")).Success[0]
+	testassert.RequireOK(kv.Txn(t.Context(), request))(t)
+}
+
+func TestWriteWhoseResponseGrowsBeforeItAppliesGetsNoError(t *testing.T) {
+	f := startFixture(t)
+	f.backend.commitElsewhere(newPutCommand("large", strings.Repeat("x", 1400<<10)))
+	_, err := pb.NewKVClient(f.dial()).Txn(t.Context(), newRepeatedRead())
+	assert.NotEqual(knownbug.ExpectFailure(t, "2.8", knownbug.Always), codes.AlreadyExists, status.Code(err))
+}
+
+func TestTxnIsChargedForItsDecodedOperations(t *testing.T) {
+	newNestedTxn := func(width int) *pb.TxnRequest {
+		request := &pb.TxnRequest{}
+		for range 4 {
+			request = &pb.TxnRequest{Failure: slices.Repeat(commandtest.NewTxn(request).Success, width)}
+		}
+		return request
+	}
+	f := startFixture(t)
+	kv := pb.NewKVClient(f.dial())
+	require.ErrorContains(t, getError(kv.Txn(t.Context(), newNestedTxn(24))), "raise --memory-mib")
+
+	openGate := f.backend.closeGate(t)
+	result := runAsync(func() error { return getError(kv.Txn(t.Context(), newNestedTxn(10))) })
+	f.backend.waitUntilBlocked(t, 1)
+	require.Greater(t, f.server.listener.budget.GetStatistics().RequestBytes, int64(10_000*200))
+	openGate()
+	require.NoError(t, <-result)
+}
+
+func TestTrackersOfNestedNamesShareTheirMemory(t *testing.T) {
+	f, prefix := startFixture(t), strings.Repeat("a/", 4000)
+	for index := range 500 {
+		testassert.RequireOK(f.backend.applyCommands(newPutCommand(fmt.Sprint(prefix, index), "")))(t)
+	}
+	var trackers []*candidateTracker
+	keyBytes := 0
+	for depth := range 20 {
+		tracker := f.server.acquireTracker(getCandidateRange([]byte(prefix[:2*depth+1])))
+		require.Equal(t, prefix+"0", testassert.RequireOK(tracker.findOwner(t.Context(), 0))(t).key)
+		trackers, keyBytes = append(trackers, tracker), keyBytes+tracker.countCandidates()*len(prefix)
+	}
+	require.Less(t, keyBytes, 40<<20)
+	for _, tracker := range trackers {
+		tracker.stop()
+	}
+	waitUntil(t, func() bool { return f.server.candidates.queueBytes.Load() == 0 })
+}
