@@ -16,6 +16,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func newStrictHarness(t *testing.T, quotaBytes int64, prefixQuotas map[string]int64) *harness {
@@ -50,6 +51,15 @@ func TestRefusalForSpaceHoldsForEveryAttempt(t *testing.T) {
 	}
 }
 
+func TestRefusalOfAPermanentIDHoldsAfterARaiseOfTheQuota(t *testing.T) {
+	h := newStrictHarness(t, permanentIDQuotaDivisor*recordBytes, nil)
+	h.requireApplied(command.Command{RequestID: "first", DeleteRange: newDelete("absent", "")})
+	put := command.Command{RequestID: "second", Put: newPut("key", "", 0)}
+	require.ErrorContains(t, h.applyCommand(put).Err, "use UUIDv7 IDs")
+	h.updateSettings(func(s *command.Settings) { s.QuotaBytes = 1 << 20 })
+	assert.Error(knownbug.ExpectFailure(t, "2.7", knownbug.Always), h.applyCommand(put).Err)
+}
+
 func TestLeasesAndRequestIDsLeaveRoomInTheQuota(t *testing.T) {
 	for name, newCommand := range map[string]func(index int) command.Command{
 		"leases": func(int) command.Command { return newGrantCommand(0) },
@@ -77,9 +87,11 @@ func TestAnonymousChurnOfManyKeysAndSizesLeavesRoomInTheQuota(t *testing.T) {
 	for name, test := range map[string]struct {
 		portCount    int
 		otherAddress string
+		isKnownBug   bool
 	}{
-		"one connection":  {1, "10.0.0.1:60000"},
-		"new connections": {50_000, "10.0.0.2:60000"},
+		"one connection":                     {1, "10.0.0.1:60000", false},
+		"new connections":                    {50_000, "10.0.0.2:60000", false},
+		"new connections from the same host": {50_000, "10.0.0.1:60000", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, random := newStrictHarness(t, 4<<20, nil), rand.New(rand.NewPCG(1, 1))
@@ -91,8 +103,13 @@ func TestAnonymousChurnOfManyKeysAndSizesLeavesRoomInTheQuota(t *testing.T) {
 				}
 				h.applyCommands(puts...)
 			}
+			var expected assert.TestingT = t
+			if test.isKnownBug {
+				expected = knownbug.ExpectFailure(t, "4.9", knownbug.Always)
+			}
+			other := command.Command{Put: newPut("/other/config/key", "value", 0), ClientAddress: netip.MustParseAddrPort(test.otherAddress)}
 			for range 50 {
-				h.requireApplied(command.Command{Put: newPut("/other/config/key", "value", 0), ClientAddress: netip.MustParseAddrPort(test.otherAddress)})
+				assert.NoError(expected, h.applyCommand(other).Err)
 			}
 		})
 	}

@@ -1,0 +1,29 @@
+# A write with a large response applied and got an error
+
+Status: partly fixed
+
+## Found by
+
+The project had recorded it. An independent tester (a model) of the state machine found the sorted range.
+
+## How it showed
+
+A deletion of 200 MiB with `prev_kv` applied and got `AlreadyExists`. So did a write that listed 100 keys sorted by their values of 1 MiB, and a retry after a NOSPACE alarm.
+
+## Cause
+
+The size of a response was first known after apply. A keys-only sort held all values. An alarm dropped the history that retries need.
+
+## Fix
+
+The proposer reads a response that could exceed its limit beforehand, and refuses the write. A keys-only sort holds 1 KiB and a digest of each value. From feature version 4, an alarm keeps the history.
+
+A response that outgrows the limit between that read and apply still gets `AlreadyExists`. Apply cannot measure it in bounded work. Below feature version 3, whose rules are frozen, a retry still gets no response of more than 2 MiB.
+
+## Cost
+
+Where the data exceeds the largest response, a write that returns a range without a small limit reads it twice. The speed was not measured. A disk alarm can last until the request IDs with large responses expire.
+
+## Test
+
+`TestWriteWithTooLargeAResponseIsRefusedWithoutEffect` in `internal/api`; `TestKeysSortedByValueNeedNoMemoryForTheValues` and `TestRetryGetsALargeResponseAfterASpaceAlarm` in `internal/state`. `TestWriteWhoseResponseGrowsBeforeItAppliesGetsNoError` is an expected failure.

@@ -1,0 +1,27 @@
+# A deletion of 10 keys timed out beside costly writers
+
+Status: fixed from feature version 4
+
+## Found by
+
+An independent tester (a model) of the state machine.
+
+## How it showed
+
+Beside 100 clients with costly transactions, a light client's deletions of 10 keys missed a deadline of 5 s.
+
+## Cause
+
+A range of nine keys costs 512, twice what a command may cost while others have left debt.
+
+## Fix
+
+The first such range of a command neither waits for that debt nor adds to it. The limit of an entry and the backlog of tombstones still bound it.
+
+## Cost
+
+Not measured.
+
+## Test
+
+`TestDeletionOfOneRangeDoesNotWaitForTheDebtOfOthers` in `internal/state`.

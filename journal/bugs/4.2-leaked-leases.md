@@ -1,0 +1,29 @@
+# Leaked leases put all members in a crash loop
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of access and memory limits.
+
+## How it showed
+
+800,000 leases in 256 MiB, or 3.3 million in 1 GiB, got every member killed, and again at each start.
+
+## Cause
+
+Every member holds each lease and its timer in memory. Only the quota counted them, at 64 bytes.
+
+## Fix
+
+The proposer refuses a grant at the limit of the smallest live member, which the member records state. Apply cannot decide that, because it must not depend on flags. An eighth is left to short TTLs, so sessions go on beside a leak.
+
+A member that cannot hold the existing leases does not load them, and exits with the memory that it needs. With 851,999 leases that release 0.2 had granted, a member in 256 MiB did so with its database and after a wipe. In 1 GiB it served them all.
+
+## Cost
+
+A grant fails from 559,104 long leases in 1 GiB, and from 3.2 million in 8 GiB. One small member lowers the limit of all.
+
+## Test
+
+`TestLeakedLeasesStopAtTheLimitOfTheMemory` in `tests/resources`, `TestLeaseLimitIsThatOfTheSmallestLiveMember` in `internal/member`, and `TestExcessOfLeasesIsReportedAndNotLoaded` in `internal/state`.

@@ -1,0 +1,29 @@
+# Stored responses filled the disk outside the quota
+
+Status: fixed from feature version 4
+
+## Found by
+
+The project had recorded it.
+
+## How it showed
+
+Transactions with request IDs that read 1 MiB filled a disk of 512 MiB while the quota showed 1 MiB. The member stayed down.
+
+## Cause
+
+Each response of up to 2 MiB was stored for 10 minutes and counted nowhere. The disk alarm refused only puts, and an idle log never evicted the responses.
+
+## Fix
+
+Large responses count toward the quota. Beyond their part of it only the outline is stored, and a retry reads the rest from history. A transaction whose outline is itself large is refused before it applies. Refusing all of them was rejected on paper: a few failed compare-and-swaps would block the others for 10 minutes.
+
+At every feature version, a member with an almost full disk refuses the writes that apply would not bound, advances an idle log so that responses are evicted, and reclaims their space. A tmpfs of 300 MiB that release 0.2 had filled served reads at once with the new binary, and puts when the responses had expired. A member that still runs out of space logs the size that it needs.
+
+## Cost
+
+More writes retain history for 10 minutes. That history is outside the quota: if it counted, one large response could stop all puts. The disk alarm bounds it. The speed was not measured.
+
+## Test
+
+`TestStoredResponsesAreBoundedAndStillRepeated` and `TestResponsesOfManyOperationsAreRefusedBeforeTheyFillTheQuota` in `internal/state`, and `TestAlmostFullDiskRefusesToStoreResponsesAtFeatureVersion3` in `tests/resources`.
