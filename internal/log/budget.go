@@ -82,7 +82,7 @@ func (p *protocol) acquireFetch(s *slot) bool {
 	if s.fetches.count == 0 {
 		return true
 	}
-	if !s.isOccupied || s.fetches.lastSentAt >= s.fetchAt || !s.isOpen && s.fetches.inFlightCount > 0 {
+	if !s.isOccupied || s.isConfirming || s.fetches.lastSentAt >= s.fetchAt || !s.isOpen && s.fetches.inFlightCount > 0 {
 		return p.acquireToken(&p.budget.refetches, p.budget.plan.RefetchSpacing)
 	}
 	if p.barriers.pacedUntil < p.now+maxProbeDebt {

@@ -59,7 +59,7 @@ func (p *protocol) claimIfDue(s *slot) {
 		p.counters.HoleCount++
 	}
 	if p.needsVacancyCheck(s) {
-		if s.fetches.count == 0 || s.fetches.lastSentAt < s.openedAt {
+		if (s.fetches.count == 0 || s.fetches.lastSentAt < s.openedAt) && p.acquireFetch(s) {
 			p.fetch(s, false)
 		}
 		return

@@ -48,6 +48,7 @@ func (p *protocol) acceptResponse(s *slot, identitySince time.Duration, accept f
 		return
 	}
 	s.isOccupied, s.fetchAt = true, p.now+2*pacing.ComputeBackoff(p.health.getLatency.getHedgeDelay(), max(s.fetches.count, 1))
+	s.isConfirming = true
 	p.effects.confirmations = append(p.effects.confirmations, request)
 }
 

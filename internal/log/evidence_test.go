@@ -111,3 +111,14 @@ func TestSelfTestFindsOverwritesBehindRateLimit(t *testing.T) {
 	})
 	require.ErrorContains(t, c.members[0].runErr, "was overwritten by a create-only PUT")
 }
+
+func TestUnansweredConfirmationKeepsGetBudget(t *testing.T) {
+	p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
+	s := p.getSlot(1)
+	p.markOpen(s)
+	for p.acquireFetch(s) {
+		require.Less(t, s.fetches.count, 100, "GETs at one time")
+		s.fetches.observeRequest(p.now)
+		p.acceptResponse(s, distantPast, nil)
+	}
+}

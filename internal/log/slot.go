@@ -27,6 +27,8 @@ type slot struct {
 	announcement *announcement
 	// isOccupied means that the position holds an object, whether or not entry is known.
 	isOccupied bool
+	// isConfirming means that a response has shown the entry, and has needed a confirmation.
+	isConfirming bool
 	// fetchAt is when the entry of an occupied position should first be fetched.
 	fetchAt time.Duration
 

@@ -30,6 +30,7 @@ One GET for each claim, and a winner waits for the slower of two requests. Seven
 | With it | 56 / 89 | 73 | 1,063 |
 
 A first version sent a new check for each fingerprint that was read, and had 59 / 92 ms and 1,264 GET/s.
+It also fetched an entry again outside the GET budget while a check was unanswered (`TestUnansweredConfirmationKeepsGetBudget`).
 
 ## Test
 
