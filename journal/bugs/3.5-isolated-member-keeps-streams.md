@@ -18,7 +18,7 @@ A member ended stalled streams only after it had applied another member's entry,
 
 A member whose writes stall for 1 s, and that does not hear all live members, ends its waiting streams. If all peers have just become silent, it ends urgent ones after 0.4 s. A client with a short TTL has only two or three attempts left, each at a random member, so the member also sends it GOAWAY and delays new connections by 0.8 s.
 
-No lease of 3 s was lost in four of five runs. The fifth, on a machine with five runnable threads for each core, lost 12 of 60, although it ended a stream after 1.1 s.
+No lease of 3 s was lost in five of six runs. The other, on a machine with five runnable threads for each core, lost 12 of 60, although it ended a stream after 1.1 s.
 
 ## Cost
 

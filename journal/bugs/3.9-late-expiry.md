@@ -24,7 +24,7 @@ Abandoned leases outlasted their bound after a rolling restart, during repeated 
 - The remaining leases go into up to 64 commands, which are spread over entries.
 - From feature version 4, apply answers a repeated grant with a TTL of 0. The member then renews the lease only if the call is still open.
 
-A lease of up to 10 s has no ticks, so it still lasts while no member runs for its whole TTL. Expiry is also limited by the work allowed for each log entry, so enough attached keys still delay it. On an overloaded machine, 1,000 leases of 15 s with 1,000 keys each took 27.8 s against a bound of 25 s, and 45 s before the commands were spread.
+A lease of up to 10 s has no ticks, so it still lasts while no member runs for its whole TTL. Expiry is also limited by the work allowed for each log entry, so enough attached keys still delay it. On an overloaded machine, 1,000 leases of 15 s with 1,000 keys each took 22.4 s and 27.8 s against a bound of 25 s, and 45 s before the commands were spread. With one of three members restarted every 3 s, a lease of 15 s now expires, but after 31 s.
 
 ## Cost
 
