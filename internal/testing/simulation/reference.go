@@ -130,7 +130,7 @@ func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
 	if c.RequestID == "" {
 		r.simulatedCluster.failf(propertyAtMostOnce, "%s was sent once, but two different batches hold it", name)
 	}
-	if c.LeaseGrant != nil {
+	if c.LeaseGrant != nil && r.simulatedCluster.scenario.FeatureVersion < command.FeatureStrictApply {
 		r.renewLease(c.LeaseGrant.ID, position)
 	}
 }
