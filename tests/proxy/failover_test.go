@@ -156,22 +156,18 @@ func TestProxyFollowsMemberList(t *testing.T) {
 	require.Equal(t, []string{proxy.Endpoint()}, slices.Compact(etcd.Endpoints()))
 }
 
-// The zone of the proxy makes the first attempt go to the first member.
+// The other members are paused until the first attempt waits. A zone would not select its member once that has answered late.
 func TestWaitingLockFailsOver(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"kill", "pause"} {
 		t.Run(name, func(t *testing.T) {
 			ctx := startTest(t)
 			c := testcluster.Start(t, testcluster.Options{})
-			faulty, direct := c.Members[0], c.Members[1].NewClient()
-			etcd := c.StartProxy(c.Endpoints(), "--zone", faulty.Zone).NewClient()
-			answerCount := 0
-			testassert.WaitUntil(t, "calls prefer the zone", func() bool {
-				if answerCount++; findMember(c, testassert.RequireOK(etcd.Get(ctx, "key"))(t).Header) != faulty {
-					answerCount = 0
-				}
-				return answerCount == 10
-			})
+			faulty, direct := c.Members[0], c.Members[0].NewClient()
+			for _, other := range c.Members[1:] {
+				other.Pause()
+			}
+			etcd := c.StartProxy(c.Endpoints()).NewClient()
 			request, locks := &concurrencypb.LockRequest{Name: []byte("lock")}, concurrencypb.NewLockClient(etcd.ActiveConnection())
 			owner := testassert.RequireOK(concurrencypb.NewLockClient(direct.ActiveConnection()).Lock(ctx, request))(t)
 			var acquired *concurrencypb.LockResponse
@@ -192,6 +188,11 @@ func TestWaitingLockFailsOver(t *testing.T) {
 				return key
 			}
 			key := waitForVersion(1)
+			for _, other := range c.Members[1:] {
+				other.Resume()
+			}
+			waitForAnswerFrom(ctx, t, c, etcd, c.Members[1])
+			direct = c.Members[1].NewClient()
 			memberFaults[name](c, faulty)
 			require.Equal(t, key, waitForVersion(2))
 			testassert.RequireOK(locks.Unlock(ctx, &concurrencypb.UnlockRequest{Key: owner.Key}))(t)
