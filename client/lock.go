@@ -67,6 +67,9 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 			}
 			attempts, selected = append(attempts, attempt), &selection{avoided: member, needsDescription: true}
 		}
+		if outgoing, _ := metadata.FromOutgoingContext(ctx); len(outgoing[LockRepeatableKey]) > 0 && time.Since(attempt.startTime) > exclusionPeriod {
+			ctx = setMetadata(ctx, LockRepeatableKey, "waiting") // Members let such a call outlive its request ID.
+		}
 		// A call can wait for days, so only failures in quick succession count, and no moves.
 		if time.Since(attempt.startTime) > exclusionPeriod || errors.Is(err, errMemberUnhealthy) {
 			failureCount = 1

@@ -3,8 +3,10 @@ package client_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/client"
@@ -20,5 +22,16 @@ func TestOnlyRequestIDOfCallerMakesLockRepeatable(t *testing.T) {
 		require.Empty(t, getMark())
 		require.NotEmpty(t, getMark(client.RequestIDKey, "id"))
 		require.Empty(t, getMark(client.RequestIDKey, "id", client.LockAttemptsKey, "first"))
+	})
+}
+
+func TestRepeatableLockSaysThatItHasWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedCluster(t, true)
+		startLock(client.WithRequestID(t.Context(), "id"), conn)
+		first := <-calls
+		time.Sleep(time.Minute)
+		first.result <- rpctypes.ErrGRPCStopped
+		require.Equal(t, []string{"waiting"}, (<-calls).metadata[client.LockRepeatableKey])
 	})
 }

@@ -67,12 +67,11 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 	if err := s.getLimits().ValidatePut(put); err != nil {
 		return nil, nil, err
 	}
-	call := s.newCandidacy(ctx, name, put, attempts.putID)
+	var call *candidacy
 	if attempts.isRepeatable {
 		call, err = s.joinSharedCandidate(ctx, name, put, creationID, attempts)
 	} else {
-		call.abandonedIDs = attempts.abandonedIDs
-		err = call.addCandidate()
+		call, err = s.putCandidate(ctx, name, put, attempts)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -84,7 +83,7 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 	}
 	owner, header, err := s.waitForOwnership(ctx, getCandidateRange(name), candidate{call.createRevision, string(put.Key)})
 	if err == nil && call.creation != nil {
-		err = call.creation.recordOutcome(outcomeReturned, errSessionExpired)
+		err = call.recordReturn()
 	}
 	if err == nil && call.canWithdrawOwner(owner) {
 		err = checkResponseMargin(ctx)

@@ -29,6 +29,8 @@ type lockAttempts struct {
 	grantID string
 	// isRepeatable is set if grantID may also have attempts that are not listed.
 	isRepeatable bool
+	// isWaiting is set if an earlier attempt has waited for long, which no repetition of a finished call does.
+	isWaiting bool
 	// putID is the request ID of this attempt's put, and abandonedIDs are those of the earlier attempts.
 	putID        string
 	abandonedIDs []string
@@ -39,6 +41,7 @@ func parseLockAttempts(ctx context.Context) (attempts lockAttempts, err error) {
 	text := strings.Join(transport.GetMetadata(ctx, lockAttemptsKey), ",")
 	attempts.grantID, err = parseRequestID(ctx)
 	attempts.isRepeatable = attempts.grantID != "" && (text == "" || getMetadata(ctx, lockRepeatableKey) != "")
+	attempts.isWaiting = getMetadata(ctx, lockRepeatableKey) == "waiting"
 	if err != nil || text == "" {
 		return attempts, err
 	}

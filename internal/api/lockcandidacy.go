@@ -38,6 +38,8 @@ type candidacy struct {
 	abandonedIDs []string
 	// creation is set by joinSharedCandidate.
 	creation *candidacy
+	// afterDeletion, unless nil, follows a withdrawal that has deleted the key.
+	afterDeletion func(context.Context)
 
 	// These describe the put once it is applied.
 	createRevision, putRevision, version int64
@@ -46,6 +48,13 @@ type candidacy struct {
 // newCandidacy takes the request ID that the client has chosen for put, or an empty one.
 func (s *Server) newCandidacy(ctx context.Context, name []byte, put *pb.PutRequest, putID string) *candidacy {
 	return &candidacy{server: s, callCtx: ctx, name: name, key: put.Key, put: command.Command{RequestID: putID, Put: put}}
+}
+
+// putCandidate adds the candidate of a call that has no attempts but the listed ones.
+func (s *Server) putCandidate(ctx context.Context, name []byte, put *pb.PutRequest, attempts lockAttempts) (*candidacy, error) {
+	call := s.newCandidacy(ctx, name, put, attempts.putID)
+	call.abandonedIDs = attempts.abandonedIDs
+	return call, call.addCandidate()
 }
 
 // hasWithdrawals is false while members without command.Withdrawal may run. That can end while a call waits.
@@ -162,8 +171,11 @@ func (c *candidacy) withdrawUnknownPut(ctx context.Context) error {
 
 // canWithdrawOwner reports whether withdrawCandidate can release owner if this call fails now.
 func (c *candidacy) canWithdrawOwner(owner *mvccpb.KeyValue) bool {
-	return c.hasWithdrawals() || owner.Version == 1
+	return c.hasWithdrawals() || c.isFirstCall() && owner.Version == c.version
 }
+
+// isFirstCall reports whether no other call had put the key before this one.
+func (c *candidacy) isFirstCall() bool { return c.version == 1 || c.creation != nil && c.version == 2 }
 
 // withdrawCandidate waits for the first attempt, except in an outage, so that a caller that still listens finds its key gone.
 func (c *candidacy) withdrawCandidate() {
@@ -177,12 +189,19 @@ func (c *candidacy) withdrawCandidate() {
 
 func (c *candidacy) proposeWithdrawal(ctx context.Context) error {
 	if !c.hasWithdrawals() {
-		_, err := proposeCommand[*pb.TxnResponse](ctx, c.server, command.Command{Txn: c.newRemoval()})
+		removal, err := proposeCommand[*pb.TxnResponse](ctx, c.server, command.Command{Txn: c.newRemoval()})
+		if removal.GetSucceeded() && c.isFirstCall() && c.afterDeletion != nil {
+			c.afterDeletion(ctx)
+		}
 		return err
 	}
 	withdrawal := &command.Withdrawal{Key: c.key, CreateRevision: c.createRevision, Version: c.version}
-	if _, err := c.server.backend.Propose(ctx, command.Command{Withdrawal: withdrawal}); err != nil {
+	result, err := c.server.backend.Propose(ctx, command.Command{Withdrawal: withdrawal})
+	if err != nil {
 		return err
+	}
+	if result.IsLastWithdrawal && c.afterDeletion != nil {
+		c.afterDeletion(ctx)
 	}
 	return c.server.state.CheckWithdrawn(withdrawal)
 }
@@ -226,7 +245,7 @@ func (c *candidacy) retryInBackground(step func(context.Context) error) {
 func (c *candidacy) newRemoval() *pb.TxnRequest {
 	key := c.key
 	removal := newDeleteOperation(key)
-	if c.createRevision != c.putRevision {
+	if !c.isFirstCall() {
 		candidates := getCandidateRange(c.name)
 		isOldest := &pb.Compare{
 			Key: candidates.Key, RangeEnd: candidates.End, Target: pb.Compare_CREATE, Result: pb.Compare_GREATER,

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,6 +23,12 @@ const (
 	outcomeReturned candidateOutcome = "returned"
 	// outcomeAbandoned lets no attempt return the key, which is deleted, and one create it again.
 	outcomeAbandoned candidateOutcome = "abandoned"
+)
+
+// The outcome of a key is recorded in these steps. The second matters only if the first has outcomeReturned.
+const (
+	outcomeStep    = "outcome"
+	correctionStep = "correction"
 )
 
 // deriveRequestID returns the ID of one step of the call with id. It keeps the timestamp of a UUIDv7, so both expire together.
@@ -44,6 +51,9 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 	for ; ctx.Err() == nil; creationID = deriveRequestID(creationID, "creation") {
 		creation := s.newCandidacy(ctx, name, put, creationID)
 		err := creation.addCandidate()
+		if attempts.isWaiting && hasRequestIDExpired(err) {
+			return s.putCandidate(ctx, name, put, attempts)
+		}
 		if errors.Is(err, state.ErrRequestIDReused) {
 			// This repeats a response if withdrawUnknownPut has spent the ID, and fails if another request has.
 			if _, err = proposeCommand[response](ctx, s, newEmptyTxnCommand(creationID)); err == nil {
@@ -60,8 +70,7 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 			creation.withdrawCandidate()
 			return nil, err
 		}
-		returnedErr := status.Errorf(codes.AlreadyExists, "tailrace: request was processed at revision %d, but its key was deleted since", creation.putRevision)
-		if err := creation.recordOutcome(outcomeAbandoned, returnedErr); err != nil {
+		if err := creation.recordAbandonment(); err != nil {
 			return nil, err
 		}
 	}
@@ -73,25 +82,60 @@ func (c *candidacy) newJoin(attempts lockAttempts) *candidacy {
 	exists := &pb.Compare{Key: c.key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: c.createRevision}}
 	put := &pb.PutRequest{Key: c.key, IgnoreValue: true, IgnoreLease: true, PrevKv: true}
 	join := *c
-	join.creation, join.abandonedIDs = c, attempts.abandonedIDs
-	join.put = command.Command{RequestID: attempts.putID, Txn: &pb.TxnRequest{
+	// An attempt may join several keys in turn. One that ran on a member of release 0.2 has used its own ID.
+	join.creation, join.abandonedIDs = c, slices.Clone(attempts.abandonedIDs)
+	for _, id := range attempts.abandonedIDs {
+		join.abandonedIDs = append(join.abandonedIDs, deriveRequestID(id, c.put.RequestID))
+	}
+	join.put = command.Command{Txn: &pb.TxnRequest{
 		Compare: []*pb.Compare{exists}, Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}},
 	}}
+	if attempts.putID != "" {
+		join.put.RequestID = deriveRequestID(attempts.putID, c.put.RequestID)
+	}
 	return &join
 }
 
-// recordOutcome returns conflictErr if the key that c has created has the other outcome.
-// A transaction without an effect suffices, because a request ID accepts only its first payload.
-func (c *candidacy) recordOutcome(outcome candidateOutcome, conflictErr error) error {
-	payload := &pb.Compare{Key: c.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(outcome)}}
-	_, err := proposeCommand[response](c.callCtx, c.server, command.Command{
-		RequestID: deriveRequestID(c.put.RequestID, "outcome"), Txn: &pb.TxnRequest{Compare: []*pb.Compare{payload}},
-	})
-	switch {
-	case errors.Is(err, state.ErrRequestIDReused):
-		return conflictErr
-	case errors.Is(err, state.ErrRequestIDTooOld), status.Code(err) == codes.AlreadyExists:
-		return nil // Apply refuses every later attempt as too old, or has this outcome without its response.
+// recordReturn precedes the response of a join. If the call still fails and its
+// withdrawal deletes the key, no attempt has returned it, so it corrects the record.
+func (c *candidacy) recordReturn() error {
+	c.afterDeletion = func(ctx context.Context) {
+		_, _ = c.creation.recordOutcome(ctx, correctionStep, outcomeAbandoned) // Without it, a repetition is refused, which is safe.
+	}
+	c.creation.afterDeletion = c.afterDeletion
+	hasOther, err := c.creation.recordOutcome(c.callCtx, outcomeStep, outcomeReturned)
+	if hasOther {
+		return errSessionExpired
 	}
 	return err
+}
+
+// recordAbandonment fails if an attempt may have returned the deleted key that c has created.
+func (c *candidacy) recordAbandonment() error {
+	if isReturned, err := c.recordOutcome(c.callCtx, outcomeStep, outcomeAbandoned); !isReturned {
+		return err
+	}
+	if isCorrected, err := c.recordOutcome(c.callCtx, correctionStep, outcomeReturned); isCorrected || err != nil {
+		return err
+	}
+	return status.Errorf(codes.AlreadyExists, "tailrace: request was processed at revision %d, but its key was deleted since", c.putRevision)
+}
+
+// recordOutcome reports whether step already has the other outcome for the key that c has created.
+// A transaction without an effect suffices, because a request ID accepts only its first payload.
+func (c *candidacy) recordOutcome(ctx context.Context, step string, outcome candidateOutcome) (hasOther bool, err error) {
+	payload := &pb.Compare{Key: c.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(outcome)}}
+	_, err = proposeCommand[response](ctx, c.server, command.Command{
+		RequestID: deriveRequestID(c.put.RequestID, step), Txn: &pb.TxnRequest{Compare: []*pb.Compare{payload}},
+	})
+	// After an expiry, apply refuses every later attempt too, or has this outcome without its response.
+	if hasOther = errors.Is(err, state.ErrRequestIDReused); hasOther || hasRequestIDExpired(err) {
+		return hasOther, nil
+	}
+	return false, err
+}
+
+// hasRequestIDExpired reports whether err refuses a UUIDv7 as too old, or another ID whose response is gone.
+func hasRequestIDExpired(err error) bool {
+	return errors.Is(err, state.ErrRequestIDTooOld) || status.Code(err) == codes.AlreadyExists
 }

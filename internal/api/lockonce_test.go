@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -12,7 +13,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -92,4 +95,55 @@ func TestLockWithUnknownOutcomeLeavesNoKeyAndCanBeRepeated(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFailedLockCanBeRepeatedWithListOfAttempts(t *testing.T) {
+	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
+		ctx, firstID, revision := withMetadata(t, requestIDKey, id, lockRepeatableKey, "true"), f.newAttemptID(), f.backend.machine.Revision()
+		firstCtx, cancel := context.WithCancel(withAttempts(ctx, firstID))
+		f.startLock(firstCtx, 2)
+		f.waitForRevision(revision + 2)
+		cancel()
+		waitUntil(t, func() bool { return f.countKeys("lock/2") == 0 })
+		f.unlockKey("lock/1")
+		require.NoError(t, <-f.startLock(withAttempts(ctx, firstID, f.newAttemptID()), 2))
+	})
+}
+
+func TestOnlyWaitingLockOutlivesItsRequestID(t *testing.T) {
+	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
+		testassert.RequireOK(f.backend.applyCommands(newAttemptPut(id)))(t)
+		f.backend.dateOffset.Store(int64(state.RequestWindow + time.Minute))
+		f.unlockKey("lock/1")
+		require.Error(t, <-f.startLock(withAttempts(withMetadata(t, requestIDKey, id, lockRepeatableKey, "true"), f.newAttemptID()), 2))
+		require.NoError(t, <-f.startLock(withAttempts(withMetadata(t, requestIDKey, id, lockRepeatableKey, "waiting"), f.newAttemptID()), 2))
+	})
+}
+
+func TestLockThatFailsAsOwnerLeavesNoKeyAndCanBeRepeated(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) lockFixture{"withdrawals": startWithdrawalFixture, "no withdrawals": startLockFixture} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			f.unlockKey("lock/1")
+			ctx, cancel := context.WithCancel(metadata.NewIncomingContext(t.Context(), metadata.Pairs(requestIDKey, "id")))
+			defer cancel()
+			_, _, err := f.newMember(outcomeCancelingBackend{f.backend, cancel}).acquireOwnership(ctx, []byte("lock"), 2, nil)
+			require.Error(t, err)
+			require.Zero(t, f.countKeys("lock/2"))
+			require.NoError(t, <-f.startLock(withMetadata(t, requestIDKey, "id"), 2))
+		})
+	}
+}
+
+// outcomeCancelingBackend cancels the call with the request ID "id" while it records its outcome.
+type outcomeCancelingBackend struct {
+	Backend
+	cancel context.CancelFunc
+}
+
+func (b outcomeCancelingBackend) StartProposal(proposal command.Command) (replica.Pending, int, error) {
+	if proposal.RequestID == deriveRequestID("id", "outcome") {
+		b.cancel()
+	}
+	return b.Backend.StartProposal(proposal)
 }

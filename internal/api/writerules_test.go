@@ -70,9 +70,10 @@ func TestKeysOnlyRangeOfWriteHasLeaseFromFeatureVersion4(t *testing.T) {
 	}
 }
 
-// consumingBackend deletes the first key of a queue before each proposal.
+// consumingBackend deletes the first key of a queue before each proposal, and appends one.
 type consumingBackend struct {
 	*localBackend
+	queueLength   int64
 	consumedCount atomic.Int64
 }
 
@@ -83,17 +84,26 @@ func (b *consumingBackend) StartProposal(proposal command.Command) (replica.Pend
 }
 
 func (b *consumingBackend) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
-	b.commitElsewhere(newDeleteCommand(formatQueueKey(b.consumedCount.Add(1))))
+	index := b.consumedCount.Add(1)
+	b.commitElsewhere(newDeleteCommand(formatQueueKey(index)), newPutCommand(formatQueueKey(index+b.queueLength), "open"))
 	return b.localBackend.Propose(ctx, proposal)
 }
 
 func TestRangeComparisonIsDecidedWhileItsQueueIsConsumed(t *testing.T) {
+	t.Run("long", func(t *testing.T) { runRangeComparisonBesideQueue(t, command.FeatureBoundedApply, 500) })
+	t.Run("short", func(t *testing.T) { runRangeComparisonBesideQueue(t, command.FeatureStrictApply, 1) })
+}
+
+func runRangeComparisonBesideQueue(t *testing.T, featureVersion uint64, queueLength int64) {
 	f := openFixture(t)
-	backend := &consumingBackend{localBackend: f.backend}
+	backend := &consumingBackend{localBackend: f.backend, queueLength: queueLength}
 	require.NoError(t, f.serveBackend(backend))
-	backend.commitElsewhere(newFeatureCommand(command.FeatureBoundedApply))
-	for index := range int64(500) {
-		backend.commitElsewhere(newPutCommand(fmt.Sprint("done/", index), "done"), newPutCommand(formatQueueKey(index+1), "open"))
+	backend.commitElsewhere(newFeatureCommand(featureVersion))
+	for index := range 500 {
+		backend.commitElsewhere(newPutCommand(fmt.Sprint("done/", index), "done"))
+	}
+	for index := range queueLength {
+		backend.commitElsewhere(newPutCommand(formatQueueKey(index+1), "open"))
 	}
 	request := commandtest.NewTxn(commandtest.NewPut("summary", "", 0))
 	request.Compare = []*pb.Compare{{Key: []byte("d"), RangeEnd: []byte("r"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte("done")}}}

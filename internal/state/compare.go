@@ -218,6 +218,32 @@ func updateCounterexamples(reader putScanner, compares []*pb.Compare, proof *com
 	return counterexamples, cmp.Or(err, checkErr)
 }
 
+// replaceCounterexamples is updateCounterexamples, and also looks for a successor of each
+// counterexample that has changed since proof. In a short queue, none outlives a proposal.
+func replaceCounterexamples(reader putScanner, compares []*pb.Compare, proof *command.CompareProof, charge func(work) error) ([][]byte, error) {
+	unchanged := *proof
+	unchanged.Counterexamples = make([][]byte, len(compares))
+	for index, key := range proof.Counterexamples {
+		if key == nil {
+			continue
+		}
+		current, err := reader.Get(key, true)
+		if err = cmp.Or(err, charge(work{keys: lookupCost})); err != nil {
+			return nil, err
+		}
+		if current != nil && current.ModRevision <= proof.Revision {
+			unchanged.Counterexamples[index] = key
+		}
+	}
+	counterexamples, err := updateCounterexamples(reader, compares, &unchanged, charge)
+	for index, key := range counterexamples {
+		if key == nil { // nil would claim that no key fails the comparison.
+			counterexamples[index] = proof.Counterexamples[index]
+		}
+	}
+	return counterexamples, err
+}
+
 func isReadable(stats mvcc.Stats, revision int64) bool {
 	return revision >= max(stats.CompactedRevision, 1) && revision <= stats.Revision
 }
@@ -233,7 +259,11 @@ func (a *applier) loadProof(c *command.Command) error {
 	if len(compares) != len(proof.Counterexamples) {
 		return nil
 	}
-	counterexamples, err := updateCounterexamples(a.batch, compares, proof, func(cost work) error {
+	update := updateCounterexamples
+	if a.settings.FeatureVersion >= command.FeatureStrictApply {
+		update = replaceCounterexamples
+	}
+	counterexamples, err := update(a.batch, compares, proof, func(cost work) error {
 		// The puts of other clients may delay the command, but never cause its refusal.
 		if !a.meter.hasRoom(cost) {
 			return ErrDeferred

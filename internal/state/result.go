@@ -63,7 +63,7 @@ func (a *applier) newResult(c *command.Command, response proto.Message, err erro
 		deferred = newDeferredResponse(c, response, baseRevision, revision)
 	default:
 		a.resultBytes += budget.used
-		return Result{Response: response, IsAuthRepeat: a.isRepeat && c.Auth != nil}
+		return Result{Response: response, IsAuthRepeat: a.isRepeat && c.Auth != nil, IsLastWithdrawal: c.Withdrawal != nil && revision > baseRevision}
 	}
 	a.holdLocally(deferred)
 	return Result{Deferred: deferred}

@@ -75,6 +75,8 @@ type Result struct {
 	Deferred *DeferredResponse
 	// IsAuthRepeat marks the stored Response of a change of access. Apply has not compared the passwords.
 	IsAuthRepeat bool
+	// IsLastWithdrawal marks a withdrawal that has deleted its key.
+	IsLastWithdrawal bool
 }
 
 // NeedsProposal reports whether the command had no effect, and must be proposed again.

@@ -38,3 +38,14 @@ Two more round trips and one more event for a call under its caller's ID, and up
 ## Test
 
 `internal/api/lockonce_test.go`, and `TestOnlyRequestIDOfCallerMakesLockRepeatable` in `client`.
+
+## Independent check
+
+An independent tester (a model) of the fix found four regressions in its first form. Each has a test in the same files.
+
+| Regression | Repair |
+|---|---|
+| Through the Go client, a repetition after a failure was refused: the attempt's ID was spent on the deleted key | The ID of each join is derived from the attempt's and the key's |
+| A call did not fail over once its ID was 10 minutes old | The client marks a call that has waited for 10 s. If its ID has expired, it continues as one with a generated ID. |
+| A call that failed while it recorded "returned" made its repetition fail with `AlreadyExists` | A withdrawal that deletes the key proves that no attempt returned it, so that attempt records a correction |
+| Below feature version 3, a failed call took its own creating put for another call's, and left the key | Both puts count as one call |

@@ -1,6 +1,6 @@
 # 2.9 Some transactions were never answered, or committed late
 
-Status: fixed; the exact bound on a late commit needs feature version 4
+Status: fixed; the exact bound on a late commit, and an answer beside a very short queue, need feature version 4
 
 ## Found by
 
@@ -29,3 +29,8 @@ A second proof scans its whole range. A costly write that waits for 30 s now tim
 ## Test
 
 `TestRangeComparisonIsDecidedWhileItsQueueIsConsumed`, `TestDeferralsDoNotExtendTheLifetimeOfAWrite` and `TestQueuedLargeTransactionTimesOutInOutage` in `internal/api`.
+
+## Independent check
+
+An independent tester (a model) of the fix kept one key in the queue, so that no key outlived a proposal, and the Txn timed out after 30 s.
+From feature version 4, apply replaces a counterexample that has changed with a key that was put since the proof. Below it, the timeout remains.
