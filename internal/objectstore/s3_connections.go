@@ -28,7 +28,7 @@ type connectionTracker struct {
 }
 
 type trackedConnection struct {
-	net.Conn
+	bufferedConnection
 	tracker *connectionTracker
 	// The tracker's mutex guards these. requestCount can be 2, because net/http may report a reuse before the release.
 	requestCount int
@@ -44,7 +44,7 @@ func newConnectionTracker(client *awshttp.BuildableClient) *connectionTracker {
 			if err != nil {
 				return nil, err
 			}
-			connection := &trackedConnection{Conn: dialed, tracker: tracker, lastUseTime: time.Now()}
+			connection := &trackedConnection{bufferedConnection: bufferedConnection{Conn: dialed}, tracker: tracker, lastUseTime: time.Now()}
 			tracker.mutex.Lock()
 			defer tracker.mutex.Unlock()
 			tracker.connections[connection] = struct{}{}
@@ -62,8 +62,12 @@ func (t *connectionTracker) Do(request *http.Request) (*http.Response, error) {
 			current.Store(unwrapConnection(info.Conn))
 			wasIdle.Store(info.WasIdle)
 			current.Load().addRequests(1)
+			if needsSingleWrite(request) {
+				current.Load().startBuffering(request.ContentLength)
+			}
 		},
-		PutIdleConn: func(error) { current.Load().addRequests(-1) },
+		WroteRequest: func(httptrace.WroteRequestInfo) { current.Load().flushBuffer() },
+		PutIdleConn:  func(error) { current.Load().addRequests(-1) },
 	}
 	startTime := time.Now()
 	timer := time.AfterFunc(suspectConnectionTimeout, func() {

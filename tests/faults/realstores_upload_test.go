@@ -4,16 +4,19 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
@@ -47,4 +50,20 @@ func TestRealStoresRefuseBodyDamagedInTransit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRealStoresAcceptClaimBesideStalledOne(t *testing.T) {
+	t.Parallel()
+	server := teststore.Start(t, teststore.MinIO)
+	remainder, remainderWriter := io.Pipe()
+	defer remainderWriter.Close()
+	stalled := openWithBodyFilter(t, server, func([]byte) io.Reader { return remainder })
+	go func() { _ = stalled.Create(t.Context(), "key", []byte("stalled")) }() // It fails when the test ends.
+	// The proxy reads the body after it has sent the headers.
+	testassert.RequireOK(remainderWriter.Write([]byte("s")))(t)
+	time.Sleep(time.Second)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	assert.NoError(knownbug.ExpectFailure(t, "1.18", knownbug.Intermittent), server.Open(t, devcluster.StoreURL).Create(ctx, "key", []byte("other")))
 }
