@@ -34,6 +34,11 @@ type Clock struct {
 	jumpOrigin time.Time
 	jumpTime   time.Duration
 	jumpCount  atomic.Uint64
+	// localOrigin is the local wall-clock time at monotonic time 0, as of the last sample.
+	localOrigin time.Time
+	// Samples near wrongOrigin are known to be ahead by headerLead.
+	wrongOrigin time.Time
+	headerLead  time.Duration
 }
 
 // Observe records a response date, received at monotonic time now and at localTime on the wall clock.
@@ -41,7 +46,7 @@ func (c *Clock) Observe(date, localTime time.Time, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// A date is truncated to whole seconds, so it is half a second early on average.
-	sample := date.Add(time.Second/2 - now)
+	sample := c.correctOrigin(date.Add(time.Second/2 - now))
 	// One server with a wrong clock among many must not count again and again.
 	isCounted := now-c.jumpTime < clockStepTimeout && sample.Sub(c.jumpOrigin).Abs() <= MaxClockStep
 	if c.sampleCount > 0 && sample.Sub(c.origin) > MaxClockStep && !isCounted {
@@ -54,6 +59,7 @@ func (c *Clock) Observe(date, localTime time.Time, now time.Duration) {
 	sorted := origins[:min(c.sampleCount, clockSampleCount)]
 	slices.SortFunc(sorted, time.Time.Compare)
 	median, localOrigin := sorted[(len(sorted)-1)/2], localTime.Add(-now)
+	c.localOrigin = localOrigin
 
 	if !c.hasStep {
 		c.stepStartTime = now
@@ -62,6 +68,13 @@ func (c *Clock) Observe(date, localTime time.Time, now time.Duration) {
 	if c.hasStep = median.Sub(c.origin).Abs() > MaxClockStep && !isConfirmed; !c.hasStep {
 		c.origin = median
 	}
+}
+
+// GetLead returns how far the estimate is ahead of the local wall clock, or 0 if it is not.
+func (c *Clock) GetLead() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(c.origin.Sub(c.localOrigin), 0)
 }
 
 // CountJumps counts the samples that were more than MaxClockStep ahead of the estimate.

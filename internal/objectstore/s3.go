@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
@@ -40,6 +41,7 @@ type S3 struct {
 	requests    *prometheus.HistogramVec
 
 	putCount, getCount atomic.Uint64
+	recentPuts         recentPuts
 }
 
 var _ Store = (*S3)(nil)
@@ -60,6 +62,9 @@ func (s *S3) CountRequests() RequestCounts {
 
 // EstimateTime implements Store.
 func (s *S3) EstimateTime() time.Time { return s.transport.estimateTime() }
+
+// GetDateLead implements Store.
+func (s *S3) GetDateLead() time.Duration { return s.transport.clock.GetLead() }
 
 // CountDateJumps implements Store.
 func (s *S3) CountDateJumps() uint64 { return s.transport.clock.CountJumps() }
@@ -157,18 +162,21 @@ func (s *S3) Create(ctx context.Context, key string, body []byte) error {
 // putObject sends a checksum, without which a store commits a body that was damaged or cut short in
 // transit. It is Content-MD5, because SeaweedFS ignores the faster x-amz-checksum-crc32.
 func (s *S3) putObject(ctx context.Context, key string, body []byte, ifNoneMatch *string) error {
-	checksum := md5.Sum(body)
+	checksum, sentAt := md5.Sum(body), time.Since(s.transport.start)
 	output, err := s.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &s.location.Bucket, Key: s.qualifyKey(key), Body: bytes.NewReader(body),
 		ContentMD5: aws.String(base64.StdEncoding.EncodeToString(checksum[:])), IfNoneMatch: ifNoneMatch,
 		ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID,
 	})
-	if err != nil || aws.ToString(output.ETag) != "" {
+	if err != nil {
 		return err
 	}
 	// The response may come from a gateway that stored nothing. The development store of release 0.2 sends no ETag either.
-	if !s.hasObject(ctx, key, body) {
+	if aws.ToString(output.ETag) == "" && !s.hasObject(ctx, key, body) {
 		return errors.Join(errors.New("response lacks an ETag, and a read does not confirm the object"), ctx.Err())
+	}
+	if date, hasDate := awsmiddleware.GetServerTime(output.ResultMetadata); hasDate {
+		s.recentPuts.addPut(datedPut{key: key, startDate: date.Add(sentAt - time.Since(s.transport.start)), sentAt: sentAt})
 	}
 	return nil
 }
@@ -191,6 +199,7 @@ func (s *S3) List(ctx context.Context, prefix string, limit int) ([]ObjectInfo, 
 // ListAfter implements Store.
 func (s *S3) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]ObjectInfo, error) {
 	var objects []ObjectInfo
+	earlierPuts := s.recentPuts.getPuts()
 	input := &s3.ListObjectsV2Input{Bucket: &s.location.Bucket, Prefix: s.qualifyKey(prefix)}
 	if afterKey != "" {
 		input.StartAfter = s.qualifyKey(afterKey)
@@ -221,6 +230,7 @@ func (s *S3) ListAfter(ctx context.Context, prefix, afterKey string, limit int) 
 				LastModified: aws.ToTime(object.LastModified),
 			})
 		}
+		s.transport.clock.observeListing(earlierPuts, objects)
 		if limit > 0 && len(objects) >= limit {
 			return objects[:limit], nil
 		}

@@ -58,6 +58,8 @@ type Store interface {
 	// EstimateTime returns the store's wall-clock time, derived from response
 	// dates and monotonic elapsed time. It is the zero time before the first response.
 	EstimateTime() time.Time
+	// GetDateLead returns how far EstimateTime is ahead of the host's clock, or 0 if it is not.
+	GetDateLead() time.Duration
 	// CountDateJumps counts the responses whose date was far ahead of the earlier ones.
 	// It rises before the method that received such a response returns.
 	CountDateJumps() uint64

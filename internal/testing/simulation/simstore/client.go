@@ -129,6 +129,9 @@ func (c *Client) Delete(ctx context.Context, keys ...string) error {
 // EstimateTime implements objectstore.Store.
 func (c *Client) EstimateTime() time.Time { return c.clock.Estimate(c.scheduler.Now()) }
 
+// GetDateLead implements objectstore.Store.
+func (c *Client) GetDateLead() time.Duration { return c.clock.GetLead() }
+
 // CountDateJumps implements objectstore.Store.
 func (c *Client) CountDateJumps() uint64 { return c.clock.CountJumps() }
 
