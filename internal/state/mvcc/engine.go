@@ -125,7 +125,8 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 			},
 			FlushEnd:             s.noteFlush,
 			BlobFileRewriteBegin: fileSystem.noteRewrite,
-			DataCorruption:       func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
+			DataCorruption:       func(info pebble.DataCorruptionInfo) { s.noteUnreadableFile(info.Details) },
+			CompactionBegin:      fileSystem.noteCompaction,
 		},
 	}
 	// The tables above the last level are small, and are soon merged again.

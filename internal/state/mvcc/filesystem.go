@@ -32,18 +32,23 @@ const (
 //     which is safe because a failed store answers nothing and drops all further
 //     writes and removals, so the directory stays as after a crash;
 //   - a missing blob file or a damaged blob footer;
-//   - a damaged block in a blob file that is being rewritten.
+//   - a damaged block in a blob file that is being rewritten, or in a table that is being compacted;
+//   - a read of such a file that fails transiently.
 type engineFS struct {
 	vfs.FS
 	store *Store
 	// rewriteInput is the path of the blob file being rewritten. Pebble runs one
 	// rewrite at a time.
 	rewriteInput atomic.Pointer[string]
+	inputs       compactionInputs
 }
 
 func (f *engineFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
-	if category == rewriteCategory {
+	switch category {
+	case rewriteCategory:
 		f.validateRewriteInput()
+	case compactionCategory:
+		f.validateCompactionInputs()
 	}
 	if err = f.store.Err(); err == nil {
 		file, err = f.FS.Create(name, category)
@@ -113,7 +118,11 @@ func (f *engineFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 			return nil, f.store.fail(fmt.Errorf("open %s: %w", name, hideCause(err)))
 		}
 	}
-	return f.FS.Open(name, options...)
+	file, err := f.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, blobSuffix) && !strings.HasSuffix(name, tableSuffix) {
+		return file, err
+	}
+	return openedFile{file, f.store}, nil
 }
 
 func validateBlobFooter(fileSystem vfs.FS, path string) error {
