@@ -16,6 +16,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
@@ -191,7 +192,7 @@ func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Ma
 		ClusterID: v.Identity.ClusterID, InitialSettings: v.Identity.InitialSettings, Directory: v.directory, CacheSize: replayCacheSize,
 	})
 	if err != nil {
-		return fmt.Errorf("open checkpoint %d: %w", manifest.ID, err)
+		return manifest.ClassifyOpenError(err)
 	}
 	if err := manifest.CheckState(machine.Position(), machine.Hash()); err != nil {
 		return errors.Join(err, machine.Close())
@@ -202,9 +203,11 @@ func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Ma
 
 // readEntry reads a listed entry. It returns errCollected, or damage for an object that cannot be decoded.
 func (v *verifier) readEntry(ctx context.Context, position uint64) (entry log.Entry, damage, err error) {
-	object, err := v.Store.Get(ctx, log.FormatKey(position))
+	object, err := v.Store.ReadObject(ctx, log.FormatKey(position))
 	if errors.Is(err, objectstore.ErrNotFound) || err == nil && len(object) == 0 {
 		return entry, nil, errCollected
+	} else if errors.Is(err, retry.ErrUnreadable) {
+		return entry, err, nil
 	} else if err != nil {
 		return entry, nil, err
 	}

@@ -106,7 +106,7 @@ func (s *Source) openCheckpoint(ctx context.Context, directory string, id uint64
 	cacheSize := min(max(manifest.GetSize()/8, minCacheSize), maxCacheSize)
 	machine, err := state.Open(state.Options{ClusterID: s.Identity.ClusterID, InitialSettings: s.Identity.InitialSettings, Directory: stateDirectory, CacheSize: cacheSize})
 	if err != nil {
-		return nil, fmt.Errorf("open checkpoint %d: %w", id, err)
+		return nil, manifest.ClassifyOpenError(err)
 	}
 	if err = manifest.CheckState(machine.Position(), machine.Hash()); err == nil && point.isBelow(machine.Revision(), machine.Date()) {
 		err = errTooNew

@@ -67,6 +67,7 @@ type Checkpointer struct {
 	limiter    rateLimiter
 	localFiles map[string]File
 
+	// startTime begins the interval while there is no checkpoint.
 	startTime time.Duration
 	// lastPending was first seen at pendingTime.
 	lastPending catalog.Checkpoint
@@ -91,6 +92,9 @@ func NewCheckpointer(config Config) *Checkpointer {
 func (c *Checkpointer) Run(ctx context.Context) error {
 	c.startTime = c.config.Scheduler.Now()
 	c.notDueTime = c.startTime
+	if c.config.Log.GetCatalog().GetNewest().ID == 0 {
+		c.startTime -= c.measureLogAge(ctx)
+	}
 	for {
 		if err := c.runCheckpointStep(ctx); err != nil {
 			return err
@@ -267,6 +271,7 @@ func (c *Checkpointer) uploadAndPublish(ctx context.Context, pending catalog.Che
 	}
 	startTime := c.config.Scheduler.Now()
 	transfer := &upload{config: &c.config, limiter: &c.limiter, localFiles: c.localFiles, progress: progress, writeObject: c.config.Repository.createObject}
+	transfer.isOverdue, c.limiter.bytesPerSecond = c.isOverdue(pending, progress), c.config.computeUploadRate(c.config.Log.GetCatalog())
 	var manifest Manifest
 	group, groupContext := scheduler.NewGroup(ctx, c.config.Scheduler)
 	reportContext, stopReports := c.config.Scheduler.WithCancel(groupContext)
@@ -274,6 +279,10 @@ func (c *Checkpointer) uploadAndPublish(ctx context.Context, pending catalog.Che
 		defer stopReports()
 		manifest, err = transfer.run(groupContext, pending)
 		return err
+	})
+	group.Go(func() error {
+		c.saveEarlyProgress(reportContext, pending.ID, progress)
+		return nil
 	})
 	group.Go(func() error { return c.reportProgress(reportContext, pending, transfer) })
 	if err := errors.Join(group.Wait(), c.config.FS.RemoveAll(c.config.Directory)); err != nil {

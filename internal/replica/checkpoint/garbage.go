@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
@@ -24,7 +25,7 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 	if err != nil {
 		return err
 	}
-	referencedKeys := map[string]bool{}
+	referencedKeys, hasUnknownReferences := map[string]bool{}, false
 	for _, checkpoint := range current.Verified {
 		manifest, err := r.ReadManifest(ctx, checkpoint.ID)
 		if err == nil && !checkpoint.IsDamaged {
@@ -35,6 +36,9 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 			err = manifest.CheckState(checkpoint.Position, checkpoint.Hash)
 		}
 		switch {
+		case errors.Is(err, retry.ErrUnreadable) && checkpoint.IsDamaged:
+			hasUnknownReferences = true
+			continue
 		case errors.Is(err, ErrDamaged) && checkpoint.IsDamaged:
 			continue // Nothing can restore it or reuse its objects.
 		case errors.Is(err, ErrDamaged):
@@ -71,7 +75,7 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 		}
 	}
 	for _, object := range listing.objects {
-		if id, isValid := parseOwnerID(object.Key, dataPrefix); isValid && isFinished(id) && !referencedKeys[object.Key] && !isRetained(object.Key) {
+		if id, isValid := parseOwnerID(object.Key, dataPrefix); isValid && isFinished(id) && !hasUnknownReferences && !referencedKeys[object.Key] && !isRetained(object.Key) {
 			garbageKeys = append(garbageKeys, object.Key)
 		}
 	}

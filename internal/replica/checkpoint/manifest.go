@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 const (
@@ -67,6 +69,14 @@ func (m Manifest) GetProvenPosition() uint64 {
 		return m.Position + 1
 	}
 	return m.Position
+}
+
+// ClassifyOpenError wraps err, from opening the downloaded files, in ErrDamaged if their content caused it.
+func (m Manifest) ClassifyOpenError(err error) error {
+	if m.ID != 0 && mvcc.IsDamagedContent(err) {
+		return fmt.Errorf("%w: checkpoint %d does not open: %w", ErrDamaged, m.ID, err)
+	}
+	return fmt.Errorf("open checkpoint %d: %w", m.ID, err)
 }
 
 // CheckState returns ErrDamaged unless the restored files have the manifest's

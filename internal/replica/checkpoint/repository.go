@@ -27,7 +27,7 @@ const (
 	requestTimeout = 5 * time.Second
 )
 
-// ErrDamaged reports that an object of a checkpoint is missing or has the wrong
+// ErrDamaged reports that an object of a checkpoint is missing or unreadable, or has the wrong
 // content. It is also the result for a checkpoint that was dropped meanwhile.
 var ErrDamaged = errors.New("checkpoint is damaged")
 
@@ -113,7 +113,7 @@ func (r *Repository) readFirstManifest(ctx context.Context, id uint64, keys ...s
 }
 
 func (r *Repository) readManifestCopy(ctx context.Context, key string, id uint64) (Manifest, error) {
-	object, err := r.store.Get(ctx, key)
+	object, err := r.store.ReadObject(ctx, key)
 	if err != nil {
 		return Manifest{}, err
 	}
@@ -157,7 +157,7 @@ func (r *Repository) readChunk(ctx context.Context, file File, index int, consum
 	*buffer = slices.Grow((*buffer)[:0], int(length))[:length]
 
 	chunk, isFirstAttempt := *buffer, true
-	err := r.store.Do(ctx, key, func(ctx context.Context) (err error) {
+	err := r.store.DoRead(ctx, key, func(ctx context.Context) (err error) {
 		if isFirstAttempt {
 			isFirstAttempt = false
 			return r.store.Store.GetRange(ctx, key, 0, chunk)
@@ -169,6 +169,8 @@ func (r *Repository) readChunk(ctx context.Context, file File, index int, consum
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound):
 		return fmt.Errorf("%w: %s is missing", ErrDamaged, key)
+	case errors.Is(err, retry.ErrUnreadable):
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, key, err)
 	case err != nil:
 		return err
 	case xxhash.Sum64(chunk) != file.Checksums[index]:

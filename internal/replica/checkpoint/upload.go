@@ -61,6 +61,9 @@ type upload struct {
 	writeObject objectWriter
 	// keyTag is the File.KeyTag of each uploaded file.
 	keyTag string
+	// mutableChecksums holds, by name, the chunk checksums of the mutable files just after WriteSnapshot opened them.
+	mutableChecksums map[string][]uint64
+	isOverdue        bool
 
 	processedBytes, uploadedBytes atomic.Int64
 }
@@ -100,6 +103,9 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 		return Manifest{}, err
 	}
 	slices.Sort(names)
+	if err := u.readMutableChecksums(names); err != nil {
+		return Manifest{}, err
+	}
 	if err := u.checkResumedSize(pending.ID, objects, names); err != nil {
 		return Manifest{}, err
 	}
@@ -109,12 +115,34 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 		if manifest.Files[index], err = u.storeFile(ctx, path, pending.ID); err != nil {
 			return err
 		}
+		if expected, isMutable := u.mutableChecksums[names[index]]; isMutable && !slices.Equal(expected, manifest.Files[index].Checksums) {
+			return fmt.Errorf("%s has changed on the disk since the snapshot", path)
+		}
 		return fs.Remove(path) // The hard link would keep a compacted file on the disk.
 	})
 	if err != nil {
 		return Manifest{}, err
 	}
 	return manifest, u.config.Repository.writeManifest(ctx, u.writeObject, formatManifestKey(pending.ID), manifest)
+}
+
+// readMutableChecksums covers the files that validateFile cannot check, and that are uploaded last.
+func (u *upload) readMutableChecksums(names []string) error {
+	u.mutableChecksums = map[string][]uint64{}
+	for _, name := range names {
+		if isImmutable(name) {
+			continue
+		}
+		input, file, err := u.openFile(u.config.FS.PathJoin(u.config.Directory, name))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(u.readChunks(input, &file, func(int, []byte) error { return nil }), input.Close()); err != nil {
+			return err
+		}
+		u.mutableChecksums[name] = file.Checksums
+	}
+	return nil
 }
 
 // loadStoredFiles sets storedFiles. It returns the objects of at least the parent
@@ -145,17 +173,26 @@ func (u *upload) loadStoredFiles(ctx context.Context, parentID uint64) ([]object
 	return listing.objects, nil
 }
 
-func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64) (File, error) {
+// openFile also returns the file's description, without its owner and checksums.
+func (u *upload) openFile(path string) (vfs.File, File, error) {
 	input, err := u.config.FS.Open(path)
+	if err != nil {
+		return nil, File{}, err
+	}
+	info, err := input.Stat()
+	if err != nil {
+		return nil, File{}, errors.Join(err, input.Close())
+	}
+	return input, File{Name: u.config.FS.PathBase(path), Size: info.Size(), ChunkSize: u.config.ChunkSize, KeyTag: u.keyTag}, nil
+}
+
+func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64) (File, error) {
+	input, file, err := u.openFile(path)
 	if err != nil {
 		return File{}, err
 	}
 	defer input.Close()
-	info, err := input.Stat()
-	if err != nil {
-		return File{}, err
-	}
-	file := File{Name: u.config.FS.PathBase(path), Size: info.Size(), OwnerID: checkpointID, ChunkSize: u.config.ChunkSize, KeyTag: u.keyTag}
+	file.OwnerID = checkpointID
 	if isImmutable(file.Name) {
 		if isReusable, err := u.isReusable(ctx, input, file); err != nil || isReusable {
 			return u.storedFiles[file.Name], err
@@ -172,7 +209,7 @@ func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64
 			}
 		}
 		if u.isChunkStored(file, index) {
-			return u.limiter.waitFor(ctx, int64(len(chunk))/localReadFactor)
+			return u.paceLocalRead(ctx, chunk)
 		}
 		if err := u.limiter.waitFor(ctx, int64(len(chunk))); err != nil {
 			return err
@@ -223,7 +260,7 @@ func (u *upload) isReusable(ctx context.Context, input vfs.File, file File) (boo
 	if known := u.localFiles[file.Name]; known.Size == file.Size && known.ChunkSize == file.ChunkSize {
 		file.Checksums = known.Checksums
 	} else if err := u.readChunks(input, &file, func(_ int, chunk []byte) error {
-		return u.limiter.waitFor(ctx, int64(len(chunk))/localReadFactor)
+		return u.paceLocalRead(ctx, chunk)
 	}); err != nil {
 		return false, err
 	}

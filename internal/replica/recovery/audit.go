@@ -10,6 +10,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
 
@@ -38,7 +39,7 @@ const (
 // examineEntry reads the object at a committed position.
 func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondition, error) {
 	condition := entryMissing
-	object, err := m.store.Get(ctx, log.FormatKey(position))
+	object, err := m.store.ReadObject(ctx, log.FormatKey(position))
 	if err == nil {
 		switch entry, err := log.DecodeEntry(object, m.config.Identity.ClusterID, position); {
 		case err != nil:
@@ -48,6 +49,8 @@ func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondi
 		default:
 			return entryIntact, nil
 		}
+	} else if errors.Is(err, retry.ErrUnreadable) {
+		condition = entryDamaged
 	} else if !errors.Is(err, objectstore.ErrNotFound) {
 		return 0, err
 	}

@@ -40,6 +40,8 @@ type collection struct {
 	reconciled    catalog.Catalog
 	nextSweepTime time.Duration
 	isSweeping    bool
+	// snapshotDates holds the Manifest.MaxDate of some checkpoints, by ID.
+	snapshotDates map[uint64]int64
 }
 
 func newCollection(m *Manager, log catalogLog) *collection {
@@ -47,7 +49,7 @@ func newCollection(m *Manager, log catalogLog) *collection {
 		Scheduler: m.config.Scheduler, Store: m.config.Store, Logger: m.config.Logger,
 		SegmentSize: m.config.Identity.SegmentSize, LogRetention: m.config.LogRetention, GetOwnPinKey: m.pins.GetLastKey,
 	})
-	return &collection{Manager: m, log: log, collector: collector, hashes: loadCheckpointHashes(m.directory), nextSweepTime: m.config.Scheduler.Now()}
+	return &collection{Manager: m, log: log, collector: collector, hashes: loadCheckpointHashes(m.directory), nextSweepTime: m.config.Scheduler.Now(), snapshotDates: map[uint64]int64{}}
 }
 
 func (c *collection) run(ctx context.Context) error {
@@ -89,6 +91,9 @@ func (c *collection) collectGarbage(ctx context.Context) (hasMoreWork bool, err 
 		return false, err
 	}
 	c.config.Registry.TrackAllRecords()
+	if err := c.loadSnapshotDates(ctx); err != nil {
+		return false, err
+	}
 	if len(c.findDrops()) > 0 || c.collector.IsDue(c.computeFloor()) {
 		if err := c.config.Registry.Refresh(ctx); err != nil { // A member may have begun a restore.
 			return false, err
@@ -182,10 +187,6 @@ func (c *collection) findDrops() (operations []catalog.Operation) {
 		}
 	}
 	return operations
-}
-
-func (c *collection) planWindow(current catalog.Catalog) catalog.WindowPlan {
-	return current.PlanWindow(c.machine.Settings().RecoveryWindow, c.config.Store.EstimateTime())
 }
 
 // computeFloor returns the position below which neither of two listed

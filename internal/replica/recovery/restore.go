@@ -42,7 +42,12 @@ var (
 func (m *Manager) openMachine(name string, cacheSize int64) (*state.Machine, error) {
 	options := m.config.State
 	options.ClusterID, options.Directory, options.CacheSize = m.config.Identity.ClusterID, m.directory.getPath(name), cacheSize
-	options.Logger, options.OnFailure = m.config.Logger, func(error) { m.storageFailed.Notify() }
+	options.Logger, options.OnFailure = m.config.Logger, func(failure error) {
+		if name == stateName && errors.Is(failure, mvcc.ErrUnreadableFile) && !mvcc.IsShortage(failure) {
+			_ = m.directory.createMarker() // ClassifyFailure repeats this, unless Pebble panics first.
+		}
+		m.storageFailed.Notify()
+	}
 	options.InitialSettings = m.config.Identity.InitialSettings
 	return state.Open(options)
 }
@@ -358,7 +363,7 @@ func (m *Manager) loadCheckpoint(ctx context.Context, manifest checkpoint.Manife
 	}
 	machine, err := m.openMachine(name, cacheSize)
 	if err != nil {
-		return nil, err
+		return nil, manifest.ClassifyOpenError(err)
 	}
 	if err := manifest.CheckState(machine.Position(), machine.Hash()); err != nil {
 		return nil, errors.Join(err, machine.Close())

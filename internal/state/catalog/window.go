@@ -44,7 +44,9 @@ func (c Catalog) IsRetained(id uint64) bool {
 // WindowPlan is what the bucket must keep for the recovery window.
 type WindowPlan struct {
 	// Floor is the position above which the window needs the log.
-	Floor  uint64
+	Floor uint64
+	// BaseID names the checkpoint at Floor, or is 0.
+	BaseID uint64
 	needed []RetainedCheckpoint
 }
 
@@ -52,6 +54,19 @@ type WindowPlan struct {
 func (p WindowPlan) Needs(id uint64) bool {
 	_, found := slices.BinarySearchFunc(p.needed, RetainedCheckpoint{ID: id}, compareRetained)
 	return found
+}
+
+// WithSnapshotDates returns a copy for PlanWindow, in which no checkpoint starts before
+// getDate of its ID. A resumed checkpoint has a new snapshot, but its original StartedAt.
+func (c Catalog) WithSnapshotDates(getDate func(id uint64) int64) Catalog {
+	c.Verified, c.Retained = slices.Clone(c.Verified), slices.Clone(c.Retained)
+	for index, verified := range c.Verified {
+		c.Verified[index].StartedAt = max(verified.StartedAt, getDate(verified.ID))
+	}
+	for index, retained := range c.Retained {
+		c.Retained[index].StartedAt = max(retained.StartedAt, getDate(retained.ID))
+	}
+	return c
 }
 
 // PlanWindow keeps the newest checkpoint that precedes the window, or else the
@@ -70,7 +85,7 @@ func (c Catalog) PlanWindow(window time.Duration, now time.Time) WindowPlan {
 	startDate := now.Add(-window).Add(-min(window/8, maxSnapshotDelay)).UnixMilli()
 	for index, candidate := range slices.Backward(plan.needed) {
 		if candidate.StartedAt <= startDate {
-			plan.Floor, plan.needed = candidate.Position, plan.needed[index:]
+			plan.Floor, plan.BaseID, plan.needed = candidate.Position, candidate.ID, plan.needed[index:]
 			break
 		}
 	}

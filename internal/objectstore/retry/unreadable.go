@@ -1,0 +1,56 @@
+package retry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	// unreadableFailureCount consecutive failures take about 9 s.
+	unreadableFailureCount = 10
+	// referenceKey is cluster.IdentityKey. A vacant key would not show that the store can read content.
+	referenceKey = "cluster.json"
+)
+
+// ErrUnreadable reports that the store keeps failing the reads of one object while it
+// returns another. The object may exist, and may become readable again.
+var ErrUnreadable = errors.New("store cannot read the object")
+
+// DoRead is Do for a read whose caller has a fallback. It may also return ErrUnreadable.
+func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
+	var unreadable error
+	failureCount := 0
+	err := s.Do(ctx, key, func(ctx context.Context) error {
+		err := attempt(ctx)
+		if !s.isFailureOfObject(ctx, err) {
+			failureCount = 0
+		} else if failureCount++; failureCount == unreadableFailureCount {
+			unreadable = fmt.Errorf("%w: %w", ErrUnreadable, err)
+			return nil
+		}
+		return err
+	})
+	return cmp.Or(err, unreadable)
+}
+
+// isFailureOfObject is false for a timeout, an outage and a wrong configuration.
+func (s Store) isFailureOfObject(ctx context.Context, err error) bool {
+	if err == nil || ctx.Err() != nil || errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrRejected) {
+		return false
+	}
+	_, err = s.Store.Get(ctx, referenceKey)
+	return err == nil
+}
+
+// ReadObject is Get under DoRead.
+func (s Store) ReadObject(ctx context.Context, key string) (body []byte, err error) {
+	err = s.DoRead(ctx, key, func(ctx context.Context) error {
+		body, err = s.Store.Get(ctx, key)
+		return err
+	})
+	return body, err
+}

@@ -1,0 +1,61 @@
+package checkpoint
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/state/catalog"
+)
+
+// This file keeps frequent restarts and wipes from preventing every checkpoint, and so truncation.
+
+const (
+	firstSaveDelay = 250 * time.Millisecond
+	// toleratedFailureCount consecutive checkpoints may fail before the upload rate rises.
+	toleratedFailureCount = 1
+	maxRateDoublings      = 4
+)
+
+// computeUploadRate doubles the rate for each further failure. A new database shares no
+// file with a discarded upload, so only a shorter upload can end before the next wipe.
+func (p Policy) computeUploadRate(current catalog.Catalog) int64 {
+	failureCount := current.LastID - min(current.Pending.ID, 1)
+	if count := len(current.Verified); count > 0 {
+		failureCount -= current.Verified[count-1].ID
+	}
+	factor := int64(1) << min(max(failureCount, toleratedFailureCount)-toleratedFailureCount, maxRateDoublings)
+	return min(p.UploadRate, math.MaxInt64/factor) * factor
+}
+
+// measureLogAge returns the age of the oldest entry, up to the interval, so that restarts do not postpone the first checkpoint.
+func (c *Checkpointer) measureLogAge(ctx context.Context) time.Duration {
+	objects, _ := c.config.Repository.store.List(ctx, log.KeyPrefix, 1) // It fails only when ctx ends.
+	if len(objects) == 0 {
+		return 0
+	}
+	return min(max(c.config.Repository.store.Store.EstimateTime().Sub(objects[0].LastModified), 0), c.config.Interval)
+}
+
+// saveEarlyProgress saves the progress of a process that may not live until its first report.
+func (c *Checkpointer) saveEarlyProgress(ctx context.Context, id uint64, progress *progressRecord) {
+	for delay := firstSaveDelay; delay < c.config.getStallTimeout()/12 && c.config.Scheduler.Sleep(ctx, delay) == nil; delay += firstSaveDelay {
+		_ = progress.saveChanges(ctx, c.config.Repository, id) // It fails only when ctx ends.
+	}
+}
+
+// isOverdue reports whether the chunks in progress were uploaded at less than half of the upload rate.
+func (c *Checkpointer) isOverdue(pending catalog.Checkpoint, progress *progressRecord) bool {
+	uploadedBytes := Manifest{Files: progress.listFiles()}.GetSize()
+	return uploadedBytes > 0 && c.measureAge(pending) > max(2*c.config.estimateUploadTime(uint64(uploadedBytes)), c.config.getStallTimeout())
+}
+
+// paceLocalRead follows the checksum of a chunk that needs no upload. Each process
+// repeats those, so an overdue upload does not spend its uptime waiting for them.
+func (u *upload) paceLocalRead(ctx context.Context, chunk []byte) error {
+	if u.isOverdue {
+		return ctx.Err()
+	}
+	return u.limiter.waitFor(ctx, int64(len(chunk))/localReadFactor)
+}
