@@ -13,7 +13,7 @@ write path at both ends, so the cost per byte matters.
 | `Content-MD5` | 580 MB/s | Oldest and most portable; 1.7 ms per MB at each end |
 | Signed SHA-256 payload | 1,370 MB/s | The SDK's default over HTTP, but not over HTTPS |
 | CRC-32 as a trailer | not measured | The SDK's default over HTTPS; needs `aws-chunked` support |
-| CRC-32 as a signed header, unsigned payload | 14,200 MB/s | Chosen |
+| CRC-32 as a signed header, unsigned payload | 14,200 MB/s | Chosen up to release 0.2. SeaweedFS ignores it, so [`Content-MD5` replaced it](bugs/1.25-claim-damaged-in-transit.md). |
 
 The contract suite corrupts a body in a proxy, and both stores refuse it. A store that ignores the
 header is covered by the checksums inside entries and checkpoints. No cloud service was tested.
