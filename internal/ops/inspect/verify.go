@@ -204,11 +204,12 @@ func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Ma
 // readEntry reads a listed entry. It returns errCollected, or damage for an object that cannot be decoded.
 func (v *verifier) readEntry(ctx context.Context, position uint64) (entry log.Entry, damage, err error) {
 	object, err := v.Store.ReadObject(ctx, log.FormatKey(position))
-	if errors.Is(err, objectstore.ErrNotFound) || err == nil && len(object) == 0 {
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound) || err == nil && len(object) == 0:
 		return entry, nil, errCollected
-	} else if errors.Is(err, retry.ErrUnreadable) {
+	case errors.Is(err, retry.ErrUnreadable):
 		return entry, err, nil
-	} else if err != nil {
+	case err != nil:
 		return entry, nil, err
 	}
 	entry, damage = log.DecodeEntry(object, v.Identity.ClusterID, position)

@@ -40,7 +40,8 @@ const (
 func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondition, error) {
 	condition := entryMissing
 	object, err := m.store.ReadObject(ctx, log.FormatKey(position))
-	if err == nil {
+	switch {
+	case err == nil:
 		switch entry, err := log.DecodeEntry(object, m.config.Identity.ClusterID, position); {
 		case err != nil:
 			condition = entryDamaged
@@ -49,9 +50,9 @@ func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondi
 		default:
 			return entryIntact, nil
 		}
-	} else if errors.Is(err, retry.ErrUnreadable) {
+	case errors.Is(err, retry.ErrUnreadable):
 		condition = entryDamaged
-	} else if !errors.Is(err, objectstore.ErrNotFound) {
+	case !errors.Is(err, objectstore.ErrNotFound):
 		return 0, err
 	}
 	if isRetired, err := m.isTruncatedAbove(ctx, position-1); err != nil || isRetired {

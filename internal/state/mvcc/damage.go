@@ -12,9 +12,9 @@ import (
 )
 
 const (
+	readRetryCount = 3
 	// compactionCategory is the write category of the outputs of a compaction.
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-	readRetryCount                           = 3
 )
 
 // ErrUnreadableFile marks a failure at which Pebble met a damaged block or a failed read. It
