@@ -52,7 +52,7 @@ type Identity struct {
 	InitialSettings command.Settings `json:"initial_settings,omitzero"`
 	// PeerCA signs the certificates of peer links.
 	PeerCA Authority `json:"peer_ca"`
-	// IsSeeded is set, from feature version 4, if the cluster starts from the checkpoint of an import or a restore.
+	// IsSeeded is set if the cluster starts from the checkpoint of an import or a restore. Releases up to 0.2 ignore and omit it.
 	// Its first segment then counts as retired without a marker, whose late PUT would truncate the prefix's next cluster.
 	IsSeeded bool `json:"seeded,omitempty"`
 }

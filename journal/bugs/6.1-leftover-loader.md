@@ -1,6 +1,6 @@
 # 6.1 A leftover import or restore destroys the next cluster of its prefix
 
-Status: fixed from feature version 4
+Status: partly fixed
 
 ## Found by
 
@@ -39,3 +39,12 @@ Two GETs for each mutation of a loader, and none for members. New formats: `rese
 ## Test
 
 `internal/ops/migrate/reserved_test.go` (with an expected failure at version 3 in `TestDelayedMarkerOfLoadDoesNotRetireInitializedCluster`), `internal/cluster/nesting_test.go`, `tests/etcd/follow_cleanup_test.go`.
+
+## Independent check
+
+An independent tester (a model) of the fix delivered a killed restore's PUT of `cluster.json` during the next import. At feature version 3, a waiting member served an empty cluster.
+Loaders now set `seeded` at every feature version, so a member of this release serves nothing without the seed. Test: `TestDelayedActivationCreatesNoEmptyCluster`.
+
+Open: a create-only PUT succeeds while its key is vacant, so a late `cluster.json` or manifest fails the next load, and a late manifest fails `verify` of a cluster from `init`.
+Members of release 0.2 ignore `seeded`. Refusing an identity beside another cluster's reservation was rejected: a late PUT of `reservation.json` would then keep a live cluster's members from starting.
+The manual no longer offers the reuse of the prefix as safe. The expected failure is `TestDelayedActivationDoesNotFailNextLoad`.

@@ -25,3 +25,9 @@ A restore takes at least the difference of the clocks plus 1 s.
 ## Test
 
 `TestRestoreStartsAboveEarlierOneIfStoreDateIsBehind` in `tests/undo`.
+
+## Independent check
+
+An independent tester (a model) of the fix restored twice from a restored cluster, before and after its first write. The second copy started 10⁹ below the first.
+The revision came from the host's time, but the seed's log time from the lagging estimate of the store's, so the cluster seemed ahead of the clock.
+Both now come from the same instant, unless the clocks differ by more than a minute. Test: `TestRestoreOfUnusedRestoredClusterStartsBelowLaterRestore`.

@@ -43,6 +43,9 @@ type Options struct {
 	BumpsRevision bool
 	// Verify, if set, checks the loaded contents before anything is uploaded.
 	Verify func(ctx context.Context, loaded state.Contents) error
+
+	// minLogTime, in Unix milliseconds, is a time that the store reaches before the activation.
+	minLogTime int64
 }
 
 // Load creates a cluster that holds source, and returns its revision.
@@ -57,6 +60,10 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 	if options.BumpsRevision {
 		now, delay := selectStartTime(options.Store.EstimateTime(), options.Logger)
 		revision, activationTime = computeStartRevision(summary, now), time.Now().Add(delay)
+		if now.Before(options.Store.EstimateTime().Add(delay)) {
+			// With an earlier log time, a restore from the new cluster would find revision ahead of the clock.
+			options.minLogTime = now.UnixMilli()
+		}
 		if revision > selectClock(summary)(now) {
 			options.Logger.Warn("the source's revision is ahead of the clock, so a restore of another of its backups can start lower or higher than this one; "+
 				"compare the revisions before clients move between such clusters", "revision", revision)
@@ -94,7 +101,8 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 
 // createState builds a local state with source at revision, and verifies it.
 func createState(ctx context.Context, options Options, revision int64, source state.Contents) (*state.Machine, error) {
-	seed := state.Seed{Position: options.Identity.SegmentSize, LogTime: options.Store.EstimateTime().UnixMilli(), Revision: revision, CheckpointID: checkpoint.SeedID}
+	logTime := max(options.Store.EstimateTime().UnixMilli(), options.minLogTime)
+	seed := state.Seed{Position: options.Identity.SegmentSize, LogTime: logTime, Revision: revision, CheckpointID: checkpoint.SeedID}
 	stateOptions := state.Options{
 		ClusterID: options.Identity.ClusterID, InitialSettings: options.Identity.InitialSettings,
 		Directory: filepath.Join(options.Directory, "state"), CacheSize: cacheSize,
@@ -145,7 +153,7 @@ func (o Options) newRetryingStore(store objectstore.Store) retry.Store {
 type seedUpload struct {
 	checkpoint *checkpoint.SeedUpload
 	store      retry.Store
-	// needsMarker is set if Identity.IsSeeded is not.
+	// needsMarker is set if a member may be of a release that ignores Identity.IsSeeded.
 	needsMarker bool
 	progress    *progress
 }

@@ -103,7 +103,7 @@ func (s *reservedStore) isSharedKey(key string) bool {
 
 func (s *reservedStore) activatePrefix(ctx context.Context, options Options) error {
 	identity := options.Identity
-	identity.IsSeeded = options.hasStrictApply()
+	identity.IsSeeded = true
 	err := s.reservation.Activate(ctx, identity)
 	if err != nil && !errors.Is(err, cluster.ErrReservationLost) {
 		return fmt.Errorf("activate the prefix, with an unknown outcome (the cluster is complete if `tailrace status` shows cluster %x): %w", identity.ClusterID, err)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,9 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
+	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -134,4 +137,64 @@ func TestDelayedMarkerOfLoadDoesNotRetireInitializedCluster(t *testing.T) {
 	t.Parallel()
 	checkLoadRetiresNothing(t, t, "retired/", command.FeatureStrictApply)
 	checkLoadRetiresNothing(t, knownbug.ExpectFailure(t, "6.1", knownbug.Always), "retired/", command.FeatureBoundedApply)
+}
+
+func openSource(t *testing.T, bucket objectstore.Store) *replay.Source {
+	return testassert.RequireOK(replay.OpenSource(t.Context(), bucket, slog.New(slog.DiscardHandler)))(t)
+}
+
+func openState(t *testing.T, bucket objectstore.Store) (*replay.State, error) {
+	opened, err := openSource(t, bucket).Open(t.Context(), t.TempDir(), replay.Point{})
+	if opened != nil {
+		t.Cleanup(func() { assert.NoError(t, opened.Close()) })
+	}
+	return opened, err
+}
+
+func TestDelayedActivationCreatesNoEmptyCluster(t *testing.T) {
+	t.Parallel()
+	bucket := teststore.Start(t, teststore.Devstore).Open(t, "s3://tailrace/prefix")
+	require.ErrorIs(t, loadKey(t, &delayingStore{Store: bucket, delay: func(key string) {
+		if key == cluster.IdentityKey {
+			deleteObjects(t, bucket)
+		}
+	}}, "key", command.FeatureBoundedApply), cluster.ErrReservationLost)
+	_, err := openState(t, bucket)
+	assert.ErrorContains(t, err, "no intact checkpoint")
+	assert.False(t, testassert.RequireOK((&inspect.Bucket{Source: openSource(t, bucket)}).Verify(t.Context(), t.TempDir()))(t).IsWhole)
+}
+
+func TestDelayedActivationDoesNotFailNextLoad(t *testing.T) {
+	t.Parallel()
+	bucket := teststore.Start(t, teststore.Devstore).Open(t, "s3://tailrace/prefix")
+	require.NoError(t, loadKey(t, bucket, "first", command.FeatureStrictApply))
+	identity := testassert.RequireOK(bucket.Get(t.Context(), cluster.IdentityKey))(t)
+	deleteObjects(t, bucket)
+	deliverActivation := sync.OnceFunc(func() { assert.NoError(t, bucket.Create(t.Context(), cluster.IdentityKey, identity)) })
+	assert.NoError(knownbug.ExpectFailure(t, "6.1", knownbug.Always), loadKey(t, &delayingStore{Store: bucket, delay: func(key string) {
+		if key != cluster.ReservationKey {
+			deliverActivation()
+		}
+	}}, "second", command.FeatureStrictApply))
+}
+
+// laggingStore estimates a time that is behind the host's.
+type laggingStore struct{ objectstore.Store }
+
+func (laggingStore) EstimateTime() time.Time { return time.Now().Add(-900 * time.Millisecond) }
+
+func TestRestoreOfUnusedRestoredClusterStartsBelowLaterRestore(t *testing.T) {
+	t.Parallel()
+	server := teststore.Start(t, teststore.Devstore)
+	restoreContents := func(prefix string, source state.Contents) int64 {
+		return testassert.RequireOK(migrate.Load(t.Context(), migrate.Options{
+			Store: laggingStore{server.Open(t, "s3://tailrace/"+prefix)}, Identity: testassert.RequireOK(cluster.NewIdentity(8))(t),
+			Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), BumpsRevision: true,
+		}, source))(t)
+	}
+	restoreContents("unused", singleKey("key"))
+	contents := testassert.RequireOK(testassert.RequireOK(openState(t, server.Open(t, "s3://tailrace/unused")))(t).ExportContents())(t)
+	defer contents.Close()
+	earlierRevision := restoreContents("earlier", contents)
+	assert.Greater(t, restoreContents("later", singleKey("key")), earlierRevision)
 }
