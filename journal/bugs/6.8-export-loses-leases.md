@@ -20,8 +20,14 @@ It compares the source's leases too, and renews every lease as its last step. Al
 
 ## Cost
 
-One etcd transaction for each leased key under the same prefix, in sequence. Not measured.
+One etcd transaction for each leased key under the same prefix. Each carries up to 32 keys or 32 KiB.
 
 ## Test
 
 `tests/etcd/current_source_test.go`.
+
+## Independent check
+
+An independent tester (a model) of the fix exported 4,000 leased keys under one prefix at a round trip of 8 ms. That took 43 to 48 s instead of 2 s, so the source's leases expired and the export failed.
+A chain of conditional transactions, sent without waiting, still took 43 s, because etcd reordered them. Now up to 32 copies of one transaction run concurrently,
+and each writes the first key that is missing. That took 8 s. Test: `TestExportPipelinesLeasedKeysInOrder`.

@@ -2,10 +2,12 @@ package etcd_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -140,5 +142,40 @@ func TestExportKeepsOrderOfCandidatesWithAnyNames(t *testing.T) {
 		revision := testassert.RequireOK(connectAs(t, "", destination).Get(ctx, key))(t).Kvs[0].CreateRevision
 		require.Greater(t, revision, previousRevision, key)
 		previousRevision = revision
+	}
+}
+
+func TestExportPipelinesLeasedKeysInOrder(t *testing.T) {
+	t.Parallel()
+	const keyCount, overtakingCount = 40, 5
+	var txnCount atomic.Int64
+	overtaken := make(chan struct{})
+	destination := startEtcdWithHook(t, func(_ context.Context, request any) error {
+		if _, isTxn := request.(*pb.TxnRequest); !isTxn {
+			return nil
+		}
+		count := txnCount.Add(1)
+		if count == overtakingCount {
+			close(overtaken)
+		}
+		select {
+		case <-overtaken:
+		case <-time.After(requestTimeout):
+			return rpctypes.ErrGRPCTimeout
+		}
+		// The first transactions apply in reverse order.
+		time.Sleep(time.Duration(overtakingCount-count) * 20 * time.Millisecond)
+		return nil
+	})
+	ctx, source := t.Context(), testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	client := source.NewClient()
+	lease := testassert.RequireOK(client.Grant(ctx, 1000))(t).ID
+	for index := range keyCount {
+		testassert.RequireOK(client.Put(ctx, fmt.Sprintf("services/%02d", index), "", clientv3.WithLease(lease)))(t)
+	}
+	output, err := runExport(t, source.Endpoints()[0], destination)
+	require.NoError(t, err, output)
+	for index, keyValue := range testassert.RequireOK(connectAs(t, "", destination).Get(ctx, "services/", clientv3.WithPrefix()))(t).Kvs {
+		require.EqualValues(t, index+2, keyValue.ModRevision, "%s", keyValue.Key)
 	}
 }

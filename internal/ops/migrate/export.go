@@ -51,14 +51,18 @@ func (e Etcd) WriteContents(ctx context.Context, source state.Contents, director
 		return err
 	}
 	ordering := newProgress(e.Logger, "writing leased keys in the order of their creation", "keys", int64(len(candidates.records)))
+	writer := &orderedWriter{etcd: e}
 	if err := candidates.scanTransactions(func(group []*mvccpb.KeyValue) error {
 		puts := make([]clientv3.Op, len(group))
 		for index, keyValue := range group {
 			puts[index] = newPut(keyValue, leaseTTLs)
 		}
 		ordering.addCount(len(puts))
-		return e.commitPuts(ctx, puts)
+		return writer.addGroup(ctx, puts)
 	}); err != nil {
+		return err
+	}
+	if err := writer.flushGroups(ctx); err != nil {
 		return err
 	}
 
