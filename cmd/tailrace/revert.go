@@ -53,6 +53,7 @@ func newRevertCommand() *cobra.Command {
 			return fmt.Errorf("--work-dir: %w", err)
 		}
 		defer os.RemoveAll(options.Directory)
+		options.IsReadOnly = !*isConfirmed
 		plan, err := revert.NewPlan(ctx, options)
 		if err != nil {
 			return err

@@ -21,8 +21,13 @@ A large value gets a minimal transaction. If that is still too large, the key is
 
 ## Cost
 
-At least one more read for each revert.
+At least two more reads for each preview, and one log entry without a write for each revert.
 
 ## Test
 
 `tests/undo/revert_fault_test.go`.
+
+## Independent check
+
+An independent tester (a model) of the fix found that a preview appended a log entry, and failed if the store refused writes: members propose every nested transaction.
+A preview now probes with a flat one. The size limit does not apply to that, so it reads the limit from the settings, if the user may. Test: `TestRevertPreviewProposesNothing`.

@@ -86,3 +86,15 @@ func TestRevertWritesValueAboveTheClientDefaultLimit(t *testing.T) {
 	testassert.RequireOK(f.client.Delete(t.Context(), "/routes/a"))(t)
 	assert.Contains(t, testassert.RequireOK(f.runRevert("--revision", fmt.Sprint(revision), "--yes"))(t), "Reverted 1 keys")
 }
+
+func TestRevertPreviewProposesNothing(t *testing.T) {
+	t.Parallel()
+	settings := command.DefaultSettings()
+	settings.WorkLimits.RequestBytes = 16 << 10
+	f := newFixture(t, testcluster.Options{MemberCount: 1, Settings: settings})
+	f.putKey("/routes/a", strings.Repeat("x", 10<<10))
+	revision := f.putKey("/routes/b", strings.Repeat("x", 10<<10))
+	testassert.RequireOK(f.client.Delete(t.Context(), "/routes/", clientv3.WithPrefix()))(t)
+	assert.Contains(t, testassert.RequireOK(f.runRevert("--revision", fmt.Sprint(revision)))(t), "not atomic")
+	assert.NotRegexp(t, "Txn|Settings", f.requireOutput("log", "--since", "1h"))
+}

@@ -25,6 +25,8 @@ type Options struct {
 	// PreviewRevision is the state that the plan replaces. Zero selects the current one.
 	PreviewRevision int64
 	IncludesLeased  bool
+	// IsReadOnly is set if the plan will not be applied. NewPlan then appends no command to the log.
+	IsReadOnly bool
 	// Directory is empty, and must outlive the plan.
 	Directory string
 }
