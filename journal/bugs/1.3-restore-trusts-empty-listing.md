@@ -25,3 +25,8 @@ One GET for each listing, and a few GETs and a LIST more if the log has grown me
 ## Test
 
 `TestEmptyListingIsNotTheEndOfTheLog` in `internal/ops/replay`.
+
+## Independent check
+
+An independent tester (a model) of the fix made the listing of the checkpoints empty too. The confirming GET then read position 1, which a restored or truncated log lacks, and the copy again had 0 of 100 keys.
+A replay now confirms the end from its own position, and checks that the vacant position is not retired. Test: `TestEmptyListingsOfTruncatedLogAreNotItsEnd`.

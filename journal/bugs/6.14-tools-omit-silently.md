@@ -27,3 +27,8 @@ A change without an entry has no user. The window's start was an estimated time.
 ## Test
 
 `TestHistoryByUserReportsThatEntriesAreTruncated` and `TestVerifyOutlastsCheckpointsThatAreDroppedDuringDownload` in `tests/undo`, `TestHistoryHasFirstChangesOfWindowBelowFeatureVersion3`, `TestStoppedStateWithoutAppliedEntriesWarnsOfMissingWrites`.
+
+## Independent check
+
+An independent tester (a model) of the fix found that the new start of the replay made `history` drop every entry with a date before `--since`, also in the middle of the log. It now drops only the leading ones.
+Test: `TestTimeBeforeLowDatesOmitsNothing`.

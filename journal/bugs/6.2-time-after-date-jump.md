@@ -1,6 +1,6 @@
 # 6.2 A time after a date jump selects the state before the jump
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -29,3 +29,12 @@ Further GETs for each time, logarithmic in the length of the later log. None for
 ## Test
 
 `TestTimeAfterDateJumpIsRefused` in `internal/ops/replay`.
+
+## Independent check
+
+An independent tester (a model) of the fix set the store's date an hour back. The refusal recommended the wrong revision, and `history --since` omitted the changes with low dates.
+The log cannot show which date was wrong, so the refusal now names the revision for each case. `history` skips only leading entries.
+
+The same period could also mislead the bisections over checkpoints, over a member's index and in `tailrace log`. They now sample the earlier log for a decrease of the date,
+at a logarithmic number of GETs. `log --until` continues through dates that later move back. A time within a period of low dates still selects the end of that period.
+Tests: `TestTimeBeforeLowDatesOmitsNothing`, `TestLogContinuesAfterDateJump`. The first has an expected failure for that time.

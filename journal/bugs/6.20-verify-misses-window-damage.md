@@ -1,6 +1,6 @@
 # 6.20 `verify` misses damaged content in the recovery window
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -12,16 +12,18 @@ One flipped bit in an old entry failed `history`, and `verify` named nothing.
 
 ## Cause
 
-`verify` only lists the window.
+`verify` only listed the window.
 
 ## Fix
 
-Not attempted. Reading a day's log at the reference load would make each `verify` take hours. `tailrace log --since` decodes the entries.
+`verify` reads the newest 20,000 entries of the window, and says how many older ones it has only listed.
+
+Open: those entries, and the chunks of retained checkpoints. Reading a day's log at the reference load would make each `verify` take hours, and operators wait for it after a stop.
 
 ## Cost
 
-None.
+Up to 20,000 more GETs for each `verify`.
 
 ## Test
 
-The expected failure `TestVerifyNamesDamagedEntryOfTheWindow` in `tests/undo`.
+`TestVerifyNamesDamagedEntryOfTheWindow`, and the expected failure `TestVerifyNamesDamagedChunkOfRetainedCheckpoint`, in `tests/undo`.

@@ -16,7 +16,8 @@ The report is a lower bound that counts from the date of the load.
 
 ## Fix
 
-Not attempted. A later date needs proof that no member served before it, or the report could be too high. The lease itself keeps its full TTL, and a renewal corrects the report.
+Not attempted. A later date needs proof that no member served before it, or the report could be too high. The log does not record the first start,
+and the bound from the lease clock is loose, and reports 0 for short leases. The lease itself keeps its full TTL, and a renewal corrects the report.
 
 ## Cost
 

@@ -3,6 +3,7 @@ package undo_test
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -69,5 +71,28 @@ func TestVerifyNamesDamagedEntryOfTheWindow(t *testing.T) {
 	f.retainCheckpoints(2)
 	f.Members[0].Stop()
 	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(1), []byte("damaged")))
-	assert.Contains(knownbug.ExpectFailure(t, "6.20", knownbug.Always), f.requireOutput("verify"), log.FormatKey(1))
+	assert.Contains(t, f.requireOutput("verify"), log.FormatKey(1))
+}
+
+func TestVerifyNamesDamagedChunkOfRetainedCheckpoint(t *testing.T) {
+	f := startFixture(t, 1, time.Hour)
+	f.retainCheckpoints(2)
+	f.Members[0].Stop()
+	ctx := t.Context()
+	id := slices.Min(testassert.RequireOK(f.openSource().Repository.ListRetained(ctx))(t))
+	// No later checkpoint shares the database's MANIFEST file.
+	chunks := testassert.RequireOK(f.bucket.List(ctx, fmt.Sprintf("checkpoints/data/%020d/MANIFEST", id), 0))(t)
+	require.NotEmpty(t, chunks)
+	require.NoError(t, f.bucket.Put(ctx, chunks[0].Key, make([]byte, chunks[0].Size)))
+	assert.Contains(knownbug.ExpectFailure(t, "6.20", knownbug.Always), f.requireOutput("verify"), "cannot be restored")
+}
+
+func TestRestoreToRevisionBeforeRaiseKeepsItsFeatureVersion(t *testing.T) {
+	t.Parallel()
+	settings := command.DefaultSettings()
+	settings.FeatureVersion = command.FeatureBoundedApply
+	f := newFixture(t, testcluster.Options{MemberCount: 1, Settings: settings})
+	revision := f.putKey("key", "value")
+	f.requireOutput("settings", "--feature-version", "4", f.formatEndpointsFlag())
+	f.requireOutput("restore", "--from", devcluster.StoreURL, "--store", "s3://tailrace/copy", "--revision", fmt.Sprint(revision), "--feature-version", "3")
 }

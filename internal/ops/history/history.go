@@ -57,8 +57,10 @@ func listFromBucket(ctx context.Context, source *replay.Source, directory string
 		return err
 	}
 	replayed.SetEventLimit(math.MaxInt64)
+	// Only the leading entries are skipped, because a later one can have a date that was behind.
+	hasStarted := false
 	return replayed.Advance(ctx, replay.Point{Time: query.Until}, func(record *replay.Record, applied state.Applied) error {
-		if !replayed.GetTime().After(query.Since) {
+		if hasStarted = hasStarted || replayed.GetTime().After(query.Since); !hasStarted {
 			return nil
 		}
 		return reportEntry(replayed.Machine, &query, record, applied.Events)

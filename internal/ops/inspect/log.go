@@ -53,9 +53,17 @@ func (b *Bucket) ListEntries(ctx context.Context, query LogQuery, visit func(Ent
 		return err
 	}
 	remainingCount, hasStarted := query.Count, query.From != 0 || query.Since.IsZero()
-	return b.ReadLog(ctx, replay.ListPositions(first, last), nil, func(record *replay.Record) (bool, error) {
-		if !query.Until.IsZero() && record.Entry.Timestamp > query.Until.UnixMilli() {
-			return false, nil
+	// The entry at earlierDatePosition shows that suspectDate, and the higher dates before it, may have been ahead.
+	var earlierDatePosition uint64
+	var suspectDate int64
+	return b.ReadLog(ctx, replay.ListPositions(first, last), nil, func(record *replay.Record) (_ bool, err error) {
+		isSuspect := record.Position < earlierDatePosition && record.Entry.Timestamp >= suspectDate
+		if !query.Until.IsZero() && record.Entry.Timestamp > query.Until.UnixMilli() && !isSuspect {
+			suspectDate = record.Entry.Timestamp
+			if earlierDatePosition, err = b.FindEarlierDate(ctx, record.Position, suspectDate, last); err != nil || earlierDatePosition == 0 {
+				return false, err
+			}
+			b.Store.Logger.Warn("listing entries with dates after --until, because the log's date later moves back", "position", record.Position)
 		}
 		if hasStarted = hasStarted || record.Entry.Timestamp > query.Since.UnixMilli(); !hasStarted {
 			return true, nil
@@ -72,7 +80,7 @@ func (b *Bucket) ListEntries(ctx context.Context, query LogQuery, visit func(Ent
 }
 
 func (b *Bucket) selectPositions(ctx context.Context, query LogQuery) (first, last uint64, err error) {
-	tail, err := b.FindTail(ctx)
+	tail, err := b.FindTail(ctx, 0)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -97,9 +105,24 @@ func (b *Bucket) selectPositions(ctx context.Context, query LogQuery) (first, la
 	default:
 		// Timestamps rise only up to the differences between the members' estimates.
 		earliest := query.Since.Add(-objectstore.MaxClockStep)
-		first += uint64(sort.Search(int(last+1-first), func(offset int) bool { return b.isAfter(ctx, first+uint64(offset), last, earliest) }))
+		first, err = b.findFirstAfter(ctx, first, last, earliest)
 	}
 	return first, last, err
+}
+
+// findFirstAfter returns the first position from first through last with a timestamp after instant, or last+1.
+func (b *Bucket) findFirstAfter(ctx context.Context, first, last uint64, instant time.Time) (uint64, error) {
+	found := first + uint64(sort.Search(int(last+1-first), func(offset int) bool { return b.isAfter(ctx, first+uint64(offset), last, instant) }))
+	date := b.Store.Store.EstimateTime().UnixMilli()
+	if entry, isValid := b.ReadEntry(ctx, found); isValid {
+		date = entry.Timestamp
+	}
+	// The bisection may have found the end of a period in which the date was behind.
+	higherPosition, err := b.FindDateDecrease(ctx, found, date)
+	if err != nil || higherPosition < first {
+		return found, err
+	}
+	return b.findFirstAfter(ctx, first, higherPosition-1, instant)
 }
 
 // isAfter compares instant with the first readable entry from position on.

@@ -42,6 +42,8 @@ type Verification struct {
 	EntryCount  int                      `json:"entries"`
 	Checkpoints []checkpoint.Description `json:"checkpoints"`
 	Problems    []Problem                `json:"problems"`
+	// UnreadEntryCount entries at the start of the recovery window were only listed.
+	UnreadEntryCount uint64 `json:"unread_entries,omitzero"`
 }
 
 // verifier is one attempt to verify a bucket.
@@ -57,7 +59,7 @@ type verifier struct {
 
 // Verify reads every checkpoint and the log that a restore may need. To find the
 // revision, it restores the newest usable checkpoint to directory and replays the log.
-// The rest of the recovery window is checked by listings. Members may run meanwhile.
+// The rest of the recovery window is checked by listings, and by reading its newest entries. Members may run meanwhile.
 func (b *Bucket) Verify(ctx context.Context, directory string) (Verification, error) {
 	verification, err := repeatWhileCollected(func() (Verification, error) {
 		v := &verifier{
@@ -105,6 +107,9 @@ func (v *verifier) run(ctx context.Context) error {
 		return err
 	}
 	if err := v.findUnlistedCheckpoints(ctx); err != nil {
+		return err
+	}
+	if err := v.verifyWindowEntries(ctx); err != nil {
 		return err
 	}
 	slices.SortStableFunc(v.Problems, func(a, b Problem) int { return cmp.Compare(a.Key, b.Key) })
@@ -296,6 +301,9 @@ func (v *verifier) replayLog(ctx context.Context, objects []logObject) error {
 func (v Verification) WriteText(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Read %d checkpoints and %d log entries of cluster %s\n", len(v.Checkpoints), v.EntryCount, v.ClusterID)
+	if v.UnreadEntryCount > 0 {
+		fmt.Fprintf(&text, "The oldest %d entries of the recovery window were listed, but not read\n", v.UnreadEntryCount)
+	}
 	for _, problem := range v.Problems {
 		fmt.Fprintf(&text, "  %s\n", commandline.EscapeText(problem.String()))
 	}

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -23,6 +24,8 @@ const (
 	// sampleCount pages estimate the size of that log.
 	sampleCount = 16
 	pageLength  = 1000
+	// maxWindowReadCount bounds the entries that Verify reads there, because a day of full load would take hours.
+	maxWindowReadCount = 20_000
 )
 
 // RecoveryStatus describes the recovery window.
@@ -152,4 +155,35 @@ func (b *Bucket) findWindowGaps(ctx context.Context, end uint64) (gaps []gap, er
 		}
 	}
 	return gaps, err
+}
+
+// verifyWindowEntries decodes the newest entries that only earlier states need.
+func (v *verifier) verifyWindowEntries(ctx context.Context) error {
+	start, err := v.FindWindowStart(ctx)
+	last := findRestorePoints(v.Checkpoints).fallback.Position
+	if err != nil || start.Time.IsZero() || last <= start.Position {
+		return err
+	}
+	damages := make([]error, min(last-start.Position, maxWindowReadCount))
+	v.UnreadEntryCount = last - start.Position - uint64(len(damages))
+	err = scheduler.ForEach(ctx, v.Store.Scheduler, len(damages), readConcurrency, func(ctx context.Context, index int) error {
+		position := last - uint64(index)
+		_, damage, err := v.readEntry(ctx, position)
+		if errors.Is(err, errCollected) {
+			return nil // findWindowGaps reports the missing entries.
+		} else if damage == nil {
+			return err
+		}
+		isRetired, err := v.IsRetired(ctx, position)
+		if !isRetired {
+			damages[index] = damage
+		}
+		return err
+	})
+	for index, damage := range damages {
+		if position := last - uint64(index); damage != nil {
+			v.Problems = append(v.Problems, Problem{Key: log.FormatKey(position), Position: position, Description: "cannot be decoded: " + damage.Error(), IsSuperseded: true})
+		}
+	}
+	return err
 }

@@ -35,7 +35,11 @@ type Contents struct {
 func (c Contents) GetSummary() state.Summary {
 	summary := c.Export.GetSummary()
 	if c.last != nil {
-		summary.Auth, summary.Settings = c.last.Auth, c.last.Settings
+		summary.Auth = c.last.Auth
+		// A raise cannot be undone, so one after the selected revision is omitted, with the settings that may need it.
+		if c.last.Settings.FeatureVersion == summary.Settings.FeatureVersion {
+			summary.Settings = c.last.Settings
+		}
 	}
 	return summary
 }

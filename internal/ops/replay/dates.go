@@ -7,22 +7,30 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 )
 
 const (
 	// dateToleranceMillis exceeds the differences between the members' estimates of the store's time.
 	dateToleranceMillis = 5000
-	// Two samples of findEarlierDate are at most 1/sampleDensity of their distance from its entry apart, in positions and in time.
+	// Two samples of FindEarlierDate are at most 1/sampleDensity of their distance from its entry apart, in positions and in time.
 	sampleDensity = 8
 )
 
 // ErrAmbiguousTime reports a time that does not select one state, because the store's date was wrong for a while.
 var ErrAmbiguousTime = errors.New("the time is ambiguous")
 
-// CheckDate returns ErrAmbiguousTime if the log above position shows that date, in Unix milliseconds, was ahead there.
+// CheckDate returns ErrAmbiguousTime if the log above position shows that date, in Unix milliseconds,
+// may have been ahead there, or the log below it that the preceding date may have been behind.
 func (s *Source) CheckDate(ctx context.Context, position uint64, date int64) error {
+	if higherPosition, err := s.FindDateDecrease(ctx, position, date); err != nil {
+		return err
+	} else if higherPosition != 0 {
+		return fmt.Errorf("%w: the date decreases between positions %d and %d", ErrAmbiguousTime, higherPosition, position)
+	}
 	for attemptCount := 1; ; attemptCount++ {
-		tail, err := s.FindTail(ctx)
+		tail, err := s.FindTail(ctx, position)
 		if err != nil {
 			return err
 		}
@@ -30,7 +38,7 @@ func (s *Source) CheckDate(ctx context.Context, position uint64, date int64) err
 		if err != nil {
 			return err
 		}
-		switch earlierPosition, err := s.findEarlierDate(ctx, max(position, firstPosition-1), date, tail.Position); {
+		switch earlierPosition, err := s.FindEarlierDate(ctx, max(position, firstPosition-1), date, tail.Position); {
 		case earlierPosition != 0:
 			return fmt.Errorf("%w: position %d has an earlier date than position %d", ErrAmbiguousTime, earlierPosition, position)
 		case !errors.Is(err, ErrTruncated) || attemptCount == maxAttemptCount:
@@ -39,9 +47,40 @@ func (s *Source) CheckDate(ctx context.Context, position uint64, date int64) err
 	}
 }
 
-// findEarlierDate returns a position above position, up to lastPosition, whose entry has an earlier timestamp than
+// FindDateDecrease reports whether the entry at position, with date in Unix milliseconds, ends a period whose dates
+// are below earlier ones. It returns a position before that period, or 0. It takes samples, as FindEarlierDate does.
+func (s *Source) FindDateDecrease(ctx context.Context, position uint64, date int64) (uint64, error) {
+	start, err := s.FindWindowStart(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var samples []uint64
+	for distance := uint64(1); start.Position+distance < position; distance += distance/sampleDensity + 1 {
+		samples = append(samples, position-distance)
+	}
+	timestamps := make([]int64, len(samples))
+	if err := scheduler.ForEach(ctx, s.Store.Scheduler, len(samples), maxGroupLength, func(ctx context.Context, index int) error {
+		if entry, isValid := s.ReadEntry(ctx, samples[index]); isValid {
+			timestamps[index] = entry.Timestamp
+		}
+		return ctx.Err()
+	}); err != nil {
+		return 0, err
+	}
+	var lowDate int64
+	for index, timestamp := range timestamps {
+		if lowDate == 0 && timestamp < date-dateToleranceMillis {
+			lowDate = timestamp
+		} else if lowDate != 0 && timestamp > lowDate+dateToleranceMillis && timestamp <= date+dateToleranceMillis {
+			return samples[index], nil
+		}
+	}
+	return 0, nil
+}
+
+// FindEarlierDate returns a position above position, up to lastPosition, whose entry has an earlier timestamp than
 // date, in Unix milliseconds. It returns 0 if it finds none. The rest of the log may take hours to read, so it takes samples.
-func (s *Source) findEarlierDate(ctx context.Context, position uint64, date int64, lastPosition uint64) (foundPosition uint64, err error) {
+func (s *Source) FindEarlierDate(ctx context.Context, position uint64, date int64, lastPosition uint64) (foundPosition uint64, err error) {
 	timestamps := map[uint64]int64{position: date}
 	var pending []uint64
 	for sample := position; sample < lastPosition; {
@@ -82,13 +121,13 @@ func (s *State) getNextDate(record *Record) int64 {
 // checkNextDate returns ErrAmbiguousTime if later entries contradict nextDate, at which the replay to point has stopped.
 // It then advances s, to name the other revision.
 func (s *State) checkNextDate(ctx context.Context, point Point, nextDate int64, tail Tail) error {
-	earlierPosition, err := s.source.findEarlierDate(ctx, s.Position()+1, nextDate, tail.Position)
+	earlierPosition, err := s.source.FindEarlierDate(ctx, s.Position()+1, nextDate, tail.Position)
 	if err != nil || earlierPosition == 0 {
 		return err
 	}
 	revision := s.Revision()
 	if point.AcceptsEarlierState {
-		s.source.Store.Logger.Warn("the log's date was ahead after this revision, so the next changes may be older than their times", "revision", revision)
+		s.source.Store.Logger.Warn("the log's date moves back after this revision, so all later changes are listed, and some of their times are wrong", "revision", revision)
 		return nil
 	}
 	if err := s.source.ReadLog(ctx, ListPositions(s.Position()+1, tail.Position), s.prefetchKeys, func(record *Record) (proceed bool, err error) {
@@ -100,7 +139,7 @@ func (s *State) checkNextDate(ctx context.Context, point Point, nextDate int64, 
 	}); err != nil || s.Revision() == revision {
 		return err
 	}
-	return fmt.Errorf("%w: the log's date moved to %s after revision %d, and later moved back. The state at %v is between revisions %[3]d and %[5]d, "+
-		"and the later dates indicate %[5]d (select it with --revision; `tailrace history` without --until lists the revisions)",
+	return fmt.Errorf("%w: the log's date was %s after revision %d, and later moved back. The state at %v is between revisions %[3]d and %[5]d: "+
+		"%[3]d if the lower dates were wrong, and %[5]d if the higher ones were (select one with --revision; `tailrace history` without --until lists the revisions)",
 		ErrAmbiguousTime, FormatTime(time.UnixMilli(nextDate)), revision, point, s.Revision())
 }

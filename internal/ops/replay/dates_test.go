@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestTimeAfterDateJumpIsRefused(t *testing.T) {
@@ -50,4 +52,63 @@ func TestHistoryHasFirstChangesOfWindowBelowFeatureVersion3(t *testing.T) {
 	f.retireFirstSegment()
 	f.appendPuts(2)
 	assert.Equal(t, []string{"put key@10", "put key@11"}, f.listChanges(since))
+}
+
+// appendLateEntry appends an entry whose batch is still valid after a correction of an hour.
+func (f *fixture) appendLateEntry(appended command.Command) {
+	batch := f.newBatch(appended)
+	batch.ExpiresAt += time.Hour.Milliseconds()
+	f.appendEntry(batch)
+}
+
+func (f *fixture) listEntryPositions(filter replay.Filter) (positions []uint64) {
+	assert.NoError(f.t, (&inspect.Bucket{Source: f.Source}).ListEntries(f.t.Context(), inspect.LogQuery{Filter: filter, Count: 1000}, func(entry inspect.Entry) error {
+		positions = append(positions, entry.Position)
+		return nil
+	}))
+	return positions
+}
+
+func TestTimeBeforeLowDatesOmitsNothing(t *testing.T) {
+	t.Parallel()
+	for _, hasCheckpoint := range []bool{false, true} {
+		f, put := newFixture(t, command.DefaultSettings()), command.Command{Put: commandtest.NewPut("key", "", 0)}
+		f.appendPuts(2)
+		instant := f.now
+		f.appendPuts(2)
+		f.now = f.now.Add(-time.Hour)
+		f.appendLateEntry(command.Command{TimeCorrection: &command.TimeCorrection{Offset: time.Hour.Milliseconds(), AheadSince: f.now.UnixMilli()}})
+		for range 20 {
+			f.appendLateEntry(put)
+		}
+		if hasCheckpoint {
+			f.uploadCheckpoint()
+		}
+		f.now = f.now.Add(time.Hour)
+		f.appendLateEntry(put)
+
+		assert.Len(t, f.listChanges(instant), 23)
+		_, err := f.replayTo(replay.Point{Time: instant})
+		assert.ErrorContains(t, err, "3 if the lower dates were wrong, and 25 if the higher ones were")
+		assert.ErrorIs(t, f.CheckDate(t.Context(), f.reference.Position(), f.now.UnixMilli()), replay.ErrAmbiguousTime)
+		assert.Len(t, f.listEntryPositions(replay.Filter{Since: instant}), 24)
+
+		// At this time, the date was behind and the revision was 12.
+		revision, err := f.replayTo(replay.Point{Time: instant.Add(10 * time.Second)})
+		assert.True(knownbug.ExpectFailure(t, "6.2", knownbug.Always), revision == 12 || err != nil, "revision %d", revision)
+	}
+}
+
+func TestLogContinuesAfterDateJump(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, command.DefaultSettings())
+	since := f.now
+	f.appendPuts(1)
+	f.now = f.now.Add(time.Hour)
+	f.appendPuts(2)
+	f.now = f.now.Add(-time.Hour)
+	f.appendPuts(2)
+	until := f.now
+	f.appendPuts(2)
+	assert.Equal(t, []uint64{1, 2, 3, 4, 5}, f.listEntryPositions(replay.Filter{Since: since, Until: until}))
 }

@@ -1,9 +1,11 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +32,22 @@ var errTooNew = errors.New("the checkpoint is later than the point")
 // Open returns the state at point, in a new directory below parentDirectory. With a *GapError
 // it also returns the state before the gap. The caller closes any state that it gets.
 func (s *Source) Open(ctx context.Context, parentDirectory string, point Point) (*State, error) {
+	opened, err := s.replayToPoint(ctx, parentDirectory, point)
+	if err != nil || opened.nextDate == 0 {
+		return opened, err
+	}
+	// A checkpoint with a date that was behind can be later than point.
+	point.maxBasePosition, err = s.FindDateDecrease(ctx, opened.Position()+1, opened.nextDate)
+	if err == nil && point.maxBasePosition == 0 {
+		return opened, nil
+	}
+	if err := errors.Join(err, opened.Close()); err != nil {
+		return nil, err
+	}
+	return s.replayToPoint(ctx, parentDirectory, point)
+}
+
+func (s *Source) replayToPoint(ctx context.Context, parentDirectory string, point Point) (*State, error) {
 	directory, err := os.MkdirTemp(parentDirectory, "tailrace-replay-")
 	if err != nil {
 		return nil, err
@@ -57,7 +75,8 @@ func (s *Source) openBase(ctx context.Context, directory string, point Point) (*
 		return nil, err
 	}
 	ids, _, err := s.splitCheckpoints(ctx, listedIDs, func(manifest checkpoint.Manifest) bool {
-		return point.isBelow(manifest.MaxRevision, manifest.MaxDate) || point.Position != 0 && manifest.Position > point.Position
+		maxPosition := cmp.Or(point.Position, point.maxBasePosition, math.MaxUint64)
+		return point.isBelow(manifest.MaxRevision, manifest.MaxDate) || manifest.Position > maxPosition
 	})
 	if err != nil {
 		return nil, err

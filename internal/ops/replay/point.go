@@ -31,6 +31,8 @@ type Point struct {
 	AcceptsEarlierState bool
 	// includesNextRevision continues after Revision, through the command that creates the next one, or as far as the log is usable.
 	includesNextRevision bool
+	// maxBasePosition, unless it is 0, excludes the later checkpoints.
+	maxBasePosition uint64
 }
 
 func (p Point) String() string {

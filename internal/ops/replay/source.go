@@ -97,8 +97,9 @@ type Tail struct {
 	Committed log.Witness
 }
 
-// FindTail lists only the log above the newest checkpoint.
-func (s *Source) FindTail(ctx context.Context) (Tail, error) {
+// FindTail lists only the log above the newest checkpoint and above knownPosition, which is committed.
+// If the listing of the checkpoints is wrongly empty, only knownPosition shows where the log continues.
+func (s *Source) FindTail(ctx context.Context, knownPosition uint64) (Tail, error) {
 	newest, err := s.findNewestManifest(ctx)
 	if err != nil {
 		return Tail{}, err
@@ -115,9 +116,9 @@ func (s *Source) FindTail(ctx context.Context) (Tail, error) {
 	for _, report := range reports {
 		witnesses = append(witnesses, log.Witness{Position: report.Position, Key: report.Key})
 	}
-	tail := Tail{Position: newest.Position}
+	tail := Tail{Position: max(newest.Position, knownPosition)}
 	var positions []uint64
-	err = s.ScanLog(ctx, newest.Position+1, func(position uint64, _ objectstore.ObjectInfo) bool {
+	err = s.ScanLog(ctx, tail.Position+1, func(position uint64, _ objectstore.ObjectInfo) bool {
 		positions, tail.Position = append(positions, position), position
 		return true
 	})

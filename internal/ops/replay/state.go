@@ -39,6 +39,8 @@ type State struct {
 	directory string
 	// checksums has the last applied entries, indexed by position modulo its length.
 	checksums [checksumCount]log.Predecessor
+	// nextDate is that of the entry before which the time of the last Advance has stopped it, or 0.
+	nextDate int64
 }
 
 // Close deletes the state.
@@ -57,21 +59,25 @@ func (s *State) Advance(ctx context.Context, point Point, observe func(*Record, 
 	if lastRevision == s.Revision() || point.Position != 0 && point.Position == s.Position() {
 		return nil
 	}
-	tail, err := s.source.FindTail(ctx)
+	tail, err := s.source.FindTail(ctx, s.Position())
 	if err != nil {
 		return err
+	}
+	// A vacant position is the end of the log only if it was not truncated.
+	if isRetired, err := s.source.IsRetired(ctx, tail.Position+1); err != nil || isRetired {
+		return cmp.Or(err, ErrTruncated)
 	}
 	s.SetRevisionLimit(lastRevision)
 	defer reportProgress(func() {
 		s.source.Store.Logger.Info("replaying the log", "position", s.Position(), "revision", s.Revision(), "log_time", FormatTime(s.GetTime()), "target", point.String())
 	})()
-	var nextDate int64
+	s.nextDate = 0
 	err = s.source.ReadLog(ctx, ListPositions(s.Position()+1, cmp.Or(point.Position, tail.Position)), s.prefetchKeys, func(record *Record) (bool, error) {
 		if record.Err != nil {
 			return false, s.classifyUnreadable(record, tail)
 		}
 		if date := s.getNextDate(record); point.isBelow(0, date) {
-			nextDate = date
+			s.nextDate = date
 			return false, nil
 		}
 		applied, err := s.applyRecord(record)
@@ -87,8 +93,8 @@ func (s *State) Advance(ctx context.Context, point Point, observe func(*Record, 
 		return err
 	case s.Revision() < point.Revision:
 		return fmt.Errorf("%v does not exist yet: the log ends at revision %d", point, s.Revision())
-	case nextDate != 0:
-		return s.checkNextDate(ctx, point, nextDate, tail)
+	case s.nextDate != 0:
+		return s.checkNextDate(ctx, point, s.nextDate, tail)
 	}
 	return nil
 }

@@ -105,3 +105,34 @@ func TestReplicaWithoutUnprovenEntryIsRefused(t *testing.T) {
 	assert.Contains(t, output.String(), "the replay ends at a vacant position")
 	assert.Error(knownbug.ExpectFailure(t, "6.19", knownbug.Always), err)
 }
+
+// unlistedStore answers every listing with an empty page.
+type unlistedStore struct{ objectstore.Store }
+
+func (unlistedStore) List(context.Context, string, int) ([]objectstore.ObjectInfo, error) {
+	return nil, nil
+}
+
+func (unlistedStore) ListAfter(context.Context, string, string, int) ([]objectstore.ObjectInfo, error) {
+	return nil, nil
+}
+
+func TestEmptyListingsOfTruncatedLogAreNotItsEnd(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, command.DefaultSettings())
+	f.appendPuts(segmentSize)
+	f.uploadCheckpoint()
+	f.retireFirstSegment()
+	for position := range replay.ListPositions(1, segmentSize-1) {
+		require.NoError(t, f.bucket.Delete(ctx, log.FormatKey(position)))
+	}
+	replayed := testassert.RequireOK(f.Open(ctx, t.TempDir(), replay.Point{}))(t)
+	defer replayed.Close()
+	f.appendPuts(3)
+	*f.Source = *testassert.RequireOK(replay.OpenSource(ctx, unlistedStore{f.bucket}, logger))(t)
+	assert.ErrorContains(t, replayed.Advance(ctx, replay.Point{}, nil), "omit "+log.FormatKey(segmentSize+3))
+	_, err := f.replayTo(replay.Point{})
+	assert.Error(t, err, "restore")
+	verification, err := (&inspect.Bucket{Source: f.Source}).Verify(ctx, t.TempDir())
+	assert.False(t, err == nil && verification.IsWhole, "verify")
+}
