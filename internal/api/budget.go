@@ -22,6 +22,8 @@ const (
 	largeResponseBytes = 1536 << 20
 	// responseGrowthFactor separates the sizes that a read tries above mediumResponseBytes.
 	responseGrowthFactor = 8
+	// smallReadDivisor gives the part of the memory for responses that larger reads leave free, because their clients may be slow.
+	smallReadDivisor = 8
 	// A response exists decoded and encoded. JSON is a third larger, and its encoder copies it.
 	grpcCopyCount = 2
 	jsonCopyCount = 5
@@ -42,9 +44,14 @@ func runRead(ctx context.Context, read func(maxBytes int64) error) error {
 	limitBytes, copyCount := getResponseLimit(ctx)
 	for maxBytes := int64(mediumResponseBytes); ; maxBytes = min(maxBytes*responseGrowthFactor, limitBytes) {
 		reservedBytes := copyCount * maxBytes
-		if err := account.Reserve(ctx, reservedBytes); err != nil {
+		var headroomBytes int64
+		if maxBytes > mediumResponseBytes {
+			headroomBytes = account.GetCapacity() / smallReadDivisor
+		}
+		if err := account.Reserve(ctx, reservedBytes+headroomBytes); err != nil {
 			return err
 		}
+		account.Release(headroomBytes)
 		release := func() { account.Release(reservedBytes) }
 		err := read(maxBytes)
 		// The reservation lasts until the transport has charged the encoded response.

@@ -21,6 +21,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -147,4 +148,26 @@ func TestStreamedReadsLeaveMemoryToOtherReads(t *testing.T) {
 		return err
 	}
 	require.NoError(t, startStream())
+}
+
+func TestLargeReadsLeaveMemoryToSmallOnes(t *testing.T) {
+	limits := budget.Unlimited
+	limits.ResponseBytes = 256 << 20
+	clients := budget.NewClients(limits)
+	// A read keeps its reservation until its context ends, but fails instead of waiting for one.
+	readBytes := func(size int64) error {
+		ctx, cancel := context.WithCancel(t.Context())
+		t.Cleanup(cancel)
+		defer time.AfterFunc(time.Second, cancel).Stop()
+		return runRead(budget.WithClient(ctx, clients.Admit(netip.Addr{}, func() {})), func(maxBytes int64) error {
+			if size > maxBytes {
+				return state.ErrResponseTooLarge
+			}
+			return nil
+		})
+	}
+	for err := error(nil); err == nil; {
+		err = readBytes(15 << 20)
+	}
+	require.NoError(t, readBytes(1))
 }

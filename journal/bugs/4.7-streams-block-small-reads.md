@@ -28,3 +28,8 @@ Half as many streams run at once; the others wait.
 ## Test
 
 `TestStreamsHoldNoResponseMemoryBeforeTheyRead` and `TestStreamedReadsLeaveMemoryToOtherReads` in `internal/api`.
+
+## Independent check
+
+An independent tester (a model) of the fix read 60 sorted streams of 15 MiB slowly, and a small read waited 15 s: such a stream holds its whole response, as a unary Range does.
+Every read above 2 MiB now leaves an eighth of the pool free (`TestLargeReadsLeaveMemoryToSmallOnes`).
