@@ -43,6 +43,7 @@ func TestConcurrentClaimsOnOverwritingStoreHaveOneWinner(t *testing.T) {
 	})
 }
 
+// A replica that lacks the last entry looks like the deletion of that entry.
 func TestFailoverToLaggingReplicaReusesNoPosition(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.run(func(ctx context.Context) {
@@ -54,7 +55,7 @@ func TestFailoverToLaggingReplicaReusesNoPosition(t *testing.T) {
 		second.process.Resume()
 		second.startWrite()
 		c.sleep(ctx, time.Second)
-		assert.Empty(knownbug.ExpectFailure(t, "1.9", knownbug.Always), second.writeLatencies)
+		assert.Empty(knownbug.ExpectFailure(t, "1.9 and 1.28", knownbug.Always), second.writeLatencies)
 	})
 }
 

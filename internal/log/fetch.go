@@ -174,6 +174,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		return
 	}
 	isVacant := errors.Is(result.err, objectstore.ErrNotFound)
+	if isVacant && result.isBeyondFrontier && result.latency <= tailTimeout {
+		p.tail.observeApparentTail(result.sentAt)
+	}
 	if isVacant && result.isTailVerified && result.latency <= p.tail.maxEvidenceAge && !result.isExpected {
 		// Nothing at or above a vacant position has been acknowledged.
 		p.barriers.addProof(result.barrierEpoch, result.position-1)

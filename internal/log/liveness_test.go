@@ -115,3 +115,22 @@ func TestClonesOfOneMemberShareThePutBudget(t *testing.T) {
 	})
 	assert.Less(knownbug.ExpectFailure(t, "8.7", knownbug.Always), c.bucket.RequestCounts[simstore.OperationCreate], 2*c.tuning.PutBudget*seconds)
 }
+
+func TestSlowListingVerifiesTailAtItsFirstAnswer(t *testing.T) {
+	const listingTime = 10 * time.Second
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1)
+		c.members[0].store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
+			if operation == simstore.OperationList {
+				return &simstore.Outcome{CommitDelay: listingTime}
+			}
+			return nil
+		}
+		c.members[0].startRead()
+		c.sleep(ctx, listingTime)
+		assert.Empty(knownbug.ExpectFailure(t, "1.27", knownbug.Always), c.members[0].reads)
+		c.sleep(ctx, 3*listingTime) // The attempts that time out take less than twice as long as the last.
+		requireAllCompleted(t, c.members)
+	})
+}

@@ -47,6 +47,8 @@ type tailCheck struct {
 	isVerified bool
 	// seenAt is when the member last saw a vacant position, or the end of a race.
 	seenAt time.Duration
+	// The member has seen one at least every tailTimeout since watchedSince, verified or not.
+	watchedSince, watchedAt time.Duration
 	// proof is the highest witness with IsProof. record is the highest other one
 	// of the last survey before the member served its first read, unless isRecordMissed (see mayHaveMissed).
 	proof, record  Witness
@@ -74,7 +76,7 @@ type tailCheck struct {
 func newTailCheck() tailCheck {
 	return tailCheck{
 		surveyAt: distantPast, pacedUntil: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture,
-		maxEvidenceAge: tailTimeout,
+		maxEvidenceAge: tailTimeout, watchedAt: distantPast,
 	}
 }
 
@@ -98,6 +100,13 @@ func (p *protocol) expireTailCheck() {
 	if t := &p.tail; t.isVerified && p.now-t.seenAt > tailTimeout {
 		t.expire(p.now)
 	}
+}
+
+func (t *tailCheck) observeApparentTail(at time.Duration) {
+	if at-t.watchedAt > tailTimeout {
+		t.watchedSince = at
+	}
+	t.watchedAt = max(t.watchedAt, at)
 }
 
 func (t *tailCheck) expire(now time.Duration) {
@@ -130,6 +139,10 @@ func (p *protocol) checkTail() {
 func (p *protocol) verifyTail() {
 	t := &p.tail
 	age := p.now - t.surveyedAt
+	if p.now-t.watchedAt <= tailTimeout {
+		// The member would have read an entry that was written while it watched, so a slow listing does not age meanwhile.
+		age = max(t.watchedSince-t.surveyedAt, 0)
+	}
 	if age > t.maxEvidenceAge {
 		t.maxEvidenceAge = min(2*t.maxEvidenceAge, evidenceAgeLimit)
 		t.expire(p.now)

@@ -17,6 +17,7 @@ Only the start of a survey was compared with the last expiry of the tail check. 
 ## Fix
 
 A survey that is older than 3 s is repeated. The limit doubles with each rejection, up to 48 s, so that a slow store still verifies the tail, and falls to twice the age of the accepted survey.
+A survey does not age while the member's polls keep finding the apparent tail. Without that rule, a [slow listing](1.27-slow-listing-of-long-log.md) was repeated several times.
 A race that is lost to a foreign entry renews the check only if that entry is less than 3 s old.
 
 ## Cost
