@@ -67,7 +67,8 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 			}
 			attempts, selected = append(attempts, attempt), &selection{avoided: member, needsDescription: true}
 		}
-		if outgoing, _ := metadata.FromOutgoingContext(ctx); len(outgoing[LockRepeatableKey]) > 0 && time.Since(attempt.startTime) > exclusionPeriod {
+		hasWaited := time.Since(attempt.startTime) > exclusionPeriod && !errors.Is(err, rpctypes.ErrGRPCTimeout)
+		if outgoing, _ := metadata.FromOutgoingContext(ctx); hasWaited && len(outgoing[LockRepeatableKey]) > 0 {
 			ctx = setMetadata(ctx, LockRepeatableKey, "waiting") // Members let such a call outlive its request ID.
 		}
 		// A call can wait for days, so only failures in quick succession count, and no moves.

@@ -31,7 +31,11 @@ func TestRepeatableLockSaysThatItHasWaited(t *testing.T) {
 		startLock(client.WithRequestID(t.Context(), "id"), conn)
 		first := <-calls
 		time.Sleep(time.Minute)
-		first.result <- rpctypes.ErrGRPCStopped
+		first.result <- rpctypes.ErrGRPCTimeout
+		second := <-calls
+		require.Equal(t, []string{"true"}, second.metadata[client.LockRepeatableKey])
+		time.Sleep(time.Minute)
+		second.result <- rpctypes.ErrGRPCStopped
 		require.Equal(t, []string{"waiting"}, (<-calls).metadata[client.LockRepeatableKey])
 	})
 }

@@ -171,3 +171,12 @@ func TestLargeReadsLeaveMemoryToSmallOnes(t *testing.T) {
 	}
 	require.NoError(t, readBytes(1))
 }
+
+func TestUnreadSortedStreamHoldsOnlyItsEncodedResponse(t *testing.T) {
+	f := startFixture(t)
+	request := putLargeRange(t, f)
+	request.SortTarget = pb.RangeRequest_MOD
+	size := proto.Size(testassert.RequireOK(pb.NewKVClient(f.dial()).Range(t.Context(), request))(t))
+	testassert.RequireOK(testassert.RequireOK(pb.NewKVClient(f.dial()).RangeStream(t.Context(), request))(t).Header())(t)
+	require.Less(t, f.listener.budget.GetStatistics().ResponseBytes, int64(2*size))
+}

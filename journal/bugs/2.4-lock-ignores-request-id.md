@@ -1,6 +1,6 @@
 # 2.4 Lock and Campaign ignored the request ID
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -49,3 +49,7 @@ An independent tester (a model) of the fix found four regressions in its first f
 | A call did not fail over once its ID was 10 minutes old | The client marks a call that has waited for 10 s. If its ID has expired, it continues as one with a generated ID. |
 | A call that failed while it recorded "returned" made its repetition fail with `AlreadyExists` | A withdrawal that deletes the key proves that no attempt returned it, so that attempt records a correction |
 | Below feature version 3, a failed call took its own creating put for another call's, and left the key | Both puts count as one call |
+
+The tester then showed that an attempt which timed out after 10 s also counted as waiting, so that an expired ID took a released lock again. A timeout no longer counts.
+An attempt on a member that is paused for 10 s and then killed still does, if no other member is healthy meanwhile: the client cannot tell it from one that waited
+(`TestExpiredRepetitionAfterSilentAttemptHasNoEffect`, an expected failure). Response headers that a member sends once the call is queued would tell; that was not built.

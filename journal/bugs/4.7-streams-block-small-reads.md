@@ -32,4 +32,5 @@ Half as many streams run at once; the others wait.
 ## Independent check
 
 An independent tester (a model) of the fix read 60 sorted streams of 15 MiB slowly, and a small read waited 15 s: such a stream holds its whole response, as a unary Range does.
-Every read above 2 MiB now leaves an eighth of the pool free (`TestLargeReadsLeaveMemoryToSmallOnes`).
+Every read above 2 MiB now leaves an eighth of the pool free (`TestLargeReadsLeaveMemoryToSmallOnes`). That alone changed nothing, because the stream kept its reservation
+beside the charge for its encoded response. It now releases it after the encoding (`TestUnreadSortedStreamHoldsOnlyItsEncodedResponse`).

@@ -29,7 +29,9 @@ func normalizeBody(t *testing.T, body string) string {
 		return strings.Join(slices.Sorted(strings.Lines(body)), "")
 	}
 	if streamError, isObject := object["error"].(map[string]any); isObject {
-		maps.DeleteFunc(streamError, func(name string, _ any) bool { return name == "grpc_code" || name == "http_code" || name == "http_status" })
+		maps.DeleteFunc(streamError, func(name string, _ any) bool {
+			return name == "grpc_code" || name == "http_code" || name == "http_status"
+		})
 	} else {
 		delete(object, "error")
 	}

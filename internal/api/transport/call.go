@@ -151,9 +151,7 @@ func (c *Call) Finish(response any, err error) {
 	c.isRunning = false
 	conn.hasUrgentOutput = conn.hasUrgentOutput || c.isResponseUrgent(err)
 	conn.chargeInput(c, 0)
-	for _, action := range c.memory.afterEncoding {
-		action()
-	}
+	c.runAfterEncoding()
 	if c.isClosed.Load() {
 		conn.releaseCall(c)
 	} else {

@@ -34,17 +34,27 @@ type callMemory struct {
 	afterEncoding []func()
 }
 
-// AfterEncoding arranges for action to run once the response of ctx's unary call
-// is encoded and charged. It reports false if ctx belongs to no such call.
+// AfterEncoding arranges for action to run once the next response of ctx's call
+// is encoded and charged. It reports false if ctx belongs to no running call.
 func AfterEncoding(ctx context.Context, action func()) bool {
 	call, found := ctx.Value(callKey{}).(*Call)
-	if !found || call.stream != nil {
+	if !found {
 		return false
 	}
 	call.conn.mutex.Lock()
 	defer call.conn.mutex.Unlock()
-	call.memory.afterEncoding = append(call.memory.afterEncoding, action)
-	return true
+	if call.isRunning {
+		call.memory.afterEncoding = append(call.memory.afterEncoding, action)
+	}
+	return call.isRunning
+}
+
+// runAfterEncoding needs the mutex of the connection.
+func (c *Call) runAfterEncoding() {
+	for _, action := range c.memory.afterEncoding {
+		action()
+	}
+	c.memory.afterEncoding = nil
 }
 
 func (c *connection) getOverheadAccount(call *Call) *budget.Account {

@@ -68,6 +68,7 @@ func (s *serverStream) SendMsg(message any) error {
 	}
 	conn.mutex.Lock()
 	conn.writeMessage(call, encoded)
+	call.runAfterEncoding()
 	for call.getBacklogBytes() >= maxBacklogBytes && s.ctx.Err() == nil {
 		conn.unlockAndScheduleFlush()
 		s.waitFor(s.writable)
