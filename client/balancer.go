@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -53,7 +52,8 @@ func (failoverBuilder) ParseConfig(text json.RawMessage) (serviceconfig.LoadBala
 }
 
 func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
-	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount), configuredClusterIDs: map[string]uint64{}}
+	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount)}
+	wrapped.configuredClusterIDs, wrapped.isUnrelatedCluster = map[string]uint64{}, map[uint64]bool{}
 	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
 	return failoverBalancer{endpointsharding.NewBalancer(wrapped, options, balancer.Get(pickfirst.Name).Build, endpointsharding.Options{}), wrapped}
 }
@@ -92,20 +92,24 @@ type failoverConn struct {
 	// state is the last one of endpointsharding.
 	state    balancer.State
 	monitors map[balancer.SubConn]*monitor
-	// clusterID is the cluster that gets the calls. configuredClusterIDs has the last one at each configured address.
-	clusterID            uint64
-	isClusterConnected   bool
-	configuredClusterIDs map[string]uint64
+	clusterSelection
 }
 
 func (c *failoverConn) UpdateState(state balancer.State) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	monitors, hasAddress := map[balancer.SubConn]*monitor{}, map[string]bool{}
+	c.configuredCount, c.connectingCount = 0, 0
 	for _, child := range endpointsharding.ChildStatesFromPicker(state.Picker) {
 		address, endpoint := child.Endpoint.Addresses[0].Addr, getEndpointState(child.Endpoint)
 		hasAddress[address] = true
+		if endpoint.isConfigured() {
+			c.configuredCount++
+		}
 		if phase := child.State.ConnectivityState; phase != connectivity.Ready && phase != connectivity.TransientFailure {
+			if endpoint.isConfigured() {
+				c.connectingCount++
+			}
 			endpoint.setError(errNotConnected)
 			continue
 		}
@@ -122,7 +126,12 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 		monitors[picked.SubConn] = current
 	}
 	removed := c.monitors
-	maps.DeleteFunc(c.configuredClusterIDs, func(address string, _ uint64) bool { return !hasAddress[address] })
+	for address := range c.configuredClusterIDs {
+		if !hasAddress[address] {
+			delete(c.configuredClusterIDs, address)
+			c.selectionDeadline = time.Time{} // The endpoints that replace it have yet to report.
+		}
+	}
 	c.state, c.monitors = state, monitors
 	c.publishPicker()
 	for _, m := range removed {
@@ -133,13 +142,13 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 // publishPicker needs c.mutex.
 func (c *failoverConn) publishPicker() {
 	c.selectCluster()
-	picker, state := &failoverPicker{conn: c, zone: c.config.Load().Zone, clusterID: c.clusterID}, c.state
+	picker, state := &failoverPicker{conn: c, zone: c.config.Load().Zone, clusterID: c.getClusterID()}, c.state
 	picker.nextIndex.Store(rand.Uint32())
 	var foreign []*memberHealth
 	for _, m := range c.monitors {
 		err := c.checkCluster(m)
 		m.endpoint.setError(err)
-		m.isForeign.Store(err != nil && m.clusterID != 0)
+		m.isForeign.Store(err != nil && m.clusterID != 0 && picker.clusterID != 0)
 		if err == nil {
 			picker.members = append(picker.members, m.member)
 		} else if m.isForeign.Load() {
@@ -147,9 +156,12 @@ func (c *failoverConn) publishPicker() {
 		}
 	}
 	c.picker.Store(picker)
-	if len(picker.members) > 0 {
+	switch {
+	case len(picker.members) > 0:
 		state.Picker = picker
-	} else if len(c.monitors) > 0 {
+	case len(foreign) > 0 || c.isTied:
+		state = balancer.State{ConnectivityState: connectivity.TransientFailure, Picker: base.NewErrPicker(errConflictingClusters)}
+	case len(c.monitors) > 0:
 		state = balancer.State{ConnectivityState: connectivity.Connecting, Picker: base.NewErrPicker(balancer.ErrNoSubConnAvailable)}
 	}
 	c.ClientConn.UpdateState(state)

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,9 +14,18 @@ import (
 	"google.golang.org/grpc/resolver"
 )
 
+const (
+	// selectionTimeout is how long the first calls wait for silent endpoints that could change the choice of the cluster.
+	selectionTimeout = 2 * time.Second
+	// replacementDelay is how long a new cluster at a minority of the endpoints must be the only one that answers.
+	replacementDelay = 20 * time.Second
+)
+
 var (
-	errNotConnected  = errors.New("no connection is established")
-	errNotIdentified = errors.New("the member has not reported its cluster ID")
+	errNoMajority          = errors.New("no cluster ID has a majority among the configured endpoints")
+	errConflictingClusters = errors.New("tailrace: the endpoints have reported different cluster IDs, and no reachable cluster has a majority of them")
+	errNotConnected        = errors.New("no connection is established")
+	errNotIdentified       = errors.New("the member has not reported its cluster ID")
 )
 
 // EndpointState links one endpoint of a resolver that discovers members, as that of the proxy does, to the balancer.
@@ -57,51 +68,129 @@ func (s *EndpointState) setError(err error) {
 	}
 }
 
-// selectCluster chooses, among the clusters with a connection, the one that the most configured
-// endpoints have last reported. A tie keeps the choice. So another cluster that takes the
-// address of a dead member gets no call, and a restored cluster that replaces all members does.
+// clusterSelection is the state from which failoverConn chooses the cluster that gets the calls.
+type clusterSelection struct {
+	// configuredClusterIDs has the last report of each configured address, connected or not.
+	configuredClusterIDs map[string]uint64
+	// connectingCount of the configuredCount endpoints have neither connected nor failed.
+	configuredCount, connectingCount int
+	// majorityID is the cluster with the most reports, or 0 before the first choice. isTied is set while a tie prevents that choice.
+	majorityID uint64
+	isTied     bool
+	// replacementID, unless 0, gets the calls until majorityID answers again.
+	replacementID uint64
+	// isUnrelatedCluster has the clusters that have run beside the selected one, and so have not replaced it.
+	isUnrelatedCluster map[uint64]bool
+	// selectionDeadline is selectionTimeout after the first connection, or after the removal of an endpoint that had reported.
+	selectionDeadline time.Time
+}
+
+func (s *clusterSelection) getClusterID() uint64 { return cmp.Or(s.replacementID, s.majorityID) }
+
+// selectCluster chooses the cluster that the most configured endpoints have last reported. A tie keeps the choice. So another
+// cluster that takes the address of a dead member gets no call, and a restored cluster that replaces most members does.
 func (c *failoverConn) selectCluster() {
-	isConnected, endpointCounts := map[uint64]bool{}, map[uint64]int{}
+	if c.selectionDeadline.IsZero() && len(c.monitors) > 0 {
+		c.selectionDeadline = time.Now().Add(selectionTimeout)
+		go c.publishAfterSelectionTimeout()
+	}
+	endpointCounts, pendingCount := map[uint64]int{}, c.connectingCount
 	for _, m := range c.monitors {
-		if m.clusterID == 0 {
-			continue
-		}
-		if isConnected[m.clusterID] = true; m.endpoint.isConfigured() {
+		switch {
+		case !m.endpoint.isConfigured():
+		case !m.isIdentified:
+			pendingCount++
+		case m.clusterID != 0:
 			c.configuredClusterIDs[m.member.address] = m.clusterID
 		}
 	}
+	if !time.Now().Before(c.selectionDeadline) {
+		pendingCount = 0
+	}
 	for _, clusterID := range c.configuredClusterIDs {
-		if isConnected[clusterID] {
-			endpointCounts[clusterID]++
-		}
+		endpointCounts[clusterID]++
 	}
+	leadingID, margin := findLeadingCluster(endpointCounts)
+	if margin > pendingCount && leadingID != c.majorityID {
+		c.majorityID, c.replacementID = leadingID, 0
+	}
+	c.isTied = c.majorityID == 0 && len(endpointCounts) > 1 && pendingCount == 0
+}
+
+// findLeadingCluster returns the cluster with the highest count, and the difference to the next count.
+func findLeadingCluster(endpointCounts map[uint64]int) (leadingID uint64, margin int) {
+	highestCount, nextCount := 0, 0
 	for clusterID, count := range endpointCounts {
-		if count > endpointCounts[c.clusterID] {
-			c.clusterID = clusterID
+		if count > highestCount {
+			leadingID, highestCount, nextCount = clusterID, count, highestCount
+		} else {
+			nextCount = max(nextCount, count)
 		}
 	}
-	c.isClusterConnected = isConnected[c.clusterID]
+	return leadingID, highestCount - nextCount
+}
+
+func (c *failoverConn) publishAfterSelectionTimeout() {
+	select {
+	case <-c.ctx.Done():
+	case <-time.After(selectionTimeout):
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.publishPicker()
+	}
+}
+
+// checkReplacement follows an answer of a member of another cluster. It lets calls follow a restore with
+// fewer members. It probes the selected cluster, because a connection can outlast its host.
+func (m *monitor) checkReplacement(ctx context.Context) {
+	c, picker := m.conn, m.conn.picker.Load()
+	var probes sync.WaitGroup
+	var hasAnswered atomic.Bool
+	for _, member := range picker.members {
+		probes.Go(func() {
+			if result := member.sendProbe(ctx, m.interval); result.hasAnswered && (result.clusterID == 0 || result.clusterID == picker.clusterID) {
+				hasAnswered.Store(true)
+			}
+		})
+	}
+	probes.Wait()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case picker.clusterID != c.getClusterID(), picker.clusterID == m.clusterID:
+	case m.clusterID == c.majorityID:
+		c.replacementID = 0
+		c.publishPicker()
+	case hasAnswered.Load():
+		c.isUnrelatedCluster[m.clusterID] = true
+	case m.endpoint.isConfigured() && !c.isUnrelatedCluster[m.clusterID] && time.Since(m.identifiedAt) >= replacementDelay:
+		c.replacementID = m.clusterID
+		c.publishPicker()
+	}
 }
 
 // checkCluster returns nil if the connection of m may get calls.
 func (c *failoverConn) checkCluster(m *monitor) error {
-	switch {
-	case m.clusterID == 0 && m.endpoint.isConfigured() && (m.isIdentified || !c.isClusterConnected):
+	hasNoReport := len(c.configuredClusterIDs) == 0 && c.majorityID == 0 && !time.Now().Before(c.selectionDeadline)
+	switch clusterID := c.getClusterID(); {
+	case m.clusterID == 0 && m.endpoint.isConfigured() && (m.isIdentified || c.configuredCount == 1 || hasNoReport):
 		return nil
 	case m.clusterID == 0:
 		return errNotIdentified
-	case m.clusterID != c.clusterID:
-		return fmt.Errorf("the member belongs to cluster %x, but the configured endpoints name cluster %x", m.clusterID, c.clusterID)
+	case clusterID == 0:
+		return errNoMajority
+	case m.clusterID != clusterID:
+		return fmt.Errorf("the member belongs to cluster %x, but the configured endpoints name cluster %x", m.clusterID, clusterID)
 	}
 	return nil
 }
 
-// observeClusterID takes 0 for a server that cannot report its cluster, such as a proxy.
+// observeClusterID takes 0 for a server that does not report its cluster.
 func (m *monitor) observeClusterID(clusterID uint64) {
 	m.conn.mutex.Lock()
 	defer m.conn.mutex.Unlock()
 	if !m.isIdentified || clusterID != 0 && clusterID != m.clusterID {
-		m.isIdentified, m.clusterID = true, clusterID
+		m.isIdentified, m.clusterID, m.identifiedAt = true, clusterID, time.Now()
 		m.conn.publishPicker()
 	}
 }
@@ -111,11 +200,11 @@ func (m *monitor) identifyMember(ctx context.Context) {
 	for timeout := m.interval; ctx.Err() == nil && m.needsIdentification(); timeout = max(min(2*timeout, exclusionPeriod), m.interval) {
 		next := time.After(m.interval)
 		switch result := m.member.sendProbe(ctx, timeout); {
-		case result.memberID != 0, result.lacksProbe && m.endpoint == nil:
+		case result.memberID != 0, result.lacksProbe && m.isOnlyEndpoint():
 			m.observeClusterID(result.clusterID)
 			return
 		case result.lacksProbe:
-			if clusterID, err := m.member.readClusterID(ctx); err == nil {
+			if clusterID, err := m.member.readClusterID(ctx); err == nil || m.endpoint == nil && classifyOutcome(err) != unknownOutcome {
 				m.observeClusterID(clusterID)
 				return
 			}
@@ -125,6 +214,13 @@ func (m *monitor) identifyMember(ctx context.Context) {
 		case <-next:
 		}
 	}
+}
+
+// isOnlyEndpoint is false in the proxy, which needs the cluster ID for the endpoints that it discovers.
+func (m *monitor) isOnlyEndpoint() bool {
+	m.conn.mutex.Lock()
+	defer m.conn.mutex.Unlock()
+	return m.endpoint == nil && m.conn.configuredCount == 1
 }
 
 func (m *monitor) needsIdentification() bool {

@@ -95,6 +95,8 @@ type monitor struct {
 	clusterID    uint64
 	// isForeign is set while the member belongs to another cluster. Behind a load balancer, that can change on one connection.
 	isForeign atomic.Bool
+	// identifiedAt is when clusterID last changed. conn.mutex guards it.
+	identifiedAt time.Time
 	// drainingSince is nil while the connection takes new calls.
 	drainingSince atomic.Pointer[time.Time]
 
@@ -186,6 +188,9 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 	}
 	if own.memberID != 0 {
 		m.observeClusterID(own.clusterID)
+	}
+	if own.hasAnswered && m.isForeign.Load() && !m.isDraining() {
+		m.checkReplacement(ctx)
 	}
 	if isHealthy && !renewsReference {
 		return true

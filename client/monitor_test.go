@@ -66,6 +66,9 @@ func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
 		time.Sleep(putLatency)
 		return stream.SendMsg(new(pb.PutResponse))
 	}
+	if method == pb.Auth_AuthStatus_FullMethodName {
+		return stream.SendMsg(new(pb.AuthStatusResponse))
+	}
 	if method != "/tailrace.Member/Probe" {
 		incoming, _ := metadata.FromIncomingContext(ctx)
 		held := heldCall{m, incoming, make(chan error, 1)}

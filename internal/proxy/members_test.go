@@ -38,6 +38,8 @@ type listedMember struct {
 	listener *bufconn.Listener
 	header   *pb.ResponseHeader
 	putCount atomic.Int64
+	// pausedUntil, unless nil, delays every response.
+	pausedUntil atomic.Pointer[time.Time]
 }
 
 // startNetwork starts and lists a member of cluster 1 on each of the hosts "a", "b" and "c".
@@ -59,6 +61,12 @@ func (n *fakeNetwork) startMember(host string, clusterID uint64) *listedMember {
 }
 
 func (m *listedMember) serveCall(_ any, stream grpc.ServerStream) error {
+	if until := m.pausedUntil.Load(); until != nil {
+		sleep(stream.Context(), time.Until(*until))
+		if err := stream.Context().Err(); err != nil {
+			return err
+		}
+	}
 	switch method, _ := grpc.Method(stream.Context()); method {
 	case "/tailrace.Member/Probe":
 		if m.network.hasProbe {
@@ -81,6 +89,11 @@ func (m *listedMember) serveCall(_ any, stream grpc.ServerStream) error {
 
 // connectThroughProxy returns once the proxy of hosts has had the time to discover the other members.
 func (n *fakeNetwork) connectThroughProxy(config Config, hosts ...string) *grpc.ClientConn {
+	defer time.Sleep(settleTime)
+	return n.startProxy(config, hosts...)
+}
+
+func (n *fakeNetwork) startProxy(config Config, hosts ...string) *grpc.ClientConn {
 	for _, host := range hosts {
 		config.Endpoints = append(config.Endpoints, formatAddress(host))
 	}
@@ -97,7 +110,6 @@ func (n *fakeNetwork) connectThroughProxy(config Config, hosts ...string) *grpc.
 	n.t.Cleanup(func() { require.NoError(n.t, <-result) })
 	conn := testassert.RequireOK(grpc.NewClient("passthrough:///proxy", newDialer(callerListener), grpc.WithTransportCredentials(insecure.NewCredentials())))(n.t)
 	n.t.Cleanup(func() { conn.Close() })
-	time.Sleep(settleTime)
 	return conn
 }
 

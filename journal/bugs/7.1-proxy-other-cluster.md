@@ -1,6 +1,6 @@
 # The proxy acknowledged writes in another cluster
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -16,13 +16,22 @@ Every ready connection got calls. Nothing compared cluster IDs.
 
 ## Fix
 
-Each connection reports its cluster ID by the probe, or by `AuthStatus` on members of 0.1. Among the connected clusters, the balancer uses the one that most configured endpoints have last reported; a tie keeps its choice. A discovered address gets no call before it has reported that ID.
-An ID that is pinned for good was rejected, because a restore at the same addresses must keep working. If another cluster takes most of the configured addresses, or one while no member is connected, that looks like a restore, and the proxy follows it as a direct connection would.
+Each connection reports its cluster ID by the probe, or by `AuthStatus` on members of 0.1. The balancer uses the cluster that most configured endpoints have last reported, connected or not; a tie keeps its choice. The first calls wait until that result is certain, or for 2 s. A discovered address gets no call before it has reported that ID.
+An ID that is pinned for good was rejected, because a restore at the same addresses must keep working. A cluster at a minority of them gets calls only if it has never answered beside the present one, and has been alone for 20 s.
+
+One case has no fix without a configured cluster ID: another cluster is the only one that answers from the moment the client first sees it. The client then receives the same responses as from the last member of its own cluster, or from a restore with fewer members, and both must work.
 
 ## Cost
 
-A new connection gets calls one round trip later.
+A new connection gets calls one round trip later, or after a default read on a member of 0.1. A client that starts while half or more of its endpoints are silent waits 2 s, and one that starts with a tie serves nothing.
+A restore at a minority of the endpoints is followed after 20 to 22 s instead of 1 s, and needs a restart of the client if it has run beside the old cluster.
 
 ## Test
 
-`TestOtherClusterAtMemberAddressGetsNoCall`, `TestCallsFollowRestoreAtConfiguredAddress`, `TestCallsFollowRestoreWithFewerMembers`.
+`TestOtherClusterAtMemberAddressGetsNoCall`, `TestCallsFollowRestoreAtConfiguredAddress`, `TestCallsFollowRestoreWithFewerMembers`, `TestOtherClusterGetsNoCallDuringOutage`, `TestOtherClusterThatAppearsDuringRestartGetsNoCall`, `TestFirstCallWaitsForMajorityOfEndpoints`, `TestCallsFollowRestoreWhileOldMembersAreSilent`.
+`TestProxyThatStartsDuringOutageAvoidsOtherCluster` is expected to fail.
+
+## Independent check
+
+An independent tester (a model) of the fix still got puts into the other cluster: up to 20 of 60 from new Go clients, because the first report counted as a majority, and 1,297 of 1,357 after a restart of the last member, because only connected clusters counted.
+The Go client also did not follow a restore while connections to vanished hosts stayed open. The first calls now wait, reports outlast their connections, and probes decide whether the present cluster is gone.

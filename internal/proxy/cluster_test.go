@@ -1,0 +1,103 @@
+package proxy
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+)
+
+// sendPut returns the ID of the cluster that has acknowledged a put, or 0.
+func sendPut(t *testing.T, conn *grpc.ClientConn, timeout time.Duration) int {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	response, _ := pb.NewKVClient(conn).Put(ctx, new(pb.PutRequest))
+	return int(response.GetHeader().GetClusterId())
+}
+
+func (m *listedMember) pauseCalls(duration time.Duration) {
+	m.pausedUntil.Store(new(time.Now().Add(duration)))
+}
+
+func TestOtherClusterGetsNoCallDuringOutage(t *testing.T) {
+	for _, hosts := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+		synctest.Test(t, func(t *testing.T) {
+			network, members := startNetwork(t, true)
+			conn := network.connectThroughProxy(DefaultConfig(), hosts...)
+			members[0].Stop()
+			foreign := network.startMember("a", 2)
+			time.Sleep(settleTime)
+			members[1].Stop()
+			members[2].Stop()
+			require.Zero(t, sendPut(t, conn, 2*time.Minute))
+			network.startMember("b", 1)
+			sendPuts(t, conn)
+			require.Zero(t, foreign.putCount.Load())
+		})
+	}
+}
+
+func TestOtherClusterThatAppearsDuringRestartGetsNoCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, members := startNetwork(t, true)
+		conn := network.connectThroughProxy(DefaultConfig(), "a", "b", "c")
+		for _, member := range members {
+			member.Stop()
+		}
+		network.startMember("a", 2)
+		require.Zero(t, sendPut(t, conn, 15*time.Second))
+		network.startMember("b", 1)
+		require.Equal(t, 1, sendPut(t, conn, time.Minute))
+	})
+}
+
+func TestFirstCallWaitsForMajorityOfEndpoints(t *testing.T) {
+	for _, hasProbe := range probeVariants {
+		for expectedClusterID, hosts := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+			synctest.Test(t, func(t *testing.T) {
+				network, members := startNetwork(t, hasProbe)
+				network.startMember("a", 2)
+				members[1].pauseCalls(300 * time.Millisecond)
+				members[2].pauseCalls(400 * time.Millisecond)
+				require.Equal(t, expectedClusterID, sendPut(t, network.startProxy(DefaultConfig(), hosts...), time.Minute))
+			})
+		}
+	}
+}
+
+func TestCallsFollowRestoreWhileOldMembersAreSilent(t *testing.T) {
+	for _, hosts := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+		synctest.Test(t, func(t *testing.T) {
+			network, members := startNetwork(t, true)
+			conn := network.connectThroughProxy(DefaultConfig(), hosts...)
+			members[0].Stop()
+			members[1].pauseCalls(time.Minute)
+			members[2].pauseCalls(time.Minute)
+			network.startMember("a", 2)
+			time.Sleep(30 * time.Second)
+			require.Equal(t, 2, sendPut(t, conn, time.Second))
+			time.Sleep(35 * time.Second)
+			require.Equal(t, 1, sendPut(t, conn, time.Second))
+		})
+	}
+}
+
+func TestProxyThatStartsDuringOutageAvoidsOtherCluster(t *testing.T) {
+	var clusterID int
+	synctest.Test(t, func(t *testing.T) {
+		network, members := startNetwork(t, true)
+		for _, member := range members {
+			member.Stop()
+		}
+		network.startMember("a", 2)
+		clusterID = sendPut(t, network.startProxy(DefaultConfig(), "a", "b", "c"), time.Minute)
+	})
+	assert.Zero(knownbug.ExpectFailure(t, "7.1", knownbug.Always), clusterID)
+}
