@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -19,6 +21,8 @@ const (
 )
 
 var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+
+var errClusterChanged = status.Error(codes.Unavailable, "tailrace: the cluster ID has changed, so the watches resume on another stream")
 
 // failedStreams has each failed *progressStream by its streamOwner, until the next stream opens or the context ends.
 var failedStreams sync.Map
@@ -36,11 +40,15 @@ type resumeRequest struct {
 }
 
 // watchPosition is the request with which clientv3 would resume a watch, which has no event from there through emptyRevision.
+// That holds for any watch with an equal request, so a new watch that is taken for a resumed one skips nothing.
+//
+// A watch from revision 0 has no position before its first event or visible progress. clientv3 resumes it at
+// the revision of its create response, which can have an event that the stream has never seen.
 type watchPosition struct {
 	resumeRequest
 	emptyRevision int64
-	// precedesWatch is set if startRevision is that of the create response. An event at it is not one of this watch.
-	precedesWatch bool
+	// clusterID is the cluster that has reported emptyRevision.
+	clusterID uint64
 }
 
 // progressStream lets idle watches resume at a recent revision. clientv3 resumes a watch at its last event, and
@@ -50,6 +58,7 @@ type progressStream struct {
 	grpc.ClientStream
 	ownerCtx  context.Context
 	owner     streamOwner
+	cancel    context.CancelCauseFunc
 	placement *watchPlacement
 	// sendMutex is held while a request is sent, which can wait for flow control.
 	sendMutex    sync.Mutex
@@ -64,13 +73,14 @@ type progressStream struct {
 	// The counts are those of unanswered progress requests. Members drop some, so responses cannot be matched to them.
 	ownRequestCount, callerRequestCount int
 	callerRequestTime                   time.Time
+	hasClusterChanged                   bool
 	// stopCleanup is set once the stream is in failedStreams.
 	stopCleanup func() bool
 }
 
-func newProgressStream(ownerCtx context.Context, conn *grpc.ClientConn, stream grpc.ClientStream, placement *watchPlacement) *progressStream {
+func newProgressStream(ownerCtx context.Context, conn *grpc.ClientConn, stream grpc.ClientStream, cancel context.CancelCauseFunc, placement *watchPlacement) *progressStream {
 	s := &progressStream{
-		ClientStream: stream, ownerCtx: ownerCtx, owner: streamOwner{conn, ownerCtx.Done()}, placement: placement,
+		ClientStream: stream, ownerCtx: ownerCtx, owner: streamOwner{conn, ownerCtx.Done()}, cancel: cancel, placement: placement,
 		progressed: make(chan struct{}, 1), byID: map[int64]*watchPosition{},
 	}
 	if previous, exists := failedStreams.LoadAndDelete(s.owner); exists {
@@ -90,16 +100,9 @@ func (s *progressStream) takePositions() map[resumeRequest][]watchPosition {
 	for _, position := range s.byID {
 		all = append(all, *position)
 	}
-	needsStartRevision := map[resumeRequest]bool{}
-	for _, position := range all {
-		if !position.precedesWatch {
-			needsStartRevision[position.resumeRequest] = true
-		}
-	}
 	positions := map[resumeRequest][]watchPosition{}
 	for _, position := range all {
-		// Another watch with an equal request would lose its first event. clientv3 may hold one back behind a pending one.
-		if !position.precedesWatch || !needsStartRevision[position.resumeRequest] && len(s.pending) == 0 {
+		if position.startRevision > 0 && !s.hasClusterChanged {
 			positions[position.resumeRequest] = append(positions[position.resumeRequest], position)
 		}
 	}
@@ -138,7 +141,7 @@ func (s *progressStream) observeRequest(request *pb.WatchRequest) *pb.WatchReque
 		s.inherited[position.resumeRequest], position = positions[1:], positions[0]
 	}
 	s.pending = append(s.pending, position)
-	if position.emptyRevision > create.StartRevision && create.StartRevision > 0 {
+	if position.emptyRevision > create.StartRevision {
 		request = proto.CloneOf(request)
 		request.GetCreateRequest().StartRevision = position.emptyRevision
 	}
@@ -151,10 +154,26 @@ func (s *progressStream) RecvMsg(message any) error {
 			s.recordFailure()
 			return err
 		}
-		if response, isResponse := message.(*pb.WatchResponse); !isResponse || s.observeResponse(response) {
+		response, isResponse := message.(*pb.WatchResponse)
+		if isResponse && s.detectClusterChange(response) {
+			s.cancel(errClusterChanged)
+			s.recordFailure()
+			return errClusterChanged
+		}
+		if !isResponse || s.observeResponse(response) {
 			return nil
 		}
 	}
+}
+
+// detectClusterChange reports whether a start revision was raised because of progress in another cluster.
+func (s *progressStream) detectClusterChange(response *pb.WatchResponse) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if response.Created && len(s.pending) > 0 && s.pending[0].emptyRevision > 0 && s.pending[0].clusterID != response.Header.GetClusterId() {
+		s.hasClusterChanged = true
+	}
+	return s.hasClusterChanged
 }
 
 func (s *progressStream) recordFailure() {
@@ -173,26 +192,23 @@ func (s *progressStream) observeResponse(response *pb.WatchResponse) bool {
 	switch position, revision := s.byID[response.WatchId], response.Header.GetRevision(); {
 	case response.Created && len(s.pending) > 0:
 		position, s.pending = new(s.pending[0]), s.pending[1:]
-		if position.startRevision == 0 {
-			position.startRevision, position.precedesWatch = revision, true
-		}
 		if !response.Canceled {
 			s.byID[response.WatchId] = position
 		}
 	case response.Canceled:
 		delete(s.byID, response.WatchId)
 	case response.WatchId == streamWatchID:
-		return s.observeProgress(revision)
+		return s.observeProgress(response.Header.GetClusterId(), revision)
 	case position != nil && !response.Fragment:
 		if count := len(response.Events); count > 0 {
 			revision = response.Events[count-1].Kv.GetModRevision()
 		}
-		position.startRevision, position.precedesWatch = revision+1, false
+		position.startRevision = revision + 1
 	}
 	return true
 }
 
-func (s *progressStream) observeProgress(revision int64) (isForCaller bool) {
+func (s *progressStream) observeProgress(clusterID uint64, revision int64) (isForCaller bool) {
 	isForCaller = s.callerRequestCount > 0 || s.ownRequestCount == 0 || time.Since(s.callerRequestTime) < progressInterval
 	if s.callerRequestCount > 0 {
 		s.callerRequestCount--
@@ -200,9 +216,9 @@ func (s *progressStream) observeProgress(revision int64) (isForCaller bool) {
 		s.ownRequestCount = max(s.ownRequestCount-1, 0)
 	}
 	for _, position := range s.byID {
-		position.emptyRevision = max(position.emptyRevision, revision)
+		position.clusterID, position.emptyRevision = clusterID, max(position.emptyRevision, revision)
 		if isForCaller {
-			position.startRevision, position.precedesWatch = max(position.startRevision, revision+1), false
+			position.startRevision = max(position.startRevision, revision+1)
 		}
 	}
 	if isForCaller {
@@ -252,7 +268,7 @@ func (s *progressStream) requestProgress() (hasWatches bool) {
 	return hasWatches
 }
 
-// refreshProgress reports whether every watch would now resume at the member's current revision.
+// refreshProgress reports whether every watch with a position would now resume at the member's current revision.
 func (s *progressStream) refreshProgress(ctx context.Context) bool {
 	select {
 	case <-s.progressed:

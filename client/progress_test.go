@@ -81,7 +81,7 @@ func (c *watchCluster) serveWatch(stream grpc.ServerStream) error {
 			requests <- request
 		}
 	}()
-	for nextID := int64(0); ; {
+	for nextID, maxStartRevision := int64(0), int64(0); ; {
 		response := &pb.WatchResponse{WatchId: clientv3.InvalidWatchID}
 		select {
 		case <-stream.Context().Done():
@@ -93,9 +93,12 @@ func (c *watchCluster) serveWatch(stream grpc.ServerStream) error {
 			if create := request.GetCreateRequest(); create != nil {
 				c.creates <- create
 				response.Created, response.WatchId, nextID = true, nextID, nextID+1
+				maxStartRevision = max(maxStartRevision, create.StartRevision)
+			} else if maxStartRevision > c.revision.Load()+1 {
+				continue
 			}
 		}
-		response.Header = &pb.ResponseHeader{Revision: c.revision.Load()}
+		response.Header = &pb.ResponseHeader{ClusterId: c.clusterID.Load(), Revision: c.revision.Load()}
 		if err := stream.SendMsg(response); err != nil {
 			return err
 		}
@@ -141,9 +144,9 @@ func TestResumedWatchSkipsOnlyRevisionsThatAreKnownToBeEmpty(t *testing.T) {
 		c := startWatchCluster(t, client.Options{})
 		c.openStream()
 		c.startWatch("event", 0)
-		c.startWatch("fragment", 0)
+		c.startWatch("fragment", 10)
 		c.startWatch("explicit", 5)
-		c.startWatch("idle", 0)
+		c.startWatch("idle", 10)
 		c.revision.Store(50)
 		time.Sleep(6 * time.Second)
 		c.revision.Store(60)
@@ -170,7 +173,7 @@ func TestIdleWatchResumesRightAfterCompaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startWatchCluster(t, client.Options{})
 		c.openStream()
-		c.startWatch("key", 0)
+		c.startWatch("key", 10)
 		c.revision.Store(compactRevision)
 		time.Sleep(time.Second)
 		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
@@ -195,13 +198,45 @@ func TestAmbiguousResumptionSkipsNothing(t *testing.T) {
 	})
 }
 
+// clientv3 would resume the first watch with the request of the second, which needs an event at revision 10.
+func TestNewWatchFromRevisionOfEarlierCreationSkipsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.openStream()
+		c.startWatch("key", 0)
+		c.revision.Store(50)
+		time.Sleep(6 * time.Second)
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		require.EqualValues(t, 10, c.startWatch("key", 10))
+	})
+}
+
+func TestWatchInAnotherClusterSkipsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{ProbeInterval: time.Minute})
+		c.openStream()
+		c.startWatch("key", 10)
+		c.revision.Store(50)
+		time.Sleep(6 * time.Second)
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		c.clusterID.Store(2)
+		create := &pb.WatchCreateRequest{Key: []byte("key"), StartRevision: 10}
+		require.NoError(t, c.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+		<-c.creates
+		require.Nil(t, <-c.received)
+		require.Equal(t, codes.Unavailable, status.Code(c.streamErr))
+		c.openStream()
+		require.EqualValues(t, 10, c.startWatch("key", 10))
+	})
+}
+
 func TestRebalancedWatchResumesAtCurrentRevision(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startWatchCluster(t, client.Options{Zone: "2"})
 		endpoints := c.Endpoints()
 		c.SetEndpoints(endpoints[0])
 		c.openStream()
-		c.startWatch("key", 0)
+		c.startWatch("key", 10)
 		c.SetEndpoints(endpoints...)
 		for c.stream.Context().Err() == nil {
 			require.Less(t, c.revision.Add(1), int64(100))
@@ -211,6 +246,21 @@ func TestRebalancedWatchResumesAtCurrentRevision(t *testing.T) {
 		c.openStream()
 		require.Equal(t, c.revision.Load(), c.startWatch("key", 10))
 	})
+}
+
+func TestStreamWithFutureWatchSpreads(t *testing.T) {
+	var hasMoved bool
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{Zone: "2"})
+		endpoints := c.Endpoints()
+		c.SetEndpoints(endpoints[0])
+		c.openStream()
+		c.startWatch("key", 1000)
+		c.SetEndpoints(endpoints...)
+		time.Sleep(time.Minute)
+		hasMoved = c.stream.Context().Err() != nil
+	})
+	assert.True(knownbug.ExpectFailure(t, "7.14", knownbug.Always), hasMoved)
 }
 
 func TestLeaderWatchEndsOnlyIfNoMemberHasStore(t *testing.T) {

@@ -76,7 +76,7 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 	if selected.placement == nil {
 		return movable, nil
 	}
-	watch := newProgressStream(ctx, conn, movable, selected.placement)
+	watch := newProgressStream(ctx, conn, movable, cancel, selected.placement)
 	go watch.runProgressRequests(streamCtx)
 	go selected.placement.runRebalancing(streamCtx, cancel, watch.refreshProgress)
 	return watch, nil

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -19,7 +21,9 @@ func TestIdleWatchOfGoClientResumesAfterCompaction(t *testing.T) {
 	ctx := startTest(t)
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 2})
 	etcd := testcluster.NewClient(t, clientv3.Config{Endpoints: c.Endpoints(), DialOptions: client.DialOptions(client.Options{ProbeInterval: time.Minute})})
-	watch := etcd.Watch(ctx, "key", clientv3.WithCreatedNotify())
+	revision := testassert.RequireOK(etcd.Put(ctx, "other", "value"))(t).Header.Revision
+	watch := etcd.Watch(ctx, "key", clientv3.WithCreatedNotify(), clientv3.WithRev(revision))
+	watchWithoutRevision := etcd.Watch(ctx, "unwritten")
 	member := findMember(c, (<-watch).Header)
 	testassert.RequireOK(etcd.Put(ctx, "other", "value"))(t)
 	testassert.RequireOK(etcd.Compact(ctx, testassert.RequireOK(member.NewClient().Put(ctx, "other", "value"))(t).Header.Revision))(t)
@@ -29,6 +33,11 @@ func TestIdleWatchOfGoClientResumesAfterCompaction(t *testing.T) {
 	response := <-watch
 	require.NoError(t, response.Err())
 	require.Len(t, response.Events, 1)
+	testassert.RequireOK(etcd.Put(ctx, "unwritten", "value"))(t)
+	response = <-watchWithoutRevision
+	t.Run("without start revision", func(t *testing.T) {
+		assert.NoError(knownbug.ExpectFailure(t, "7.14", knownbug.Intermittent), response.Err())
+	})
 }
 
 func TestFirstChunkOfRangeStreamRaisesMinRevision(t *testing.T) {
