@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -147,6 +149,53 @@ func TestCallerThatDoesNotReadReleasesItsMemberStream(t *testing.T) {
 			require.Equal(t, expected, <-revisions)
 		}
 	})
+}
+
+// stallCaller sends eventCount events of 16 KiB, which the caller leaves unread for 3 s.
+func (f *watchFixture) stallCaller(eventCount int64) {
+	id := f.startWatch()
+	go func() {
+		for index := range eventCount {
+			event := &mvccpb.Event{Kv: &mvccpb.KeyValue{ModRevision: startRevision + 1 + index, Value: make([]byte, 16<<10)}}
+			_ = f.upstream.SendMsg(&pb.WatchResponse{WatchId: id, Events: []*mvccpb.Event{event}})
+		}
+	}()
+	time.Sleep(3 * time.Second)
+}
+
+// On another stream, the watches could not resume after a compaction.
+func TestCallerWithSmallBacklogKeepsItsMemberStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const eventCount = int64(50)
+		f := startWatchFixture(t)
+		f.stallCaller(eventCount)
+		require.NoError(t, f.upstream.Context().Err())
+		for index := range eventCount {
+			require.Equal(t, []int64{startRevision + 1 + index}, f.receiveRevisions())
+		}
+	})
+}
+
+func TestIdleWatchOfCallerWithLargeBacklogSurvivesCompaction(t *testing.T) {
+	const eventCount = 200
+	var resumeRevision int64
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		idleID := f.startWatch()
+		f.stallCaller(eventCount)
+		go func() {
+			for err := error(nil); err == nil; {
+				_, err = f.caller.Recv()
+			}
+		}()
+		f.upstream = <-f.streams
+		for range 2 {
+			if create := f.acceptWatch(startRevision + eventCount); create.WatchId == idleID {
+				resumeRevision = create.StartRevision
+			}
+		}
+	})
+	assert.EqualValues(knownbug.ExpectFailure(t, "7.8", knownbug.Always), startRevision+eventCount, resumeRevision)
 }
 
 // A member answers no progress request while a watch starts in the future, so the other watches would not advance.

@@ -22,9 +22,11 @@ const (
 	progressInterval = 5 * time.Second
 	// progressRetryDelay follows a progress response from a member that lags behind the caller.
 	progressRetryDelay = 20 * time.Millisecond
-	// stallTimeout is how long a caller may leave a response unread before its stream to the member is closed.
-	// The unsent responses hold memory there that all callers share. The watches resume once the caller reads.
+	// stallTimeout is how long a caller may leave a response unread before the proxy buffers the following ones.
+	// Unsent responses hold memory on the member that all callers share.
 	stallTimeout = time.Second
+	// maxBacklogBytes limits that buffer. Beyond it, the stream to the member is closed, and the watches resume once the caller reads.
+	maxBacklogBytes = 2 * streamWindowBytes
 )
 
 var (
@@ -80,6 +82,9 @@ type watchStream struct {
 	// These belong to the present member.
 	member     *upstream[pb.WatchRequest, pb.WatchResponse]
 	stallTimer *time.Timer
+	// backlog precedes member.responses. bufferResponses owns it from the expiry of stallTimer until it receives from stallEnded.
+	backlog    []*pb.WatchResponse
+	stallEnded chan struct{}
 	// futureWatches have yet to be created again at their earlyRevision.
 	futureWatches []*watcher
 	// resumingCount create responses, for existing watches, precede those for pending.
@@ -92,7 +97,7 @@ func (p *proxy) serveWatch(call forwardedCall, stream grpc.ServerStream) error {
 	s := &watchStream{
 		proxy: p, call: call, origin: startDownstream[pb.WatchRequest](call.ctx, stream),
 		byID: map[int64]*watcher{}, byUpstreamID: map[int64]*watcher{}, progressTimer: time.NewTimer(progressInterval),
-		newBarriers: make(chan progressBarrier, maxQueuedBarrierCount),
+		newBarriers: make(chan progressBarrier, maxQueuedBarrierCount), stallEnded: make(chan struct{}),
 	}
 	defer s.progressTimer.Stop()
 	p.watchStreams.Store(s, nil)
@@ -103,6 +108,12 @@ func (p *proxy) serveWatch(call forwardedCall, stream grpc.ServerStream) error {
 func (s *watchStream) serveMember(member *upstream[pb.WatchRequest, pb.WatchResponse]) (err error) {
 	s.resumeWatches(member)
 	for err == nil {
+		if len(s.backlog) > 0 {
+			response := s.backlog[0]
+			s.backlog[0], s.backlog = nil, s.backlog[1:]
+			err = s.handleResponse(response)
+			continue
+		}
 		select {
 		case request, isOpen := <-s.origin.getRequests(len(s.pending)):
 			if isOpen {
@@ -129,13 +140,40 @@ func (s *watchStream) serveMember(member *upstream[pb.WatchRequest, pb.WatchResp
 
 func (s *watchStream) sendResponse(response *pb.WatchResponse) error {
 	s.stallTimer.Reset(stallTimeout)
-	defer s.stallTimer.Stop()
-	return s.origin.sendResponse(response)
+	err := s.origin.sendResponse(response)
+	if !s.stallTimer.Stop() {
+		s.stallEnded <- struct{}{}
+	}
+	return err
+}
+
+// bufferResponses runs while sendResponse is blocked.
+func (s *watchStream) bufferResponses() {
+	byteCount := 0
+	for _, response := range s.backlog {
+		byteCount += proto.Size(response)
+	}
+	for responses := s.member.responses; ; {
+		if byteCount > maxBacklogBytes {
+			s.member.cancel(errCallerStalled)
+			responses = nil
+		}
+		select {
+		case <-s.stallEnded:
+			return
+		case response, isOpen := <-responses:
+			if isOpen {
+				s.backlog, byteCount = append(s.backlog, response), byteCount+proto.Size(response)
+			} else {
+				responses = nil
+			}
+		}
+	}
 }
 
 func (s *watchStream) resumeWatches(member *upstream[pb.WatchRequest, pb.WatchResponse]) {
-	s.member, s.resumingCount, s.fragments, s.futureWatches = member, 0, nil, nil
-	s.stallTimer = time.AfterFunc(stallTimeout, func() { member.cancel(errCallerStalled) })
+	s.member, s.resumingCount, s.fragments, s.futureWatches, s.backlog = member, 0, nil, nil, nil
+	s.stallTimer = time.AfterFunc(stallTimeout, s.bufferResponses)
 	s.stallTimer.Stop()
 	for _, w := range s.byID {
 		if w.isCompacted {

@@ -1,6 +1,6 @@
 # A slow link or a stalled caller blocked watches through the proxy
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -17,12 +17,18 @@ Probes waited behind the response, so the stream moved and requested it from the
 ## Fix
 
 A watch stream that meets a fault right after a move waits twice as long before the next one. Counting received bytes was rejected: the Go client does not own its connections, and renewals would stay on a congested link.
-The proxy closes the member's stream of a caller that has not read for 1 s, and resumes it later.
+Once a caller has not read for 1 s, the proxy buffers up to 1 MiB for it. Beyond that it closes the member's stream, and resumes it later.
 
 ## Cost
 
-The first transfers of such a revision are still abandoned. A stalled caller can delay others for about 1 s. An unread `RangeStream` or `Snapshot` cannot resume, and keeps its memory.
+The first transfers of such a revision are still abandoned. A stalled caller can delay others for about 1 s, and holds 1 MiB plus one response for each stream in the proxy. An unread `RangeStream` or `Snapshot` cannot resume, and keeps its memory.
 
 ## Test
 
-`TestWatchStreamOutlastsResponseThatDelaysProbes`, `TestCallerThatDoesNotReadReleasesItsMemberStream`.
+`TestWatchStreamOutlastsResponseThatDelaysProbes`, `TestCallerThatDoesNotReadReleasesItsMemberStream`, `TestCallerWithSmallBacklogKeepsItsMemberStream`.
+`TestIdleWatchOfCallerWithLargeBacklogSurvivesCompaction` is expected to fail.
+
+## Independent check
+
+An independent tester (a model) of the fix found that a caller with 320 KiB unread lost its watches at a compaction, because the proxy closed the member's stream whatever the backlog. The buffer repairs that.
+With a larger backlog, a compaction still ends the stream with an error, idle watches included. That stays, because the old bug delayed every other caller.
