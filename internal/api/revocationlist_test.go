@@ -54,3 +54,22 @@ func TestTruncatedRevocationListAdmitsNoRevokedCertificate(t *testing.T) {
 		})
 	}
 }
+
+func TestTruncationBetweenListsOfOneIssuerAdmitsNoRevokedCertificate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "crl")
+	var first []byte
+	f, authority := openTLSFixture(t, func(c *Config, authority *testcert.Certificate) {
+		c.TrustedCAFile, c.ClientCRLFile = authority.CertificateFile, path
+		first = newRevocationList(t, authority, authority.Issue(t, "other"))
+		require.NoError(t, os.WriteFile(path, first, 0o600))
+	})
+	client := authority.Issue(t, "client")
+	connectWithLists := func(lists ...[]byte) error {
+		require.NoError(t, os.WriteFile(path, slices.Concat(lists...), 0o600))
+		return getError(checkHandshake(f, authority.NewClientConfig(client)))
+	}
+	require.Error(t, connectWithLists(first, newRevocationList(t, authority, client)))
+	require.Error(t, connectWithLists(first))
+	require.Error(t, connectWithLists(newRevocationList(t, authority, authority.Issue(t, "third"))))
+	require.NoError(t, connectWithLists(first, first))
+}

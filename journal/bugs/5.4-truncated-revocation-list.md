@@ -25,3 +25,8 @@ Text other than `#` comments after the last PEM block is refused.
 ## Test
 
 `TestTruncatedRevocationListAdmitsNoRevokedCertificate` in `internal/api`.
+
+## Independent check
+
+An independent tester (a model) of the fix found that a cut between two lists of one issuer still went unnoticed. A reload now keeps an issuer's previous revocations whenever it has fewer lists than before (`TestTruncationBetweenListsOfOneIssuerAdmitsNoRevokedCertificate`).
+Lifting a revocation with fewer lists therefore needs a restart.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -162,8 +163,21 @@ func findFirstExpiry(content []byte) (first time.Time) {
 	return first
 }
 
-// revokedSerials has a set of serial numbers for each issuer with a revocation list.
-type revokedSerials map[string]map[string]bool
+// revokedSerials has an entry for each issuer with a revocation list.
+type revokedSerials map[string]issuerRevocations
+
+type issuerRevocations struct {
+	serials   map[string]bool
+	listCount int
+}
+
+// getRevocations returns an empty, writable entry for an unknown issuer.
+func (r revokedSerials) getRevocations(issuer string) issuerRevocations {
+	if revocations, found := r[issuer]; found {
+		return revocations
+	}
+	return issuerRevocations{serials: map[string]bool{}}
+}
 
 // splitRevocationLists returns the DER parts of content. pem.Decode alone skips a damaged or incomplete block.
 func splitRevocationLists(content []byte) ([][]byte, error) {
@@ -202,17 +216,17 @@ func parseRevocationLists(content []byte) (revokedSerials, error) {
 			parts = parts[1:]
 		}
 		issuer := list.Issuer.String()
-		if revoked[issuer] == nil {
-			revoked[issuer] = map[string]bool{}
-		}
+		revocations := revoked.getRevocations(issuer)
 		for _, entry := range list.RevokedCertificateEntries {
-			revoked[issuer][entry.SerialNumber.String()] = true
+			revocations.serials[entry.SerialNumber.String()] = true
 		}
+		revocations.listCount++
+		revoked[issuer] = revocations
 	}
 	return revoked, nil
 }
 
-// loadRevocations keeps the previous list of an issuer that has none in content,
+// loadRevocations keeps the previous revocations of an issuer that has fewer lists in content,
 // because a file that is truncated between two lists looks whole.
 func (c *Certificates) loadRevocations(content []byte) (revokedSerials, error) {
 	path := c.options.RevocationListFile
@@ -223,10 +237,12 @@ func (c *Certificates) loadRevocations(content []byte) (revokedSerials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("revocation list %q: %w", path, err)
 	}
-	for issuer, serials := range c.revoked {
-		if revoked[issuer] == nil && len(serials) > 0 {
-			revoked[issuer] = serials
-			c.logger.Warn("the revocation list of an issuer is missing; the previous one stays in use", "file", path, "issuer", issuer)
+	for issuer, previous := range c.revoked {
+		if current := revoked.getRevocations(issuer); current.listCount < previous.listCount && len(previous.serials) > 0 {
+			maps.Copy(current.serials, previous.serials)
+			revoked[issuer] = issuerRevocations{current.serials, previous.listCount}
+			c.logger.Warn("a revocation list of an issuer is missing; its previous revocations stay in use until a restart",
+				"file", path, "issuer", issuer, "list_count", current.listCount, "expected_list_count", previous.listCount)
 		}
 	}
 	return revoked, nil
@@ -234,7 +250,7 @@ func (c *Certificates) loadRevocations(content []byte) (revokedSerials, error) {
 
 func (o *TLSOptions) checkClient(chain []*x509.Certificate, revoked revokedSerials) error {
 	for _, certificate := range chain {
-		if len(revoked) > 0 && revoked[certificate.Issuer.String()][certificate.SerialNumber.String()] {
+		if len(revoked) > 0 && revoked[certificate.Issuer.String()].serials[certificate.SerialNumber.String()] {
 			return fmt.Errorf("certificate %x of %q is revoked", certificate.SerialNumber, certificate.Subject)
 		}
 	}
