@@ -10,14 +10,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
 // errAccessReduced is Unavailable so that clients create their watches again,
 // which checks each of them.
 var errAccessReduced = status.Error(codes.Unavailable, "tailrace: the permissions of this watch stream were reduced; create its watches again")
-
-var errTokenKeyReplaced = status.Error(codes.Unavailable, "tailrace: the key of this watch stream's token was replaced; log in again and open another stream")
 
 // guardedStream ends a watch stream instead of sending a response once its
 // caller has lost any read access. The auth state changes before later events
@@ -52,7 +51,7 @@ func (s *Server) authorizeRead(ctx context.Context, key, end []byte) error {
 		return state.CheckRead(identity, key, end)
 	})
 	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && s.needsNewStreamForLogin(ctx) {
-		return errTokenKeyReplaced
+		return adminpb.ErrTokenKeyReplaced
 	}
 	if err != nil {
 		return err

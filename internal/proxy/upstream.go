@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
@@ -102,6 +103,9 @@ func runResumable[Request, Response any](p *proxy, call forwardedCall, methodNam
 		}
 		if final, isFinal := errors.AsType[finalError](err); isFinal {
 			return final.error
+		}
+		if errors.Is(err, adminpb.ErrTokenKeyReplaced) {
+			return err
 		}
 		if errors.Is(err, errCallerStalled) {
 			resumeCount = 0

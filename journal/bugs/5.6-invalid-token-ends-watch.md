@@ -26,3 +26,8 @@ Skew between a member and the store extends a token's life by that skew.
 ## Test
 
 `TestRotationBetweenLoginAndWatchCreationEndsNoWatch`, `TestWatchWithInvalidFixedTokenIsRefused` and `TestClockSkewBetweenMembersExpiresNoToken` in `internal/api`. Skew was not tried on real processes.
+
+## Independent check
+
+An independent tester (a model) of the fix found that each rotation stalled watches through the proxy for over 2 s: the proxy took the new `Unavailable` for a member's failure, and resumed 20 times with the old token.
+It now passes that error on at once (`TestReplacedTokenKeyEndsWatchStreamAtOnce` in `internal/proxy`).
