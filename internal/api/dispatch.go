@@ -31,7 +31,7 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		handler := method.Handler
 		switch "/" + description.ServiceName + "/" + method.MethodName {
 		case concurrencypb.Lock_Lock_FullMethodName, concurrencypb.Election_Campaign_FullMethodName:
-			handler = r.limitWaiters(r.limitRate(r.wrapLongCall(handler)))
+			handler = r.enforceJSONTimeout(r.limitWaiters(r.limitRate(r.wrapLongCall(handler))))
 		case concurrencypb.Lock_Unlock_FullMethodName, concurrencypb.Election_Resign_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName:
 			handler = r.wrapRelease(handler)
 		case pb.Auth_Authenticate_FullMethodName: // Logins have their own bound, so they cause no refusal of other calls.

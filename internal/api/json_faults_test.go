@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcert"
 )
@@ -53,4 +55,24 @@ func TestJSONCallEndsAtItsTimeoutWhileTheStoreHangs(t *testing.T) {
 	}
 	openGate()
 	waitUntil(t, func() bool { return f.listener.budget.GetStatistics().RequestBytes == 0 })
+}
+
+func TestJSONLockEndsAfterItsTimeoutWhileTheStoreHangs(t *testing.T) {
+	f := startFixture(t)
+	f.applyAsRoot(command.Command{LeaseGrant: &pb.LeaseGrantRequest{ID: 1, TTL: 3600}})
+	client := http.Client{Timeout: testTimeout}
+	defer client.CloseIdleConnections()
+	for _, path := range []string{"/v3/lock/lock", "/v3/election/campaign"} {
+		revision, openGate := f.backend.machine.Revision(), f.backend.closeGate(t)
+		request := testassert.RequireOK(http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+path, strings.NewReader(`{"name":"YQ==","lease":1}`)))(t)
+		request.Header.Set("Grpc-Timeout", "50m")
+		response, err := client.Do(request)
+		require.NoError(t, err, path)
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, http.StatusGatewayTimeout, response.StatusCode, path)
+		isPutPending := f.backend.waitingCount.Load() > 0 // On a loaded machine, the timeout can precede the put.
+		openGate()
+		waitUntil(t, func() bool { return !isPutPending || f.backend.machine.Revision() >= revision+2 }) // The put and its withdrawal.
+		waitUntil(t, func() bool { return f.listener.budget.GetStatistics().RequestBytes == 0 })
+	}
 }

@@ -26,3 +26,8 @@ None measured.
 ## Test
 
 `TestLargeResponseIsInterruptedOnlyBelowTheMinimumRate` in `internal/api/gateway`, and `TestJSONCallEndsAtItsTimeoutWhileTheStoreHangs` in `internal/api`. The existing check of a stream's last line expects `http_status`.
+
+## Independent check
+
+An independent tester (a model) of the fix found that Lock still outlasted its timeout in an outage, because its writes ignore the caller's deadline. Lock and Campaign now answer 0.5 s after the deadline at the latest, and finish as a task.
+The delay lets a healthy member delete the candidate's key first (`TestJSONLockEndsAfterItsTimeoutWhileTheStoreHangs`).
