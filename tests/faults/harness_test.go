@@ -108,11 +108,14 @@ func parseLatency(t *testing.T, text string) latency.Distribution {
 }
 
 // runFault requires every member to serve again afterwards.
-func (f *fixture) runFault(fault fault) {
+func (f *fixture) runFault(fault fault) { f.runFaultOnMembers(fault, rand.Perm(len(f.Members))) }
+
+// runFaultOnMembers is runFault with a permutation of the members' indexes, whose first is the target.
+func (f *fixture) runFaultOnMembers(fault fault, permutation []int) {
 	start := f.recorder.getTime()
 	f.t.Logf("%v: %s", start.Round(time.Millisecond), fault.name)
 	members := make([]*testcluster.Member, len(f.Members))
-	for index, shuffledIndex := range rand.Perm(len(members)) {
+	for index, shuffledIndex := range permutation {
 		members[index] = f.Members[shuffledIndex]
 	}
 	fault.inject(f, members[0], members[1:])

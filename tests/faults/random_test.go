@@ -31,6 +31,7 @@ const (
 var (
 	randomDuration    = flag.Duration("random-faults", 0, "run each workload of TestRandomFaults for this long")
 	randomMemberCount = flag.Int("members", 10, "number of members in TestRandomFaults; those beyond seven are followers")
+	faultSeed         = flag.Uint64("fault-seed", 1, "seed of the targets, partitions and store settings in TestOverlappingFaultsWithAuthentication")
 	storePreset       = flag.String("preset", "", "preset of the development store in TestRandomFaults (default: random latencies)")
 )
 
@@ -97,8 +98,9 @@ func runRandomFaults(t *testing.T, faults []fault, workloads ...historycheck.Wor
 	f := startFixtureWith(t, testcluster.Options{MemberCount: *randomMemberCount, SegmentSize: segmentSize, Settings: settings}, 600, workloads...)
 	defer f.verifyStore()
 	defer f.checkHistory()
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	for deadline := time.Now().Add(*randomDuration); time.Now().Before(deadline); {
-		f.runOverlappingFault(drawElement(faults))
+		f.runOverlappingFault(drawElement(faults), random)
 	}
 }
 
@@ -106,26 +108,31 @@ func runRandomFaults(t *testing.T, faults []fault, workloads ...historycheck.Wor
 func TestOverlappingFaultsWithAuthentication(t *testing.T) {
 	f := startRecordedClusterAs(t, "root", testcluster.Options{MemberCount: 9, SegmentSize: segmentSize}, true, 250, historycheck.Keys, historycheck.Locks)
 	defer f.checkHistory()
+	random := rand.New(rand.NewPCG(*faultSeed, 0))
 	for _, fault := range selectFaults(t, "kill a member", "stop a member", "pause all members but one", "wipe a zone", "kill all members", "cut all members off from the store") {
-		f.runOverlappingFault(fault)
-		f.runOverlappingFault(rotateKeys)
+		f.runOverlappingFault(fault, random)
+		f.runOverlappingFault(rotateKeys, random)
 	}
 }
 
 // runOverlappingFault adds random store faults and peer partitions to fault.
-func (f *fixture) runOverlappingFault(fault fault) {
+func (f *fixture) runOverlappingFault(fault fault, random *rand.Rand) {
 	defer f.HealPeerLinks()
-	for range drawElement([]int{0, 0, 4, 20}) {
-		f.CutPeerLink(drawElement(f.Members), drawElement(f.Members))
+	for range drawElementFrom(random, []int{0, 0, 4, 20}) {
+		f.CutPeerLink(drawElementFrom(random, f.Members), drawElementFrom(random, f.Members))
 	}
 	f.runWithStoreFaults(func(store *devstore.Faults) {
 		store.Preset = latency.Preset(*storePreset)
-		store.Latency = parseLatency(f.t, drawElement([]string{"uniform:1ms-5ms", "uniform:20ms-80ms", "lognormal:p50=20ms,p99=200ms"}))
-		if rand.N(3) == 0 {
-			AddRequestFailures(store)
+		store.Latency = parseLatency(f.t, drawElementFrom(random, []string{"uniform:1ms-5ms", "uniform:20ms-80ms", "lognormal:p50=20ms,p99=200ms"}))
+		if random.IntN(3) == 0 {
+			drawFailureRates(store, random.Float64)
 		}
 		f.t.Logf("store: %+v", *store)
-	}, func() { f.runFault(fault) })
+	}, func() { f.runFaultOnMembers(fault, random.Perm(len(f.Members))) })
+}
+
+func drawElementFrom[Element any](random *rand.Rand, elements []Element) Element {
+	return elements[random.IntN(len(elements))]
 }
 
 func (f *fixture) verifyStore() {

@@ -17,9 +17,11 @@ func DrawFailure() devstore.Failure {
 
 // AddRequestFailures makes up to 15% of mutations have unknown outcomes of
 // every kind, late ones included, and as many get status 409 and 503.
-func AddRequestFailures(faults *devstore.Faults) {
+func AddRequestFailures(faults *devstore.Faults) { drawFailureRates(faults, rand.Float64) }
+
+func drawFailureRates(faults *devstore.Faults, drawFraction func() float64) {
 	const maxRate = 0.15
-	faults.UnknownRate, faults.ConflictRate, faults.ThrottleRate = maxRate*rand.Float64(), maxRate*rand.Float64(), maxRate*rand.Float64()
+	faults.UnknownRate, faults.ConflictRate, faults.ThrottleRate = maxRate*drawFraction(), maxRate*drawFraction(), maxRate*drawFraction()
 }
 
 // RunWithStoreFaults calls run while update applies to the settings of the store.
