@@ -23,9 +23,9 @@ import (
 // usageRowCount is the number of sources that GetUsage returns for each measure.
 const usageRowCount = 100
 
-// GetUsage needs the root role. It needs no barrier if it is granted, so it works while the log is slow.
+// GetUsage needs the root role. It also works while the log is slow.
 func (s *adminService) GetUsage(ctx context.Context, request *adminpb.UsageRequest) (*adminpb.UsageResponse, error) {
-	if _, err := s.authorize(ctx, (*auth.State).CheckAdmin); err != nil {
+	if _, err := s.authorizeDiagnostic(ctx, (*auth.State).CheckAdmin); err != nil {
 		return nil, err
 	}
 	depth := min(cmp.Or(request.PrefixDepth, usage.DefaultPrefixDepth), usage.MaxPrefixDepth)

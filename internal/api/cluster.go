@@ -18,9 +18,13 @@ type clusterService struct {
 	*Server
 }
 
-// MemberList needs no barrier, because the member list is not in the log.
-func (s *clusterService) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
-	if _, err := s.authorize(ctx, (*auth.State).CheckAuthenticated); err != nil {
+// MemberList needs a barrier only for its caller's access, because the member list is not in the log.
+func (s *clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	authorize := s.authorize
+	if request.GetLinearizable() {
+		authorize = s.authorizeDiagnostic
+	}
+	if _, err := authorize(ctx, (*auth.State).CheckAuthenticated); err != nil {
 		return nil, err
 	}
 	return &pb.MemberListResponse{Header: s.newHeader(0), Members: s.backend.Members()}, nil

@@ -3,10 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/credentials"
@@ -18,6 +20,8 @@ import (
 
 // requireAuthKey is set by a proxy whose certificate must not admit its callers. It only removes access, so it needs no trust.
 const requireAuthKey = "tailrace-require-auth"
+
+const diagnosticBarrierTimeout = time.Second
 
 var errAuthDisabled = auth.ErrAuthDisabled
 
@@ -55,6 +59,29 @@ func (s *Server) authorizeLocally(ctx context.Context, check permissionCheck) (a
 	}
 	identity.Conditions.RequiresAuth = s.requiresAuth(ctx)
 	return identity, check(authState, identity)
+}
+
+// isIdentityOutdated reports whether apply may have refused a command with applyErr only because this
+// member derived identity from an older state: one before AuthEnable or, for an outside token,
+// before a password change. The command had no effect, so the caller can be authorized again.
+func isIdentityOutdated(identity auth.Identity, applyErr error) bool {
+	if identity.User == "" {
+		return errors.Is(applyErr, rpctypes.ErrGRPCUserEmpty)
+	}
+	return identity.Conditions.TokenKeyID == 0 && errors.Is(applyErr, rpctypes.ErrGRPCInvalidAuthToken)
+}
+
+// authorizeDiagnostic is authorize for a call that must also work without the store.
+// It notices a revocation that this member can apply within diagnosticBarrierTimeout.
+func (s *Server) authorizeDiagnostic(ctx context.Context, check permissionCheck) (auth.Identity, error) {
+	if s.state.Auth().IsEnabled() && s.backend.IsStoreReachable() {
+		barrierCtx, cancel := context.WithTimeout(ctx, diagnosticBarrierTimeout)
+		defer cancel()
+		if s.backend.Barrier(barrierCtx) == nil {
+			return s.authorizeLocally(ctx, check)
+		}
+	}
+	return s.authorize(ctx, check)
 }
 
 // requiresAuth reports whether the caller has no access while authentication is disabled.

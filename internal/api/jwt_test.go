@@ -8,20 +8,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 func TestOutsideTokenMustFollowItsUsersCredentials(t *testing.T) {
 	invalid := rpctypes.ErrGRPCInvalidAuthToken
-	for name, test := range map[string]struct {
-		operations []*auth.Operation
-		// undatedErr is expected for a token that does not show when it was issued.
-		undatedErr error
-	}{
-		"password change": {[]*auth.Operation{{Kind: auth.UserChangePassword, User: "alice"}}, invalid},
-		"new user":        {[]*auth.Operation{{Kind: auth.UserDelete, User: "alice"}, {Kind: auth.UserAdd, User: "alice"}}, nil},
+	for name, operations := range map[string][]*auth.Operation{
+		"password change": {{Kind: auth.UserChangePassword, User: "alice"}},
+		"new user":        {{Kind: auth.UserDelete, User: "alice"}, {Kind: auth.UserAdd, User: "alice"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startAccessFixture(t, command.FeatureStrictApply)
@@ -32,7 +30,7 @@ func TestOutsideTokenMustFollowItsUsersCredentials(t *testing.T) {
 			}
 			checkClaims(jwt.MapClaims{}, nil)
 			oldRevision, oldTime := f.backend.machine.Auth().Revision(), time.Now().Add(-3*time.Second).Unix()
-			for _, operation := range test.operations {
+			for _, operation := range operations {
 				f.applyAsRoot(command.Command{Auth: operation})
 			}
 
@@ -41,8 +39,36 @@ func TestOutsideTokenMustFollowItsUsersCredentials(t *testing.T) {
 			for _, constant := range []any{nil, 1, -1, 1e9, 1e30, "text"} {
 				checkClaims(jwt.MapClaims{"revision": constant, "iat": oldTime}, invalid)
 				checkClaims(jwt.MapClaims{"revision": constant, "iat": time.Now().Add(2 * time.Second).Unix()}, nil)
-				checkClaims(jwt.MapClaims{"revision": constant}, test.undatedErr)
+				checkClaims(jwt.MapClaims{"revision": constant}, invalid)
 			}
 		})
 	}
+}
+
+func TestLaggingMemberAcceptsJWTIssuedAfterPasswordChange(t *testing.T) {
+	for _, featureVersion := range []uint64{command.FeatureBoundedApply, command.FeatureStrictApply} {
+		for method, request := range map[string]proto.Message{
+			pb.KV_Put_FullMethodName:               &pb.PutRequest{Key: testKey},
+			pb.KV_Range_FullMethodName:             &pb.RangeRequest{Key: testKey},
+			pb.Lease_LeaseKeepAlive_FullMethodName: &pb.LeaseKeepAliveRequest{ID: 1},
+			concurrencypb.Lock_Lock_FullMethodName: &concurrencypb.LockRequest{Name: testKey, Lease: 1},
+		} {
+			f := startAccessFixture(t, featureVersion)
+			token := f.signJWT(jwt.MapClaims{"revision": f.backend.machine.Auth().Revision() + 1})
+			f.backend.commitElsewhere(newPasswordChange())
+			assert.NoError(t, f.callWithToken(t, token, method, request), "%s at feature version %d", method, featureVersion)
+		}
+	}
+}
+
+func TestTimeCorrectionAdmitsNewJWT(t *testing.T) {
+	f := startAccessFixture(t, command.FeatureStrictApply)
+	oldToken := f.signJWT(jwt.MapClaims{"iat": time.Now().Unix()})
+	f.backend.dateOffset.Store(int64(time.Hour))
+	f.applyAsRoot(newPasswordChange())
+	f.backend.dateOffset.Store(0)
+	now := time.Now().UnixMilli()
+	f.applyAsRoot(command.Command{TimeCorrection: &command.TimeCorrection{Offset: f.backend.machine.LogTime() - now, AheadSince: now}})
+	requireAccessDenied(t, f.putWithToken(t, oldToken))
+	assert.NoError(t, f.putWithToken(t, f.signJWT(jwt.MapClaims{"iat": time.Now().Add(2 * time.Second).Unix()})))
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -27,13 +26,12 @@ type keepAliveRequest struct {
 func (r *renewal) getTTL() int64 { return lease.AdjustTTL(r.grantedTTL, time.Since(r.proposedAt)) }
 
 // needsRetry reports whether the renewal has succeeded, but so late that it promises nothing:
-// a TTL of 0 would tell the client that its lease is gone. It also reports a renewal that
-// was anonymous, perhaps only because this member had yet to apply AuthEnable.
+// a TTL of 0 would tell the client that its lease is gone. It also reports a renewal with an outdated identity.
 func (r *renewal) needsRetry() bool {
 	if !r.isDone.Load() {
 		return false
 	}
-	return r.grantedTTL > 0 && r.getTTL() == 0 || r.identity.User == "" && errors.Is(r.err, rpctypes.ErrGRPCUserEmpty)
+	return r.grantedTTL > 0 && r.getTTL() == 0 || isIdentityOutdated(r.identity, r.err)
 }
 
 // keepAliveCall is the state of one call of LeaseKeepAlive that only its handler uses.

@@ -94,7 +94,7 @@ func (s *maintenanceService) HashKV(ctx context.Context, request *pb.HashKVReque
 
 // Defragment does nothing: the storage engine reclaims space by itself.
 func (s *maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
-	if _, err := s.authorize(ctx, (*auth.State).CheckAdmin); err != nil {
+	if _, err := s.authorizeDiagnostic(ctx, (*auth.State).CheckAdmin); err != nil {
 		return nil, err
 	}
 	return &pb.DefragmentResponse{Header: s.newCurrentHeader()}, nil
@@ -102,7 +102,7 @@ func (s *maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentReq
 
 // MoveLeader does nothing: any member can stop without a handover.
 func (s *maintenanceService) MoveLeader(ctx context.Context, _ *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
-	if _, err := s.authorize(ctx, (*auth.State).CheckAdmin); err != nil {
+	if _, err := s.authorizeDiagnostic(ctx, (*auth.State).CheckAdmin); err != nil {
 		return nil, err
 	}
 	return &pb.MoveLeaderResponse{Header: s.newCurrentHeader()}, nil

@@ -136,6 +136,9 @@ func TestLaggingMemberRefusesRevokedCredentials(t *testing.T) {
 		pb.Lease_LeaseTimeToLive_FullMethodName:     &pb.LeaseTimeToLiveRequest{ID: 1},
 		pb.Lease_LeaseLeases_FullMethodName:         &pb.LeaseLeasesRequest{},
 		pb.Maintenance_Snapshot_FullMethodName:      &pb.SnapshotRequest{},
+		pb.Maintenance_Defragment_FullMethodName:    &pb.DefragmentRequest{},
+		pb.Maintenance_MoveLeader_FullMethodName:    &pb.MoveLeaderRequest{},
+		adminpb.Admin_GetUsage_FullMethodName:       &adminpb.UsageRequest{},
 		concurrencypb.Lock_Lock_FullMethodName:      &concurrencypb.LockRequest{Name: testKey, Lease: 1},
 		adminpb.Admin_UpdateSettings_FullMethodName: &adminpb.Settings{QuotaBytes: new(int64(1 << 30))},
 	}
@@ -153,6 +156,13 @@ func TestLaggingMemberRefusesRevokedCredentials(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestLaggingMemberRefusesLinearizableMemberListAfterRotation(t *testing.T) {
+	f := startAccessFixture(t, command.FeatureStrictApply)
+	token := f.issueToken(t, "alice")
+	f.rotateKeysElsewhere()
+	requireAccessDenied(t, f.callWithToken(t, token, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{Linearizable: true}))
 }
 
 func TestRevocationEndsOpenStreams(t *testing.T) {

@@ -2,10 +2,7 @@ package api
 
 import (
 	"context"
-	"errors"
 	"time"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/state"
@@ -21,7 +18,7 @@ type asyncWrite struct {
 	resultIndex int
 	// applyCost is its demand at admission.Apply.
 	applyCost int64
-	// isRetry is set for the second proposal of a command that lacked an identity.
+	// isRetry is set for the second proposal of a command whose identity was outdated.
 	isRetry bool
 	// hasUncheckedReads is set until needsResponseCheck has run for a command that returns values.
 	hasUncheckedReads bool
@@ -136,8 +133,7 @@ func (w *asyncWrite) completeAndFinish(result state.Result) {
 }
 
 func (w *asyncWrite) finishResult(result state.Result) {
-	// The command may have been anonymous only because this member had yet to apply AuthEnable.
-	if !w.isRetry && w.proposal.Identity.User == "" && errors.Is(result.Err, rpctypes.ErrGRPCUserEmpty) {
+	if !w.isRetry && isIdentityOutdated(w.proposal.Identity, result.Err) {
 		w.isRetry = true
 		go w.proposeAfterAuthorization()
 		return

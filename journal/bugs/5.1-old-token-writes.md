@@ -1,6 +1,6 @@
 # 5.1 A token still wrote after its key was replaced
 
-Status: fixed; for keep-alive streams, from feature version 4
+Status: fixed from feature version 4; partly fixed below it
 
 ## Found by
 
@@ -28,3 +28,9 @@ From feature version 4, a command with a token has up to 6 more bytes. Below it,
 ## Test
 
 `TestLaggingMemberRefusesRevokedCredentials` (changes × credentials × calls, at versions 3 and 4) and `TestApplyAuthorizesSettings` in `internal/api`. `TestCommandsOfFeatureVersion3KeepTheirFormat` guards the older format.
+
+## Independent check
+
+An independent tester (a model) of the fix found that at feature version 3, writes that a paused member had queued commit after the rotation. That stays open: the barrier precedes the proposal, and version 3 cannot carry the key to apply.
+Delaying the rotation's answer until all such writes are void was considered and not tried, because it takes up to 60 s. The manual now says to wait that long before checking users and roles.
+`TestRotationRefusesQueuedWrite` passes at version 4 and is expected to fail at 3, as is `TestLaggingMemberRefusesRenewalAtFeatureVersion3`.

@@ -20,12 +20,21 @@ A JWT needs an existing user, and gets that user's present password revision, so
 From feature version 4 a user's record has the date of that change, and whether the password was ever changed. Lease calls refuse a certificate without a user; MemberList, Status and the alarm list still accept it, for proxies and health checks.
 `rotate-keys` says that it cannot replace an outside key.
 
-A token with neither claim works again once its user is deleted and added: nothing tells it from a new one. Nor is `iat` exact: it allows 2 s before a user's creation, and depends on the issuer's clock.
+From feature version 4, a deletion stores a digest of the name, and adding that name again counts as a password change. So a token with neither claim stays invalid. After 65,536 digests, every name counts as deleted.
+`iat` is not exact: it allows 2 s before a user's first creation, and depends on the issuer's clock.
 
 ## Cost
 
-A user's record and a backup have a date from feature version 4. A token with only `iat` that is issued within 2 s after a password change may be refused.
+A user's record and a backup have a date from feature version 4, and each deleted name keeps an 8-byte digest. A token with only `iat` that is issued within 2 s after a password change may be refused.
 
 ## Test
 
-`TestOutsideTokenMustFollowItsUsersCredentials`, `TestLaggingMemberRefusesRevokedCredentials` and `TestRevocationEndsOpenStreams` in `internal/api`.
+`TestOutsideTokenMustFollowItsUsersCredentials`, `TestLaggingMemberRefusesRevokedCredentials` and `TestRevocationEndsOpenStreams` in `internal/api`, and `TestUserDeletionOutlastsRestartAndRestore` in `internal/state/auth`.
+`TestPasswordChangeAtFeatureVersion3EndsJWTWithoutRevision` is expected to fail.
+
+## Independent check
+
+An independent tester (a model) of the fix found two regressions, and the gap [5.11](5.11-revoked-jwt-returns.md):
+
+- A member that lagged behind a password change bound a new JWT to the old password, so apply refused it. Writes and renewals now authorize such a caller again, and repeat the refused command (`TestLaggingMemberAcceptsJWTIssuedAfterPasswordChange`).
+- A password change while the store's date was an hour ahead locked out new JWTs after the date was right again. A time correction now lowers later credential dates to its own (`TestTimeCorrectionAdmitsNewJWT`). It visits every user. Tokens from before the correction stay refused.

@@ -68,15 +68,21 @@ func (s *State) ApplyToRecordsAt(operation *Operation, date int64) (*State, []Re
 	if err := next.applyOperation(operation); err != nil {
 		return nil, nil, err
 	}
-	if !s.hasRecords {
+	result, records := next.finishRecords()
+	return result, records, nil
+}
+
+// finishRecords returns the next state and the records to write, which are all for a state that had none.
+func (c *change) finishRecords() (*State, []Record) {
+	if !c.hasRecords {
 		// Encode omits the IDs, so those in memory depend on when the member last started.
 		var encoded codec.Writer
-		next.Encode(&encoded)
+		c.Encode(&encoded)
 		converted := DecodeState(codec.NewReader(encoded))
 		converted.hasRecords = true
-		return converted, converted.listRecords(), nil
+		return converted, converted.listRecords()
 	}
-	return next.State, append(next.records, next.newHeaderRecord()), nil
+	return c.State, append(c.records, c.newHeaderRecord())
 }
 
 // isSatisfied reports whether operation succeeds without a change.
@@ -103,7 +109,7 @@ func (s *State) countRoles(account *user) (count int) {
 func (s *State) beginChange() *change {
 	next := *s
 	next.users, next.rolesByName, next.rolesByID, next.orphans = s.users.clone(), s.rolesByName.clone(), s.rolesByID.clone(), s.orphans.clone()
-	next.failureCost = new(atomic.Int32)
+	next.deletedUsers, next.failureCost = s.deletedUsers.clone(), new(atomic.Int32)
 	return &change{State: &next}
 }
 
@@ -157,6 +163,7 @@ func (c *change) addUser(operation *Operation) error {
 		noPassword:         operation.NoPassword,
 		credentialRevision: c.revision,
 		credentialDate:     c.date,
+		isPasswordChanged:  c.date != 0 && c.mayHaveDeletedUser(operation.User),
 	})
 	return nil
 }
@@ -175,6 +182,7 @@ func (c *change) updateUser(operation *Operation) error {
 			return rpctypes.ErrGRPCInvalidAuthMgmt
 		}
 		c.users.delete(operation.User)
+		c.recordUserDeletion(operation.User)
 		c.records = append(c.records, Record{Key: formatUserKey(operation.User)})
 		return nil
 	case UserChangePassword:

@@ -59,11 +59,16 @@ func (s *State) Encode(w *codec.Writer) {
 			writePermission(w, granted.Permission)
 		})
 	})
-	w.WriteCount(s.users.countRows())
+	w.WriteCount(s.users.countRows() + s.deletedUsers.countRows())
 	for name, account := range s.users.iterateRows() {
 		w.WriteString(name)
 		account.encodeCredentials(w)
 		codec.WriteList(w, s.listRoleNames(account), (*codec.Writer).WriteString)
+	}
+	for digest := range s.deletedUsers.iterateRows() {
+		w.WriteString(digest)
+		w.WriteBytes(nil)
+		w.WriteUint(deletedUserFlag)
 	}
 }
 
@@ -75,7 +80,11 @@ func DecodeState(r *codec.Reader) *State {
 		s.loadRole(r.ReadString(), codec.ReadList(r, func() Permission { return readPermission(r) }))
 	}
 	for range r.ReadCount() {
-		s.loadUser(r.ReadString(), decodeCredentials(r), codec.ReadList(r, r.ReadString))
+		if name, passwordHash, flags := r.ReadString(), r.ReadBytes(), r.ReadUint(); flags == deletedUserFlag {
+			s.deletedUsers.set(name, true)
+		} else {
+			s.loadUser(name, decodeCredentials(r, passwordHash, flags), codec.ReadList(r, r.ReadString))
+		}
 	}
 	return s
 }
@@ -103,7 +112,8 @@ const (
 	noPasswordFlag = 1 << iota
 	credentialDateFlag
 	passwordChangedFlag
-	firstUnknownFlag
+	// deletedUserFlag stands alone, and ends a row of State.Encode that has a digest in place of a name.
+	deletedUserFlag
 )
 
 func (u *user) encodeCredentials(w *codec.Writer) {
@@ -125,9 +135,9 @@ func (u *user) encodeCredentials(w *codec.Writer) {
 	}
 }
 
-func decodeCredentials(r *codec.Reader) *user {
-	passwordHash, flags := r.ReadBytes(), r.ReadUint()
-	if flags >= firstUnknownFlag {
+// decodeCredentials reads what encodeCredentials wrote after passwordHash and flags.
+func decodeCredentials(r *codec.Reader, passwordHash []byte, flags uint64) *user {
+	if flags >= deletedUserFlag {
 		r.Fail(fmt.Errorf("%w: credential flags %#x", ErrUnknownRecordsVersion, flags))
 	}
 	account := &user{

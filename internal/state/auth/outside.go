@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -12,6 +13,9 @@ const (
 	passwordChangeMargin = 500 * time.Millisecond
 	userCreationMargin   = 2 * time.Second
 )
+
+// maxDeletedUsers bounds State.deletedUsers, and is an apply rule. From this count on, every name counts as deleted.
+const maxDeletedUsers = 1 << 16
 
 // OutsideClaims is the content of an outside issuer's token, whose signature and expiry are verified.
 type OutsideClaims struct {
@@ -28,15 +32,15 @@ func (s *State) VerifyOutsideClaims(claims OutsideClaims) (Identity, error) {
 	if account == nil {
 		return Identity{}, rpctypes.ErrGRPCPermissionDenied
 	}
-	isCurrent, credentialTime := true, time.UnixMilli(account.credentialDate)
+	credentialTime := time.UnixMilli(account.credentialDate)
+	// This applies beside a revision too, which may be a constant that the cluster has reached since the token's issue.
+	isCurrent := claims.IssuedAt.IsZero() || claims.IssuedAt.After(credentialTime.Add(-userCreationMargin))
 	switch {
 	// Revision 1 precedes every user. It and a future revision are constants of an issuer that does not follow the cluster.
 	case claims.Revision > 1 && claims.Revision <= s.revision:
-		isCurrent = claims.Revision >= account.credentialRevision
+		isCurrent = isCurrent && claims.Revision >= account.credentialRevision
 	case account.isPasswordChanged:
 		isCurrent = claims.IssuedAt.After(credentialTime.Add(passwordChangeMargin))
-	case !claims.IssuedAt.IsZero():
-		isCurrent = claims.IssuedAt.After(credentialTime.Add(-userCreationMargin))
 	}
 	if !isCurrent {
 		return Identity{}, rpctypes.ErrGRPCInvalidAuthToken
@@ -47,10 +51,46 @@ func (s *State) VerifyOutsideClaims(claims OutsideClaims) (Identity, error) {
 // OmitCredentialDates returns a copy that a cluster below feature version 4 can store.
 func (s *State) OmitCredentialDates() *State {
 	next := s.beginChange()
+	next.deletedUsers = newTable[string, bool]()
 	for name, account := range s.users.iterateRows() {
 		undated := *account
 		undated.credentialDate, undated.isPasswordChanged = 0, false
 		next.users.set(name, &undated)
 	}
 	return next.State
+}
+
+// ClampCredentialDates lowers each later credential date to maxDate, in Unix milliseconds, and
+// returns the records to write, as ApplyToRecords does. It visits every user.
+func (s *State) ClampCredentialDates(maxDate int64) (*State, []Record) {
+	next := s.beginChange()
+	for name, account := range s.users.iterateRows() {
+		if account.credentialDate > max(maxDate, 0) {
+			clamped := *account
+			clamped.credentialDate = maxDate
+			next.writeUser(name, &clamped)
+		}
+	}
+	if len(next.records) == 0 {
+		return s, nil
+	}
+	return next.finishRecords()
+}
+
+func hashUserName(name string) string {
+	digest := sha256.Sum256([]byte(name))
+	return string(digest[:8])
+}
+
+func (s *State) mayHaveDeletedUser(name string) bool {
+	return s.deletedUsers.countRows() >= maxDeletedUsers || s.deletedUsers.get(hashUserName(name))
+}
+
+// recordUserDeletion keeps the outside tokens of name from becoming valid for a later user of that name.
+func (c *change) recordUserDeletion(name string) {
+	if c.date != 0 && !c.mayHaveDeletedUser(name) {
+		digest := hashUserName(name)
+		c.deletedUsers.set(digest, true)
+		c.records = append(c.records, newDeletedUserRecord(digest))
+	}
 }

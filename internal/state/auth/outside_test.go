@@ -1,6 +1,9 @@
 package auth
 
 import (
+	"maps"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -30,4 +33,78 @@ func TestCredentialDatesAreEncodedUnlessOmitted(t *testing.T) {
 		require.Equal(t, isValid, err == nil, issueSecond)
 	}
 	require.Equal(t, encodeState(buildState(0)), encodeState(dated.OmitCredentialDates()))
+}
+
+// applyDatedOperations also updates stored, and requires that it loads as the result.
+func applyDatedOperations(t *testing.T, s *State, stored map[string][]byte, operations ...*Operation) *State {
+	for _, operation := range operations {
+		next, records, err := s.ApplyToRecordsAt(operation, 100_000)
+		require.NoError(t, err)
+		s = reloadRecords(t, next, stored, records)
+	}
+	return s
+}
+
+func reloadRecords(t *testing.T, expected *State, stored map[string][]byte, records []Record) *State {
+	for _, record := range records {
+		if stored[string(record.Key)] = record.Value; record.Value == nil {
+			delete(stored, string(record.Key))
+		}
+	}
+	loaded, err := LoadRecords(func(visit func(Record) error) error {
+		for _, key := range slices.Sorted(maps.Keys(stored)) {
+			require.NoError(t, visit(Record{[]byte(key), stored[key]}))
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	var expectedBytes, loadedBytes codec.Writer
+	expected.Encode(&expectedBytes)
+	loaded.Encode(&loadedBytes)
+	require.Equal(t, expectedBytes, loadedBytes)
+	return loaded
+}
+
+func restoreFromEncoding(t *testing.T, s *State) *State {
+	var w codec.Writer
+	s.Encode(&w)
+	r := codec.NewReader(w)
+	restored := DecodeState(r)
+	require.NoError(t, r.Finish())
+	return restored
+}
+
+func TestUserDeletionOutlastsRestartAndRestore(t *testing.T) {
+	addAlice := &Operation{Kind: UserAdd, User: "alice"}
+	deleted := applyDatedOperations(t, NewState(), map[string][]byte{}, addAlice, &Operation{Kind: UserDelete, User: "alice"})
+	require.Zero(t, deleted.OmitCredentialDates().deletedUsers.countRows())
+	s := applyDatedOperations(t, restoreFromEncoding(t, deleted), map[string][]byte{}, &Operation{Kind: UserAdd, User: "bob"}, addAlice)
+	for name, isValid := range map[string]bool{"alice": false, "bob": true} {
+		_, err := s.VerifyOutsideClaims(OutsideClaims{User: name})
+		require.Equal(t, isValid, err == nil, name)
+	}
+}
+
+func TestDeletedUsersAreBounded(t *testing.T) {
+	next := NewState().beginChange()
+	next.recordUserDeletion("below feature version 4")
+	require.Empty(t, next.records)
+	next.date = 1
+	for index := range maxDeletedUsers + 1 {
+		next.recordUserDeletion(strconv.Itoa(index))
+	}
+	require.Equal(t, maxDeletedUsers, next.deletedUsers.countRows())
+	require.True(t, next.mayHaveDeletedUser(strconv.Itoa(maxDeletedUsers)))
+}
+
+func TestClampedCredentialDatesAreStored(t *testing.T) {
+	stored := map[string][]byte{}
+	s := applyDatedOperations(t, NewState(), stored, &Operation{Kind: UserAdd, User: "alice"})
+	unchanged, _ := s.ClampCredentialDates(100_000)
+	require.Same(t, s, unchanged)
+	for source, sourceRecords := range map[*State]map[string][]byte{s: stored, restoreFromEncoding(t, s): {}} {
+		clamped, records := source.ClampCredentialDates(50_000)
+		_, err := reloadRecords(t, clamped, sourceRecords, records).VerifyOutsideClaims(OutsideClaims{User: "alice", IssuedAt: time.Unix(50, 0)})
+		require.NoError(t, err)
+	}
 }

@@ -15,10 +15,11 @@ const recordsVersion = 1
 
 // The first byte of a record's key. A record refers only to records that sort before it.
 const (
-	headerRecord     = 0
-	roleRecord       = 1 // + ID
-	permissionRecord = 2 // + ID
-	userRecord       = 3 // + name
+	headerRecord      = 0
+	roleRecord        = 1 // + ID
+	permissionRecord  = 2 // + ID
+	userRecord        = 3 // + name
+	deletedUserRecord = 4 // + hashUserName, from feature version 4
 )
 
 // ErrUnknownRecordsVersion reports records that a newer release wrote.
@@ -70,6 +71,10 @@ func (u *user) newRecord(name string) Record {
 	return Record{formatUserKey(name), w}
 }
 
+func newDeletedUserRecord(digest string) Record {
+	return Record{append([]byte{deletedUserRecord}, digest...), []byte{}}
+}
+
 // listRecords returns all records of a state without orphans.
 func (s *State) listRecords() []Record {
 	records := []Record{s.newHeaderRecord()}
@@ -82,6 +87,9 @@ func (s *State) listRecords() []Record {
 	}
 	for name, account := range s.users.iterateRows() {
 		records = append(records, account.newRecord(name))
+	}
+	for digest := range s.deletedUsers.iterateRows() {
+		records = append(records, newDeletedUserRecord(digest))
 	}
 	return records
 }
@@ -123,11 +131,13 @@ func (s *State) loadRecord(key []byte, r *codec.Reader) {
 			s.orphans.set(roleID, s.orphans.get(roleID).insertPermission(permission))
 		}
 	case len(key) > 0 && key[0] == userRecord:
-		account := decodeCredentials(r)
+		account := decodeCredentials(r, r.ReadBytes(), r.ReadUint())
 		if account.roleIDs = codec.ReadList(r, r.ReadUint); !slices.IsSorted(account.roleIDs) {
 			r.Fail(errors.New("role IDs are not sorted"))
 		}
 		s.users.set(string(key[1:]), account)
+	case len(key) > 0 && key[0] == deletedUserRecord:
+		s.deletedUsers.set(string(key[1:]), true)
 	default:
 		r.Fail(errors.New("unknown kind of key"))
 	}

@@ -41,8 +41,8 @@ type user struct {
 	passwordHash       []byte
 	noPassword         bool
 	credentialRevision uint64
-	// credentialDate is the Unix time of credentialRevision in milliseconds, and isPasswordChanged tells
-	// UserChangePassword from UserAdd. Both are zero if that change preceded feature version 4.
+	// credentialDate is the Unix time of credentialRevision in milliseconds, and isPasswordChanged is false only
+	// after the first UserAdd of a name. Both are zero if that change preceded feature version 4.
 	credentialDate    int64
 	isPasswordChanged bool
 	// roleIDs is sorted. It may hold deleted roles, whose IDs are never used
@@ -85,6 +85,8 @@ type State struct {
 	rolesByID   table[uint64, *role]
 	// orphans holds, by role ID, the permissions of deleted roles whose records still exist.
 	orphans table[uint64, *permissionTree]
+	// deletedUsers holds the hashUserName of each user that was deleted from feature version 4.
+	deletedUsers table[string, bool]
 	// failureCost caches getFailureCost for these users, and is 0 until then.
 	failureCost *atomic.Int32
 }
@@ -92,7 +94,7 @@ type State struct {
 // NewState returns the state of a new cluster.
 func NewState() *State {
 	return &State{
-		revision: 1, users: newTable[string, *user](), rolesByName: newTable[string, *role](),
+		revision: 1, users: newTable[string, *user](), rolesByName: newTable[string, *role](), deletedUsers: newTable[string, bool](),
 		rolesByID: newTable[uint64, *role](), orphans: newTable[uint64, *permissionTree](), failureCost: new(atomic.Int32),
 	}
 }

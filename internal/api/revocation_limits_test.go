@@ -1,0 +1,110 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+)
+
+func (f accessFixture) rotateKeysElsewhere() {
+	f.backend.commitElsewhere(command.Command{Identity: commandtest.Root, Auth: auth.NewTokenKeyReplacement()})
+}
+
+// callWithToken returns the error of the first response.
+func (f accessFixture) callWithToken(t *testing.T, token, method string, request proto.Message) error {
+	return startCall(withMetadata(t, "token", token), t, f.dial(), method, request).RecvMsg(new(emptypb.Empty))
+}
+
+func (f accessFixture) putWithToken(t *testing.T, token string) error {
+	return f.callWithToken(t, token, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: testKey})
+}
+
+func newPasswordChange() command.Command {
+	return command.Command{Identity: commandtest.Root, Auth: &auth.Operation{Kind: auth.UserChangePassword, User: "alice"}}
+}
+
+func TestRotationRefusesQueuedWrite(t *testing.T) {
+	for featureVersion, expected := range map[uint64]assert.TestingT{
+		command.FeatureBoundedApply: knownbug.ExpectFailure(t, "5.1", knownbug.Always), command.FeatureStrictApply: t,
+	} {
+		f := startAccessFixture(t, featureVersion)
+		token := f.issueToken(t, "alice")
+		f.interceptProposals(func(proposal command.Command) {
+			if proposal.Put != nil {
+				f.rotateKeysElsewhere()
+			}
+		})
+		assert.Error(expected, f.putWithToken(t, token))
+	}
+}
+
+func TestLaggingMemberRefusesRenewalAtFeatureVersion3(t *testing.T) {
+	f := startAccessFixture(t, command.FeatureBoundedApply)
+	token := f.issueToken(t, "alice")
+	f.interceptProposals(func(proposal command.Command) {
+		if proposal.LeaseRenew != nil {
+			f.rotateKeysElsewhere()
+		}
+	})
+	assert.Error(knownbug.ExpectFailure(t, "5.1", knownbug.Always),
+		f.callWithToken(t, token, pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: 1}))
+}
+
+// stalledBarrierBackend ends a barrier only with its context while isStalled is set.
+type stalledBarrierBackend struct {
+	*localBackend
+	isStalled atomic.Bool
+}
+
+func (b *stalledBarrierBackend) Barrier(ctx context.Context) error {
+	if b.isStalled.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return b.localBackend.Barrier(ctx)
+}
+
+func TestMemberWithoutStoreRefusesDiagnosticsAfterRotation(t *testing.T) {
+	f := startAccessFixture(t, command.FeatureStrictApply)
+	token := f.issueToken(t, "alice")
+	f.server.Stop(t.Context())
+	backend := &stalledBarrierBackend{localBackend: f.backend}
+	require.NoError(t, f.serveBackend(backend))
+	backend.isStalled.Store(true)
+	f.rotateKeysElsewhere()
+	for _, method := range []string{adminpb.Admin_GetUsage_FullMethodName, pb.Cluster_MemberList_FullMethodName, pb.Maintenance_Status_FullMethodName} {
+		assert.Error(knownbug.ExpectFailure(t, "5.10", knownbug.Always), f.callWithToken(t, token, method, new(emptypb.Empty)), method)
+	}
+}
+
+func TestPasswordChangeAtFeatureVersion3EndsJWTWithoutRevision(t *testing.T) {
+	f := startAccessFixture(t, command.FeatureBoundedApply)
+	token := f.signJWT(jwt.MapClaims{"iat": time.Now().Unix()})
+	f.applyAsRoot(newPasswordChange())
+	assert.Error(knownbug.ExpectFailure(t, "5.2", knownbug.Always), f.putWithToken(t, token))
+}
+
+func TestRevokedJWTWithConstantRevisionStaysRevoked(t *testing.T) {
+	f := startAccessFixture(t, command.FeatureStrictApply)
+	revision := f.backend.machine.Auth().Revision() + 2
+	dated, undated := f.signJWT(jwt.MapClaims{"revision": revision, "iat": time.Now().Unix()}), f.signJWT(jwt.MapClaims{"revision": revision})
+	f.backend.dateOffset.Store(int64(3 * time.Second))
+	f.applyAsRoot(newPasswordChange())
+	f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.RoleAdd, Role: "unrelated"}})
+	requireAccessDenied(t, f.putWithToken(t, dated))
+	assert.Error(knownbug.ExpectFailure(t, "5.11", knownbug.Always), f.putWithToken(t, undated))
+}

@@ -1,0 +1,29 @@
+# 5.11 A revoked JWT with a constant revision becomes valid again
+
+Status: partly fixed
+
+## Found by
+
+An independent tester (a model) of the fix of 5.2.
+
+## How it showed
+
+A JWT had `iat` and a `revision` above the auth revision. A password change ended it, but it wrote again after 20 unrelated RoleAdd calls.
+
+## Cause
+
+Once the auth revision had reached the claim, `iat` was ignored.
+
+## Fix
+
+`iat` is now checked beside a usable `revision`, with a margin of 2 s so that a token issued just after the change works at once.
+
+Still open: such a token returns if it has no `iat`, or one within that margin. Its claims then equal those of a valid new token.
+
+## Cost
+
+If the issuer's clock is more than 2 s behind the store's, its tokens are refused for that long after a change, even with the right `revision`.
+
+## Test
+
+`TestRevokedJWTWithConstantRevisionStaysRevoked` in `internal/api`. Its token without `iat` is an expected failure.
