@@ -70,7 +70,11 @@ func (a *applier) checkAlarms(c *command.Command) error {
 		return rpctypes.ErrGRPCCorrupt
 	}
 	isFull := a.hasAlarm(pb.AlarmType_NOSPACE) || a.isQuotaExhausted(a.batch.Stats())
-	if isFull && IsGrowth(c) || c.LeaseGrant != nil && !a.hasLeaseSpace() {
+	if isFull && IsGrowth(c) {
+		return rpctypes.ErrGRPCNoSpace
+	}
+	if c.LeaseGrant != nil && !a.hasLeaseSpace() {
+		a.requestCompactionForRecords()
 		return rpctypes.ErrGRPCNoSpace
 	}
 	return nil

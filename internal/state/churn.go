@@ -156,6 +156,8 @@ type compactionCause uint64
 const (
 	causeChurn compactionCause = 1 << iota
 	causePrefixQuota
+	// causeRecordLimit needs FeatureStrictApply.
+	causeRecordLimit
 )
 
 // compactionRequest makes automatic compaction ignore Settings.HistoryBytes, until the next compaction or change of the settings.

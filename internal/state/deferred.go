@@ -28,6 +28,8 @@ type DeferredResponse struct {
 	baseRevision, oldestRevision int64
 	revision                     int64
 	isReleased                   *atomic.Bool
+	// keepsLeases is that of the query of the first attempt.
+	keepsLeases bool
 }
 
 // Release lets compaction remove the history that d needs.
@@ -123,7 +125,7 @@ func (m *Machine) ReadResponse(ctx context.Context, d *DeferredResponse, maxByte
 	q := m.newReadQuery(ctx, history, maxBytes)
 	changes := &overlay{Reader: q.reader, baseRevision: d.baseRevision}
 	q.reader, q.isInWrite = changes, true
-	q.keepsLeases = m.Settings().FeatureVersion >= command.FeatureStrictApply
+	q.keepsLeases = d.keepsLeases
 	response := proto.Clone(d.outline)
 	err = q.finishRead(visitOperations(d.operation, response, func(operation *pb.RequestOp, response proto.Message) error {
 		if !q.budget.examine(lookupCost) {

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -14,11 +15,22 @@ const (
 	// permanentIDQuotaDivisor selects the part of the quota for the request IDs that are never evicted. It does not
 	// depend on the free part, because a refusal that is not recorded must hold for every later attempt.
 	permanentIDQuotaDivisor = 2
+	// refusalQuotaDivisor selects the part of the quota within which refusals for space are recorded.
+	refusalQuotaDivisor = 1024
+	// maxAlarmRefusalBytes lowers that limit during a NOSPACE alarm.
+	maxAlarmRefusalBytes = 2 << 20
 )
 
 func (a *applier) hasLeaseSpace() bool {
 	freeBytes, _ := a.getFreeQuota()
 	return !a.isStrict() || recordBytes*a.leaseCount/leaseQuotaFactor <= freeBytes
+}
+
+// requestCompactionForRecords follows a refusal by a limit that rises with the free part of the quota.
+func (a *applier) requestCompactionForRecords() {
+	if a.batch.Stats().HistoryBytes > 0 {
+		a.requestCompaction(causeRecordLimit)
+	}
 }
 
 // checkPermanentIDSpace precedes the first use of a request ID that is not a UUIDv7.
@@ -28,6 +40,27 @@ func (a *applier) checkPermanentIDSpace() error {
 	}
 	return status.Errorf(codes.ResourceExhausted,
 		"tailrace: %d request IDs that are not UUIDv7 take half of the quota, which is the limit; use UUIDv7 IDs, or raise it with tailrace settings --quota", a.requestIDCount)
+}
+
+// reserveRefusalRecord reports whether a refusal for space is recorded under id, so that a delayed attempt cannot
+// apply once there is space. The limit keeps the records from using up the quota or the disk that the refusals protect.
+func (a *applier) reserveRefusalRecord(id requestID) bool {
+	limitBytes, hasAlarm := a.settings.QuotaBytes/refusalQuotaDivisor, a.hasAlarm(pb.AlarmType_NOSPACE)
+	if hasAlarm {
+		limitBytes = min(limitBytes, maxAlarmRefusalBytes)
+	}
+	switch {
+	case !a.isStrict():
+		return false
+	case !id.isUUIDv7:
+		return recordBytes*a.requestIDCount <= limitBytes
+	case !hasAlarm:
+		return true // Like the record of a small write, it takes no quota.
+	case a.responseBytes > limitBytes:
+		return false
+	}
+	a.chargeResponse(id.timestamp, recordBytes)
+	return true
 }
 
 // LeaseCountError reports a state with more leases than Options.MaxLeaseCount.

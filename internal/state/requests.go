@@ -58,7 +58,7 @@ type requestRecord struct {
 	code        codes.Code
 	// body is the encoded response if code is OK, and otherwise the error message.
 	body []byte
-	// baseRevision precedes the request. It is stored only with responseOutline.
+	// baseRevision precedes the request. It is stored only with an outline.
 	baseRevision int64
 }
 
@@ -70,7 +70,11 @@ const (
 	responseWhole
 	// responseOutline is that of a DeferredResponse. It needs FeatureBoundedApply.
 	responseOutline
+	// responseStrictOutline replaces responseOutline from FeatureStrictApply on: its keys-only ranges have leases.
+	responseStrictOutline
 )
+
+func (k responseKind) isOutline() bool { return k == responseOutline || k == responseStrictOutline }
 
 func (record *requestRecord) encode(w *codec.Writer) {
 	w.WriteString(record.user)
@@ -80,7 +84,7 @@ func (record *requestRecord) encode(w *codec.Writer) {
 	w.WriteUint(uint64(record.response))
 	w.WriteUint(uint64(record.code))
 	w.WriteBytes(record.body)
-	if record.response == responseOutline {
+	if record.response.isOutline() {
 		w.WriteInt(record.baseRevision)
 	}
 }
@@ -90,9 +94,9 @@ func (record *requestRecord) decode(r *codec.Reader) {
 		user: r.ReadString(), fingerprint: r.ReadInt(), revision: r.ReadInt(), date: r.ReadInt(),
 		response: responseKind(r.ReadUint()), code: codes.Code(r.ReadUint()), body: r.ReadBytes(),
 	}
-	if record.response == responseOutline {
+	if record.response.isOutline() {
 		record.baseRevision = r.ReadInt()
-	} else if record.response > responseOutline {
+	} else if record.response > responseStrictOutline {
 		r.Fail(fmt.Errorf("unknown response kind %d", record.response))
 	}
 }
@@ -105,12 +109,14 @@ type requestID struct {
 	timestamp int64
 }
 
-func (a *applier) parseRequestID(text string) requestID {
+func (a *applier) parseRequestID(text string) requestID { return newRequestID(text, a.getDate()) }
+
+func newRequestID(text string, date int64) requestID {
 	if parsed, err := uuid.Parse(text); err == nil && parsed.Version() == 7 && parsed.Variant() == uuid.RFC4122 {
 		return requestID{key: requestKey(parsed), isUUIDv7: true, timestamp: int64(binary.BigEndian.Uint64(parsed[:]) >> 16)}
 	}
 	digest := sha256.Sum256([]byte(text))
-	return requestID{key: requestKey(digest[:]), timestamp: a.getDate()}
+	return requestID{key: requestKey(digest[:]), timestamp: date}
 }
 
 func (id *requestID) formatPermanentKey() []byte {
@@ -185,8 +191,7 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 	} else {
 		a.hashError(refusal)
 	}
-	// A refusal for space is recorded too, or a delayed attempt could apply once there is space again.
-	if refusal != nil && (!isClientError(refusal) || isDeferral(refusal) || !a.isStrict() && errors.Is(refusal, rpctypes.ErrGRPCNoSpace)) {
+	if refusal != nil && (!isClientError(refusal) || isDeferral(refusal) || errors.Is(refusal, rpctypes.ErrGRPCNoSpace) && !a.reserveRefusalRecord(id)) {
 		return nil, refusal
 	}
 	record = requestRecord{user: c.Identity.User, fingerprint: fingerprint, revision: a.batch.Stats().Revision, date: a.getDate()}
@@ -221,6 +226,9 @@ func (a *applier) recordResponse(c *command.Command, id requestID, response prot
 			response = proto.Clone(response) // The first attempt keeps the keys and values.
 		}
 		record.response, record.baseRevision = responseOutline, baseRevision
+		if a.isStrict() {
+			record.response = responseStrictOutline
+		}
 		a.holdForRetries(id.timestamp, newDeferredResponse(c, response, baseRevision, record.revision).oldestRevision)
 		// What was read in vain counts too, so that an entry of such requests stops reading.
 		a.entryResponseBytes += budget.peak
@@ -264,8 +272,9 @@ func (a *applier) repeatResponse(c *command.Command, record *requestRecord) (pro
 	if err := proto.Unmarshal(record.body, response); err != nil {
 		return nil, err
 	}
-	if record.response == responseOutline {
+	if record.response.isOutline() {
 		a.repeated = newDeferredResponse(c, response, record.baseRevision, record.revision)
+		a.repeated.keepsLeases = record.response == responseStrictOutline
 		if a.repeated.oldestRevision < min(a.batch.Stats().CompactedRevision, a.holds.getOldestForRetries()) {
 			return nil, newLostResponseError(record.revision, "the history that its response needs was compacted")
 		}

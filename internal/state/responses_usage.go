@@ -15,7 +15,7 @@ import (
 const (
 	// A response with up to maxUnchargedResponseBytes of keys and values is always stored whole, and is not charged to the quota.
 	maxUnchargedResponseBytes = 512
-	// Larger ones are stored whole within a part of the quota, and within maxWholeResponseBytes. Beyond that, their outlines are stored.
+	// Larger ones are stored whole within a part of getQuotaForResponses, and within maxWholeResponseBytes. Beyond that, their outlines are stored.
 	wholeResponseQuotaDivisor = 8
 	maxWholeResponseBytes     = 256 << 20
 	// outlineQuotaDivisor selects the part of the quota from which a transaction with a large outline is refused.
@@ -43,9 +43,16 @@ func (a *applier) hasResponseSpace(byteCount, limitBytes int64) bool {
 	return !a.isStrict() || a.responseBytes+byteCount <= limitBytes
 }
 
+// getQuotaForResponses returns the bytes of the quota that all other data leaves. Stored responses
+// take only a part of it, so that they do not raise NOSPACE.
+func (a *applier) getQuotaForResponses() int64 {
+	freeBytes, _ := a.getFreeQuota()
+	return freeBytes + a.responseBytes
+}
+
 func (a *applier) canStoreWholeResponse(keyValueBytes int64) bool {
 	return keyValueBytes <= maxUnchargedResponseBytes ||
-		a.hasResponseSpace(keyValueBytes, min(a.settings.QuotaBytes/wholeResponseQuotaDivisor, maxWholeResponseBytes))
+		a.hasResponseSpace(keyValueBytes, min(a.getQuotaForResponses()/wholeResponseQuotaDivisor, maxWholeResponseBytes))
 }
 
 // hasLargeOutline reports whether the response to request may be large even without its keys and values.
@@ -66,9 +73,18 @@ func countResponses(request *pb.TxnRequest) (maxCount int) {
 
 // checkResponseSpace refuses a command with a new request ID whose outline has no space.
 func (a *applier) checkResponseSpace(c *command.Command) error {
-	if a.hasResponseSpace(0, a.settings.QuotaBytes/outlineQuotaDivisor) || !hasLargeOutline(c.Txn) {
+	if !hasLargeOutline(c.Txn) {
 		return nil
 	}
+	limitBytes := a.settings.QuotaBytes / outlineQuotaDivisor
+	// Once other data has exhausted the quota there is no free part to protect, and deletions must go on.
+	if availableBytes := a.getQuotaForResponses(); availableBytes > 0 {
+		limitBytes = min(limitBytes, availableBytes/2)
+	}
+	if a.hasResponseSpace(0, limitBytes) {
+		return nil
+	}
+	a.requestCompactionForRecords()
 	return status.Errorf(codes.ResourceExhausted,
 		"tailrace: the responses that are stored for retries have used their space of %d bytes; send at most %d operations in a transaction, or wait up to %v",
 		a.responseBytes, command.MaxTxnOperations, RequestWindow)

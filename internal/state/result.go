@@ -61,6 +61,7 @@ func (a *applier) newResult(c *command.Command, response proto.Message, err erro
 	case budget.isExceeded() || budget.used > 0 && a.resultBytes+budget.used > maxResultBytes:
 		a.resultBytes += budget.peak // It was read in vain.
 		deferred = newDeferredResponse(c, response, baseRevision, revision)
+		deferred.keepsLeases = a.query.keepsLeases
 	default:
 		a.resultBytes += budget.used
 		return Result{Response: response, IsAuthRepeat: a.isRepeat && c.Auth != nil, IsLastWithdrawal: c.Withdrawal != nil && revision > baseRevision}

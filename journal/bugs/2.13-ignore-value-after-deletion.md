@@ -25,3 +25,7 @@ None.
 ## Test
 
 `TestPutCannotKeepWhatItsTransactionHasDeleted` and `TestKeysOnlyRangeOfWriteHasLeaseFromFeatureVersion4` in `internal/api`. `TestPutOfDeletedKeyWithIgnoreValue` expected the empty key, and now expects the refusal.
+
+## Independent check
+
+An independent tester (a model) of the fix found that a retry after the raise to feature version 4 had the leases that its first response lacked. An outline that is stored from version 4 now has its own kind, which decides that. `TestRetryHasTheLeasesOfItsFirstResponse` in `internal/state` shows it.

@@ -27,3 +27,7 @@ More writes retain history for 10 minutes. That history is outside the quota: if
 ## Test
 
 `TestStoredResponsesAreBoundedAndStillRepeated` and `TestResponsesOfManyOperationsAreRefusedBeforeTheyFillTheQuota` in `internal/state`, and `TestAlmostFullDiskRefusesToStoreResponsesAtFeatureVersion3` in `tests/resources`.
+
+## Independent check
+
+An independent tester (a model) of the fix found a regression: with 90% of the quota in use, the responses of transactions that wrote nothing raised NOSPACE. Their limits now follow the part of the quota that other data leaves. `TestStoredResponsesDoNotExhaustAnAlmostFullQuota` shows it.

@@ -27,3 +27,7 @@ Two more hashes for each anonymous put above half of the quota. The speed was no
 ## Test
 
 `TestLeasesAndRequestIDsLeaveRoomInTheQuota` and `TestAnonymousChurnOfManyKeysAndSizesLeavesRoomInTheQuota` in `internal/state`. The latter's case of one host is an expected failure.
+
+## Independent check
+
+An independent tester (a model) of the fix found a regression: old history took the free space that leases need, and nothing compacted it, so all grants failed. The refusal now requests a compaction. `TestRefusedGrantCompactsOldHistory` shows it.
