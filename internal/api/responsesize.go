@@ -23,7 +23,7 @@ func (w *asyncWrite) proposeAfterResponseCheck() {
 	if errors.Is(err, state.ErrResponseTooLarge) {
 		// A refusal is final only on a current state.
 		if err = w.server.backend.Barrier(w.Context); err == nil {
-			err = w.checkResponseSize()
+			err = w.checkFirstResponseSize()
 		}
 	}
 	if err == nil {
@@ -32,6 +32,14 @@ func (w *asyncWrite) proposeAfterResponseCheck() {
 	if err != nil {
 		w.finish(nil, err)
 	}
+}
+
+// checkFirstResponseSize passes a retry, whose response does not depend on the present state.
+func (w *asyncWrite) checkFirstResponseSize() error {
+	if isRetry, err := w.server.state.IsRequestIDUsed(w.proposal.RequestID); isRetry || err != nil {
+		return err
+	}
+	return w.checkResponseSize()
 }
 
 func (w *asyncWrite) checkResponseSize() error {

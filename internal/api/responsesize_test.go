@@ -6,10 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
@@ -35,6 +37,16 @@ func TestWriteWithTooLargeAResponseIsRefusedWithoutEffect(t *testing.T) {
 	testassert.RequireOK(kv.Txn(t.Context(), &pb.TxnRequest{Failure: request.Success}))(t)
 	request.Success[0] = commandtest.NewTxn(commandtest.NewDelete("large", "")).Success[0]
 	testassert.RequireOK(kv.Txn(t.Context(), request))(t)
+}
+
+func TestRetryGetsItsResponseAfterItsRangeHasGrown(t *testing.T) {
+	for _, id := range []string{"first", uuid.Must(uuid.NewV7()).String()} {
+		f := startFixture(t)
+		kv, ctx := pb.NewKVClient(f.dial()), metadata.AppendToOutgoingContext(t.Context(), "tailrace-request-id", id)
+		first := testassert.RequireOK(kv.Txn(ctx, newRepeatedRead()))(t)
+		testassert.RequireOK(f.backend.applyCommands(newPutCommand("large", strings.Repeat("x", 1400<<10))))(t)
+		require.Equal(t, first.Header.Revision, testassert.RequireOK(kv.Txn(ctx, newRepeatedRead()))(t).Header.Revision)
+	}
 }
 
 func TestWriteWhoseResponseGrowsBeforeItAppliesGetsNoError(t *testing.T) {

@@ -148,16 +148,24 @@ func (g *generation) checkGrowth(proposal *command.Command) error {
 
 // Propose implements api.Backend.
 func (g *generation) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
-	if err := g.checkGrowth(&proposal); err != nil {
+	pending, index, err := g.StartProposal(proposal)
+	if err != nil {
 		return state.Result{}, err
 	}
-	return g.Replica.Propose(ctx, proposal)
+	results, err := pending.Wait(ctx)
+	if err != nil {
+		return state.Result{}, err
+	}
+	return results[index], nil
 }
 
 // StartProposal implements api.Backend.
 func (g *generation) StartProposal(proposal command.Command) (pending replica.Pending, index int, err error) {
 	if err := g.checkGrowth(&proposal); err != nil {
-		return nil, 0, err
+		if proposal.RequestID == "" {
+			return nil, 0, err
+		}
+		return &refusedProposal{g, proposal, err}, 0, nil
 	}
 	return g.Replica.StartProposal(proposal)
 }

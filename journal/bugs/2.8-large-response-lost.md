@@ -27,3 +27,7 @@ Where the data exceeds the largest response, a write that returns a range withou
 ## Test
 
 `TestWriteWithTooLargeAResponseIsRefusedWithoutEffect` in `internal/api`; `TestKeysSortedByValueNeedNoMemoryForTheValues` and `TestRetryGetsALargeResponseAfterASpaceAlarm` in `internal/state`. `TestWriteWhoseResponseGrowsBeforeItAppliesGetsNoError` is an expected failure.
+
+## Independent check
+
+An independent tester (a model) of the fix found a regression: the retry of an applied deletion was refused after its range had grown. Before it refuses a write, the proposer now looks up the request ID, and passes a retry on to apply. `TestRetryGetsItsResponseAfterItsRangeHasGrown` shows it.

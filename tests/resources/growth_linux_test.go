@@ -21,6 +21,8 @@ func TestLeakedLeasesStopAtTheLimitOfTheMemory(t *testing.T) {
 	const leaseLimit = 128 << 10
 	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 1, ServeFlags: []string{"--memory-mib", "256", "--cache-mib", "64"}})
 	client := cluster.NewClient()
+	firstCtx := metadata.AppendToOutgoingContext(t.Context(), "tailrace-request-id", "first")
+	first := testassert.RequireOK(client.Grant(firstCtx, 86400))(t)
 	var grantedCount atomic.Int64
 	var callers errgroup.Group
 	for range 500 {
@@ -37,6 +39,9 @@ func TestLeakedLeasesStopAtTheLimitOfTheMemory(t *testing.T) {
 	}
 	require.ErrorContains(t, callers.Wait(), "raise --memory-mib")
 	require.Greater(t, grantedCount.Load(), int64(leaseLimit*3/4))
+	require.Equal(t, first.ID, testassert.RequireOK(client.Grant(firstCtx, 86400))(t).ID, "a retry gets its first response")
+	_, err := client.Grant(metadata.AppendToOutgoingContext(t.Context(), "tailrace-request-id", "second"), 86400)
+	require.ErrorContains(t, err, "raise --memory-mib")
 	session := testassert.RequireOK(client.Grant(t.Context(), 60))(t)
 	testassert.RequireOK(client.Put(t.Context(), "key", "value", clientv3.WithLease(session.ID)))(t)
 }
