@@ -1,6 +1,7 @@
 package resources
 
 import (
+	"crypto/rand"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -54,6 +55,11 @@ func TestAlmostFullDiskRefusesToStoreResponsesAtFeatureVersion3(t *testing.T) {
 	testassert.RequireOK(client.Put(t.Context(), "job", "value"))(t)
 	fillDisk(t, member, 30*mebibyte)
 	waitForLog(t, member, "every serving member is short of disk space")
+	// The alarm can follow a sample from the middle of fillDisk.
+	testassert.WaitUntil(t, "the member samples the almost full disk", func() bool {
+		_, err := client.Delete(metadata.AppendToOutgoingContext(t.Context(), "tailrace-request-id", rand.Text()), "absent", clientv3.WithPrevKV())
+		return err != nil
+	})
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "tailrace-request-id", "first")
 	_, err := client.Delete(ctx, "job", clientv3.WithPrevKV())
 	require.ErrorContains(t, err, "disk is almost full")
