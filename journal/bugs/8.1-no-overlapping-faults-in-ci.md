@@ -17,6 +17,7 @@ No script passed `-random-faults`, so CI had no fault run with followers, rotati
 ## Fix
 
 `TestOverlappingFaultsWithAuthentication` runs six faults and six rotations on nine members, with authentication and a proxy. Each runs on top of random store faults and peer partitions.
+`-fault-seed` (default 1) fixes the targets, partitions and store settings. Durations, the kind of outage, the workload and the fate of each store request still vary.
 Administrative commands are repeated only after an error that a fault explains. Faults across a truncation overlap only in the long test.
 
 ## Cost
@@ -25,4 +26,4 @@ The test took 40-115 s on a loaded machine.
 
 ## Test
 
-It passed 14 of 14 runs, two of them on two cores.
+It passed 14 of 14 runs without a seed, two of them on two cores, and 10 of 10 with the default seed, one of them on two cores.
