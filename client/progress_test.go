@@ -27,10 +27,11 @@ import (
 // watchCluster has two members, which answer create and progress requests at revision.
 type watchCluster struct {
 	*clientv3.Client
-	clusterID  atomic.Uint64
-	revision   atomic.Int64
-	lacksStore atomic.Bool
-	creates    chan *pb.WatchCreateRequest
+	clusterID    atomic.Uint64
+	revision     atomic.Int64
+	lacksStore   atomic.Bool
+	hasSlowStore atomic.Bool
+	creates      chan *pb.WatchCreateRequest
 	// The present watch stream sends responses, and ends with errs.
 	responses chan *pb.WatchResponse
 	errs      chan error
@@ -59,6 +60,13 @@ func (c *watchCluster) serveCall(memberID uint64, stream grpc.ServerStream) erro
 	case pb.Watch_Watch_FullMethodName:
 		return c.serveWatch(stream)
 	case pb.Auth_AuthStatus_FullMethodName:
+		if c.hasSlowStore.Load() {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(2200 * time.Millisecond):
+			}
+		}
 		if c.lacksStore.Load() {
 			<-ctx.Done()
 			return ctx.Err()
@@ -270,6 +278,15 @@ func TestLeaderWatchEndsOnlyIfNoMemberHasStore(t *testing.T) {
 		require.Equal(t, codes.Unavailable, status.Code(rpctypes.Error(c.failStream(rpctypes.ErrGRPCNoLeader))), "clientv3 resumes after this error")
 		c.lacksStore.Store(true)
 		require.ErrorIs(t, c.failStream(rpctypes.ErrGRPCNoLeader), rpctypes.ErrGRPCNoLeader)
+	})
+}
+
+func TestLeaderWatchMovesWhileStoreIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.hasSlowStore.Store(true)
+		c.openStream()
+		require.Equal(t, codes.Unavailable, status.Code(rpctypes.Error(c.failStream(rpctypes.ErrGRPCNoLeader))))
 	})
 }
 

@@ -15,6 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// storeCheckTimeout covers a default read that waits for two store requests, each of the 2.5 s after which a member reports no leader.
+const storeCheckTimeout = 5 * time.Second
+
 // errMemberUnhealthy has the code after which clientv3 resumes its watches and renewals on a new stream.
 var errMemberUnhealthy = status.Error(codes.Unavailable, "tailrace: the member is silent, lagging or not ready, while another is healthy")
 
@@ -108,7 +111,7 @@ func (s movableStream) hasOtherMemberWithStore() bool {
 	if conn == nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(s.callerCtx, metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)), conn.config.Load().ProbeInterval)
+	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(s.callerCtx, metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)), max(conn.config.Load().ProbeInterval, storeCheckTimeout))
 	defer cancel()
 	others := conn.drawOtherMembers(s.selected.health.Load())
 	results := make(chan error, len(others))
