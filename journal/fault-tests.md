@@ -247,7 +247,7 @@ test on a clean build lost none in 30 rounds. Try such bugs in a separate checko
 ## The check of `8022841`
 
 A checker that had written none of the code ran all four workloads once, for 520 s, under the reference load and on a new bucket.
-The commands were those of [Guarantees](../docs/guarantees.md#results), with twelve generator shards. There was no violation, no wrong answer and no error in a log.
+It had twelve generator shards. There was no violation, no wrong answer and no error in a log.
 The history had 101,309 acknowledged writes, 5,711 unacknowledged writes that applied and 130,196 default reads. The reference load completed 6,955 writes and
 47,373 reads a second. Starts took 1-6 s with an intact disk, 20-24 s for one or three wiped members, and 51-57 s for all seven.
 
@@ -293,7 +293,7 @@ lag had a p99 of 565 ms, so this run is no latency measurement.
 ## The check of `db87e53`
 
 This commit has the ranged GETs, the relay of entries, the batched reads of client sockets and the paced file writes. A checker that had written none of
-the code repeated the schedule of `8022841` once, on a new bucket, with nine generator shards. [Guarantees](../docs/guarantees.md#results) has the commands,
+the code repeated the schedule of `8022841` once, on a new bucket, with nine generator shards. The history of `docs/guarantees.md` has the commands,
 the counts and the limits. There was no violation, no wrong answer and no error in a log. The recorder draws its store faults at random, so they overlapped
 other faults than before, and the recovery times do not compare the commits.
 
@@ -479,7 +479,7 @@ Limits of this run:
 ## The check of `17d1b1a`
 
 Since `9cdbaaa` the log has a core and followers, the bucket a recovery window, and apply has gap sets, prefix quotas and resident request IDs. A checker (a model) that had
-written none of that read those parts, ran the random test in new settings, and made one run on separate machines. [Guarantees](../docs/guarantees.md#results) has that
+written none of that read those parts, ran the random test in new settings, and made one run on separate machines. [Its report](fault-run-17d1b1a.md) has that
 run's commands, counts and limits. The recorder now takes TLS and a user, so the main cluster had both for the first time.
 
 ### On one machine
