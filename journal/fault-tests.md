@@ -293,7 +293,7 @@ lag had a p99 of 565 ms, so this run is no latency measurement.
 ## The check of `db87e53`
 
 This commit has the ranged GETs, the relay of entries, the batched reads of client sockets and the paced file writes. A checker that had written none of
-the code repeated the schedule of `8022841` once, on a new bucket, with nine generator shards. The history of `docs/guarantees.md` has the commands,
+the code repeated the schedule of `8022841` once, on a new bucket, with nine generator shards. `docs/guarantees.md` of commit `2078348` has the commands,
 the counts and the limits. There was no violation, no wrong answer and no error in a log. The recorder draws its store faults at random, so they overlapped
 other faults than before, and the recovery times do not compare the commits.
 
