@@ -4,7 +4,7 @@ Status: partly fixed
 
 ## Found by
 
-Independent testers (models) of the log and of the open leads. The project had recorded the third trigger.
+Independent testers (models) of the log and of suspected bugs. The project had recorded the third trigger.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ After the newest entries were deleted, a member served without them and issued t
 3. A member that has lost sight of the tail heeds a record that was written since, if the PUT budget allows its position.
 
 What remains of 3: the record is still ignored if another member's live record is behind it, as when two members were paused.
-They cannot tell that from one wrong record during an outage of the store, which must not stop a cluster (I8).
+They cannot tell that from one wrong record during an outage of the store, which must not stop a cluster.
 
 ## Cost
 

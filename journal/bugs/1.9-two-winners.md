@@ -17,11 +17,11 @@ The create-only PUT is the only arbiter. A member without peers also depended on
 ## Fix
 
 A member that knows of others and hears none now reads a position before it claims it, unless the log is busy. One missed check on a quiet log then overwrites nothing.
-In three runs of the MinIO case, two passed. In the third, a PUT of the member overwrote an entry that it knew, and it stopped and reported that.
+Of three runs on MinIO with a failed read, two passed. In the third, a PUT of the member overwrote an entry that it knew, and it stopped and reported that.
 
 No complete fix exists:
 
-- **A lagging replica.** The second member sees exactly what it would see if the first had never written, and must then serve (I3). No request to that store tells the two runs apart.
+- **A lagging replica.** The second member sees exactly what it would see if the first had never written, and must then serve. No request to that store tells the two runs apart.
 - **A store that overwrites** offers only reads and writes. Those cannot decide between two members of which either may pause. With a GET before and after the PUT,
   both find the position vacant, A writes, reads back and acknowledges, and then B's delayed PUT replaces A's entry. A protocol with rounds and one key for each member
   would be safe, but it is another log format, with several round trips for each write.

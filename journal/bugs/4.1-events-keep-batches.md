@@ -4,7 +4,7 @@ Status: fixed
 
 ## Found by
 
-Independent testers (models) of the state machine and of open leads.
+Independent testers (models) of the state machine and of suspected bugs.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: fixed
 
 ## Found by
 
-Independent testers (models) of access control and of earlier leads.
+Independent testers (models) of access control and of suspected bugs.
 
 ## How it showed
 
