@@ -2,8 +2,8 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -17,7 +17,7 @@ const (
 	permanentIDQuotaDivisor = 2
 	// refusalQuotaDivisor selects the part of the quota within which refusals for space are recorded.
 	refusalQuotaDivisor = 1024
-	// maxAlarmRefusalBytes lowers that limit during a NOSPACE alarm.
+	// maxAlarmRefusalBytes lowers that limit during the disk alarm.
 	maxAlarmRefusalBytes = 2 << 20
 )
 
@@ -45,7 +45,7 @@ func (a *applier) checkPermanentIDSpace() error {
 // reserveRefusalRecord reports whether a refusal for space is recorded under id, so that a delayed attempt cannot
 // apply once there is space. The limit keeps the records from using up the quota or the disk that the refusals protect.
 func (a *applier) reserveRefusalRecord(id requestID) bool {
-	limitBytes, hasAlarm := a.settings.QuotaBytes/refusalQuotaDivisor, a.hasAlarm(pb.AlarmType_NOSPACE)
+	limitBytes, hasAlarm := a.settings.QuotaBytes/refusalQuotaDivisor, slices.Contains(a.alarms, diskAlarm)
 	if hasAlarm {
 		limitBytes = min(limitBytes, maxAlarmRefusalBytes)
 	}

@@ -32,6 +32,6 @@ A write that a quota refused needs a new request ID.
 
 An independent tester (a model) of the fix found two regressions. The records of puts that the disk alarm refused filled a disk of 128 MiB in 2 minutes. Puts with IDs that are not UUIDv7, which a prefix quota refused, exhausted the cluster's quota permanently.
 
-Refusals are now recorded only within 1/1024 of the quota, and within 2 MiB during a stored NOSPACE alarm. Without such an alarm, that of a UUIDv7 is always recorded, because it takes no quota. Beyond the limit a refusal speaks for one attempt, as in 0.2, and the Go client reports an unknown outcome if an earlier attempt has one.
+Refusals are now recorded only within 1/1024 of the quota, and within 2 MiB during the disk alarm. Without that alarm, that of a UUIDv7 is always recorded, because it takes no quota. Beyond the limit a refusal speaks for one attempt, as in 0.2, and the Go client reports an unknown outcome if an earlier attempt has one.
 
 `TestRefusalsTakeBoundedSpaceDuringADiskAlarm` and `TestRefusalsOfAPrefixQuotaLeaveRoomInTheQuota` show the regressions. `TestRefusalBeyondTheLimitOfRecordsHoldsForEveryAttempt` is an expected failure.
