@@ -46,7 +46,8 @@ func runRead(ctx context.Context, read func(maxBytes int64) error) error {
 		reservedBytes := copyCount * maxBytes
 		var headroomBytes int64
 		if maxBytes > mediumResponseBytes {
-			headroomBytes = account.GetCapacity() / smallReadDivisor
+			// No read waits for more free memory than the largest response needs.
+			headroomBytes = min(account.GetCapacity()/smallReadDivisor, copyCount*limitBytes-reservedBytes)
 		}
 		if err := account.Reserve(ctx, reservedBytes+headroomBytes); err != nil {
 			return err

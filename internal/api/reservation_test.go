@@ -180,3 +180,10 @@ func TestUnreadSortedStreamHoldsOnlyItsEncodedResponse(t *testing.T) {
 	testassert.RequireOK(testassert.RequireOK(pb.NewKVClient(f.dial()).RangeStream(t.Context(), request))(t).Header())(t)
 	require.Less(t, f.listener.budget.GetStatistics().ResponseBytes, int64(2*size))
 }
+
+func TestLargestReadRunsBesideAQuarterOfThePool(t *testing.T) {
+	clients := budget.NewClients(testLimits)
+	clients.Admit(netip.Addr{}, func() {}).Responses.Charge(testLimits.ResponseBytes / 4)
+	ctx := budget.WithClient(newHangTimeoutContext(t), clients.Admit(netip.Addr{}, func() {}))
+	require.ErrorIs(t, runRead(ctx, func(int64) error { return state.ErrResponseTooLarge }), state.ErrResponseTooLarge)
+}

@@ -22,8 +22,15 @@ import (
 
 func TestRequestIDThatApplyWouldTakeForAnotherIsRefused(t *testing.T) {
 	kv, id := pb.NewKVClient(startFixture(t).dial()), uuid.Must(uuid.NewV7()).String()
-	for text, expected := range map[string]codes.Code{"w" + id + "1": codes.InvalidArgument, "{" + id + "}": codes.OK, "w" + id + "-1": codes.OK, "w" + uuid.NewString() + "1": codes.OK} {
-		require.Equal(t, expected, status.Code(getError(kv.Put(withMetadata(t, requestIDKey, text), commandtest.NewPut("key", "", 0)))), text)
+	putWithID := func(text string) (*pb.PutResponse, error) {
+		return kv.Put(withMetadata(t, requestIDKey, text), commandtest.NewPut("key", "", 0))
+	}
+	for _, text := range []string{"w" + id + "1", "{" + id + "1", "w" + id + "}"} {
+		require.Equal(t, codes.InvalidArgument, status.Code(getError(putWithID(text))), text)
+	}
+	otherVersion := uuid.NewString()
+	for index, text := range []string{"{" + id + "}", "w" + id + "-1", "w" + id + "-2", "w" + otherVersion + "1", "w" + otherVersion + "2"} {
+		require.EqualValues(t, index+2, testassert.RequireOK(putWithID(text))(t).Header.Revision, text)
 	}
 }
 

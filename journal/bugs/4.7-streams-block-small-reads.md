@@ -34,3 +34,6 @@ Half as many streams run at once; the others wait.
 An independent tester (a model) of the fix read 60 sorted streams of 15 MiB slowly, and a small read waited 15 s: such a stream holds its whole response, as a unary Range does.
 Every read above 2 MiB now leaves an eighth of the pool free (`TestLargeReadsLeaveMemoryToSmallOnes`). That alone changed nothing, because the stream kept its reservation
 beside the charge for its encoded response. It now releases it after the encoding (`TestUnreadSortedStreamHoldsOnlyItsEncodedResponse`).
+
+A second tester found that the largest reservation, three quarters of the pool, then waited for seven eighths, so six slow streams delayed a Range of 18 MiB.
+A reservation and its headroom are now at most three quarters together (`TestLargestReadRunsBesideAQuarterOfThePool`).
