@@ -122,7 +122,7 @@ func DefaultConfig() Config {
 // AddFlags binds the flags of `tailrace serve` to every field but Store and Logger,
 // with the field's value as the default.
 func (c *Config) AddFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "`directory` for the local copy of the state, which may be wiped while the member is stopped (required)")
+	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "`directory` for the local copy of the state, which may be wiped while the member is stopped and the bucket is whole (required)")
 	flags.StringVar(&c.Name, "name", c.Name, "unique `name` of this member (default: host name and client port)")
 	flags.StringVar(&c.Zone, "zone", c.Zone, "failure `zone` of this member; racers are chosen from different zones")
 	flags.StringVar(&c.ListenPeerURL, "listen-peer-urls", c.ListenPeerURL, "`URL` on which to accept other members; port 0 selects a free port")

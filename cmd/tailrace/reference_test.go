@@ -44,7 +44,10 @@ func TestFlagReferenceIsCurrent(t *testing.T) {
 
 	root := newRootCommand()
 	expected := introduction + referenceMarker + formatFlagTable("Every command", root.PersistentFlags())
-	for _, name := range []string{"serve", "init", "settings", "status", "verify", "log", "history", "revert", "restore", "import"} {
+	for _, name := range []string{
+		"serve", "init", "settings", "status", "verify", "log", "history", "revert", "restore", "import",
+		"export", "top", "rotate-keys", "check-store", "proxy",
+	} {
 		command, _, err := root.Find([]string{name})
 		require.NoError(t, err)
 		expected += formatFlagTable("tailrace "+command.Use, command.LocalFlags())

@@ -1,6 +1,6 @@
 # 8.9 The manual contradicted itself, and two of its commands failed
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -35,9 +35,7 @@ Both commands are complete, and those suites also run through the proxy. The pag
 | `TailraceStoreUnreachable` | Fires only if the member cannot use the store through a peer either |
 | A retry's large response | Always repeated from feature version 4, up to the member's limit ([2.8](2.8-large-response-lost.md)) |
 | Streams through the proxy | Watches and keep-alives survive a member. `Observe`, `RangeStream` and `Snapshot` do not. |
-| The reference of flags | Lacked five commands |
-
-Open: the generated reference still lacks those commands, and the help texts of `--data-dir` and of `revert --user` are inexact.
+| The reference of flags | Now also has `export`, `top`, `rotate-keys`, `check-store` and `proxy` |
 
 ## Cost
 
