@@ -18,6 +18,7 @@ type authService struct {
 	*Server
 	hashes *hashQueue
 	tags   *tagChecker
+	wave   loginWave
 }
 
 // newAuthService keeps bcrypt to half of the cores, so that a wave of logins does not delay other requests.

@@ -61,11 +61,17 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 		return s.newLoginResponse(authState, claims.Identity, request.Password), nil
 	}
 	var identity auth.Identity
+	removeWaiter := func(time.Time, bool) {}
+	if client.user != "" {
+		removeWaiter = s.wave.addWaiter(time.Now(), getCallerConnection(ctx))
+	}
 	if waitErr := s.hashes.runHash(ctx, connection, func() {
+		removeWaiter(time.Now(), true)
 		s.listener.metrics.loginHashes.Inc()
 		authState = s.state.Auth() // The password may have changed during the wait.
 		identity, err = authState.CheckPassword(request.Name, request.Password)
 	}); waitErr != nil {
+		removeWaiter(time.Now(), false)
 		return nil, waitErr
 	}
 	if err != nil {

@@ -2,48 +2,105 @@ package api
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 const (
-	// maxLoginWave is how long after a member's start or stop waiting logins suspend the lease
-	// timers. No client can cause such an event, so none can suspend them at another time.
-	maxLoginWave       = 2 * time.Minute
+	// A wave consists of the connections whose first login arrives within maxLoginArrival of a member's
+	// start or stop, which no client can cause. They suspend the lease timers until maxLoginWave at most.
+	maxLoginArrival = 15 * time.Second
+	maxLoginWave    = 2 * time.Minute
+	// minLoginWait needs many waiting connections, because connections take turns for hashes.
+	minLoginWait = 500 * time.Millisecond
+	// maxWaveHashes of a connection count, because clientv3 logs in for each of its streams.
+	maxWaveHashes      = 8
+	maxWaveConnections = 1 << 16
 	loginCheckInterval = 250 * time.Millisecond
 	// loginSuspension covers a few checks, because a message to a peer may be lost.
 	loginSuspension = time.Second
 )
 
 // loginWave detects returning clients that cannot renew their leases, because their logins wait for a hash.
+// A login counts only if it precedes its connection's first hash, so that a loop of logins suspends nothing.
 type loginWave struct {
+	mutex       sync.Mutex
 	startedAt   time.Time
 	memberCount int
-	hadWaiters  bool
+	// connections has the results of getCallerConnection as keys.
+	connections map[any]*waveConnection
 }
 
-// observeQueue reports whether the logins of a wave have waited at two checks in a row.
-func (w *loginWave) observeQueue(now time.Time, memberCount int, hasWaiters bool) (isBacklogged bool) {
-	if memberCount != w.memberCount {
+type waveConnection struct {
+	// waitingSince is arrivedAt, or the start of the last hash.
+	arrivedAt, waitingSince time.Time
+	// initialWaiterCount of the waiters arrived while hashCount was 0.
+	waiterCount, initialWaiterCount, hashCount int
+}
+
+func (c *waveConnection) isDelayed(now time.Time) bool {
+	return c.initialWaiterCount > 0 && c.hashCount < maxWaveHashes && now.Sub(c.waitingSince) >= minLoginWait
+}
+
+// addWaiter counts a login with an earlier token until removeWaiter is called.
+func (w *loginWave) addWaiter(now time.Time, key any) (removeWaiter func(now time.Time, startsHash bool)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.connections == nil {
+		w.connections = map[any]*waveConnection{}
+	}
+	connection := w.connections[key]
+	if connection == nil {
+		if connection = (&waveConnection{arrivedAt: now, waitingSince: now}); len(w.connections) < maxWaveConnections {
+			w.connections[key] = connection
+		}
+	}
+	connection.waiterCount++
+	isInitial := connection.hashCount == 0
+	if isInitial {
+		connection.initialWaiterCount++
+	}
+	return func(now time.Time, startsHash bool) {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		connection.waiterCount--
+		if isInitial {
+			connection.initialWaiterCount--
+		}
+		if startsHash {
+			connection.waitingSince, connection.hashCount = now, connection.hashCount+1
+		}
+	}
+}
+
+// observeQueue reports whether a connection of the wave has waited for minLoginWait.
+func (w *loginWave) observeQueue(now time.Time, memberCount int) (isBacklogged bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isNewWave := memberCount != w.memberCount
+	if isNewWave {
 		w.startedAt, w.memberCount = now, memberCount
 	}
-	isBacklogged, w.hadWaiters = hasWaiters && w.hadWaiters && now.Sub(w.startedAt) < maxLoginWave, hasWaiters
+	for key, connection := range w.connections {
+		if isNewWave {
+			connection.hashCount = 0
+		}
+		isInWave := connection.arrivedAt.Sub(w.startedAt) < maxLoginArrival && now.Sub(w.startedAt) < maxLoginWave
+		if connection.waiterCount > 0 {
+			isBacklogged = isBacklogged || isInWave && connection.isDelayed(now)
+		} else if isNewWave || !isInWave {
+			delete(w.connections, key)
+		}
+	}
 	return isBacklogged
-}
-
-// hasWaitingUsers ignores the callers without an earlier token.
-func (q *hashQueue) hasWaitingUsers() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.users.turns.Len() > 0
 }
 
 // runLoginMonitor suspends the lease timers of all members during a backlog, because any of them may expire a lease.
 func (s *authService) runLoginMonitor(ctx context.Context) {
-	var wave loginWave
 	wakeup.RunPeriodically(ctx, loginCheckInterval, func(now time.Time) {
-		if wave.observeQueue(now, s.backend.GetApplyProgress().MemberCount, s.hashes.hasWaitingUsers()) {
+		if s.wave.observeQueue(now, s.backend.GetApplyProgress().MemberCount) {
 			s.backend.Leases().SuspendFor(loginSuspension)
 			s.broadcast(topicLoginBacklog, nil)
 		}

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -33,11 +35,78 @@ func TestWaitingLoginsOfReturningClientsSuspendLeaseTimersOnAllMembers(t *testin
 	waitUntil(t, other.backend.expirer.IsSuspended)
 }
 
+func TestRepeatedLoginsOfOneConnectionSuspendNoLeaseTimers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.enableAuth(t)
+	service := newAuthService(f.server)
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("token", f.issueToken(t, "alice")))
+	logIn := func() error {
+		return getError(service.Authenticate(ctx, &pb.AuthenticateRequest{Name: "alice", Password: "wrong"}))
+	}
+	waitUntil(t, func() bool {
+		service.wave.mutex.Lock()
+		defer service.wave.mutex.Unlock()
+		return !service.wave.startedAt.IsZero()
+	})
+	require.Error(t, logIn())
+	service.hashes.mutex.Lock()
+	service.hashes.freeSlotCount = 0
+	service.hashes.mutex.Unlock()
+	runAsync(logIn)
+	require.Never(t, f.backend.expirer.IsSuspended, 6*loginCheckInterval, pollInterval)
+}
+
 func TestLoginsCountAsBacklogOnlyAfterAChangeOfMembers(t *testing.T) {
 	var wave loginWave
 	start := time.Now()
-	require.False(t, wave.observeQueue(start, 3, true))
-	require.True(t, wave.observeQueue(start.Add(time.Second), 3, true))
-	require.False(t, wave.observeQueue(start.Add(maxLoginWave), 3, true))
-	require.True(t, wave.observeQueue(start.Add(time.Hour), 2, true))
+	wave.addWaiter(start, "connection")
+	require.False(t, wave.observeQueue(start, 3))
+	require.True(t, wave.observeQueue(start.Add(time.Second), 3))
+	require.False(t, wave.observeQueue(start.Add(maxLoginWave), 3))
+	require.True(t, wave.observeQueue(start.Add(time.Hour), 2))
+}
+
+func TestConnectionCountsOnceInEachWaveThatItJoinsInTime(t *testing.T) {
+	var wave loginWave
+	now := time.Now()
+	wave.observeQueue(now, 3)
+	wave.addWaiter(now, "early")(now, true)
+	require.False(t, wave.observeQueue(now, 3))
+	removeRepeated, removeLate := wave.addWaiter(now, "early"), wave.addWaiter(now.Add(maxLoginArrival), "late")
+	now = now.Add(time.Minute)
+	require.False(t, wave.observeQueue(now, 3))
+	removeRepeated(now, true)
+	removeLate(now, true)
+
+	wave.observeQueue(now, 2)
+	wave.addWaiter(now, "early")(now, false) // The login times out, and the client repeats it.
+	wave.addWaiter(now.Add(minLoginWait), "early")
+	require.True(t, wave.observeQueue(now.Add(minLoginWait), 2))
+}
+
+func TestConcurrentLoginsOfAConnectionCountUpToALimit(t *testing.T) {
+	var wave loginWave
+	now := time.Now()
+	wave.observeQueue(now, 3)
+	var removers []func(time.Time, bool)
+	for range maxWaveHashes + 1 {
+		removers = append(removers, wave.addWaiter(now, "connection"))
+	}
+	for index, removeWaiter := range removers {
+		require.False(t, wave.observeQueue(now, 3))
+		now = now.Add(minLoginWait)
+		require.Equal(t, index < maxWaveHashes, wave.observeQueue(now, 3))
+		removeWaiter(now, true)
+	}
+}
+
+func TestFailingLoginsOfManyConnectionsSuspendNoLeaseTimers(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.4", knownbug.Always)
+	var wave loginWave
+	now := time.Now()
+	for connection := range 100 {
+		wave.addWaiter(now, connection) // Only its hash would show that the password is wrong.
+	}
+	assert.False(expected, wave.observeQueue(now.Add(time.Second), 3))
 }

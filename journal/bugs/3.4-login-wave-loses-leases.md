@@ -1,6 +1,6 @@
 # A restart lost the leases of clients with passwords
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -27,3 +27,15 @@ Abandoned leases expire up to 2 minutes later after such a change.
 ## Test
 
 `TestWaitingLoginsOfReturningClientsSuspendLeaseTimersOnAllMembers` in `internal/api`, and `TestSuspensionDoesNotCountTowardTheTTL` in `internal/replica/lease`.
+
+## Independent check
+
+An independent tester (a model) of the fix found a regression. Login loops of one client, with a wrong password or at feature version 2, kept an abandoned lease of 5 s for 126 s, and each restart began that again. Any waiting login with a token counted, however short its wait.
+
+Now a connection counts only if it arrived within 15 s of the change, and has waited 0.5 s for its turn, with one of up to 8 logins that preceded its first hash. Connections take turns, so that wait needs many of them. The lease then lasted 5.8 and 5.9 s.
+
+A first attempt counted one login for each connection, and the restart lost 49 of 430 leases: each client also logs in for its watch.
+
+Many connections of one user with a token look like many returning clients, and delay expiry as those do. `TestFailingLoginsOfManyConnectionsSuspendNoLeaseTimers` is an expected failure. Undoing the fix would lose leases instead.
+
+`TestRepeatedLoginsOfOneConnectionSuspendNoLeaseTimers` and `TestConnectionCountsOnceInEachWaveThatItJoinsInTime` in `internal/api`.
