@@ -57,6 +57,8 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		switch "/" + description.ServiceName + "/" + stream.StreamName {
 		case pb.KV_RangeStream_FullMethodName, pb.Maintenance_Snapshot_FullMethodName:
 			run = r.runChunkedCall
+		case pb.Lease_LeaseKeepAlive_FullMethodName:
+			run = r.runKeepAliveCall
 		case pb.Watch_Watch_FullMethodName:
 			handler = r.guardWatch(handler)
 		}
@@ -138,6 +140,11 @@ func (s *Server) runLongCall(parent context.Context, run func(context.Context) e
 	if err := s.checkLeader(parent); err != nil {
 		return err
 	}
+	return s.runCancelableCall(parent, *s.leaderCtx.Load(), run)
+}
+
+// runCancelableCall cancels the call when the server drains or, if it has "hasleader", when leaderCtx ends.
+func (s *Server) runCancelableCall(parent, leaderCtx context.Context, run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(context.WithValue(s.pinIdentity(parent), longCallKey{}, true))
 	defer cancel(nil)
 	defer context.AfterFunc(s.drainCtx, func() {
@@ -147,7 +154,7 @@ func (s *Server) runLongCall(parent context.Context, run func(context.Context) e
 		cancel(rpctypes.ErrGRPCStopped)
 	})()
 	if requiresLeader(ctx) {
-		defer context.AfterFunc(*s.leaderCtx.Load(), func() { cancel(rpctypes.ErrGRPCNoLeader) })()
+		defer context.AfterFunc(leaderCtx, func() { cancel(rpctypes.ErrGRPCNoLeader) })()
 	}
 	err := run(ctx)
 	if err != nil && ctx.Err() != nil {

@@ -22,7 +22,8 @@ type leaseService struct {
 func newLeaseService(s *Server) *leaseService {
 	renewals := &renewalQueue{server: s, busyStreams: map[*renewalStream]struct{}{}}
 	s.renewals = renewals
-	s.tasks.Go(func() { renewals.runStallMonitor(s.drainCtx) })
+	cancelStoreCtx := renewals.renewStoreContext()
+	s.tasks.Go(func() { renewals.runStallMonitor(s.drainCtx, cancelStoreCtx) })
 	return &leaseService{Server: s}
 }
 

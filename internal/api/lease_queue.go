@@ -3,11 +3,13 @@ package api
 import (
 	"container/heap"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -113,6 +115,15 @@ type renewalQueue struct {
 	hedges      renewalHedges
 	// latency is that of the last renewal that got a result.
 	latency time.Duration
+	// hasNewResult and maxGroupSize belong to observeGroupSize.
+	hasNewResult bool
+	maxGroupSize int
+	// wasRefused is set when the log's intake is too full for a renewal.
+	wasRefused bool
+
+	// storeCtx ends when the store becomes unreachable, and is then replaced.
+	storeCtx      atomic.Pointer[context.Context]
+	refusedTokens refusedTokens
 }
 
 func (q *renewalQueue) openStream(fail context.CancelCauseFunc) *renewalStream {
@@ -187,8 +198,13 @@ func (q *renewalQueue) proposeReady() {
 		heap.Pop(&q.waiting)
 		ready := s.ready
 		s.ready = nil
-		for _, r := range ready {
+		for readyIndex, r := range ready {
 			pending, index, err := q.server.backend.StartProposal(r.newCommand())
+			if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+				s.ready, q.wasRefused = ready[readyIndex:], true
+				heap.Push(&q.waiting, s)
+				return
+			}
 			if err != nil {
 				s.fail(err)
 				break
@@ -199,6 +215,15 @@ func (q *renewalQueue) proposeReady() {
 			q.hedges.addProposed(r)
 			asyncCall{server: q.server}.resumeAfter(pending, r)
 		}
+	}
+}
+
+func (q *renewalQueue) retryRefusedProposals() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.wasRefused {
+		q.wasRefused = false
+		q.proposeReady()
 	}
 }
 
@@ -236,6 +261,7 @@ func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResp
 	s := r.stream
 	r.response, r.grantedTTL, r.err, q.latency = response, response.GetTTL(), err, time.Since(r.proposedAt)
 	r.isDone.Store(true)
+	q.hasNewResult = true
 	switch next := s.newest[r.id]; {
 	case s.isClosed:
 	case next != r:

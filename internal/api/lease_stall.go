@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A member that cannot write and does not hear all other members has to assume that they can. Its writes count as
+	// A member that cannot write and has just lost half of its group has to assume that those members can. Its writes count as
 	// stalled after minPartitionedStall, or after minIsolatedStall if all its peers have just become silent too.
 	minPartitionedStall = time.Second
 	minIsolatedStall    = 400 * time.Millisecond
@@ -33,8 +33,14 @@ var errRenewalsLag = status.Error(codes.Unavailable, "tailrace: this member lags
 
 // runStallMonitor acts on the renewals that get no result while other members may count their
 // TTLs. It hedges them, or ends their streams so that the clients move to one of those in time.
-func (q *renewalQueue) runStallMonitor(ctx context.Context) {
+func (q *renewalQueue) runStallMonitor(ctx context.Context, cancelStoreCtx context.CancelFunc) {
 	wakeup.RunPeriodically(ctx, monitorInterval, func(time.Time) {
+		if !q.server.backend.IsStoreReachable() {
+			cancelPrevious := cancelStoreCtx
+			cancelStoreCtx = q.renewStoreContext()
+			cancelPrevious()
+		}
+		q.retryRefusedProposals()
 		if q.server.peers != nil {
 			q.sendHedges()
 			q.endPartitionedStreams()
@@ -53,12 +59,15 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context) {
 func (q *renewalQueue) endPartitionedStreams() {
 	backend := q.server.backend
 	stall, silence := backend.Leases().GetLogStatus().WriteStall, q.server.peers.GetPeerSilence()
+	groupSize := backend.GetApplyProgress().MemberCount
+	previousGroupSize := q.observeGroupSize(groupSize)
 	if stall < minIsolatedStall {
 		return
 	}
 	memberCount := len(backend.Members())
 	isIsolated := memberCount > 1 && silence >= minIsolatedStall && silence < maxIsolatedSilence
-	isPartitioned := stall >= minPartitionedStall && backend.GetApplyProgress().MemberCount < memberCount
+	isPartitioned := stall >= minPartitionedStall && 2*groupSize <= cmp.Or(previousGroupSize, memberCount) ||
+		stall >= maxIsolatedSilence && groupSize == 1 && memberCount > 1
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if stall < stallLatencyFactor*q.latency {
@@ -74,6 +83,17 @@ func (q *renewalQueue) endPartitionedStreams() {
 			s.fail(errPartitioned)
 		}
 	}
+}
+
+// observeGroupSize returns the largest groupSize since the last result of a renewal, or 0 before the first. Peers
+// that were lost before that result say nothing about a stall, and ending streams in a general stall loses leases.
+func (q *renewalQueue) observeGroupSize(groupSize int) int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.hasNewResult || q.maxGroupSize > 0 && groupSize > q.maxGroupSize {
+		q.maxGroupSize, q.hasNewResult = groupSize, false
+	}
+	return q.maxGroupSize
 }
 
 func newClientDiverter(ctx context.Context) func() {

@@ -222,7 +222,7 @@ func (s *Server) monitorStore(endLeadership context.CancelFunc) {
 	wakeup.RunPeriodically(s.drainCtx, monitorInterval, func(time.Time) {
 		s.updateMessageLimit()
 		s.observeTokenKey()
-		if s.backend.IsStoreReachable() {
+		if s.hasLeader() {
 			servingStatus := grpc_health_v1.HealthCheckResponse_SERVING
 			if s.listener.checkDisk() != nil {
 				servingStatus = grpc_health_v1.HealthCheckResponse_NOT_SERVING
@@ -263,7 +263,7 @@ func (s *Server) getTerm() uint64 { return uint64(max(1, s.state.LogTime()/1000)
 
 // checkLeader implements the metadata key "hasleader" at the start of a call.
 func (s *Server) checkLeader(ctx context.Context) error {
-	if !s.backend.IsStoreReachable() && requiresLeader(ctx) {
+	if !s.hasLeader() && requiresLeader(ctx) {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return nil

@@ -59,14 +59,14 @@ type lagState struct {
 
 func (s *lagState) getLag() time.Duration { return time.Duration(s.lag.Load()) }
 
-// IsStoreReachable implements api.Backend. A log whose entries wait for apply stops reading
-// the store, so the reads of the records then stand in for its confirmations.
+// IsStoreReachable implements api.Backend. A log whose entries wait for apply stops reading and
+// writing the store, so the reads of the records then stand in for its confirmations.
 func (g *generation) IsStoreReachable() bool {
 	if g.Replica.IsStoreReachable() {
 		return true
 	}
 	censusAt := g.lag.censusAt.Load()
-	return censusAt != nil && time.Since(*censusAt) < maxCensusAge && g.GetWriteStall() < maxCensusAge && time.Duration(g.lag.applyLag.Load()) >= reportedLag
+	return censusAt != nil && time.Since(*censusAt) < maxCensusAge && !g.Log().Status().IsPutFailing && time.Duration(g.lag.applyLag.Load()) >= reportedLag
 }
 
 // startLagMonitor keeps g.lag up to date until stop is called. None of it uses the disk, which may be stalled.

@@ -25,3 +25,7 @@ The reserve is a quarter of the memory for requests, and is empty until a share 
 ## Test
 
 `TestLoginsRenewalsAndReleasesNeedNoSharedMemory` and `TestJSONRenewalNeedsNoSharedMemory` in `internal/api`, and `TestReserveIsBoundedAndLoginsLeaveAPartOfIt` in `internal/base/budget`.
+
+## The same mistake in the log's intake
+
+With 64 MiB of commands waiting for a position, the log refused a renewal, which ended its stream. A model found that in a review of the code; no cluster showed it. The renewal now stays in the queue, and is proposed again within 0.1 s. Test: `TestRenewalsWaitForAFullIntake` in `internal/api`.

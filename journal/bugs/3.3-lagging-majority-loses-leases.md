@@ -29,3 +29,11 @@ Each renewal is inserted into a map and removed from it. A hedged one is two com
 ## Test
 
 `TestLaggingMemberRenewsThroughAPeer` in `internal/api`, and `TestLaggingMajorityGoesOnServing` in `tests/overload`. `TestLaggingMemberWithoutPeerLinksEndsKeepAliveStreams` is an expected failure.
+
+## Independent check
+
+An independent tester (a model) of the fix lost 90 of 90 leases whose clients had only the two frozen members. A log with a full backlog commits nothing, so the member's next renewal raised its write stall. It then took the store for unreachable, and ended all keep-alive streams with `no leader`.
+
+A lagging member now blames the store only if its PUTs or its reads of the records fail. Other calls with `hasleader` still get `no leader` there, as in 0.2, so that watches and logins move (`hasLeader`). The case then lost no lease.
+
+`TestLaggingMemberWithStalledWritesRenewsLeases` in `tests/overload`, and `TestLaggingMemberWithStalledWritesHasALeaderOnlyForRenewals` in `internal/api`.

@@ -1,6 +1,6 @@
 # An isolated member kept its keep-alive streams for too long
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -27,3 +27,17 @@ In the first 3 s of an isolation, new gRPC connections may wait 0.8 s, stale rea
 ## Test
 
 `TestPartitionedMemberEndsStalledKeepAliveStreams` and `TestIsolatedMemberDivertsClientsWithUrgentRenewals` in `internal/api`.
+
+## Independent check
+
+An independent tester (a model) of the fix found a gap and a regression.
+
+**Clients with passwords never moved**, as in 0.2, and 17 of 60 leases of 15 s expired. `clientv3` advances its round-robin picker once for the login and once for the stream. Only the healthy member completes the login, so the stream always went to the next one.
+
+A member now diverts each client with a token whose stream it ends or refuses for a stall (`runKeepAliveCall`). A refusal diverts only in the first 2 s in which a token is refused: in a general outage no login succeeds, so the diversions end. While they go on, new gRPC connections to that member wait up to 0.8 s. Those waits are now concurrent, because they would add up in the accept loop. The case then lost no lease. Tests: `TestMemberThatCannotRenewDivertsClientsThatLogIn` and `TestOutageDivertsNoClientWithoutANewToken`.
+
+**With one member down, a store stall of 1.7 s lost 15 of 60 leases of 3 s**, and 0.2 lost none. A killed member counts as live for 90 s, so all survivors took themselves for partitioned, and ended their streams.
+
+A member now counts as partitioned only if its group has halved since its last renewal. Five of six runs then lost no lease, and one lost 1 of 60, as 0.2 sometimes does. Test: `TestShortStallAfterTheLossOfAPeerEndsNoStream`.
+
+That leaves a member that has renewed without peers, and then loses the store. It sees the same as in a general stall, so it ends its streams after 2.5 to 3 s, not 1 s. `TestLongStallWithoutPeersEndsStreams` is an expected failure.

@@ -25,3 +25,7 @@ Not measured.
 ## Test
 
 `TestLaggingMemberReturnsWhenTheOthersAreGone` in `tests/overload`, which requires readiness again.
+
+## Independent check
+
+An independent tester (a model) of the fix got the same 503 after one put through the frozen member, because the full backlog stalled that write. A lagging member now checks for failing PUTs instead of a write stall. `TestLaggingMemberWithStalledWritesRenewsLeases` in `tests/overload` requires readiness in that state.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"net"
 	"time"
 )
 
@@ -21,8 +22,15 @@ func DivertClient(ctx context.Context, delay time.Duration) {
 	}
 }
 
-func (s *Server) waitForDivertedClients() {
-	if acceptsAt := s.acceptsAt.Load(); acceptsAt != nil {
-		time.Sleep(time.Until(*acceptsAt))
+// addConnectionAfterDelay does not block, so that the delays of DivertClient do not add up for queued connections.
+func (s *Server) addConnectionAfterDelay(conn net.Conn) {
+	acceptsAt := s.acceptsAt.Load()
+	if acceptsAt == nil || time.Now().After(*acceptsAt) {
+		s.addConnection(conn)
+		return
 	}
+	s.tasks.Go(func() {
+		time.Sleep(time.Until(*acceptsAt))
+		s.addConnection(conn)
+	})
 }

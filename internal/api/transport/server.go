@@ -150,8 +150,7 @@ func (s *Server) Start(listener net.Listener) (err error) {
 			if err != nil {
 				return
 			}
-			s.waitForDivertedClients()
-			s.addConnection(conn)
+			s.addConnectionAfterDelay(conn)
 		}
 	})
 	go s.runSweeps()

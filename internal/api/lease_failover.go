@@ -1,0 +1,76 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/nilvane/tailrace/internal/api/transport"
+)
+
+const (
+	// maxLeaderStall is the write stall at which a member without a lag reports an unreachable store.
+	maxLeaderStall = 2500 * time.Millisecond
+	// newTokenPeriod exceeds the second in which all logins of a user get the same token.
+	newTokenPeriod   = 2 * time.Second
+	maxRefusedTokens = 4096
+)
+
+// hasLeader is also false while a lag stalls this member's writes, so that clients with "hasleader" move.
+func (s *Server) hasLeader() bool {
+	isLagging := s.peers != nil && s.peers.GetLag() > stallTimeout
+	return s.backend.IsStoreReachable() && (!isLagging || s.backend.Leases().GetLogStatus().WriteStall < maxLeaderStall)
+}
+
+// runKeepAliveCall is runLongCall for a keep-alive stream. Its "hasleader" needs only the store, because a lagging member hedges.
+//
+// clientv3 logs in before each stream, and sends the stream to the endpoint after the one that completed
+// the login. It would return to a failing member each time, so that member has to leave its rotation.
+func (s *Server) runKeepAliveCall(ctx context.Context, run func(context.Context) error) error {
+	if !s.backend.IsStoreReachable() && requiresLeader(ctx) {
+		// A new token shows that another member completes logins, which none does in a general outage.
+		if s.hasLoginToken(ctx) && s.renewals.refusedTokens.observeToken(getToken(ctx)) < newTokenPeriod {
+			transport.DivertClient(ctx, divertDelay)
+		}
+		return rpctypes.ErrGRPCNoLeader
+	}
+	err := s.runCancelableCall(ctx, *s.renewals.storeCtx.Load(), run)
+	if (errors.Is(err, errBypassed) || errors.Is(err, errPartitioned) || errors.Is(err, errRenewalsLag)) && s.hasLoginToken(ctx) {
+		transport.DivertClient(ctx, divertDelay)
+	}
+	return err
+}
+
+func (s *Server) hasLoginToken(ctx context.Context) bool {
+	_, err := s.state.Auth().ReadClaims(getToken(ctx))
+	return err == nil
+}
+
+func (q *renewalQueue) renewStoreContext() context.CancelFunc {
+	ctx, cancel := context.WithCancel(context.Background())
+	q.storeCtx.Store(&ctx)
+	return cancel
+}
+
+// refusedTokens holds the tokens of the keep-alive streams that were refused with "no leader".
+type refusedTokens struct {
+	mutex       sync.Mutex
+	firstSeenAt map[string]time.Time
+}
+
+// observeToken returns the time since the first call for token.
+func (r *refusedTokens) observeToken(token string) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if seenAt, found := r.firstSeenAt[token]; found {
+		return time.Since(seenAt)
+	}
+	if r.firstSeenAt == nil || len(r.firstSeenAt) == maxRefusedTokens {
+		r.firstSeenAt = map[string]time.Time{}
+	}
+	r.firstSeenAt[token] = time.Now()
+	return 0
+}
