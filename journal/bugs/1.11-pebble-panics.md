@@ -1,6 +1,6 @@
 # 1.11 Local damage makes Pebble panic, at every start
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -31,3 +31,4 @@ Each compaction reads its input tables twice. This was not timed.
 
 `TestDamagedTableFailsTheStoreInsteadOfItsCompaction` and `TestFailedReadDuringBlobRewriteFailsTheStore` in `internal/state/mvcc`.
 `TestDamagedBlockRequiresRestoreEvenIfTheProcessEndsAtOnce` in `internal/replica/recovery`.
+`TestDamageBeforeFirstSurvivingKeyDoesNotPanic` in `internal/state/mvcc` shows the remaining exit, and is expected to fail.

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"os"
+	"os/exec"
 	"regexp"
 	"runtime/debug"
 	"strings"
@@ -12,10 +14,34 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestDamagedTableFailsTheStoreInsteadOfItsCompaction(t *testing.T) {
+	compactDamagedTable(t, 1)
+}
+
+// Pebble panics on its own goroutine, so the compaction runs in a child process.
+func TestDamageBeforeFirstSurvivingKeyDoesNotPanic(t *testing.T) {
+	const childVariable = "TAILRACE_TEST_DAMAGED_COMPACTION"
+	if os.Getenv(childVariable) != "" {
+		compactDamagedTable(t, 0)
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"=1")
+	output, err := child.CombinedOutput()
+	if err != nil {
+		require.Regexp(t, `(?s)panic: .*pebble/v2/internal/compact`, string(output))
+	}
+	assert.NoError(knownbug.ExpectFailure(t, "1.11", knownbug.Always), err)
+}
+
+// compactDamagedTable damages the middle of a table, and compacts it with tombstones for its rows from firstDeletedIndex on.
+func compactDamagedTable(t *testing.T, firstDeletedIndex int) {
 	store := openTestStore(t, Options{Deterministic: true})
 	const rowCount = 4000
 	writeRows := func(firstIndex int, write func(key []byte) error) {
@@ -27,7 +53,7 @@ func TestDamagedTableFailsTheStoreInsteadOfItsCompaction(t *testing.T) {
 	writeRows(0, func(key []byte) error { return store.database.Set(key, make([]byte, 32), pebble.NoSync) })
 	tables, err := store.database.SSTables()
 	require.NoError(t, err)
-	writeRows(1, func(key []byte) error { return store.database.SingleDelete(key, pebble.NoSync) })
+	writeRows(firstDeletedIndex, func(key []byte) error { return store.database.SingleDelete(key, pebble.NoSync) })
 
 	table := tables[0][0]
 	file, err := store.options.FS.OpenReadWrite(store.formatTablePath(table.FileNum), vfs.WriteCategoryUnspecified)
