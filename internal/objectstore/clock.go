@@ -36,7 +36,7 @@ type Clock struct {
 	jumpCount  atomic.Uint64
 	// localOrigin is the local wall-clock time at monotonic time 0, as of the last sample.
 	localOrigin time.Time
-	// Samples near wrongOrigin are known to be ahead by headerLead.
+	// Samples near wrongOrigin are known to be ahead by headerLead, which may be negative.
 	wrongOrigin time.Time
 	headerLead  time.Duration
 }
@@ -70,11 +70,11 @@ func (c *Clock) Observe(date, localTime time.Time, now time.Duration) {
 	}
 }
 
-// GetLead returns how far the estimate is ahead of the local wall clock, or 0 if it is not.
+// GetLead returns how far the estimate is ahead of the local wall clock. It is negative if the estimate is behind.
 func (c *Clock) GetLead() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return max(c.origin.Sub(c.localOrigin), 0)
+	return c.origin.Sub(c.localOrigin)
 }
 
 // CountJumps counts the samples that were more than MaxClockStep ahead of the estimate.

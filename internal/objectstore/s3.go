@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -172,13 +173,26 @@ func (s *S3) putObject(ctx context.Context, key string, body []byte, ifNoneMatch
 		return err
 	}
 	// The response may come from a gateway that stored nothing. The development store of release 0.2 sends no ETag either.
-	if aws.ToString(output.ETag) == "" && !s.hasObject(ctx, key, body) {
-		return errors.Join(errors.New("response lacks an ETag, and a read does not confirm the object"), ctx.Err())
+	if !isPutResponse(output, checksum) && !s.hasObject(ctx, key, body) {
+		return errors.Join(errors.New("response lacks the object's ETag, and a read does not confirm the object"), ctx.Err())
 	}
 	if date, hasDate := awsmiddleware.GetServerTime(output.ResultMetadata); hasDate {
-		s.recentPuts.addPut(datedPut{key: key, startDate: date.Add(sentAt - time.Since(s.transport.start)), sentAt: sentAt})
+		duration := time.Since(s.transport.start) - sentAt
+		put := datedPut{key: key, startDate: date.Add(-duration), sentAt: sentAt, createdSize: -1}
+		if (ifNoneMatch != nil || strings.HasPrefix(key, selfTestKeyPrefix)) && duration < MaxClockStep/2 {
+			put.createdSize = int64(len(body))
+		}
+		s.recentPuts.addPut(put)
 	}
 	return nil
+}
+
+// isPutResponse tells a store's response from a gateway's static page. An encrypted
+// object has another ETag than its checksum, but no shorter one.
+func isPutResponse(output *s3.PutObjectOutput, checksum [md5.Size]byte) bool {
+	etag, expected := strings.Trim(aws.ToString(output.ETag), `"`), hex.EncodeToString(checksum[:])
+	response, isHTTP := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response)
+	return etag == expected || len(etag) >= len(expected) && isHTTP && response.ContentLength == 0
 }
 
 // hasObject reports whether a read shows body at key. It uses a listing for an empty body, which any bare status 200 would match.

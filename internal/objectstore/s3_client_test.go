@@ -28,7 +28,9 @@ func openStoreWithHandler(t testing.TB, handler http.HandlerFunc) *objectstore.S
 	return (&teststore.Server{Endpoint: server.URL}).Open(t, devcluster.StoreURL)
 }
 
-func setETag(writer http.ResponseWriter) { writer.Header().Set("ETag", `"1"`) }
+func setETag(writer http.ResponseWriter) {
+	writer.Header().Set("ETag", `"0123456789abcdef0123456789abcdef"`)
+}
 
 func formatErrorBody(code string) string { return fmt.Sprintf("<Error><Code>%s</Code></Error>", code) }
 

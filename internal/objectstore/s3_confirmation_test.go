@@ -33,8 +33,15 @@ func TestStatus200WithoutETagNeedsTheObject(t *testing.T) {
 			forwarder.ServeHTTP(writer, request)
 		}
 	})
+	servingPage := openStoreWithHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("ETag", `"65a1b2c3-1f"`)
+		_, _ = writer.Write([]byte("<html>Under maintenance</html>"))
+	})
+	servingEmptyPage := openStoreWithHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("ETag", `"65a1b2c3-0"`)
+	})
 	for _, body := range []string{"", "body"} {
-		for _, store := range []*objectstore.S3{droppingAll, droppingPuts} {
+		for _, store := range []*objectstore.S3{droppingAll, droppingPuts, servingPage, servingEmptyPage} {
 			for _, key := range []string{"vacant", "occupied"} {
 				err := store.Create(t.Context(), key, []byte(body))
 				require.Error(t, err, "key %q, body %q", key, body)

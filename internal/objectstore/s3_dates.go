@@ -13,13 +13,15 @@ type datedPut struct {
 	startDate time.Time
 	// sentAt is on the Clock's monotonic time.
 	sentAt time.Duration
+	// createdSize is the length of the body if the key was new and the PUT took less than MaxClockStep/2, or else -1.
+	createdSize int64
 }
 
 // recentPutCount covers a self-test, which lists some of its objects.
 const recentPutCount = 32
 
 // recentPuts holds the last PUTs. A later listing shows the store's own time for
-// them, and so whether the Date header comes from a gateway whose clock is ahead.
+// them, and so whether the Date header comes from a gateway whose clock is wrong.
 type recentPuts struct {
 	mutex sync.Mutex
 	puts  []datedPut
@@ -42,20 +44,23 @@ func (r *recentPuts) getPuts() []datedPut {
 func (c *Clock) observeListing(puts []datedPut, objects []ObjectInfo) {
 	for _, put := range slices.Backward(puts) {
 		if index, isListed := slices.BinarySearchFunc(objects, put.key, func(object ObjectInfo, key string) int { return strings.Compare(object.Key, key) }); isListed {
-			c.observeModification(put, objects[index].LastModified)
+			c.observeModification(put, objects[index])
 			return
 		}
 	}
 }
 
-// observeModification corrects the Date headers if both the store's lastModified
-// for put and the local clock say that they are ahead.
-func (c *Clock) observeModification(put datedPut, lastModified time.Time) {
+// observeModification corrects the Date headers if both the store's time for
+// the object of put and the local clock say that they are wrong.
+func (c *Clock) observeModification(put datedPut, object ObjectInfo) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	headerOrigin, storeOrigin := put.startDate.Add(-put.sentAt), lastModified.Add(-put.sentAt)
+	headerOrigin, storeOrigin := put.startDate.Add(-put.sentAt), object.LastModified.Add(-put.sentAt)
 	lead := headerOrigin.Sub(storeOrigin)
-	if lead <= MaxClockStep || storeOrigin.Sub(c.localOrigin).Abs() >= headerOrigin.Sub(c.localOrigin).Abs() {
+	if lead < -MaxClockStep && object.Size != put.createdSize {
+		return // A slow PUT or an overwrite also makes LastModified later.
+	}
+	if lead.Abs() <= MaxClockStep || storeOrigin.Sub(c.localOrigin).Abs() >= headerOrigin.Sub(c.localOrigin).Abs() {
 		if c.isFromWrongClock(headerOrigin) {
 			c.headerLead = 0
 		}
@@ -69,7 +74,7 @@ func (c *Clock) observeModification(put datedPut, lastModified time.Time) {
 }
 
 func (c *Clock) isFromWrongClock(origin time.Time) bool {
-	return origin.Sub(c.wrongOrigin).Abs() < min(MaxClockStep, c.headerLead/2)
+	return origin.Sub(c.wrongOrigin).Abs() < min(MaxClockStep, c.headerLead.Abs()/2)
 }
 
 func (c *Clock) correctOrigin(origin time.Time) time.Time {

@@ -17,12 +17,13 @@ import (
 )
 
 func TestSelfTestCorrectsDateOfGatewayButNotOfStore(t *testing.T) {
-	for _, storeOffset := range []time.Duration{0, time.Hour} {
+	for _, offsets := range [][2]time.Duration{{0, time.Hour}, {time.Hour, time.Hour}, {0, -time.Hour}, {-time.Hour, -time.Hour}} {
+		storeOffset, gatewayOffset := offsets[0], offsets[1]
 		server := teststore.Start(t, teststore.Devstore)
 		server.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = storeOffset })
 		gateway := httputil.NewSingleHostReverseProxy(testassert.RequireOK(url.Parse(server.Endpoint))(t))
 		gateway.ModifyResponse = func(response *http.Response) error {
-			response.Header.Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
+			response.Header.Set("Date", time.Now().Add(gatewayOffset).UTC().Format(http.TimeFormat))
 			return nil
 		}
 		store := openStoreWithHandler(t, gateway.ServeHTTP)

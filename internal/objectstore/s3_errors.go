@@ -54,6 +54,9 @@ func classifyError(err error) (outcome string, classified error) {
 	// R2 and GCS limit the writes of one key with this status, and other stores all requests.
 	case status == http.StatusTooManyRequests:
 		return "throttled", fmt.Errorf("%w: %w", ErrTooManyRequests, err)
+	// MinIO gives this code, with status 503, when too few drives can read an object.
+	case code == "SlowDownRead":
+		return "throttled", fmt.Errorf("%w, or %w: %w", ErrThrottled, ErrInternal, err)
 	// S3 can report SlowDown with status 200, and KMS its throttling with 400.
 	case isThrottleCode, status == http.StatusServiceUnavailable:
 		return "throttled", fmt.Errorf("%w: %w", ErrThrottled, err)
@@ -71,6 +74,8 @@ func classifyError(err error) (outcome string, classified error) {
 		return "error", fmt.Errorf("%w: %w", ErrAccessDenied, err)
 	case status == http.StatusBadRequest && !slices.Contains(transientBadRequestCodes, code), status == http.StatusMethodNotAllowed, status == http.StatusNotImplemented:
 		return "error", fmt.Errorf("%w: %w", ErrRejected, err)
+	case status == http.StatusInternalServerError:
+		return "error", fmt.Errorf("%w: %w", ErrInternal, err)
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return "canceled", err
 	default:

@@ -136,3 +136,27 @@ func TestLifecycleRulesThatEndangerPrefix(t *testing.T) {
 		}
 	}
 }
+
+func TestParentReportsRejectedCredentials(t *testing.T) {
+	store, _ := openScriptedStore(t, response{status: http.StatusForbidden, body: formatErrorDocument("InvalidAccessKeyId", "")})
+	parent, _ := store.OpenParent()
+	require.NotNil(t, parent)
+	_, err := parent.Get(t.Context(), "key")
+	assert.ErrorIs(t, err, objectstore.ErrAccessDenied)
+}
+
+func TestOnlyFailuresInsideTheStoreAreInternal(t *testing.T) {
+	for code, test := range map[string]struct {
+		status     int
+		isInternal bool
+	}{
+		"InternalError": {http.StatusInternalServerError, true},
+		"SlowDownRead":  {http.StatusServiceUnavailable, true},
+		"SlowDown":      {http.StatusServiceUnavailable, false},
+		"BadGateway":    {http.StatusBadGateway, false},
+	} {
+		store, _ := openScriptedStore(t, response{status: test.status, body: formatErrorDocument(code, "")})
+		_, err := store.Get(t.Context(), "key")
+		assert.Equal(t, test.isInternal, errors.Is(err, objectstore.ErrInternal), code)
+	}
+}

@@ -13,6 +13,6 @@ func (s *S3) OpenParent() (parent *S3, segment string) {
 	prefix, segment := path.Split(strings.TrimSuffix(s.location.Prefix, "/"))
 	return &S3{
 		client: s.client, location: Location{Bucket: s.location.Bucket, Prefix: prefix}, logger: s.logger,
-		encryption: s.encryption, kmsKeyID: s.kmsKeyID, transport: s.transport, requests: s.requests,
+		encryption: s.encryption, kmsKeyID: s.kmsKeyID, transport: s.transport, credentials: s.credentials, requests: s.requests,
 	}, segment
 }

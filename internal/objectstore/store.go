@@ -19,6 +19,8 @@ var (
 	ErrConflict = errors.New("a concurrent request is writing the object")
 	// ErrThrottled reports that the store asked for a lower request rate.
 	ErrThrottled = errors.New("object store is throttling requests")
+	// ErrInternal reports that the store received the request and failed to execute it.
+	ErrInternal = errors.New("object store reports an internal error")
 	// ErrTooManyRequests matches both ErrThrottled and ErrConflict: only the caller knows whether another write of the key was under way.
 	ErrTooManyRequests = fmt.Errorf("%w, or %w", ErrThrottled, ErrConflict)
 )
@@ -58,7 +60,7 @@ type Store interface {
 	// EstimateTime returns the store's wall-clock time, derived from response
 	// dates and monotonic elapsed time. It is the zero time before the first response.
 	EstimateTime() time.Time
-	// GetDateLead returns how far EstimateTime is ahead of the host's clock, or 0 if it is not.
+	// GetDateLead returns how far EstimateTime is ahead of the host's clock. It is negative if EstimateTime is behind.
 	GetDateLead() time.Duration
 	// CountDateJumps counts the responses whose date was far ahead of the earlier ones.
 	// It rises before the method that received such a response returns.

@@ -18,6 +18,10 @@ The SDK's cache never reads a file again, ignores a rejection for `credential_pr
 
 After a rejection, the client resolves the whole credential chain again, at most once a second. It keeps the old provider if the new one has no credentials.
 
+## Independent check
+
+An independent tester (a model) of the fix saw in the code that `OpenParent` omitted the new credentials field, so a rejection there panicked. It now shares the field (`TestParentReportsRejectedCredentials`).
+
 ## Cost
 
 One request a second to the source while the store rejects the token.

@@ -19,9 +19,14 @@ The client looked only at the status.
 A response without an `ETag` counts only if a GET returns the same bytes, or a listing shows an empty object. Otherwise the outcome is unknown.
 Refusing such responses outright would have broken members on the development store of release 0.2, which sends no `ETag`.
 
+## Independent check
+
+An independent tester (a model) of the fix found that a gateway's maintenance page with its own `ETag` still counted as a commit.
+Now a response needs the read unless its `ETag` is the body's MD5, or it is empty and has an `ETag` of at least that length, as for an encrypted object. A gateway that imitates that is not detected.
+
 ## Cost
 
-None on a store that sends an `ETag`. On any other, one read for each PUT.
+None on a store that sends such an `ETag`. On any other, one read for each PUT.
 
 ## Test
 

@@ -20,6 +20,11 @@ The client compares the `Date` of its recent PUTs with their `LastModified` in l
 The self-test provides such a pair before the member writes an entry. The host's clock alone was [rejected earlier](../store-date.md).
 An endpoint that also reports wrong modification times is a store with a wrong date, and is handled as before.
 
+## Independent check
+
+An independent tester (a model) of the fix found that a gateway whose `Date` was behind made 6-7% of the writes on a healthy member time out, as in release 0.2.
+The client now corrects both directions. A slow PUT or an overwrite also makes `LastModified` later, so only a quick PUT of a new key shows that the header is behind.
+
 ## Cost
 
 No further request.

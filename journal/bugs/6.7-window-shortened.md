@@ -17,11 +17,16 @@ The window began at a checkpoint chosen by `StartedAt`, but a resumed checkpoint
 ## Fix
 
 The collector reads `max_date` from the manifest of the checkpoint at which the window would begin. It ends the window at the earlier of the store's date and its host's clock.
-No format changes, so this holds from feature version 3, once no member of release 0.2 is left.
+This holds from feature version 3, once no member of release 0.2 is left.
+
+## Independent check
+
+An independent tester (a model) of the fix found that a checkpoint taken while the store's date was two days behind became the window's base once the date was right, as in release 0.2.
+The manifest now has an optional `host_date` for that case, which older releases ignore. The collector uses the later date, but ignores a `host_date` in the future, so that a wrong host clock cannot stop truncation.
 
 ## Cost
 
-One GET each time the start of the window moves. A host whose clock is behind keeps a window that is longer by as much.
+One GET each time the start of the window moves. A host whose clock is behind keeps a window that is longer by as much. An author whose clock is ahead lengthens it too, to at most about twice its length.
 
 ## Test
 

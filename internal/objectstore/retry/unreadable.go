@@ -17,8 +17,8 @@ const (
 )
 
 // ErrUnreadable reports that the store keeps failing the reads of one object while it
-// returns another. The object may exist, and may become readable again.
-var ErrUnreadable = errors.New("store cannot read the object")
+// returns another. The fault may be transient, so it must never count as damage or absence.
+var ErrUnreadable = errors.New("store cannot read the object at present")
 
 // DoRead is Do for a read whose caller has a fallback. It may also return ErrUnreadable.
 func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
@@ -37,9 +37,9 @@ func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.
 	return cmp.Or(err, unreadable)
 }
 
-// isFailureOfObject is false for a timeout, an outage and a wrong configuration.
+// isFailureOfObject is false for a fault of the link, throttling, an outage and a wrong configuration.
 func (s Store) isFailureOfObject(ctx context.Context, err error) bool {
-	if err == nil || ctx.Err() != nil || errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrRejected) {
+	if !errors.Is(err, objectstore.ErrInternal) {
 		return false
 	}
 	_, err = s.Store.Get(ctx, referenceKey)

@@ -16,7 +16,6 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
@@ -212,8 +211,6 @@ func (v *verifier) readEntry(ctx context.Context, position uint64) (entry log.En
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound) || err == nil && len(object) == 0:
 		return entry, nil, errCollected
-	case errors.Is(err, retry.ErrUnreadable):
-		return entry, err, nil
 	case err != nil:
 		return entry, nil, err
 	}

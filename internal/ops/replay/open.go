@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/state"
@@ -56,10 +57,16 @@ func (s *Source) replayToPoint(ctx context.Context, parentDirectory string, poin
 		opened, err := s.openBase(ctx, directory, point)
 		if err == nil {
 			err = errors.Join(os.RemoveAll(filepath.Join(directory, cacheName)), opened.Advance(ctx, point, nil))
-			if _, isGap := errors.AsType[*GapError](err); err == nil || isGap {
+			if _, isGap := errors.AsType[*GapError](err); isGap && opened.unreadableErr != nil {
+				err = opened.unreadableErr // The skipped checkpoint may cover the gap.
+			} else if err == nil || isGap {
 				return opened, err
 			}
 			_ = opened.Machine.Close() // The directory is deleted.
+		}
+		if errors.Is(err, retry.ErrUnreadable) {
+			attemptCount-- // Like any failed request, this is retried until ctx ends.
+			continue
 		}
 		if !errors.Is(err, ErrTruncated) || attemptCount == maxAttemptCount {
 			return nil, errors.Join(err, os.RemoveAll(directory))
@@ -81,17 +88,28 @@ func (s *Source) openBase(ctx context.Context, directory string, point Point) (*
 	if err != nil {
 		return nil, err
 	}
+	var unreadableErr error
 	for _, id := range slices.Backward(append([]uint64{0}, ids...)) {
 		opened, err := s.openCheckpoint(ctx, directory, id, point)
 		_, isContradiction := errors.AsType[*objectstore.ContradictionError](err)
 		if errors.Is(err, ErrTruncated) {
 			break
 		}
-		if errors.Is(err, checkpoint.ErrDamaged) || isContradiction {
+		switch {
+		case err == nil:
+			opened.unreadableErr = unreadableErr
+			return opened, nil
+		case errors.Is(err, retry.ErrUnreadable):
+			s.Store.Logger.Warn("skipping a checkpoint that the store cannot read", "checkpoint_id", id, "error", err)
+			unreadableErr = err
+		case errors.Is(err, checkpoint.ErrDamaged) || isContradiction:
 			s.Store.Logger.Warn("skipping a checkpoint that is incomplete, damaged or deleted", "checkpoint_id", id, "error", err)
-		} else if !errors.Is(err, errTooNew) {
-			return opened, err
+		case !errors.Is(err, errTooNew):
+			return nil, err
 		}
+	}
+	if unreadableErr != nil {
+		return nil, unreadableErr
 	}
 	if currentIDs, err := s.listCheckpoints(ctx); err != nil {
 		return nil, err

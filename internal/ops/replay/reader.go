@@ -10,7 +10,6 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -133,8 +132,8 @@ func (g *group) getMeanBytes() int {
 func (s *Source) readGroup(ctx context.Context, records []Record, prepare func(*Record)) error {
 	err := scheduler.ForEach(ctx, s.Store.Scheduler, len(records), len(records), func(ctx context.Context, index int) error {
 		record := &records[index]
-		object, err := s.Store.ReadObject(ctx, log.FormatKey(record.Position))
-		if record.Size, record.Err = len(object), err; errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, retry.ErrUnreadable) {
+		object, err := s.Store.Get(ctx, log.FormatKey(record.Position))
+		if record.Size, record.Err = len(object), err; errors.Is(err, objectstore.ErrNotFound) {
 			return nil
 		} else if err != nil {
 			return err

@@ -58,7 +58,7 @@ func (s *Source) FindFirstPosition(ctx context.Context) (uint64, error) {
 
 // ReadEntry returns the entry at position, if it is intact and of this cluster. Its segment may be retired.
 func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry log.Entry, isValid bool) {
-	object, err := s.Store.ReadObject(ctx, log.FormatKey(position))
+	object, err := s.Store.Get(ctx, log.FormatKey(position))
 	if err == nil {
 		entry, err = log.DecodeEntry(object, s.Identity.ClusterID, position)
 	}

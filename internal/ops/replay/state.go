@@ -41,6 +41,8 @@ type State struct {
 	checksums [checksumCount]log.Predecessor
 	// nextDate is that of the entry before which the time of the last Advance has stopped it, or 0.
 	nextDate int64
+	// unreadableErr is set if Open has skipped a newer checkpoint because of retry.ErrUnreadable.
+	unreadableErr error
 }
 
 // Close deletes the state.

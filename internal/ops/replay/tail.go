@@ -65,7 +65,7 @@ func (s *Source) findLastOccupied(ctx context.Context, start uint64) (uint64, er
 
 func (s *Source) isOccupied(ctx context.Context, position uint64) (bool, error) {
 	key := log.FormatKey(position)
-	err := s.Store.DoRead(ctx, key, func(ctx context.Context) error {
+	err := s.Store.Do(ctx, key, func(ctx context.Context) error {
 		_, err := s.Store.Store.GetPrefix(ctx, key, 1)
 		return err
 	})

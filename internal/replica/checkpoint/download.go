@@ -20,8 +20,8 @@ const (
 )
 
 // Download writes the files of manifest to a new directory and syncs them. It
-// adds each chunk's length to byteCount. An error that is neither ErrDamaged
-// nor that of ctx concerns the local disk.
+// adds each chunk's length to byteCount. An error that is not ErrDamaged,
+// retry.ErrUnreadable or that of ctx concerns the local disk.
 func (r *Repository) Download(ctx context.Context, manifest Manifest, fs vfs.FS, directory string, byteCount *atomic.Int64) error {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
@@ -25,7 +24,7 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 	if err != nil {
 		return err
 	}
-	referencedKeys, hasUnknownReferences := map[string]bool{}, false
+	referencedKeys := map[string]bool{}
 	for _, checkpoint := range current.Verified {
 		manifest, err := r.ReadManifest(ctx, checkpoint.ID)
 		if err == nil && !checkpoint.IsDamaged {
@@ -36,9 +35,6 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 			err = manifest.CheckState(checkpoint.Position, checkpoint.Hash)
 		}
 		switch {
-		case errors.Is(err, retry.ErrUnreadable) && checkpoint.IsDamaged:
-			hasUnknownReferences = true
-			continue
 		case errors.Is(err, ErrDamaged) && checkpoint.IsDamaged:
 			continue // Nothing can restore it or reuse its objects.
 		case errors.Is(err, ErrDamaged):
@@ -75,7 +71,7 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 		}
 	}
 	for _, object := range listing.objects {
-		if id, isValid := parseOwnerID(object.Key, dataPrefix); isValid && isFinished(id) && !hasUnknownReferences && !referencedKeys[object.Key] && !isRetained(object.Key) {
+		if id, isValid := parseOwnerID(object.Key, dataPrefix); isValid && isFinished(id) && !referencedKeys[object.Key] && !isRetained(object.Key) {
 			garbageKeys = append(garbageKeys, object.Key)
 		}
 	}

@@ -33,6 +33,8 @@ type Manifest struct {
 	// MaxRevision and MaxDate, in Unix milliseconds, are the author's just after the snapshot, or 0 if they are unknown.
 	MaxRevision int64 `json:"max_revision,omitempty"`
 	MaxDate     int64 `json:"max_date,omitempty"`
+	// HostDate is the author's wall-clock time at that moment if MaxDate is far behind it, or else 0.
+	HostDate int64 `json:"host_date,omitempty"`
 }
 
 // File is a database file, stored as one object for each chunk.

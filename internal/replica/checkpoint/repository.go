@@ -27,7 +27,7 @@ const (
 	requestTimeout = 5 * time.Second
 )
 
-// ErrDamaged reports that an object of a checkpoint is missing or unreadable, or has the wrong
+// ErrDamaged reports that an object of a checkpoint is missing or has the wrong
 // content. It is also the result for a checkpoint that was dropped meanwhile.
 var ErrDamaged = errors.New("checkpoint is damaged")
 
@@ -102,12 +102,15 @@ func (r *Repository) ReadRetainedManifest(ctx context.Context, id uint64) (Manif
 
 func (r *Repository) readFirstManifest(ctx context.Context, id uint64, keys ...string) (Manifest, error) {
 	damage := ErrDamaged
-	for _, key := range keys {
-		manifest, err := r.readManifestCopy(ctx, key, id)
-		if err == nil || ctx.Err() != nil {
+	for ; len(keys) > 0; keys = keys[1:] {
+		switch manifest, err := r.readManifestCopy(ctx, keys[0], id); {
+		case err == nil || ctx.Err() != nil:
 			return manifest, err
+		case errors.Is(err, retry.ErrUnreadable):
+			keys = append(keys, keys[0]) // The copy may be intact, so it is retried after the others.
+		default:
+			damage = fmt.Errorf("%w: %s: %w", damage, keys[0], err)
 		}
-		damage = fmt.Errorf("%w: %s: %w", damage, key, err)
 	}
 	return Manifest{}, damage
 }
@@ -141,8 +144,8 @@ func (r *Repository) writeManifest(ctx context.Context, writeObject objectWriter
 	if _, err := writeObject(ctx, key, object); err != nil {
 		return err
 	}
-	if _, err = r.readManifestCopy(ctx, key, manifest.ID); err != nil && ctx.Err() == nil {
-		return fmt.Errorf("%w: read back %s: %w", ErrDamaged, key, err)
+	if _, err = r.readFirstManifest(ctx, manifest.ID, key); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("read back: %w", err)
 	}
 	return err
 }
@@ -157,7 +160,11 @@ func (r *Repository) readChunk(ctx context.Context, file File, index int, consum
 	*buffer = slices.Grow((*buffer)[:0], int(length))[:length]
 
 	chunk, isFirstAttempt := *buffer, true
-	err := r.store.DoRead(ctx, key, func(ctx context.Context) (err error) {
+	retryRead := r.store.DoRead
+	if consume == nil {
+		retryRead = r.store.Do // An upload has no fallback.
+	}
+	err := retryRead(ctx, key, func(ctx context.Context) (err error) {
 		if isFirstAttempt {
 			isFirstAttempt = false
 			return r.store.Store.GetRange(ctx, key, 0, chunk)
@@ -169,8 +176,6 @@ func (r *Repository) readChunk(ctx context.Context, file File, index int, consum
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound):
 		return fmt.Errorf("%w: %s is missing", ErrDamaged, key)
-	case errors.Is(err, retry.ErrUnreadable):
-		return fmt.Errorf("%w: %s: %w", ErrDamaged, key, err)
 	case err != nil:
 		return err
 	case xxhash.Sum64(chunk) != file.Checksums[index]:

@@ -10,7 +10,6 @@ import (
 	"unique"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
@@ -102,8 +101,7 @@ func (r *Repository) loadRetainedFiles(ctx context.Context, retained []catalog.R
 		index := missingIndexes[missing]
 		id := retained[index].ID
 		manifest, err := r.ReadRetainedManifest(ctx, id)
-		// An unreadable manifest may return, so its objects are not garbage.
-		if errors.Is(err, ErrDamaged) && !errors.Is(err, retry.ErrUnreadable) {
+		if errors.Is(err, ErrDamaged) {
 			return nil
 		} else if err != nil {
 			return err

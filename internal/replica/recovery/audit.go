@@ -10,7 +10,6 @@ import (
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
 
@@ -39,7 +38,7 @@ const (
 // examineEntry reads the object at a committed position.
 func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondition, error) {
 	condition := entryMissing
-	object, err := m.store.ReadObject(ctx, log.FormatKey(position))
+	object, err := m.store.Get(ctx, log.FormatKey(position))
 	switch {
 	case err == nil:
 		switch entry, err := log.DecodeEntry(object, m.config.Identity.ClusterID, position); {
@@ -50,8 +49,6 @@ func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondi
 		default:
 			return entryIntact, nil
 		}
-	case errors.Is(err, retry.ErrUnreadable):
-		condition = entryDamaged
 	case !errors.Is(err, objectstore.ErrNotFound):
 		return 0, err
 	}

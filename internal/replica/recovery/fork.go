@@ -27,10 +27,10 @@ const (
 	maxDateEntryCount = 1024
 )
 
-// readEntry reads position without a pin. isFound is false if the object is missing or cannot be read or decoded.
+// readEntry reads position without a pin. isFound is false if the object is missing or cannot be decoded.
 func readEntry(ctx context.Context, store retry.Store, clusterID, position uint64) (entry log.Entry, isFound bool, err error) {
-	object, err := store.ReadObject(ctx, log.FormatKey(position))
-	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, retry.ErrUnreadable) {
+	object, err := store.Get(ctx, log.FormatKey(position))
+	if errors.Is(err, objectstore.ErrNotFound) {
 		return entry, false, nil
 	} else if err != nil {
 		return entry, false, err

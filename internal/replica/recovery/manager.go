@@ -93,7 +93,6 @@ type Manager struct {
 	storageFailed                       scheduler.Signal
 	checkpointerWakeup, collectorWakeup scheduler.Signal
 	entryApplied, auditRequested        scheduler.Signal
-	readFailed                          scheduler.Signal
 
 	mutex    sync.Mutex
 	progress registry.Progress
@@ -115,7 +114,6 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 		config:             config,
 		guard:              guard,
 		entryApplied:       config.Scheduler.NewSignal(),
-		readFailed:         config.Scheduler.NewSignal(),
 		auditRequested:     config.Scheduler.NewSignal(),
 		store:              retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: requestTimeout},
 		repository:         checkpoint.NewRepository(config.Scheduler, config.Store, config.Identity.ClusterID, config.Logger),
@@ -150,9 +148,7 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 func (m *Manager) Machine() *state.Machine { return m.machine }
 
 // Store returns the store for the log. It confirms no entry once the prefix is no longer this cluster's.
-func (m *Manager) Store() objectstore.Store {
-	return failureNotingStore{logStore{m.guard}, m.readFailed}
-}
+func (m *Manager) Store() objectstore.Store { return logStore{m.guard} }
 
 // Pins returns the pins for the log.
 func (m *Manager) Pins() *retention.Pins { return m.pins }
@@ -200,7 +196,6 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 	group.Go(func() error { return m.guard.run(ctx) })
 	group.Go(func() error { return m.runAppliedEntrySaves(ctx) })
 	group.Go(func() error { return m.runAudits(ctx) })
-	group.Go(func() error { return m.runReadabilityChecks(ctx) })
 	replayContext, stopReports := m.config.Scheduler.WithCancel(ctx)
 	group.Go(func() error {
 		for m.config.Scheduler.Sleep(replayContext, progressLogPeriod) == nil {
@@ -316,7 +311,7 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 		defer cancel()
 		m.freeKeptStates(ctx, cause)
-	case m.machine.Store().Err() != nil, errors.Is(cause, checkpoint.ErrLocalDamage), errors.Is(cause, errUnreadableEntry):
+	case m.machine.Store().Err() != nil, errors.Is(cause, checkpoint.ErrLocalDamage):
 		if err := m.directory.requireRestore(); err != nil {
 			return errors.Join(cause, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/catalog"
@@ -41,6 +42,10 @@ func (m *Manager) loadFromReplayBase(ctx context.Context, replayBaseID uint64, l
 			manifest, err = m.repository.ReadManifest(ctx, id)
 		}
 		if err == nil {
+			err = load(manifest)
+		}
+		// A newer checkpoint is weaker evidence, so a fault that may be transient does not select it.
+		for errors.Is(err, retry.ErrUnreadable) {
 			err = load(manifest)
 		}
 		if !errors.Is(err, checkpoint.ErrDamaged) && !errors.Is(err, errSuperseded) {

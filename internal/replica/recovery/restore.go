@@ -13,6 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
@@ -196,6 +197,7 @@ func (m *Manager) restoreListed(ctx context.Context, minPosition uint64) error {
 		return err
 	}
 	var damagedIDs []uint64
+	var unreadableErr error
 	for _, id := range ids {
 		manifest, err := m.repository.ReadManifest(ctx, id)
 		if err == nil && manifest.Position < minPosition {
@@ -212,6 +214,10 @@ func (m *Manager) restoreListed(ctx context.Context, minPosition uint64) error {
 			m.config.Logger.Error("skipping a damaged checkpoint", "checkpoint_id", id, "error", err)
 			damagedIDs = append(damagedIDs, id)
 			m.updateProgress(func(progress *registry.Progress) { copy(progress.DamagedCheckpointIDs[:], damagedIDs) })
+		case errors.Is(err, retry.ErrUnreadable):
+			// A report would make the collector delete the checkpoint, which may be intact.
+			m.config.Logger.Warn("skipping a checkpoint that the store cannot read", "checkpoint_id", id, "error", err)
+			unreadableErr = err
 		case !errors.Is(err, errSuperseded):
 			return err
 		}
@@ -224,7 +230,7 @@ func (m *Manager) restoreListed(ctx context.Context, minPosition uint64) error {
 	if currentIDs, err := m.repository.ListVerified(ctx); err != nil || !slices.Equal(currentIDs, ids) {
 		return cmp.Or(err, errOutdatedListing)
 	}
-	return errNoCheckpoint
+	return cmp.Or(unreadableErr, errNoCheckpoint)
 }
 
 // restoreManifest downloads a checkpoint beside the state, and then replaces the

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"time"
 
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
@@ -23,9 +25,12 @@ func (c *collection) planWindowAssuming(current catalog.Catalog, defaultDate int
 		}
 		return defaultDate
 	})
-	// A deletion cannot be undone, so the store's clock and the host's must both allow it.
-	now := c.config.Store.EstimateTime()
-	return current.PlanWindow(c.machine.Settings().RecoveryWindow, now.Add(-c.config.Store.GetDateLead()))
+	return current.PlanWindow(c.machine.Settings().RecoveryWindow, c.getWindowEnd())
+}
+
+// getWindowEnd returns the earlier of the store's time and the host's, because a deletion cannot be undone.
+func (c *collection) getWindowEnd() time.Time {
+	return c.config.Store.EstimateTime().Add(-max(c.config.Store.GetDateLead(), 0))
 }
 
 // loadSnapshotDates reads manifests until that of the checkpoint at the start of the window is known.
@@ -44,5 +49,9 @@ func (c *collection) loadSnapshotDates(ctx context.Context) error {
 			return err
 		}
 		c.snapshotDates[id] = manifest.MaxDate
+		// A HostDate in the future comes from a wrong clock, and must not stop truncation.
+		if manifest.HostDate <= c.getWindowEnd().Add(objectstore.MaxClockStep).UnixMilli() {
+			c.snapshotDates[id] = max(manifest.MaxDate, manifest.HostDate)
+		}
 	}
 }

@@ -46,3 +46,18 @@ func TestStoreDateAheadDoesNotShortenWindow(t *testing.T) {
 		f.requireRecoverable(member, position, f.Now()+time.Minute)
 	})
 }
+
+func TestStoreDateBehindDoesNotShortenWindow(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		member := f.members[0]
+		f.setRecoveryWindow(member, time.Hour)
+		position := member.replica.State().Position()
+		f.writeFor(member, 20*time.Second)
+		for _, offset := range []time.Duration{-48 * time.Hour, 0} {
+			member.stop()
+			f.bucket.Faults.DateOffset = offset
+			f.startMember(member)
+			f.requireRecoverable(member, position, f.Now()+time.Minute)
+		}
+	})
+}
