@@ -15,6 +15,7 @@ import (
 
 const (
 	lagSampleInterval = 100 * time.Millisecond
+	maxSampleGap      = time.Second
 	// A member marks its record at reportedLag, and leaves service at maxLag. The time
 	// between them lets the others mark theirs, if the cause is common to all.
 	reportedLag = time.Second
@@ -86,16 +87,18 @@ func (m *member) startLagMonitor(ctx context.Context, g *generation) (stop func(
 func (m *member) runLagSamples(ctx context.Context, g *generation) {
 	var applyMonitor, fetchMonitor admission.ApplyMonitor
 	var laggedAt, delayedAt time.Time
+	var clock sampleClock
 	var delayedCount int64
 	recoveryPeriod, hasLeft := minRecoveryPeriod, false
 	for sleep(ctx, lagSampleInterval) {
 		now, status, applied := time.Now(), g.Log().Status(), g.State().Position()
-		lag := applyMonitor.MeasureDelay(now, status.Committed, applied)
+		sampleTime := clock.advanceTo(now)
+		lag := applyMonitor.MeasureDelay(sampleTime, status.Committed, applied)
 		g.lag.applyLag.Store(int64(lag))
 		g.lag.meanLag.Add(now, lag, 1)
 		// In an outage of the store, a position that is in use but not committed says nothing about this member.
 		if g.IsStoreReachable() {
-			lag = max(lag, fetchMonitor.MeasureDelay(now, status.Frontier, applied))
+			lag = max(lag, fetchMonitor.MeasureDelay(sampleTime, status.Frontier, applied))
 		} else {
 			fetchMonitor = admission.ApplyMonitor{}
 		}
@@ -121,6 +124,19 @@ func (m *member) runLagSamples(ctx context.Context, g *generation) {
 			m.registry.SetLagging(!isLagging)
 		}
 	}
+}
+
+// sampleClock omits the time in which the process was paused, which says nothing about the speed of apply.
+type sampleClock struct{ sampledAt, value time.Time }
+
+func (c *sampleClock) advanceTo(now time.Time) time.Time {
+	c.sampledAt, c.value = now, c.value.Add(min(now.Sub(c.sampledAt), maxSampleGap))
+	return c.value
+}
+
+// isLogStalled reports whether the next entry is late for all members: this one has applied what it has, and no record is ahead.
+func isLogStalled(records []registry.Record, committed, applied uint64) bool {
+	return measureBacklog(records, committed, applied) == 0
 }
 
 // runLagDecisions sets mustLeave. A member counts the others only after its own mark is in the
@@ -163,6 +179,9 @@ func (m *member) runLagDecisions(ctx context.Context, g *generation) {
 		}
 		// The clients of an overloaded member would only overload the next one.
 		mustLeave := canLeave && (hasLeft || !g.lag.isOverloaded.Load())
+		if !mustLeave && !hasLeft && isLogStalled(records, status.Committed, applied) {
+			continue
+		}
 		previousReason := reason
 		if lag >= maxLag && !isShrinking {
 			reason = errLagging

@@ -65,3 +65,18 @@ func TestSlowValueReturnsPreviousValueWhileReadBlocks(t *testing.T) {
 		return 8
 	}))
 }
+
+func TestPauseOfTheProcessIsNoLag(t *testing.T) {
+	var clock sampleClock
+	now := time.Now()
+	start := clock.advanceTo(now)
+	require.Equal(t, lagSampleInterval, clock.advanceTo(now.Add(lagSampleInterval)).Sub(start))
+	require.Less(t, clock.advanceTo(now.Add(20*time.Second)).Sub(start), maxLag)
+}
+
+func TestLogIsStalledOnlyIfNoMemberHasALaterEntry(t *testing.T) {
+	records := []registry.Record{{Progress: registry.Progress{AppliedPosition: 240}}}
+	require.True(t, isLogStalled(records, 240, 240))
+	require.False(t, isLogStalled(records, 241, 240))
+	require.False(t, isLogStalled(records, 239, 239))
+}

@@ -25,3 +25,7 @@ None.
 ## Test
 
 `TestStaleReadsWorkThroughStoreOutage` and `TestLaggingMajorityGoesOnServing` in `tests/overload`, and `errorLine` in `tests/faults`.
+
+## False warnings that the strict test found
+
+On a loaded machine, `TestEachFault` found two false `cannot keep up` warnings. A member that was paused with one unapplied entry counted the 20 s of the pause as lag; a gap between two samples now counts for at most 1 s. While store requests failed, all members waited for the same entry, and warned; a member that stays in service now warns only if it or another member has a later entry. Tests: `TestPauseOfTheProcessIsNoLag` and `TestLogIsStalledOnlyIfNoMemberHasALaterEntry` in `internal/member`.
