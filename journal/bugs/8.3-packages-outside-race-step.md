@@ -1,0 +1,27 @@
+# 8.3 Two packages were outside the race step
+
+Status: partly fixed
+
+## Found by
+
+A review (by a model) of the tests.
+
+## How it showed
+
+`internal/log` and `internal/state` never ran under the race detector.
+
+## Cause
+
+They were left out for their run time.
+
+## Fix
+
+CI now runs the tests of `internal/state` that share scan slots between goroutines. The log's tests run one task at a time on a simulated scheduler. One run of both whole packages on the final code of the release is still due.
+
+## Cost
+
+A few seconds of CI.
+
+## Test
+
+The step `race_state` of `.ci/run`.
