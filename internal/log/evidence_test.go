@@ -55,7 +55,7 @@ func TestStoreSlowerThanTailTimeoutStillServes(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 1)
 		c.members[0].startRead()
-		c.sleep(ctx, 5*evidenceAgeLimit) // The fifth survey may take the longest time.
+		c.sleep(ctx, time.Minute)
 		requireAllCompleted(t, c.members)
 	})
 }
@@ -121,4 +121,56 @@ func TestUnansweredConfirmationKeepsGetBudget(t *testing.T) {
 		s.fetches.observeRequest(p.now)
 		p.acceptResponse(s, distantPast, nil)
 	}
+}
+
+func TestInterruptedSurveysDoNotAdmitOlderSurvey(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.bucket.DrawLatency = func() time.Duration { return 10 * time.Millisecond }
+	c.run(func(ctx context.Context) {
+		lagging, writer := c.startUnlinkedPair(ctx)
+		lagging.process.Pause()
+		for _, pauseDuration := range []time.Duration{4 * time.Second, 4 * time.Second, 7 * time.Second} {
+			c.sleep(ctx, pauseDuration)
+			lagging.store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
+				if operation != simstore.OperationList {
+					return nil
+				}
+				// The listing arrives before the pause, and the rest of the survey after it.
+				lagging.store.Intercept = nil
+				c.simulation.AfterFunc(40*time.Millisecond, lagging.process.Pause)
+				return &simstore.Outcome{}
+			}
+			lagging.process.Resume()
+			c.sleep(ctx, time.Second)
+			require.Nil(t, lagging.store.Intercept, "the member has sent no survey")
+		}
+		writer.writeEntries(ctx, 5)
+		c.sleep(ctx, 2*tailTimeout)
+		c.removeEntries(1, 3)
+		lagging.process.Resume()
+		lagging.startRead()
+		lagging.startWrite()
+		c.sleep(ctx, 5*time.Second)
+	})
+	c.members[0].requireStoppedAtGap(1)
+}
+
+func TestProbeThatOutlastsTailCheckReleasesNoRead(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		lagging, writer := c.startUnlinkedPair(ctx)
+		lagging.startRead()
+		c.sleep(ctx, 200*time.Millisecond)
+		c.resetMeasurements()
+		stallEnd := c.simulation.Now() + 5*time.Second
+		lagging.store.Intercept = func(simstore.Operation, string) *simstore.Outcome {
+			return &simstore.Outcome{CommitDelay: max(stallEnd-c.simulation.Now(), time.Millisecond)}
+		}
+		c.simulation.AfterFunc(2300*time.Millisecond, lagging.startRead)
+		writer.writeEntries(ctx, 5)
+		c.sleep(ctx, stallEnd-c.simulation.Now()-100*time.Millisecond)
+		c.removeEntries(1, 3)
+		c.sleep(ctx, 5*time.Second)
+	})
+	c.members[0].requireStoppedAtGap(1)
 }

@@ -117,7 +117,8 @@ func (p *protocol) followTail() {
 	switch {
 	case isFailing:
 		pollAt = p.tailReader.lastPollAt + idlePollInterval/4
-	case interval == idlePollInterval:
+	case interval == idlePollInterval && p.health.getLatency.getHedgeDelay() < idlePollInterval:
+		// On a slower store the polls must overlap, or their responses would be tailTimeout apart.
 		pollAt = max(pollAt, p.confirmedAt+interval)
 	}
 	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) && p.acquireFetch(s) {
@@ -174,10 +175,10 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		return
 	}
 	isVacant := errors.Is(result.err, objectstore.ErrNotFound)
-	if isVacant && result.isBeyondFrontier && result.latency <= tailTimeout {
-		p.tail.observeApparentTail(result.sentAt)
+	if isVacant && result.isBeyondFrontier && !result.isExpected {
+		p.tail.observeApparentTail(result.sentAt, p.now)
 	}
-	if isVacant && result.isTailVerified && result.latency <= p.tail.maxEvidenceAge && !result.isExpected {
+	if isVacant && result.isTailVerified && !p.tail.hasExpiredSince(result.sentAt) && !result.isExpected {
 		// Nothing at or above a vacant position has been acknowledged.
 		p.barriers.addProof(result.barrierEpoch, result.position-1)
 		p.observeVacancy(result.position, result.sentAt)

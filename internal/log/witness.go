@@ -8,8 +8,6 @@ const (
 	// tailTimeout is how long a member may go without seeing the tail before it
 	// surveys the log again. An idle member reads the tail every idlePollInterval.
 	tailTimeout = 3 * time.Second
-	// evidenceAgeLimit bounds tailCheck.maxEvidenceAge, far below the default log retention.
-	evidenceAgeLimit = 16 * tailTimeout
 	// reportDelay lets a member that merely lags reach a reported position without a survey.
 	reportDelay = 2 * time.Second
 	// A starting member waits gapDelay at a gap that nothing proves to be damage, so
@@ -48,7 +46,8 @@ type tailCheck struct {
 	// seenAt is when the member last saw a vacant position, or the end of a race.
 	seenAt time.Duration
 	// The member has seen one at least every tailTimeout since watchedSince, verified or not.
-	watchedSince, watchedAt time.Duration
+	// The last such response arrived at watchedAt, for a request from watchSentAt.
+	watchedSince, watchedAt, watchSentAt time.Duration
 	// proof is the highest witness with IsProof. record is the highest other one
 	// of the last survey before the member served its first read, unless isRecordMissed (see mayHaveMissed).
 	proof, record  Witness
@@ -61,9 +60,6 @@ type tailCheck struct {
 	expiredAt time.Duration
 	// surveyedAt is when the last finished survey started.
 	surveyedAt time.Duration
-	// maxEvidenceAge is how long after its start a survey or a GET still shows the tail. A pause or an
-	// outage can delay either. It exceeds tailTimeout only as far as the store's surveys are slower.
-	maxEvidenceAge time.Duration
 	// Verification waits until gap is committed, or until gapDeadline.
 	gap         uint64
 	gapDeadline time.Duration
@@ -76,7 +72,7 @@ type tailCheck struct {
 func newTailCheck() tailCheck {
 	return tailCheck{
 		surveyAt: distantPast, pacedUntil: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture,
-		maxEvidenceAge: tailTimeout, watchedAt: distantPast,
+		watchedAt: distantPast, watchSentAt: distantPast,
 	}
 }
 
@@ -102,11 +98,22 @@ func (p *protocol) expireTailCheck() {
 	}
 }
 
-func (t *tailCheck) observeApparentTail(at time.Duration) {
-	if at-t.watchedAt > tailTimeout {
-		t.watchedSince = at
+// observeApparentTail tells a slow store from a pause or an outage. Polls overlap, so only
+// the latter leave more than tailTimeout between two responses, or between their requests.
+func (t *tailCheck) observeApparentTail(sentAt, now time.Duration) {
+	if sentAt < t.watchSentAt {
+		return
 	}
-	t.watchedAt = max(t.watchedAt, at)
+	if max(sentAt-t.watchSentAt, now-t.watchedAt) > tailTimeout {
+		t.watchedSince = now
+	} else if t.isVerified {
+		t.seenAt = now
+	}
+	t.watchSentAt, t.watchedAt = sentAt, now
+}
+
+func (t *tailCheck) hasExpiredSince(since time.Duration) bool {
+	return !t.isVerified || t.expiredAt > since
 }
 
 func (t *tailCheck) expire(now time.Duration) {
@@ -143,13 +150,11 @@ func (p *protocol) verifyTail() {
 		// The member would have read an entry that was written while it watched, so a slow listing does not age meanwhile.
 		age = max(t.watchedSince-t.surveyedAt, 0)
 	}
-	if age > t.maxEvidenceAge {
-		t.maxEvidenceAge = min(2*t.maxEvidenceAge, evidenceAgeLimit)
+	if age > tailTimeout {
 		t.expire(p.now)
 		return
 	}
-	t.isVerified, t.seenAt, t.gap = true, p.now, 0
-	t.maxEvidenceAge = max(min(t.maxEvidenceAge, 2*age), tailTimeout)
+	t.isVerified, t.seenAt, t.gap = true, max(t.surveyedAt, t.watchedAt), 0
 	// The probes so far prove nothing, and must be repeated.
 	p.barriers.lastEvidenceAt, p.tailReader.lastPollAt = distantPast, distantPast
 }

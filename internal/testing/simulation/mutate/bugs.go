@@ -35,7 +35,7 @@ const falseLog = "promise [123]|progress"
 func addBlindTrust(substitutions []substitution) []substitution {
 	return append(substitutions,
 		substitution{"log/log.go", "p.expireTailCheck()", "p.tail.isVerified, p.tail.surveyAt = true, distantFuture"},
-		substitution{"log/fetch.go", " && result.latency <= p.tail.maxEvidenceAge", ""})
+		substitution{"log/fetch.go", " && !p.tail.hasExpiredSince(result.sentAt)", ""})
 }
 
 const falseAlarm = "no guard fires"
