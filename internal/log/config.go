@@ -21,8 +21,9 @@ type Pins interface {
 	// Release follows the last Acquire of a segment, whatever its result, and removes all its pins.
 	// It does not block.
 	Release(segment uint64)
-	// HasRetirementMarker reads the marker that precedes the removal of the segment's objects. It retries until ctx ends.
-	HasRetirementMarker(ctx context.Context, segment uint64) (bool, error)
+	// ConfirmRetirement reports whether objects of a pinned segment may have been removed: it has its
+	// retirement marker, and the log has passed its end. It retries until ctx ends.
+	ConfirmRetirement(ctx context.Context, segment, segmentSize uint64) (bool, error)
 }
 
 // Transport sends messages to peers.

@@ -21,7 +21,7 @@ type confirmation struct {
 // follow the position's commit by more than tailTimeout. If the collector has missed this member's
 // pin, the response may then describe an object that a late PUT created after the truncation.
 func (p *protocol) mayFollowTruncation(s *slot) bool {
-	return s.isOpen && (!p.tail.isVerified || p.tail.expiredAt > s.openedAt)
+	return s.isOpen && p.tail.hasExpiredSince(s.openedAt)
 }
 
 // findLastWriteTime returns a time by which the writes of this group in batches had begun, or distantPast if there are none.
@@ -60,7 +60,7 @@ func (l *Log) runConfirmation(ctx context.Context, request confirmation) {
 	var isRetired bool
 	var err error
 	if request.checksRetirement {
-		isRetired, err = l.config.Pins.HasRetirementMarker(ctx, segment)
+		isRetired, err = l.config.Pins.ConfirmRetirement(ctx, segment, l.config.SegmentSize)
 	}
 	if err == nil && request.identitySince != distantPast {
 		err = l.config.WaitForIdentity(ctx, request.identitySince)

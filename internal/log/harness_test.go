@@ -163,7 +163,7 @@ func (m *testMember) Acquire(ctx context.Context, segment uint64) (bool, error) 
 	return err == nil && segment >= m.cluster.retiredSegmentCount, err
 }
 
-func (m *testMember) HasRetirementMarker(ctx context.Context, segment uint64) (bool, error) {
+func (m *testMember) ConfirmRetirement(ctx context.Context, segment, _ uint64) (bool, error) {
 	err := m.process.Sleep(ctx, 50*time.Millisecond)
 	return segment < m.cluster.retiredSegmentCount, err
 }

@@ -344,7 +344,7 @@ type expiredMarkers struct{}
 func (expiredMarkers) Acquire(_ context.Context, segment uint64) (bool, error) {
 	return segment != 1, nil
 }
-func (expiredMarkers) HasRetirementMarker(_ context.Context, segment uint64) (bool, error) {
+func (expiredMarkers) ConfirmRetirement(_ context.Context, segment, _ uint64) (bool, error) {
 	return segment == 1, nil
 }
 func (expiredMarkers) Release(uint64) {}

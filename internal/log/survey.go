@@ -34,7 +34,7 @@ type surveyResult struct {
 	plainEntryCount int
 	// readCount entries were read.
 	readCount int
-	// isRetired means that the segment of the position after committed has its retirement marker.
+	// isRetired means that the segment of the position after committed is retired.
 	isRetired bool
 }
 
@@ -56,7 +56,7 @@ func (l *Log) runSurvey(ctx context.Context, request surveyRequest) error {
 	})
 	// A store that hides a pin from the collector's listing can hide the witnesses too.
 	group.Go(func() (err error) {
-		result.isRetired, err = l.config.Pins.HasRetirementMarker(ctx, (request.committed+1)/l.config.SegmentSize)
+		result.isRetired, err = l.config.Pins.ConfirmRetirement(ctx, (request.committed+1)/l.config.SegmentSize, l.config.SegmentSize)
 		return err
 	})
 	if l.config.ListWitnesses != nil {

@@ -28,3 +28,16 @@ func TestEmptyListingDoesNotHideRetirement(t *testing.T) {
 		assert.True(t, isRetired)
 	})
 }
+
+func TestEveryCollectedSegmentIsConfirmedAsRetired(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		collector := f.newCollector()
+		segmentSize := collector.config.SegmentSize
+		require.NoError(t, collector.Collect(ctx, 2*segmentSize))
+		for segment := range uint64(3) {
+			isRetired, err := f.newPins().ConfirmRetirement(ctx, segment, segmentSize)
+			require.NoError(t, err)
+			assert.Equal(t, segment < 2, isRetired, "segment %d", segment)
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
@@ -156,7 +157,23 @@ func (p *Pins) replacePin(ctx context.Context, segment uint64, lostKey string) e
 	return nil
 }
 
-// HasRetirementMarker implements log.Pins.
+// ConfirmRetirement implements log.Pins. It sends only GETs, which a wrong listing cannot affect.
+func (p *Pins) ConfirmRetirement(ctx context.Context, segment, segmentSize uint64) (bool, error) {
+	if isMarked, err := hasMarker(ctx, p.store, segment); err != nil || !isMarked {
+		return false, err
+	}
+	// A true marker follows the first entry of the next segment, which is deleted only after that segment's marker.
+	switch _, err := p.store.ReadObject(ctx, log.FormatKey((segment+1)*segmentSize)); {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return hasMarker(ctx, p.store, segment+1)
+	case err == nil, errors.Is(err, retry.ErrUnreadable):
+		return true, nil
+	default:
+		return false, err
+	}
+}
+
+// HasRetirementMarker reads the marker that precedes the removal of the segment's objects.
 func (p *Pins) HasRetirementMarker(ctx context.Context, segment uint64) (bool, error) {
 	return hasMarker(ctx, p.store, segment)
 }

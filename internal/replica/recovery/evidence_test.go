@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -262,5 +264,83 @@ func TestTwoResumedMembersHeedRecordFromTheirPause(t *testing.T) {
 	runWithoutCheckpoints(t, 3, func(f *fixture) {
 		f.loseEntryDuringPause()
 		assert.Error(knownbug.ExpectFailure(f.t, "1.6", knownbug.Always), f.members[1].replica.Barrier(f.ctx))
+	})
+}
+
+// interruptStore makes the tail check of member expire.
+func (f *fixture) interruptStore(member *testMember) {
+	member.client.Outage = simstore.OutageRefuse
+	f.sleepFor(4 * time.Second)
+	member.client.Outage = simstore.OutageNone
+	f.sleepFor(15 * time.Second)
+}
+
+func (f *fixture) isServing(member *testMember) bool {
+	return member.replica != nil && member.replica.Barrier(f.ctx) == nil
+}
+
+func (f *fixture) storeMarkerOfLastSegment() {
+	f.bucket.Set(fmt.Sprintf("retired/%020d", (f.members[0].replica.State().Position()+1)/identity.SegmentSize), nil)
+}
+
+func TestStrayMarkerOfLastSegmentStopsNoServingMember(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		member := f.members[0]
+		f.storeMarkerOfLastSegment()
+		f.interruptStore(member)
+		require.True(f.t, f.isServing(member))
+
+		member.stop()
+		f.startMember(member)
+		f.sleepFor(time.Minute)
+		assert.True(knownbug.ExpectFailure(f.t, "1.21", knownbug.Always), f.isServing(member))
+	})
+}
+
+func TestMemberPausedInSegmentWithStrayMarkerServesAgain(t *testing.T) {
+	runWithoutCheckpoints(t, 2, func(f *fixture) {
+		f.storeMarkerOfLastSegment()
+		f.members[1].process.Pause()
+		f.writeKeys(f.members[0], 20)
+		f.sleepFor(4 * time.Second)
+		f.members[1].process.Resume()
+		f.sleepFor(time.Minute)
+		assert.True(f.t, f.isServing(f.members[1]))
+	})
+}
+
+// storeWrongRecord stores the record of a stopped member that is 40 positions ahead of the log.
+func (f *fixture) storeWrongRecord(writtenAt time.Time) {
+	objects, err := f.bucket.NewClient(f.Simulation).List(f.ctx, "members/", 1)
+	require.NoError(f.t, err)
+	object, _ := f.bucket.Lookup(objects[0].Key)
+	var record registry.Record
+	require.NoError(f.t, json.Unmarshal(object, &record))
+	record.ID, record.IsReady, record.IsStopped, record.WrittenAt = 7, false, true, writtenAt
+	record.AppliedPosition = f.members[0].replica.State().Position() + 40
+	object, err = json.Marshal(record)
+	require.NoError(f.t, err)
+	f.bucket.Set(registry.FormatKey(record.ID), object)
+}
+
+func TestRefutedRecordWithFutureDateStopsNoMember(t *testing.T) {
+	for _, dateOffset := range []time.Duration{12 * time.Second, time.Hour} {
+		t.Run(dateOffset.String(), func(t *testing.T) {
+			runWithoutCheckpoints(t, 1, func(f *fixture) {
+				f.storeWrongRecord(f.bucket.Now().Add(dateOffset))
+				f.sleepFor(10 * time.Second)
+				f.interruptStore(f.members[0])
+				assert.True(f.t, f.isServing(f.members[0]))
+			})
+		})
+	}
+}
+
+func TestWrongRecordFromStartOfOutageStopsNoMember(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		f.storeWrongRecord(f.bucket.Now())
+		require.True(f.t, f.isServing(f.members[0]))
+		f.interruptStore(f.members[0])
+		assert.True(knownbug.ExpectFailure(f.t, "1.6", knownbug.Always), f.isServing(f.members[0]))
 	})
 }

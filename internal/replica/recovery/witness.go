@@ -29,7 +29,7 @@ func FindRecordWitness(records []registry.Record, clusterID uint64, now time.Tim
 			break
 		}
 		if hasEntry(position) {
-			return log.Witness{Position: position, Key: registry.FormatKey(record.ID), WrittenAt: record.WrittenAt}
+			return newRecordWitness(record, position)
 		}
 		for _, other := range records {
 			hasServed := other.IsReady || other.IsStopped && other.DamagedPosition == 0 && other.AppliedPosition != 0
@@ -38,10 +38,14 @@ func FindRecordWitness(records []registry.Record, clusterID uint64, now time.Tim
 			}
 		}
 		if position > witness.Position && record.ClusterID != 0 {
-			witness = log.Witness{Position: position, Key: registry.FormatKey(record.ID), WrittenAt: record.WrittenAt}
+			witness = newRecordWitness(record, position)
 		}
 	}
 	return witness
+}
+
+func newRecordWitness(record registry.Record, position uint64) log.Witness {
+	return log.Witness{Position: position, Key: registry.FormatKey(record.ID), WrittenAt: cmp.Or(record.ModifiedAt, record.WrittenAt)}
 }
 
 func getReportedPosition(record registry.Record) uint64 {

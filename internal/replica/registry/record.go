@@ -120,6 +120,8 @@ type Record struct {
 	Space     *Space    `json:"space,omitempty"`
 	IsStopped bool      `json:"stopped,omitempty"`
 	WrittenAt time.Time `json:"written_at"`
+	// ModifiedAt is the modification time of the object. ReadRecords sets it, and only if it refutes WrittenAt.
+	ModifiedAt time.Time `json:"-"`
 	// ProgressedAt is when Progress last changed.
 	ProgressedAt time.Time `json:"progressed_at"`
 }
@@ -199,5 +201,29 @@ func ReadRecords(ctx context.Context, store retry.Store) ([]Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(records, func(record Record) bool { return record.ID == 0 }), nil
+	records = slices.DeleteFunc(records, func(record Record) bool { return record.ID == 0 })
+	if markFutureDates(records, objects) {
+		// The record may have been written again since the listing.
+		if objects, err = store.List(ctx, keyPrefix, 0); err != nil {
+			return nil, err
+		}
+		markFutureDates(records, objects)
+	}
+	return records, nil
+}
+
+// markFutureDates sets ModifiedAt in exactly those records that are dated after their object, and reports whether there are any.
+func markFutureDates(records []Record, objects []objectstore.ObjectInfo) (hasFutureDate bool) {
+	modificationTimes := make(map[string]time.Time, len(objects))
+	for _, object := range objects {
+		modificationTimes[object.Key] = object.LastModified
+	}
+	for index := range records {
+		record := &records[index]
+		record.ModifiedAt = time.Time{}
+		if modifiedAt, isListed := modificationTimes[FormatKey(record.ID)]; isListed && record.WrittenAt.Sub(modifiedAt) > maxDateError {
+			record.ModifiedAt, hasFutureDate = modifiedAt, true
+		}
+	}
+	return hasFutureDate
 }
