@@ -70,6 +70,9 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		// A shortage ends only well above the reserve, also after a restart, so that it does not flap.
 		wasShort := m.disk.isShort.Load()
 		isShort := availableBytes < reserveBytes || (wasShort || g != nil && g.State().HasDiskAlarm()) && availableBytes < reserveBytes*5/4
+		if isShort && g != nil && g.FreeUnconfirmedState() {
+			continue // A shortage that this ends must not raise the alarm, which discards history.
+		}
 		m.disk.isCritical.Store(availableBytes < reserveBytes/2)
 		if isShort == wasShort {
 			continue

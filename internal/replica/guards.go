@@ -52,3 +52,6 @@ func (r *Replica) runWitnessReports(ctx context.Context) error {
 		}
 	}
 }
+
+// FreeUnconfirmedState calls recovery.Manager.FreeUnconfirmedState.
+func (r *Replica) FreeUnconfirmedState() bool { return r.recovery.FreeUnconfirmedState() }

@@ -65,7 +65,6 @@ func (m *Manager) runSurveys(ctx context.Context, log checkpoint.Log, isResponsi
 		now := m.config.Store.EstimateTime()
 		for _, record := range m.config.Registry.GetRecords() {
 			if record.ID == m.config.MemberID {
-				m.freeUnconfirmedState(record)
 				continue
 			}
 			if !record.IsReady && record.IsLive(now) && record.IsProgressing(now, startPeriod) {

@@ -340,14 +340,17 @@ func (m *Manager) freeKeptStates(ctx context.Context, cause error) {
 	}
 }
 
-// freeUnconfirmedState keeps a database that an ordinary truncation left behind from causing the disk alarm.
-func (m *Manager) freeUnconfirmedState(own registry.Record) {
-	if own.IsDiskShort && m.directory.contains(unconfirmedName) {
-		m.config.Logger.Warn("deleting an earlier database, because the disk is short of space", "directory", m.directory.getPath(unconfirmedName))
-		if err := m.directory.removeAll(unconfirmedName); err != nil {
-			m.config.Logger.Warn("cannot free the space of an earlier database", "error", err)
-		}
+// FreeUnconfirmedState deletes the database that a truncation left behind, and reports whether it deleted one.
+func (m *Manager) FreeUnconfirmedState() bool {
+	if !m.directory.contains(unconfirmedName) {
+		return false
 	}
+	m.config.Logger.Warn("deleting an earlier database, because the disk is short of space", "directory", m.directory.getPath(unconfirmedName))
+	err := m.directory.removeAll(unconfirmedName)
+	if err != nil {
+		m.config.Logger.Warn("cannot free the space of an earlier database", "error", err)
+	}
+	return err == nil
 }
 
 // checkLogContinues returns errSuperseded if the log above position is truncated.
