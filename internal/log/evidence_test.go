@@ -174,3 +174,29 @@ func TestProbeThatOutlastsTailCheckReleasesNoRead(t *testing.T) {
 	})
 	c.members[0].requireStoppedAtGap(1)
 }
+
+func TestOpenPositionsDoNotDelayVerificationOnSlowStore(t *testing.T) {
+	for seed := range uint64(8) {
+		c := newTestCluster(t, seed)
+		c.run(func(ctx context.Context) {
+			c.startMembers(ctx, 3)
+			c.runLoad(ctx, 2*time.Second, 1, 1)
+			c.sleep(ctx, 500*time.Millisecond)
+			c.bucket.DrawLatency = func() time.Duration {
+				return tailTimeout + time.Duration(100+c.simulation.Random.IntN(200))*time.Millisecond
+			}
+			for _, member := range c.members {
+				member.startWrite()
+				member.startRead()
+			}
+			c.sleep(ctx, 25*time.Second) // One survey takes up to 20 s.
+			for _, member := range c.members {
+				clear(member.writeStartedAt) // Their batches have expired.
+				member.startWrite()
+				member.startRead()
+			}
+			c.sleep(ctx, 10*time.Second)
+			requireAllCompleted(t, c.members)
+		})
+	}
+}

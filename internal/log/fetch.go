@@ -175,7 +175,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		return
 	}
 	isVacant := errors.Is(result.err, objectstore.ErrNotFound)
-	if isVacant && result.isBeyondFrontier && !result.isExpected {
+	if !result.isExpected && isVacant {
 		p.tail.observeApparentTail(result.sentAt, p.now)
 	}
 	if isVacant && result.isTailVerified && !p.tail.hasExpiredSince(result.sentAt) && !result.isExpected {

@@ -289,7 +289,7 @@ func (p *protocol) decide(s *slot, entry Entry) {
 	// A member that is far behind loses every race, to old entries.
 	if s.isOpen && (!p.isForeign(entry.ClaimantID) || p.storeTime-entry.Timestamp < tailTimeout.Milliseconds()) {
 		p.tail.seenAt = p.now
-		p.tail.observeApparentTail(p.now, p.now)
+		p.tail.observeApparentTail(s.openedAt, p.now)
 	}
 	if s.missing != nil {
 		p.requestAudit(s.position)
