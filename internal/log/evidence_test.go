@@ -191,7 +191,7 @@ func TestOpenPositionsDoNotDelayVerificationOnSlowStore(t *testing.T) {
 			}
 			c.sleep(ctx, 25*time.Second) // One survey takes up to 20 s.
 			for _, member := range c.members {
-				clear(member.writeStartedAt) // Their batches have expired.
+				clear(member.writeStartedAt) // A write that has waited for RetryPeriod is dropped.
 				member.startWrite()
 				member.startRead()
 			}

@@ -38,12 +38,16 @@ func (g *generation) Members() []*pb.Member {
 	var members []*pb.Member
 	for _, live := range g.registry.GetAdvertisedMembers() {
 		// A copy of a prefix has the original's records, and clients must not follow them there.
-		if len(live.PeerURLs) > 0 && g.transport.IsOnOtherPrefix(peer.Member{ID: live.ID, Zone: live.Zone, URL: live.PeerURLs[0]}) {
+		if g.isOnOtherPrefix(live) {
 			continue
 		}
 		members = append(members, &pb.Member{ID: live.ID, Name: live.Name, ClientURLs: live.ClientURLs, PeerURLs: live.PeerURLs})
 	}
 	return members
+}
+
+func (g *generation) isOnOtherPrefix(member registry.Member) bool {
+	return len(member.PeerURLs) > 0 && g.transport.IsOnOtherPrefix(peer.Member{ID: member.ID, Zone: member.Zone, URL: member.PeerURLs[0]})
 }
 
 // runGenerations starts a new generation whenever one needs a restore or has run out of a resource.
@@ -63,7 +67,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 	g.lag.changed = make(chan struct{}, 1)
 	g.Replica, err = replica.Open(ctx, replica.Config{
 		Scheduler: scheduler.System{}, Store: m.store, FS: vfs.Default, Directory: m.config.DataDirectory, Logger: m.logger,
-		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry,
+		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry, IsOnOtherPrefix: g.isOnOtherPrefix,
 		Transport: m.peers.transport, Tuning: m.config.Tuning,
 		Checkpoints: m.config.Checkpoints, LogRetention: m.config.LogRetention,
 		CacheSize: m.memory.CacheBytes, ApplyMemoryBytes: m.memory.ApplyBytes, MaxLeaseCount: m.getMaxLeaseCount(),

@@ -46,6 +46,8 @@ type Config struct {
 	MemberID uint64
 	Zone     string
 	Registry *registry.Registry
+	// IsOnOtherPrefix is that of recovery.Config.
+	IsOnOtherPrefix func(member registry.Member) bool
 	// Transport may be nil, for a member that coordinates through the store alone.
 	Transport log.Transport
 	Tuning    log.Tuning
@@ -96,7 +98,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	var err error
 	r.recovery, err = recovery.Open(ctx, recovery.Config{
 		Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger,
-		Identity: config.Identity, MemberID: config.MemberID, Registry: config.Registry,
+		Identity: config.Identity, MemberID: config.MemberID, Registry: config.Registry, IsOnOtherPrefix: config.IsOnOtherPrefix,
 		State:       state.Options{Directory: config.Directory, FS: config.FS, CacheSize: config.CacheSize, Deterministic: config.Deterministic, MaxLeaseCount: config.MaxLeaseCount},
 		Checkpoints: config.Checkpoints, LogRetention: config.LogRetention, DecodeEntry: DecodeEntry,
 	})

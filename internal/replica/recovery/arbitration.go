@@ -41,7 +41,7 @@ func (m *Manager) compareHashes() hashComparison {
 	result := hashComparison{agreeingCount: 1}
 	for _, peer := range m.getServingPeers() {
 		switch hash, isKnown := m.history.GetHash(peer.AppliedPosition); {
-		case !isKnown:
+		case !isKnown, m.isOfOtherLog(peer):
 		case hash == peer.Hash:
 			result.agreeingCount++
 		default:

@@ -54,6 +54,8 @@ type Config struct {
 	MemberID  uint64
 	// Registry must be running.
 	Registry *registry.Registry
+	// IsOnOtherPrefix, if set, reports whether member was shown to use a copy of this prefix, or its original.
+	IsOnOtherPrefix func(member registry.Member) bool
 	// State has the data directory as its Directory, and needs an FS. Open
 	// sets ClusterID, InitialSettings, Logger and OnFailure.
 	State        state.Options
@@ -277,6 +279,11 @@ func (m *Manager) writeSnapshot(directory string) (position, hash uint64, err er
 		err = fmt.Errorf("%w: %w", checkpoint.ErrLocalDamage, err)
 	}
 	return position, hash, err
+}
+
+// isOfOtherLog reports whether record was copied from another prefix, whose positions and hashes are not this log's.
+func (m *Manager) isOfOtherLog(record registry.Record) bool {
+	return m.config.IsOnOtherPrefix != nil && m.config.IsOnOtherPrefix(record.Member)
 }
 
 // getServingPeers returns the records of the other members that appear to serve.

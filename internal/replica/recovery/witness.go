@@ -106,6 +106,10 @@ func (m *Manager) readRecordWitness(ctx context.Context) (log.Witness, error) {
 		if err != nil {
 			return log.Witness{}, err
 		}
+		if m.isReady() {
+			// At a start they show that the copy is incomplete.
+			records = slices.DeleteFunc(records, m.isOfOtherLog)
+		}
 		for index := range records {
 			// This member's own heartbeats continue while it does not see the log.
 			records[index].IsReady = records[index].IsReady && records[index].ID != m.config.MemberID
