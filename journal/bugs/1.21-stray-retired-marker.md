@@ -1,6 +1,6 @@
 # 1.21 One stray `retired/` marker stops the cluster
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -26,3 +26,11 @@ Two LISTs and a GET in each survey of the bucket.
 ## Test
 
 `TestStrayRetirementMarkerIsDeleted` and `TestMarkersOfLostEntriesAreKept` in `internal/replica/recovery`.
+
+## Independent check
+
+An independent tester (a model) of the fix let the log grow into the segment of a stray marker. An outage of 4 s then stopped all members, because each survey read the marker; 0.2 kept serving.
+A marker now overrides a valid pin only if the next segment has its first object or its own marker, as after every true retirement.
+Tests: `TestStrayMarkerOfLastSegmentStopsNoServingMember`, `TestMemberPausedInSegmentWithStrayMarkerServesAgain` and `TestEveryCollectedSegmentIsConfirmedAsRetired`.
+
+What remains: as in 0.2, no member starts while the last segment has a marker. That is the expected failure in the first test. A member that was cut off while the log left the marked segment restores from a checkpoint.

@@ -19,7 +19,7 @@ An empty answer was proof that no pin exists, and the pin was all that protected
 - A listing of the pins counts only if it reaches the collector's own last pin.
 - `IsRetired` also reads the segment's marker with a GET, and so does each survey.
 - A store can still omit one key, so members no longer rely on the pin alone. If the tail check has expired since a position was opened, a win or an entry there
-  counts only after a GET has shown that the segment has no marker. A 404 that took longer than 3 s is not the tail.
+  counts only after a GET has shown that the segment has no marker. A 404 from across such an expiry is not the tail.
 
 The second defence rests on time: it needs a `--log-retention` of 10 s or more. A sentinel object in each pin directory was considered and rejected: it shows no omitted key either, and release 0.2 would take it for a pin.
 

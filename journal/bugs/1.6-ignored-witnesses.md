@@ -32,3 +32,11 @@ Beside a wrong record, a start waits for the next heartbeat of a serving member.
 ## Test
 
 `TestRepairedMemberDoesNotStartBehindAnotherStopReport`, `TestRecordOfKilledMemberDoesNotHideLaterRecord` and `TestResumedMemberHeedsRecordFromItsPause` in `internal/replica/recovery`. `TestTwoResumedMembersHeedRecordFromTheirPause` is expected to fail.
+
+## Independent check
+
+An independent tester (a model) of the fix stored a wrong record with a date an hour ahead. A later outage of 4 s stopped a lone member; 0.2 kept serving.
+The modification time of the object now replaces a date that is more than 2 s after it, at the cost of a second LIST. Test: `TestRefutedRecordWithFutureDateStopsNoMember`.
+
+A wrong record from about the last second before an outage still stops a lone member. Each member knows the store's time only to half a second, so that record looks like a true one from the start of the outage.
+Ignoring it would lose acknowledged writes. `TestWrongRecordFromStartOfOutageStopsNoMember` is expected to fail.

@@ -26,3 +26,8 @@ The space of a second database after each restore that a truncation causes.
 ## Test
 
 `TestRestoreKeepsDatabaseThatTruncatedLogCannotConfirm` in `internal/replica/recovery`.
+
+## Independent check
+
+An independent tester (a model) of the fix showed that the disk alarm preceded the deletion of `unconfirmed/`, refused puts and compacted the history.
+The disk monitor now deletes the directory before it reports a shortage. Test: `TestUnconfirmedDatabaseIsDeletedBeforeDiskAlarm` in `tests/resources`.
