@@ -13,6 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestOutsideTokenMustFollowItsUsersCredentials(t *testing.T) {
@@ -61,14 +62,55 @@ func TestLaggingMemberAcceptsJWTIssuedAfterPasswordChange(t *testing.T) {
 	}
 }
 
+// lowerDate sets the store's date to offset from the present, and applies the TimeCorrection for it.
+func (f accessFixture) lowerDate(offset time.Duration) {
+	f.backend.dateOffset.Store(int64(offset))
+	date := time.Now().Add(offset).UnixMilli()
+	f.applyAsRoot(command.Command{TimeCorrection: &command.TimeCorrection{Offset: f.backend.machine.LogTime() - date, AheadSince: date}})
+}
+
+func TestRevokedJWTStaysRevokedWhenDateMovesBack(t *testing.T) {
+	for name, test := range map[string]struct{ before, after []auth.OperationKind }{
+		"correction alone":       {[]auth.OperationKind{auth.UserChangePassword}, nil},
+		"second password change": {[]auth.OperationKind{auth.UserChangePassword}, []auth.OperationKind{auth.UserChangePassword}},
+		"deleted and added":      {[]auth.OperationKind{auth.UserChangePassword}, []auth.OperationKind{auth.UserDelete, auth.UserAdd}},
+		"added again":            {[]auth.OperationKind{auth.UserDelete}, []auth.OperationKind{auth.UserAdd}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startAccessFixture(t, command.FeatureStrictApply)
+			token := f.signJWT(jwt.MapClaims{"iat": time.Now().Unix()})
+			applyOperations := func(kinds []auth.OperationKind) {
+				for _, kind := range kinds {
+					f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: kind, User: "alice"}})
+				}
+			}
+			applyOperations(test.before)
+			requireAccessDenied(t, f.putWithToken(t, token))
+			f.lowerDate(-time.Hour)
+			applyOperations(test.after)
+			assert.ErrorIs(t, f.putWithToken(t, token), rpctypes.ErrGRPCInvalidAuthToken)
+		})
+	}
+}
+
+func TestPasswordChangeWithDateBehindEndsJWT(t *testing.T) {
+	f := startAccessFixture(t, command.FeatureStrictApply)
+	f.backend.dateOffset.Store(int64(3 * time.Second))
+	token := f.signJWT(jwt.MapClaims{"iat": time.Now().Add(3 * time.Second).Unix()})
+	assert.NoError(t, f.putWithToken(t, token))
+	f.lowerDate(-time.Hour)
+	f.applyAsRoot(newPasswordChange())
+	assert.Error(knownbug.ExpectFailure(t, "5.2", knownbug.Always), f.putWithToken(t, token))
+}
+
 func TestTimeCorrectionAdmitsNewJWT(t *testing.T) {
 	f := startAccessFixture(t, command.FeatureStrictApply)
 	oldToken := f.signJWT(jwt.MapClaims{"iat": time.Now().Unix()})
 	f.backend.dateOffset.Store(int64(time.Hour))
 	f.applyAsRoot(newPasswordChange())
-	f.backend.dateOffset.Store(0)
-	now := time.Now().UnixMilli()
-	f.applyAsRoot(command.Command{TimeCorrection: &command.TimeCorrection{Offset: f.backend.machine.LogTime() - now, AheadSince: now}})
+	f.lowerDate(0)
 	requireAccessDenied(t, f.putWithToken(t, oldToken))
-	assert.NoError(t, f.putWithToken(t, f.signJWT(jwt.MapClaims{"iat": time.Now().Add(2 * time.Second).Unix()})))
+	assert.NoError(t, f.putWithToken(t, f.signJWT(jwt.MapClaims{"revision": f.backend.machine.Auth().Revision()})))
+	newToken := f.signJWT(jwt.MapClaims{"iat": time.Now().Add(2 * time.Second).Unix()})
+	assert.NoError(knownbug.ExpectFailure(t, "5.2", knownbug.Always), f.putWithToken(t, newToken))
 }

@@ -37,21 +37,6 @@ func (a *applier) updateAuth(operation *auth.Operation) error {
 	if err != nil {
 		return err
 	}
-	a.writeAuthRecords(next, records)
-	return nil
-}
-
-// correctCredentialDates follows a TimeCorrection. A credential date that stayed ahead would refuse new outside tokens.
-func (a *applier) correctCredentialDates() {
-	// The corrected date is that of the proposal, which a password change may have overtaken.
-	// The entry's timestamp is later, but may itself be wrong.
-	const maxProposalDelayMillis = 10_000
-	if date := a.getDate(); a.settings.FeatureVersion >= command.FeatureStrictApply {
-		a.writeAuthRecords(a.auth.ClampCredentialDates(min(max(date, a.entryTimestamp), date+maxProposalDelayMillis)))
-	}
-}
-
-func (a *applier) writeAuthRecords(next *auth.State, records []auth.Record) {
 	if next.HasRecords() != a.auth.HasRecords() {
 		a.batch.DeleteMetadata([]byte{prefixAuth})
 	}
@@ -66,6 +51,7 @@ func (a *applier) writeAuthRecords(next *auth.State, records []auth.Record) {
 			a.batch.SetMetadata(key, record.Value)
 		}
 	}
+	return nil
 }
 
 // readAuth returns the stored auth state, in either form.

@@ -96,7 +96,6 @@ func (a *applier) correctTime(correction *command.TimeCorrection) {
 	a.calendar.untrackedEnd = min(a.calendar.untrackedEnd, correction.AheadSince+RequestWindow.Milliseconds())
 	a.requestFloor = min(a.requestFloor, a.computeRequestFloor())
 	a.writeHashedRecord([]byte{prefixCalendar}, a.calendar.encode)
-	a.correctCredentialDates()
 }
 
 func (c *calendar) encode(w *codec.Writer) {

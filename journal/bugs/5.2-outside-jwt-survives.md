@@ -1,6 +1,6 @@
 # 5.2 An outside JWT outlived its password and its user
 
-Status: fixed; for tokens without a usable `revision` claim, from feature version 4
+Status: partly fixed; tokens without a usable `revision` claim need feature version 4, and a right date of the store at the change
 
 ## Found by
 
@@ -25,7 +25,7 @@ From feature version 4, a deletion stores a digest of the name, and adding that 
 
 ## Cost
 
-A user's record and a backup have a date from feature version 4, and each deleted name keeps an 8-byte digest. A token with only `iat` that is issued within 2 s after a password change may be refused.
+A user's record and a backup have a date from feature version 4, and each deleted name keeps an 8-byte digest and a date. A token with only `iat` that is issued within 2 s after a password change may be refused.
 
 ## Test
 
@@ -37,4 +37,10 @@ A user's record and a backup have a date from feature version 4, and each delete
 An independent tester (a model) of the fix found two regressions, and the gap [5.11](5.11-revoked-jwt-returns.md):
 
 - A member that lagged behind a password change bound a new JWT to the old password, so apply refused it. Writes and renewals now authorize such a caller again, and repeat the refused command (`TestLaggingMemberAcceptsJWTIssuedAfterPasswordChange`).
-- A password change while the store's date was an hour ahead locked out new JWTs after the date was right again. A time correction now lowers later credential dates to its own (`TestTimeCorrectionAdmitsNewJWT`). It visits every user. Tokens from before the correction stay refused.
+- A password change while the store's date was an hour ahead locked out new JWTs after the date was right again. That is still open.
+
+The attempt to fix the lockout let a time correction lower later credential dates to its own. An independent tester (a model) of that change set the store's date back for 15 s and restarted a member, and a revoked JWT wrote again.
+A correction cannot tell a date that was ahead from one that is behind now, so the change was undone. A name's credential date now never decreases, also at a further password change, or a deletion and addition
+(`TestRevokedJWTStaysRevokedWhenDateMovesBack`).
+
+Two expected failures show what stays open: `TestTimeCorrectionAdmitsNewJWT` for the lockout, and `TestPasswordChangeWithDateBehindEndsJWT` for a change that gets too low a date to revoke a token.

@@ -162,7 +162,7 @@ func (c *change) addUser(operation *Operation) error {
 		passwordHash:       bytes.Clone(operation.Secret),
 		noPassword:         operation.NoPassword,
 		credentialRevision: c.revision,
-		credentialDate:     c.date,
+		credentialDate:     max(c.date, c.deletedUsers.get(c.findDeletionKey(operation.User))),
 		isPasswordChanged:  c.date != 0 && c.mayHaveDeletedUser(operation.User),
 	})
 	return nil
@@ -182,12 +182,12 @@ func (c *change) updateUser(operation *Operation) error {
 			return rpctypes.ErrGRPCInvalidAuthMgmt
 		}
 		c.users.delete(operation.User)
-		c.recordUserDeletion(operation.User)
+		c.recordUserDeletion(operation.User, account.credentialDate)
 		c.records = append(c.records, Record{Key: formatUserKey(operation.User)})
 		return nil
 	case UserChangePassword:
 		account.passwordHash, account.credentialRevision = bytes.Clone(operation.Secret), c.revision
-		account.credentialDate, account.isPasswordChanged = c.date, c.date != 0
+		account.credentialDate, account.isPasswordChanged = max(c.date, account.credentialDate), c.date != 0
 	case UserGrantRole:
 		if c.findDefinedRole(operation.Role) == nil && operation.Role != RootName {
 			return rpctypes.ErrGRPCRoleNotFound

@@ -65,10 +65,11 @@ func (s *State) Encode(w *codec.Writer) {
 		account.encodeCredentials(w)
 		codec.WriteList(w, s.listRoleNames(account), (*codec.Writer).WriteString)
 	}
-	for digest := range s.deletedUsers.iterateRows() {
+	for digest, date := range s.deletedUsers.iterateRows() {
 		w.WriteString(digest)
 		w.WriteBytes(nil)
 		w.WriteUint(deletedUserFlag)
+		w.WriteInt(date)
 	}
 }
 
@@ -81,7 +82,7 @@ func DecodeState(r *codec.Reader) *State {
 	}
 	for range r.ReadCount() {
 		if name, passwordHash, flags := r.ReadString(), r.ReadBytes(), r.ReadUint(); flags == deletedUserFlag {
-			s.deletedUsers.set(name, true)
+			s.deletedUsers.set(name, r.ReadInt())
 		} else {
 			s.loadUser(name, decodeCredentials(r, passwordHash, flags), codec.ReadList(r, r.ReadString))
 		}

@@ -51,7 +51,7 @@ func (s *State) VerifyOutsideClaims(claims OutsideClaims) (Identity, error) {
 // OmitCredentialDates returns a copy that a cluster below feature version 4 can store.
 func (s *State) OmitCredentialDates() *State {
 	next := s.beginChange()
-	next.deletedUsers = newTable[string, bool]()
+	next.deletedUsers = newTable[string, int64]()
 	for name, account := range s.users.iterateRows() {
 		undated := *account
 		undated.credentialDate, undated.isPasswordChanged = 0, false
@@ -60,37 +60,29 @@ func (s *State) OmitCredentialDates() *State {
 	return next.State
 }
 
-// ClampCredentialDates lowers each later credential date to maxDate, in Unix milliseconds, and
-// returns the records to write, as ApplyToRecords does. It visits every user.
-func (s *State) ClampCredentialDates(maxDate int64) (*State, []Record) {
-	next := s.beginChange()
-	for name, account := range s.users.iterateRows() {
-		if account.credentialDate > max(maxDate, 0) {
-			clamped := *account
-			clamped.credentialDate = maxDate
-			next.writeUser(name, &clamped)
-		}
-	}
-	if len(next.records) == 0 {
-		return s, nil
-	}
-	return next.finishRecords()
-}
-
 func hashUserName(name string) string {
 	digest := sha256.Sum256([]byte(name))
 	return string(digest[:8])
 }
 
+// findDeletionKey returns the key of name in deletedUsers. The names that no longer fit share the empty key.
+func (s *State) findDeletionKey(name string) string {
+	if digest := hashUserName(name); s.deletedUsers.countRows() < maxDeletedUsers || s.deletedUsers.get(digest) != 0 {
+		return digest
+	}
+	return ""
+}
+
 func (s *State) mayHaveDeletedUser(name string) bool {
-	return s.deletedUsers.countRows() >= maxDeletedUsers || s.deletedUsers.get(hashUserName(name))
+	return s.deletedUsers.countRows() >= maxDeletedUsers || s.deletedUsers.get(hashUserName(name)) != 0
 }
 
 // recordUserDeletion keeps the outside tokens of name from becoming valid for a later user of that name.
-func (c *change) recordUserDeletion(name string) {
-	if c.date != 0 && !c.mayHaveDeletedUser(name) {
-		digest := hashUserName(name)
-		c.deletedUsers.set(digest, true)
-		c.records = append(c.records, newDeletedUserRecord(digest))
+func (c *change) recordUserDeletion(name string, credentialDate int64) {
+	if c.date != 0 {
+		key := c.findDeletionKey(name)
+		date := max(c.date, credentialDate, c.deletedUsers.get(key))
+		c.deletedUsers.set(key, date)
+		c.records = append(c.records, newDeletedUserRecord(key, date))
 	}
 }

@@ -77,6 +77,7 @@ func restoreFromEncoding(t *testing.T, s *State) *State {
 func TestUserDeletionOutlastsRestartAndRestore(t *testing.T) {
 	addAlice := &Operation{Kind: UserAdd, User: "alice"}
 	deleted := applyDatedOperations(t, NewState(), map[string][]byte{}, addAlice, &Operation{Kind: UserDelete, User: "alice"})
+	require.EqualValues(t, 100_000, restoreFromEncoding(t, deleted).deletedUsers.get(hashUserName("alice")))
 	require.Zero(t, deleted.OmitCredentialDates().deletedUsers.countRows())
 	s := applyDatedOperations(t, restoreFromEncoding(t, deleted), map[string][]byte{}, &Operation{Kind: UserAdd, User: "bob"}, addAlice)
 	for name, isValid := range map[string]bool{"alice": false, "bob": true} {
@@ -87,24 +88,13 @@ func TestUserDeletionOutlastsRestartAndRestore(t *testing.T) {
 
 func TestDeletedUsersAreBounded(t *testing.T) {
 	next := NewState().beginChange()
-	next.recordUserDeletion("below feature version 4")
+	next.recordUserDeletion("below feature version 4", 0)
 	require.Empty(t, next.records)
 	next.date = 1
-	for index := range maxDeletedUsers + 1 {
-		next.recordUserDeletion(strconv.Itoa(index))
+	for index := range maxDeletedUsers + 2 {
+		next.recordUserDeletion(strconv.Itoa(index), int64(index))
 	}
-	require.Equal(t, maxDeletedUsers, next.deletedUsers.countRows())
+	require.Equal(t, maxDeletedUsers+1, next.deletedUsers.countRows(), "further names share one row")
+	require.EqualValues(t, maxDeletedUsers+1, next.deletedUsers.get(next.findDeletionKey(strconv.Itoa(maxDeletedUsers))))
 	require.True(t, next.mayHaveDeletedUser(strconv.Itoa(maxDeletedUsers)))
-}
-
-func TestClampedCredentialDatesAreStored(t *testing.T) {
-	stored := map[string][]byte{}
-	s := applyDatedOperations(t, NewState(), stored, &Operation{Kind: UserAdd, User: "alice"})
-	unchanged, _ := s.ClampCredentialDates(100_000)
-	require.Same(t, s, unchanged)
-	for source, sourceRecords := range map[*State]map[string][]byte{s: stored, restoreFromEncoding(t, s): {}} {
-		clamped, records := source.ClampCredentialDates(50_000)
-		_, err := reloadRecords(t, clamped, sourceRecords, records).VerifyOutsideClaims(OutsideClaims{User: "alice", IssuedAt: time.Unix(50, 0)})
-		require.NoError(t, err)
-	}
 }

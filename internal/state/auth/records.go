@@ -71,8 +71,10 @@ func (u *user) newRecord(name string) Record {
 	return Record{formatUserKey(name), w}
 }
 
-func newDeletedUserRecord(digest string) Record {
-	return Record{append([]byte{deletedUserRecord}, digest...), []byte{}}
+func newDeletedUserRecord(digest string, date int64) Record {
+	var w codec.Writer
+	w.WriteInt(date)
+	return Record{append([]byte{deletedUserRecord}, digest...), w}
 }
 
 // listRecords returns all records of a state without orphans.
@@ -88,8 +90,8 @@ func (s *State) listRecords() []Record {
 	for name, account := range s.users.iterateRows() {
 		records = append(records, account.newRecord(name))
 	}
-	for digest := range s.deletedUsers.iterateRows() {
-		records = append(records, newDeletedUserRecord(digest))
+	for digest, date := range s.deletedUsers.iterateRows() {
+		records = append(records, newDeletedUserRecord(digest, date))
 	}
 	return records
 }
@@ -137,7 +139,7 @@ func (s *State) loadRecord(key []byte, r *codec.Reader) {
 		}
 		s.users.set(string(key[1:]), account)
 	case len(key) > 0 && key[0] == deletedUserRecord:
-		s.deletedUsers.set(string(key[1:]), true)
+		s.deletedUsers.set(string(key[1:]), r.ReadInt())
 	default:
 		r.Fail(errors.New("unknown kind of key"))
 	}

@@ -43,6 +43,7 @@ type user struct {
 	credentialRevision uint64
 	// credentialDate is the Unix time of credentialRevision in milliseconds, and isPasswordChanged is false only
 	// after the first UserAdd of a name. Both are zero if that change preceded feature version 4.
+	// The date of a name never decreases, even if the log's does, because revoked outside tokens would become valid.
 	credentialDate    int64
 	isPasswordChanged bool
 	// roleIDs is sorted. It may hold deleted roles, whose IDs are never used
@@ -85,8 +86,8 @@ type State struct {
 	rolesByID   table[uint64, *role]
 	// orphans holds, by role ID, the permissions of deleted roles whose records still exist.
 	orphans table[uint64, *permissionTree]
-	// deletedUsers holds the hashUserName of each user that was deleted from feature version 4.
-	deletedUsers table[string, bool]
+	// deletedUsers holds, by findDeletionKey, the least credentialDate of a later user with a name deleted from feature version 4.
+	deletedUsers table[string, int64]
 	// failureCost caches getFailureCost for these users, and is 0 until then.
 	failureCost *atomic.Int32
 }
@@ -94,7 +95,7 @@ type State struct {
 // NewState returns the state of a new cluster.
 func NewState() *State {
 	return &State{
-		revision: 1, users: newTable[string, *user](), rolesByName: newTable[string, *role](), deletedUsers: newTable[string, bool](),
+		revision: 1, users: newTable[string, *user](), rolesByName: newTable[string, *role](), deletedUsers: newTable[string, int64](),
 		rolesByID: newTable[uint64, *role](), orphans: newTable[uint64, *permissionTree](), failureCost: new(atomic.Int32),
 	}
 }
