@@ -20,7 +20,7 @@ It compares the source's leases too, and renews every lease as its last step. Al
 
 ## Cost
 
-One etcd transaction for each leased key under the same prefix. Each carries up to 32 keys or 32 KiB.
+One etcd transaction for each leased key under the same prefix. Each carries up to 32 keys or 32 KiB. A leased key with a value above 256 bytes is written twice, after one more scan of the backup.
 
 ## Test
 
@@ -31,3 +31,7 @@ One etcd transaction for each leased key under the same prefix. Each carries up 
 An independent tester (a model) of the fix exported 4,000 leased keys under one prefix at a round trip of 8 ms. That took 43 to 48 s instead of 2 s, so the source's leases expired and the export failed.
 A chain of conditional transactions, sent without waiting, still took 43 s, because etcd reordered them. Now up to 32 copies of one transaction run concurrently,
 and each writes the first key that is missing. That took 8 s. Test: `TestExportPipelinesLeasedKeysInOrder`.
+
+A second check found that 4,000 values of 20 kB still took 51 s and failed, because each needed its own round trip. Values of 1 kB were sent 32 times.
+Keys with values above 256 bytes are now created empty, in order, and get their values in concurrent batches. The same export took 8 s.
+With 50,000 values of 1 kB on loopback, it took 15 s and sent 139 MB instead of 1.7 GB; release 0.2 took 2 s and sent 52 MB. Test: `TestExportPipelinesLargeLeasedKeysAndSendsValuesOnce`.

@@ -179,3 +179,40 @@ func TestExportPipelinesLeasedKeysInOrder(t *testing.T) {
 		require.EqualValues(t, index+2, keyValue.ModRevision, "%s", keyValue.Key)
 	}
 }
+
+func TestExportPipelinesLargeLeasedKeysAndSendsValuesOnce(t *testing.T) {
+	t.Parallel()
+	const keyCount = 64
+	for _, valueBytes := range []int{2000, 20_000} {
+		var orderingTxnCount, sentValueCount atomic.Int64
+		value := strings.Repeat("x", valueBytes)
+		destination := startEtcdWithHook(t, func(_ context.Context, request any) error {
+			txn, isTxn := request.(*pb.TxnRequest)
+			if !isTxn {
+				return nil
+			}
+			if txn.Success[0].GetRequestTxn() != nil {
+				orderingTxnCount.Add(1)
+			}
+			sentValueCount.Add(int64(strings.Count(txn.String(), value)))
+			return nil
+		})
+		ctx, source := t.Context(), testcluster.Start(t, testcluster.Options{MemberCount: 1})
+		client := source.NewClient()
+		lease := testassert.RequireOK(client.Grant(ctx, 1000))(t).ID
+		for index := range keyCount {
+			testassert.RequireOK(client.Put(ctx, fmt.Sprintf("services/%02d", keyCount-index), value, clientv3.WithLease(lease)))(t)
+		}
+		output, err := runExport(t, source.Endpoints()[0], destination)
+		require.NoError(t, err, output)
+		assert.EqualValues(t, keyCount, orderingTxnCount.Load(), "pipelined transactions for values of %d bytes", valueBytes)
+		assert.EqualValues(t, keyCount, sentValueCount.Load(), "sent values of %d bytes", valueBytes)
+		exported := testassert.RequireOK(connectAs(t, "", destination).Get(ctx, "services/", clientv3.WithPrefix()))(t).Kvs
+		require.Len(t, exported, keyCount)
+		for index, keyValue := range exported {
+			require.EqualValues(t, keyCount-index+1, keyValue.CreateRevision, "%s", keyValue.Key)
+			require.EqualValues(t, lease, keyValue.Lease)
+			require.Equal(t, value, string(keyValue.Value))
+		}
+	}
+}

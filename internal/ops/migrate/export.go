@@ -47,7 +47,12 @@ func (e Etcd) WriteContents(ctx context.Context, source state.Contents, director
 		return err
 	}
 	defer candidates.Close()
-	if err := e.writeKeys(ctx, trackProgress(ctx, source, e.Logger, "writing keys"), leaseTTLs, candidates); err != nil {
+	if err := e.writeKeys(ctx, trackProgress(ctx, source, e.Logger, "writing keys"), leaseTTLs, func(keyValue *mvccpb.KeyValue) (bool, error) {
+		if keyValue.Lease == 0 {
+			return true, nil
+		}
+		return false, candidates.addKey(keyValue)
+	}); err != nil {
 		return err
 	}
 	ordering := newProgress(e.Logger, "writing leased keys in the order of their creation", "keys", int64(len(candidates.records)))
@@ -64,6 +69,13 @@ func (e Etcd) WriteContents(ctx context.Context, source state.Contents, director
 	}
 	if err := writer.flushGroups(ctx); err != nil {
 		return err
+	}
+	if candidates.hasOmittedValues {
+		if err := e.writeKeys(ctx, trackProgress(ctx, source, e.Logger, "writing large values of leased keys"), leaseTTLs, func(keyValue *mvccpb.KeyValue) (bool, error) {
+			return hasDeferredValue(keyValue), nil
+		}); err != nil {
+			return err
+		}
 	}
 
 	written, err := e.readStatus(ctx)
@@ -143,8 +155,8 @@ func (e Etcd) grantLeases(ctx context.Context, ttls map[int64]int64) error {
 	return group.Wait()
 }
 
-// writeKeys writes all keys but those with a lease, which it adds to candidates.
-func (e Etcd) writeKeys(ctx context.Context, source state.Contents, leaseTTLs map[int64]int64, candidates *leasedKeys) error {
+// writeKeys writes the keys of source for which selectKey returns true.
+func (e Etcd) writeKeys(ctx context.Context, source state.Contents, leaseTTLs map[int64]int64, selectKey func(*mvccpb.KeyValue) (bool, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(txnConcurrency)
 	var puts []clientv3.Op
@@ -156,8 +168,8 @@ func (e Etcd) writeKeys(ctx context.Context, source state.Contents, leaseTTLs ma
 		puts, putBytes = nil, 0
 	}
 	err := source.ScanKeys(func(keyValue *mvccpb.KeyValue) error {
-		if keyValue.Lease != 0 {
-			return candidates.addKey(keyValue)
+		if isSelected, err := selectKey(keyValue); err != nil || !isSelected {
+			return err
 		}
 		size := len(keyValue.Key) + len(keyValue.Value)
 		if len(puts) == maxTxnPuts || putBytes+size > maxTxnBytes {

@@ -19,6 +19,8 @@ type leasedKeys struct {
 	file      *os.File
 	fileBytes int64
 	records   []leasedKeyRecord
+	// hasOmittedValues is set once addKey has dropped a deferred value.
+	hasOmittedValues bool
 }
 
 type leasedKeyRecord struct{ createRevision, offset, size int64 }
@@ -30,7 +32,18 @@ func newLeasedKeys(directory string) (*leasedKeys, error) {
 
 func (l *leasedKeys) Close() error { return errors.Join(l.file.Close(), os.Remove(l.file.Name())) }
 
+// hasDeferredValue reports whether a key is created empty and gets its value later,
+// because an orderedWriter sends each value many times, and few bytes in a round trip.
+func hasDeferredValue(keyValue *mvccpb.KeyValue) bool {
+	const maxOrderedValueBytes = 256
+	return keyValue.Lease != 0 && len(keyValue.Value) > maxOrderedValueBytes
+}
+
 func (l *leasedKeys) addKey(keyValue *mvccpb.KeyValue) error {
+	if hasDeferredValue(keyValue) {
+		keyValue = &mvccpb.KeyValue{Key: keyValue.Key, CreateRevision: keyValue.CreateRevision, Lease: keyValue.Lease}
+		l.hasOmittedValues = true
+	}
 	encoded, err := proto.Marshal(keyValue)
 	if err != nil {
 		return err
