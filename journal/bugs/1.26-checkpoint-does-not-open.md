@@ -25,4 +25,4 @@ One more read of the mutable files.
 
 ## Test
 
-`TestSnapshotThatIsDamagedDuringUploadIsNotPublished` and `TestCheckpointThatDoesNotOpenIsSkipped` in `internal/replica/recovery`.
+`TestSnapshotThatIsDamagedDuringUploadIsNotPublished` and `TestCheckpointThatDoesNotOpenIsSkipped` in `internal/replica/recovery`, and `TestVerifyAndRestoreSkipCheckpointThatDoesNotOpen` in `tests/undo`.

@@ -95,4 +95,6 @@ func TestRestoreToRevisionBeforeRaiseKeepsItsFeatureVersion(t *testing.T) {
 	revision := f.putKey("key", "value")
 	f.requireOutput("settings", "--feature-version", "4", f.formatEndpointsFlag())
 	f.requireOutput("restore", "--from", devcluster.StoreURL, "--store", "s3://tailrace/copy", "--revision", fmt.Sprint(revision), "--feature-version", "3")
+	restored := startRestored(t, f.Store, "--revision", fmt.Sprint(revision))
+	assert.Regexp(t, `(?i)feature.version\W+3\b`, restored.requireOutput("settings", restored.formatEndpointsFlag()))
 }
