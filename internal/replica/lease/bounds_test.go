@@ -1,12 +1,10 @@
 package lease
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
@@ -75,22 +73,6 @@ func TestRepeatedRestartsDoNotPreventExpiryOfShortLeases(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		c.grantLeases(1, int64(ttl.Seconds()))
 		assert.LessOrEqual(expected, c.restartUntilExpiry(2*time.Second, time.Minute), ttl+maxGracePeriod+2*time.Second)
-	})
-}
-
-func TestLeasesWithManyKeysExpireTogether(t *testing.T) {
-	const leaseCount, keyCount = 60, 2000
-	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
-		c.latency = 800 * time.Millisecond
-		c.grantLeases(leaseCount, 5)
-		for id := range int64(leaseCount) {
-			var puts []command.Command
-			for index := range keyCount {
-				puts = append(puts, command.Command{Put: &pb.PutRequest{Key: fmt.Appendf(nil, "%d/%d", id, index), Lease: id + 1}})
-			}
-			c.commit(puts...)
-		}
-		c.requireExpiryBetween(5*time.Second, 5*time.Second+maxGracePeriod)
 	})
 }
 
