@@ -33,4 +33,4 @@ An independent tester (a model) of the fix let the log grow into the segment of 
 A marker now overrides a valid pin only if the next segment has its first object or its own marker, as after every true retirement.
 Tests: `TestStrayMarkerOfLastSegmentStopsNoServingMember`, `TestMemberPausedInSegmentWithStrayMarkerServesAgain` and `TestEveryCollectedSegmentIsConfirmedAsRetired`.
 
-What remains: as in 0.2, no member starts while the last segment has a marker. That is the expected failure in the first test. A member that was cut off while the log left the marked segment restores from a checkpoint.
+What remains: as in 0.2, no member starts while the last segment has a marker. That is the expected failure in the first test. A member that was cut off while the log left the marked segment restores, where 0.2 kept serving. Its report makes the others write a checkpoint for it.

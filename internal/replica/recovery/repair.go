@@ -114,7 +114,28 @@ func (m *Manager) surveyBucket(ctx context.Context, log checkpoint.Log, reported
 			}
 		}
 	}
+	if len(reportedPositions) > 0 {
+		if err := m.replaceRetiredCheckpoints(ctx, current.GetNewest().Position, appliedPosition); err != nil {
+			return err
+		}
+	}
 	return m.deleteExpiredReports(ctx)
+}
+
+// replaceRetiredCheckpoints makes checkpoints due if a marker that the log has passed retires the entries
+// above the newest one. Only a stray marker does, and a member below it cannot serve without a later checkpoint.
+func (m *Manager) replaceRetiredCheckpoints(ctx context.Context, newestPosition, appliedPosition uint64) error {
+	if isTruncated, err := m.isTruncatedAbove(ctx, newestPosition); err != nil || !isTruncated {
+		return err
+	}
+	if isTruncated, err := m.isTruncatedAbove(ctx, appliedPosition); err != nil || isTruncated {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.damagedPosition = max(m.damagedPosition, appliedPosition)
+	m.checkpointerWakeup.Notify()
+	return nil
 }
 
 // findMissingPosition returns the highest position above basePosition, and up to
