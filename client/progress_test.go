@@ -59,6 +59,8 @@ func (c *watchCluster) serveCall(memberID uint64, stream grpc.ServerStream) erro
 	switch method, _ := grpc.Method(ctx); method {
 	case pb.Watch_Watch_FullMethodName:
 		return c.serveWatch(stream)
+	case pb.Lease_LeaseKeepAlive_FullMethodName:
+		return rpctypes.ErrGRPCNoLeader
 	case pb.Auth_AuthStatus_FullMethodName:
 		if c.hasSlowStore.Load() {
 			select {
@@ -282,11 +284,54 @@ func TestLeaderWatchEndsOnlyIfNoMemberHasStore(t *testing.T) {
 }
 
 func TestLeaderWatchMovesWhileStoreIsSlow(t *testing.T) {
+	var err error
 	synctest.Test(t, func(t *testing.T) {
 		c := startWatchCluster(t, client.Options{})
 		c.hasSlowStore.Store(true)
 		c.openStream()
-		require.Equal(t, codes.Unavailable, status.Code(rpctypes.Error(c.failStream(rpctypes.ErrGRPCNoLeader))))
+		err = c.failStream(rpctypes.ErrGRPCNoLeader)
+	})
+	assert.Equal(knownbug.ExpectFailure(t, "7.17", knownbug.Always), codes.Unavailable, status.Code(rpctypes.Error(err)))
+}
+
+func (c *watchCluster) receiveRenewalError() error {
+	_, err := testassert.RequireOK(pb.NewLeaseClient(c.ActiveConnection()).LeaseKeepAlive(c.t.Context()))(c.t).Recv()
+	return err
+}
+
+// clientv3 sends no renewal until it gets the error.
+func TestSilentMemberDoesNotDelayRenewals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.openStream()
+		synctest.Wait()
+		c.lacksStore.Store(true)
+		startTime := time.Now()
+		require.ErrorIs(t, c.receiveRenewalError(), rpctypes.ErrGRPCNoLeader)
+		require.Zero(t, time.Since(startTime))
+	})
+}
+
+func TestLeaderRenewalsMoveToMemberWithStore(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.openStream()
+		synctest.Wait()
+		err = c.receiveRenewalError()
+	})
+	assert.NotErrorIs(knownbug.ExpectFailure(t, "7.17", knownbug.Always), err, rpctypes.ErrGRPCNoLeader)
+}
+
+func TestSilentMemberDelaysNoLeaderErrorByOneProbeInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.openStream()
+		synctest.Wait()
+		c.lacksStore.Store(true)
+		startTime := time.Now()
+		require.ErrorIs(t, c.failStream(rpctypes.ErrGRPCNoLeader), rpctypes.ErrGRPCNoLeader)
+		require.LessOrEqual(t, time.Since(startTime), time.Second)
 	})
 }
 

@@ -15,9 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// storeCheckTimeout covers a default read that waits for two store requests, each of the 2.5 s after which a member reports no leader.
-const storeCheckTimeout = 5 * time.Second
-
 // errMemberUnhealthy has the code after which clientv3 resumes its watches and renewals on a new stream.
 var errMemberUnhealthy = status.Error(codes.Unavailable, "tailrace: the member is silent, lagging or not ready, while another is healthy")
 
@@ -75,7 +72,7 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 		return nil, convertMovableError(streamCtx, selected, err)
 	}
 	context.AfterFunc(stream.Context(), func() { cancel(nil) })
-	movable := movableStream{stream, ctx, streamCtx, selected}
+	movable := movableStream{stream, ctx, streamCtx, selected, method == pb.Lease_LeaseKeepAlive_FullMethodName}
 	if selected.placement == nil {
 		return movable, nil
 	}
@@ -89,12 +86,14 @@ type movableStream struct {
 	grpc.ClientStream
 	callerCtx, ctx context.Context
 	selected       *selection
+	// isKeepAlive skips hasOtherMemberWithStore. clientv3 reopens that stream after any error, and sends no renewal until then.
+	isKeepAlive bool
 }
 
 func (s movableStream) RecvMsg(response any) error {
 	if err := s.ClientStream.RecvMsg(response); err != nil {
 		// clientv3 does not resume after ErrGRPCNoLeader, so the caller gets that only in an outage of the store.
-		if err = convertMovableError(s.ctx, s.selected, err); errors.Is(err, rpctypes.ErrGRPCNoLeader) && s.hasOtherMemberWithStore() {
+		if err = convertMovableError(s.ctx, s.selected, err); errors.Is(err, rpctypes.ErrGRPCNoLeader) && !s.isKeepAlive && s.hasOtherMemberWithStore() {
 			return errMemberUnhealthy
 		}
 		return err
@@ -111,7 +110,7 @@ func (s movableStream) hasOtherMemberWithStore() bool {
 	if conn == nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(s.callerCtx, metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)), max(conn.config.Load().ProbeInterval, storeCheckTimeout))
+	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(s.callerCtx, metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)), conn.config.Load().ProbeInterval)
 	defer cancel()
 	others := conn.drawOtherMembers(s.selected.health.Load())
 	results := make(chan error, len(others))
