@@ -176,6 +176,22 @@ func TestCallerWithSmallBacklogKeepsItsMemberStream(t *testing.T) {
 	})
 }
 
+// These events take under 500 KiB when encoded, and over 4 MiB when decoded.
+func TestBacklogLimitCountsDecodedSizeOfSmallEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatchFixture(t)
+		id := f.startWatch()
+		go func() {
+			for index := range int64(15_000) {
+				event := &mvccpb.Event{Kv: &mvccpb.KeyValue{ModRevision: startRevision + 1 + index, Value: make([]byte, 16)}}
+				_ = f.upstream.SendMsg(&pb.WatchResponse{WatchId: id, Events: []*mvccpb.Event{event}})
+			}
+		}()
+		time.Sleep(3 * time.Second)
+		require.Error(t, f.upstream.Context().Err())
+	})
+}
+
 func TestIdleWatchOfCallerWithLargeBacklogSurvivesCompaction(t *testing.T) {
 	const eventCount = 200
 	var resumeRevision int64

@@ -27,6 +27,8 @@ const (
 	stallTimeout = time.Second
 	// maxBacklogBytes limits that buffer. Beyond it, the stream to the member is closed, and the watches resume once the caller reads.
 	maxBacklogBytes = 2 * streamWindowBytes
+	// decodedOverheadBytes covers the structs of a response with its header, or of an event with its key-value pairs.
+	decodedOverheadBytes = 320
 )
 
 var (
@@ -147,11 +149,15 @@ func (s *watchStream) sendResponse(response *pb.WatchResponse) error {
 	return err
 }
 
+func estimateDecodedSize(response *pb.WatchResponse) int {
+	return proto.Size(response) + decodedOverheadBytes*(1+len(response.Events))
+}
+
 // bufferResponses runs while sendResponse is blocked.
 func (s *watchStream) bufferResponses() {
 	byteCount := 0
 	for _, response := range s.backlog {
-		byteCount += proto.Size(response)
+		byteCount += estimateDecodedSize(response)
 	}
 	for responses := s.member.responses; ; {
 		if byteCount > maxBacklogBytes {
@@ -163,7 +169,7 @@ func (s *watchStream) bufferResponses() {
 			return
 		case response, isOpen := <-responses:
 			if isOpen {
-				s.backlog, byteCount = append(s.backlog, response), byteCount+proto.Size(response)
+				s.backlog, byteCount = append(s.backlog, response), byteCount+estimateDecodedSize(response)
 			} else {
 				responses = nil
 			}

@@ -32,3 +32,6 @@ The first transfers of such a revision are still abandoned. A stalled caller can
 
 An independent tester (a model) of the fix found that a caller with 320 KiB unread lost its watches at a compaction, because the proxy closed the member's stream whatever the backlog. The buffer repairs that.
 With a larger backlog, a compaction still ends the stream with an error, idle watches included. That stays, because the old bug delayed every other caller.
+
+A second such tester found that 100 stalled streams of small events took 886 MiB in the proxy, against 120 MiB in 0.2, because the buffer counted the encoded size of decoded responses. Each response and each event now counts 320 bytes more, and the same load takes 142 to 155 MiB.
+The buffer therefore holds at most about 1,600 responses of one event. `TestBacklogLimitCountsDecodedSizeOfSmallEvents` shows it.
