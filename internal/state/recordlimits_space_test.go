@@ -84,6 +84,25 @@ func TestStoredResponsesDoNotExhaustAnAlmostFullQuota(t *testing.T) {
 	}
 }
 
+func TestExhaustedQuotaAcceptsLargeTransactionOfDeletions(t *testing.T) {
+	h, value := newStrictHarness(t, 1<<20, nil), strings.Repeat("x", 2000)
+	applyTxn := func(request *pb.TxnRequest) error {
+		h.advanceTime(time.Second)
+		return h.applyCommand(command.Command{RequestID: commandtest.FormatUUIDv7(h.now, 1), Txn: request}).Err
+	}
+	h.requireApplied(newPutCommand("config", value, 0))
+	for range 20 {
+		require.NoError(t, applyTxn(newTxn(newDelete("absent", ""), newRange("config", ""))))
+	}
+	var err error
+	for index := 0; err == nil; index++ {
+		err = h.applyCommand(newPutCommand(fmt.Sprint("data/", index), value, 0)).Err
+	}
+	require.ErrorIs(t, err, rpctypes.ErrGRPCNoSpace)
+	deletions := &pb.TxnRequest{Success: slices.Repeat(newTxn(newDelete("data/0", "")).Success, 100)}
+	require.NoError(t, applyTxn(newTxn(deletions, deletions)))
+}
+
 func TestRefusedGrantCompactsOldHistory(t *testing.T) {
 	h := newStrictHarness(t, 100_000, nil)
 	h.requireApplied(newPutCommand("large", strings.Repeat("x", 80_000), 0), command.Command{DeleteRange: newDelete("large", "")})

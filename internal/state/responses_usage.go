@@ -77,9 +77,9 @@ func (a *applier) checkResponseSpace(c *command.Command) error {
 		return nil
 	}
 	limitBytes := a.settings.QuotaBytes / outlineQuotaDivisor
-	// Once other data has exhausted the quota there is no free part to protect, and deletions must go on.
-	if availableBytes := a.getQuotaForResponses(); availableBytes > 0 {
-		limitBytes = min(limitBytes, availableBytes/2)
+	// Once the quota is exhausted there is no free part to protect, and deletions must go on.
+	if !a.isQuotaExhausted(a.batch.Stats()) {
+		limitBytes = min(limitBytes, a.getQuotaForResponses()/2)
 	}
 	if a.hasResponseSpace(0, limitBytes) {
 		return nil

@@ -31,3 +31,6 @@ More writes retain history for 10 minutes. That history is outside the quota: if
 ## Independent check
 
 An independent tester (a model) of the fix found a regression: with 90% of the quota in use, the responses of transactions that wrote nothing raised NOSPACE. Their limits now follow the part of the quota that other data leaves. `TestStoredResponsesDoNotExhaustAnAlmostFullQuota` shows it.
+
+A second such tester found that this limit refused a transaction of 200 deletions during NOSPACE: its exception required that other data alone had exhausted the quota. It now holds whenever the quota is exhausted. `TestExhaustedQuotaAcceptsLargeTransactionOfDeletions` shows it.
+Below the quota, a transaction of more than 128 operations with a request ID is still refused while the stored responses exceed the free bytes.
