@@ -72,6 +72,18 @@ func TestFirstCallWaitsForMajorityOfEndpoints(t *testing.T) {
 	}
 }
 
+func TestFirstCallDoesNotWaitForSilentEndpoint(t *testing.T) {
+	var clusterID int
+	synctest.Test(t, func(t *testing.T) {
+		network, members := startNetwork(t, true)
+		members[1].pauseCalls(time.Minute)
+		conn := network.startProxy(DefaultConfig(), "a", "b")
+		clusterID = sendPut(t, conn, 1500*time.Millisecond)
+		require.Equal(t, 1, sendPut(t, conn, time.Second), "the wait ends after 2 s")
+	})
+	assert.Equal(knownbug.ExpectFailure(t, "7.21", knownbug.Always), 1, clusterID)
+}
+
 func TestCallsFollowRestoreWhileOldMembersAreSilent(t *testing.T) {
 	for _, hosts := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
 		synctest.Test(t, func(t *testing.T) {

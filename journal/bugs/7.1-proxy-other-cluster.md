@@ -35,3 +35,5 @@ A restore at a minority of the endpoints is followed after 20 to 22 s instead of
 
 An independent tester (a model) of the fix still got puts into the other cluster: up to 20 of 60 from new Go clients, because the first report counted as a majority, and 1,297 of 1,357 after a restart of the last member, because only connected clusters counted.
 The Go client also did not follow a restore while connections to vanished hosts stayed open. The first calls now wait, reports outlast their connections, and probes decide whether the present cluster is gone.
+
+A second such tester found that this wait makes first calls with a short deadline fail. That is open as [7.21](7.21-first-call-waits.md).
