@@ -25,12 +25,20 @@ func (s *Server) hasLeader() bool {
 	return s.backend.IsStoreReachable() && (!isLagging || s.backend.Leases().GetLogStatus().WriteStall < maxLeaderStall)
 }
 
-// runKeepAliveCall is runLongCall for a keep-alive stream. Its "hasleader" needs only the store, because a lagging member hedges.
+// canRenewLeases is hasLeader for keep-alive streams. It also holds during a lag, unless the hedges go unanswered.
+func (q *renewalQueue) canRenewLeases() bool {
+	if q.hedges.areUnanswered.Load() {
+		return q.server.hasLeader()
+	}
+	return q.server.backend.IsStoreReachable()
+}
+
+// runKeepAliveCall is runLongCall for a keep-alive stream, whose "hasleader" needs only canRenewLeases.
 //
 // clientv3 logs in before each stream, and sends the stream to the endpoint after the one that completed
 // the login. It would return to a failing member each time, so that member has to leave its rotation.
 func (s *Server) runKeepAliveCall(ctx context.Context, run func(context.Context) error) error {
-	if !s.backend.IsStoreReachable() && requiresLeader(ctx) {
+	if !s.renewals.canRenewLeases() && requiresLeader(ctx) {
 		// A new token shows that another member completes logins, which none does in a general outage.
 		if s.hasLoginToken(ctx) && s.renewals.refusedTokens.observeToken(getToken(ctx)) < newTokenPeriod {
 			transport.DivertClient(ctx, divertDelay)

@@ -137,3 +137,21 @@ func TestRenewalsWaitForAFullIntake(t *testing.T) {
 		require.Positive(t, response.TTL)
 	}
 }
+
+func TestLaggingMemberWithUnansweredHedgesHasNoLeaderForRenewals(t *testing.T) {
+	lagging, peer, _ := startLaggingPair(t)
+	// A lagging peer ignores hedges, like one of release 0.2.
+	peer.lag.Store(int64(time.Second))
+	// The member of the fixture hears no peer, so only this latency keeps it from counting as partitioned.
+	queue := lagging.server.renewals
+	queue.mutex.Lock()
+	queue.latency = time.Hour
+	queue.mutex.Unlock()
+	lagging.writeStall.Store(int64(maxLeaderStall))
+	conn, ctx := lagging.dial(), clientv3.WithRequireLeader(t.Context())
+	require.ErrorIs(t, getError(sendRenewals(ctx, t, conn, 1).Recv()), rpctypes.ErrGRPCNoLeader)
+	require.ErrorIs(t, getError(sendRenewals(ctx, t, conn).Recv()), rpctypes.ErrGRPCNoLeader)
+
+	peer.lag.Store(0)
+	waitUntil(t, queue.canRenewLeases)
+}

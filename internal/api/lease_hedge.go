@@ -47,7 +47,10 @@ type renewalHedges struct {
 	lastSequence uint64
 	// preferredPeerID is the last peer that answered.
 	preferredPeerID uint64
+	answeredAt      time.Time
 	servedCount     atomic.Int64
+	// areUnanswered is the last result of detectUnansweredHedges.
+	areUnanswered atomic.Bool
 }
 
 type hedgeRequest struct {
@@ -92,6 +95,21 @@ func (q *renewalQueue) sendHedges() {
 			peers.SendToPeer(peerID, w)
 		}
 	}
+}
+
+// detectUnansweredHedges looks for a renewal that has outlasted a round of hedges in which no peer answered any, as
+// peers of release 0.2 never do. The timeout of that renewal ends the condition, so that new streams try the peers again.
+func (q *renewalQueue) detectUnansweredHedges() {
+	peerCount := len(q.server.peers.ListPeerIDs())
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, r := range q.hedges.proposed {
+		if r.hedgeCount > peerCount && q.hedges.answeredAt.Before(r.proposedAt) {
+			q.hedges.areUnanswered.Store(true)
+			return
+		}
+	}
+	q.hedges.areUnanswered.Store(false)
 }
 
 // takeHedges tries the peers in turn, and doubles the delay after each round.
@@ -186,7 +204,7 @@ func (q *renewalQueue) receiveHedgeResults(peerID uint64, payload []byte) {
 	defer q.mutex.Unlock()
 	for _, result := range results {
 		if hedged := q.hedges.proposed[result.sequence]; hedged != nil {
-			q.hedges.preferredPeerID = peerID
+			q.hedges.preferredPeerID, q.hedges.answeredAt = peerID, time.Now()
 			q.removeProposed(hedged)
 			q.finishRenewal(hedged, &pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{Revision: result.revision}, ID: hedged.id, TTL: result.ttl}, result.err)
 		}

@@ -35,7 +35,7 @@ var errRenewalsLag = status.Error(codes.Unavailable, "tailrace: this member lags
 // TTLs. It hedges them, or ends their streams so that the clients move to one of those in time.
 func (q *renewalQueue) runStallMonitor(ctx context.Context, cancelStoreCtx context.CancelFunc) {
 	wakeup.RunPeriodically(ctx, monitorInterval, func(time.Time) {
-		if !q.server.backend.IsStoreReachable() {
+		if !q.canRenewLeases() {
 			cancelPrevious := cancelStoreCtx
 			cancelStoreCtx = q.renewStoreContext()
 			cancelPrevious()
@@ -43,6 +43,7 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context, cancelStoreCtx conte
 		q.retryRefusedProposals()
 		if q.server.peers != nil {
 			q.sendHedges()
+			q.detectUnansweredHedges()
 			q.endPartitionedStreams()
 			q.endLaggingStreams()
 		}

@@ -37,3 +37,7 @@ An independent tester (a model) of the fix lost 90 of 90 leases whose clients ha
 A lagging member now blames the store only if its PUTs or its reads of the records fail. Other calls with `hasleader` still get `no leader` there, as in 0.2, so that watches and logins move (`hasLeader`). The case then lost no lease.
 
 `TestLaggingMemberWithStalledWritesRenewsLeases` in `tests/overload`, and `TestLaggingMemberWithStalledWritesHasALeaderOnlyForRenewals` in `internal/api`.
+
+A second independent tester (a model) then lost 32 and 38 of 90 leases while the only healthy member ran 0.2, which ignores hedges. Each attempt on a frozen member took the request timeout of 7 s, where 0.2 answers `no leader` at once.
+
+Keep-alive streams now get `no leader` too once a round of hedges has gone unanswered (`canRenewLeases`). That lasts until a peer answers or those renewals time out. The case then lost no lease, with TTLs of 15 s and 20 s. Test: `TestLaggingMemberWithUnansweredHedgesHasNoLeaderForRenewals` in `internal/api`.
