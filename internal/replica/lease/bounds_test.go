@@ -101,3 +101,20 @@ func TestRemainingTTLIsALowerBoundAfterASmallStepOfTheDate(t *testing.T) {
 	expected := knownbug.ExpectFailure(t, "3.8", knownbug.Always)
 	assert.LessOrEqual(expected, readTTLOnNewMember(t, 600, 9*time.Second, false), int64(575))
 }
+
+// A write probe that commits before the outage may return after the deadline.
+func TestOutageOfASlowStoreLeavesTimeToRenew(t *testing.T) {
+	const ttl, outage = 5 * time.Second, 19 * time.Second
+	for _, latency := range []time.Duration{1300 * time.Millisecond, 2500 * time.Millisecond} {
+		for age := 3 * time.Second; age < ttl; age += 230 * time.Millisecond {
+			runCluster(t, 3, func(c *cluster) {
+				c.latency, c.readsTail = latency, true
+				c.grantLeases(1, int64(ttl.Seconds()))
+				c.renewFor(30*time.Second, 2100*time.Millisecond)
+				c.sleep(age)
+				c.allowsReads, c.outageStart, c.outageEnd = true, c.sim.Now(), c.sim.Now()+outage
+				c.requireExpiryBetween(outage+ttl, outage+2*ttl+4*latency)
+			})
+		}
+	}
+}

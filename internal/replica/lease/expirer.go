@@ -250,7 +250,9 @@ func (e *Expirer) takeExpiry(rank time.Duration) *command.LeaseExpire {
 	defer e.mutex.Unlock()
 	expiry := &command.LeaseExpire{Position: e.timers.position, LogTime: e.timers.logTime}
 	if e.timers.serving.advance(e.config.Scheduler.Now()); e.timers.serving.isServing {
-		expiry.IDs = e.timers.takeExpired(rank*rankDelay, maxExpiriesPerCommand)
+		// The preceding write must have started after the end of the TTL. An earlier one may have committed before an outage.
+		writeDelay := e.timers.serving.latencies[1] - expiryMargin
+		expiry.IDs = e.timers.takeExpired(max(rank*rankDelay, writeDelay), maxExpiriesPerCommand)
 		slices.Sort(expiry.IDs)
 	}
 	return expiry
