@@ -38,10 +38,13 @@ func (c *failoverConn) newWatchMoveCondition() moveCondition {
 	if last := c.lastWatchMove.Load(); last != nil && openTime.Sub(last.time) < repeatedFaultWindow {
 		delay = last.nextDelay
 	}
+	// A congested member answers now and then, so a fault is new only if it follows a longer healthy time.
+	healthySince := openTime
 	return func(faultTime time.Time) bool {
-		if faultTime.Sub(openTime) > repeatedFaultWindow+2*interval+delay {
+		if faultTime.Sub(healthySince) > repeatedFaultWindow+2*interval+delay {
 			return true
 		}
+		healthySince = time.Now()
 		if min(time.Since(faultTime), time.Since(openTime)) < delay {
 			return false
 		}

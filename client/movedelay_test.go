@@ -37,3 +37,25 @@ func TestWatchStreamOutlastsResponseThatDelaysProbes(t *testing.T) {
 		t.Fatal("no stream stayed for transferTime")
 	})
 }
+
+// A congested member answers a probe now and then, which starts no new series of faults.
+func TestWatchStreamOutlastsResponseThatDelaysMostProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedCluster(t, true)
+		for range 10 {
+			stream := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
+			member := (<-calls).member
+			for phase := range 60 {
+				member.isSilent.Store(phase%6 != 5)
+				select {
+				case <-stream.Context().Done():
+				case <-time.After(2 * probeInterval):
+				}
+			}
+			if stream.Context().Err() == nil {
+				return
+			}
+		}
+		t.Fatal("no stream stayed until its response had arrived")
+	})
+}

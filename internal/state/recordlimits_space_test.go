@@ -101,6 +101,9 @@ func TestExhaustedQuotaAcceptsLargeTransactionOfDeletions(t *testing.T) {
 	require.ErrorIs(t, err, rpctypes.ErrGRPCNoSpace)
 	deletions := &pb.TxnRequest{Success: slices.Repeat(newTxn(newDelete("data/0", "")).Success, 100)}
 	require.NoError(t, applyTxn(newTxn(deletions, deletions)))
+	h.requireApplied(command.Command{DeleteRange: newDelete("data/10", "data/11")}, command.Command{DeleteRange: newDelete("data/2", "")})
+	h.requireApplied(command.Command{Compact: &pb.CompactionRequest{Revision: h.Revision()}})
+	assert.NoError(knownbug.ExpectFailure(t, "4.3", knownbug.Always), applyTxn(newTxn(deletions, deletions)), "a little of the quota is free")
 }
 
 func TestRefusedGrantCompactsOldHistory(t *testing.T) {

@@ -1,6 +1,6 @@
 # Stored responses filled the disk outside the quota
 
-Status: fixed from feature version 4
+Status: fixed from feature version 4, with one open side effect
 
 ## Found by
 
@@ -34,3 +34,6 @@ An independent tester (a model) of the fix found a regression: with 90% of the q
 
 A second such tester found that this limit refused a transaction of 200 deletions during NOSPACE: its exception required that other data alone had exhausted the quota. It now holds whenever the quota is exhausted. `TestExhaustedQuotaAcceptsLargeTransactionOfDeletions` shows it.
 Below the quota, a transaction of more than 128 operations with a request ID is still refused while the stored responses exceed the free bytes.
+
+A third tester showed that such a transaction of deletions is refused again once a little of the quota is free. Exempting every transaction without a put was tried, and failed:
+the responses of those that delete nothing then raised NOSPACE. It stays open, as the last assertion of `TestExhaustedQuotaAcceptsLargeTransactionOfDeletions`.

@@ -35,3 +35,6 @@ With a larger backlog, a compaction still ends the stream with an error, idle wa
 
 A second such tester found that 100 stalled streams of small events took 886 MiB in the proxy, against 120 MiB in 0.2, because the buffer counted the encoded size of decoded responses. Each response and each event now counts 320 bytes more, and the same load takes 142 to 155 MiB.
 The buffer therefore holds at most about 1,600 responses of one event. `TestBacklogLimitCountsDecodedSizeOfSmallEvents` shows it.
+
+The original case of the slow link still failed in 5 of 10 runs. The congested member answered a probe now and then, so its next silence counted as a new fault, which reset the delay.
+A fault is now new only after a longer healthy time (`TestWatchStreamOutlastsResponseThatDelaysMostProbes`).
