@@ -49,17 +49,6 @@ func TestSurveyFromBeforePauseDoesNotVerifyTail(t *testing.T) {
 	c.members[0].requireStoppedAtGap(1)
 }
 
-func TestStoreSlowerThanTailTimeoutStillServes(t *testing.T) {
-	c := newTestCluster(t, 1)
-	c.bucket.DrawLatency = func() time.Duration { return tailTimeout + time.Second }
-	c.run(func(ctx context.Context) {
-		c.startMembers(ctx, 1)
-		c.members[0].startRead()
-		c.sleep(ctx, time.Minute)
-		requireAllCompleted(t, c.members)
-	})
-}
-
 // The collector has missed the pin of a member whose requests reach the store only after the deletion.
 func TestDelayedRequestsDoNotTrustCollectedPosition(t *testing.T) {
 	for name, claimErr := range map[string]error{"won claim": nil, "unknown outcome": simstore.ErrConnectionReset} {
@@ -100,6 +89,17 @@ func TestLostRaceForOldEntryDoesNotRenewTailCheck(t *testing.T) {
 	p.markOpen(s)
 	p.decide(s, Entry{Position: 1, ClaimantID: 2})
 	require.Zero(t, p.tail.seenAt)
+}
+
+func TestLostRaceRenewsTailCheckOnlyToEntryTime(t *testing.T) {
+	for entryAge, expectedSeenAt := range map[time.Duration]time.Duration{2 * time.Second: 58 * time.Second, tailTimeout: 0} {
+		p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
+		p.now, p.storeTime, p.tail.isVerified = time.Minute, time.Minute.Milliseconds(), true
+		s := p.getSlot(1)
+		p.markOpen(s)
+		p.decide(s, Entry{Position: 1, ClaimantID: 2, Timestamp: (p.now - entryAge).Milliseconds()})
+		require.Equal(t, expectedSeenAt, p.tail.seenAt)
+	}
 }
 
 func TestSelfTestFindsOverwritesBehindRateLimit(t *testing.T) {
@@ -173,30 +173,4 @@ func TestProbeThatOutlastsTailCheckReleasesNoRead(t *testing.T) {
 		c.sleep(ctx, 5*time.Second)
 	})
 	c.members[0].requireStoppedAtGap(1)
-}
-
-func TestOpenPositionsDoNotDelayVerificationOnSlowStore(t *testing.T) {
-	for seed := range uint64(8) {
-		c := newTestCluster(t, seed)
-		c.run(func(ctx context.Context) {
-			c.startMembers(ctx, 3)
-			c.runLoad(ctx, 2*time.Second, 1, 1)
-			c.sleep(ctx, 500*time.Millisecond)
-			c.bucket.DrawLatency = func() time.Duration {
-				return tailTimeout + time.Duration(100+c.simulation.Random.IntN(200))*time.Millisecond
-			}
-			for _, member := range c.members {
-				member.startWrite()
-				member.startRead()
-			}
-			c.sleep(ctx, 25*time.Second) // One survey takes up to 20 s.
-			for _, member := range c.members {
-				clear(member.writeStartedAt) // A write that has waited for RetryPeriod is dropped.
-				member.startWrite()
-				member.startRead()
-			}
-			c.sleep(ctx, 10*time.Second)
-			requireAllCompleted(t, c.members)
-		})
-	}
 }

@@ -117,6 +117,8 @@ func (p *protocol) followTail() {
 	switch {
 	case isFailing:
 		pollAt = p.tailReader.lastPollAt + idlePollInterval/4
+	case p.now < p.tail.fastPollUntil:
+		pollAt = min(pollAt, p.tailReader.lastPollAt+idlePollInterval/4)
 	case interval == idlePollInterval && p.health.getLatency.getHedgeDelay() < idlePollInterval:
 		// On a slower store the polls must overlap, or their responses would be tailTimeout apart.
 		pollAt = max(pollAt, p.confirmedAt+interval)
@@ -182,7 +184,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		// Nothing at or above a vacant position has been acknowledged.
 		p.barriers.addProof(result.barrierEpoch, result.position-1)
 		p.observeVacancy(result.position, result.sentAt)
-		p.confirmedAt, p.tail.seenAt = p.now, p.now
+		p.confirmedAt = p.now
 	}
 	if isVacant || result.err == nil && result.isPrefixOnly {
 		p.health.roundTrip.observe(min(result.latency, 2*p.health.getLatency.getHedgeDelay()))

@@ -43,11 +43,13 @@ type Witness struct {
 // missingEntry for what follows if one of them is vacant.
 type tailCheck struct {
 	isVerified bool
-	// seenAt is when the member last saw a vacant position, or the end of a race.
+	// seenAt is when the member last saw a vacant position, or the end of a race. It is the time of
+	// the request, because the store may have evaluated it long before the response arrived.
 	seenAt time.Duration
-	// The member has seen one at least every tailTimeout since watchedSince, verified or not.
-	// The last such response arrived at watchedAt, for a request from watchSentAt.
-	watchedSince, watchedAt, watchSentAt time.Duration
+	// The member has seen one at least every tailTimeout from watchedSince to watchedAt, verified or not.
+	watchedSince, watchedAt time.Duration
+	// Until fastPollUntil, responses take so much of tailTimeout that the member polls more often.
+	fastPollUntil time.Duration
 	// proof is the highest witness with IsProof. record is the highest other one
 	// of the last survey before the member served its first read, unless isRecordMissed (see mayHaveMissed).
 	proof, record  Witness
@@ -72,7 +74,7 @@ type tailCheck struct {
 func newTailCheck() tailCheck {
 	return tailCheck{
 		surveyAt: distantPast, pacedUntil: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture,
-		watchedAt: distantPast, watchSentAt: distantPast,
+		watchedAt: distantPast, fastPollUntil: distantPast,
 	}
 }
 
@@ -98,18 +100,19 @@ func (p *protocol) expireTailCheck() {
 	}
 }
 
-// observeApparentTail tells a slow store from a pause or an outage. Polls overlap, so only
-// the latter leave more than tailTimeout between two responses, or between their requests.
+// observeApparentTail records that the tail was seen at an unknown time from sentAt to now. An entry
+// can be written and deleted unseen between the previous request and this response.
 func (t *tailCheck) observeApparentTail(sentAt, now time.Duration) {
-	if sentAt < t.watchSentAt {
-		return
-	}
-	if max(sentAt-t.watchSentAt, now-t.watchedAt) > tailTimeout {
+	if now-t.watchedAt > tailTimeout {
 		t.watchedSince = now
-	} else if t.isVerified {
-		t.seenAt = now
 	}
-	t.watchSentAt, t.watchedAt = sentAt, now
+	if t.isVerified {
+		t.seenAt = max(t.seenAt, sentAt)
+	}
+	if sentAt > t.watchedAt && now-sentAt > idlePollInterval {
+		t.fastPollUntil = sentAt + tailTimeout + idlePollInterval
+	}
+	t.watchedAt = max(t.watchedAt, sentAt)
 }
 
 func (t *tailCheck) hasExpiredSince(since time.Duration) bool {

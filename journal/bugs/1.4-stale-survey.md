@@ -16,17 +16,18 @@ Only the start of a survey was compared with the last expiry of the tail check. 
 
 ## Fix
 
-A survey that is older than 3 s is repeated. It does not age while the member's polls keep finding the apparent tail, so a slow store or a [slow listing](1.27-slow-listing-of-long-log.md) still verifies it.
-The polls overlap, so only a pause or an outage leaves 3 s between their responses. A 404 counts only if the tail check has not expired since its request.
-A race that is lost to a foreign entry renews the check only if that entry is less than 3 s old.
+A survey that is older than 3 s is repeated. It does not age while the member's polls keep finding the apparent tail, so a [slow listing](1.27-slow-listing-of-long-log.md) still verifies it.
+The tail check expires 3 s after the request that last saw the tail was sent. A 404 counts only if the tail check has not expired since its request.
+A race that is lost to a foreign entry renews the check only up to that entry's timestamp.
 
 ## Cost
 
-A further survey after a pause or an outage during one. On a store slower than 1 s, an idle member polls every second, without waiting for the response.
+A further survey after a pause or an outage during one. On a store slower than 1 s, a member polls up to four times a second, without waiting for the response.
+On a store slower than about 2.7 s it [answers no write or default read](1.30-slow-store.md).
 
 ## Test
 
-`TestSurveyFromBeforePauseDoesNotVerifyTail`, `TestLostRaceForOldEntryDoesNotRenewTailCheck` and `TestStoreSlowerThanTailTimeoutStillServes` in `internal/log`.
+`TestSurveyFromBeforePauseDoesNotVerifyTail`, `TestLostRaceForOldEntryDoesNotRenewTailCheck` and `TestStoreLatencyBelowTailTimeoutStillServes` in `internal/log`.
 
 ## Independent check
 
@@ -34,10 +35,7 @@ The first fix doubled the limit at each rejection, up to 48 s. An independent te
 The limit is now fixed. A probe that was sent late in a stall could also release a stale read after 5 s.
 Tests: `TestInterruptedSurveysDoNotAdmitOlderSurvey` and `TestProbeThatOutlastsTailCheckReleasesNoRead`.
 
-The tester also found that almost no default read succeeded once each store request took 3.2 s. Test: `TestOpenPositionsDoNotDelayVerificationOnSlowStore`.
-Calls that three members answered / failed in the 100 s after such a slowdown, in one run each:
-
-| Load | 0.2 | 0.3 |
-|---|---|---|
-| Reads | 53 / 17 | 72 / 9 |
-| Reads and writes | 138 / 20 | 105 / 31 |
+The tester also found that almost no default read succeeded once each store request took 3.2 s. The second fix therefore dated each 404 by its arrival, which reopened this bug:
+another independent tester (a model) raised the response delay gradually to 8 s, and got a stale read and a reused revision.
+A 404 is now dated by its request. Tests: `TestDelayedResponsesDoNotRenewTailCheck` and `TestLostRaceRenewsTailCheckOnlyToEntryTime`.
+The loss of availability is open as [1.30](1.30-slow-store.md).
