@@ -37,6 +37,8 @@ type Peers interface {
 	GetPeerSilence() time.Duration
 	// GetLag returns how long this member has known of its oldest unapplied entry.
 	GetLag() time.Duration
+	// GetApplyLag is GetLag for committed entries alone, so a stall of the store does not raise it.
+	GetApplyLag() time.Duration
 }
 
 // renewalHedges is guarded by the mutex of its renewalQueue.

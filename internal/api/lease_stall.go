@@ -113,7 +113,7 @@ func (s *renewalStream) isUrgent() bool {
 // endLaggingStreams is for a member that hears no peer to hedge with. From a lag of a third of
 // the TTL, responses come too late for clientv3, so its only chance is another member.
 func (q *renewalQueue) endLaggingStreams() {
-	backend, lag := q.server.backend, q.server.peers.GetLag()
+	backend, lag := q.server.backend, q.server.peers.GetApplyLag()
 	if lag < minPartitionedStall || backend.GetApplyProgress().MemberCount > 1 || len(backend.Members()) <= 1 {
 		return
 	}

@@ -28,11 +28,17 @@ type peerFixture struct {
 	linked atomic.Pointer[Listener]
 	// The first three hold a time.Duration.
 	lag, silence, writeStall, storeTime atomic.Int64
+	// uncommittedLag is the part of lag in which the entry was not committed.
+	uncommittedLag atomic.Int64
 }
 
 func (f *peerFixture) ListPeerIDs() []uint64         { return []uint64{silentPeerID, linkedPeerID} }
 func (f *peerFixture) GetPeerSilence() time.Duration { return time.Duration(f.silence.Load()) }
 func (f *peerFixture) GetLag() time.Duration         { return time.Duration(f.lag.Load()) }
+
+func (f *peerFixture) GetApplyLag() time.Duration {
+	return time.Duration(f.lag.Load() - f.uncommittedLag.Load())
+}
 
 func (f *peerFixture) SendToPeer(memberID uint64, message []byte) {
 	if memberID == linkedPeerID {
@@ -158,4 +164,19 @@ func TestLaggingMemberWithoutPeerLinksEndsKeepAliveStreams(t *testing.T) {
 	if !assert.NoError(expected, err) {
 		require.ErrorIs(t, err, errRenewalsLag)
 	}
+}
+
+func TestUncommittedClaimEndsNoKeepAliveStream(t *testing.T) {
+	f := startPeerFixture(t)
+	f.linked.Store(openFixture(t).listener) // It has no Server, so it drops all messages.
+	openGate := f.backend.closeGate(t)
+	f.uncommittedLag.Store(int64(time.Hour))
+	f.lag.Store(int64(time.Hour))
+	stream := sendRenewals(t.Context(), t, f.dial(), 1)
+	f.backend.waitUntilBlocked(t, 1)
+	f.server.renewals.endLaggingStreams()
+	openGate()
+	testassert.RequireOK(stream.Recv())(t)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	testassert.RequireOK(stream.Recv())(t)
 }

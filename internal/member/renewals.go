@@ -31,3 +31,5 @@ func (p renewalPeers) GetPeerSilence() time.Duration {
 }
 
 func (p renewalPeers) GetLag() time.Duration { return p.lag.getLag() }
+
+func (p renewalPeers) GetApplyLag() time.Duration { return time.Duration(p.lag.applyLag.Load()) }

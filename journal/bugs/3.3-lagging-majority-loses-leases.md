@@ -41,3 +41,6 @@ A lagging member now blames the store only if its PUTs or its reads of the recor
 A second independent tester (a model) then lost 32 and 38 of 90 leases while the only healthy member ran 0.2, which ignores hedges. Each attempt on a frozen member took the request timeout of 7 s, where 0.2 answers `no leader` at once.
 
 Keep-alive streams now get `no leader` too once a round of hedges has gone unanswered (`canRenewLeases`). That lasts until a peer answers or those renewals time out. The case then lost no lease, with TTLs of 15 s and 20 s. Test: `TestLaggingMemberWithUnansweredHedgesHasNoLeaderForRenewals` in `internal/api`.
+
+A tester of those repairs found that a member without peers took its own uncommitted claim for a lag, so a store stall of 1.7 s ended its streams and lost up to all leases of 3 s.
+It now ends them only for a lag behind committed entries (`TestUncommittedClaimEndsNoKeepAliveStream`).
