@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"io/fs"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
@@ -97,15 +97,9 @@ func newStoreProxy(t *testing.T, server *teststore.Server) *httputil.ReverseProx
 // startStore returns an empty store whose clock starts at age after the fixture's
 // last entry. Members take the time from the store, so today's date has no effect.
 func (f fixture) startStore(t *testing.T, age time.Duration) *teststore.Server {
-	offset := time.Until(f.LogTime.Add(age))
-	proxy := newStoreProxy(t, teststore.Start(t, teststore.Devstore))
-	proxy.ModifyResponse = func(response *http.Response) error {
-		response.Header.Set("Date", time.Now().Add(offset).UTC().Format(http.TimeFormat))
-		return nil
-	}
-	server := httptest.NewServer(proxy)
-	t.Cleanup(server.Close)
-	return &teststore.Server{Endpoint: server.URL}
+	server := teststore.Start(t, teststore.Devstore)
+	server.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = time.Until(f.LogTime.Add(age)) })
+	return server
 }
 
 // loadBucket is startStore with the fixture's objects.
