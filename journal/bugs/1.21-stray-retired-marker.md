@@ -34,3 +34,5 @@ A marker now overrides a valid pin only if the next segment has its first object
 Tests: `TestStrayMarkerOfLastSegmentStopsNoServingMember`, `TestMemberPausedInSegmentWithStrayMarkerServesAgain` and `TestEveryCollectedSegmentIsConfirmedAsRetired`.
 
 What remains: as in 0.2, no member starts while the last segment has a marker. That is the expected failure in the first test. A member that was cut off while the log left the marked segment restores, where 0.2 kept serving. Its report makes the others write a checkpoint for it.
+A second independent tester (a model) found that it does not serve if no other member does, because no checkpoint arrives. `TestMemberPausedBelowStrayMarkerServesAlone` is expected to fail, and does with two of its three seeds.
+No fix was tried: GETs alone do not tell that marker from a true retirement, and ignoring a true one loses writes.

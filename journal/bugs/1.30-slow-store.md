@@ -1,4 +1,4 @@
-# 1.30 No write or default read succeeds on a store slower than about 2.7 s
+# 1.30 Writes and default reads fail on a store slower than about 2 s
 
 Status: open
 
@@ -9,12 +9,24 @@ An independent tester (a model) of the fix of [1.4](1.4-stale-survey.md), which 
 ## How it showed
 
 With 3.1-3.3 s for every store request, three members answered 0 of 51 default reads. Release 0.2 answered 54 of 78.
-Writes fail too, and a starting member does not begin to serve.
+A starting member does not begin to serve on such a store.
+
+Calls that three members answered / failed in the 60 s after a slowdown, with one reader and one writer each, on a loaded machine. Each pair is one run:
+
+| Store latency | 0.2 | 0.3 |
+|---|---|---|
+| 1.4-1.6 s | 217 / 0 | 216 / 0 |
+| 1.9-2.1 s | 167 / 0 | 159 / 0 |
+| 2.4-2.6 s | 140 / 0 | 45 / 36, 30 / 42 |
+| 1.5-3.5 s | 146 / 0 | 18 / 46, 46 / 33 |
+| 2.7-2.9 s | Not run | 6 / 48 |
+| 3.1-3.3 s | 138 / 20 (in 100 s) | 0 / 54 |
 
 ## Cause
 
 The tail check expires 3 s after the request that last saw the tail was sent. Polls are at least 250 ms apart, so above 2.75 s no response renews it in time.
-The member then repeats its survey, claims nothing and releases no default read until the latency falls.
+Above 2 s, a second without a poll that finds a vacant position suffices.
+The member then claims nothing and releases no default read until it accepts a survey, which takes several round trips.
 
 ## Fix
 
@@ -28,4 +40,4 @@ None.
 
 ## Test
 
-`TestStoreSlowerThanTailTimeoutStillServes` in `internal/log` is expected to fail. `TestStoreLatencyBelowTailTimeoutStillServes` passes the same workloads at 2.4-2.6 s.
+`TestStoreSlowerThanTailTimeoutStillServes` in `internal/log` is expected to fail. `TestStoreLatencyBelowTailTimeoutStillServes` passes the same light workloads at 2.4-2.6 s.

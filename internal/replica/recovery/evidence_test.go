@@ -309,6 +309,24 @@ func TestMemberPausedInSegmentWithStrayMarkerServesAgain(t *testing.T) {
 	})
 }
 
+func TestMemberPausedBelowStrayMarkerServesAlone(t *testing.T) {
+	runWithoutCheckpoints(t, 2, func(f *fixture) {
+		f.storeMarkerOfLastSegment()
+		f.members[1].process.Pause()
+		f.writeKeys(f.members[0], 20)
+		f.members[0].process.Pause()
+		f.sleepFor(4 * time.Second)
+		f.members[1].process.Resume()
+		f.sleepFor(time.Minute)
+		assert.True(knownbug.ExpectFailure(f.t, "1.21", knownbug.Intermittent), f.isServing(f.members[1]))
+
+		require.NoError(f.t, f.bucket.NewClient(f.Simulation).Delete(f.ctx, f.bucket.ListKeys("retired/")...))
+		f.sleepFor(time.Minute)
+		assert.True(f.t, f.isServing(f.members[1]), "after the deletion of the marker")
+		f.members[0].process.Resume()
+	})
+}
+
 // storeWrongRecord stores the record of a stopped member that is 40 positions ahead of the log.
 func (f *fixture) storeWrongRecord(writtenAt time.Time) {
 	objects, err := f.bucket.NewClient(f.Simulation).List(f.ctx, "members/", 1)
