@@ -286,11 +286,8 @@ func (p *protocol) decide(s *slot, entry Entry) {
 	if position := entry.GetProvenPosition(); position > max(p.committed, p.tail.proof.Position) {
 		p.addWitness(Witness{Position: position, Key: FormatKey(entry.Position), IsProof: true})
 	}
-	// A member that is far behind loses every race, to old entries. Each shows the tail only at its own time.
-	var entryAge time.Duration
-	if p.isForeign(entry.ClaimantID) {
-		entryAge = time.Duration(p.storeTime-entry.Timestamp) * time.Millisecond
-	}
+	// A member that is far behind loses every race, and a slow link delivers old entries. Each shows the tail only at its own time.
+	entryAge := time.Duration(p.storeTime-entry.Timestamp) * time.Millisecond
 	if s.isOpen && entryAge < tailTimeout {
 		p.tail.observeApparentTail(min(s.openedAt, p.now-entryAge), p.now)
 	}

@@ -1,0 +1,27 @@
+# 1.31 Delayed peer messages kept the tail verified
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of the fix of 1.4.
+
+## How it showed
+
+A member's peer links and store responses were delayed by 7 s. Entries of 4-8 s were deleted, and the links failed. It answered a default read at revision 169 after 215, and acknowledged a put at 170.
+
+## Cause
+
+A peer's entry counted as a sight of the tail from when its message arrived. Only an entry of an unlinked member was dated by its timestamp.
+
+## Fix
+
+Every entry is dated by its timestamp.
+
+## Cost
+
+The entries of a peer whose estimate of the store's time is 3 s behind no longer renew the check, so only the member's own probes do.
+
+## Test
+
+`TestDelayedPeerMessagesDoNotRenewTailCheck` in `internal/log`.
