@@ -41,3 +41,8 @@ None.
 ## Test
 
 `TestStoreSlowerThanTailTimeoutStillServes` in `internal/log` is expected to fail. `TestStoreLatencyBelowTailTimeoutStillServes` passes the same light workloads at 2.4-2.6 s.
+
+## Independent check
+
+An independent tester (a model) of the fix of 1.4 ran members without peer links on a store at 0.8-1.0 s, with a stall of 2 s every 10 s.
+52% of the default reads failed, against 0.4% in 0.2. With peer links, no call failed.
