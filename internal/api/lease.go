@@ -19,12 +19,13 @@ type leaseService struct {
 	*Server
 }
 
-func newLeaseService(s *Server) *leaseService {
+func newLeaseService(s *Server) *leaseService { return &leaseService{Server: s} }
+
+func (s *Server) startRenewalQueue() {
 	renewals := &renewalQueue{server: s, busyStreams: map[*renewalStream]struct{}{}}
 	s.renewals = renewals
 	cancelStoreCtx := renewals.renewStoreContext()
 	s.tasks.Go(func() { renewals.runStallMonitor(s.drainCtx, cancelStoreCtx) })
-	return &leaseService{Server: s}
 }
 
 func (s *leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {

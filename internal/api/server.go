@@ -159,6 +159,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 		HTTPHandler: http.HandlerFunc(l.serveHTTP2), PriorityByPath: priorityByPath,
 	})
 	s.updateMessageLimit()
+	s.startRenewalQueue()
 	s.registerServices(registrar{s})
 	s.registerAsyncMethods()
 	s.registerProbe(generation.Zone)
