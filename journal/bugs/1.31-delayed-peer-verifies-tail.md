@@ -25,3 +25,8 @@ The entries of a peer whose estimate of the store's time is 3 s behind no longer
 ## Test
 
 `TestDelayedPeerMessagesDoNotRenewTailCheck` in `internal/log`.
+
+## Independent check
+
+The same tester reran its case, and tried followers, a member without the store and wrong dates. It found nothing.
+Not settled: delayed responses also delay the estimate of the store's time, so an entry can seem younger than it is.
