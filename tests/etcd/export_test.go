@@ -108,3 +108,26 @@ func (i interceptor) Write(data []byte) (int, error) {
 	i(data)
 	return len(data), nil
 }
+
+func TestExportOfUnrelatedLeasedKeysFitsDefaultTxnLimit(t *testing.T) {
+	t.Parallel()
+	ctx, source := t.Context(), testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	client := source.NewClient()
+	lease := testassert.RequireOK(client.Grant(ctx, 1000))(t).ID
+	keyCount := 0
+	// Each 100 keys form a group. These counts give unbalanced bisections, the last one of the greatest depth.
+	for _, groupCount := range []int{3, 31} {
+		for keyCount < 100*groupCount {
+			var puts []clientv3.Op
+			for range 100 {
+				puts = append(puts, clientv3.OpPut(fmt.Sprintf("%d/a", keyCount), "", clientv3.WithLease(lease)))
+				keyCount++
+			}
+			testassert.RequireOK(client.Txn(ctx).Then(puts...).Commit())(t)
+		}
+		destination := startEtcd(t)
+		output, err := runExport(t, source.Endpoints()[0], destination)
+		require.NoError(t, err, output)
+		require.Equal(t, listExported(t, client), listExported(t, connectAs(t, "", destination)))
+	}
+}

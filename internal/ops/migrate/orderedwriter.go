@@ -59,7 +59,8 @@ func (w *orderedWriter) flushGroups(ctx context.Context) error {
 // selectFirstMissing returns operations that find the first unwritten one of groups by bisection, and write it.
 func selectFirstMissing(groups [][]clientv3.Op) []clientv3.Op {
 	if len(groups) == 1 {
-		return groups[0]
+		// etcd subtracts the longer branch from the operation limit of both, so every branch has one operation.
+		return []clientv3.Op{clientv3.OpTxn(nil, groups[0], nil)}
 	}
 	middle := len(groups) / 2
 	isMissing := clientv3.Compare(clientv3.CreateRevision(string(groups[middle-1][0].KeyBytes())), "=", 0)
