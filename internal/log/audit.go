@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 const (
@@ -194,7 +195,7 @@ func (l *Log) readAuditedObject(ctx context.Context, request auditRequest) (resu
 	if request.confirmedPrefix != nil {
 		var prefix []byte
 		// The download below handles every other outcome.
-		_ = store.Do(ctx, key, func(ctx context.Context) (err error) {
+		_ = store.DoRead(ctx, key, func(ctx context.Context) (err error) {
 			prefix, err = l.config.Store.GetPrefix(ctx, key, maxFingerprintBytes)
 			return err
 		})
@@ -204,9 +205,11 @@ func (l *Log) readAuditedObject(ctx context.Context, request auditRequest) (resu
 		result.confirmedPrefix = nil
 	}
 	for range maxDecodeFailures {
-		object, err := store.Get(ctx, key)
+		object, err := store.ReadObject(ctx, key)
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return result, "is missing, but this member has committed it", nil
+		} else if errors.Is(err, retry.ErrUnreadable) {
+			return result, "", nil // It is no evidence, and must not block later audits.
 		} else if err != nil {
 			return result, "", err
 		}

@@ -53,6 +53,9 @@ func (m *member) runMemberships(ctx context.Context, peerListener net.Listener, 
 func (m *member) checkIDIsFree(ctx context.Context, ownPeerURL string) error {
 	store := retry.Store{Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger, Timeout: recordReadTimeout}
 	record, err := registry.ReadRecord(ctx, store, m.id)
+	if errors.Is(err, retry.ErrUnreadable) {
+		return nil // The registry finds a duplicate by its later heartbeats.
+	}
 	if err != nil || !record.IsLive(m.store.EstimateTime()) || len(record.PeerURLs) == 0 || record.PeerURLs[0] == ownPeerURL {
 		return err
 	}

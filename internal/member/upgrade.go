@@ -65,6 +65,9 @@ func (g *generation) ListMembersWithout(ctx context.Context, featureVersion uint
 			names = append(names, other.Name)
 		}
 	}
+	for _, key := range g.registry.GetUnreadableKeys() {
+		names = append(names, key+" (the store cannot read this record)")
+	}
 	slices.Sort(names)
 	return names, ctx.Err()
 }

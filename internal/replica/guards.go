@@ -34,10 +34,16 @@ func (r *Replica) isRetired(ctx context.Context, segment uint64) (bool, error) {
 }
 
 // runWitnessReports makes the log check the store when a member record is ahead of it.
+// It also tells the registry when the log last saw the tail.
 func (r *Replica) runWitnessReports(ctx context.Context) error {
+	var vacantAt time.Duration
 	for reportedSum := uint64(0); ; {
 		if err := r.config.Scheduler.Sleep(ctx, witnessReportInterval); err != nil {
 			return err
+		}
+		if status := r.log.Status(); status.VacantPosition != 0 && status.VacantAt != vacantAt {
+			vacantAt = status.VacantAt
+			r.config.Registry.SetTailSeenAt(r.config.Store.EstimateTime().Add(vacantAt - r.config.Scheduler.Now()))
 		}
 		// The sum changes with any record that is ahead, so one wrong record neither hides the others nor repeats the check.
 		committed, highestPosition, positionSum := r.GetCommittedPosition(), uint64(0), uint64(0)

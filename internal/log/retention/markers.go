@@ -80,8 +80,15 @@ func FindLastMarker(ctx context.Context, store retry.Store) (string, error) {
 }
 
 // hasMarker is the check that validates a pin. No object of a segment is removed before it has its own marker.
+// It returns retry.ErrUnreadable if neither a GET nor a listing decides.
 func hasMarker(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
-	_, err := store.Get(ctx, formatRetiredKey(segment))
+	_, err := store.ReadObject(ctx, formatRetiredKey(segment))
+	if errors.Is(err, retry.ErrUnreadable) {
+		// A listing may omit an unreadable object, so only a listed marker counts.
+		if isListed, err := isMarkerListed(ctx, store, segment); err != nil || isListed {
+			return isListed, err
+		}
+	}
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return false, nil
 	}

@@ -104,7 +104,7 @@ func (p *Pins) createPin(ctx context.Context, segment uint64) (key string, isRet
 		return err
 	})
 	if err == nil {
-		isRetired, err = hasMarker(ctx, p.store, segment)
+		isRetired, err = p.HasRetirementMarker(ctx, segment)
 	}
 	return key, isRetired, err
 }
@@ -118,11 +118,11 @@ func (p *Pins) Verify(ctx context.Context) error {
 	validKeys := maps.Clone(p.validKeys)
 	p.mutex.Unlock()
 	for _, segment := range slices.Sorted(maps.Keys(validKeys)) {
-		_, err := p.store.Get(ctx, validKeys[segment])
+		_, err := p.store.ReadObject(ctx, validKeys[segment])
 		if errors.Is(err, objectstore.ErrNotFound) {
 			err = p.replacePin(ctx, segment, validKeys[segment])
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, retry.ErrUnreadable) {
 			return err
 		}
 	}
@@ -159,13 +159,13 @@ func (p *Pins) replacePin(ctx context.Context, segment uint64, lostKey string) e
 
 // ConfirmRetirement implements log.Pins. It sends only GETs, which a wrong listing cannot affect.
 func (p *Pins) ConfirmRetirement(ctx context.Context, segment, segmentSize uint64) (bool, error) {
-	if isMarked, err := hasMarker(ctx, p.store, segment); err != nil || !isMarked {
+	if isMarked, err := p.HasRetirementMarker(ctx, segment); err != nil || !isMarked {
 		return false, err
 	}
 	// A true marker follows the first entry of the next segment, which is deleted only after that segment's marker.
 	switch _, err := p.store.ReadObject(ctx, log.FormatKey((segment+1)*segmentSize)); {
 	case errors.Is(err, objectstore.ErrNotFound):
-		return hasMarker(ctx, p.store, segment+1)
+		return p.HasRetirementMarker(ctx, segment+1)
 	case err == nil, errors.Is(err, retry.ErrUnreadable):
 		return true, nil
 	default:
@@ -173,9 +173,13 @@ func (p *Pins) ConfirmRetirement(ctx context.Context, segment, segmentSize uint6
 	}
 }
 
-// HasRetirementMarker reads the marker that precedes the removal of the segment's objects.
+// HasRetirementMarker reads the marker that precedes the removal of the segment's objects. It retries until ctx ends.
 func (p *Pins) HasRetirementMarker(ctx context.Context, segment uint64) (bool, error) {
-	return hasMarker(ctx, p.store, segment)
+	for {
+		if isMarked, err := hasMarker(ctx, p.store, segment); !errors.Is(err, retry.ErrUnreadable) {
+			return isMarked, err
+		}
+	}
 }
 
 // GetLastKey returns the key of the valid pin with the highest segment, or "".

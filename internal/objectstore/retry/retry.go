@@ -37,6 +37,8 @@ type Store struct {
 	// store answers other requests. If it grew during an outage too, an attempt
 	// lost just before the outage ends would delay recovery by the grown timeout.
 	Timeout time.Duration
+	// UnreadableFailureCount, unless 0, replaces the default number of failures at which DoRead returns ErrUnreadable.
+	UnreadableFailureCount int
 }
 
 // Do calls attempt until it returns nil or objectstore.ErrNotFound. The key

@@ -28,8 +28,8 @@ func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.
 		err := attempt(ctx)
 		if !s.isFailureOfObject(ctx, err) {
 			failureCount = 0
-		} else if failureCount++; failureCount == unreadableFailureCount {
-			unreadable = fmt.Errorf("%w: %w", ErrUnreadable, err)
+		} else if failureCount++; failureCount == cmp.Or(s.UnreadableFailureCount, unreadableFailureCount) {
+			unreadable = fmt.Errorf("%s: %w: %w", key, ErrUnreadable, err)
 			return nil
 		}
 		return err

@@ -74,7 +74,7 @@ func listGaps(objects []logObject, first, last uint64) (gaps []gap) {
 }
 
 // findWitness returns the highest position that checkpoints, member records or the last entry show as committed.
-func (b *Bucket) findWitness(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logObject) log.Witness {
+func (b *Bucket) findWitness(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logObject) (log.Witness, error) {
 	var witnesses []log.Witness
 	for _, described := range descriptions {
 		witnesses = append(witnesses, log.Witness{Position: described.ProvenPosition, Key: checkpoint.FormatVerifiedKey(described.ID)})
@@ -95,7 +95,11 @@ var errCollected = errors.New("the cluster replaced its checkpoints and truncate
 // only if it remains in a listing that began after a witness covered it, and if its
 // segment is not retired after that.
 func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logObject) ([]Problem, error) {
-	points, witness := findRestorePoints(descriptions), b.findWitness(ctx, descriptions, records, objects)
+	witness, err := b.findWitness(ctx, descriptions, records, objects)
+	if err != nil {
+		return nil, err
+	}
+	points := findRestorePoints(descriptions)
 	first := points.fallback.Position + 1
 	if len(objects) > 0 {
 		first = min(first, objects[0].position)
@@ -115,7 +119,7 @@ func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Descrip
 	if len(listGaps(objects, first, witness.Position)) == 0 {
 		return problems, ctx.Err()
 	}
-	objects, err := b.listLog(ctx, descriptions)
+	objects, err = b.listLog(ctx, descriptions)
 	if err != nil {
 		return nil, err
 	}

@@ -112,9 +112,20 @@ func (b *Bucket) selectPositions(ctx context.Context, query LogQuery) (first, la
 
 // findFirstAfter returns the first position from first through last with a timestamp after instant, or last+1.
 func (b *Bucket) findFirstAfter(ctx context.Context, first, last uint64, instant time.Time) (uint64, error) {
-	found := first + uint64(sort.Search(int(last+1-first), func(offset int) bool { return b.isAfter(ctx, first+uint64(offset), last, instant) }))
+	var readErr error
+	found := first + uint64(sort.Search(int(last+1-first), func(offset int) (isAfter bool) {
+		if readErr == nil {
+			isAfter, readErr = b.isAfter(ctx, first+uint64(offset), last, instant)
+		}
+		return isAfter
+	}))
+	if readErr != nil {
+		return 0, readErr
+	}
 	date := b.Store.Store.EstimateTime().UnixMilli()
-	if entry, isValid := b.ReadEntry(ctx, found); isValid {
+	if entry, isValid, err := b.ReadEntry(ctx, found); err != nil {
+		return 0, err
+	} else if isValid {
 		date = entry.Timestamp
 	}
 	// The bisection may have found the end of a period in which the date was behind.
@@ -126,14 +137,14 @@ func (b *Bucket) findFirstAfter(ctx context.Context, first, last uint64, instant
 }
 
 // isAfter compares instant with the first readable entry from position on.
-func (b *Bucket) isAfter(ctx context.Context, position, last uint64, instant time.Time) bool {
+func (b *Bucket) isAfter(ctx context.Context, position, last uint64, instant time.Time) (bool, error) {
 	const maxAttemptCount = 8
 	for position := range replay.ListPositions(position, min(position+maxAttemptCount, last)) {
-		if entry, isValid := b.ReadEntry(ctx, position); isValid {
-			return entry.Timestamp > instant.UnixMilli()
+		if entry, isValid, err := b.ReadEntry(ctx, position); isValid || err != nil {
+			return entry.Timestamp > instant.UnixMilli(), err
 		}
 	}
-	return true
+	return true, nil
 }
 
 func (e *Entry) describeRecord(record *replay.Record, query LogQuery) error {

@@ -97,7 +97,7 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 	var objects []logObject
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		records, err = registry.ReadRecords(groupContext, b.Store)
+		records, err = b.ReadRecords(groupContext)
 		return err
 	})
 	group.Go(func() (err error) {

@@ -19,7 +19,6 @@ import (
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
-	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
@@ -78,7 +77,7 @@ func (v *verifier) run(ctx context.Context) error {
 	if err := v.verifyCheckpoints(ctx); err != nil {
 		return err
 	}
-	records, err := registry.ReadRecords(ctx, v.Store)
+	records, err := v.ReadRecords(ctx)
 	if err != nil {
 		return err
 	}

@@ -60,10 +60,11 @@ func (s *Source) FindDateDecrease(ctx context.Context, position uint64, date int
 	}
 	timestamps := make([]int64, len(samples))
 	if err := scheduler.ForEach(ctx, s.Store.Scheduler, len(samples), maxGroupLength, func(ctx context.Context, index int) error {
-		if entry, isValid := s.ReadEntry(ctx, samples[index]); isValid {
+		entry, isValid, err := s.ReadEntry(ctx, samples[index])
+		if isValid {
 			timestamps[index] = entry.Timestamp
 		}
-		return ctx.Err()
+		return err
 	}); err != nil {
 		return 0, err
 	}

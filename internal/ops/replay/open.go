@@ -20,7 +20,7 @@ import (
 const (
 	// The caches take an eighth of the checkpoint's size, within these limits.
 	minCacheSize, maxCacheSize = 64 << 20, 2 << 30
-	// maxAttemptCount bounds the attempts that a running cluster overtakes.
+	// maxAttemptCount bounds the attempts that a running cluster overtakes, or that find no readable checkpoint.
 	maxAttemptCount = 10
 
 	stateName = "state"
@@ -55,17 +55,18 @@ func (s *Source) replayToPoint(ctx context.Context, parentDirectory string, poin
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		opened, err := s.openBase(ctx, directory, point)
+		// A checkpoint counts as unreadable much sooner than an entry, so it gets further attempts.
+		isCheckpointUnreadable := errors.Is(err, retry.ErrUnreadable)
 		if err == nil {
 			err = errors.Join(os.RemoveAll(filepath.Join(directory, cacheName)), opened.Advance(ctx, point, nil))
 			if _, isGap := errors.AsType[*GapError](err); isGap && opened.unreadableErr != nil {
-				err = opened.unreadableErr // The skipped checkpoint may cover the gap.
+				err, isCheckpointUnreadable = opened.unreadableErr, true // The skipped checkpoint may cover the gap.
 			} else if err == nil || isGap {
 				return opened, err
 			}
 			_ = opened.Machine.Close() // The directory is deleted.
 		}
-		if errors.Is(err, retry.ErrUnreadable) {
-			attemptCount-- // Like any failed request, this is retried until ctx ends.
+		if isCheckpointUnreadable && attemptCount < maxAttemptCount {
 			continue
 		}
 		if !errors.Is(err, ErrTruncated) || attemptCount == maxAttemptCount {

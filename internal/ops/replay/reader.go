@@ -132,7 +132,7 @@ func (g *group) getMeanBytes() int {
 func (s *Source) readGroup(ctx context.Context, records []Record, prepare func(*Record)) error {
 	err := scheduler.ForEach(ctx, s.Store.Scheduler, len(records), len(records), func(ctx context.Context, index int) error {
 		record := &records[index]
-		object, err := s.Store.Get(ctx, log.FormatKey(record.Position))
+		object, err := s.getFinalStore().ReadObject(ctx, log.FormatKey(record.Position))
 		if record.Size, record.Err = len(object), err; errors.Is(err, objectstore.ErrNotFound) {
 			return nil
 		} else if err != nil {

@@ -21,7 +21,11 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
-const requestTimeout = 10 * time.Second
+const (
+	requestTimeout = 10 * time.Second
+	// finalFailureCount failed reads of one object take about two minutes. A tool without a fallback then ends with retry.ErrUnreadable.
+	finalFailureCount = 64
+)
 
 // Source is the prefix of one cluster, or a copy of it.
 type Source struct {
@@ -42,12 +46,19 @@ func OpenSource(ctx context.Context, store objectstore.Store, logger *slog.Logge
 	}, nil
 }
 
+// getFinalStore returns Store for a read whose failure ends a replay.
+func (s *Source) getFinalStore() retry.Store {
+	store := s.Store
+	store.UnreadableFailureCount = finalFailureCount
+	return store
+}
+
 // IsRetired reports whether the segment of position is retired.
 func (s *Source) IsRetired(ctx context.Context, position uint64) (bool, error) {
 	if position < s.Identity.GetFirstPosition() {
 		return true, nil
 	}
-	return retention.IsRetired(ctx, s.Store, position/s.Identity.SegmentSize)
+	return retention.IsRetired(ctx, s.getFinalStore(), position/s.Identity.SegmentSize)
 }
 
 // FindFirstPosition returns the lowest position that is not retired.
@@ -57,35 +68,47 @@ func (s *Source) FindFirstPosition(ctx context.Context) (uint64, error) {
 }
 
 // ReadEntry returns the entry at position, if it is intact and of this cluster. Its segment may be retired.
-func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry log.Entry, isValid bool) {
-	object, err := s.Store.Get(ctx, log.FormatKey(position))
+func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry log.Entry, isValid bool, err error) {
+	object, err := s.getFinalStore().ReadObject(ctx, log.FormatKey(position))
 	if err == nil {
 		entry, err = log.DecodeEntry(object, s.Identity.ClusterID, position)
+	} else if !errors.Is(err, objectstore.ErrNotFound) {
+		return entry, false, err
 	}
-	return entry, err == nil && !entry.IsStray()
+	return entry, err == nil && !entry.IsStray(), nil
 }
 
 // FindWitness returns the highest position that witnesses, member records or the
 // last entry among positions, which are in ascending order, show as committed.
-func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, records []registry.Record, positions []uint64) log.Witness {
+func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, records []registry.Record, positions []uint64) (log.Witness, error) {
 	var lastEntry log.Witness
 	lacksPredecessor := false
 	for _, position := range slices.Backward(positions) {
-		if entry, isValid := s.ReadEntry(ctx, position); isValid {
+		if entry, isValid, err := s.ReadEntry(ctx, position); err != nil {
+			return log.Witness{}, err
+		} else if isValid {
 			lastEntry = log.Witness{Position: entry.GetProvenPosition(), Key: log.FormatKey(position)}
 			lacksPredecessor = entry.Predecessor.Position == 0
 			break
 		}
 	}
+	var readErr error
 	record := recovery.FindRecordWitness(records, s.Identity.ClusterID, s.Store.Store.EstimateTime(), func(position uint64) bool {
-		_, isValid := s.ReadEntry(ctx, position)
+		_, isValid, err := s.ReadEntry(ctx, position)
+		readErr = cmp.Or(readErr, err)
 		return isValid
 	})
 	highest := slices.MaxFunc(slices.Concat([]log.Witness{lastEntry}, witnesses, []log.Witness{record}), func(a, b log.Witness) int { return cmp.Compare(a.Position, b.Position) })
 	if lacksPredecessor {
-		return cmp.Or(s.findSuspectHole(ctx, highest.Position, positions), highest)
+		hole, err := s.findSuspectHole(ctx, highest.Position, positions)
+		return cmp.Or(hole, highest), cmp.Or(readErr, err)
 	}
-	return highest
+	return highest, readErr
+}
+
+// ReadRecords returns the member records.
+func (s *Source) ReadRecords(ctx context.Context) ([]registry.Record, error) {
+	return registry.ReadRecords(ctx, s.getFinalStore())
 }
 
 // Tail is the end of the log at one moment.
@@ -104,7 +127,7 @@ func (s *Source) FindTail(ctx context.Context, knownPosition uint64) (Tail, erro
 	if err != nil {
 		return Tail{}, err
 	}
-	records, err := registry.ReadRecords(ctx, s.Store)
+	records, err := s.ReadRecords(ctx)
 	if err != nil {
 		return Tail{}, err
 	}
@@ -122,7 +145,10 @@ func (s *Source) FindTail(ctx context.Context, knownPosition uint64) (Tail, erro
 		positions, tail.Position = append(positions, position), position
 		return true
 	})
-	tail.Committed = s.FindWitness(ctx, witnesses, records, positions)
+	if err != nil {
+		return Tail{}, err
+	}
+	tail.Committed, err = s.FindWitness(ctx, witnesses, records, positions)
 	tail.Position = max(tail.Position, tail.Committed.Position)
 	return tail, cmp.Or(err, ctx.Err())
 }

@@ -65,7 +65,7 @@ func (s *Source) findLastOccupied(ctx context.Context, start uint64) (uint64, er
 
 func (s *Source) isOccupied(ctx context.Context, position uint64) (bool, error) {
 	key := log.FormatKey(position)
-	err := s.Store.Do(ctx, key, func(ctx context.Context) error {
+	err := s.getFinalStore().DoRead(ctx, key, func(ctx context.Context) error {
 		_, err := s.Store.Store.GetPrefix(ctx, key, 1)
 		return err
 	})
@@ -77,25 +77,25 @@ func (s *Source) isOccupied(ctx context.Context, position uint64) (bool, error) 
 
 // findSuspectHole is for entries that name no predecessor. It returns a witness for the first hole above
 // committed that members would suspect to be a gap, and that stays vacant. positions are in ascending order.
-func (s *Source) findSuspectHole(ctx context.Context, committed uint64, positions []uint64) log.Witness {
+func (s *Source) findSuspectHole(ctx context.Context, committed uint64, positions []uint64) (log.Witness, error) {
 	for index, position := range positions[:max(len(positions)-suspectEntryCount+1, 0)] {
 		for hole := committed + 1; hole < position; hole++ {
-			if !s.waitUntilOccupied(ctx, hole) {
-				return log.Witness{Position: hole, Key: fmt.Sprintf("a run of %d later entries", len(positions)-index)}
+			if isOccupied, err := s.waitUntilOccupied(ctx, hole); !isOccupied {
+				return log.Witness{Position: hole, Key: fmt.Sprintf("a run of %d later entries", len(positions)-index)}, err
 			}
 		}
 		committed = max(committed, position)
 	}
-	return log.Witness{}
+	return log.Witness{}, nil
 }
 
 // waitUntilOccupied returns false after holeTimeout, or once ctx has ended.
-func (s *Source) waitUntilOccupied(ctx context.Context, position uint64) bool {
+func (s *Source) waitUntilOccupied(ctx context.Context, position uint64) (bool, error) {
 	for deadline := time.Now().Add(holeTimeout); ; {
 		isExpired := time.Now().After(deadline)
 		isOccupied, err := s.isOccupied(ctx, position)
 		if isOccupied || isExpired || err != nil || s.Store.Scheduler.Sleep(ctx, holePollInterval) != nil {
-			return isOccupied
+			return isOccupied, err
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // Description is what the bucket says about a verified checkpoint.
@@ -107,6 +108,9 @@ func (r *Repository) CheckRetained(ctx context.Context, inventory Inventory) (ma
 	damages := make([]error, len(inventory.RetainedIDs))
 	err := scheduler.ForEach(ctx, r.store.Scheduler, len(damages), manifestConcurrency, func(ctx context.Context, index int) error {
 		manifest, err := r.ReadRetainedManifest(ctx, inventory.RetainedIDs[index])
+		if errors.Is(err, retry.ErrUnreadable) {
+			return err
+		}
 		if damages[index] = err; err == nil {
 			damages[index] = inventory.listing.checkFiles(manifest.Files...)
 		}

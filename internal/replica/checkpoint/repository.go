@@ -3,6 +3,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +91,8 @@ func (r *Repository) listIDs(ctx context.Context, prefix string) ([]uint64, erro
 	return ids, err
 }
 
-// ReadManifest returns the first intact copy of the manifest of checkpoint id.
+// ReadManifest returns the first intact copy of the manifest of checkpoint id. Without
+// one, it returns retry.ErrUnreadable if that is the result for any copy, and otherwise ErrDamaged.
 func (r *Repository) ReadManifest(ctx context.Context, id uint64) (Manifest, error) {
 	return r.readFirstManifest(ctx, id, formatManifestKey(id), FormatVerifiedKey(id))
 }
@@ -102,17 +104,18 @@ func (r *Repository) ReadRetainedManifest(ctx context.Context, id uint64) (Manif
 
 func (r *Repository) readFirstManifest(ctx context.Context, id uint64, keys ...string) (Manifest, error) {
 	damage := ErrDamaged
-	for ; len(keys) > 0; keys = keys[1:] {
-		switch manifest, err := r.readManifestCopy(ctx, keys[0], id); {
+	var unreadableErr error
+	for _, key := range keys {
+		switch manifest, err := r.readManifestCopy(ctx, key, id); {
 		case err == nil || ctx.Err() != nil:
 			return manifest, err
 		case errors.Is(err, retry.ErrUnreadable):
-			keys = append(keys, keys[0]) // The copy may be intact, so it is retried after the others.
+			unreadableErr = err // The copy may be intact.
 		default:
-			damage = fmt.Errorf("%w: %s: %w", damage, keys[0], err)
+			damage = fmt.Errorf("%w: %s: %w", damage, key, err)
 		}
 	}
-	return Manifest{}, damage
+	return Manifest{}, cmp.Or(unreadableErr, damage)
 }
 
 func (r *Repository) readManifestCopy(ctx context.Context, key string, id uint64) (Manifest, error) {

@@ -96,7 +96,7 @@ func (r *Repository) createObject(ctx context.Context, key string, body []byte) 
 	if err != nil || !isOccupied {
 		return err == nil && attemptCount == 1, err
 	}
-	existing, err := r.store.Get(ctx, key)
+	existing, err := r.store.ReadObject(ctx, key)
 	if err == nil && !slices.Equal(existing, body) {
 		err = fmt.Errorf("%s has other content from before a restart", key)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
@@ -157,7 +158,7 @@ func (u *upload) loadStoredFiles(ctx context.Context, parentID uint64) ([]object
 		parent, err := u.config.Repository.ReadManifest(ctx, parentID)
 		if err == nil {
 			files = append(parent.Files, files...)
-		} else if !errors.Is(err, ErrDamaged) {
+		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, retry.ErrUnreadable) {
 			return nil, err
 		}
 	}

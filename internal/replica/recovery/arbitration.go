@@ -157,7 +157,7 @@ func (m *Manager) readEntries(ctx context.Context, firstPosition uint64, count i
 	entries := make([]state.Entry, count)
 	err := scheduler.ForEach(ctx, m.config.Scheduler, count, count, func(ctx context.Context, index int) error {
 		position := firstPosition + uint64(index)
-		object, err := m.store.Get(ctx, log.FormatKey(position))
+		object, err := m.store.ReadObject(ctx, log.FormatKey(position))
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
 
@@ -33,12 +35,14 @@ const (
 	entryDamaged
 	// entryReplaced is another entry than the one that the member applied.
 	entryReplaced
+	// entryUnreadable is retry.ErrUnreadable, which is no evidence against the store or the member.
+	entryUnreadable
 )
 
 // examineEntry reads the object at a committed position.
 func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondition, error) {
 	condition := entryMissing
-	object, err := m.store.Get(ctx, log.FormatKey(position))
+	object, err := m.store.ReadObject(ctx, log.FormatKey(position))
 	switch {
 	case err == nil:
 		switch entry, err := log.DecodeEntry(object, m.config.Identity.ClusterID, position); {
@@ -49,6 +53,8 @@ func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondi
 		default:
 			return entryIntact, nil
 		}
+	case errors.Is(err, retry.ErrUnreadable):
+		condition = entryUnreadable
 	case !errors.Is(err, objectstore.ErrNotFound):
 		return 0, err
 	}
@@ -98,27 +104,27 @@ func (m *Manager) newReplacedStop(position uint64) error {
 }
 
 // checkAppliedEntry returns a stop if the store has lost its log from position on,
-// or holds another entry there. An entry that is only unreadable needs a checkpoint above it.
-func (m *Manager) checkAppliedEntry(ctx context.Context, position uint64) (isUnreadable bool, err error) {
+// or holds another entry there. Otherwise it returns the condition of the entry.
+func (m *Manager) checkAppliedEntry(ctx context.Context, position uint64) (entryCondition, error) {
 	condition, err := m.examineEntry(ctx, position)
 	if err != nil || condition == entryIntact || condition == entryRetired {
-		return false, err
+		return condition, err
 	}
 	if err := m.CheckIdentity(ctx); err != nil {
-		return false, err
+		return 0, err
 	}
 	if condition == entryReplaced {
-		return false, m.newReplacedStop(position)
+		return 0, m.newReplacedStop(position)
 	}
 	if condition == entryMissing {
 		// Other members may have acknowledged later entries, so no checkpoint can repair this.
 		if hasData, err := m.hasDataFrom(ctx, position); err != nil {
-			return false, err
+			return 0, err
 		} else if !hasData {
-			return false, m.directory.newStop(stopUntilRepaired, log.FormatKey(position), "is missing with all later entries, but this member has applied it")
+			return 0, m.directory.newStop(stopUntilRepaired, log.FormatKey(position), "is missing with all later entries, but this member has applied it")
 		}
 	}
-	return true, nil
+	return condition, nil
 }
 
 // checkLocalState precedes every use or replacement of the local state, which is at statePosition.
@@ -148,7 +154,7 @@ func (m *Manager) findFirstComparedPosition(ctx context.Context, lastPosition ui
 	if len(ids) > 0 {
 		oldest, err = m.repository.ReadManifest(ctx, ids[len(ids)-1])
 	}
-	if err != nil && !errors.Is(err, checkpoint.ErrDamaged) {
+	if err != nil && !errors.Is(err, checkpoint.ErrDamaged) && !errors.Is(err, retry.ErrUnreadable) {
 		return 0, err
 	}
 	position := max(min(oldest.Position, lastPosition-min(lastPosition, minComparedCount)), lastPosition-min(lastPosition, appliedSlotCount), 1)
@@ -183,6 +189,8 @@ func (m *Manager) checkAppliedEntries(ctx context.Context) error {
 		condition, err := m.examineEntry(ctx, positions[index])
 		if condition == entryReplaced {
 			return m.newReplacedStop(positions[index])
+		} else if condition == entryUnreadable {
+			return fmt.Errorf("%s: %w", log.FormatKey(positions[index]), retry.ErrUnreadable)
 		}
 		return err
 	})
@@ -253,7 +261,7 @@ func (m *Manager) runAudits(ctx context.Context) error {
 		if position == 0 {
 			continue
 		}
-		if err := m.repairEntry(ctx, position); err != nil {
+		if err := m.repairEntry(ctx, position); ignoreUnreadable(err) != nil {
 			return err
 		}
 	}

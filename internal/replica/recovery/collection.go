@@ -8,6 +8,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/catalog"
@@ -55,7 +56,7 @@ func newCollection(m *Manager, log catalogLog) *collection {
 func (c *collection) run(ctx context.Context) error {
 	for {
 		hasMoreWork, err := c.collectGarbage(ctx)
-		if errors.Is(err, checkpoint.ErrDamaged) {
+		if errors.Is(err, checkpoint.ErrDamaged) || errors.Is(err, retry.ErrUnreadable) {
 			c.config.Logger.Warn("cannot read a checkpoint's manifest", "error", err)
 		} else if err != nil {
 			return err

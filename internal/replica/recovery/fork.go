@@ -27,9 +27,9 @@ const (
 	maxDateEntryCount = 1024
 )
 
-// readEntry reads position without a pin. isFound is false if the object is missing or cannot be decoded.
+// readEntry reads position without a pin. isFound is false if the object is missing or cannot be decoded. It may return retry.ErrUnreadable.
 func readEntry(ctx context.Context, store retry.Store, clusterID, position uint64) (entry log.Entry, isFound bool, err error) {
-	object, err := store.Get(ctx, log.FormatKey(position))
+	object, err := store.ReadObject(ctx, log.FormatKey(position))
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return entry, false, nil
 	} else if err != nil {
@@ -47,7 +47,7 @@ func CheckCheckpointEntry(ctx context.Context, store retry.Store, identity clust
 	}
 	entry, isFound, err := readEntry(ctx, store, identity.ClusterID, manifest.Position)
 	if !isFound || entry.Checksum == manifest.EntryChecksum {
-		return err
+		return ignoreUnreadable(err) // The checkpoint may be the only way past that entry.
 	}
 	// A late PUT may have written the position again after its truncation.
 	if isRetired, err := retention.IsRetired(ctx, store, manifest.Position/identity.SegmentSize); err != nil || isRetired {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -166,7 +167,11 @@ func (g *identityGuard) Delete(ctx context.Context, keys ...string) error {
 
 // logStore is the store of the log. It confirms an entry, whether won or read, only
 // after a recent check. Peers pass on only entries that they have confirmed in this way.
-type logStore struct{ *identityGuard }
+type logStore struct {
+	*identityGuard
+	// hasReadFailed is set by each GET that returns objectstore.ErrInternal.
+	hasReadFailed *atomic.Bool
+}
 
 // Create sends a check beside each claim, and so after the start of every write in it,
 // without another round trip. The entry may thus become a stray in another cluster's log.
@@ -187,6 +192,7 @@ func (s logStore) Create(ctx context.Context, key string, body []byte) error {
 
 func (s logStore) Get(ctx context.Context, key string) ([]byte, error) {
 	object, err := s.Store.Get(ctx, key)
+	s.noteReadResult(err)
 	if err != nil {
 		return nil, err
 	}
@@ -195,10 +201,17 @@ func (s logStore) Get(ctx context.Context, key string) ([]byte, error) {
 
 func (s logStore) GetPrefix(ctx context.Context, key string, maxBytes int) ([]byte, error) {
 	prefix, err := s.Store.GetPrefix(ctx, key, maxBytes)
+	s.noteReadResult(err)
 	if err != nil {
 		return nil, err
 	}
 	return prefix, s.waitForRecentCheck(ctx)
+}
+
+func (s logStore) noteReadResult(err error) {
+	if errors.Is(err, objectstore.ErrInternal) {
+		s.hasReadFailed.Store(true)
+	}
 }
 
 // waitForRecentCheck repeats the check early, so that a busy member does not wait.

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -91,6 +92,8 @@ type Manager struct {
 	wasRestoreForced bool
 	// hasDiverged is set if the previous state was found wrong.
 	hasDiverged bool
+	// hasReadFailed is that of logStore.
+	hasReadFailed atomic.Bool
 
 	storageFailed                       scheduler.Signal
 	checkpointerWakeup, collectorWakeup scheduler.Signal
@@ -131,6 +134,8 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	if err := m.openState(ctx); err != nil {
 		if stop := m.classifyContradiction(err); stop != nil && stop.kind != stopForGap && stop.kind != stopForReport {
 			err = errors.Join(stop, m.recordStop(stop))
+		} else if errors.Is(err, retry.ErrUnreadable) {
+			err = fmt.Errorf("%w: %w", ErrRestoreRequired, err) // The next Open reads the object again.
 		}
 		m.closeState()
 		return nil, errors.Join(err, directory.lock.Close())
@@ -150,7 +155,7 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 func (m *Manager) Machine() *state.Machine { return m.machine }
 
 // Store returns the store for the log. It confirms no entry once the prefix is no longer this cluster's.
-func (m *Manager) Store() objectstore.Store { return logStore{m.guard} }
+func (m *Manager) Store() objectstore.Store { return logStore{m.guard, &m.hasReadFailed} }
 
 // Pins returns the pins for the log.
 func (m *Manager) Pins() *retention.Pins { return m.pins }
@@ -198,6 +203,7 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 	group.Go(func() error { return m.guard.run(ctx) })
 	group.Go(func() error { return m.runAppliedEntrySaves(ctx) })
 	group.Go(func() error { return m.runAudits(ctx) })
+	group.Go(func() error { return m.runUnreadableEntryChecks(ctx) })
 	replayContext, stopReports := m.config.Scheduler.WithCancel(ctx)
 	group.Go(func() error {
 		for m.config.Scheduler.Sleep(replayContext, progressLogPeriod) == nil {
@@ -322,7 +328,7 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		if err := m.directory.requireRestore(); err != nil {
 			return errors.Join(cause, err)
 		}
-	case errors.Is(cause, errFarBehind):
+	case errors.Is(cause, errFarBehind), errors.Is(cause, retry.ErrUnreadable):
 		// The next Open makes the same comparison.
 	case errors.Is(cause, log.ErrTruncated):
 		// Retired segments are a prefix, so a real truncation includes this member's next position.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/catalog"
@@ -39,12 +40,16 @@ func (m *Manager) repairEntry(ctx context.Context, position uint64) error {
 	if position <= getBasePosition(m.machine.Catalog()) {
 		return m.CheckIdentity(ctx) // The first position of a restored cluster has no entry.
 	}
-	isUnreadable, err := m.checkAppliedEntry(ctx, position)
+	condition, err := m.checkAppliedEntry(ctx, position)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if isUnreadable && position > m.damagedPosition {
+	if err == nil && condition != entryIntact && condition != entryRetired && position > m.damagedPosition {
 		m.damagedPosition = position
-		m.config.Logger.Error("a log object that this member has applied is missing or damaged; checkpoints above it will replace it", "key", log.FormatKey(position))
+		if condition == entryUnreadable {
+			m.config.Logger.Warn("the store cannot read a log object that this member has applied; writing checkpoints above it", "key", log.FormatKey(position))
+		} else {
+			m.config.Logger.Error("a log object that this member has applied is missing or damaged; checkpoints above it will replace it", "key", log.FormatKey(position))
+		}
 		m.checkpointerWakeup.Notify()
 	}
 	return err
@@ -75,7 +80,7 @@ func (m *Manager) runSurveys(ctx context.Context, log checkpoint.Log, isResponsi
 			}
 		}
 		if len(reportedPositions) > 0 || m.config.Scheduler.Now() >= nextSurveyTime && isResponsible() {
-			if err := m.surveyBucket(ctx, log, reportedPositions); err != nil {
+			if err := m.surveyBucket(ctx, log, reportedPositions); ignoreUnreadable(err) != nil {
 				return err
 			}
 			nextSurveyTime = m.config.Scheduler.Now() + interval
@@ -91,11 +96,13 @@ func (m *Manager) surveyBucket(ctx context.Context, log checkpoint.Log, reported
 	if err := m.CheckIdentity(ctx); err != nil {
 		return err
 	}
-	if err := m.deleteStrayMarkers(ctx); err != nil {
+	if err := m.deleteStrayMarkers(ctx); ignoreUnreadable(err) != nil {
 		return err
 	}
 	current, appliedPosition := log.GetCatalog(), m.machine.Position()
 	switch err := m.repository.Reconcile(ctx, log, current); {
+	case errors.Is(err, retry.ErrUnreadable):
+		m.replaceUnreadableCheckpoints(ctx, current)
 	case err != nil && !errors.Is(err, checkpoint.ErrDamaged):
 		return err
 	case err != nil && slices.ContainsFunc(log.GetCatalog().Verified, func(verified catalog.Checkpoint) bool { return verified.IsDamaged }):
@@ -131,11 +138,16 @@ func (m *Manager) replaceRetiredCheckpoints(ctx context.Context, newestPosition,
 	if isTruncated, err := m.isTruncatedAbove(ctx, appliedPosition); err != nil || isTruncated {
 		return err
 	}
+	m.requestCheckpoints(appliedPosition)
+	return nil
+}
+
+// requestCheckpoints makes checkpoints due until two are at or above position.
+func (m *Manager) requestCheckpoints(position uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.damagedPosition = max(m.damagedPosition, appliedPosition)
+	m.damagedPosition = max(m.damagedPosition, position)
 	m.checkpointerWakeup.Notify()
-	return nil
 }
 
 // findMissingPosition returns the highest position above basePosition, and up to
@@ -171,7 +183,7 @@ func (m *Manager) waitForRepair(ctx context.Context, stop *StopError) error {
 	for nextLogTime := m.config.Scheduler.Now(); m.machine == nil || m.machine.Position() < position; {
 		if condition, err := m.examineEntry(ctx, position); err != nil {
 			return err
-		} else if condition != entryMissing && condition != entryDamaged {
+		} else if condition != entryMissing && condition != entryDamaged && condition != entryUnreadable {
 			if err := m.restoreIfNecessary(ctx); err != nil {
 				return err
 			}
@@ -179,7 +191,7 @@ func (m *Manager) waitForRepair(ctx context.Context, stop *StopError) error {
 		}
 		// The records are read first, so a member that writes a checkpoint and stops is not missed.
 		records, err := registry.ReadRecords(ctx, m.store)
-		if err != nil {
+		if ignoreUnreadable(err) != nil {
 			return err
 		}
 		switch err := m.restoreNewest(ctx, position); {

@@ -37,16 +37,15 @@ func (m *Manager) loadFromReplayBase(ctx context.Context, replayBaseID uint64, l
 	}
 	ids = append(slices.DeleteFunc(ids, func(id uint64) bool { return id <= replayBaseID }), replayBaseID)
 	for _, id := range slices.Backward(ids) {
-		var manifest checkpoint.Manifest
-		if err = nil; id != 0 {
-			manifest, err = m.repository.ReadManifest(ctx, id)
-		}
-		if err == nil {
-			err = load(manifest)
-		}
 		// A newer checkpoint is weaker evidence, so a fault that may be transient does not select it.
-		for errors.Is(err, retry.ErrUnreadable) {
-			err = load(manifest)
+		for err = retry.ErrUnreadable; errors.Is(err, retry.ErrUnreadable); {
+			var manifest checkpoint.Manifest
+			if err = nil; id != 0 {
+				manifest, err = m.repository.ReadManifest(ctx, id)
+			}
+			if err == nil {
+				err = load(manifest)
+			}
 		}
 		if !errors.Is(err, checkpoint.ErrDamaged) && !errors.Is(err, errSuperseded) {
 			break

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,10 +40,15 @@ type StopReport struct {
 	// Key and WrittenAt describe the report's own object.
 	Key       string    `json:"-"`
 	WrittenAt time.Time `json:"-"`
+	// unreadableErr is the retry.ErrUnreadable of that object, or nil.
+	unreadableErr error
 }
 
 // Describe completes the sentence that starts with Key. It escapes control characters.
 func (r StopReport) Describe() string {
+	if r.unreadableErr != nil {
+		return "says that a member stopped, but the store cannot read it at present"
+	}
 	if r.FormatVersion != reportFormatVersion {
 		return fmt.Sprintf("says that a member stopped, but is damaged or does not have format version %d", reportFormatVersion)
 	}
@@ -52,8 +58,19 @@ func (r StopReport) Describe() string {
 
 func formatReportKey(memberID uint64) string { return fmt.Sprintf("%s%016x", reportPrefix, memberID) }
 
-// ReadStopReports returns the reports of cluster clusterID, and those that cannot be decoded.
-func ReadStopReports(ctx context.Context, store retry.Store, clusterID uint64) (reports []StopReport, err error) {
+// ReadStopReports returns the reports of cluster clusterID, and those that cannot be decoded. It may return retry.ErrUnreadable.
+func ReadStopReports(ctx context.Context, store retry.Store, clusterID uint64) ([]StopReport, error) {
+	reports, err := listStopReports(ctx, store, clusterID)
+	for _, report := range reports {
+		if report.unreadableErr != nil {
+			return nil, report.unreadableErr
+		}
+	}
+	return reports, err
+}
+
+// listStopReports also returns the unreadable reports, with the highest possible Position.
+func listStopReports(ctx context.Context, store retry.Store, clusterID uint64) (reports []StopReport, err error) {
 	objects, err := store.List(ctx, reportPrefix, 0)
 	if err != nil {
 		return nil, err
@@ -62,14 +79,16 @@ func ReadStopReports(ctx context.Context, store retry.Store, clusterID uint64) (
 		if _, err := strconv.ParseUint(strings.TrimPrefix(object.Key, reportPrefix), 16, 64); err != nil {
 			continue
 		}
-		body, err := store.Get(ctx, object.Key)
+		body, err := store.ReadObject(ctx, object.Key)
 		if errors.Is(err, objectstore.ErrNotFound) {
 			continue
-		} else if err != nil {
+		} else if ignoreUnreadable(err) != nil {
 			return nil, err
 		}
 		var report StopReport
-		if json.Unmarshal(body, &report) != nil || report.FormatVersion != reportFormatVersion {
+		if err != nil {
+			report = StopReport{ClusterID: clusterID, Position: math.MaxUint64, unreadableErr: err}
+		} else if json.Unmarshal(body, &report) != nil || report.FormatVersion != reportFormatVersion {
 			report = StopReport{ClusterID: clusterID, Position: 1}
 		}
 		if report.Key, report.WrittenAt = object.Key, object.LastModified; report.ClusterID == clusterID {
@@ -107,13 +126,13 @@ func (m *Manager) recordStop(stop *StopError) error {
 // member knows the log, and no member has served since. It never stops a cluster that serves.
 func (m *Manager) checkStopReports(ctx context.Context, position uint64) error {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		reports, err := ReadStopReports(ctx, m.store, m.config.Identity.ClusterID)
+		reports, err := listStopReports(ctx, m.store, m.config.Identity.ClusterID)
 		index := slices.IndexFunc(reports, func(report StopReport) bool { return report.Position > position })
 		if err != nil || index < 0 {
 			return err
 		}
 		records, err := registry.ReadRecords(ctx, m.store)
-		if err != nil {
+		if ignoreUnreadable(err) != nil {
 			return err
 		}
 		records = slices.DeleteFunc(records, func(record registry.Record) bool {
@@ -138,7 +157,7 @@ func (m *Manager) checkStopReports(ctx context.Context, position uint64) error {
 
 // deleteExpiredReports is for a serving member.
 func (m *Manager) deleteExpiredReports(ctx context.Context) error {
-	reports, err := ReadStopReports(ctx, m.store, m.config.Identity.ClusterID)
+	reports, err := listStopReports(ctx, m.store, m.config.Identity.ClusterID)
 	if err != nil {
 		return err
 	}

@@ -123,12 +123,14 @@ func (m *Manager) restoreIfNecessary(ctx context.Context) error {
 		if err := m.CheckIdentity(ctx); err != nil {
 			return err
 		}
-		if errors.Is(err, errNoCheckpoint) {
-			if err := m.deleteStrayMarkers(ctx); err != nil {
-				return err
-			}
+		if errors.Is(err, errNoCheckpoint) || errors.Is(err, retry.ErrUnreadable) {
 			// The empty state cannot read position 1 either. The report makes running members check the checkpoints.
 			m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = 1 })
+		}
+		if errors.Is(err, errNoCheckpoint) {
+			if err := m.deleteStrayMarkers(ctx); ignoreUnreadable(err) != nil {
+				return err
+			}
 			if markerKey, _ := retention.FindLastMarker(ctx, m.store); markerKey != "" { // Only the end of ctx is an error.
 				err = fmt.Errorf("%w (the last retirement marker is %s)", err, markerKey)
 			}
@@ -146,17 +148,21 @@ func (m *Manager) attemptRestore(ctx context.Context) error {
 	}
 	position := m.machine.Position()
 	isTruncated, err := m.isTruncatedAbove(ctx, position)
-	if err != nil {
+	if ignoreUnreadable(err) != nil {
 		return err
 	}
-	if isTruncated {
+	// A later checkpoint does not depend on an unreadable marker.
+	if isTruncated || err != nil {
 		if position > 0 {
 			// A full disk has no room to keep the database anyway.
 			if err := m.directory.markUnconfirmed(); err != nil && !isDiskFull(err) {
 				return err
 			}
 		}
-		return m.restoreNewest(ctx, position+1)
+		if restoreErr := m.restoreNewest(ctx, position+1); restoreErr != nil {
+			return cmp.Or(err, restoreErr)
+		}
+		return nil
 	}
 	if isFaster, err := m.isRestoreFaster(ctx, position); err != nil || !isFaster {
 		return err
@@ -168,17 +174,18 @@ func (m *Manager) attemptRestore(ctx context.Context) error {
 	return err
 }
 
-// isRestoreFaster reports whether a restore is faster than a replay from position.
+// isRestoreFaster reports whether a restore is faster than a replay from position, which an unreadable entry blocks.
 func (m *Manager) isRestoreFaster(ctx context.Context, position uint64) (bool, error) {
 	ids, err := m.repository.ListVerified(ctx)
 	if err != nil || len(ids) == 0 || position == 0 {
 		return len(ids) > 0, err
 	}
 	newest, err := m.repository.ReadManifest(ctx, ids[0])
-	if errors.Is(err, checkpoint.ErrDamaged) {
+	if errors.Is(err, checkpoint.ErrDamaged) || errors.Is(err, retry.ErrUnreadable) {
 		return false, nil
 	}
-	return newest.Position > position+minimumRestoreLag+uint64(newest.GetSize())/downloadBytesPerEntry, err
+	isFarAhead := newest.Position > position+minimumRestoreLag+uint64(newest.GetSize())/downloadBytesPerEntry
+	return isFarAhead || newest.Position > position && m.isEntryUnreadable(ctx, position+1), err
 }
 
 // restoreNewest tries each checkpoint at or above minPosition, from the newest on.

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"io"
 	"path"
 	"slices"
@@ -10,10 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -46,12 +48,11 @@ func TestUnreadableCheckpointIsSkipped(t *testing.T) {
 }
 
 func TestRunningMemberRepairsUnreadableEntry(t *testing.T) {
-	expected := knownbug.ExpectFailure(t, "1.12", knownbug.Always)
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		empty := f.addMember()
 		failReads(log.FormatKey(50), f.members...)
 		f.sleepFor(3 * time.Minute)
-		assert.NotNil(expected, empty.replica, "the new member does not serve")
+		assert.NotNil(f.t, empty.replica, "the new member does not serve")
 		for _, member := range f.members {
 			member.client.Intercept = nil
 		}
@@ -120,4 +121,136 @@ func TestFailedReadsOfAppliedEntriesAreNoDamage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// failManifestReads fails the members' GETs of all copies of the manifests of verifiedKeys.
+func failManifestReads(verifiedKeys []string, members ...*testMember) {
+	for _, member := range members {
+		member.client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+			if operation == simstore.OperationGet && slices.ContainsFunc(verifiedKeys, func(verifiedKey string) bool {
+				return key == verifiedKey || key == "checkpoints/data/"+path.Base(verifiedKey)+"/manifest.json"
+			}) {
+				return &simstore.Outcome{CommitDelay: 20 * time.Millisecond, Err: objectstore.ErrInternal}
+			}
+			return nil
+		}
+	}
+}
+
+func (f *fixture) waitUntilServing(member *testMember) {
+	f.waitUntil(5*time.Minute, member.name+" serves", func() bool { return f.isServing(member) })
+	require.Equal(f.t, f.writeCount, member.replica.State().Store().Stats().KeyCount)
+}
+
+func (m *testMember) getRecordKey() string {
+	return registry.FormatKey(registry.DeriveMemberID(m.name))
+}
+
+func TestMemberRestartsAboveUnreadableEntry(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		member := f.members[0]
+		member.stop()
+		f.startMember(member)
+		empty := f.addMember()
+		failReads(log.FormatKey(100), f.members...)
+		f.waitUntilServing(member)
+		f.waitUntilServing(empty)
+	})
+}
+
+func TestCheckpointWithUnreadableManifestsIsSkipped(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.writeUntilTruncated(f.members[0])
+		f.sleepFor(time.Minute)
+		f.members[0].stop()
+		empty := f.addMember()
+		failManifestReads([]string{slices.Max(f.bucket.ListKeys("checkpoints/verified/"))}, empty)
+		f.waitUntilServing(empty)
+		f.writeUntilTruncated(empty)
+	})
+}
+
+func TestRunningMemberReplacesCheckpointsWithUnreadableManifests(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.writeUntilTruncated(f.members[0])
+		f.sleepFor(time.Minute)
+		empty := f.addMember()
+		failManifestReads(f.bucket.ListKeys("checkpoints/verified/"), f.members...)
+		f.waitUntilServing(empty)
+		assert.Zero(f.t, f.members[0].log.countMessages("damaged"))
+	})
+}
+
+func TestMemberRestoresPastUnreadableMarkers(t *testing.T) {
+	runFixture(t, 2, func(f *fixture) {
+		behind := f.members[1]
+		f.requireWrites(behind)
+		markerKey := fmt.Sprintf("retired/%020d", (behind.replica.State().Position()+1)/identity.SegmentSize)
+		behind.stop()
+		f.writeUntil(f.members[0], "the marker exists", func() bool { return len(f.bucket.ListKeys(markerKey)) > 0 })
+		f.startMember(behind)
+		failReads(markerKey, f.members...)
+		f.waitUntilServing(behind)
+	})
+}
+
+func TestUnreadableRecordIsSupersededByServingMember(t *testing.T) {
+	runWithoutCheckpoints(t, 2, func(f *fixture) {
+		serving, owner := f.members[0], f.members[1]
+		owner.stop()
+		failReads(owner.getRecordKey(), serving)
+		f.sleepFor(10 * time.Second)
+		f.interruptStore(serving)
+		require.True(f.t, f.isServing(serving))
+
+		previous, _ := f.bucket.Lookup(owner.getRecordKey())
+		f.startMember(owner)
+		f.addMember()
+		failReads(owner.getRecordKey(), f.members...)
+		f.waitUntilServing(owner)
+		f.waitUntil(2*time.Minute, "the record is replaced, and the third member serves", func() bool {
+			current, _ := f.bucket.Lookup(owner.getRecordKey())
+			return !slices.Equal(current, previous) && f.isServing(f.members[2])
+		})
+	})
+}
+
+func TestUnreadableRecordIsNotTakenForMissing(t *testing.T) {
+	for name, isOwner := range map[string]bool{"own record": true, "other record": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutCheckpoints(t, 1, func(f *fixture) {
+				member := f.members[0]
+				f.sleepFor(35 * time.Second)
+				member.stop()
+				f.removeEntriesAbove(90)
+				if member.fs = vfs.NewCrashableMem(); isOwner {
+					f.startMember(member)
+				} else {
+					member = f.addMember()
+				}
+				failReads(f.members[0].getRecordKey(), member)
+				f.sleepFor(3 * time.Minute)
+				assert.Positive(f.t, member.log.countMessages("delete it to accept the log"))
+				member.client.Intercept, member.mayStop = nil, true
+				assert.Equal(f.t, log.FormatKey(91), f.requireStopWithoutServing(member))
+			})
+		})
+	}
+}
+
+func TestUnreadableStopReportBlocksStartUnlessAnotherMemberServes(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		const reportKey = "stops/0000000000000001"
+		f.bucket.Set(reportKey, nil)
+		second := f.addMember()
+		failReads(reportKey, f.members...)
+		f.waitUntilServing(second)
+
+		f.members[0].stop()
+		second.stop()
+		f.sleepFor(2 * time.Minute)
+		f.startMember(f.members[0])
+		failReads(reportKey, f.members[0])
+		assert.Equal(f.t, reportKey, f.requireStopWithoutServing(f.members[0]))
+	})
 }

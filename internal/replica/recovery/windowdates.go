@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
@@ -43,7 +44,7 @@ func (c *collection) loadSnapshotDates(ctx context.Context) error {
 			return nil
 		}
 		manifest, err := c.repository.ReadRetainedManifest(ctx, id)
-		if errors.Is(err, checkpoint.ErrDamaged) {
+		if errors.Is(err, checkpoint.ErrDamaged) || errors.Is(err, retry.ErrUnreadable) {
 			manifest.MaxDate = math.MaxInt64
 		} else if err != nil {
 			return err

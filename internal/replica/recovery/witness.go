@@ -9,6 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
@@ -53,6 +54,7 @@ func getReportedPosition(record registry.Record) uint64 {
 }
 
 // findNewestManifest returns the newest checkpoint with an intact manifest, or the zero value.
+// With retry.ErrUnreadable, the result has only the ID.
 func (m *Manager) findNewestManifest(ctx context.Context) (checkpoint.Manifest, error) {
 	for previousIDs := []uint64(nil); ; {
 		// Checkpoints that cannot be read may have been dropped since they were listed.
@@ -62,6 +64,7 @@ func (m *Manager) findNewestManifest(ctx context.Context) (checkpoint.Manifest, 
 		}
 		for _, id := range ids {
 			if manifest, err := m.repository.ReadManifest(ctx, id); !errors.Is(err, checkpoint.ErrDamaged) {
+				manifest.ID = id
 				return manifest, err
 			}
 		}
@@ -71,9 +74,9 @@ func (m *Manager) findNewestManifest(ctx context.Context) (checkpoint.Manifest, 
 
 // isEntryOfCluster reports whether position holds an object that is not known to be another cluster's.
 func (m *Manager) isEntryOfCluster(ctx context.Context, position uint64) bool {
-	object, err := m.store.Get(ctx, log.FormatKey(position))
+	object, err := m.store.ReadObject(ctx, log.FormatKey(position))
 	if err != nil {
-		return false
+		return errors.Is(err, retry.ErrUnreadable)
 	}
 	entry, err := log.DecodeEntry(object, m.config.Identity.ClusterID, position)
 	return err != nil || !entry.IsStray()
@@ -83,17 +86,24 @@ func (m *Manager) isEntryOfCluster(ctx context.Context, position uint64) bool {
 func (m *Manager) ListWitnesses(ctx context.Context) ([]log.Witness, error) {
 	witnesses := []log.Witness{{}, {}, {Position: m.applied.getLastPosition(), Key: m.applied.path, IsProof: true}}
 	group, ctx := scheduler.NewGroup(ctx, m.config.Scheduler)
-	group.Go(func() error {
-		manifest, err := m.findNewestManifest(ctx)
-		witnesses[0] = log.Witness{Position: manifest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(manifest.ID), IsProof: true}
+	group.Go(func() (err error) {
+		witnesses[0], err = m.waitForWitness(ctx, m.readCheckpointWitness)
 		return err
 	})
 	group.Go(func() (err error) {
-		witnesses[1], err = m.readRecordWitness(ctx)
+		witnesses[1], err = m.waitForWitness(ctx, m.readRecordWitness)
 		return err
 	})
 	err := group.Wait()
 	return witnesses, err
+}
+
+func (m *Manager) readCheckpointWitness(ctx context.Context) (log.Witness, error) {
+	manifest, err := m.findNewestManifest(ctx)
+	if errors.Is(err, retry.ErrUnreadable) && manifest.ID <= countFinished(m.machine.Catalog()) {
+		return log.Witness{}, nil // This member has applied the checkpoint's verification, which follows its position.
+	}
+	return log.Witness{Position: manifest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(manifest.ID), IsProof: true}, err
 }
 
 // readRecordWitness applies FindRecordWitness to the bucket. The record of a killed member
@@ -103,6 +113,9 @@ func (m *Manager) readRecordWitness(ctx context.Context) (log.Witness, error) {
 	var firstRecords []registry.Record
 	for {
 		records, err := registry.ReadRecords(ctx, m.store)
+		if unreadable, isUnreadable := errors.AsType[*registry.UnreadableError](err); isUnreadable && m.wasTailSeenAfter(unreadable.LatestWriteTime, records) {
+			err = nil
+		}
 		if err != nil {
 			return log.Witness{}, err
 		}
@@ -136,6 +149,13 @@ func (m *Manager) readRecordWitness(ctx context.Context) (log.Witness, error) {
 			return log.Witness{}, err
 		}
 	}
+}
+
+// wasTailSeenAfter reports whether any member has served after writeTime. A record from that time then adds nothing to what later ones say.
+func (m *Manager) wasTailSeenAfter(writeTime time.Time, records []registry.Record) bool {
+	return m.config.Registry.GetTailSeenAt().After(writeTime) || time.UnixMilli(m.machine.Date()).After(writeTime) || slices.ContainsFunc(records, func(record registry.Record) bool {
+		return record.ClusterID == m.config.Identity.ClusterID && record.TailSeenAt.After(writeTime)
+	})
 }
 
 // hasNewHeartbeat reports whether current has a serving member's record that previous lacks.

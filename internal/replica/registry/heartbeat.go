@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // MarkStopped removes this member from the live members. Call it after Run has
@@ -17,18 +20,24 @@ func (r *Registry) MarkStopped(ctx context.Context) error {
 	return r.writeRecord(ctx, true)
 }
 
-// adoptPreviousRecord keeps the committed position of the record that this process
+// adoptPreviousRecord keeps CommittedPosition and TailSeenAt of the record that this process
 // replaces. Its response also makes the store's time known.
 func (r *Registry) adoptPreviousRecord(ctx context.Context) error {
 	previous, err := ReadRecord(ctx, r.store, r.config.Member.ID)
-	if err != nil {
+	// An unreadable record may be the only witness of lost entries, which a ready member has ruled out.
+	for errors.Is(err, retry.ErrUnreadable) && !r.getProgress().IsReady {
+		if err = r.heartbeatRequested.Wait(ctx, busyInterval); err == nil {
+			previous, err = ReadRecord(ctx, r.store, r.config.Member.ID)
+		}
+	}
+	if err != nil && !errors.Is(err, retry.ErrUnreadable) {
 		return err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.lastRecord.StartedAt = r.config.Store.EstimateTime()
 	if previous.belongsTo(r.config.ClusterID) {
-		r.lastRecord.CommittedPosition = previous.CommittedPosition
+		r.lastRecord.CommittedPosition, r.tailSeenAt = previous.CommittedPosition, cmp.Or(r.tailSeenAt, previous.TailSeenAt)
 	}
 	return nil
 }
@@ -61,6 +70,9 @@ const maxDateError = 2 * time.Second
 func (r *Registry) checkDuplicate(ctx context.Context) error {
 	own := r.lastRecord
 	stored, err := ReadRecord(ctx, r.store, own.ID)
+	if errors.Is(err, retry.ErrUnreadable) {
+		return nil // The heartbeat replaces it.
+	}
 	isForeign := stored.ID == own.ID && stored.Incarnation != own.Incarnation && stored.belongsTo(own.ClusterID)
 	if err != nil || !isForeign || !stored.WrittenAt.After(own.StartedAt.Add(maxDateError)) || !stored.IsLive(r.config.Store.EstimateTime()) {
 		return err
@@ -85,7 +97,7 @@ func (r *Registry) writeRecord(ctx context.Context, isStopped bool) error {
 	key := FormatKey(record.ID)
 	return r.store.Do(ctx, key, func(ctx context.Context) error {
 		record.Progress, record.WrittenAt, record.ProgressedAt = r.getProgress(), r.config.Store.EstimateTime(), r.lastRecord.ProgressedAt
-		record.CommittedPosition = max(record.CommittedPosition, record.AppliedPosition)
+		record.CommittedPosition, record.TailSeenAt = max(record.CommittedPosition, record.AppliedPosition), r.GetTailSeenAt()
 		if record.Progress != r.lastRecord.Progress {
 			record.ProgressedAt = record.WrittenAt
 		}

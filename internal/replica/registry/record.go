@@ -22,6 +22,8 @@ const (
 	keyPrefix       = "members/"
 	formatVersion   = 1
 	readConcurrency = 16
+	// unreadableFailureCount is low, because every reader of a record either has a fallback that is always safe, or reads again.
+	unreadableFailureCount = 4
 	// maxClockError is how far the members' estimates of the store's time may differ.
 	maxClockError = time.Minute
 	// unstatedFeatureVersion is the newest one of the releases whose records state none.
@@ -122,6 +124,8 @@ type Record struct {
 	WrittenAt time.Time `json:"written_at"`
 	// ModifiedAt is the modification time of the object. ReadRecords sets it, and only if it refutes WrittenAt.
 	ModifiedAt time.Time `json:"-"`
+	// TailSeenAt is when the member last knew the end of the log. Releases up to 0.2 omit it.
+	TailSeenAt time.Time `json:"tail_seen_at,omitzero"`
 	// ProgressedAt is when Progress last changed.
 	ProgressedAt time.Time `json:"progressed_at"`
 }
@@ -165,14 +169,15 @@ func decodeRecord(body []byte) (Record, error) {
 	return record, nil
 }
 
-// ReadRecord returns the record of memberID, or the zero value if there is none.
+// ReadRecord returns the record of memberID, or the zero value if there is none. It may return retry.ErrUnreadable.
 func ReadRecord(ctx context.Context, store retry.Store, memberID uint64) (Record, error) {
 	return readRecordAt(ctx, store, FormatKey(memberID))
 }
 
 // readRecordAt skips a record that it cannot decode, which its owner's next heartbeat replaces.
 func readRecordAt(ctx context.Context, store retry.Store, key string) (Record, error) {
-	body, err := store.Get(ctx, key)
+	store.UnreadableFailureCount = cmp.Or(store.UnreadableFailureCount, unreadableFailureCount)
+	body, err := store.ReadObject(ctx, key)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return Record{}, nil
 	} else if err != nil {
@@ -185,7 +190,17 @@ func readRecordAt(ctx context.Context, store retry.Store, key string) (Record, e
 	return record, nil
 }
 
+// UnreadableError is the retry.ErrUnreadable of the most recently modified unreadable record.
+type UnreadableError struct {
+	error
+	// LatestWriteTime is an upper bound of the time at which the record was written.
+	LatestWriteTime time.Time
+}
+
+func (e *UnreadableError) Unwrap() error { return e.error }
+
 // ReadRecords returns all recent records and the newest maxSilentRecordCount others, in order of member ID.
+// With an *UnreadableError, it also returns the records that it could read.
 func ReadRecords(ctx context.Context, store retry.Store) ([]Record, error) {
 	objects, err := store.List(ctx, keyPrefix, 0)
 	if err != nil {
@@ -193,14 +208,17 @@ func ReadRecords(ctx context.Context, store retry.Store) ([]Record, error) {
 	}
 	objects, _ = selectObjects(objects, store.Store.EstimateTime())
 	slices.SortFunc(objects, func(left, right objectstore.ObjectInfo) int { return cmp.Compare(left.Key, right.Key) })
-	records := make([]Record, len(objects))
+	records, unreadableErrs := make([]Record, len(objects)), make([]error, len(objects))
 	err = scheduler.ForEach(ctx, store.Scheduler, len(objects), readConcurrency, func(ctx context.Context, index int) (err error) {
-		records[index], err = readRecordAt(ctx, store, objects[index].Key)
+		if records[index], err = readRecordAt(ctx, store, objects[index].Key); errors.Is(err, retry.ErrUnreadable) {
+			unreadableErrs[index], err = err, nil
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	unreadableErr := selectNewestUnreadable(objects, unreadableErrs)
 	records = slices.DeleteFunc(records, func(record Record) bool { return record.ID == 0 })
 	if markFutureDates(records, objects) {
 		// The record may have been written again since the listing.
@@ -209,7 +227,18 @@ func ReadRecords(ctx context.Context, store retry.Store) ([]Record, error) {
 		}
 		markFutureDates(records, objects)
 	}
-	return records, nil
+	return records, unreadableErr
+}
+
+// selectNewestUnreadable returns an *UnreadableError, or nil. errs has one element for each of objects.
+func selectNewestUnreadable(objects []objectstore.ObjectInfo, errs []error) (newest error) {
+	var newestTime time.Time
+	for index, object := range objects {
+		if errs[index] != nil && !object.LastModified.Before(newestTime) {
+			newest, newestTime = &UnreadableError{errs[index], object.LastModified.Add(modificationTimeError)}, object.LastModified
+		}
+	}
+	return newest
 }
 
 // markFutureDates sets ModifiedAt in exactly those records that are dated after their object, and reports whether there are any.

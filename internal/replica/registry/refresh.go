@@ -3,11 +3,13 @@ package registry
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 const (
@@ -24,6 +26,8 @@ type cachedRecord struct {
 	readAt time.Duration
 	// isSettled is set if a newer version would have another LastModified, and isReusable if also the member was not running.
 	isSettled, isReusable bool
+	// isUnreadable means that Record is that of an earlier version, or the zero value.
+	isUnreadable bool
 }
 
 func (c cachedRecord) hasVersion(object objectstore.ObjectInfo) bool {
@@ -86,16 +90,22 @@ func (r *Registry) loadRecord(ctx context.Context, object objectstore.ObjectInfo
 	}
 	now := r.config.Store.EstimateTime()
 	record, err := readRecordAt(ctx, r.store, object.Key)
+	if errors.Is(err, retry.ErrUnreadable) {
+		return cachedRecord{Record: cached.Record, object: object, readAt: r.config.Scheduler.Now(), isUnreadable: true}, nil
+	}
 	isSettled := record.ID != 0 && measureAge(now, object.LastModified) > modificationTimeError
-	return cachedRecord{record, object, r.config.Scheduler.Now(), isSettled, isSettled && !record.IsLive(now)}, err
+	return cachedRecord{record, object, r.config.Scheduler.Now(), isSettled, isSettled && !record.IsLive(now), false}, err
 }
 
 func (r *Registry) publishRecords(loaded []cachedRecord) {
 	now, self := r.config.Store.EstimateTime(), r.config.Member
 	cachedRecords, runningIDs, liveMembers := map[string]cachedRecord{}, map[uint64]bool{}, []Member{self}
 	var records []Record
+	var unreadableKeys []string
 	for _, current := range loaded {
-		cachedRecords[current.object.Key] = current
+		if cachedRecords[current.object.Key] = current; current.isUnreadable {
+			unreadableKeys = append(unreadableKeys, current.object.Key)
+		}
 		if current.ID == 0 || !current.belongsTo(r.config.ClusterID) {
 			continue
 		}
@@ -117,7 +127,7 @@ func (r *Registry) publishRecords(loaded []cachedRecord) {
 
 	r.mutex.Lock()
 	isChanged := !slices.EqualFunc(liveMembers, r.liveMembers, Member.isEqual)
-	r.records, r.liveMembers, r.runningIDs = records, liveMembers, runningIDs
+	r.records, r.liveMembers, r.runningIDs, r.unreadableKeys = records, liveMembers, runningIDs, unreadableKeys
 	r.updateAdvertisedMembers()
 	r.mutex.Unlock()
 	if isChanged && r.config.OnChange != nil {
@@ -133,7 +143,7 @@ func (r *Registry) findExpiredKeys(loaded []cachedRecord, surplus []objectstore.
 	hasReachedAll := true
 	for _, current := range loaded {
 		switch {
-		case current.ID == 0 || current.ID == r.config.Member.ID || current.IsLive(now):
+		case current.ID == 0 || current.ID == r.config.Member.ID || current.IsLive(now) || current.isUnreadable:
 		case current.belongsTo(r.config.ClusterID) && current.CommittedPosition > appliedPosition:
 			hasReachedAll = false
 		case measureAge(now, current.WrittenAt) > max(minimumRecordLifetime, r.config.LogRetention):

@@ -62,6 +62,9 @@ type Registry struct {
 	progress    Progress
 	records     []Record
 	liveMembers []Member
+	// unreadableKeys and tailSeenAt are the results of GetUnreadableKeys and GetTailSeenAt.
+	unreadableKeys []string
+	tailSeenAt     time.Time
 	// nextRefresh opens when the next refresh to start has finished. It is nil
 	// unless one was requested.
 	nextRefresh scheduler.Latch
@@ -110,6 +113,27 @@ func (r *Registry) SetProgress(progress Progress) {
 	if progress.hasOtherPhase(previous) {
 		r.heartbeatRequested.Notify()
 	}
+}
+
+// SetTailSeenAt sets the store's time at which this member last knew the end of the log.
+func (r *Registry) SetTailSeenAt(seenAt time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.tailSeenAt = seenAt
+}
+
+// GetTailSeenAt returns the last argument of SetTailSeenAt, or the zero time.
+func (r *Registry) GetTailSeenAt() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.tailSeenAt
+}
+
+// GetUnreadableKeys returns the keys of the records that the last refresh could not read. The caller must not modify the result.
+func (r *Registry) GetUnreadableKeys() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.unreadableKeys
 }
 
 // GetName returns the name of this member.
