@@ -20,6 +20,13 @@ const (
 
 func formatRetiredKey(segment uint64) string { return fmt.Sprintf("%s%020d", retiredPrefix, segment) }
 
+func formatKeyBefore(segment uint64) string {
+	if segment == 0 {
+		return ""
+	}
+	return formatRetiredKey(segment - 1)
+}
+
 // IsRetired reports whether segment or a later one has a retirement marker, so the
 // retired segments are always a prefix of the log. Markers are written concurrently,
 // and may have gaps. Without a pin, false may be out of date at once.
@@ -41,11 +48,7 @@ func IsRetired(ctx context.Context, store retry.Store, segment uint64) (bool, er
 
 // isMarkerListed is IsRetired for a caller to which a false negative only costs work.
 func isMarkerListed(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
-	afterKey := ""
-	if segment > 0 {
-		afterKey = formatRetiredKey(segment - 1)
-	}
-	markers, err := store.ListAfter(ctx, markerPrefix, afterKey, 1)
+	markers, err := store.ListAfter(ctx, markerPrefix, formatKeyBefore(segment), 1)
 	return len(markers) > 0, err
 }
 
@@ -95,9 +98,9 @@ func hasMarker(ctx context.Context, store retry.Store, segment uint64) (bool, er
 	return err == nil, err
 }
 
-// ListMarkersAbove returns the keys of the first markers above segment, by their segments.
-func ListMarkersAbove(ctx context.Context, store retry.Store, segment uint64) (map[uint64]string, error) {
-	markers, err := store.ListAfter(ctx, markerPrefix, formatRetiredKey(segment), pageSize)
+// ListMarkersFrom returns the keys of the first markers from segment on, by their segments.
+func ListMarkersFrom(ctx context.Context, store retry.Store, segment uint64) (map[uint64]string, error) {
+	markers, err := store.ListAfter(ctx, markerPrefix, formatKeyBefore(segment), pageSize)
 	keys := map[uint64]string{}
 	for _, marker := range markers {
 		if marked, err := strconv.ParseUint(strings.TrimPrefix(marker.Key, retiredPrefix), 10, 64); err == nil {

@@ -293,7 +293,7 @@ func TestStrayMarkerOfLastSegmentStopsNoServingMember(t *testing.T) {
 		member.stop()
 		f.startMember(member)
 		f.sleepFor(time.Minute)
-		assert.True(knownbug.ExpectFailure(f.t, "1.21", knownbug.Always), f.isServing(member))
+		assert.True(f.t, f.isServing(member))
 	})
 }
 
@@ -318,7 +318,7 @@ func TestMemberPausedBelowStrayMarkerServesAlone(t *testing.T) {
 		f.sleepFor(4 * time.Second)
 		f.members[1].process.Resume()
 		f.sleepFor(time.Minute)
-		assert.True(knownbug.ExpectFailure(f.t, "1.21", knownbug.Intermittent), f.isServing(f.members[1]))
+		assert.True(f.t, f.isServing(f.members[1]))
 
 		require.NoError(f.t, f.bucket.NewClient(f.Simulation).Delete(f.ctx, f.bucket.ListKeys("retired/")...))
 		f.sleepFor(time.Minute)

@@ -6,20 +6,29 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/state/catalog"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-// deleteStrayMarkers deletes the retirement markers that lie beyond the end of the log, as one from
-// a copy of the prefix or from a deleted cluster can. Each would retire the whole log. The markers
-// are listed first, because a true one follows a checkpoint above its segment.
+// verificationSearchConcurrency bounds the entries that checkNoLaterCheckpoint holds in memory.
+const verificationSearchConcurrency = 8
+
+var errLaterCheckpointPossible = errors.New("the log does not rule out a later checkpoint")
+
+// deleteStrayMarkers deletes the retirement markers that no collector of this log has written, such as one from a copy
+// of the prefix or from a deleted cluster. The markers are listed first, because a true one follows a checkpoint above its segment.
 func (m *Manager) deleteStrayMarkers(ctx context.Context) error {
 	newest, err := m.findNewestManifest(ctx)
 	if err != nil {
 		return err
 	}
-	markerKeys, err := retention.ListMarkersAbove(ctx, m.store, newest.Position/m.config.Identity.SegmentSize)
+	segmentSize := m.config.Identity.SegmentSize
+	markerKeys, err := retention.ListMarkersFrom(ctx, m.store, max(newest.Position+1, m.config.Identity.GetFirstPosition())/segmentSize)
 	if err != nil || len(markerKeys) == 0 {
 		return err
 	}
@@ -27,23 +36,66 @@ func (m *Manager) deleteStrayMarkers(ctx context.Context) error {
 	if err := m.scanPositions(ctx, lastPosition, func(position uint64) bool { lastPosition = position; return true }); err != nil {
 		return err
 	}
-	// A GET confirms the end of the listing.
-	if _, err := m.store.Get(ctx, log.FormatKey(lastPosition+1)); !errors.Is(err, objectstore.ErrNotFound) {
+	// GETs confirm that the listing ends at the tail, and not in a truncated segment.
+	if _, err := m.store.ReadObject(ctx, log.FormatKey(lastPosition+1)); !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
-	// Markers that continue from the last entry are true, or are evidence that later entries were lost.
-	lastSegment := lastPosition / m.config.Identity.SegmentSize
-	if isRetired, err := m.pins.HasRetirementMarker(ctx, lastSegment); err != nil || isRetired {
+	lastSegment := lastPosition / segmentSize
+	if isRetired, err := m.pins.ConfirmRetirement(ctx, lastSegment, segmentSize); err != nil || isRetired {
 		return err
+	}
+	// Consecutive markers that reach the last entry are evidence that later entries were lost.
+	if markerKeys[lastSegment] != "" && (markerKeys[lastSegment-1] != "" || lastPosition == 0) {
+		return nil
+	}
+	if slices.Min(slices.Collect(maps.Keys(markerKeys))) <= lastSegment {
+		if err := m.checkNoLaterCheckpoint(ctx, newest, lastPosition); errors.Is(err, errLaterCheckpointPossible) {
+			maps.DeleteFunc(markerKeys, func(segment uint64, _ string) bool { return segment <= lastSegment })
+		} else if err != nil {
+			return err
+		}
 	}
 	if newest, err = m.findNewestManifest(ctx); err != nil || newest.Position > lastPosition {
 		return err
 	}
-	maps.DeleteFunc(markerKeys, func(segment uint64, _ string) bool { return segment <= lastSegment })
 	keys := slices.Sorted(maps.Values(markerKeys))
 	if len(keys) > 0 {
-		m.config.Logger.Error("deleting retirement markers beyond the end of the log (check what else writes to this prefix)",
+		m.config.Logger.Error("deleting retirement markers that no checkpoint justifies (check what else writes to this prefix)",
 			"first_key", keys[0], "marker_count", len(keys), "last_position", lastPosition)
 	}
 	return m.store.Delete(ctx, keys...)
+}
+
+// checkNoLaterCheckpoint returns errLaterCheckpointPossible unless the log is whole from newest to its end at
+// lastPosition, and verifies no later checkpoint. A listing that omits checkpoints cannot imitate that evidence.
+func (m *Manager) checkNoLaterCheckpoint(ctx context.Context, newest checkpoint.Manifest, lastPosition uint64) error {
+	// A DELETE of several segments may have removed the next one first.
+	if isRetired, err := m.pins.ConfirmRetirement(ctx, (lastPosition+1)/m.config.Identity.SegmentSize, m.config.Identity.SegmentSize); err != nil {
+		return err
+	} else if isRetired {
+		return errLaterCheckpointPossible
+	}
+	return scheduler.ForEach(ctx, m.config.Scheduler, int(lastPosition-newest.Position), verificationSearchConcurrency, func(ctx context.Context, index int) error {
+		entry, isFound, err := readEntry(ctx, m.store, m.config.Identity.ClusterID, newest.Position+1+uint64(index))
+		if err == nil && (!isFound || m.mayVerifyCheckpointAbove(entry, newest.ID)) {
+			return errLaterCheckpointPossible
+		}
+		return err
+	})
+}
+
+func (m *Manager) mayVerifyCheckpointAbove(entry log.Entry, checkpointID uint64) bool {
+	decoded, err := m.config.DecodeEntry(entry)
+	for _, batch := range decoded.Batches {
+		commands := batch.Commands
+		if batch.LoadCommands != nil && err == nil {
+			commands, err = batch.LoadCommands()
+		}
+		if slices.ContainsFunc(commands, func(current command.Command) bool {
+			return current.Checkpoint != nil && current.Checkpoint.Kind == catalog.Verify && current.Checkpoint.ID > checkpointID
+		}) {
+			return true
+		}
+	}
+	return err != nil
 }
