@@ -263,7 +263,13 @@ func TestDamagedManifestOfOpenDatabaseCausesRestore(t *testing.T) {
 func TestTwoResumedMembersHeedRecordFromTheirPause(t *testing.T) {
 	runWithoutCheckpoints(t, 3, func(f *fixture) {
 		f.loseEntryDuringPause()
-		assert.Error(knownbug.ExpectFailure(f.t, "1.6", knownbug.Always), f.members[1].replica.Barrier(f.ctx))
+		for _, member := range f.members[1:] {
+			f.waitUntil(5*time.Minute, member.name+" stops", func() bool {
+				require.False(f.t, f.isServing(f.members[1]) || f.isServing(f.members[2]))
+				return member.stopError != nil
+			})
+			assert.Equal(f.t, log.FormatKey(101), f.requireStop(member))
+		}
 	})
 }
 
@@ -357,6 +363,17 @@ func TestRefutedRecordWithFutureDateStopsNoMember(t *testing.T) {
 func TestWrongRecordFromStartOfOutageStopsNoMember(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		f.storeWrongRecord(f.bucket.Now())
+		require.True(f.t, f.isServing(f.members[0]))
+		f.interruptStore(f.members[0])
+		assert.True(f.t, f.isServing(f.members[0]))
+	})
+}
+
+func TestWrongRecordWithoutChecksumFromStartOfOutageStopsNoMember(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		f.storeWrongRecord(f.bucket.Now())
+		object, _ := f.bucket.Lookup(registry.FormatKey(7))
+		f.bucket.Set(registry.FormatKey(7), bytes.Replace(object, []byte("position_checksum"), []byte("unknown_field"), 1))
 		require.True(f.t, f.isServing(f.members[0]))
 		f.interruptStore(f.members[0])
 		assert.True(knownbug.ExpectFailure(f.t, "1.6", knownbug.Always), f.isServing(f.members[0]))

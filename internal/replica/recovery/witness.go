@@ -14,6 +14,13 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
+const (
+	// storeTimeError bounds the difference between two members' estimates of the store's time.
+	storeTimeError = time.Second
+	// tailReportDelay bounds the age of TailSeenAt in a new record of a serving member, plus storeTimeError.
+	tailReportDelay = 6 * time.Second
+)
+
 // FindRecordWitness returns the highest position that the records of cluster
 // clusterID show as committed. A record counts only as far as each member that serves
 // now, or has served since, has reported. So a wrong record does not keep a member
@@ -33,8 +40,7 @@ func FindRecordWitness(records []registry.Record, clusterID uint64, now time.Tim
 			return newRecordWitness(record, position)
 		}
 		for _, other := range records {
-			hasServed := other.IsReady || other.IsStopped && other.DamagedPosition == 0 && other.AppliedPosition != 0
-			if other.ID != record.ID && (hasServed && other.WrittenAt.After(record.WrittenAt) || other.IsReady && other.IsLive(now)) {
+			if other.ID != record.ID && (hasServed(other) && other.WrittenAt.After(record.WrittenAt) || other.IsReady && other.IsLive(now)) {
 				position = min(position, other.AppliedPosition)
 			}
 		}
@@ -43,6 +49,10 @@ func FindRecordWitness(records []registry.Record, clusterID uint64, now time.Tim
 		}
 	}
 	return witness
+}
+
+func hasServed(record registry.Record) bool {
+	return record.IsReady || record.IsStopped && record.DamagedPosition == 0 && record.AppliedPosition != 0
 }
 
 func newRecordWitness(record registry.Record, position uint64) log.Witness {
@@ -122,28 +132,36 @@ func (m *Manager) readRecordWitness(ctx context.Context) (log.Witness, error) {
 		if m.isReady() {
 			// At a start they show that the copy is incomplete.
 			records = slices.DeleteFunc(records, m.isOfOtherLog)
+			// At a start they may still be the only trace of a loss, and no service is interrupted.
+			records = slices.DeleteFunc(records, registry.Record.IsAltered)
 		}
 		for index := range records {
 			// This member's own heartbeats continue while it does not see the log.
 			records[index].IsReady = records[index].IsReady && records[index].ID != m.config.MemberID
 		}
 		foundEntries := map[uint64]bool{}
+		hasEntry := func(position uint64) bool {
+			if _, isKnown := foundEntries[position]; !isKnown {
+				foundEntries[position] = position <= m.machine.Position() || m.isEntryOfCluster(ctx, position)
+			}
+			return foundEntries[position]
+		}
 		findWitness := func(now time.Time) log.Witness {
-			return FindRecordWitness(records, m.config.Identity.ClusterID, now, func(position uint64) bool {
-				if _, isKnown := foundEntries[position]; !isKnown {
-					foundEntries[position] = position <= m.machine.Position() || m.isEntryOfCluster(ctx, position)
-				}
-				return foundEntries[position]
-			})
+			return FindRecordWitness(records, m.config.Identity.ClusterID, now, hasEntry)
 		}
 		// No record is live at the zero time.
 		witness := findWitness(m.config.Store.EstimateTime())
-		if m.isReady() || findWitness(time.Time{}).Position <= witness.Position || firstRecords != nil && hasNewHeartbeat(firstRecords, records) {
+		aheadKey := findWitness(time.Time{}).Key
+		if record := m.findUnrefutedRecord(records); record.AppliedPosition > witness.Position {
+			if aheadKey = registry.FormatKey(record.ID); hasEntry(record.AppliedPosition) || !m.isRefutationPending(record, records) {
+				return newRecordWitness(record, record.AppliedPosition), ctx.Err()
+			}
+		} else if m.isReady() || findWitness(time.Time{}).Position <= witness.Position || firstRecords != nil && hasNewHeartbeat(firstRecords, records) {
 			return witness, ctx.Err()
 		}
 		if firstRecords == nil {
 			firstRecords = records
-			m.config.Logger.Warn("a member record is ahead of the log; waiting for another member to show that it still serves", "key", findWitness(time.Time{}).Key)
+			m.config.Logger.Warn("a member record is ahead of the log; waiting for another member to show that it still serves", "key", aheadKey)
 		}
 		if err := m.config.Scheduler.Sleep(ctx, reportPollInterval); err != nil {
 			return log.Witness{}, err
@@ -151,10 +169,33 @@ func (m *Manager) readRecordWitness(ctx context.Context) (log.Witness, error) {
 	}
 }
 
+// findUnrefutedRecord returns the most advanced record with a valid checksum after which no member has seen the tail, or the zero
+// value. FindRecordWitness lets any live record refute it, but a member that was paused or cut off has a live record too.
+func (m *Manager) findUnrefutedRecord(records []registry.Record) (highest registry.Record) {
+	for _, record := range records {
+		if record.AppliedPosition > highest.AppliedPosition && record.ClusterID == m.config.Identity.ClusterID && record.HasValidChecksum() &&
+			record.ModifiedAt.IsZero() && !m.wasTailSeenAfter(record.WrittenAt.Add(storeTimeError), records) {
+			highest = record
+		}
+	}
+	return highest
+}
+
+// isRefutationPending reports whether another member may have seen the tail after witness was written, without having reported it yet.
+func (m *Manager) isRefutationPending(witness registry.Record, records []registry.Record) bool {
+	return slices.ContainsFunc(records, func(other registry.Record) bool {
+		return other.ID != witness.ID && other.IsReady && other.IsLive(m.config.Store.EstimateTime()) && other.WrittenAt.Before(witness.WrittenAt.Add(tailReportDelay))
+	})
+}
+
 // wasTailSeenAfter reports whether any member has served after writeTime. A record from that time then adds nothing to what later ones say.
 func (m *Manager) wasTailSeenAfter(writeTime time.Time, records []registry.Record) bool {
 	return m.config.Registry.GetTailSeenAt().After(writeTime) || time.UnixMilli(m.machine.Date()).After(writeTime) || slices.ContainsFunc(records, func(record registry.Record) bool {
-		return record.ClusterID == m.config.Identity.ClusterID && record.TailSeenAt.After(writeTime)
+		seenAt := record.TailSeenAt
+		if record.PositionChecksum == 0 && hasServed(record) {
+			seenAt = record.WrittenAt // Releases up to 0.2 report no more than that.
+		}
+		return cmp.Or(record.ClusterID, m.config.Identity.ClusterID) == m.config.Identity.ClusterID && seenAt.After(writeTime)
 	})
 }
 

@@ -101,6 +101,7 @@ func (r *Registry) writeRecord(ctx context.Context, isStopped bool) error {
 		if record.Progress != r.lastRecord.Progress {
 			record.ProgressedAt = record.WrittenAt
 		}
+		record.PositionChecksum = record.computePositionChecksum()
 		body, err := json.Marshal(record)
 		if err != nil {
 			record.Statistics = nil // JSON has no NaN; the next attempt omits it.

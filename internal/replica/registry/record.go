@@ -116,6 +116,8 @@ type Record struct {
 	// CommittedPosition is the highest AppliedPosition of this record and of those
 	// that it replaced. Unlike that, it survives a wipe and a restore.
 	CommittedPosition uint64 `json:"committed_position,omitempty"`
+	// PositionChecksum covers the writer's identity, its positions and WrittenAt. Releases up to 0.2 omit it.
+	PositionChecksum uint64 `json:"position_checksum,string,omitempty"`
 	// Statistics holds named figures for `tailrace status`.
 	Statistics map[string]float64 `json:"statistics,omitempty"`
 	// Space is nil until the member has served. Releases up to 0.1.2 omit it.
@@ -129,6 +131,16 @@ type Record struct {
 	// ProgressedAt is when Progress last changed.
 	ProgressedAt time.Time `json:"progressed_at"`
 }
+
+func (r Record) computePositionChecksum() uint64 {
+	return max(xxhash.Sum64String(fmt.Sprint(r.ClusterID, r.ID, r.Incarnation, r.AppliedPosition, r.CommittedPosition, r.WrittenAt.UnixMilli())), 1)
+}
+
+// HasValidChecksum reports whether the positions are shown to be those that the member wrote.
+func (r Record) HasValidChecksum() bool { return r.PositionChecksum == r.computePositionChecksum() }
+
+// IsAltered reports whether the record is shown to have been damaged or edited.
+func (r Record) IsAltered() bool { return r.PositionChecksum != 0 && !r.HasValidChecksum() }
 
 // IsLive reports whether the member was running shortly before now.
 func (r Record) IsLive(now time.Time) bool {
