@@ -208,7 +208,8 @@ func (l *Log) readAuditedObject(ctx context.Context, request auditRequest) (resu
 		object, err := store.ReadObject(ctx, key)
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return result, "is missing, but this member has committed it", nil
-		} else if errors.Is(err, retry.ErrUnreadable) {
+		}
+		if errors.Is(err, retry.ErrUnreadable) {
 			return result, "", nil // It is no evidence, and must not block later audits.
 		} else if err != nil {
 			return result, "", err

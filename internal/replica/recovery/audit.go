@@ -189,7 +189,8 @@ func (m *Manager) checkAppliedEntries(ctx context.Context) error {
 		condition, err := m.examineEntry(ctx, positions[index])
 		if condition == entryReplaced {
 			return m.newReplacedStop(positions[index])
-		} else if condition == entryUnreadable {
+		}
+		if condition == entryUnreadable {
 			return fmt.Errorf("%s: %w", log.FormatKey(positions[index]), retry.ErrUnreadable)
 		}
 		return err
