@@ -44,6 +44,8 @@ type asyncCall struct {
 
 	// isStep is set if the call is part of another, which has passed admission or needs none.
 	isStep bool
+	// exceedsLimits is set for a write that deferLimitError has passed.
+	exceedsLimits bool
 	// slot is the kind of slot that the call needs. wasQueued is set if it had to wait for admission.
 	slot                 admission.Resource
 	holdsSlot, wasQueued bool

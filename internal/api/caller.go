@@ -29,3 +29,11 @@ func getCallerConnection(ctx context.Context) any {
 	number, _ := strconv.ParseUint(text, 10, 64) // All invalid numbers share a flow.
 	return callerConnection{client, number % maxProxiedCallers}
 }
+
+// getProxiedCaller returns the Annotations.ProxiedCaller of a call.
+func getProxiedCaller(ctx context.Context) uint64 {
+	if connection, isProxied := getCallerConnection(ctx).(callerConnection); isProxied {
+		return connection.number + 1
+	}
+	return 0
+}

@@ -36,22 +36,24 @@ func startRangeCall(call asyncCall, request *pb.RangeRequest) error {
 }
 
 func startPutCall(call asyncCall, request *pb.PutRequest) error {
-	if err := validateWrite(call.Context, call.server, command.WorkLimits.ValidatePut, request); err != nil {
+	proposal := command.Command{Put: request}
+	if err := call.deferLimitError(&proposal, call.server.getLimits().ValidatePut(request)); err != nil {
 		return err
 	}
-	return startWrite(call, command.Command{Put: request})
+	return startWrite(call, proposal)
 }
 
 func startDeleteRangeCall(call asyncCall, request *pb.DeleteRangeRequest) error {
-	if err := validateWrite(call.Context, call.server, command.WorkLimits.ValidateDeleteRange, request); err != nil {
+	proposal := command.Command{DeleteRange: request}
+	if err := call.deferLimitError(&proposal, call.server.getLimits().ValidateDeleteRange(request)); err != nil {
 		return err
 	}
-	return startWrite(call, command.Command{DeleteRange: request})
+	return startWrite(call, proposal)
 }
 
 func startTxnCall(call asyncCall, request *pb.TxnRequest) error {
 	if err := call.server.getLimits().ValidateTxn(request); err != nil &&
-		(command.IsReadOnlyTxn(request) || validateWrite(call.Context, call.server, command.WorkLimits.ValidateTxn, request) != nil) {
+		(command.IsReadOnlyTxn(request) || call.deferLimitError(&command.Command{Txn: request}, err) != nil) {
 		return err
 	}
 	if command.IsReadOnlyTxn(request) {

@@ -34,12 +34,16 @@ func (w *asyncWrite) proposeAfterResponseCheck() {
 	}
 }
 
-// checkFirstResponseSize passes a retry, whose response does not depend on the present state.
+// checkFirstResponseSize passes a retry, whose response does not depend on the present state,
+// and a command whose refusal apply will record.
 func (w *asyncWrite) checkFirstResponseSize() error {
 	if isRetry, err := w.server.state.IsRequestIDUsed(w.proposal.RequestID); isRetry || err != nil {
 		return err
 	}
-	return w.checkResponseSize()
+	if err := w.checkResponseSize(); !errors.Is(err, state.ErrResponseTooLarge) || !w.server.state.AnnotateRefusal(&w.proposal, err) {
+		return err
+	}
+	return nil
 }
 
 func (w *asyncWrite) checkResponseSize() error {

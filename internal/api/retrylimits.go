@@ -1,57 +1,52 @@
 package api
 
 import (
-	"context"
-	"sync"
-	"time"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-// retryLimits has the highest limits on a request that this member has seen within state.RequestWindow.
-// A write between them and the present limits may be a retry, which only apply can tell.
-type retryLimits struct {
-	mutex                       sync.Mutex
-	requestBytes, txnOperations recentMaximum
+func validateWrite(limits command.WorkLimits, proposal *command.Command) error {
+	if proposal.Txn != nil {
+		return limits.ValidateTxn(proposal.Txn)
+	}
+	return proposal.Validate(limits)
 }
 
-// recentMaximum maps each recent value to the last time at which it was observed.
-type recentMaximum map[int64]time.Time
-
-func (m *recentMaximum) observeValue(value int64) (maximum int64) {
-	if *m == nil {
-		*m = recentMaximum{}
+// deferLimitError takes the result of validating proposal, and returns it unless the write may be a retry from before a limit was lowered.
+func (c *asyncCall) deferLimitError(proposal *command.Command, err error) error {
+	if !state.IsLimitError(err) || getMetadata(c.Context, requestIDKey) == "" || validateWrite(command.GetMaxRequestLimits(), proposal) != nil {
+		return err
 	}
-	(*m)[value] = time.Now()
-	for recent, observedAt := range *m {
-		if time.Since(observedAt) > state.RequestWindow {
-			delete(*m, recent)
-		} else {
-			maximum = max(maximum, recent)
+	c.exceedsLimits = true
+	return nil
+}
+
+// proposeIfRetry refuses a write above the limits only if its request ID has no record. No other such write reaches the log.
+func (w *asyncWrite) proposeIfRetry() {
+	w.hasCheckedRecord = true
+	if err := w.server.backend.Barrier(w.Context); err != nil {
+		w.finish(nil, err)
+		return
+	}
+	if refusal := validateWrite(w.server.getLimits(), &w.proposal); refusal != nil {
+		if result, isAnswered := w.server.state.AnswerOversizedWrite(&w.proposal, w.selectLimitError(refusal)); isAnswered {
+			w.finishResult(result)
+			return
 		}
 	}
-	return maximum
+	if err := w.propose(w.proposal.Identity); err != nil {
+		w.finish(nil, err)
+	}
 }
 
-// updateRetryLimits returns the present limits below command.FeatureStrictApply, where apply checks them before the request ID.
-func (s *Server) updateRetryLimits() command.WorkLimits {
-	settings := s.state.Settings()
-	limits := settings.WorkLimits.WithDefaults()
-	if settings.FeatureVersion >= command.FeatureStrictApply {
-		s.retryLimits.mutex.Lock()
-		defer s.retryLimits.mutex.Unlock()
-		limits.RequestBytes = s.retryLimits.requestBytes.observeValue(limits.RequestBytes)
-		limits.TxnOperations = s.retryLimits.txnOperations.observeValue(limits.TxnOperations)
+// selectLimitError returns the error that the write would have got without a request ID.
+func (w *asyncWrite) selectLimitError(refusal error) error {
+	if message, isMessage := w.request.(proto.Message); isMessage && w.transport != nil {
+		if err := w.server.grpc.CheckMessageSize(proto.Size(message)); err != nil {
+			return err
+		}
 	}
-	return limits
-}
-
-// validateWrite leaves to apply the refusal of a write that may be a retry from before a limit was lowered.
-func validateWrite[Request any](ctx context.Context, s *Server, validate func(command.WorkLimits, Request) error, request Request) error {
-	err := validate(s.getLimits(), request)
-	if err != nil && getMetadata(ctx, requestIDKey) != "" && validate(s.updateRetryLimits(), request) == nil {
-		return nil
-	}
-	return err
+	return refusal
 }

@@ -93,7 +93,6 @@ type Server struct {
 	sendToPeers   func(message []byte)
 	replacePeerCA func(context.Context) error
 	replacedKey   replacedTokenKey
-	retryLimits   retryLimits
 
 	peers    Peers
 	renewals *renewalQueue
@@ -153,6 +152,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.usageResponses = newSharedResults[uint32, *adminpb.UsageResponse]()
 	s.grpc = transport.New(transport.Config{
 		TakeClient: l.clients.TakeClient, RequestRefusal: errTooManyRequests, StreamRefusal: errNoStreamMemory, MetadataKeys: metadataKeys,
+		RetryKey: requestIDKey, MaxRetryMessageBytes: command.MaxRequestBytesLimit + messageOverheadBytes,
 		Codec: codec{}, EstimateDecodedBytes: estimateDecodedBytes,
 		MaxMessageBytes: maxMessageBytes, MaxStreams: l.config.getMaxStreams(), IsStalled: s.waiting.stall.isStalled, HandshakeTimeout: httpHeaderTimeout,
 		MinPingInterval: l.config.KeepaliveMinTime, KeepaliveInterval: l.config.KeepaliveInterval, KeepaliveTimeout: l.config.KeepaliveTimeout,
@@ -215,7 +215,7 @@ func (s *Server) Stop(ctx context.Context) {
 func (s *Server) getLimits() command.WorkLimits { return s.state.Settings().WorkLimits }
 
 func (s *Server) updateMessageLimit() {
-	s.grpc.SetMaxMessageBytes(int(s.updateRetryLimits().GetRequestBytes()) + messageOverheadBytes)
+	s.grpc.SetMaxMessageBytes(int(s.getLimits().GetRequestBytes()) + messageOverheadBytes)
 }
 
 // monitorStore presents an unreachable store as the loss of etcd's leader. It also follows the limit of a request, and the token key.

@@ -22,6 +22,8 @@ type asyncWrite struct {
 	isRetry bool
 	// hasUncheckedReads is set until needsResponseCheck has run for a command that returns values.
 	hasUncheckedReads bool
+	// hasCheckedRecord is set once proposeIfRetry has run.
+	hasCheckedRecord bool
 }
 
 // startWrite proposes the one command of a call, under the call's request ID.
@@ -87,7 +89,12 @@ func (w *asyncWrite) proposeAfterAuthorization() {
 }
 
 func (w *asyncWrite) propose(identity auth.Identity) error {
-	if w.proposal.Identity = identity; w.needsResponseCheck() {
+	if w.proposal.Identity = identity; w.exceedsLimits {
+		w.exceedsLimits = false
+		go w.proposeIfRetry()
+		return nil
+	}
+	if w.annotateProposal(); w.needsResponseCheck() {
 		go w.proposeAfterResponseCheck()
 		return nil
 	}
@@ -105,6 +112,15 @@ func (w *asyncWrite) propose(identity auth.Identity) error {
 		w.resumeAfter(pending, w)
 	}
 	return err
+}
+
+func (w *asyncWrite) annotateProposal() {
+	if w.server.state.Settings().FeatureVersion < command.FeatureStrictApply {
+		return
+	}
+	if c := &w.proposal; c.Identity.User == "" && (c.Put != nil || c.Txn != nil) {
+		c.Annotations.ProxiedCaller = getProxiedCaller(w.Context)
+	}
 }
 
 func (w *asyncWrite) resume(results []state.Result, err error) {
@@ -136,6 +152,11 @@ func (w *asyncWrite) finishResult(result state.Result) {
 	if !w.isRetry && isIdentityOutdated(w.proposal.Identity, result.Err) {
 		w.isRetry = true
 		go w.proposeAfterAuthorization()
+		return
+	}
+	// Below command.FeatureStrictApply, apply checks the limits before the request ID.
+	if state.IsLimitError(result.Err) && w.proposal.RequestID != "" && !w.hasCheckedRecord {
+		go w.proposeIfRetry()
 		return
 	}
 	answer, err := getResponse[response](result)

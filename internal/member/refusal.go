@@ -17,6 +17,10 @@ type refusedProposal struct {
 
 // Wait implements replica.Pending.
 func (p *refusedProposal) Wait(ctx context.Context) ([]state.Result, error) {
+	if p.generation.State().AnnotateRefusal(&p.proposal, p.refusal) {
+		result, err := p.generation.Replica.Propose(ctx, p.proposal)
+		return []state.Result{result}, err
+	}
 	if err := p.generation.Barrier(ctx); err != nil {
 		return nil, err
 	}

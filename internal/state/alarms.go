@@ -37,8 +37,14 @@ func (a alarm) toProto() *pb.AlarmMember {
 	return &pb.AlarmMember{MemberID: a.memberID, Alarm: a.alarmType}
 }
 
+// getUsedBytes counts stored responses up to half of what other data leaves, so that they never exhaust the quota.
 func (s *snapshot) getUsedBytes(stats mvcc.Stats) int64 {
-	return stats.LiveBytes + stats.HistoryBytes + s.responseBytes + recordBytes*(s.leaseCount+s.requestIDCount)
+	dataBytes := s.getDataBytes(stats)
+	return dataBytes + min(s.responseBytes, max(s.settings.QuotaBytes-dataBytes, 0)/2)
+}
+
+func (s *snapshot) getDataBytes(stats mvcc.Stats) int64 {
+	return stats.LiveBytes + stats.HistoryBytes + recordBytes*(s.leaseCount+s.requestIDCount)
 }
 
 func (s *snapshot) isQuotaExhausted(stats mvcc.Stats) bool {

@@ -79,11 +79,12 @@ type applier struct {
 	// plannedAccounts are those whose plannedBytes is set.
 	plannedAccounts []*prefixAccount
 	clientAddress   netip.AddrPort
+	proxiedCaller   uint64
 	// hasPrepaidDeletions is set if checkDeletionBacklog has paid for deleting the small ranges key by key.
 	hasPrepaidDeletions bool
 	// isRepeat is set if the command is a retry.
 	isRepeat bool
-	// repeated is set if the command is a retry whose response is deferred.
+	// repeated is set if the command is a retry whose response is deferred. It replaces the error in the proposer's result.
 	repeated *DeferredResponse
 	// scratch and responseBuffer are reused for encoding.
 	scratch        codec.Writer
@@ -269,7 +270,7 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 
 func (a *applier) applyCommand(c *command.Command, batchExpiresAt int64) (proto.Message, error) {
 	a.hasClientCommand = a.hasClientCommand || c.Kind().IsFromClient()
-	a.identity, a.clientAddress, a.plannedPutBytes = c.Identity, c.ClientAddress, 0
+	a.identity, a.clientAddress, a.proxiedCaller, a.plannedPutBytes = c.Identity, c.ClientAddress, c.Annotations.ProxiedCaller, 0
 	a.resetPlannedAccounts()
 	a.isRepeat, a.query.keepsLeases = false, a.settings.FeatureVersion >= command.FeatureStrictApply
 	err := a.validateCommand(c)

@@ -55,8 +55,11 @@ func (m *Machine) GetManifestBounds() (revision, date int64) {
 
 // mayHaveEvicted reports whether an ID with timestamp may have been applied and forgotten.
 func (c *calendar) mayHaveEvicted(timestamp int64) bool {
-	return timestamp < c.untrackedEnd ||
-		slices.ContainsFunc(c.evictedSpans, func(span timeSpan) bool { return span.start <= timestamp && timestamp < span.end })
+	return timestamp < c.untrackedEnd || containsTimestamp(c.evictedSpans, timestamp)
+}
+
+func containsTimestamp(spans []timeSpan, timestamp int64) bool {
+	return slices.ContainsFunc(spans, func(span timeSpan) bool { return span.start <= timestamp && timestamp < span.end })
 }
 
 // startTracking is called with the floor as it was before the first tracked eviction.
@@ -101,7 +104,11 @@ func (a *applier) correctTime(correction *command.TimeCorrection) {
 func (c *calendar) encode(w *codec.Writer) {
 	w.WriteInt(c.timeOffset)
 	w.WriteInt(c.untrackedEnd)
-	codec.WriteList(w, c.evictedSpans, func(w *codec.Writer, span timeSpan) {
+	writeTimeSpans(w, c.evictedSpans)
+}
+
+func writeTimeSpans(w *codec.Writer, spans []timeSpan) {
+	codec.WriteList(w, spans, func(w *codec.Writer, span timeSpan) {
 		w.WriteInt(span.start)
 		w.WriteInt(span.end)
 	})
@@ -109,5 +116,9 @@ func (c *calendar) encode(w *codec.Writer) {
 
 func (c *calendar) decode(r *codec.Reader) {
 	*c = calendar{isTracking: true, timeOffset: r.ReadInt(), untrackedEnd: r.ReadInt()}
-	c.evictedSpans = codec.ReadList(r, func() timeSpan { return timeSpan{start: r.ReadInt(), end: r.ReadInt()} })
+	c.evictedSpans = readTimeSpans(r)
+}
+
+func readTimeSpans(r *codec.Reader) []timeSpan {
+	return codec.ReadList(r, func() timeSpan { return timeSpan{start: r.ReadInt(), end: r.ReadInt()} })
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
@@ -56,7 +57,8 @@ func (a *applier) findSources(key []byte, size int64) (sources [sourceKindCount 
 		host := a.clientAddress.Addr().As16()
 		hostHash := xxhash.Sum64(host[:])
 		addSource(hostHash, 64)
-		addSource(mixHash(hostHash+uint64(a.clientAddress.Port())), 32)
+		// A proxy spreads the puts of one caller over its connections.
+		addSource(mixHash(hostHash+cmp.Or(a.proxiedCaller<<16, uint64(a.clientAddress.Port()))), 32)
 	}
 	return sources, count
 }

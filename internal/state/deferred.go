@@ -71,6 +71,16 @@ func newDeferredResponse(c *command.Command, response proto.Message, baseRevisio
 	return d
 }
 
+// recoverDeletionResponse returns the response of a deletion that was too large to store below FeatureBoundedApply, or nil.
+// Such a deletion has found keys, so it has created the revision of its record.
+func (a *applier) recoverDeletionResponse(c *command.Command, record *requestRecord) *DeferredResponse {
+	// An evicted record, and one from a backup, lack their response whatever its size. The latter precedes the history.
+	if !a.needsResult || !c.DeleteRange.GetPrevKv() || record.isEvicted || record.revision <= a.batch.Stats().CompactedRevision {
+		return nil
+	}
+	return newDeferredResponse(c, &pb.DeleteRangeResponse{Header: &pb.ResponseHeader{Revision: record.revision}}, record.revision-1, record.revision)
+}
+
 // visitOperations visits the puts, deletions and ranges that were executed, in order, each with its response.
 func visitOperations(operation *pb.RequestOp, response proto.Message, visit func(*pb.RequestOp, proto.Message) error) error {
 	isMatch := false
@@ -158,6 +168,7 @@ func (q *query) fillResponse(changes *overlay, operation *pb.RequestOp, response
 	case *pb.DeleteRangeResponse:
 		request := operation.GetRequestDeleteRange()
 		response.PrevKvs, err = q.readDeletedKeys(request)
+		response.Deleted = max(response.Deleted, int64(len(response.PrevKvs))) // recoverDeletionResponse has no count.
 		changes.addDeletion(request)
 	case *pb.RangeResponse:
 		var read *pb.RangeResponse

@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // These are apply rules from FeatureStrictApply on: changing one needs a new feature version.
@@ -19,6 +21,8 @@ const (
 	refusalQuotaDivisor = 1024
 	// maxAlarmRefusalBytes lowers that limit during the disk alarm.
 	maxAlarmRefusalBytes = 2 << 20
+	// maxRefusedLeadMillis keeps a client whose clock is ahead from blocking the future IDs of other clients.
+	maxRefusedLeadMillis = 1000
 )
 
 func (a *applier) hasLeaseSpace() bool {
@@ -57,10 +61,40 @@ func (a *applier) reserveRefusalRecord(id requestID) bool {
 	case !hasAlarm:
 		return true // Like the record of a small write, it takes no quota.
 	case a.responseBytes > limitBytes:
+		a.extendRefusedSpan(id.timestamp)
 		return false
 	}
 	a.chargeResponse(id.timestamp, recordBytes)
 	return true
+}
+
+// AnnotateRefusal reports whether apply can record a member's own refusal of c. If so, c must be proposed.
+func (m *Machine) AnnotateRefusal(c *command.Command, refusal error) bool {
+	if c.RequestID == "" || status.Code(refusal) != codes.ResourceExhausted || !m.committed.Load().isStrict() {
+		return false
+	}
+	c.Annotations.Refusal = status.Convert(refusal).Message()
+	return true
+}
+
+// extendRefusedSpan makes a refusal without a record hold: all growth under new IDs in the span is refused.
+func (a *applier) extendRefusedSpan(timestamp int64) {
+	if timestamp > a.getDate()+maxRefusedLeadMillis {
+		return
+	}
+	usage := &a.responseUsage
+	usage.isDirty = true
+	for index, span := range usage.refusedSpans {
+		if getHoldEnd(span.start) == getHoldEnd(timestamp) {
+			usage.refusedSpans[index] = timeSpan{start: min(span.start, timestamp), end: max(span.end, timestamp+1)}
+			return
+		}
+	}
+	usage.refusedSpans = append(usage.refusedSpans, timeSpan{start: timestamp, end: timestamp + 1})
+}
+
+func (a *applier) isInRefusedSpan(timestamp int64) bool {
+	return containsTimestamp(a.responseUsage.refusedSpans, timestamp)
 }
 
 // LeaseCountError reports a state with more leases than Options.MaxLeaseCount.

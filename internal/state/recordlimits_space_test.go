@@ -14,7 +14,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 // requireRefusedPuts applies entryCount entries of 1,000 puts with new request IDs.
@@ -60,7 +59,7 @@ func TestRefusalBeyondTheLimitOfRecordsHoldsForEveryAttempt(t *testing.T) {
 	put := command.Command{RequestID: commandtest.FormatUUIDv7(h.now, 2), Put: newPut("key", "", 0)}
 	require.ErrorIs(t, h.applyCommand(put).Err, rpctypes.ErrGRPCNoSpace)
 	h.updateSpaceAlarm(pb.AlarmRequest_DEACTIVATE)
-	assert.Error(knownbug.ExpectFailure(t, "2.7", knownbug.Always), h.applyCommand(put).Err)
+	assert.Error(t, h.applyCommand(put).Err)
 }
 
 func TestStoredResponsesDoNotExhaustAnAlmostFullQuota(t *testing.T) {
@@ -103,7 +102,7 @@ func TestExhaustedQuotaAcceptsLargeTransactionOfDeletions(t *testing.T) {
 	require.NoError(t, applyTxn(newTxn(deletions, deletions)))
 	h.requireApplied(command.Command{DeleteRange: newDelete("data/10", "data/11")}, command.Command{DeleteRange: newDelete("data/2", "")})
 	h.requireApplied(command.Command{Compact: &pb.CompactionRequest{Revision: h.Revision()}})
-	assert.NoError(knownbug.ExpectFailure(t, "4.3", knownbug.Always), applyTxn(newTxn(deletions, deletions)), "a little of the quota is free")
+	assert.NoError(t, applyTxn(newTxn(deletions, deletions)), "a little of the quota is free")
 }
 
 func TestRefusedGrantCompactsOldHistory(t *testing.T) {

@@ -60,6 +60,8 @@ type requestRecord struct {
 	body []byte
 	// baseRevision precedes the request. It is stored only with an outline.
 	baseRevision int64
+	// isEvicted is set by findRequest if only the permanent record is left. It is not stored.
+	isEvicted bool
 }
 
 // responseKind says what a record holds of the first response. The values are stored.
@@ -127,7 +129,8 @@ func (id *requestID) formatPermanentKey() []byte {
 func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, err error) {
 	switch {
 	case !id.isUUIDv7:
-		if found, err = readRecord(a.batch, id.formatPermanentKey(), record.decode); !found || err != nil || record.date < a.requestFloor {
+		found, err = readRecord(a.batch, id.formatPermanentKey(), record.decode)
+		if record.isEvicted = true; !found || err != nil || record.date < a.requestFloor {
 			return found, err
 		}
 		id.timestamp = record.date
@@ -150,27 +153,34 @@ func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, 
 	return true, decodeRecord([]byte{prefixResponses}, encoded, record.decode)
 }
 
-func (a *applier) computeFingerprint(c *command.Command) int64 {
+func (record *requestRecord) matchesRequest(c *command.Command, fingerprint int64) bool {
+	return record.fingerprint == fingerprint && record.user == c.Identity.User
+}
+
+// computeFingerprint overwrites scratch.
+func computeFingerprint(c *command.Command, scratch *codec.Writer) int64 {
 	if c.Auth != nil {
 		// Each attempt has its own bcrypt salt or token key.
 		operation := *c.Auth
 		operation.Secret = nil
 		c = &command.Command{Auth: &operation}
 	}
-	a.scratch = a.scratch[:0]
-	c.EncodePayload(&a.scratch)
-	return hashBytes(a.scratch)
+	*scratch = (*scratch)[:0]
+	c.EncodePayload(scratch)
+	return hashBytes(*scratch)
 }
 
 // executeOnce executes an authorized command that has a request ID, or repeats the first answer.
 func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
-	id, fingerprint := a.parseRequestID(c.RequestID), a.computeFingerprint(c)
+	id, fingerprint := a.parseRequestID(c.RequestID), computeFingerprint(c, &a.scratch)
 	var record requestRecord
 	found, err := a.findRequest(id, &record)
-	if err == nil && found && (record.fingerprint != fingerprint || record.user != c.Identity.User) {
+	if err == nil && found && !record.matchesRequest(c, fingerprint) {
 		err = ErrRequestIDReused
 	} else if err == nil && !found && !id.isUUIDv7 {
 		err = a.checkPermanentIDSpace()
+	} else if err == nil && !found && a.isInRefusedSpan(id.timestamp) && IsGrowth(c) {
+		err = rpctypes.ErrGRPCNoSpace
 	}
 	if err != nil {
 		a.hashError(err)
@@ -186,12 +196,16 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 	baseRevision := a.batch.Stats().Revision
 	var response proto.Message
 	refusal := a.checkResponseSpace(c)
+	if c.Annotations.Refusal != "" {
+		refusal = status.Error(codes.ResourceExhausted, c.Annotations.Refusal)
+	}
 	if refusal == nil {
 		response, refusal = a.execute(c)
 	} else {
 		a.hashError(refusal)
 	}
-	if refusal != nil && (!isClientError(refusal) || isDeferral(refusal) || errors.Is(refusal, rpctypes.ErrGRPCNoSpace) && !a.reserveRefusalRecord(id)) {
+	lacksSpace := c.Annotations.Refusal != "" || errors.Is(refusal, rpctypes.ErrGRPCNoSpace)
+	if refusal != nil && (!isClientError(refusal) || isDeferral(refusal) || lacksSpace && !a.reserveRefusalRecord(id)) {
 		return nil, refusal
 	}
 	record = requestRecord{user: c.Identity.User, fingerprint: fingerprint, revision: a.batch.Stats().Revision, date: a.getDate()}
@@ -256,6 +270,7 @@ func (a *applier) storeRequest(id requestID, record *requestRecord) error {
 func (a *applier) repeatResponse(c *command.Command, record *requestRecord) (proto.Message, error) {
 	a.updateHash(record.revision)
 	if record.response == responseAbsent {
+		a.repeated = a.recoverDeletionResponse(c, record)
 		return nil, newLostResponseError(record.revision, "its response is not stored")
 	}
 	if record.code != codes.OK {
@@ -276,6 +291,7 @@ func (a *applier) repeatResponse(c *command.Command, record *requestRecord) (pro
 		a.repeated = newDeferredResponse(c, response, record.baseRevision, record.revision)
 		a.repeated.keepsLeases = record.response == responseStrictOutline
 		if a.repeated.oldestRevision < min(a.batch.Stats().CompactedRevision, a.holds.getOldestForRetries()) {
+			a.repeated = nil
 			return nil, newLostResponseError(record.revision, "the history that its response needs was compacted")
 		}
 	}

@@ -81,7 +81,13 @@ func TestLargeResponseIsReturnedOnceAndNotStored(t *testing.T) {
 	batch.NeedsResults = true
 	assert.Len(t, origin.applyBatches(batch)[0].Results[0].Response.(*pb.DeleteRangeResponse).PrevKvs, 10)
 	assert.Equal(t, origin.dumpState(), follower.dumpState())
-	assert.Equal(t, codes.AlreadyExists, status.Code(origin.applyCommand(c).Err))
+	assert.Less(t, origin.sumMetadataBytes(), int64(1000))
+
+	batch.Sequence++
+	assert.Len(t, origin.applyBatches(batch)[0].Results[0].Response.(*pb.DeleteRangeResponse).PrevKvs, 10, "a retry reads the history")
+	batch.NeedsResults = false
+	follower.applyBatches(batch)
+	assert.Equal(t, origin.dumpState(), follower.dumpState())
 }
 
 func TestStoredResponsesOfOneEntryAreBounded(t *testing.T) {

@@ -170,10 +170,7 @@ func (a *applier) findResponseRecord(bucket *responseBucket, key requestKey) ([]
 		}
 		return nil, ErrDeferred
 	}
-	_, err = readRecord(a.batch, recordKey, func(r *codec.Reader) {
-		checkResidencyVersion(r)
-		record = r.ReadBytes()
-	})
+	_, err = readRecord(a.batch, recordKey, func(r *codec.Reader) { record = decodeOverflow(r) })
 	a.meter.addToEntry(work{keys: int64(len(record)) / bytesPerKey})
 	return record, err
 }
@@ -235,4 +232,10 @@ func (s *responseStore) evictOverflows(batch *mvcc.Batch, floor int64) error {
 		}
 		return !s.mayHaveOverflows
 	})
+}
+
+// decodeOverflow returns the encoded requestRecord in an overflow record.
+func decodeOverflow(r *codec.Reader) []byte {
+	checkResidencyVersion(r)
+	return r.ReadBytes()
 }

@@ -29,8 +29,10 @@ type responseSpan struct{ end, byteCount int64 }
 
 // responseUsage lets snapshot.responseBytes fall as responses are evicted, without reading them.
 type responseUsage struct {
-	spans   []responseSpan
-	isDirty bool
+	spans []responseSpan
+	// refusedSpans cover the timestamps of refusals that have no record, with one span for each holdStepMillis.
+	refusedSpans []timeSpan
+	isDirty      bool
 }
 
 func (s *snapshot) isStrict() bool { return s.settings.FeatureVersion >= command.FeatureStrictApply }
@@ -43,11 +45,9 @@ func (a *applier) hasResponseSpace(byteCount, limitBytes int64) bool {
 	return !a.isStrict() || a.responseBytes+byteCount <= limitBytes
 }
 
-// getQuotaForResponses returns the bytes of the quota that all other data leaves. Stored responses
-// take only a part of it, so that they do not raise NOSPACE.
+// getQuotaForResponses returns the bytes of the quota that all other data leaves.
 func (a *applier) getQuotaForResponses() int64 {
-	freeBytes, _ := a.getFreeQuota()
-	return freeBytes + a.responseBytes
+	return a.settings.QuotaBytes - a.getDataBytes(a.batch.Stats())
 }
 
 func (a *applier) canStoreWholeResponse(keyValueBytes int64) bool {
@@ -73,18 +73,9 @@ func countResponses(request *pb.TxnRequest) (maxCount int) {
 
 // checkResponseSpace refuses a command with a new request ID whose outline has no space.
 func (a *applier) checkResponseSpace(c *command.Command) error {
-	if !hasLargeOutline(c.Txn) {
+	if !hasLargeOutline(c.Txn) || a.hasResponseSpace(0, a.settings.QuotaBytes/outlineQuotaDivisor) {
 		return nil
 	}
-	limitBytes := a.settings.QuotaBytes / outlineQuotaDivisor
-	// Once the quota is exhausted there is no free part to protect, and deletions must go on.
-	if !a.isQuotaExhausted(a.batch.Stats()) {
-		limitBytes = min(limitBytes, a.getQuotaForResponses()/2)
-	}
-	if a.hasResponseSpace(0, limitBytes) {
-		return nil
-	}
-	a.requestCompactionForRecords()
 	return status.Errorf(codes.ResourceExhausted,
 		"tailrace: the responses that are stored for retries have used their space of %d bytes; send at most %d operations in a transaction, or wait up to %v",
 		a.responseBytes, command.MaxTxnOperations, RequestWindow)
@@ -112,6 +103,12 @@ func (a *applier) releaseEvictedResponses() {
 		usage.spans, usage.isDirty = kept, true
 		a.responseBytes = usage.sumBytes()
 	}
+	refused := slices.DeleteFunc(usage.refusedSpans, func(span timeSpan) bool {
+		return span.end <= a.requestFloor || span.start > a.getDate()+maxRefusedLeadMillis
+	})
+	if len(refused) != len(usage.refusedSpans) {
+		usage.refusedSpans, usage.isDirty = refused, true
+	}
 }
 
 func (u *responseUsage) sumBytes() (byteCount int64) {
@@ -134,11 +131,17 @@ func (u *responseUsage) encode(w *codec.Writer) {
 		w.WriteInt(span.end)
 		w.WriteInt(span.byteCount)
 	})
+	if len(u.refusedSpans) > 0 {
+		writeTimeSpans(w, u.refusedSpans)
+	}
 }
 
 func (u *responseUsage) decode(r *codec.Reader) {
 	readQuotaRecordVersion(r)
 	u.spans = codec.ReadList(r, func() responseSpan { return responseSpan{end: r.ReadInt(), byteCount: r.ReadInt()} })
+	if r.HasMore() {
+		u.refusedSpans = readTimeSpans(r)
+	}
 }
 
 // MayStoreLargeResponse reports whether the record of c's request ID may take much more space than a plain write's.

@@ -55,9 +55,9 @@ func (a *applier) newResult(c *command.Command, response proto.Message, err erro
 	a.resultKeyCount += budget.keyCount
 	deferred := a.repeated
 	switch {
+	case deferred != nil:
 	case err != nil:
 		return Result{Err: err}
-	case deferred != nil:
 	case budget.isExceeded() || budget.used > 0 && a.resultBytes+budget.used > maxResultBytes:
 		a.resultBytes += budget.peak // It was read in vain.
 		deferred = newDeferredResponse(c, response, baseRevision, revision)

@@ -1,11 +1,15 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -19,7 +23,7 @@ func (a *applier) validateCommand(c *command.Command) error {
 	if refusal == nil && c.Txn != nil && int64(proto.Size(c.Txn)) > a.settings.WorkLimits.GetRequestBytes() {
 		refusal = rpctypes.ErrGRPCRequestTooLarge
 	}
-	if !errors.Is(refusal, rpctypes.ErrGRPCRequestTooLarge) && !errors.Is(refusal, rpctypes.ErrGRPCTooManyOps) {
+	if !IsLimitError(refusal) {
 		return refusal
 	}
 	found, err := a.findRequest(a.parseRequestID(c.RequestID), new(requestRecord))
@@ -27,4 +31,44 @@ func (a *applier) validateCommand(c *command.Command) error {
 		return err
 	}
 	return refusal
+}
+
+// IsLimitError reports whether err refuses a request for a limit that the settings can change.
+func IsLimitError(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) || errors.Is(err, rpctypes.ErrGRPCTooManyOps)
+}
+
+// AnswerOversizedWrite returns the result of c, which exceeds the present limits: refusal, unless its request ID has a record.
+// isAnswered is false for a retry that apply will answer, which needs FeatureStrictApply.
+func (m *Machine) AnswerOversizedWrite(c *command.Command, refusal error) (result Result, isAnswered bool) {
+	var record requestRecord
+	switch found, err := m.readRequest(c.RequestID, &record); {
+	case err != nil || !found:
+		result.Err = cmp.Or(err, refusal)
+	case !record.matchesRequest(c, computeFingerprint(c, new(codec.Writer))):
+		result.Err = ErrRequestIDReused
+	case m.committed.Load().isStrict():
+		return Result{}, false
+	default:
+		result.Response, result.Err = m.decodeStoredResponse(c, &record)
+	}
+	return result, true
+}
+
+func (m *Machine) decodeStoredResponse(c *command.Command, record *requestRecord) (proto.Message, error) {
+	permissions := m.Auth()
+	err := permissions.CheckUser(c.Identity)
+	for _, read := range appendReturnedRanges(nil, c) {
+		err = cmp.Or(err, permissions.CheckRead(c.Identity, read.Key, read.RangeEnd))
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case record.response != responseWhole:
+		return nil, newLostResponseError(record.revision, "its response is not stored")
+	case record.code != codes.OK:
+		return nil, status.Error(record.code, string(record.body))
+	}
+	response := newEmptyResponse(c)
+	return response, proto.Unmarshal(record.body, response)
 }

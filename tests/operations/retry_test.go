@@ -5,13 +5,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/client"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -51,6 +49,7 @@ func TestRetryGetsFirstResponseAfterLimitsAreLowered(t *testing.T) {
 
 	c.Members[0].Stop()
 	c.Members[0].Restart()
-	_, err := c.NewClient().Do(client.WithRequestID(t.Context(), "large txn"), writes["large txn"].operation)
-	t.Run("on a member that started later", func(t *testing.T) { assert.NoError(knownbug.ExpectFailure(t, "2.3", knownbug.Always), err) })
+	for name, write := range writes {
+		testassert.RequireOK(c.NewClient().Do(client.WithRequestID(t.Context(), name), write.operation))(t)
+	}
 }

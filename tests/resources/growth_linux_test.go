@@ -41,10 +41,18 @@ func TestLeakedLeasesStopAtTheLimitOfTheMemory(t *testing.T) {
 	require.ErrorContains(t, callers.Wait(), "raise --memory-mib")
 	require.Greater(t, grantedCount.Load(), int64(leaseLimit*3/4))
 	require.Equal(t, first.ID, testassert.RequireOK(client.Grant(firstCtx, 86400))(t).ID, "a retry gets its first response")
-	_, err := client.Grant(metadata.AppendToOutgoingContext(t.Context(), "tailrace-request-id", "second"), 86400)
+	secondCtx := metadata.AppendToOutgoingContext(t.Context(), "tailrace-request-id", "second")
+	_, err := client.Grant(secondCtx, 86400)
 	require.ErrorContains(t, err, "raise --memory-mib")
 	session := testassert.RequireOK(client.Grant(t.Context(), 60))(t)
 	testassert.RequireOK(client.Put(t.Context(), "key", "value", clientv3.WithLease(session.ID)))(t)
+
+	cluster.Members[0].Stop()
+	cluster.Members[0].ServeFlags = []string{"--memory-mib", "512"}
+	cluster.Members[0].Restart()
+	testassert.RequireOK(client.Grant(t.Context(), 86400))(t)
+	_, err = client.Grant(secondCtx, 86400)
+	require.ErrorContains(t, err, "raise --memory-mib", "the refusal holds for a delayed attempt")
 }
 
 func TestAlmostFullDiskRefusesToStoreResponsesAtFeatureVersion3(t *testing.T) {

@@ -29,13 +29,17 @@ const (
 
 // restartAfter starts member again, in a shell that first runs setup.
 func restartAfter(t testing.TB, member *testcluster.Member, setup string) {
+	wrapExecutable(t, member, setup)
+	member.Restart()
+}
+
+func wrapExecutable(t testing.TB, member *testcluster.Member, setup string) {
 	script := filepath.Join(t.TempDir(), "tailrace")
 	// A child process writes it, because a descriptor that a parallel test's fork inherits would fail the exec.
 	write := exec.Command("sh", "-c", `cat > "$0" && chmod +x "$0"`, script)
 	write.Stdin = strings.NewReader(fmt.Sprintf("#!/bin/sh\nset -e\n%s\nexec '%s' \"$@\"\n", setup, member.Executable))
 	require.NoError(t, write.Run())
 	member.Executable = script
-	member.Restart()
 }
 
 // newCgroup returns a child of this process's cgroup with a memory limit. It
@@ -58,7 +62,12 @@ func newCgroup(t testing.TB, limitBytes int64) (directory string) {
 }
 
 func restartInCgroup(t testing.TB, member *testcluster.Member, cgroup string) {
-	restartAfter(t, member, "echo $$ > '"+filepath.Join(cgroup, "cgroup.procs")+"'")
+	restartAfter(t, member, formatCgroupEntry(cgroup))
+}
+
+// formatCgroupEntry returns the command with which a shell enters cgroup.
+func formatCgroupEntry(cgroup string) string {
+	return "echo $$ > '" + filepath.Join(cgroup, "cgroup.procs") + "'"
 }
 
 // startContainedMember returns a member with default flags in containerBytes. A kill fails the test.
@@ -80,6 +89,15 @@ func readPeakMiB(t testing.TB, member *testcluster.Member) float64 {
 
 // restartOnDisk wipes member and starts it on a file system of diskBytes.
 func restartOnDisk(t *testing.T, member *testcluster.Member, diskBytes int) {
+	mountDisk(t, member, diskBytes)
+	member.Restart()
+}
+
+func resizeDisk(t *testing.T, member *testcluster.Member, diskBytes int) {
+	require.NoError(t, syscall.Mount("tmpfs", member.DataDirectory, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", diskBytes)))
+}
+
+func mountDisk(t *testing.T, member *testcluster.Member, diskBytes int) {
 	member.Wipe()
 	require.NoError(t, os.MkdirAll(member.DataDirectory, 0o700))
 	if err := syscall.Mount("tmpfs", member.DataDirectory, "tmpfs", 0, fmt.Sprint("size=", diskBytes)); err != nil {
@@ -89,7 +107,6 @@ func restartOnDisk(t *testing.T, member *testcluster.Member, diskBytes int) {
 		defer func() { require.NoError(t, syscall.Unmount(member.DataDirectory, syscall.MNT_DETACH)) }()
 		member.Kill()
 	})
-	member.Restart()
 }
 
 // readMetric returns 0 for a metric that is absent, as between generations.

@@ -122,7 +122,7 @@ func (c *connection) isRenewalBacklog(call *Call) bool {
 	if !call.isRenewalStream() || call.getBacklogBytes() > 0 {
 		return false
 	}
-	length, err := getMessageLength(call.input, c.server.getMaxMessageBytes())
+	length, err := getMessageLength(call.input, call.getMaxMessageBytes())
 	return err == nil && length <= len(call.input)
 }
 

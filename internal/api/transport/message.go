@@ -25,11 +25,18 @@ func getMessageLength(input []byte, maxBytes int) (int, error) {
 		return prefixBytes, nil
 	}
 	length := int64(binary.BigEndian.Uint32(input[1:]))
-	if length > int64(maxBytes) {
-		// Clients match this text.
-		return 0, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", length, maxBytes)
+	if err := checkMessageSize(length, int64(maxBytes)); err != nil {
+		return 0, err
 	}
 	return prefixBytes + int(length), nil
+}
+
+func checkMessageSize(length, maxBytes int64) error {
+	if length > maxBytes {
+		// Clients match this text.
+		return status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", length, maxBytes)
+	}
+	return nil
 }
 
 // decodeMessage decodes one whole message with its prefix.
@@ -37,7 +44,7 @@ func (c *Call) decodeMessage(encoded []byte, message any) (err error) {
 	config := &c.conn.server.config
 	flag, payload := encoded[0], encoded[prefixBytes:]
 	if flag == 1 && c.usesGzip {
-		if payload, err = decompress(payload, c.conn.server.getMaxMessageBytes()); err != nil {
+		if payload, err = decompress(payload, c.getMaxMessageBytes()); err != nil {
 			return err
 		}
 		if !c.chargeDecompressed(len(payload)) {

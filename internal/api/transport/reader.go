@@ -319,7 +319,7 @@ func (c *connection) handleData(frame *http2.DataFrame) (ready *Call, err error)
 func (c *connection) bufferInput(call *Call, data []byte) bool {
 	if length := len(call.input) + len(data); length > cap(call.input) {
 		capacity := len(call.input) + length // append would copy a large message five times.
-		if messageLength, _ := getMessageLength(call.input, c.server.getMaxMessageBytes()); length <= messageLength {
+		if messageLength, _ := getMessageLength(call.input, call.getMaxMessageBytes()); length <= messageLength {
 			capacity = min(capacity, messageLength)
 		}
 		if !c.chargeInput(call, capacity) {
@@ -341,7 +341,7 @@ func (c *connection) receiveUnary(call *Call, data []byte) (ready *Call) {
 		}
 		data = call.input
 	}
-	length, err := getMessageLength(data, c.server.getMaxMessageBytes())
+	length, err := getMessageLength(data, call.getMaxMessageBytes())
 	if err == nil && (len(data) > length || len(data) < length && call.isInputEnded) {
 		err = status.Error(codes.Internal, "grpc: a unary call needs exactly one request message")
 	}

@@ -50,6 +50,9 @@ type Config struct {
 	MetadataKeys []string
 	// MaxMessageBytes limits a request, both before and after decompression.
 	MaxMessageBytes int
+	// MaxRetryMessageBytes raises that limit for a unary call with the metadata RetryKey, which an earlier limit may have admitted.
+	MaxRetryMessageBytes int
+	RetryKey             string
 	// MaxStreams limits the calls of one connection. A call that the client has
 	// canceled counts until its handler has finished.
 	MaxStreams int
@@ -116,7 +119,19 @@ func New(config Config) *Server {
 // SetMaxMessageBytes replaces Config.MaxMessageBytes.
 func (s *Server) SetMaxMessageBytes(byteCount int) { s.maxMessageBytes.Store(int64(byteCount)) }
 
-func (s *Server) getMaxMessageBytes() int { return int(s.maxMessageBytes.Load()) }
+// CheckMessageSize returns the error for a message of byteCount bytes in a call without Config.RetryKey.
+func (s *Server) CheckMessageSize(byteCount int) error {
+	return checkMessageSize(int64(byteCount), s.maxMessageBytes.Load())
+}
+
+func (c *Call) getMaxMessageBytes() int {
+	s := c.conn.server
+	limit := int(s.maxMessageBytes.Load())
+	if c.stream == nil && slices.ContainsFunc(c.metadata, func(field metadataField) bool { return field.key == s.config.RetryKey }) {
+		return max(limit, s.config.MaxRetryMessageBytes)
+	}
+	return limit
+}
 
 // RegisterService implements grpc.ServiceRegistrar. It must precede Start. Each
 // call of these methods runs on its own goroutine.

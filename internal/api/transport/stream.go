@@ -102,7 +102,7 @@ func (s *serverStream) takeMessage() (encoded []byte, err error) {
 	if call.input == nil {
 		conn.chargeInput(call, 0) // The handler has held the previous message until now.
 	}
-	length, err := getMessageLength(call.input, conn.server.getMaxMessageBytes())
+	length, err := getMessageLength(call.input, call.getMaxMessageBytes())
 	switch {
 	case err != nil:
 		return nil, err

@@ -26,6 +26,8 @@ type Command struct {
 	// DelayMillis is how long the proposer has held the request. The command expires
 	// that much earlier than its batch. It needs FeatureStrictApply.
 	DelayMillis int64
+	// Annotations needs FeatureStrictApply, unless it is zero.
+	Annotations Annotations
 
 	Put         *pb.PutRequest
 	DeleteRange *pb.DeleteRangeRequest

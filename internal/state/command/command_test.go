@@ -35,6 +35,9 @@ func TestEncodingRoundTrips(t *testing.T) {
 		original.ClientAddress = addresses[generator.IntN(len(addresses))]
 		original.Identity.Conditions = auth.Conditions{TokenKeyID: generator.Uint32N(2) * generator.Uint32(), RequiresAuth: generator.IntN(2) == 0}
 		original.DelayMillis = generator.Int64N(2) * generator.Int64N(30_000)
+		if generator.IntN(2) == 0 {
+			original.Annotations = command.Annotations{Refusal: "no memory", ProxiedCaller: generator.Uint64(), HostDate: generator.Int64()}
+		}
 		kinds[original.Kind()] = true
 		encoded := command.Encode(original)
 		decoded, err := command.Decode(encoded)
@@ -51,9 +54,9 @@ func TestEncodingRoundTrips(t *testing.T) {
 
 func TestDecodeRefusesUnknownVersions(t *testing.T) {
 	encoded := command.Encode(command.Command{Put: newPut("k", "v", 0)})
-	encoded[0] = 17
+	encoded[0] = 33
 	_, err := command.Decode(encoded)
-	require.ErrorContains(t, err, "unknown format version 17")
+	require.ErrorContains(t, err, "unknown format version 33")
 
 	_, err = command.Decode(command.Encode(command.Command{Settings: &command.Settings{FeatureVersion: command.FeatureVersion + 1}}))
 	require.ErrorContains(t, err, "feature version")

@@ -22,9 +22,10 @@ const formatVersion = 1
 const (
 	proofFlag   = 1
 	addressFlag = 2
-	// conditionsFlag and delayFlag need FeatureStrictApply.
-	conditionsFlag = 4
-	delayFlag      = 8
+	// The remaining flags need FeatureStrictApply.
+	conditionsFlag  = 4
+	delayFlag       = 8
+	annotationsFlag = 16
 )
 
 // Encode returns the log encoding of c.
@@ -44,6 +45,9 @@ func Encode(c Command) []byte {
 	if c.DelayMillis != 0 {
 		version += delayFlag
 	}
+	if c.Annotations != (Annotations{}) {
+		version += annotationsFlag
+	}
 	w.WriteUint(version)
 	w.WriteString(c.RequestID)
 	w.WriteString(c.Identity.User)
@@ -60,6 +64,9 @@ func Encode(c Command) []byte {
 	}
 	if c.DelayMillis != 0 {
 		w.WriteInt(c.DelayMillis)
+	}
+	if c.Annotations != (Annotations{}) {
+		c.Annotations.encode(&w)
 	}
 	return w
 }
@@ -158,7 +165,7 @@ func (c *Command) EncodePayload(w *codec.Writer) {
 func Decode(data []byte) (Command, error) {
 	r := codec.NewReader(data)
 	version := r.ReadUint()
-	if version < formatVersion || version > formatVersion+proofFlag+addressFlag+conditionsFlag+delayFlag {
+	if version < formatVersion || version > formatVersion+proofFlag+addressFlag+conditionsFlag+delayFlag+annotationsFlag {
 		r.Fail(fmt.Errorf("unknown format version %d", version))
 	}
 	c := Command{RequestID: r.ReadString(), Identity: auth.Identity{User: r.ReadString(), CredentialRevision: r.ReadUint()}}
@@ -214,6 +221,9 @@ func Decode(data []byte) (Command, error) {
 	}
 	if (version-formatVersion)&delayFlag != 0 {
 		c.DelayMillis = r.ReadInt()
+	}
+	if (version-formatVersion)&annotationsFlag != 0 {
+		c.Annotations = decodeAnnotations(r)
 	}
 	if err := r.Finish(); err != nil {
 		return Command{}, fmt.Errorf("decode command: %w", err)

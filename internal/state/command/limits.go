@@ -58,6 +58,11 @@ func GetMinWorkLimits() WorkLimits {
 	return WorkLimits{CommandKeys: 112 << 10, CommandBytes: 4 << 20, EntryKeys: 8 << 10, EntryBytes: 1 << 20, KeyBytes: 1 << 10}
 }
 
+// GetMaxRequestLimits returns limits that admit every request that any setting does.
+func GetMaxRequestLimits() WorkLimits {
+	return WorkLimits{TxnOperations: maxTxnOperationsLimit, RequestBytes: MaxRequestBytesLimit}
+}
+
 // Validate checks the range of each limit, and names it as its flag does.
 func (l WorkLimits) Validate() error {
 	l, floors := l.WithDefaults(), GetMinWorkLimits()
