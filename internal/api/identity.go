@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/credentials"
@@ -20,8 +19,6 @@ import (
 
 // requireAuthKey is set by a proxy whose certificate must not admit its callers. It only removes access, so it needs no trust.
 const requireAuthKey = "tailrace-require-auth"
-
-const diagnosticBarrierTimeout = time.Second
 
 var errAuthDisabled = auth.ErrAuthDisabled
 
@@ -71,17 +68,15 @@ func isIdentityOutdated(identity auth.Identity, applyErr error) bool {
 	return identity.Conditions.TokenKeyID == 0 && errors.Is(applyErr, rpctypes.ErrGRPCInvalidAuthToken)
 }
 
-// authorizeDiagnostic is authorize for a call that must also work without the store.
-// It notices a revocation that this member can apply within diagnosticBarrierTimeout.
+// authorizeDiagnostic is authorize for a call that needs the store only to notice a revocation.
 func (s *Server) authorizeDiagnostic(ctx context.Context, check permissionCheck) (auth.Identity, error) {
-	if s.state.Auth().IsEnabled() && s.backend.IsStoreReachable() {
-		barrierCtx, cancel := context.WithTimeout(ctx, diagnosticBarrierTimeout)
-		defer cancel()
-		if s.backend.Barrier(barrierCtx) == nil {
-			return s.authorizeLocally(ctx, check)
-		}
+	switch {
+	case !s.state.Auth().IsEnabled():
+		return s.authorize(ctx, check)
+	case !s.backend.IsStoreReachable(): // A MemberList that waited would hold a slot of the stale reads.
+		return auth.Identity{}, rpctypes.ErrGRPCNoLeader
 	}
-	return s.authorize(ctx, check)
+	return s.authorizeAfterBarrier(ctx, check)
 }
 
 // requiresAuth reports whether the caller has no access while authentication is disabled.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -64,7 +65,7 @@ func TestLaggingMemberRefusesRenewalAtFeatureVersion3(t *testing.T) {
 		f.callWithToken(t, token, pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: 1}))
 }
 
-// stalledBarrierBackend ends a barrier only with its context while isStalled is set.
+// stalledBarrierBackend times out each barrier while isStalled is set.
 type stalledBarrierBackend struct {
 	*localBackend
 	isStalled atomic.Bool
@@ -72,8 +73,7 @@ type stalledBarrierBackend struct {
 
 func (b *stalledBarrierBackend) Barrier(ctx context.Context) error {
 	if b.isStalled.Load() {
-		<-ctx.Done()
-		return ctx.Err()
+		return rpctypes.ErrGRPCTimeout
 	}
 	return b.localBackend.Barrier(ctx)
 }
@@ -86,7 +86,11 @@ func TestMemberWithoutStoreRefusesDiagnosticsAfterRotation(t *testing.T) {
 	require.NoError(t, f.serveBackend(backend))
 	backend.isStalled.Store(true)
 	f.rotateKeysElsewhere()
-	for _, method := range []string{adminpb.Admin_GetUsage_FullMethodName, pb.Cluster_MemberList_FullMethodName, pb.Maintenance_Status_FullMethodName} {
+	for _, method := range []string{adminpb.Admin_GetUsage_FullMethodName, pb.Maintenance_Defragment_FullMethodName, pb.Maintenance_MoveLeader_FullMethodName} {
+		assert.ErrorIs(t, f.callWithToken(t, token, method, new(emptypb.Empty)), rpctypes.ErrGRPCTimeout, method)
+	}
+	assert.ErrorIs(t, f.callWithToken(t, token, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{Linearizable: true}), rpctypes.ErrGRPCTimeout)
+	for _, method := range []string{pb.Cluster_MemberList_FullMethodName, pb.Maintenance_Status_FullMethodName} {
 		assert.Error(knownbug.ExpectFailure(t, "5.10", knownbug.Always), f.callWithToken(t, token, method, new(emptypb.Empty)), method)
 	}
 }

@@ -14,12 +14,22 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
+const (
+	// maxLegacyWriteLifetime holds below command.FeatureStrictApply: writeLifetime in the member, as long in a batch, and the error of two dates.
+	maxLegacyWriteLifetime = 2*writeLifetime + 2*time.Second
+	voidCheckInterval      = time.Second
+)
+
+var errRotationInterrupted = status.Errorf(codes.Unavailable,
+	"tailrace: the keys are replaced, but this member stops; writes with old tokens can commit for up to %v", maxLegacyWriteLifetime)
+
 // RotateKeys needs the root role. It replaces the token key last, which ends the caller's own token.
 func (s *adminService) RotateKeys(ctx context.Context, _ *adminpb.RotateKeysRequest) (*adminpb.RotateKeysResponse, error) {
 	if _, err := s.authorizeAfterBarrier(ctx, (*auth.State).CheckAdmin); err != nil {
 		return nil, err
 	}
-	if version := s.state.Settings().FeatureVersion; version < command.FeatureBoundedApply {
+	version := s.state.Settings().FeatureVersion
+	if version < command.FeatureBoundedApply {
 		return nil, status.Errorf(codes.FailedPrecondition, "tailrace: keys can be replaced from feature version %d, not at %d, because older members cannot follow "+
 			"(upgrade all members, and run tailrace settings --feature-version %[1]d)", command.FeatureBoundedApply, version)
 	}
@@ -30,7 +40,28 @@ func (s *adminService) RotateKeys(ctx context.Context, _ *adminpb.RotateKeysRequ
 		return &adminpb.RotateKeysResponse{}, nil
 	}
 	_, err := proposeCommand[*pb.AuthEnableResponse](ctx, s.Server, command.Command{Auth: auth.NewTokenKeyReplacement()})
+	if err == nil && version < command.FeatureStrictApply {
+		err = s.waitForVoidWrites(ctx)
+	}
 	return &adminpb.RotateKeysResponse{TokenKeyReplaced: true}, err
+}
+
+// waitForVoidWrites returns once no write that a member has accepted before the call can commit.
+func (s *Server) waitForVoidWrites(ctx context.Context) error {
+	ticker := time.NewTicker(voidCheckInterval)
+	defer ticker.Stop()
+	for end := s.state.LogTime() + maxLegacyWriteLifetime.Milliseconds(); s.state.LogTime() <= end; {
+		select {
+		case <-ticker.C:
+			// This advances the time of an idle log. The next interval retries.
+			_, _ = s.backend.Propose(ctx, command.Command{DeletionStep: &command.DeletionStep{}})
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.drainCtx.Done():
+			return errRotationInterrupted
+		}
+	}
+	return nil
 }
 
 // replacedTokenKey lets the logins that follow a rotation show the password tags in their old tokens,

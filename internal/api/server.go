@@ -93,6 +93,7 @@ type Server struct {
 	sendToPeers   func(message []byte)
 	replacePeerCA func(context.Context) error
 	replacedKey   replacedTokenKey
+	clock         hostClock
 
 	peers    Peers
 	renewals *renewalQueue
@@ -133,6 +134,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 		listener: l, config: &l.config, backend: versionedBackend{generation.Backend}, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers, peers: generation.Peers,
 		replacePeerCA: generation.ReplacePeerCA, usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
+		clock:  hostClock{estimateStoreTime: generation.EstimateStoreTime},
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second, outside: l.jwtVerifier, estimateStoreTime: generation.EstimateStoreTime},
 	}
 	if l.needsAuthEnabled && !l.hasCheckedAuth && !s.state.Auth().IsEnabled() {
@@ -218,11 +220,12 @@ func (s *Server) updateMessageLimit() {
 	s.grpc.SetMaxMessageBytes(int(s.getLimits().GetRequestBytes()) + messageOverheadBytes)
 }
 
-// monitorStore presents an unreachable store as the loss of etcd's leader. It also follows the limit of a request, and the token key.
+// monitorStore presents an unreachable store as the loss of etcd's leader. It also follows the limit of a request, the token key and the store's date.
 func (s *Server) monitorStore(endLeadership context.CancelFunc) {
 	wakeup.RunPeriodically(s.drainCtx, monitorInterval, func(time.Time) {
 		s.updateMessageLimit()
 		s.observeTokenKey()
+		s.clock.readTime()
 		if s.hasLeader() {
 			servingStatus := grpc_health_v1.HealthCheckResponse_SERVING
 			if s.listener.checkDisk() != nil {

@@ -332,7 +332,7 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 	case command.KindAlarm:
 		return a.executeAlarm(c.Alarm)
 	case command.KindAuth:
-		return c.Auth.NewResponse(a.query.newHeader()), a.updateAuth(c.Auth)
+		return c.Auth.NewResponse(a.query.newHeader()), a.updateAuth(c.Auth, c.Annotations.HostDate)
 	case command.KindLeaseExpire:
 		return nil, a.expireLeases(c.LeaseExpire)
 	case command.KindLeaseTick:

@@ -10,9 +10,16 @@ import (
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
+// These are apply rules: how far the log's date may be behind or ahead of the proposer's clock, and still date
+// a credential alone. The second exceeds the lifetime of a command.
+const (
+	maxDateLagMillis  = 4000
+	maxDateLeadMillis = 60_000
+)
+
 // updateAuth rewrites the whole auth state below FeatureBoundedApply. From it,
 // the first change converts that one record to many, and later ones write a few.
-func (a *applier) updateAuth(operation *auth.Operation) error {
+func (a *applier) updateAuth(operation *auth.Operation, hostDate int64) error {
 	if a.settings.FeatureVersion < command.FeatureBoundedApply && !a.auth.HasRecords() {
 		next, err := a.auth.Apply(operation)
 		if err != nil {
@@ -29,14 +36,28 @@ func (a *applier) updateAuth(operation *auth.Operation) error {
 	if err := a.meter.reserve(work{keys: int64(min(a.auth.CountVisitedRoles(operation.User), auth.MaxRolesPerUser))}); err != nil {
 		return err
 	}
-	var date int64
-	if a.settings.FeatureVersion >= command.FeatureStrictApply {
-		date = a.getDate()
+	date, disputedDate := a.selectCredentialDates(hostDate)
+	next, records, err := a.auth.ApplyWithDisputedDate(operation, date, disputedDate)
+	if err == nil {
+		a.storeAuth(next, records)
 	}
-	next, records, err := a.auth.ApplyToRecordsAt(operation, date)
-	if err != nil {
-		return err
+	return err
+}
+
+// selectCredentialDates takes Annotations.HostDate. The later of the two clocks ends the outside tokens.
+func (a *applier) selectCredentialDates(hostDate int64) (date, disputedDate int64) {
+	switch date = a.getDate(); {
+	case !a.isStrict():
+		return 0, 0
+	case hostDate-date > maxDateLagMillis:
+		return hostDate, 0
+	case hostDate != 0 && date-hostDate > maxDateLeadMillis:
+		return hostDate, date
 	}
+	return date, 0
+}
+
+func (a *applier) storeAuth(next *auth.State, records []auth.Record) {
 	if next.HasRecords() != a.auth.HasRecords() {
 		a.batch.DeleteMetadata([]byte{prefixAuth})
 	}
@@ -51,7 +72,6 @@ func (a *applier) updateAuth(operation *auth.Operation) error {
 			a.batch.SetMetadata(key, record.Value)
 		}
 	}
-	return nil
 }
 
 // readAuth returns the stored auth state, in either form.

@@ -98,6 +98,9 @@ func (a *applier) correctTime(correction *command.TimeCorrection) {
 	// An ID that was accepted before the jump is at most one window ahead of that date.
 	a.calendar.untrackedEnd = min(a.calendar.untrackedEnd, correction.AheadSince+RequestWindow.Milliseconds())
 	a.requestFloor = min(a.requestFloor, a.computeRequestFloor())
+	if a.isStrict() {
+		a.storeAuth(a.auth.SettleDisputedDates(a.getDate()))
+	}
 	a.writeHashedRecord([]byte{prefixCalendar}, a.calendar.encode)
 }
 

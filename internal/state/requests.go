@@ -121,6 +121,16 @@ func newRequestID(text string, date int64) requestID {
 	return requestID{key: requestKey(digest[:]), timestamp: date}
 }
 
+func (id *requestID) isInFuture(date int64) bool {
+	return id.timestamp-date > RequestWindow.Milliseconds()
+}
+
+// IsRequestIDInFuture reports whether apply would return ErrRequestIDInFuture for text at date.
+func IsRequestIDInFuture(text string, date int64) bool {
+	id := newRequestID(text, date)
+	return id.isInFuture(date)
+}
+
 func (id *requestID) formatPermanentKey() []byte {
 	return append([]byte{prefixRequestID}, id.key[:]...)
 }
@@ -136,7 +146,7 @@ func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, 
 		id.timestamp = record.date
 	case id.timestamp < a.requestFloor, a.calendar.mayHaveEvicted(id.timestamp):
 		return false, ErrRequestIDTooOld
-	case id.timestamp-a.getDate() > RequestWindow.Milliseconds():
+	case id.isInFuture(a.getDate()):
 		return false, ErrRequestIDInFuture
 	}
 	if err := a.admitBucket(id.timestamp); err != nil {

@@ -29,7 +29,7 @@ type change struct {
 	*State
 	records []Record
 	// date is in Unix milliseconds, or 0 if it must not be stored.
-	date int64
+	date, disputedDate int64
 }
 
 // Apply returns the state after operation, or the error for the client, for a
@@ -57,6 +57,11 @@ func (s *State) ApplyToRecords(operation *Operation) (*State, []Record, error) {
 // ApplyToRecordsAt is ApplyToRecords, and stores date with a new user or password.
 // date is in Unix milliseconds, and needs feature version 4 unless it is 0.
 func (s *State) ApplyToRecordsAt(operation *Operation, date int64) (*State, []Record, error) {
+	return s.ApplyWithDisputedDate(operation, date, 0)
+}
+
+// ApplyWithDisputedDate is ApplyToRecordsAt. disputedDate, unless 0, is a later date that holds until SettleDisputedDates.
+func (s *State) ApplyWithDisputedDate(operation *Operation, date, disputedDate int64) (*State, []Record, error) {
 	if s.isSatisfied(operation) {
 		return s, nil, nil
 	}
@@ -64,7 +69,7 @@ func (s *State) ApplyToRecordsAt(operation *Operation, date int64) (*State, []Re
 		return nil, nil, errTooManyRoles
 	}
 	next := s.beginChange()
-	next.date = date
+	next.date, next.disputedDate = date, disputedDate
 	if err := next.applyOperation(operation); err != nil {
 		return nil, nil, err
 	}
@@ -163,6 +168,7 @@ func (c *change) addUser(operation *Operation) error {
 		noPassword:         operation.NoPassword,
 		credentialRevision: c.revision,
 		credentialDate:     max(c.date, c.deletedUsers.get(c.findDeletionKey(operation.User))),
+		disputedDate:       c.disputedDate,
 		isPasswordChanged:  c.date != 0 && c.mayHaveDeletedUser(operation.User),
 	})
 	return nil
@@ -188,6 +194,7 @@ func (c *change) updateUser(operation *Operation) error {
 	case UserChangePassword:
 		account.passwordHash, account.credentialRevision = bytes.Clone(operation.Secret), c.revision
 		account.credentialDate, account.isPasswordChanged = max(c.date, account.credentialDate), c.date != 0
+		account.disputedDate = max(c.disputedDate, account.disputedDate)
 	case UserGrantRole:
 		if c.findDefinedRole(operation.Role) == nil && operation.Role != RootName {
 			return rpctypes.ErrGRPCRoleNotFound

@@ -115,6 +115,7 @@ const (
 	passwordChangedFlag
 	// deletedUserFlag stands alone, and ends a row of State.Encode that has a digest in place of a name.
 	deletedUserFlag
+	disputedDateFlag
 )
 
 func (u *user) encodeCredentials(w *codec.Writer) {
@@ -128,17 +129,23 @@ func (u *user) encodeCredentials(w *codec.Writer) {
 	if u.isPasswordChanged {
 		flags |= passwordChangedFlag
 	}
+	if u.disputedDate != 0 {
+		flags |= disputedDateFlag
+	}
 	w.WriteBytes(u.passwordHash)
 	w.WriteUint(flags)
 	w.WriteUint(u.credentialRevision)
 	if u.credentialDate != 0 {
 		w.WriteInt(u.credentialDate)
 	}
+	if u.disputedDate != 0 {
+		w.WriteInt(u.disputedDate)
+	}
 }
 
 // decodeCredentials reads what encodeCredentials wrote after passwordHash and flags.
 func decodeCredentials(r *codec.Reader, passwordHash []byte, flags uint64) *user {
-	if flags >= deletedUserFlag {
+	if flags&^disputedDateFlag >= deletedUserFlag {
 		r.Fail(fmt.Errorf("%w: credential flags %#x", ErrUnknownRecordsVersion, flags))
 	}
 	account := &user{
@@ -147,6 +154,9 @@ func decodeCredentials(r *codec.Reader, passwordHash []byte, flags uint64) *user
 	}
 	if flags&credentialDateFlag != 0 {
 		account.credentialDate = r.ReadInt()
+	}
+	if flags&disputedDateFlag != 0 {
+		account.disputedDate = r.ReadInt()
 	}
 	return account
 }

@@ -32,7 +32,7 @@ func (s *State) VerifyOutsideClaims(claims OutsideClaims) (Identity, error) {
 	if account == nil {
 		return Identity{}, rpctypes.ErrGRPCPermissionDenied
 	}
-	credentialTime := time.UnixMilli(account.credentialDate)
+	credentialTime := time.UnixMilli(max(account.credentialDate, account.disputedDate))
 	// This applies beside a revision too, which may be a constant that the cluster has reached since the token's issue.
 	isCurrent := claims.IssuedAt.IsZero() || claims.IssuedAt.After(credentialTime.Add(-userCreationMargin))
 	switch {
@@ -48,13 +48,30 @@ func (s *State) VerifyOutsideClaims(claims OutsideClaims) (Identity, error) {
 	return Identity{User: claims.User, CredentialRevision: account.credentialRevision}, nil
 }
 
+// SettleDisputedDates follows a correction of the log's date to date, and returns the records to write. A credential date
+// falls only as far as both that correction and the clock of the change's proposer allow.
+func (s *State) SettleDisputedDates(date int64) (*State, []Record) {
+	next := s.beginChange()
+	for name, account := range s.users.iterateRows() {
+		if account.disputedDate != 0 {
+			settled := *account
+			settled.credentialDate, settled.disputedDate = max(account.credentialDate, min(account.disputedDate, date)), 0
+			next.writeUser(name, &settled)
+		}
+	}
+	if len(next.records) == 0 {
+		return s, nil
+	}
+	return next.finishRecords()
+}
+
 // OmitCredentialDates returns a copy that a cluster below feature version 4 can store.
 func (s *State) OmitCredentialDates() *State {
 	next := s.beginChange()
 	next.deletedUsers = newTable[string, int64]()
 	for name, account := range s.users.iterateRows() {
 		undated := *account
-		undated.credentialDate, undated.isPasswordChanged = 0, false
+		undated.credentialDate, undated.disputedDate, undated.isPasswordChanged = 0, 0, false
 		next.users.set(name, &undated)
 	}
 	return next.State

@@ -46,6 +46,8 @@ type user struct {
 	// The date of a name never decreases, even if the log's does, because revoked outside tokens would become valid.
 	credentialDate    int64
 	isPasswordChanged bool
+	// disputedDate, unless 0, raises credentialDate until SettleDisputedDates.
+	disputedDate int64
 	// roleIDs is sorted. It may hold deleted roles, whose IDs are never used
 	// again, so that the deletion of a role changes no user.
 	roleIDs []uint64

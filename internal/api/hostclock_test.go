@@ -1,0 +1,91 @@
+package api
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+// restartWithStoreDate returns once the new server has seen that its clock agrees with the store's date.
+func (f *fixture) restartWithStoreDate() {
+	f.server.Stop(f.t.Context())
+	f.server = testassert.RequireOK(f.listener.Serve(Generation{
+		Backend: f.backend, Hub: f.backend.hub, ClusterID: testClusterID, MemberID: testMemberID,
+		EstimateStoreTime: func() time.Time { return time.Now().Add(time.Duration(f.backend.dateOffset.Load())) },
+	}))(f.t)
+	f.t.Cleanup(func() { f.server.Stop(f.t.Context()) })
+	waitUntil(f.t, func() bool { return f.server.clock.agreedAt.Load() != nil })
+}
+
+func (f accessFixture) changePassword(t *testing.T) {
+	testassert.RequireOK(pb.NewAuthClient(f.dial()).UserChangePassword(t.Context(), &pb.AuthUserChangePasswordRequest{Name: "alice"}))(t)
+}
+
+func TestPasswordChangeEndsJWTAfterDateJumpsBack(t *testing.T) {
+	f := startAccessFixture(t, command.FeatureBoundedApply) // alice has no credential date.
+	f.applyAsRoot(newFeatureCommand(command.FeatureStrictApply))
+	f.restartWithStoreDate()
+	token := f.signJWT(jwt.MapClaims{"iat": time.Now().Unix()})
+	f.lowerDate(-time.Hour)
+	require.NoError(t, f.putWithToken(t, token))
+	f.changePassword(t)
+	requireAccessDenied(t, f.putWithToken(t, token))
+}
+
+func TestCorrectionOfADateJumpAdmitsOnlyNewJWTs(t *testing.T) {
+	for _, correctedOffset := range []time.Duration{0, -time.Hour} {
+		f := startAccessFixture(t, command.FeatureStrictApply)
+		f.restartWithStoreDate()
+		oldToken := f.signJWT(jwt.MapClaims{"iat": time.Now().Unix()})
+		f.backend.dateOffset.Store(int64(time.Hour))
+		f.changePassword(t)
+		newToken := f.signJWT(jwt.MapClaims{"iat": time.Now().Add(time.Minute).Unix()})
+		requireAccessDenied(t, f.putWithToken(t, newToken)) // The host's clock may be the wrong one.
+		f.lowerDate(correctedOffset)
+		requireAccessDenied(t, f.putWithToken(t, oldToken))
+		assert.NoError(t, f.putWithToken(t, newToken))
+	}
+}
+
+func TestRequestIDFromADateJumpIsNotProposedBelowFeatureVersion3(t *testing.T) {
+	f := startFixture(t)
+	f.restartWithStoreDate()
+	kv, ctx := pb.NewKVClient(f.dial()), withMetadata(t, requestIDKey, commandtest.FormatUUIDv7(time.Now().Add(time.Hour).UnixMilli(), 1))
+	request := &pb.PutRequest{Key: testKey}
+	require.ErrorIs(t, getError(kv.Put(ctx, request)), state.ErrRequestIDInFuture)
+	f.backend.dateOffset.Store(int64(time.Hour))
+	require.ErrorIs(t, getError(kv.Put(ctx, request)), errDateAhead)
+	testassert.RequireOK(kv.Put(withMetadata(t, requestIDKey, "permanent"), request))(t)
+	f.backend.dateOffset.Store(0)
+	require.ErrorIs(t, getError(kv.Put(ctx, request)), errDateAhead, "the log's date is still ahead")
+	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureBoundedApply)))(t)
+	testassert.RequireOK(kv.Put(ctx, request))(t)
+}
+
+func TestHostClockIsTrustedAfterAJumpButNotAfterDrift(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var storeOffset time.Duration
+		clock := hostClock{estimateStoreTime: func() time.Time { return time.Now().Add(storeOffset) }}
+		isTrustedAt := func(offset time.Duration) bool {
+			storeOffset = offset
+			_, isTrusted := clock.readTime()
+			return isTrusted
+		}
+		assert.False(t, isTrustedAt(time.Hour), "the clocks have never agreed")
+		assert.True(t, isTrustedAt(time.Second))
+		assert.True(t, isTrustedAt(time.Minute))
+		time.Sleep(24 * time.Hour)
+		assert.False(t, isTrustedAt(time.Minute))
+		assert.True(t, isTrustedAt(-time.Hour))
+	})
+}
