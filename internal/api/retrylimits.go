@@ -32,7 +32,7 @@ func (w *asyncWrite) proposeIfRetry() {
 	}
 	if refusal := validateWrite(w.server.getLimits(), &w.proposal); refusal != nil {
 		if result, isAnswered := w.server.state.AnswerOversizedWrite(&w.proposal, w.selectLimitError(refusal)); isAnswered {
-			w.finishResult(result)
+			w.completeAndFinish(result)
 			return
 		}
 	}

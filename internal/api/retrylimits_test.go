@@ -21,6 +21,7 @@ import (
 func TestRetryAboveLoweredLimitsGetsItsFirstResponse(t *testing.T) {
 	for _, featureVersion := range []uint64{command.FeatureBoundedApply, command.FeatureStrictApply} {
 		for id, request := range map[string]*pb.TxnRequest{
+			"large response":                 commandtest.NewTxn(commandtest.NewPut("key", strings.Repeat("x", 1<<20), 0), commandtest.NewRange("key", ""), commandtest.NewRange("key", "")),
 			"many operations":                newSquareTxn(6),
 			uuid.Must(uuid.NewV7()).String(): commandtest.NewTxn(commandtest.NewPut("key", strings.Repeat("x", 1<<20), 0)),
 		} {

@@ -185,11 +185,13 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 	id, fingerprint := a.parseRequestID(c.RequestID), computeFingerprint(c, &a.scratch)
 	var record requestRecord
 	found, err := a.findRequest(id, &record)
-	if err == nil && found && !record.matchesRequest(c, fingerprint) {
+	switch {
+	case err != nil:
+	case found && !record.matchesRequest(c, fingerprint):
 		err = ErrRequestIDReused
-	} else if err == nil && !found && !id.isUUIDv7 {
+	case !found && !id.isUUIDv7:
 		err = a.checkPermanentIDSpace()
-	} else if err == nil && !found && a.isInRefusedSpan(id.timestamp) && IsGrowth(c) {
+	case !found && a.isInRefusedSpan(id.timestamp) && IsGrowth(c):
 		err = rpctypes.ErrGRPCNoSpace
 	}
 	if err != nil {

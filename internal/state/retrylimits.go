@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"errors"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -51,6 +52,11 @@ func (m *Machine) AnswerOversizedWrite(c *command.Command, refusal error) (resul
 		return Result{}, false
 	default:
 		result.Response, result.Err = m.decodeStoredResponse(c, &record)
+		if result.Err == nil && record.response.isOutline() {
+			// The hold for retries keeps its history.
+			result = Result{Deferred: newDeferredResponse(c, result.Response, record.baseRevision, record.revision)}
+			result.Deferred.isReleased = new(atomic.Bool)
+		}
 	}
 	return result, true
 }
@@ -64,7 +70,7 @@ func (m *Machine) decodeStoredResponse(c *command.Command, record *requestRecord
 	switch {
 	case err != nil:
 		return nil, err
-	case record.response != responseWhole:
+	case record.response == responseAbsent:
 		return nil, newLostResponseError(record.revision, "its response is not stored")
 	case record.code != codes.OK:
 		return nil, status.Error(record.code, string(record.body))

@@ -1,6 +1,6 @@
 # 2.17 A request ID applies twice after a date jump below feature version 3
 
-Status: open
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -16,7 +16,10 @@ Evictions are not tracked below feature version 3. The correction lowers the flo
 
 ## Fix
 
-None that keeps both promises was found; the options were weighed, not built. The state after such a jump is the same whether or not an ID with a given timestamp between the right date and the wrong floor was applied.
+Below feature version 3, a member answers `Unavailable` to a UUIDv7 that is more than 10 minutes ahead of its own clock, if that clock agreed with the store's date until the date jumped (`hostClock`).
+Every ID that it proposes is then below the bound that a correction keeps refused.
+
+The rest are IDs that a member of an earlier release accepted, or one that started during the jump or whose clock jumped too. Such a member sees the same as one whose own clock is wrong, or as one without any jump. The state after such a jump is the same whether or not an ID with a given timestamp between the right date and the wrong floor was applied.
 Apply must therefore refuse all those timestamps, or accept one twice. Refusing them fails every write of the Go client and the proxy for as long as the date jumped, which can be years.
 Refusing only the last part of that span moves the same outage to a later day, and leaves the rest open.
 
@@ -24,8 +27,8 @@ A cluster that is at feature version 3 or later before the jump is not affected.
 
 ## Cost
 
-None.
+Below feature version 3, a write with an ID reads two clocks. A client whose clock jumped with the store's cannot write with UUIDv7s. Neither can any client of a member whose host was suspended for more than 10 minutes, until its clock is set or it restarts.
 
 ## Test
 
-`TestIDFromDateJumpBelowFeatureVersion3AppliesOnce` in `internal/state`, an expected failure.
+`TestRequestIDFromADateJumpIsNotProposedBelowFeatureVersion3` in `internal/api`. `TestIDFromDateJumpBelowFeatureVersion3AppliesOnce` in `internal/state` is an expected failure.

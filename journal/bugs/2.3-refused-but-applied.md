@@ -1,6 +1,6 @@
-# An applied write was reported as refused
+# 2.3 An applied write was reported as refused
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -18,13 +18,13 @@ The client took every error that it did not know as recorded under the request I
 
 `client/outcome.go` lists the errors that every copy gets. Any other one refuses only its copy, and becomes `ErrTimeout` after an attempt with an unknown outcome. A list of the unrecorded errors was rejected, because each new error would be unsafe by default.
 For the three repeated methods, `clientv3` gets the timeout's text with the code `Unknown`, which it reports as `ErrTimeout` and does not repeat.
-For a caller that repeats an ID itself, apply looks for the record before it enforces a limit, from feature version 4. For 10 minutes after a limit is lowered, members pass on writes with an ID that fit the old one.
-A member that started since does not know the old limit, and still refuses. Passing on every write with an ID was rejected, because any client could then fill the log with oversized ones.
+For a caller that repeats an ID itself, apply looks for the record before it enforces a limit, from feature version 4. A member that gets a write with an ID above the limits waits for a barrier and reads the record. It proposes only a matching retry.
+Below version 4 it answers from the record itself, also when apply has refused the retry. Passing on every write with an ID was rejected, because any client could then fill the log with oversized ones.
 
 ## Cost
 
-A recorded refusal that is not on the list, such as `user name not found`, is reported as an unknown outcome after a failed attempt. Apply computes the size of each transaction with an ID.
+A recorded refusal that is not on the list, such as `user name not found`, is reported as an unknown outcome after a failed attempt. Apply computes the size of each transaction with an ID. The refusal of an oversized write with an ID takes a barrier, and a member receives up to 4.5 MiB of such a request.
 
 ## Test
 
-`TestRefusalIsReportedOnlyIfNoAttemptMayHaveApplied`, `TestLockHasUnknownOutcomeIfItsFailoverIsRefused`, `TestRepeatableWritesEndAfterMaxAttempts`, and `TestRetryGetsFirstResponseAfterLimitsAreLowered`, whose subtest is expected to fail.
+`TestRefusalIsReportedOnlyIfNoAttemptMayHaveApplied`, `TestLockHasUnknownOutcomeIfItsFailoverIsRefused`, `TestRepeatableWritesEndAfterMaxAttempts`, `TestRetryGetsFirstResponseAfterLimitsAreLowered` and `TestRetryAboveLoweredLimitsGetsItsFirstResponse`.

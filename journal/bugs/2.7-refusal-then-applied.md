@@ -1,6 +1,6 @@
-# A write applied after a quota had refused its retry
+# 2.7 A write applied after a quota had refused its retry
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -18,7 +18,7 @@ Refusals for space were not recorded under the request ID, because the records c
 
 From feature version 4 they are recorded, within the limit below. The record of a UUIDv7 lasts 10 minutes. Other IDs may take half of the quota, and new ones are then refused. Their number never falls, so that refusal holds without a record.
 
-It does not hold if the quota is raised while an attempt is delayed. A member's own refusals, for its memory or disk, also speak only for one attempt.
+It does not hold if the quota is raised while an attempt is delayed.
 
 ## Cost
 
@@ -32,6 +32,26 @@ A write that a quota refused needs a new request ID.
 
 An independent tester (a model) of the fix found two regressions. The records of puts that the disk alarm refused filled a disk of 128 MiB in 2 minutes. Puts with IDs that are not UUIDv7, which a prefix quota refused, exhausted the cluster's quota permanently.
 
-Refusals are now recorded only within 1/1024 of the quota, and within 2 MiB during the disk alarm. Without that alarm, that of a UUIDv7 is always recorded, because it takes no quota. Beyond the limit a refusal speaks for one attempt, as in 0.2, and the Go client reports an unknown outcome if an earlier attempt has one.
+Refusals are now recorded only within 1/1024 of the quota, and within 2 MiB during the disk alarm. Without that alarm, that of a UUIDv7 is always recorded, because it takes no quota. Beyond the limit a refusal then spoke for one attempt.
 
-`TestRefusalsTakeBoundedSpaceDuringADiskAlarm` and `TestRefusalsOfAPrefixQuotaLeaveRoomInTheQuota` show the regressions. `TestRefusalBeyondTheLimitOfRecordsHoldsForEveryAttempt` is an expected failure.
+`TestRefusalsTakeBoundedSpaceDuringADiskAlarm` and `TestRefusalsOfAPrefixQuotaLeaveRoomInTheQuota` show the regressions.
+
+## Second fix
+
+From feature version 4:
+
+- A member that refuses a write for the number of leases or the size of its response proposes that refusal (`Annotations.Refusal`), and apply records it. Its refusals for disk space are `Unavailable`, an unknown outcome.
+- Beyond the limit of records, apply keeps the span of the refused UUIDv7 timestamps, one for each 10 s, and refuses all growth under new IDs in it.
+
+Those refused writes now reach the log. After a disk alarm, puts with a UUIDv7 can be refused for 1 s longer, and those of a client whose clock is behind until its IDs have passed the spans.
+`TestRefusalBeyondTheLimitOfRecordsHoldsForEveryAttempt`, `TestRefusalsWithoutRecordsAffectOnlyTheirSpan`, `TestRefusalForTheResponseSizeHoldsForEveryAttempt` and `TestLeakedLeasesStopAtTheLimitOfTheMemory` test it.
+
+## The rest
+
+A member cannot tell a first attempt from a retry whose predecessor waits at a paused member. A first attempt must get etcd's error, so both get it, and only stored state can then stop the predecessor.
+
+- Below feature version 4, apply is frozen and stores none.
+- IDs that are not UUIDv7 have no order and no expiry, so bounded state that covers any number of refused ones must also refuse unused ones for good.
+- A span of timestamps ahead of the date would let one wrong clock block the later puts of every client.
+
+Only the caller knows of the earlier attempt. The Go client and the proxy report an unknown outcome.

@@ -1,4 +1,4 @@
-# A write with a large response applied and got an error
+# 2.8 A write with a large response applied and got an error
 
 Status: partly fixed
 
@@ -31,3 +31,16 @@ Where the data exceeds the largest response, a write that returns a range withou
 ## Independent check
 
 An independent tester (a model) of the fix found a regression: the retry of an applied deletion was refused after its range had grown. Before it refuses a write, the proposer now looks up the request ID, and passes a retry on to apply. `TestRetryGetsItsResponseAfterItsRangeHasGrown` shows it.
+
+## Second fix
+
+Below feature version 3, the proposer now reads the response of a retried DeleteRange from history. A deletion whose response was too large has created the revision in its record, so the revision before holds its previous values.
+The state and its hash do not change. `TestRetryOfALargeDeletionGetsItsResponseBelowFeatureVersion3` tests it, and its retry after a compaction is an expected failure.
+
+## The rest
+
+Each remaining case gets `AlreadyExists` with the revision, which is no refusal.
+
+- Frozen versions delete the history after a compaction, or at version 3 in a NOSPACE alarm. No member then has the response.
+- Below version 3, the record of a Txn has neither its branch nor whether it created the revision. The state is the same if it wrote, or if another client made that change and the Txn took a branch that only reads. Some transactions could be decided from history; that was not built.
+- A write can grow the range between any check and apply. Only apply could refuse then, and it knows neither the member's memory nor, in bounded work, the size.

@@ -28,3 +28,4 @@ One allocation and one copy for each event, on the apply path. [The cost of the 
 ## Test
 
 `TestEventsDoNotKeepTheMemoryOfTheirCommands` in `internal/state`.
+`TestFailedTransactionsOfRelease02ReplayInSmallContainer` in `tests/resources` replays such a log of release 0.2 in 256 MiB.

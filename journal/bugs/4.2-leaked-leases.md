@@ -1,4 +1,4 @@
-# Leaked leases put all members in a crash loop
+# 4.2 Leaked leases put all members in a crash loop
 
 Status: fixed
 
@@ -27,6 +27,7 @@ A grant fails from 559,104 long leases in 1 GiB, and from 3.2 million in 8 GiB. 
 ## Test
 
 `TestLeakedLeasesStopAtTheLimitOfTheMemory` in `tests/resources`, `TestLeaseLimitIsThatOfTheSmallestLiveMember` in `internal/member`, and `TestExcessOfLeasesIsReportedAndNotLoaded` in `internal/state`.
+`TestLeakedLeasesOfRelease02AreServedInTheMemoryThatTheMemberNames` recovers a bucket of release 0.2.
 
 ## Independent check
 

@@ -1,6 +1,6 @@
-# Stored responses filled the disk outside the quota
+# 4.3 Stored responses filled the disk outside the quota
 
-Status: fixed from feature version 4, with one open side effect
+Status: fixed from feature version 4
 
 ## Found by
 
@@ -27,6 +27,7 @@ More writes retain history for 10 minutes. That history is outside the quota: if
 ## Test
 
 `TestStoredResponsesAreBoundedAndStillRepeated` and `TestResponsesOfManyOperationsAreRefusedBeforeTheyFillTheQuota` in `internal/state`, and `TestAlmostFullDiskRefusesToStoreResponsesAtFeatureVersion3` in `tests/resources`.
+`TestStoredResponsesOfRelease02FitTheDiskThatTheMemberNames` recovers a bucket of release 0.2.
 
 ## Independent check
 
@@ -36,4 +37,7 @@ A second such tester found that this limit refused a transaction of 200 deletion
 Below the quota, a transaction of more than 128 operations with a request ID is still refused while the stored responses exceed the free bytes.
 
 A third tester showed that such a transaction of deletions is refused again once a little of the quota is free. Exempting every transaction without a put was tried, and failed:
-the responses of those that delete nothing then raised NOSPACE. It stays open, as the last assertion of `TestExhaustedQuotaAcceptsLargeTransactionOfDeletions`.
+the responses of those that delete nothing then raised NOSPACE.
+
+Stored responses now count toward the quota only up to half of what other data leaves. They cannot raise NOSPACE, so their limit is a quarter of the quota again, however much is free.
+Data and responses together can take 1.25 times the quota. `TestAlmostFullQuotaAcceptsLargeTransactionsAndRaisesNoAlarm` tests it.

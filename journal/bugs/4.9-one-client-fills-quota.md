@@ -1,6 +1,6 @@
-# One client filled the quota and blocked all puts
+# 4.9 One client filled the quota and blocked all puts
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -18,15 +18,17 @@ Leases and IDs had no share of the quota. The limit on churn could not tell anon
 
 From feature version 4, leases may take four times the free space, and permanent IDs half of the quota. The connection and the host of an anonymous put, which the log already has, are sources of churn.
 
-Anonymous clients still share a limit with a churning client behind the same proxy, or on the same host if it keeps opening connections: the log has nothing that separates them. The shares of leases and IDs belong to the cluster, not to a client.
+Behind a proxy, the number of the caller's connection replaces the proxy's port (`Annotations.ProxiedCaller`).
+
+An anonymous client that keeps opening connections still stops the others of its host or proxy. Its next put, with a new connection, key and size, equals the first put of another client, so no rule can admit only one of them. Below version 4, apply is frozen. The shares of leases and IDs belong to the cluster, not to a client.
 
 ## Cost
 
-Two more hashes for each anonymous put above half of the quota. The speed was not measured.
+Two more hashes for each anonymous put above half of the quota, and up to 4 more bytes in the log for an anonymous Put or Txn through a proxy. The speed was not measured.
 
 ## Test
 
-`TestLeasesAndRequestIDsLeaveRoomInTheQuota` and `TestAnonymousChurnOfManyKeysAndSizesLeavesRoomInTheQuota` in `internal/state`. The latter's case of one host is an expected failure.
+`TestLeasesAndRequestIDsLeaveRoomInTheQuota` and `TestAnonymousChurnOfManyKeysAndSizesLeavesRoomInTheQuota` in `internal/state`. The latter's case of one host is an expected failure. `TestChurnOfAProxiedCallerLeavesRoomForTheOthers` in `internal/api`.
 
 ## Independent check
 

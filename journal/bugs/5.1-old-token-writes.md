@@ -31,6 +31,17 @@ From feature version 4, a command with a token has up to 6 more bytes. Below it,
 
 ## Independent check
 
-An independent tester (a model) of the fix found that at feature version 3, writes that a paused member had queued commit after the rotation. That stays open: the barrier precedes the proposal, and version 3 cannot carry the key to apply.
-Delaying the rotation's answer until all such writes are void was considered and not tried, because it takes up to 60 s. The manual now says to wait that long before checking users and roles.
+An independent tester (a model) of the fix found that at feature version 3, writes that a paused member had queued commit after the rotation. The barrier precedes the proposal, and version 3 cannot carry the key to apply.
 `TestRotationRefusesQueuedWrite` passes at version 4 and is expected to fail at 3, as is `TestLaggingMemberRefusesRenewalAtFeatureVersion3`.
+
+## Second fix
+
+Below feature version 4, `rotate-keys` now answers only when log time is 62 s past the rotation. A write waits at most 30 s in its member and 30 s in its batch, so none that was checked with the old key commits after the answer.
+The member proposes an empty command each second meanwhile. `TestRotationOutlastsQueuedWritesBelowFeatureVersion4` tests it.
+
+## The rest
+
+Apply cannot refuse these commands below version 4: their bytes equal those of a caller with a new token. Members of release 0.2 keep no bound at all.
+
+- `auth disable` cannot wait, because etcd's clients time out after 5 s. The writes that follow it were authorized, and began before it.
+- A member that lags cannot tell whether it has missed a rotation. A barrier before each renewal would close that, but would let valid leases expire on such a member. It was not built.

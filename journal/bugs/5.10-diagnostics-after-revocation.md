@@ -1,6 +1,6 @@
 # 5.10 A revoked token reads diagnostics from a lagging member
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -16,14 +16,15 @@ These calls took a read barrier only before a refusal.
 
 ## Fix
 
-With authentication on, GetUsage, a linearizable MemberList, Defragment and MoveLeader first wait up to 1 s for a barrier.
+With authentication on, GetUsage, a linearizable MemberList, Defragment and MoveLeader need a barrier. A first fix waited only 1 s for it.
 
-Still open: a member that cannot catch up in that time decides by its own state, as Status and a serializable MemberList always do. A mandatory barrier was not tried, because operators and proxies need these calls during an outage.
+Status and a serializable MemberList remain stale reads. A member that is cut off sees the same whether or not the others have revoked a credential,
+and programs rely on its Status to learn that it is cut off, and on its MemberList to find the others.
 
 ## Cost
 
-Those four calls take a round trip to the store, of at most 1 s.
+With authentication on, those four calls take a round trip to the store, and fail without it.
 
 ## Test
 
-`TestLaggingMemberRefusesRevokedCredentials` and `TestLaggingMemberRefusesLinearizableMemberListAfterRotation` in `internal/api`. `TestMemberWithoutStoreRefusesDiagnosticsAfterRotation` is expected to fail.
+`TestLaggingMemberRefusesRevokedCredentials` and `TestLaggingMemberRefusesLinearizableMemberListAfterRotation` in `internal/api`. In `TestMemberWithoutStoreRefusesDiagnosticsAfterRotation`, the two stale reads are expected failures.

@@ -1,6 +1,6 @@
 # 5.11 A revoked JWT with a constant revision becomes valid again
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -18,7 +18,7 @@ Once the auth revision had reached the claim, `iat` was ignored.
 
 `iat` is now checked beside a usable `revision`, with a margin of 2 s so that a token issued just after the change works at once.
 
-Still open: such a token returns if it has no `iat`, or one within that margin. Its claims then equal those of a valid new token.
+Still open: such a token returns if it has no `iat`, or one within that margin. An issuer that follows the cluster can then sign the same bytes after the change, and that token must work. Remembering the refused tokens would miss one that its holder does not present meanwhile.
 
 ## Cost
 

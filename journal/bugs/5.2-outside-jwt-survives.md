@@ -1,6 +1,6 @@
 # 5.2 An outside JWT outlived its password and its user
 
-Status: partly fixed; tokens without a usable `revision` claim need feature version 4, and a right date of the store at the change
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -44,3 +44,17 @@ A correction cannot tell a date that was ahead from one that is behind now, so t
 (`TestRevokedJWTStaysRevokedWhenDateMovesBack`).
 
 Two expected failures show what stays open: `TestTimeCorrectionAdmitsNewJWT` for the lockout, and `TestPasswordChangeWithDateBehindEndsJWT` for a change that gets too low a date to revoke a token.
+
+## Second fix
+
+A change of access now carries its proposer's clock (`Annotations.HostDate`), if that agreed with the store's date until the date jumped. A host clock that was always wrong, has stepped or has drifted is not sent.
+
+- If the log's date is more than 4 s behind it, the proposer's clock dates the change.
+- If the log's date is more than 60 s ahead, both are stored and the later counts, because the host may have been suspended. A correction lowers it, but never below the proposer's clock. Unlike in the failed attempt, a revoked token returns only if both clocks were behind.
+
+From feature version 4, a correction visits all users in memory. `TestPasswordChangeEndsJWTAfterDateJumpsBack`, `TestCorrectionOfADateJumpAdmitsOnlyNewJWTs` and `TestDisputedCredentialDateOutlastsRestarts` test it.
+
+## The rest
+
+- A member that started after the jump sees the same as one whose own clock is wrong beside a right store. Trusting its clock would move the same two faults to that case. Differences within the margins look like the error of an estimate, or the wait of a command.
+- Below feature version 4, the frozen record has no date, and is the same for a user that was added with its present password and one whose password was changed. The first user's token must work.

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -29,7 +31,7 @@ func TestRetryGetsFirstResponseAfterLimitsAreLowered(t *testing.T) {
 		operation clientv3.Op
 		refusal   error
 	}{
-		"large put":       {clientv3.OpPut("key", strings.Repeat("x", 1<<20)), rpctypes.ErrRequestTooLarge},
+		"large put":       {clientv3.OpPut("key", strings.Repeat("x", 1<<20)), status.Error(codes.ResourceExhausted, "grpc: received message larger than max (1048585 vs. 526336)")},
 		"large txn":       {newTxn(4, 1<<10), rpctypes.ErrRequestTooLarge},
 		"many operations": {newTxn(20, 1), rpctypes.ErrTooManyOps},
 	}

@@ -127,7 +127,7 @@ func (s *Server) CheckMessageSize(byteCount int) error {
 func (c *Call) getMaxMessageBytes() int {
 	s := c.conn.server
 	limit := int(s.maxMessageBytes.Load())
-	if c.stream == nil && slices.ContainsFunc(c.metadata, func(field metadataField) bool { return field.key == s.config.RetryKey }) {
+	if c.stream == nil && slices.ContainsFunc(c.metadata, func(field metadataField) bool { return field.key == s.config.RetryKey && field.value != "" }) {
 		return max(limit, s.config.MaxRetryMessageBytes)
 	}
 	return limit
