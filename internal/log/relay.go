@@ -7,6 +7,8 @@ const (
 	maxRelayBytes = 16 << 20
 	// relayRequestInterval and targetBatchBytes bound the rate at which a member is sent entries.
 	relayRequestInterval = heartbeatInterval / 2
+	// relayFetchCount is the number of unsuccessful GETs after which a member asks a peer for the entry.
+	relayFetchCount = 2
 )
 
 // relay passes entries to a member that the store does not answer, or answers with 404. It cannot
@@ -31,7 +33,10 @@ func (r *relay) addEntry(entry Entry) {
 
 // requestEntries asks a peer for the entries up to peerCommitted that this member lacks.
 func (p *protocol) requestEntries(peerID, peerCommitted uint64) {
-	if !p.health.isFailing(p.now) && p.getMissingSlot() == nil || p.now < p.relay.lastRequestAt+relayRequestInterval {
+	// The store can answer enough requests to count as healthy, and still fail each GET of the entry that blocks the prefix.
+	next := p.slots[p.committed+1]
+	isBlocked := next != nil && next.entry == nil && next.fetches.count >= relayFetchCount && next.fetches.inFlightCount == 0
+	if !isBlocked && !p.health.isFailing(p.now) && p.getMissingSlot() == nil || p.now < p.relay.lastRequestAt+relayRequestInterval {
 		return
 	}
 	var request entryRequest
