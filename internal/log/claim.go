@@ -59,7 +59,8 @@ func (p *protocol) claimIfDue(s *slot) {
 		p.counters.HoleCount++
 	}
 	if p.needsVacancyCheck(s) {
-		if (s.fetches.count == 0 || s.fetches.lastSentAt < s.openedAt) && p.acquireFetch(s) {
+		hasFailed := s.fetches.inFlightCount == 0 && p.isDue(s.fetches.lastSentAt+throttledPollInterval)
+		if (s.fetches.count == 0 || s.fetches.lastSentAt < s.openedAt || hasFailed) && p.acquireFetch(s) {
 			p.fetch(s, false)
 		}
 		return
@@ -78,7 +79,12 @@ func (p *protocol) claimIfDue(s *slot) {
 // MinIO skips the check if a disk read fails. Under contention, claims of occupied positions are unavoidable.
 func (p *protocol) needsVacancyCheck(s *slot) bool {
 	isUnlinked := len(p.members) == 1 && p.budget.peerCount > 0 && len(p.downstream.followers) == 0
-	return isUnlinked && s.claims.count == 0 && !s.isHole && !p.schedule.IsBusy(p.now) && (!s.wasVacant || s.vacantAt < s.openedAt)
+	checkedSince := s.openedAt
+	if p.tail.delay > minListingDelay {
+		// A poll that is in flight will be no older at its arrival than another GET.
+		checkedSince -= p.tail.delay
+	}
+	return isUnlinked && s.claims.count == 0 && !s.isHole && !p.schedule.IsBusy(p.now) && (!s.wasVacant || s.vacantAt < checkedSince)
 }
 
 // getResolveDelay returns how long a claim of s may take before it is presumed lost.

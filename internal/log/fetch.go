@@ -13,6 +13,8 @@ import (
 const (
 	// idlePollInterval is how often a member that learns nothing else reads the tail.
 	idlePollInterval = time.Second
+	// throttledPollInterval applies while the store throttles and the tail check is about to expire.
+	throttledPollInterval = 100 * time.Millisecond
 	// fetchBudgetBytes bounds the expected size of the entries fetched ahead.
 	fetchBudgetBytes = 64 << 20
 	// assumedEntryBytes is the part of Tuning.BufferBytes that each concurrent fetch needs.
@@ -115,6 +117,10 @@ func (p *protocol) followTail() {
 	interval := min(max((p.now-p.contention.lastSeenAt)/4, p.health.getLatency.getHedgeDelay()/2), idlePollInterval)
 	pollAt := p.tailReader.lastPollAt + interval
 	switch {
+	case p.health.slowdown > 1 && p.now-p.tail.watchedAt < tailTimeout && p.isDue(p.tail.watchedAt+p.tail.delay+idlePollInterval):
+		// A survey would cost a store that throttles more requests than these polls do.
+		interval = min(interval, throttledPollInterval)
+		pollAt = p.tailReader.lastPollAt + interval
 	case isFailing:
 		pollAt = p.tailReader.lastPollAt + idlePollInterval/4
 	case p.now < p.tail.fastPollUntil:

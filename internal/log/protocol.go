@@ -49,6 +49,7 @@ type effects struct {
 	releasedSegments []uint64
 	renewsPins       bool
 	prefetches       []Batch
+	listing          *listingRequest
 	// At most one survey, one audit and one self-test are in flight.
 	survey         *surveyRequest
 	audit          *auditRequest
@@ -126,6 +127,7 @@ type protocol struct {
 	budget     budget
 	opener     opener
 	tailReader tailReader
+	tailLister tailLister
 	role       role
 	upstream   upstream
 	downstream downstream
@@ -216,6 +218,7 @@ func (p *protocol) step() effects {
 		p.followTail()
 		p.probeTail(requestedEpoch)
 	}
+	p.listTail()
 	p.sendUpdate()
 	p.checkInvariants()
 

@@ -105,11 +105,12 @@ func TestStoreSlowerThanTailTimeoutStillServes(t *testing.T) {
 	for seed := range uint64(8) {
 		members = append(members, runCallsOnSlowStore(t, seed, tailTimeout+100*time.Millisecond)...)
 	}
-	pendingCallCount := 0
+	pendingWriteCount := 0
 	for _, member := range members {
 		require.NoError(t, member.runErr)
 		require.Empty(t, member.damagedPositions)
-		pendingCallCount += len(member.reads) + len(member.writeStartedAt)
+		require.Empty(t, member.reads, "unanswered reads")
+		pendingWriteCount += len(member.writeStartedAt)
 	}
-	assert.Zero(expected, pendingCallCount, "unanswered reads and writes")
+	assert.Zero(expected, pendingWriteCount, "unanswered writes")
 }

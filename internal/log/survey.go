@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// checkTimeout bounds the first attempt of each request of a survey or an audit.
+	// checkTimeout bounds the first attempt of each request of an audit, or of a survey on a fast store.
 	checkTimeout   = 2 * time.Second
 	surveyPageSize = 1000
 )
@@ -21,6 +21,8 @@ const (
 type surveyRequest struct {
 	committed uint64
 	startedAt time.Duration
+	// timeout bounds the first attempt of each request for the log.
+	timeout time.Duration
 }
 
 type surveyResult struct {
@@ -47,10 +49,12 @@ func (l *Log) runSurvey(ctx context.Context, request surveyRequest) error {
 	result := surveyResult{surveyRequest: request}
 	var positions []uint64
 	var others []Witness
+	store := l.newRetryingStore()
+	store.Timeout = request.timeout
 	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
 	group.Go(func() (err error) {
-		if positions, err = l.listPositions(ctx, request.committed); err == nil {
-			err = l.readLastEntries(ctx, positions, &result)
+		if positions, err = listPositions(ctx, store, request.committed); err == nil {
+			err = l.readLastEntries(ctx, store, positions, &result)
 		}
 		return err
 	})
@@ -79,18 +83,10 @@ func (l *Log) runSurvey(ctx context.Context, request surveyRequest) error {
 }
 
 // listPositions returns the positions above committed that hold an object other than a tombstone.
-func (l *Log) listPositions(ctx context.Context, committed uint64) (positions []uint64, err error) {
+func listPositions(ctx context.Context, store retry.Store, committed uint64) (positions []uint64, err error) {
 	for afterKey := FormatKey(committed); ; {
-		var objects []objectstore.ObjectInfo
-		err := l.newRetryingStore().Do(ctx, KeyPrefix, func(ctx context.Context) (err error) {
-			objects, err = l.config.Store.ListAfter(ctx, KeyPrefix, afterKey, surveyPageSize)
-			return err
-		})
-		for _, object := range objects {
-			if position, ok := ParseKey(object.Key); ok && object.Size > 0 {
-				positions = append(positions, position)
-			}
-		}
+		objects, err := store.ListAfter(ctx, KeyPrefix, afterKey, surveyPageSize)
+		positions = appendPositions(positions, objects)
 		if err != nil || len(objects) < surveyPageSize {
 			return positions, err
 		}
@@ -98,9 +94,18 @@ func (l *Log) listPositions(ctx context.Context, committed uint64) (positions []
 	}
 }
 
+func appendPositions(positions []uint64, objects []objectstore.ObjectInfo) []uint64 {
+	for _, object := range objects {
+		if position, ok := ParseKey(object.Key); ok && object.Size > 0 {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
 // readLastEntries reads entries from the highest position down, until one is
 // valid and no lower one can prove more about the first gap.
-func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *surveyResult) error {
+func (l *Log) readLastEntries(ctx context.Context, store retry.Store, positions []uint64, result *surveyResult) error {
 	gaplessCount := 0
 	for gaplessCount < len(positions) && positions[gaplessCount] == result.committed+uint64(gaplessCount)+1 {
 		gaplessCount++
@@ -108,7 +113,13 @@ func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *s
 	gap := result.committed + uint64(gaplessCount) + 1
 	for index := len(positions) - 1; index >= max(len(positions)-2*claimWindow, 0); index-- {
 		key := FormatKey(positions[index])
-		object, err := l.newRetryingStore().Get(ctx, key)
+		object, err := store.ReadObject(ctx, key)
+		for errors.Is(err, retry.ErrUnreadable) {
+			if l.Status().Committed >= positions[index] {
+				return nil // Peers have supplied this entry and all below it.
+			}
+			object, err = store.ReadObject(ctx, key)
+		}
 		result.readCount++
 		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 			return err

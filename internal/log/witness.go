@@ -50,6 +50,12 @@ type tailCheck struct {
 	watchedSince, watchedAt time.Duration
 	// Until fastPollUntil, responses take so much of tailTimeout that the member polls more often.
 	fastPollUntil time.Duration
+	// delay is the age at its arrival of the newest 404 or entry that showed the tail, as of delaySampledAt.
+	delay, delaySampledAt time.Duration
+	// polledAt is watchedAt without the responses that took maxResponseAge or longer.
+	polledAt time.Duration
+	// A survey that started before surveyRequiredAt precedes a pause, an outage or a jump of the store's date.
+	surveyRequiredAt time.Duration
 	// proof is the highest witness with IsProof. record is the highest other one
 	// of the last survey before the member served its first read, unless isRecordMissed (see mayHaveMissed).
 	proof, record  Witness
@@ -74,7 +80,7 @@ type tailCheck struct {
 func newTailCheck() tailCheck {
 	return tailCheck{
 		surveyAt: distantPast, pacedUntil: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture,
-		watchedAt: distantPast, fastPollUntil: distantPast,
+		watchedAt: distantPast, fastPollUntil: distantPast, delaySampledAt: distantPast, polledAt: distantPast, surveyRequiredAt: distantPast + 1,
 	}
 }
 
@@ -100,19 +106,38 @@ func (p *protocol) expireTailCheck() {
 	}
 }
 
-// observeApparentTail records that the tail was seen at an unknown time from sentAt to now. An entry
-// can be written and deleted unseen between the previous request and this response.
+// observeApparentTail records that a 404 or the end of a race showed the tail.
 func (t *tailCheck) observeApparentTail(sentAt, now time.Duration) {
+	if sentAt > t.delaySampledAt {
+		if t.delay, t.delaySampledAt = now-sentAt, sentAt; t.delay > minListingDelay {
+			t.fastPollUntil = now + tailTimeout
+		}
+	}
+	t.renew(sentAt, now)
+}
+
+// renew records that the tail was seen at an unknown time from sentAt to now. An entry
+// can be written and deleted unseen between the previous request and this response.
+func (t *tailCheck) renew(sentAt, now time.Duration) {
 	if now-t.watchedAt > tailTimeout {
 		t.watchedSince = now
 	}
 	if t.isVerified {
 		t.seenAt = max(t.seenAt, sentAt)
 	}
-	if sentAt > t.watchedAt && now-sentAt > idlePollInterval {
-		t.fastPollUntil = sentAt + tailTimeout + idlePollInterval
-	}
 	t.watchedAt = max(t.watchedAt, sentAt)
+	if now-sentAt < maxResponseAge {
+		if sentAt-t.polledAt > tailTimeout {
+			t.surveyRequiredAt = max(t.surveyRequiredAt, sentAt-tailTimeout)
+		}
+		t.polledAt = max(t.polledAt, sentAt)
+	}
+}
+
+// isSurveyCurrent reports whether requests that showed the tail were sent every tailTimeout from the last survey to sentAt.
+// An entry that they all missed existed for less time than a member record may lag, so only a later entry is sure to be its witness.
+func (t *tailCheck) isSurveyCurrent(sentAt time.Duration) bool {
+	return t.surveyedAt >= t.surveyRequiredAt && sentAt-t.polledAt <= tailTimeout
 }
 
 func (t *tailCheck) hasExpiredSince(since time.Duration) bool {
@@ -141,7 +166,7 @@ func (p *protocol) checkTail() {
 	// Far below the proof, a survey would tell nothing new.
 	if !t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !p.health.isFailing(p.now) && p.isDue(max(t.surveyAt, t.pacedUntil)) {
 		t.isSurveying, t.surveyAt = true, distantFuture
-		p.effects.survey = &surveyRequest{committed: p.committed, startedAt: p.now}
+		p.effects.survey = &surveyRequest{committed: p.committed, startedAt: p.now, timeout: checkTimeout + 2*min(t.delay, maxResponseAge)}
 	}
 }
 
@@ -157,7 +182,11 @@ func (p *protocol) verifyTail() {
 		t.expire(p.now)
 		return
 	}
-	t.isVerified, t.seenAt, t.gap = true, max(t.surveyedAt, t.watchedAt), 0
+	p.markTailVerified(max(t.surveyedAt, t.watchedAt))
+}
+
+func (p *protocol) markTailVerified(seenAt time.Duration) {
+	p.tail.isVerified, p.tail.seenAt, p.tail.gap = true, seenAt, 0
 	// The probes so far prove nothing, and must be repeated.
 	p.barriers.lastEvidenceAt, p.tailReader.lastPollAt = distantPast, distantPast
 }
@@ -168,6 +197,7 @@ func (p *protocol) handleSurveyResult(result surveyResult) {
 		p.handlePinResult((result.committed+1)/p.pins.segmentSize, false)
 	}
 	t.isSurveying, t.surveyedAt, t.gap = false, result.startedAt, 0
+	p.tailLister.hasTimedOut = false
 	if result.readCount > cheapReadCount {
 		t.pacedUntil = p.now + minCheckInterval
 	}
