@@ -39,6 +39,8 @@ type Clock struct {
 	// Samples near wrongOrigin are known to be ahead by headerLead, which may be negative.
 	wrongOrigin time.Time
 	headerLead  time.Duration
+	// latency is that of the request that was sent at latencySampledAt.
+	latency, latencySampledAt time.Duration
 }
 
 // Observe records a response date, received at monotonic time now and at localTime on the wall clock.

@@ -65,4 +65,6 @@ type Store interface {
 	// CountDateJumps counts the responses whose date was far ahead of the earlier ones.
 	// It rises before the method that received such a response returns.
 	CountDateJumps() uint64
+	// GetLatency returns how long the most recently sent of the answered requests took, or 0 before the first.
+	GetLatency() time.Duration
 }

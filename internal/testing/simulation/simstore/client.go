@@ -135,6 +135,9 @@ func (c *Client) GetDateLead() time.Duration { return c.clock.GetLead() }
 // CountDateJumps implements objectstore.Store.
 func (c *Client) CountDateJumps() uint64 { return c.clock.CountJumps() }
 
+// GetLatency implements objectstore.Store.
+func (c *Client) GetLatency() time.Duration { return c.clock.GetLatency() }
+
 func (c *Client) getSharedBody(ctx context.Context, key string) ([]byte, error) {
 	var body []byte
 	err := c.sendRequest(ctx, OperationGet, key, func(Outcome) error {
@@ -201,11 +204,12 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 	if !outcome.DropRequest {
 		simulation.AfterFunc(commitTime+outcome.CommitDelay, func() { commitErr = commit(outcome) })
 	}
-	responded := c.scheduler.NewLatch()
+	responded, sentAt := c.scheduler.NewLatch(), c.scheduler.Now()
 	if !outcome.DropResponse {
 		// Timers with equal deadlines expire in the order of their start, so the commit comes first.
 		simulation.AfterFunc(responseTime, func() {
 			if outcome.Err == nil {
+				c.clock.ObserveLatency(sentAt, c.scheduler.Now())
 				c.observeResponse()
 			}
 			responded.Open()

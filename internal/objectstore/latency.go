@@ -1,0 +1,22 @@
+package objectstore
+
+import "time"
+
+// ObserveLatency records an answer that arrived at monotonic time now, to a request that was sent at sentAt.
+func (c *Clock) ObserveLatency(sentAt, now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if sentAt >= c.latencySampledAt {
+		c.latency, c.latencySampledAt = now-sentAt, sentAt
+	}
+}
+
+// GetLatency implements Store.GetLatency.
+func (c *Clock) GetLatency() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.latency
+}
+
+// GetLatency implements Store.
+func (s *S3) GetLatency() time.Duration { return s.transport.clock.GetLatency() }
