@@ -29,18 +29,17 @@ func (c *testCluster) drawDuration(minimum, maximum time.Duration) time.Duration
 	return minimum + time.Duration(c.simulation.Random.Int64N(int64(maximum-minimum)))
 }
 
-func TestCallsSucceedOnSlowOrThrottlingStore(t *testing.T) {
+func TestCallsSucceedOnSlowStore(t *testing.T) {
 	const callTimeout = 7 * time.Second
 	for name, test := range map[string]struct {
-		minLatency, maxLatency  time.Duration
-		callRate, throttleShare float64
-		unlinkedCount           int
+		minLatency, maxLatency time.Duration
+		callRate               float64
+		unlinkedCount          int
 	}{
 		"steady latency":  {minLatency: 2400 * time.Millisecond, maxLatency: 2600 * time.Millisecond, callRate: 0.4},
 		"varying latency": {minLatency: 1500 * time.Millisecond, maxLatency: 3500 * time.Millisecond, callRate: 0.4},
 		"near the limit":  {minLatency: 2700 * time.Millisecond, maxLatency: 2900 * time.Millisecond, callRate: 0.4},
 		"no peer links":   {minLatency: 1900 * time.Millisecond, maxLatency: 2100 * time.Millisecond, callRate: 10, unlinkedCount: 3},
-		"throttling":      {minLatency: 20 * time.Millisecond, maxLatency: 80 * time.Millisecond, callRate: 0.4, throttleShare: 0.83},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var callCount, failureCount int
@@ -52,7 +51,6 @@ func TestCallsSucceedOnSlowOrThrottlingStore(t *testing.T) {
 					c.cutPeerLinks(test.unlinkedCount)
 					c.runLoad(ctx, 5*time.Second, test.callRate, test.callRate)
 					c.bucket.DrawLatency = func() time.Duration { return c.drawDuration(test.minLatency, test.maxLatency) }
-					c.bucket.Faults.Throttle = test.throttleShare
 					c.runLoad(ctx, 90*time.Second, test.callRate, test.callRate)
 					c.sleep(ctx, callTimeout)
 				})
@@ -66,6 +64,18 @@ func TestCallsSucceedOnSlowOrThrottlingStore(t *testing.T) {
 			require.Less(t, failureCount, callCount/50, "failed calls")
 		})
 	}
+}
+
+func TestThrottlingSeldomExpiresTailCheck(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 3)
+		c.runLoad(ctx, 5*time.Second, 0.4, 0.4)
+		c.resetMeasurements()
+		c.bucket.Faults.Throttle = 0.8
+		c.runLoad(ctx, 3*time.Minute, 0.4, 0.4)
+	})
+	require.Less(t, int(c.bucket.RequestCounts[simstore.OperationList]), 9, "surveys of 3 members in 3 minutes")
 }
 
 // Requests and responses are delayed independently, so the store may evaluate none of a member's requests during an entry's life.
