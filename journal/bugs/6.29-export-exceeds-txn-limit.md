@@ -16,7 +16,7 @@ The bisection over groups of keys could put 100 puts in one branch and a nested 
 
 ## Fix
 
-Each group is a nested transaction of its own, so every branch above it has one operation. No other tool nests transactions.
+Each group is a nested transaction of its own, so every branch above it has one operation. `revert` also nests transactions, but with one operation in each branch.
 
 ## Cost
 
