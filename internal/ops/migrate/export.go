@@ -4,13 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -96,63 +92,6 @@ func (e Etcd) WriteContents(ctx context.Context, source state.Contents, director
 		return err
 	}
 	return e.renewLeases(ctx, leaseTTLs)
-}
-
-// renewLeases restarts each TTL. It fails if a lease, and so its keys, has expired during a stall of the export.
-// It uses one stream, because clientv3 logs in again for each.
-func (e Etcd) renewLeases(ctx context.Context, ttls map[int64]int64) error {
-	member, err := e.dialCurrentMember(ctx, withoutLeases)
-	if err != nil {
-		return err
-	}
-	defer member.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stallTimer := time.AfterFunc(etcdTimeout, cancel)
-	defer stallTimer.Stop()
-	stream, err := pb.NewLeaseClient(member.conn).LeaseKeepAlive(ctx)
-	if err != nil {
-		return fmt.Errorf("renew the leases in etcd: %w", err)
-	}
-	go func() {
-		for id := range ttls {
-			if stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) != nil {
-				return // Recv returns the stream's error.
-			}
-		}
-	}()
-	for range ttls {
-		stallTimer.Reset(etcdTimeout)
-		if response, err := stream.Recv(); err != nil {
-			return fmt.Errorf("renew the leases in etcd: %w", err)
-		} else if response.TTL <= 0 {
-			return fmt.Errorf("renew lease %x in etcd: %w", response.ID, rpctypes.ErrLeaseNotFound)
-		}
-	}
-	return nil
-}
-
-func (e Etcd) grantLeases(ctx context.Context, ttls map[int64]int64) error {
-	// clientv3's Grant cannot choose the ID.
-	lessor := pb.NewLeaseClient(e.Client.ActiveConnection())
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(leaseConcurrency)
-	for id, ttl := range ttls {
-		group.Go(func() error {
-			_, err := lessor.LeaseGrant(groupCtx, &pb.LeaseGrantRequest{ID: id, TTL: ttl})
-			if errors.Is(err, rpctypes.ErrGRPCLeaseExist) {
-				err = nil // It is from an earlier export, or from before an import. WriteContents checks its TTL.
-			}
-			if err == nil {
-				_, err = e.Client.KeepAlive(ctx, clientv3.LeaseID(id)) // The client drops the responses that nobody reads.
-			}
-			if err != nil {
-				return fmt.Errorf("grant lease %x: %w", id, err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }
 
 // writeKeys writes the keys of source for which selectKey returns true.

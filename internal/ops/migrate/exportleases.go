@@ -1,0 +1,91 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+)
+
+// partitionLeases returns the IDs for each keep-alive stream. A follower of etcd takes a round trip to
+// its leader for each renewal of a stream, one at a time. The streams are few, because clientv3 logs in again for each.
+func partitionLeases(ttls map[int64]int64) iter.Seq[[]int64] {
+	const maxStreamCount, minLeasesPerStream = 128, 16
+	return slices.Chunk(slices.Collect(maps.Keys(ttls)), max(minLeasesPerStream, len(ttls)/maxStreamCount+1))
+}
+
+// renewLeases restarts each TTL. It fails if a lease, and so its keys, has expired during a stall of the export.
+func (e Etcd) renewLeases(ctx context.Context, ttls map[int64]int64) error {
+	member, err := e.dialCurrentMember(ctx, withoutLeases)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	for ids := range partitionLeases(ttls) {
+		group.Go(func() error { return member.renewLeases(ctx, ids) })
+	}
+	return group.Wait()
+}
+
+func (m *sourceMember) renewLeases(ctx context.Context, ids []int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stallTimer := time.AfterFunc(etcdTimeout, cancel)
+	defer stallTimer.Stop()
+	stream, err := pb.NewLeaseClient(m.conn).LeaseKeepAlive(ctx)
+	if err != nil {
+		return fmt.Errorf("renew the leases in etcd: %w", err)
+	}
+	go func() {
+		for _, id := range ids {
+			if stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) != nil {
+				return // Recv returns the stream's error.
+			}
+		}
+	}()
+	for range ids {
+		stallTimer.Reset(etcdTimeout)
+		if response, err := stream.Recv(); err != nil {
+			return fmt.Errorf("renew the leases in etcd: %w", err)
+		} else if response.TTL <= 0 {
+			return fmt.Errorf("renew lease %x in etcd: %w", response.ID, rpctypes.ErrLeaseNotFound)
+		}
+	}
+	return nil
+}
+
+func (e Etcd) grantLeases(ctx context.Context, ttls map[int64]int64) error {
+	// clientv3's Grant cannot choose the ID.
+	lessor := pb.NewLeaseClient(e.Client.ActiveConnection())
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(leaseConcurrency)
+	for ids := range partitionLeases(ttls) {
+		renewer := clientv3.NewLease(e.Client)
+		context.AfterFunc(ctx, func() { _ = renewer.Close() }) // It always returns nil.
+		for _, id := range ids {
+			group.Go(func() error {
+				_, err := lessor.LeaseGrant(groupCtx, &pb.LeaseGrantRequest{ID: id, TTL: ttls[id]})
+				if errors.Is(err, rpctypes.ErrGRPCLeaseExist) {
+					err = nil // It is from an earlier export, or from before an import. WriteContents checks its TTL.
+				}
+				if err == nil {
+					_, err = renewer.KeepAlive(ctx, clientv3.LeaseID(id)) // The client drops the responses that nobody reads.
+				}
+				if err != nil {
+					return fmt.Errorf("grant lease %x: %w", id, err)
+				}
+				return nil
+			})
+		}
+	}
+	return group.Wait()
+}

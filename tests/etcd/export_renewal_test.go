@@ -1,0 +1,42 @@
+package etcd_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+)
+
+// forwardingStream delays each response, as a follower of etcd does that forwards one renewal at a time to its leader.
+type forwardingStream struct{ grpc.ServerStream }
+
+func (s forwardingStream) SendMsg(message any) error {
+	time.Sleep(200 * time.Millisecond)
+	return s.ServerStream.SendMsg(message)
+}
+
+func TestExportThroughFollowerRenewsLeasesWithinTTL(t *testing.T) {
+	t.Parallel()
+	source := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	client := source.NewClient()
+	require.NoError(t, scheduler.ForEach(t.Context(), scheduler.System{}, 300, 32, func(ctx context.Context, _ int) error {
+		lease, err := client.Grant(ctx, 20)
+		if err == nil {
+			_, err = client.KeepAlive(t.Context(), lease.ID)
+		}
+		return err
+	}))
+	output, err := runExport(t, source.Endpoints()[0], startConfiguredEtcd(t, func(config *embed.Config) {
+		config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainStreamInterceptor(
+			func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+				return handler(server, forwardingStream{stream})
+			})}
+	}))
+	require.NoError(t, err, output)
+}
