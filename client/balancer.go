@@ -53,7 +53,7 @@ func (failoverBuilder) ParseConfig(text json.RawMessage) (serviceconfig.LoadBala
 
 func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
 	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount)}
-	wrapped.configuredClusterIDs, wrapped.isUnrelatedCluster = map[string]uint64{}, map[uint64]bool{}
+	wrapped.configuredClusterIDs, wrapped.isUnrelatedCluster, wrapped.highestRevisions = map[string]uint64{}, map[uint64]bool{}, map[uint64]int64{}
 	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
 	return failoverBalancer{endpointsharding.NewBalancer(wrapped, options, balancer.Get(pickfirst.Name).Build, endpointsharding.Options{}), wrapped}
 }
@@ -99,12 +99,12 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	monitors, hasAddress := map[balancer.SubConn]*monitor{}, map[string]bool{}
-	c.configuredCount, c.connectingCount = 0, 0
+	c.configuredAddresses, c.connectingCount = nil, 0
 	for _, child := range endpointsharding.ChildStatesFromPicker(state.Picker) {
 		address, endpoint := child.Endpoint.Addresses[0].Addr, getEndpointState(child.Endpoint)
 		hasAddress[address] = true
 		if endpoint.isConfigured() {
-			c.configuredCount++
+			c.configuredAddresses = append(c.configuredAddresses, address)
 		}
 		if phase := child.State.ConnectivityState; phase != connectivity.Ready && phase != connectivity.TransientFailure {
 			if endpoint.isConfigured() {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,10 @@ const (
 	selectionTimeout = 2 * time.Second
 	// replacementDelay is how long a new cluster at a minority of the endpoints must be the only one that answers.
 	replacementDelay = 20 * time.Second
+	// listingDelay replaces selectionTimeout for a silent endpoint that the leading cluster lists as its member.
+	listingDelay = 100 * time.Millisecond
+	// minRestoredRevision is below the revision of every restore, which starts at 125,000 for each second since 2026.
+	minRestoredRevision = 1_000_000_000_000
 )
 
 var (
@@ -72,8 +78,11 @@ func (s *EndpointState) setError(err error) {
 type clusterSelection struct {
 	// configuredClusterIDs has the last report of each configured address, connected or not.
 	configuredClusterIDs map[string]uint64
-	// connectingCount of the configuredCount endpoints have neither connected nor failed.
-	configuredCount, connectingCount int
+	configuredAddresses  []string
+	// connectingCount of the configured endpoints have neither connected nor failed.
+	connectingCount int
+	// highestRevisions has the highest revision that each cluster has reported with its ID.
+	highestRevisions map[uint64]int64
 	// majorityID is the cluster with the most reports, or 0 before the first choice. isTied is set while a tie prevents that choice.
 	majorityID uint64
 	isTied     bool
@@ -83,6 +92,7 @@ type clusterSelection struct {
 	isUnrelatedCluster map[uint64]bool
 	// selectionDeadline is selectionTimeout after the first connection, or after the removal of an endpoint that had reported.
 	selectionDeadline time.Time
+	listingOnce       sync.Once
 }
 
 func (s *clusterSelection) getClusterID() uint64 { return cmp.Or(s.replacementID, s.majorityID) }
@@ -94,7 +104,7 @@ func (c *failoverConn) selectCluster() {
 		c.selectionDeadline = time.Now().Add(selectionTimeout)
 		go c.publishAfterSelectionTimeout()
 	}
-	endpointCounts, pendingCount := map[uint64]int{}, c.connectingCount
+	pendingCount := c.connectingCount
 	for _, m := range c.monitors {
 		switch {
 		case !m.endpoint.isConfigured():
@@ -102,14 +112,13 @@ func (c *failoverConn) selectCluster() {
 			pendingCount++
 		case m.clusterID != 0:
 			c.configuredClusterIDs[m.member.address] = m.clusterID
+			c.listingOnce.Do(func() { go c.identifyListedEndpoints() })
 		}
 	}
 	if !time.Now().Before(c.selectionDeadline) {
 		pendingCount = 0
 	}
-	for _, clusterID := range c.configuredClusterIDs {
-		endpointCounts[clusterID]++
-	}
+	endpointCounts := c.countEndpoints()
 	leadingID, margin := findLeadingCluster(endpointCounts)
 	if margin > pendingCount && leadingID != c.majorityID {
 		c.majorityID, c.replacementID = leadingID, 0
@@ -140,6 +149,52 @@ func (c *failoverConn) publishAfterSelectionTimeout() {
 	}
 }
 
+// identifyListedEndpoints takes the member list of the leading cluster as the report of the endpoints that have made none.
+func (c *failoverConn) identifyListedEndpoints() {
+	select {
+	case <-c.ctx.Done():
+		return
+	case <-time.After(listingDelay):
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	leadingID, margin := findLeadingCluster(c.countEndpoints())
+	if c.majorityID != 0 || margin == 0 {
+		return
+	}
+	ctx := setMetadata(c.ctx, addressesKey, strings.Join(c.configuredAddresses, ","))
+	for _, m := range c.monitors {
+		if m.clusterID == leadingID {
+			go func() { c.observeListing(m.member.sendProbe(ctx, selectionTimeout)) }()
+			return
+		}
+	}
+}
+
+func (c *failoverConn) observeListing(result probeResult) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, address := range c.configuredAddresses {
+		if c.configuredClusterIDs[address] == 0 && slices.Contains(result.listedAddresses, address) {
+			c.configuredClusterIDs[address] = result.clusterID
+		}
+	}
+	c.publishPicker()
+}
+
+func (s *clusterSelection) countEndpoints() map[uint64]int {
+	endpointCounts := map[uint64]int{}
+	for _, clusterID := range s.configuredClusterIDs {
+		endpointCounts[clusterID]++
+	}
+	return endpointCounts
+}
+
+// mayBeRestore relies on a restore starting above every revision of its source.
+func (s *clusterSelection) mayBeRestore(clusterID uint64) bool {
+	return !s.isUnrelatedCluster[clusterID] && s.highestRevisions[clusterID] > max(s.highestRevisions[s.getClusterID()], minRestoredRevision)
+}
+
 // checkReplacement follows an answer of a member of another cluster. It lets calls follow a restore with
 // fewer members. It probes the selected cluster, because a connection can outlast its host.
 func (m *monitor) checkReplacement(ctx context.Context) {
@@ -148,8 +203,12 @@ func (m *monitor) checkReplacement(ctx context.Context) {
 	var hasAnswered atomic.Bool
 	for _, member := range picker.members {
 		probes.Go(func() {
-			if result := member.sendProbe(ctx, m.interval); result.hasAnswered && (result.clusterID == 0 || result.clusterID == picker.clusterID) {
+			result := member.sendProbe(ctx, m.interval)
+			if result.hasAnswered && (result.clusterID == 0 || result.clusterID == picker.clusterID) {
 				hasAnswered.Store(true)
+			}
+			if result.lacksProbe {
+				c.refreshClusterID(ctx, member)
 			}
 		})
 	}
@@ -163,9 +222,20 @@ func (m *monitor) checkReplacement(ctx context.Context) {
 		c.publishPicker()
 	case hasAnswered.Load():
 		c.isUnrelatedCluster[m.clusterID] = true
-	case m.endpoint.isConfigured() && !c.isUnrelatedCluster[m.clusterID] && time.Since(m.identifiedAt) >= replacementDelay:
+	case m.endpoint.isConfigured() && c.mayBeRestore(m.clusterID) && time.Since(m.identifiedAt) >= replacementDelay:
 		c.replacementID = m.clusterID
 		c.publishPicker()
+	}
+}
+
+// refreshClusterID is for a proxy, which has no probe, and keeps its connections when it follows a restore.
+func (c *failoverConn) refreshClusterID(ctx context.Context, member readyMember) {
+	header, err := member.readClusterID(ctx)
+	c.mutex.Lock()
+	m := c.monitors[member.conn]
+	c.mutex.Unlock()
+	if err == nil && m != nil {
+		m.observeClusterID(header.GetClusterId(), header.GetRevision())
 	}
 }
 
@@ -173,7 +243,7 @@ func (m *monitor) checkReplacement(ctx context.Context) {
 func (c *failoverConn) checkCluster(m *monitor) error {
 	hasNoReport := len(c.configuredClusterIDs) == 0 && c.majorityID == 0 && !time.Now().Before(c.selectionDeadline)
 	switch clusterID := c.getClusterID(); {
-	case m.clusterID == 0 && m.endpoint.isConfigured() && (m.isIdentified || c.configuredCount == 1 || hasNoReport):
+	case m.clusterID == 0 && m.endpoint.isConfigured() && (m.isIdentified || len(c.configuredAddresses) == 1 || hasNoReport):
 		return nil
 	case m.clusterID == 0:
 		return errNotIdentified
@@ -186,9 +256,10 @@ func (c *failoverConn) checkCluster(m *monitor) error {
 }
 
 // observeClusterID takes 0 for a server that does not report its cluster.
-func (m *monitor) observeClusterID(clusterID uint64) {
+func (m *monitor) observeClusterID(clusterID uint64, revision int64) {
 	m.conn.mutex.Lock()
 	defer m.conn.mutex.Unlock()
+	m.conn.highestRevisions[clusterID] = max(m.conn.highestRevisions[clusterID], revision)
 	if !m.isIdentified || clusterID != 0 && clusterID != m.clusterID {
 		m.isIdentified, m.clusterID, m.identifiedAt = true, clusterID, time.Now()
 		m.conn.publishPicker()
@@ -201,11 +272,11 @@ func (m *monitor) identifyMember(ctx context.Context) {
 		next := time.After(m.interval)
 		switch result := m.member.sendProbe(ctx, timeout); {
 		case result.memberID != 0, result.lacksProbe && m.isOnlyEndpoint():
-			m.observeClusterID(result.clusterID)
+			m.observeClusterID(result.clusterID, result.revision)
 			return
 		case result.lacksProbe:
-			if clusterID, err := m.member.readClusterID(ctx); err == nil || m.endpoint == nil && classifyOutcome(err) != unknownOutcome {
-				m.observeClusterID(clusterID)
+			if header, err := m.member.readClusterID(ctx); err == nil || m.endpoint == nil && classifyOutcome(err) != unknownOutcome {
+				m.observeClusterID(header.GetClusterId(), header.GetRevision())
 				return
 			}
 		}
@@ -220,7 +291,7 @@ func (m *monitor) identifyMember(ctx context.Context) {
 func (m *monitor) isOnlyEndpoint() bool {
 	m.conn.mutex.Lock()
 	defer m.conn.mutex.Unlock()
-	return m.endpoint == nil && m.conn.configuredCount == 1
+	return m.endpoint == nil && len(m.conn.configuredAddresses) == 1
 }
 
 func (m *monitor) needsIdentification() bool {
@@ -230,11 +301,11 @@ func (m *monitor) needsIdentification() bool {
 }
 
 // readClusterID uses the one default read that needs no credentials. Members of release 0.1 serve it too.
-func (m readyMember) readClusterID(ctx context.Context) (uint64, error) {
+func (m readyMember) readClusterID(ctx context.Context) (*pb.ResponseHeader, error) {
 	ctx, cancel := context.WithTimeout(ctx, exclusionPeriod)
 	defer cancel()
 	producer, release := m.conn.GetOrBuildProducer(connectionProducer{})
 	defer release()
 	response, err := pb.NewAuthClient(producer.(grpc.ClientConnInterface)).AuthStatus(ctx, new(pb.AuthStatusRequest))
-	return response.GetHeader().GetClusterId(), err
+	return response.GetHeader(), err
 }

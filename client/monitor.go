@@ -23,6 +23,8 @@ const (
 	probeMethod = "/tailrace.Member/Probe"
 	zoneKey     = "tailrace-zone-bin"
 	unreadyKey  = "tailrace-unready"
+	// addressesKey has addresses in the request, and those of them that are in the member list in the response.
+	addressesKey = "tailrace-addresses"
 )
 
 const (
@@ -47,7 +49,8 @@ type probeResult struct {
 	// hasAnswered is also set for a member without the probe, which counts as ready.
 	hasAnswered, isReady bool
 	// lacksProbe is set if the server would refuse a further probe too.
-	lacksProbe bool
+	lacksProbe      bool
+	listedAddresses []string
 }
 
 // connectionProducer exposes one connection, so that a probe passes no picker or interceptor.
@@ -78,6 +81,7 @@ func (m readyMember) sendProbe(ctx context.Context, timeout time.Duration) probe
 	return probeResult{
 		description: description{memberID: header.MemberId, zone: strings.Join(fields[zoneKey], "")},
 		clusterID:   header.ClusterId, revision: header.Revision, hasAnswered: true, isReady: len(fields[unreadyKey]) == 0,
+		listedAddresses: fields[addressesKey],
 	}
 }
 
@@ -187,7 +191,9 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 		health.observeProbe(time.Now(), described, isHealthy)
 	}
 	if own.memberID != 0 {
-		m.observeClusterID(own.clusterID)
+		m.observeClusterID(own.clusterID, own.revision)
+	} else if own.lacksProbe && m.isForeign.Load() {
+		m.conn.refreshClusterID(ctx, m.member)
 	}
 	if own.hasAnswered && m.isForeign.Load() && !m.isDraining() {
 		m.checkReplacement(ctx)

@@ -32,7 +32,7 @@ func TestOtherClusterGetsNoCallDuringOutage(t *testing.T) {
 			network, members := startNetwork(t, true)
 			conn := network.connectThroughProxy(DefaultConfig(), hosts...)
 			members[0].Stop()
-			foreign := network.startMember("a", 2)
+			foreign := network.startMemberAtRevision("a", 2, restoredRevision)
 			time.Sleep(settleTime)
 			members[1].Stop()
 			members[2].Stop()
@@ -51,11 +51,33 @@ func TestOtherClusterThatAppearsDuringRestartGetsNoCall(t *testing.T) {
 		for _, member := range members {
 			member.Stop()
 		}
-		network.startMember("a", 2)
+		network.startMemberAtRevision("a", 2, restoredRevision)
 		require.Zero(t, sendPut(t, conn, 15*time.Second))
 		network.startMember("b", 1)
 		require.Equal(t, 1, sendPut(t, conn, time.Minute))
 	})
+}
+
+func TestClusterThatCannotBeRestoreGetsNoCallInLongOutage(t *testing.T) {
+	for name, revisions := range map[string]struct{ own, other int64 }{
+		"never restored":   {10, 5_000_000},
+		"restored earlier": {restoredRevision + 1, restoredRevision},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network, members := startNetwork(t, true)
+				members[1] = network.startMemberAtRevision("b", 1, revisions.own)
+				conn := network.connectThroughProxy(DefaultConfig(), "a", "b", "c")
+				for _, member := range members {
+					member.Stop()
+				}
+				network.startMemberAtRevision("a", 2, revisions.other)
+				require.Zero(t, sendPut(t, conn, 5*time.Minute))
+				network.startMember("b", 1)
+				require.Equal(t, 1, sendPut(t, conn, time.Minute))
+			})
+		})
+	}
 }
 
 func TestFirstCallWaitsForMajorityOfEndpoints(t *testing.T) {
@@ -72,6 +94,7 @@ func TestFirstCallWaitsForMajorityOfEndpoints(t *testing.T) {
 	}
 }
 
+// No probe lists the silent endpoint, as after the expiry of its member's record.
 func TestFirstCallDoesNotWaitForSilentEndpoint(t *testing.T) {
 	var clusterID int
 	synctest.Test(t, func(t *testing.T) {
@@ -92,7 +115,7 @@ func TestCallsFollowRestoreWhileOldMembersAreSilent(t *testing.T) {
 			members[0].Stop()
 			members[1].pauseCalls(time.Minute)
 			members[2].pauseCalls(time.Minute)
-			network.startMember("a", 2)
+			network.startMemberAtRevision("a", 2, restoredRevision)
 			time.Sleep(30 * time.Second)
 			require.Equal(t, 2, sendPut(t, conn, time.Second))
 			time.Sleep(35 * time.Second)

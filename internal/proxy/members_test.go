@@ -24,6 +24,9 @@ import (
 // settleTime covers a listing of the members and a reconnection.
 const settleTime = memberListInterval + 2*maxReconnectDelay
 
+// restoredRevision is about that of a restore at the start of 2027.
+const restoredRevision = 4_000_000_000_000
+
 // fakeNetwork has members by host name. All of them list the hosts in listedHosts.
 type fakeNetwork struct {
 	t           *testing.T
@@ -52,7 +55,11 @@ func startNetwork(t *testing.T, hasProbe bool) (*fakeNetwork, []*listedMember) {
 func formatAddress(host string) string { return host + ".invalid:1" }
 
 func (n *fakeNetwork) startMember(host string, clusterID uint64) *listedMember {
-	m := &listedMember{network: n, listener: bufconn.Listen(1 << 20), header: &pb.ResponseHeader{ClusterId: clusterID, MemberId: uint64(host[0])}}
+	return n.startMemberAtRevision(host, clusterID, 0)
+}
+
+func (n *fakeNetwork) startMemberAtRevision(host string, clusterID uint64, revision int64) *listedMember {
+	m := &listedMember{network: n, listener: bufconn.Listen(1 << 20), header: &pb.ResponseHeader{ClusterId: clusterID, MemberId: uint64(host[0]), Revision: revision}}
 	m.Server = grpc.NewServer(grpc.UnknownServiceHandler(m.serveCall))
 	n.members.Store(formatAddress(host), m)
 	go func() { _ = m.Serve(m.listener) }()
@@ -174,7 +181,7 @@ func TestCallsFollowRestoreWithFewerMembers(t *testing.T) {
 		for _, member := range members {
 			member.Stop()
 		}
-		network.startMember("b", 2)
+		network.startMemberAtRevision("b", 2, restoredRevision)
 		sendPuts(t, conn)
 	})
 }
