@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,7 +19,14 @@ const (
 	progressInterval = 5 * time.Second
 	// progressTimeout is how long a stream that could move to balance the load waits for progress.
 	progressTimeout = 500 * time.Millisecond
+	// watchPositionsKey asks for progress beside a watch from a future revision, and for the events that a watch from
+	// revision 0 has at the revision of its create response. Members from release 0.3 confirm it in the response metadata.
+	watchPositionsKey = "tailrace-watch-positions"
 )
+
+// ResumedWatchFilter marks the create request of a watch that has left another stream. A member accepts its start
+// at a compacted revision if its memory shows no event for it before the compaction. Other servers ignore the value.
+const ResumedWatchFilter pb.WatchCreateRequest_FilterType = 1000
 
 var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
 
@@ -37,18 +45,29 @@ type streamOwner struct {
 type resumeRequest struct {
 	key, rangeEnd, filters string
 	startRevision          int64
+	hasPrevKV              bool
 }
 
 // watchPosition is the request with which clientv3 would resume a watch, which has no event from there through emptyRevision.
 // That holds for any watch with an equal request, so a new watch that is taken for a resumed one skips nothing.
 //
-// A watch from revision 0 has no position before its first event or visible progress. clientv3 resumes it at
-// the revision of its create response, which can have an event that the stream has never seen.
+// clientv3 resumes a watch from revision 0 at the revision of its create response, which can have events for it. Unless
+// the member sends those (watchPositionsKey), the watch has no position before its first event or visible progress.
 type watchPosition struct {
 	resumeRequest
 	emptyRevision int64
 	// clusterID is the cluster that has reported emptyRevision.
 	clusterID uint64
+	// hiddenRevision is that of the create response, on the stream that created a watch from revision 0.
+	hiddenRevision int64
+	// startEvents are those of startRevision, and the one exception to emptyRevision. The stream repeats them if it raises the start.
+	startEvents []*mvccpb.Event
+}
+
+func (p *watchPosition) advanceTo(revision int64) {
+	if revision >= p.startRevision {
+		p.startRevision, p.startEvents = revision+1, nil
+	}
 }
 
 // progressStream lets idle watches resume at a recent revision. clientv3 resumes a watch at its last event, and
@@ -70,6 +89,10 @@ type progressStream struct {
 	inherited map[resumeRequest][]watchPosition
 	pending   []watchPosition
 	byID      map[int64]*watchPosition
+	// tracksPositions is set once the member has confirmed watchPositionsKey.
+	tracksPositions bool
+	// replay, unless nil, is the next response. Only RecvMsg uses it.
+	replay *pb.WatchResponse
 	// The counts are those of unanswered progress requests. Members drop some, so responses cannot be matched to them.
 	ownRequestCount, callerRequestCount int
 	callerRequestTime                   time.Time
@@ -136,25 +159,28 @@ func (s *progressStream) observeRequest(request *pb.WatchRequest) *pb.WatchReque
 	if create == nil {
 		return request
 	}
-	position := watchPosition{resumeRequest: resumeRequest{string(create.Key), string(create.RangeEnd), fmt.Sprint(create.Filters), create.StartRevision}}
+	position := watchPosition{resumeRequest: resumeRequest{string(create.Key), string(create.RangeEnd), fmt.Sprint(create.Filters), create.StartRevision, create.PrevKv}}
 	if positions := s.inherited[position.resumeRequest]; len(positions) > 0 {
 		s.inherited[position.resumeRequest], position = positions[1:], positions[0]
+		position.hiddenRevision, request = 0, proto.CloneOf(request)
+		create = request.GetCreateRequest()
+		create.StartRevision, create.Filters = max(create.StartRevision, position.emptyRevision), append(create.Filters, ResumedWatchFilter)
 	}
 	s.pending = append(s.pending, position)
-	if position.emptyRevision > create.StartRevision {
-		request = proto.CloneOf(request)
-		request.GetCreateRequest().StartRevision = position.emptyRevision
-	}
 	return request
 }
 
 func (s *progressStream) RecvMsg(message any) error {
+	response, isResponse := message.(*pb.WatchResponse)
+	if isResponse && s.takeReplay(response) {
+		s.observeResponse(response)
+		return nil
+	}
 	for {
 		if err := s.ClientStream.RecvMsg(message); err != nil {
 			s.recordFailure()
 			return err
 		}
-		response, isResponse := message.(*pb.WatchResponse)
 		if isResponse && s.detectClusterChange(response) {
 			s.cancel(errClusterChanged)
 			s.recordFailure()
@@ -164,6 +190,16 @@ func (s *progressStream) RecvMsg(message any) error {
 			return nil
 		}
 	}
+}
+
+func (s *progressStream) takeReplay(response *pb.WatchResponse) bool {
+	if s.replay == nil {
+		return false
+	}
+	response.Reset()
+	proto.Merge(response, s.replay)
+	s.replay = nil
+	return true
 }
 
 // detectClusterChange reports whether a start revision was raised because of progress in another cluster.
@@ -193,19 +229,40 @@ func (s *progressStream) observeResponse(response *pb.WatchResponse) bool {
 	case response.Created && len(s.pending) > 0:
 		position, s.pending = new(s.pending[0]), s.pending[1:]
 		if !response.Canceled {
-			s.byID[response.WatchId] = position
+			s.observeCreation(response, position)
 		}
 	case response.Canceled:
 		delete(s.byID, response.WatchId)
 	case response.WatchId == streamWatchID:
 		return s.observeProgress(response.Header.GetClusterId(), revision)
-	case position != nil && !response.Fragment:
+	case position == nil, response.Fragment:
+	case position.hiddenRevision != 0 && revision == 0: // The member cannot send the events of hiddenRevision.
+		position.startRevision = 0
+		return false
+	case len(response.Events) > 0 && position.hiddenRevision != 0 && response.Events[0].Kv.GetModRevision() == position.hiddenRevision:
+		position.startEvents = response.Events
+		return false
+	default:
 		if count := len(response.Events); count > 0 {
 			revision = response.Events[count-1].Kv.GetModRevision()
 		}
-		position.startRevision = revision + 1
+		position.advanceTo(revision)
 	}
 	return true
+}
+
+func (s *progressStream) observeCreation(response *pb.WatchResponse, position *watchPosition) {
+	s.byID[response.WatchId] = position
+	if !s.tracksPositions {
+		fields, _ := s.Header() // The response has followed the header.
+		s.tracksPositions = len(fields[watchPositionsKey]) > 0
+	}
+	if position.startRevision == 0 && s.tracksPositions {
+		position.startRevision, position.hiddenRevision = response.Header.GetRevision(), response.Header.GetRevision()
+	} else if position.emptyRevision > position.startRevision && len(position.startEvents) > 0 {
+		s.replay = &pb.WatchResponse{Header: proto.CloneOf(response.Header), WatchId: response.WatchId, Events: position.startEvents}
+		s.replay.Header.Revision = position.startRevision
+	}
 }
 
 func (s *progressStream) observeProgress(clusterID uint64, revision int64) (isForCaller bool) {
@@ -215,10 +272,16 @@ func (s *progressStream) observeProgress(clusterID uint64, revision int64) (isFo
 	} else {
 		s.ownRequestCount = max(s.ownRequestCount-1, 0)
 	}
+	// clientv3 would move a watch from a future revision before its start.
+	for _, position := range s.byID {
+		if s.tracksPositions && max(position.startRevision, position.emptyRevision) > revision+1 {
+			isForCaller = false
+		}
+	}
 	for _, position := range s.byID {
 		position.clusterID, position.emptyRevision = clusterID, max(position.emptyRevision, revision)
 		if isForCaller {
-			position.startRevision = max(position.startRevision, revision+1)
+			position.advanceTo(revision)
 		}
 	}
 	if isForCaller {

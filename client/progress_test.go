@@ -27,11 +27,12 @@ import (
 // watchCluster has two members, which answer create and progress requests at revision.
 type watchCluster struct {
 	*clientv3.Client
-	clusterID    atomic.Uint64
-	revision     atomic.Int64
-	lacksStore   atomic.Bool
-	hasSlowStore atomic.Bool
-	creates      chan *pb.WatchCreateRequest
+	clusterID         atomic.Uint64
+	revision          atomic.Int64
+	lacksStore        atomic.Bool
+	hasSlowStore      atomic.Bool
+	confirmsPositions atomic.Bool
+	creates           chan *pb.WatchCreateRequest
 	// The present watch stream sends responses, and ends with errs.
 	responses chan *pb.WatchResponse
 	errs      chan error
@@ -85,6 +86,10 @@ func (c *watchCluster) serveCall(memberID uint64, stream grpc.ServerStream) erro
 }
 
 func (c *watchCluster) serveWatch(stream grpc.ServerStream) error {
+	tracksPositions := c.confirmsPositions.Load() && metadata.ValueFromIncomingContext(stream.Context(), "tailrace-watch-positions") != nil
+	if tracksPositions {
+		_ = stream.SetHeader(metadata.Pairs("tailrace-watch-positions", "true"))
+	}
 	requests := make(chan *pb.WatchRequest, 16)
 	go func() {
 		for request := new(pb.WatchRequest); stream.RecvMsg(request) == nil; request = new(pb.WatchRequest) {
@@ -104,7 +109,7 @@ func (c *watchCluster) serveWatch(stream grpc.ServerStream) error {
 				c.creates <- create
 				response.Created, response.WatchId, nextID = true, nextID, nextID+1
 				maxStartRevision = max(maxStartRevision, create.StartRevision)
-			} else if maxStartRevision > c.revision.Load()+1 {
+			} else if maxStartRevision > c.revision.Load()+1 && !tracksPositions {
 				continue
 			}
 		}
@@ -177,6 +182,7 @@ func TestResumedWatchSkipsOnlyRevisionsThatAreKnownToBeEmpty(t *testing.T) {
 	})
 }
 
+// A member that lacks the compacted revisions in memory needs this start revision.
 func TestIdleWatchResumesRightAfterCompaction(t *testing.T) {
 	const compactRevision = 50
 	var startRevision int64
@@ -221,6 +227,35 @@ func TestNewWatchFromRevisionOfEarlierCreationSkipsNothing(t *testing.T) {
 	})
 }
 
+// The request from revision 10 may be that of a new watch, which needs the event of that revision.
+func TestWatchFromRevisionZeroResumesWithEventsOfItsCreation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.confirmsPositions.Store(true)
+		c.openStream()
+		for _, key := range []string{"written", "large", "idle"} {
+			c.startWatch(key, 0)
+		}
+		c.responses <- newEventResponse(0, 10, false)
+		synctest.Wait()
+		c.revision.Store(0)
+		c.responses <- &pb.WatchResponse{WatchId: 1}
+		synctest.Wait()
+		c.revision.Store(50)
+		time.Sleep(6 * time.Second)
+		require.Empty(t, c.received)
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		require.EqualValues(t, 50, c.startWatch("idle", 10))
+		require.EqualValues(t, 10, c.startWatch("large", 10))
+		require.EqualValues(t, 50, c.startWatch("written", 10))
+		require.EqualValues(t, 10, (<-c.received).Events[0].Kv.ModRevision)
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		require.EqualValues(t, 50, c.startWatch("written", 11))
+		synctest.Wait()
+		require.Empty(t, c.received)
+	})
+}
+
 func TestWatchInAnotherClusterSkipsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startWatchCluster(t, client.Options{ProbeInterval: time.Minute})
@@ -259,18 +294,32 @@ func TestRebalancedWatchResumesAtCurrentRevision(t *testing.T) {
 }
 
 func TestStreamWithFutureWatchSpreads(t *testing.T) {
-	var hasMoved bool
 	synctest.Test(t, func(t *testing.T) {
 		c := startWatchCluster(t, client.Options{Zone: "2"})
 		endpoints := c.Endpoints()
 		c.SetEndpoints(endpoints[0])
+		c.confirmsPositions.Store(true)
 		c.openStream()
 		c.startWatch("key", 1000)
 		c.SetEndpoints(endpoints...)
 		time.Sleep(time.Minute)
-		hasMoved = c.stream.Context().Err() != nil
+		require.Error(t, c.stream.Context().Err())
 	})
-	assert.True(knownbug.ExpectFailure(t, "7.14", knownbug.Always), hasMoved)
+}
+
+func TestCallerGetsNoProgressBesideFutureWatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.confirmsPositions.Store(true)
+		c.openStream()
+		c.startWatch("future", 1000)
+		c.startWatch("idle", 5)
+		require.NoError(t, c.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}}))
+		synctest.Wait()
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		require.EqualValues(t, 1000, c.startWatch("future", 1000))
+		require.EqualValues(t, 10, c.startWatch("idle", 5))
+	})
 }
 
 func TestLeaderWatchEndsOnlyIfNoMemberHasStore(t *testing.T) {

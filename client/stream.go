@@ -66,6 +66,9 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 		selected.placement = new(watchPlacement)
 	}
 	streamCtx, cancel := newMovableContext(ctx, selected)
+	if selected.placement != nil {
+		streamCtx = setMetadata(streamCtx, watchPositionsKey, "true")
+	}
 	stream, err := open(streamCtx, description, conn, method, options...)
 	if err != nil {
 		defer cancel(nil)

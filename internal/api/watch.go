@@ -4,10 +4,14 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/watch"
 )
+
+// watchPositionsKey requests watch.Connection.TracksPositions, and confirms it in the response.
+const watchPositionsKey = "tailrace-watch-positions"
 
 // watchService connects gRPC streams to the watch hub.
 type watchService struct {
@@ -34,6 +38,12 @@ func newWatchService(server *Server) pb.WatchServer {
 func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
+	tracksPositions := getMetadata(ctx, watchPositionsKey) != ""
+	if tracksPositions {
+		if err := stream.SetHeader(metadata.Pairs(watchPositionsKey, "true")); err != nil {
+			return err
+		}
+	}
 	message := new(watchMessage) // SendMsg does not retain it.
 	meter := s.server.admission.NewMeter(s.server.getCaller(ctx))
 	requestMeter := s.server.admission.NewMeter(s.server.getCaller(ctx))
@@ -50,6 +60,7 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 		Authorize:        func(key, rangeEnd []byte) error { return s.server.authorizeRead(ctx, key, rangeEnd) },
 		ProgressInterval: s.server.config.WatchProgressNotifyInterval,
 		FragmentBytes:    maxMessageBytes,
+		TracksPositions:  tracksPositions,
 	})
 }
 

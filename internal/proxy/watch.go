@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/nilvane/tailrace/client"
 )
 
 const (
@@ -43,7 +45,8 @@ type watcher struct {
 	// id is the caller's name for the watch. upstreamID is the members', which is never used again.
 	id, upstreamID int64
 	// nextRevision is the first revision that the caller lacks.
-	nextRevision int64
+	nextRevision      int64
+	lastEventRevision int64
 	// resumesWithOverlap makes a resumed watch start one revision early, because
 	// a member answers no progress request while a watch starts in the future.
 	resumesWithOverlap bool
@@ -189,7 +192,7 @@ func (s *watchStream) resumeWatches(member *upstream[pb.WatchRequest, pb.WatchRe
 		if w.resumesWithOverlap {
 			startRevision--
 		}
-		s.sendCreateRequest(w.request, w.upstreamID, cmp.Or(w.earlyRevision, startRevision))
+		s.sendCreateRequest(w.request, w.upstreamID, cmp.Or(w.earlyRevision, startRevision), client.ResumedWatchFilter)
 		w.isResuming = true
 		s.resumingCount++
 	}
@@ -203,9 +206,9 @@ func (s *watchStream) resumeWatches(member *upstream[pb.WatchRequest, pb.WatchRe
 	}
 }
 
-func (s *watchStream) sendCreateRequest(original *pb.WatchCreateRequest, upstreamID, startRevision int64) {
+func (s *watchStream) sendCreateRequest(original *pb.WatchCreateRequest, upstreamID, startRevision int64, filters ...pb.WatchCreateRequest_FilterType) {
 	create := proto.CloneOf(original)
-	create.WatchId, create.StartRevision = upstreamID, startRevision
+	create.WatchId, create.StartRevision, create.Filters = upstreamID, startRevision, append(create.Filters, filters...)
 	s.member.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 }
 
@@ -269,7 +272,9 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 		return s.handleProgress(response)
 	case w == nil: // The caller has cancelled it.
 	case response.Canceled:
-		if (w.resumesWithOverlap || w.earlyRevision != 0) && response.CompactRevision != 0 && response.CompactRevision <= w.nextRevision {
+		// An event in the overlap makes a member refuse a watch that it would accept by client.ResumedWatchFilter.
+		mayResumeWithoutOverlap := response.CompactRevision <= w.nextRevision || w.isResuming && w.lastEventRevision == w.nextRevision-1
+		if (w.resumesWithOverlap || w.earlyRevision != 0) && response.CompactRevision != 0 && mayResumeWithoutOverlap {
 			for _, other := range s.byID {
 				other.resumesWithOverlap = other.resumesWithOverlap && other.nextRevision > response.CompactRevision
 				other.advanceEarlyRevision(response.CompactRevision)
@@ -387,7 +392,7 @@ func (s *watchStream) deliverEvents(w *watcher, last *pb.WatchResponse) error {
 			return err
 		}
 	}
-	s.fragments = nil
+	s.fragments, w.lastEventRevision = nil, lastRevision
 	w.advanceTo(lastRevision)
 	return nil
 }

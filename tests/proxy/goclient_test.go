@@ -6,13 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/client"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -35,9 +33,8 @@ func TestIdleWatchOfGoClientResumesAfterCompaction(t *testing.T) {
 	require.Len(t, response.Events, 1)
 	testassert.RequireOK(etcd.Put(ctx, "unwritten", "value"))(t)
 	response = <-watchWithoutRevision
-	t.Run("without start revision", func(t *testing.T) {
-		assert.NoError(knownbug.ExpectFailure(t, "7.14", knownbug.Intermittent), response.Err())
-	})
+	require.NoError(t, response.Err())
+	require.Len(t, response.Events, 1)
 }
 
 func TestFirstChunkOfRangeStreamRaisesMinRevision(t *testing.T) {

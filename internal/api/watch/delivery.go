@@ -10,6 +10,9 @@ import (
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
+// maxCreationEventBytes limits what package client holds for each idle watch.
+const maxCreationEventBytes = 16 << 10
+
 // delivery is a span of revisions that has left a watcher's pending span, to be sent now.
 type delivery struct {
 	watcher *watcher
@@ -88,8 +91,15 @@ func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (re
 	}
 	c := &s.collector
 	defer c.reset()
-	err = c.collect(ctx, w, span)
-	if errors.Is(err, mvcc.ErrCompacted) {
+	if w.options.startsAtCreation && span.first == w.startRevision {
+		return revisionSpan{first: span.first + 1, last: span.last}, s.deliverCreationRevision(ctx, w)
+	}
+	collected, isCompacted := span, span.first < w.options.compactedRevision
+	if isCompacted {
+		collected.last = min(span.last, w.options.compactedRevision-1)
+	}
+	err = c.collect(ctx, w, collected)
+	if errors.Is(err, mvcc.ErrCompacted) || isCompacted && (len(c.events) > 0 || c.isBeforeLargeRevision) {
 		return revisionSpan{}, s.stopCompactedWatcher(w)
 	}
 	if err != nil {
@@ -108,6 +118,19 @@ func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (re
 		}
 	}
 	return rest, err
+}
+
+// deliverCreationRevision serves Connection.TracksPositions.
+func (s *stream) deliverCreationRevision(ctx context.Context, w *watcher) error {
+	c := &s.collector
+	switch err := c.collect(ctx, w, revisionSpan{first: w.startRevision, last: w.startRevision}); {
+	case errors.Is(err, mvcc.ErrCompacted), c.isBeforeLargeRevision, c.events.Len() > maxCreationEventBytes:
+		c.events, c.expansions, c.page = nil, nil, nil // Send can block.
+		return s.send(Response{watchID: w.id})
+	case err != nil || len(c.events) == 0:
+		return err
+	}
+	return s.send(Response{Revision: w.startRevision, watchID: w.id, events: c.events})
 }
 
 // sendEvents marks the last response as a fragment too if hasMore is set.

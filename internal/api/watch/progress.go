@@ -52,7 +52,7 @@ func (s *stream) reportProgress(revision int64, isComplete bool) error {
 func (s *stream) answerProgressRequests(revision int64) error {
 	requestCount := s.progress.requestCount
 	s.progress.requestCount = 0
-	if revision < s.progress.maxStartRevision {
+	if revision < s.progress.maxStartRevision && !s.connection.TracksPositions {
 		for _, w := range s.watchers {
 			if !w.acceptsProgress(revision) {
 				return nil

@@ -42,6 +42,10 @@ type Connection struct {
 	ProgressInterval time.Duration
 	// FragmentBytes is the size at which the responses of watchers with the fragment option are split.
 	FragmentBytes int
+	// TracksPositions is for package client, which hides its effects. A watch from a future revision does not
+	// suppress progress. One without a start revision first gets the events of the revision of its create
+	// response or, if those are compacted or exceed maxCreationEventBytes, an empty response with revision 0.
+	TracksPositions bool
 	// refusesLargeRevisions ends the stream with a LargeRevisionError, before it reads such a revision.
 	refusesLargeRevisions bool
 }
@@ -168,7 +172,9 @@ func (s *stream) createWatcher(request *pb.WatchCreateRequest) error {
 	compactedRevision := s.hub.store.CompactedRevision()
 	revision := s.hub.store.Revision()
 	w := &watcher{id: id, stream: s, startRevision: request.StartRevision, options: parseWatcherOptions(request, compactedRevision)}
-	if !w.options.hasExplicitStart {
+	if !w.options.hasExplicitStart && s.connection.TracksPositions {
+		w.startRevision, w.options.startsAtCreation = revision, true
+	} else if !w.options.hasExplicitStart {
 		w.startRevision = revision + 1
 	}
 	if w.chargedBytes = int32(watcherBytes + len(keys.start) + len(keys.end)); !s.client.Streams.TryCharge(int64(w.chargedBytes)) {
@@ -187,7 +193,7 @@ func (s *stream) createWatcher(request *pb.WatchCreateRequest) error {
 		return err
 	}
 	// The window may still hold compacted revisions, but the outcome must not depend on that.
-	if w.startRevision < compactedRevision {
+	if w.startRevision < compactedRevision && !w.options.isResumed {
 		return s.stopCompactedWatcher(w)
 	}
 	return nil

@@ -5,6 +5,10 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
+// resumedFilter is client.ResumedWatchFilter. Such a watch may start at a compacted
+// revision, if the window shows that it has no event before the compaction.
+const resumedFilter pb.WatchCreateRequest_FilterType = 1000
+
 // watcher is one open watch. It has no queue of events, only the span of revisions in which it has
 // undelivered ones, so its memory does not depend on how far behind its client is.
 //
@@ -36,6 +40,9 @@ type watcherOptions struct {
 	fragment         bool
 	progressNotify   bool
 	hasExplicitStart bool
+	isResumed        bool
+	// startsAtCreation is set if Connection.TracksPositions has lowered the start to the revision of the create response.
+	startsAtCreation bool
 }
 
 func parseWatcherOptions(request *pb.WatchCreateRequest, compactedRevision int64) watcherOptions {
@@ -52,6 +59,8 @@ func parseWatcherOptions(request *pb.WatchCreateRequest, compactedRevision int64
 			options.noPut = true
 		case pb.WatchCreateRequest_NODELETE:
 			options.noDelete = true
+		case resumedFilter:
+			options.isResumed = true
 		}
 	}
 	return options
@@ -73,5 +82,5 @@ func (o watcherOptions) includesPrevKV(revision int64) bool {
 // acceptsProgress reports whether a progress response may carry revision. Clients resume after
 // that revision, so an earlier one would move them before their start.
 func (w *watcher) acceptsProgress(revision int64) bool {
-	return revision >= w.startRevision-1
+	return revision >= w.startRevision || revision == w.startRevision-1 && !w.options.startsAtCreation
 }
