@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/api/schema"
 )
@@ -100,8 +101,9 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 		defer cancel()
 	}
 	switch request := request.(type) {
-	case *pb.HashKVRequest:
-		// The hash of a large state takes longer than defaultCallTimeout, so that limits only the wait for a member.
+	case *pb.HashKVRequest, *adminpb.RotateKeysRequest:
+		// The hash of a large state, or a rotation below feature version 4, takes longer
+		// than defaultCallTimeout, so that limits only the wait for a member.
 		if err := p.waitForConnection(callCtx); err != nil {
 			return nil, err
 		}
