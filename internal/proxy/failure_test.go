@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -125,30 +123,31 @@ func TestRenewalEndsIfEveryMemberTimesOut(t *testing.T) {
 func TestCallerThatDoesNotReadReleasesItsMemberStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startWatchFixture(t)
-		id, first := f.startWatch(), f.upstream
-		newResponse := func(revision int64) *pb.WatchResponse {
-			return &pb.WatchResponse{WatchId: id, Events: []*mvccpb.Event{{Kv: &mvccpb.KeyValue{ModRevision: revision, Value: make([]byte, 1<<20)}}}}
+		id, startTime := f.startWatch(), time.Now()
+		for index := range int64(20) {
+			event := &mvccpb.Event{Kv: &mvccpb.KeyValue{ModRevision: startRevision + 1 + index, Value: make([]byte, 1<<20)}}
+			f.respond(event.Kv.ModRevision, &pb.WatchResponse{WatchId: id, Events: []*mvccpb.Event{event}})
 		}
-		go func() {
-			for revision := int64(startRevision + 1); first.SendMsg(newResponse(revision)) == nil; {
-				revision++
-			}
-		}()
-		time.Sleep(2 * time.Second)
-		require.Error(t, first.Context().Err())
+		f.respond(1000, &pb.WatchResponse{WatchId: streamWatchID})
+		require.Equal(t, id, f.receiveCancellation())
+		require.Less(t, time.Since(startTime), 2*time.Second)
 		revisions := make(chan int64, 100)
 		go func() {
 			for response, err := f.caller.Recv(); err == nil; response, err = f.caller.Recv() {
 				revisions <- response.Events[0].Kv.ModRevision
 			}
 		}()
-		f.upstream = <-f.streams
-		overlap := f.acceptWatch(1000).StartRevision
-		f.sendEvents(id, false, overlap, overlap+1)
-		for expected := int64(startRevision + 1); expected <= overlap+1; expected++ {
+		resumed := f.acceptWatch(1000)
+		require.Less(t, resumed.StartRevision, int64(startRevision+6))
+		f.sendEvents(resumed.WatchId, false, resumed.StartRevision)
+		for expected := int64(startRevision + 1); expected <= resumed.StartRevision; expected++ {
 			require.Equal(t, expected, <-revisions)
 		}
 	})
+}
+
+func (f *watchFixture) receiveCancellation() (upstreamID int64) {
+	return f.receiveUpstream(func(request *pb.WatchRequest) bool { return request.GetCancelRequest() != nil }).GetCancelRequest().WatchId
 }
 
 // stallCaller sends eventCount events of 16 KiB, which the caller leaves unread for 3 s.
@@ -187,31 +186,32 @@ func TestBacklogLimitCountsDecodedSizeOfSmallEvents(t *testing.T) {
 				_ = f.upstream.SendMsg(&pb.WatchResponse{WatchId: id, Events: []*mvccpb.Event{event}})
 			}
 		}()
-		time.Sleep(3 * time.Second)
-		require.Error(t, f.upstream.Context().Err())
+		startTime := time.Now()
+		require.Equal(t, id, f.receiveCancellation())
+		require.Less(t, time.Since(startTime), 3*time.Second)
 	})
 }
 
 func TestIdleWatchOfCallerWithLargeBacklogSurvivesCompaction(t *testing.T) {
-	const eventCount = 200
-	var resumeRevision int64
 	synctest.Test(t, func(t *testing.T) {
+		const eventCount, compactRevision = 200, int64(startRevision + 200)
 		f := startWatchFixture(t)
 		idleID := f.startWatch()
 		f.stallCaller(eventCount)
+		require.NoError(t, f.upstream.Context().Err())
+		canceled := make(chan *pb.WatchResponse)
 		go func() {
-			for err := error(nil); err == nil; {
-				_, err = f.caller.Recv()
+			response, _ := f.caller.Recv()
+			for len(response.GetEvents()) > 0 {
+				response, _ = f.caller.Recv()
 			}
+			canceled <- response
 		}()
-		f.upstream = <-f.streams
-		for range 2 {
-			if create := f.acceptWatch(startRevision + eventCount); create.WatchId == idleID {
-				resumeRevision = create.StartRevision
-			}
-		}
+		f.respond(0, &pb.WatchResponse{WatchId: f.acceptWatch(compactRevision).WatchId, Canceled: true, CompactRevision: compactRevision})
+		require.Equal(t, compactRevision, (<-canceled).GetCompactRevision())
+		f.sendEvents(idleID, false, compactRevision+1)
+		require.Equal(t, []int64{compactRevision + 1}, f.receiveRevisions())
 	})
-	assert.EqualValues(knownbug.ExpectFailure(t, "7.8", knownbug.Always), startRevision+eventCount, resumeRevision)
 }
 
 // A member answers no progress request while a watch starts in the future, so the other watches would not advance.

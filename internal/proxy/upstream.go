@@ -26,11 +26,8 @@ const (
 	resumeDelayUnit = 10 * time.Millisecond
 )
 
-var (
-	errCallerStalled = errors.New("the caller does not read its responses")
-	// errNoReachableMember differs from ErrGRPCNoLeader, after which clientv3 ends its watches instead of resuming them.
-	errNoReachableMember = status.Error(codes.Unavailable, "tailrace: the proxy reaches no member")
-)
+// errNoReachableMember differs from ErrGRPCNoLeader, after which clientv3 ends its watches instead of resuming them.
+var errNoReachableMember = status.Error(codes.Unavailable, "tailrace: the proxy reaches no member")
 
 // upstream is a stream to one member. Its sender never blocks, because a
 // member that cannot send its responses stops reading requests.
@@ -38,7 +35,6 @@ type upstream[Request, Response any] struct {
 	// responses is closed when the stream ends, and err is then set.
 	responses chan *Response
 	err       error
-	cancel    context.CancelCauseFunc
 
 	mutex    sync.Mutex
 	requests []*Request
@@ -107,10 +103,6 @@ func runResumable[Request, Response any](p *proxy, call forwardedCall, methodNam
 		if errors.Is(err, adminpb.ErrTokenKeyReplaced) {
 			return err
 		}
-		if errors.Is(err, errCallerStalled) {
-			resumeCount = 0
-			continue
-		}
 		// One member without the store is hidden, but an outage of the store is not.
 		if errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 			noLeaderCount++
@@ -126,9 +118,9 @@ func runResumable[Request, Response any](p *proxy, call forwardedCall, methodNam
 type finalError struct{ error }
 
 func runUpstream[Request, Response any](p *proxy, call forwardedCall, methodName string, serve func(*upstream[Request, Response]) error) error {
-	ctx, cancel := context.WithCancelCause(call.ctx)
-	defer cancel(nil)
-	stopTimeout := time.AfterFunc(leaderTimeout, func() { cancel(nil) }).Stop
+	ctx, cancel := context.WithCancel(call.ctx)
+	defer cancel()
+	stopTimeout := time.AfterFunc(leaderTimeout, cancel).Stop
 	stream, err := p.conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, methodName)
 	if !stopTimeout() {
 		if call.requiresLeader {
@@ -139,14 +131,10 @@ func runUpstream[Request, Response any](p *proxy, call forwardedCall, methodName
 	if err != nil {
 		return err
 	}
-	u := &upstream[Request, Response]{responses: make(chan *Response), cancel: cancel, wakeup: make(chan struct{}, 1)}
+	u := &upstream[Request, Response]{responses: make(chan *Response), wakeup: make(chan struct{}, 1)}
 	go u.runSender(ctx, stream)
 	go u.runReceiver(ctx, stream)
-	err = serve(u)
-	if _, isFinal := errors.AsType[finalError](err); !isFinal && errors.Is(context.Cause(ctx), errCallerStalled) {
-		return errCallerStalled
-	}
-	return err
+	return serve(u)
 }
 
 // downstream is the stream of a caller.

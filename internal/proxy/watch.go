@@ -20,6 +20,8 @@ const (
 	// streamWatchID marks a refused create request, and a progress response for the whole stream.
 	streamWatchID     = -1
 	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
+	// reasonSuspended marks the entry of a backlog that replaces the dropped responses of a watch. It has the revision of their first event.
+	reasonSuspended = "tailrace: the caller does not read its responses"
 	// progressInterval is how often the proxy asks for progress itself, so that an idle watch does not resume at a compacted revision.
 	progressInterval = 5 * time.Second
 	// progressRetryDelay follows a progress response from a member that lags behind the caller.
@@ -27,7 +29,7 @@ const (
 	// stallTimeout is how long a caller may leave a response unread before the proxy buffers the following ones.
 	// Unsent responses hold memory on the member that all callers share.
 	stallTimeout = time.Second
-	// maxBacklogBytes limits that buffer. Beyond it, the stream to the member is closed, and the watches resume once the caller reads.
+	// maxBacklogBytes limits that buffer. Beyond it, a watch that gets an event is canceled on the member, and resumes once the caller reads.
 	maxBacklogBytes = 2 * streamWindowBytes
 	// decodedOverheadBytes covers the structs of a response with its header, or of an event with its key-value pairs.
 	decodedOverheadBytes = 320
@@ -90,8 +92,8 @@ type watchStream struct {
 	// backlog precedes member.responses. bufferResponses owns it from the expiry of stallTimer until it receives from stallEnded.
 	backlog    []*pb.WatchResponse
 	stallEnded chan struct{}
-	// futureWatches have yet to be created again at their earlyRevision.
-	futureWatches []*watcher
+	// futureWatches have yet to be created again at their earlyRevision, and suspendedWatches at their nextRevision.
+	futureWatches, suspendedWatches []*watcher
 	// resumingCount create responses, for existing watches, precede those for pending.
 	resumingCount int
 	// fragments are held until the last one, so that a failure never splits a revision.
@@ -162,26 +164,33 @@ func (s *watchStream) bufferResponses() {
 	for _, response := range s.backlog {
 		byteCount += estimateDecodedSize(response)
 	}
+	isSuspended := map[int64]bool{}
 	for responses := s.member.responses; ; {
-		if byteCount > maxBacklogBytes {
-			s.member.cancel(errCallerStalled)
-			responses = nil
-		}
 		select {
 		case <-s.stallEnded:
 			return
 		case response, isOpen := <-responses:
-			if isOpen {
-				s.backlog, byteCount = append(s.backlog, response), byteCount+estimateDecodedSize(response)
-			} else {
+			switch {
+			case !isOpen:
 				responses = nil
+			case isSuspended[response.WatchId]:
+			// The number of responses without a watch's events is limited by the requests and watches.
+			case byteCount <= maxBacklogBytes, response.Created, response.Canceled, response.WatchId == streamWatchID:
+				s.backlog, byteCount = append(s.backlog, response), byteCount+estimateDecodedSize(response)
+			case len(response.Events) > 0:
+				isSuspended[response.WatchId] = true
+				s.sendCancelRequest(response.WatchId)
+				firstEvent := &mvccpb.Event{Kv: &mvccpb.KeyValue{ModRevision: response.Events[0].Kv.ModRevision}}
+				s.backlog = append(s.backlog, &pb.WatchResponse{
+					Header: response.Header, WatchId: response.WatchId, CancelReason: reasonSuspended, Events: []*mvccpb.Event{firstEvent},
+				})
 			}
 		}
 	}
 }
 
 func (s *watchStream) resumeWatches(member *upstream[pb.WatchRequest, pb.WatchResponse]) {
-	s.member, s.resumingCount, s.fragments, s.futureWatches, s.backlog = member, 0, nil, nil, nil
+	s.member, s.resumingCount, s.fragments, s.futureWatches, s.suspendedWatches, s.backlog = member, 0, nil, nil, nil, nil
 	s.stallTimer = time.AfterFunc(stallTimeout, s.bufferResponses)
 	s.stallTimer.Stop()
 	for _, w := range s.byID {
@@ -271,6 +280,15 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 	case response.WatchId == streamWatchID:
 		return s.handleProgress(response)
 	case w == nil: // The caller has cancelled it.
+	case response.CancelReason == reasonSuspended:
+		first := response
+		if len(s.fragments) > 0 {
+			first = s.fragments[0]
+		}
+		w.advanceTo(first.Events[0].Kv.ModRevision - 1)
+		s.replaceUpstreamID(w)
+		s.suspendedWatches = append(s.suspendedWatches, w)
+		s.restartSuspendedWatches()
 	case response.Canceled:
 		// An event in the overlap makes a member refuse a watch that it would accept by client.ResumedWatchFilter.
 		mayResumeWithoutOverlap := response.CompactRevision <= w.nextRevision || w.isResuming && w.lastEventRevision == w.nextRevision-1
@@ -345,19 +363,38 @@ func (s *watchStream) finishCreation(response *pb.WatchResponse) error {
 	if len(s.pending) == 0 {
 		s.restartFutureWatches()
 	}
+	s.restartSuspendedWatches()
 	return nil
+}
+
+func (s *watchStream) replaceUpstreamID(w *watcher) {
+	delete(s.byUpstreamID, w.upstreamID)
+	s.lastUpstreamID++
+	w.upstreamID, s.byUpstreamID[s.lastUpstreamID] = s.lastUpstreamID, w
+}
+
+// restartSuspendedWatches waits for pending to be empty, as restartFutureWatches does.
+func (s *watchStream) restartSuspendedWatches() {
+	if len(s.pending) > 0 {
+		return
+	}
+	for _, w := range s.suspendedWatches {
+		if s.byUpstreamID[w.upstreamID] == w {
+			s.sendCreateRequest(w.request, w.upstreamID, cmp.Or(w.earlyRevision, w.nextRevision))
+			s.resumingCount++
+		}
+	}
+	s.suspendedWatches = nil
 }
 
 // restartFutureWatches needs pending to be empty, because the responses are counted in resumingCount.
 func (s *watchStream) restartFutureWatches() {
 	for _, w := range s.futureWatches {
-		if s.byUpstreamID[w.upstreamID] != w || w.earlyRevision == 0 || w.isCompacted {
+		if s.byUpstreamID[w.upstreamID] != w || w.earlyRevision == 0 || w.isCompacted || slices.Contains(s.suspendedWatches, w) {
 			continue
 		}
 		s.sendCancelRequest(w.upstreamID)
-		delete(s.byUpstreamID, w.upstreamID)
-		s.lastUpstreamID++
-		w.upstreamID, s.byUpstreamID[s.lastUpstreamID] = s.lastUpstreamID, w
+		s.replaceUpstreamID(w)
 		s.sendCreateRequest(w.request, w.upstreamID, w.earlyRevision)
 		s.resumingCount++
 	}
@@ -399,7 +436,7 @@ func (s *watchStream) deliverEvents(w *watcher, last *pb.WatchResponse) error {
 
 func (s *watchStream) handleProgress(response *pb.WatchResponse) error {
 	// The response says nothing about a watch that is being created again.
-	if s.resumingCount > 0 {
+	if s.resumingCount > 0 || len(s.suspendedWatches) > 0 {
 		s.progressTimer.Reset(progressRetryDelay)
 		return nil
 	}
