@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"io"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -33,6 +34,9 @@ type watchCluster struct {
 	hasSlowStore      atomic.Bool
 	confirmsPositions atomic.Bool
 	creates           chan *pb.WatchCreateRequest
+	// isSilent leaves probes unanswered.
+	isSilent     atomic.Bool
+	renewalCount atomic.Int64
 	// The present watch stream sends responses, and ends with errs.
 	responses chan *pb.WatchResponse
 	errs      chan error
@@ -61,7 +65,10 @@ func (c *watchCluster) serveCall(memberID uint64, stream grpc.ServerStream) erro
 	case pb.Watch_Watch_FullMethodName:
 		return c.serveWatch(stream)
 	case pb.Lease_LeaseKeepAlive_FullMethodName:
-		return rpctypes.ErrGRPCNoLeader
+		if c.lacksStore.Load() {
+			return rpctypes.ErrGRPCNoLeader
+		}
+		return c.serveRenewals(stream)
 	case pb.Auth_AuthStatus_FullMethodName:
 		if c.hasSlowStore.Load() {
 			select {
@@ -70,7 +77,7 @@ func (c *watchCluster) serveCall(memberID uint64, stream grpc.ServerStream) erro
 			case <-time.After(2200 * time.Millisecond):
 			}
 		}
-		if c.lacksStore.Load() {
+		if c.lacksStore.Load() || c.isSilent.Load() {
 			<-ctx.Done()
 			return ctx.Err()
 		}
@@ -81,8 +88,25 @@ func (c *watchCluster) serveCall(memberID uint64, stream grpc.ServerStream) erro
 		}
 		return stream.SendMsg(&pb.RangeResponse{Header: header})
 	}
+	if c.isSilent.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	_ = stream.SetHeader(metadata.Pairs("tailrace-zone-bin", strconv.FormatUint(memberID, 10)))
 	return stream.SendMsg(header)
+}
+
+// serveRenewals reports the loss of the store at the cluster's second renewal.
+func (c *watchCluster) serveRenewals(stream grpc.ServerStream) error {
+	for request := new(pb.LeaseKeepAliveRequest); stream.RecvMsg(request) == nil; {
+		if c.renewalCount.Add(1) == 2 {
+			return rpctypes.ErrGRPCNoLeader
+		}
+		if !c.isSilent.Load() {
+			_ = stream.SendMsg(&pb.LeaseKeepAliveResponse{ID: request.ID})
+		}
+	}
+	return nil
 }
 
 func (c *watchCluster) serveWatch(stream grpc.ServerStream) error {
@@ -333,14 +357,12 @@ func TestLeaderWatchEndsOnlyIfNoMemberHasStore(t *testing.T) {
 }
 
 func TestLeaderWatchMovesWhileStoreIsSlow(t *testing.T) {
-	var err error
 	synctest.Test(t, func(t *testing.T) {
 		c := startWatchCluster(t, client.Options{})
 		c.hasSlowStore.Store(true)
 		c.openStream()
-		err = c.failStream(rpctypes.ErrGRPCNoLeader)
+		require.Equal(t, codes.Unavailable, status.Code(rpctypes.Error(c.failStream(rpctypes.ErrGRPCNoLeader))))
 	})
-	assert.Equal(knownbug.ExpectFailure(t, "7.17", knownbug.Always), codes.Unavailable, status.Code(rpctypes.Error(err)))
 }
 
 func (c *watchCluster) receiveRenewalError() error {
@@ -361,15 +383,39 @@ func TestSilentMemberDoesNotDelayRenewals(t *testing.T) {
 	})
 }
 
+func (c *watchCluster) sendRenewals(count int64) pb.Lease_LeaseKeepAliveClient {
+	stream := testassert.RequireOK(pb.NewLeaseClient(c.ActiveConnection()).LeaseKeepAlive(c.t.Context()))(c.t)
+	for id := range count {
+		require.NoError(c.t, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+		synctest.Wait()
+	}
+	return stream
+}
+
 func TestLeaderRenewalsMoveToMemberWithStore(t *testing.T) {
-	var err error
+	synctest.Test(t, func(t *testing.T) {
+		const renewalCount = int64(3)
+		stream := startWatchCluster(t, client.Options{}).sendRenewals(renewalCount)
+		require.NoError(t, stream.CloseSend())
+		startTime := time.Now()
+		for id := range renewalCount {
+			require.Equal(t, id, testassert.RequireOK(stream.Recv())(t).ID)
+		}
+		require.Zero(t, time.Since(startTime))
+		_, err := stream.Recv()
+		require.ErrorIs(t, err, io.EOF)
+	})
+}
+
+func TestSilentMemberDoesNotHideOutageFromRenewals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startWatchCluster(t, client.Options{})
-		c.openStream()
-		synctest.Wait()
-		err = c.receiveRenewalError()
+		c.isSilent.Store(true)
+		startTime := time.Now()
+		_, err := c.sendRenewals(2).Recv()
+		require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
+		require.LessOrEqual(t, time.Since(startTime), client.DefaultProbeInterval)
 	})
-	assert.NotErrorIs(knownbug.ExpectFailure(t, "7.17", knownbug.Always), err, rpctypes.ErrGRPCNoLeader)
 }
 
 func TestSilentMemberDelaysNoLeaderErrorByOneProbeInterval(t *testing.T) {
@@ -377,7 +423,7 @@ func TestSilentMemberDelaysNoLeaderErrorByOneProbeInterval(t *testing.T) {
 		c := startWatchCluster(t, client.Options{})
 		c.openStream()
 		synctest.Wait()
-		c.lacksStore.Store(true)
+		c.isSilent.Store(true)
 		startTime := time.Now()
 		require.ErrorIs(t, c.failStream(rpctypes.ErrGRPCNoLeader), rpctypes.ErrGRPCNoLeader)
 		require.LessOrEqual(t, time.Since(startTime), time.Second)

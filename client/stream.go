@@ -61,42 +61,50 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 	default:
 		return open(ctx, description, conn, method, options...)
 	}
-	selected := new(selection)
-	if method == pb.Watch_Watch_FullMethodName {
-		selected.placement = new(watchPlacement)
+	openMovable := func(ctx context.Context) (movableStream, error) {
+		s := movableStream{callerCtx: ctx, selected: new(selection), isKeepAlive: method == pb.Lease_LeaseKeepAlive_FullMethodName}
+		if method == pb.Watch_Watch_FullMethodName {
+			s.selected.placement, ctx = new(watchPlacement), setMetadata(ctx, watchPositionsKey, "true")
+		}
+		s.ctx, s.cancel = newMovableContext(ctx, s.selected)
+		var err error
+		if s.ClientStream, err = open(s.ctx, description, conn, method, options...); err != nil {
+			defer s.cancel(nil)
+			return s, convertMovableError(s.ctx, s.selected, err)
+		}
+		context.AfterFunc(s.Context(), func() { s.cancel(nil) })
+		return s, nil
 	}
-	streamCtx, cancel := newMovableContext(ctx, selected)
-	if selected.placement != nil {
-		streamCtx = setMetadata(streamCtx, watchPositionsKey, "true")
+	if method == pb.Lease_LeaseKeepAlive_FullMethodName {
+		return openKeepAliveStream(ctx, openMovable)
 	}
-	stream, err := open(streamCtx, description, conn, method, options...)
+	movable, err := openMovable(ctx)
 	if err != nil {
-		defer cancel(nil)
-		return nil, convertMovableError(streamCtx, selected, err)
+		return nil, err
 	}
-	context.AfterFunc(stream.Context(), func() { cancel(nil) })
-	movable := movableStream{stream, ctx, streamCtx, selected, method == pb.Lease_LeaseKeepAlive_FullMethodName}
-	if selected.placement == nil {
+	placement := movable.selected.placement
+	if placement == nil {
 		return movable, nil
 	}
-	watch := newProgressStream(ctx, conn, movable, cancel, selected.placement)
-	go watch.runProgressRequests(streamCtx)
-	go selected.placement.runRebalancing(streamCtx, cancel, watch.refreshProgress)
+	watch := newProgressStream(ctx, conn, movable, movable.cancel, placement)
+	go watch.runProgressRequests(movable.ctx)
+	go placement.runRebalancing(movable.ctx, movable.cancel, watch.refreshProgress)
 	return watch, nil
 }
 
 type movableStream struct {
 	grpc.ClientStream
 	callerCtx, ctx context.Context
+	cancel         context.CancelCauseFunc
 	selected       *selection
-	// isKeepAlive skips hasOtherMemberWithStore. clientv3 reopens that stream after any error, and sends no renewal until then.
+	// isKeepAlive leaves ErrGRPCNoLeader to keepAliveStream.
 	isKeepAlive bool
 }
 
 func (s movableStream) RecvMsg(response any) error {
 	if err := s.ClientStream.RecvMsg(response); err != nil {
 		// clientv3 does not resume after ErrGRPCNoLeader, so the caller gets that only in an outage of the store.
-		if err = convertMovableError(s.ctx, s.selected, err); errors.Is(err, rpctypes.ErrGRPCNoLeader) && !s.isKeepAlive && s.hasOtherMemberWithStore() {
+		if err = convertMovableError(s.ctx, s.selected, err); errors.Is(err, rpctypes.ErrGRPCNoLeader) && !s.isKeepAlive && s.hasOtherMemberWithStore(s.callerCtx) {
 			return errMemberUnhealthy
 		}
 		return err
@@ -108,18 +116,24 @@ func (s movableStream) RecvMsg(response any) error {
 }
 
 // hasOtherMemberWithStore needs a default read, because a member passes probes for some time after it has lost the store.
-func (s movableStream) hasOtherMemberWithStore() bool {
+// The store may be slow, so each read goes on while its member passes them.
+func (s movableStream) hasOtherMemberWithStore(ctx context.Context) bool {
 	conn := s.selected.conn.Load()
 	if conn == nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(s.callerCtx, metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)), conn.config.Load().ProbeInterval)
+	ctx, cancel := context.WithCancel(metadata.NewOutgoingContext(ctx, nil))
 	defer cancel()
 	others := conn.drawOtherMembers(s.selected.health.Load())
 	results := make(chan error, len(others))
 	for _, other := range others {
+		memberCtx, cancelRead := context.WithCancel(ctx)
 		go func() {
-			_, err := other.readClusterID(ctx)
+			defer cancelRead()
+			other.waitForFailedProbe(memberCtx, conn.config.Load().ProbeInterval)
+		}()
+		go func() {
+			_, err := other.readClusterID(setMetadata(memberCtx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader))
 			results <- err
 		}()
 	}
@@ -129,4 +143,18 @@ func (s movableStream) hasOtherMemberWithStore() bool {
 		}
 	}
 	return false
+}
+
+// waitForFailedProbe also returns once ctx has ended.
+func (m readyMember) waitForFailedProbe(ctx context.Context, interval time.Duration) {
+	for m.sendProbe(ctx, interval).isReady {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+	}
+	if ctx.Err() == nil {
+		m.health.observeFailure(time.Now())
+	}
 }
