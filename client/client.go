@@ -28,6 +28,8 @@ const (
 	LockAttemptsKey = "tailrace-lock-attempts"
 	// LockRepeatableKey marks a Lock or Campaign call whose caller chose the request ID, and may use it again.
 	LockRepeatableKey = "tailrace-lock-repeatable"
+	// LockQueuedKey is the response metadata that a member sends once such a call has its key in the queue.
+	LockQueuedKey = "tailrace-lock-queued"
 )
 
 // The values that replace zero fields of Options.

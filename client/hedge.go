@@ -164,15 +164,26 @@ type callCopy struct {
 // invoke runs one attempt of a call, on one member or two, and returns the member of the first copy.
 // It takes the first success or recorded error. It returns a refusal only if every copy was
 // refused, because a member can refuse a write that another one has applied.
-func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duration, avoided *memberHealth, response proto.Message,
+// If outlastsTimeout is set, the copies go on after timeout, as late.
+func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duration, outlastsTimeout bool, avoided *memberHealth, response proto.Message,
 	send func(ctx context.Context, response proto.Message) error,
-) (member *memberHealth, result error) {
+) (member *memberHealth, late *lateAttempt, result error) {
+	var timedOut <-chan time.Time
+	if deadline, hasDeadline := ctx.Deadline(); outlastsTimeout && hasDeadline && time.Until(deadline) > timeout {
+		timer := time.NewTimer(timeout)
+		defer timer.Stop()
+		timedOut, timeout = timer.C, time.Until(deadline)
+	}
 	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	finished, runningCount := make(chan *callCopy, 2), 0
+	defer func() {
+		if late == nil {
+			cancel()
+		}
+	}()
+	finished, running := make(chan *callCopy, 2), make([]*callCopy, 0, 2)
 	startCopy := func(c *callCopy) *callCopy {
 		c.startTime = time.Now()
-		runningCount++
+		running = append(running, c)
 		go func() {
 			c.err = send(context.WithValue(attemptCtx, selectionKey{}, &c.selection), c.response)
 			finished <- c
@@ -204,45 +215,52 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		hedgeTimer.Reset(time.Since(first.startTime) / 2)
 	}
 
-	for runningCount > 0 {
+	for len(running) > 0 {
 		select {
 		case <-hedgeTimer.C:
 			tryHedge()
 		case <-silenced:
 			tryHedge()
+		case <-timedOut:
+			result = status.FromContextError(context.DeadlineExceeded).Err()
+			for _, c := range running {
+				h.recordCopy(ctx, kind, c, result, delay)
+			}
+			return first.health.Load(), h.startLateAttempt(ctx, kind, cancel, finished, len(running)), result
 		case c := <-finished:
-			runningCount--
-			h.recordCopy(ctx, kind, c, delay)
+			running = slices.DeleteFunc(running, func(other *callCopy) bool { return other == c })
+			h.recordCopy(ctx, kind, c, c.err, delay)
 			if kind.classifyOutcome(c.err) != finalOutcome {
 				if classifyOutcome(result) != unknownOutcome {
 					result = c.err
 				}
 				continue
 			}
-			if c != first && runningCount > 0 {
+			if c != first && len(running) > 0 {
 				first.health.Load().observeOvertaken(time.Now(), delay)
 			}
 			// The other copy uses the caller's request and call options, so it must end first.
-			for cancel(); runningCount > 0; runningCount-- {
+			cancel()
+			for range running {
 				<-finished
 			}
 			if c != first {
 				proto.Reset(response)
 				proto.Merge(response, c.response)
 			}
-			return first.health.Load(), c.err
+			return first.health.Load(), nil, c.err
 		}
 	}
-	return first.health.Load(), result
+	return first.health.Load(), nil, result
 }
 
-func (h *hedger) recordCopy(ctx context.Context, kind callKind, c *callCopy, delay time.Duration) {
+func (h *hedger) recordCopy(ctx context.Context, kind callKind, c *callCopy, err error, delay time.Duration) {
 	now := time.Now()
 	latency := now.Sub(c.startTime)
-	h.observeResult(kind, latency, c.err)
+	h.observeResult(kind, latency, err)
 	switch health := c.health.Load(); {
 	case health == nil || hasEnded(ctx):
-	case classifyOutcome(c.err) == unknownOutcome || errors.Is(c.err, rpctypes.ErrGRPCNoLeader):
+	case classifyOutcome(err) == unknownOutcome || errors.Is(err, rpctypes.ErrGRPCNoLeader):
 		health.observeFailure(now)
 	default:
 		health.observeAnswer(now, latency > delay)

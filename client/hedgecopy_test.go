@@ -31,7 +31,7 @@ func (g *guardedResponse) ProtoReflect() protoreflect.Message {
 func TestHedgeDoesNotTouchResponseOfFirstCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		response := new(guardedResponse)
-		_, err := new(hedger).invoke(t.Context(), write, time.Hour, nil, response, func(ctx context.Context, target proto.Message) error {
+		_, _, err := new(hedger).invoke(t.Context(), write, time.Hour, true, nil, response, func(ctx context.Context, target proto.Message) error {
 			selected := ctx.Value(selectionKey{}).(*selection)
 			selected.health.Store(newMemberHealth())
 			selected.hasAlternative.Store(true)

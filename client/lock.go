@@ -33,7 +33,7 @@ type lockAttempt struct {
 // invokeCandidacy runs a Lock or Campaign call. The request ID covers the grant of a lease.
 // Each attempt puts the candidate under an ID of its own, and lists those of the earlier
 // attempts. Before its member returns the key, it revokes their puts, applied or not (journal/lock-service.md).
-func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message, send func(context.Context, proto.Message) error) error {
+func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message, send func(ctx context.Context, header *metadata.MD) error) error {
 	// The proxy continues the list of its caller, whose last ID is for the first attempt only:
 	// if two attempts shared a put, the withdrawal of one would delete the key that the other has returned.
 	attempts, nextID := getInheritedAttempts(ctx)
@@ -47,7 +47,8 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 		attempts = slices.DeleteFunc(attempts, func(earlier lockAttempt) bool { return time.Since(earlier.startTime) > lockAttemptLifetime })
 		attemptCtx := setMetadata(ctx, LockAttemptsKey, joinAttemptIDs(append(attempts, attempt)))
 		selected.mayMove = newLockMoveCondition(len(attempts))
-		member, err := invokeMovable(attemptCtx, selected, response, send)
+		var header metadata.MD
+		member, err := invokeMovable(attemptCtx, selected, response, func(ctx context.Context, _ proto.Message) error { return send(ctx, &header) })
 		outcome := classifyWriteOutcome(err)
 		if outcome == finalOutcome || outcome == unknownOutcome && hasEnded(ctx) {
 			return err
@@ -67,8 +68,7 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 			}
 			attempts, selected = append(attempts, attempt), &selection{avoided: member, needsDescription: true}
 		}
-		hasWaited := time.Since(attempt.startTime) > exclusionPeriod && !errors.Is(err, rpctypes.ErrGRPCTimeout)
-		if outgoing, _ := metadata.FromOutgoingContext(ctx); hasWaited && len(outgoing[LockRepeatableKey]) > 0 {
+		if len(header[LockQueuedKey]) > 0 {
 			ctx = setMetadata(ctx, LockRepeatableKey, "waiting") // Members let such a call outlive its request ID.
 		}
 		// A call can wait for days, so only failures in quick succession count, and no moves.

@@ -36,6 +36,10 @@ func TestRepeatableLockSaysThatItHasWaited(t *testing.T) {
 		require.Equal(t, []string{"true"}, second.metadata[client.LockRepeatableKey])
 		time.Sleep(time.Minute)
 		second.result <- rpctypes.ErrGRPCStopped
+		third := <-calls
+		require.Equal(t, []string{"true"}, third.metadata[client.LockRepeatableKey], "a silent member may have been paused")
+		require.NoError(t, third.stream.SendHeader(metadata.Pairs("tailrace-lock-queued", "true")))
+		third.result <- rpctypes.ErrGRPCStopped
 		require.Equal(t, []string{"waiting"}, (<-calls).metadata[client.LockRepeatableKey])
 	})
 }

@@ -46,6 +46,7 @@ type heldCall struct {
 	member   *probedMember
 	metadata metadata.MD
 	result   chan error
+	stream   grpc.ServerStream
 }
 
 func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
@@ -71,7 +72,7 @@ func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
 	}
 	if method != "/tailrace.Member/Probe" {
 		incoming, _ := metadata.FromIncomingContext(ctx)
-		held := heldCall{m, incoming, make(chan error, 1)}
+		held := heldCall{m, incoming, make(chan error, 1), stream}
 		m.calls <- held
 		select {
 		case err := <-held.result:

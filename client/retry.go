@@ -53,17 +53,28 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 			return err
 		}
 	}
+	if policy.strategy == failOverCandidate {
+		return p.invokeCandidacy(ctx, response.(proto.Message), func(ctx context.Context, header *metadata.MD) error {
+			return invoke(ctx, method, request, response, conn, append(slices.Clip(options), grpc.Header(header))...)
+		})
+	}
 	send := func(ctx context.Context, copyResponse proto.Message) error {
 		if copyResponse != response {
 			return invoke(ctx, method, request, copyResponse, conn, slices.DeleteFunc(slices.Clone(options), storesResult)...)
 		}
 		return invoke(ctx, method, request, response, conn, options...)
 	}
-	if policy.strategy == failOverCandidate {
-		return p.invokeCandidacy(ctx, response.(proto.Message), send)
-	}
 
 	var member *memberHealth
+	// late owns response while it runs, so the later attempts have another result.
+	var late *lateAttempt
+	result := response.(proto.Message)
+	responseType := result.ProtoReflect().Type()
+	defer func() {
+		if late != nil {
+			err = late.finishCall(response.(proto.Message), result, err)
+		}
+	}()
 	kind := classifyCall(request, policy.isWrite)
 	timeout, mayHaveApplied := max(p.attemptTimeout, 2*p.hedger.getLastLatency(kind)), false
 	for attempt := 1; ; attempt++ {
@@ -72,9 +83,12 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 			timeout, backoffStep = max(timeout, outageTimeoutFactor*p.attemptTimeout), attempt+outageAttemptCount
 		}
 		if policy.strategy == hedge {
-			member, err = p.hedger.invoke(ctx, kind, timeout, member, response.(proto.Message), send)
+			var started *lateAttempt
+			if member, started, err = p.hedger.invoke(ctx, kind, timeout, late == nil, member, result, send); started != nil {
+				late, ctx, result = started, started.retryCtx, responseType.New().Interface()
+			}
 		} else {
-			member, err = invokeMovable(ctx, &selection{avoided: member}, response.(proto.Message), send)
+			member, err = invokeMovable(ctx, &selection{avoided: member}, result, send)
 		}
 		outcome := kind.classifyOutcome(err)
 		switch code := status.Code(err); {

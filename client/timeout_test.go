@@ -9,13 +9,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/nilvane/tailrace/client"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -49,9 +48,40 @@ func TestAttemptTimeoutFollowsSlowStore(t *testing.T) {
 }
 
 func TestPutSucceedsWithLatencyJustBelowItsDeadline(t *testing.T) {
-	var err error
-	synctest.Test(t, func(t *testing.T) { err = startSlowCluster(t, 4500*time.Millisecond)() })
-	assert.NoError(knownbug.ExpectFailure(t, "7.18", knownbug.Always), err)
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, startSlowCluster(t, 4500*time.Millisecond)()) })
+}
+
+func TestCallTakesFirstFinalOutcomeOfOverlappingAttempts(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstLatency     time.Duration
+		firstErr         error
+		expectedRevision int64
+	}{
+		"first attempt":  {1200 * time.Millisecond, nil, 1},
+		"second attempt": {time.Minute, nil, 2},
+		"late refusal":   {1200 * time.Millisecond, rpctypes.ErrGRPCNoSpace, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startCluster(t, client.Options{DisableHedging: true}, func(ctx context.Context, callIndex int) (int64, error) {
+					latency, err := time.Second, error(nil)
+					if callIndex == 0 {
+						latency, err = test.firstLatency, test.firstErr
+					}
+					select {
+					case <-ctx.Done():
+						return 0, ctx.Err()
+					case <-time.After(latency):
+						return int64(callIndex + 1), err
+					}
+				})
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				require.Equal(t, test.expectedRevision, testassert.RequireOK(cluster.Put(ctx, "key", "value"))(t).Header.Revision)
+				require.Len(t, cluster.getCalls(), 2)
+			})
+		})
+	}
 }
 
 // Watch streams can spread only onto a member that the client has connected to again.

@@ -9,9 +9,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
@@ -75,6 +77,9 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 	}
 	if err != nil {
 		return nil, nil, err
+	}
+	if attempts.isRepeatable && attempts.putID != "" {
+		transport.SendHeader(ctx, metadata.Pairs(lockQueuedKey, "true"))
 	}
 	if err := call.runDetached(call.revokeAbandonedPuts); err != nil {
 		call.withdrawUnknownPuts(call.abandonedIDs)

@@ -19,7 +19,9 @@ const (
 	lockAttemptsKey = "tailrace-lock-attempts"
 	// lockRepeatableKey accompanies lockAttemptsKey if the caller chose the request ID, and so may use it again.
 	lockRepeatableKey = "tailrace-lock-repeatable"
-	maxLockAttempts   = 16
+	// lockQueuedKey is the response metadata after which a client sets lockAttempts.isWaiting.
+	lockQueuedKey   = "tailrace-lock-queued"
+	maxLockAttempts = 16
 )
 
 // lockAttempts identifies the attempts of a Lock or Campaign call that its client
@@ -29,7 +31,7 @@ type lockAttempts struct {
 	grantID string
 	// isRepeatable is set if grantID may also have attempts that are not listed.
 	isRepeatable bool
-	// isWaiting is set if an earlier attempt has waited for long, which no repetition of a finished call does.
+	// isWaiting is set if an earlier attempt was queued, which no repetition of a released call is.
 	isWaiting bool
 	// putID is the request ID of this attempt's put, and abandonedIDs are those of the earlier attempts.
 	putID        string

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -17,7 +17,6 @@ import (
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -150,13 +149,21 @@ func (b outcomeCancelingBackend) StartProposal(proposal command.Command) (replic
 	return b.Backend.StartProposal(proposal)
 }
 
-// The client says "waiting" after any attempt that was silent for 10 s, also on a member that was paused.
-func TestExpiredRepetitionAfterSilentAttemptHasNoEffect(t *testing.T) {
-	f := startWithdrawalFixture(t)
-	f.unlockKey("lock/1")
-	require.NoError(t, <-f.startLock(withMetadata(t, requestIDKey, "id"), 2))
-	f.backend.dateOffset.Store(int64(state.RequestWindow + time.Minute))
-	f.unlockKey("lock/2")
-	ctx := withAttempts(withMetadata(t, requestIDKey, "id", lockRepeatableKey, "waiting"), f.newAttemptID())
-	assert.Error(knownbug.ExpectFailure(t, "2.4", knownbug.Always), <-f.startLock(ctx, 2))
+// The client says "waiting" only after lockQueuedKey.
+func TestExpiredRepetitionIsNotReportedAsQueued(t *testing.T) {
+	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
+		f.unlockKey("lock/1")
+		var header metadata.MD
+		callLock := func() error {
+			ctx := withAttempts(withMetadata(t, requestIDKey, id, lockRepeatableKey, "true"), f.newAttemptID())
+			_, err := f.locks.Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock"), Lease: 2}, grpc.Header(&header))
+			return err
+		}
+		require.NoError(t, callLock())
+		require.Contains(t, header, lockQueuedKey)
+		f.backend.dateOffset.Store(int64(state.RequestWindow + time.Minute))
+		f.unlockKey("lock/2")
+		require.Error(t, callLock())
+		require.NotContains(t, header, lockQueuedKey)
+	})
 }

@@ -121,7 +121,7 @@ func (p *proxy) dialMembers(tlsConfig *tls.Config, dialOptions []grpc.DialOption
 	reconnection.BaseDelay, reconnection.MaxDelay = maxReconnectDelay/10, maxReconnectDelay
 	return grpc.NewClient("tailrace:///members", append(append(
 		client.DialOptions(client.Options{Zone: p.config.Zone, ProbeInterval: p.config.ProbeInterval, Revisions: &p.revisions}),
-		grpc.WithResolvers(p.members.resolver), grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithResolvers(p.members.resolver), grpc.WithTransportCredentials(transportCredentials), grpc.WithChainUnaryInterceptor(forwardQueuedHeader),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithIdleTimeout(0), grpc.WithPerRPCCredentials(&p.tokens),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: pingInterval}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingInterval}),
