@@ -117,6 +117,15 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 	case *pb.CompactionRequest:
 		p.advanceWatches(callCtx, request.Revision)
 	}
+	overdue := &p.overdueCalls
+	if read, _ := request.(*pb.RangeRequest); read.GetSerializable() {
+		overdue = &p.overdueStaleReads
+	}
+	release, err := overdue.admitCall(getCaller(ctx).number, request)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	call, err := p.newForwardedCall(callCtx)
 	if err != nil {
 		return nil, err

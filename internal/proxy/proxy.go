@@ -67,6 +67,8 @@ type proxy struct {
 	members   memberList
 	gate      accessGate
 	tokens    tokenExtensions
+	// Stale reads have their own limit, because they go on in an outage of the store.
+	overdueCalls, overdueStaleReads overdueCalls
 	// watchStreams has each open *watchStream as a key.
 	watchStreams sync.Map
 }
