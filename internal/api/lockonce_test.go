@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -17,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -166,4 +168,15 @@ func TestExpiredRepetitionIsNotReportedAsQueued(t *testing.T) {
 		require.Error(t, callLock())
 		require.NotContains(t, header, lockQueuedKey)
 	})
+}
+
+// Two calls were queued under one ID. One has released the lock, and the other fails over after the expiry of the ID.
+func TestConcurrentRepetitionThatFailsOverAfterExpiryHasNoEffect(t *testing.T) {
+	f := startWithdrawalFixture(t)
+	f.unlockKey("lock/1")
+	require.NoError(t, <-f.startLock(withMetadata(t, requestIDKey, "id"), 2))
+	f.backend.dateOffset.Store(int64(state.RequestWindow + time.Minute))
+	f.unlockKey("lock/2")
+	ctx := withAttempts(withMetadata(t, requestIDKey, "id", lockRepeatableKey, "waiting"), f.newAttemptID())
+	assert.Error(knownbug.ExpectFailure(t, "2.4", knownbug.Always), <-f.startLock(ctx, 2))
 }

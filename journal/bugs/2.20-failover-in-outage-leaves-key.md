@@ -24,4 +24,4 @@ A further attempt of the same call can lose its turn.
 
 ## Test
 
-`TestAttemptThatTimesOutAlsoWithdrawsPutOfKilledMember` in `internal/api`.
+`TestAttemptThatTimesOutAlsoWithdrawsPutOfKilledMember` in `internal/api`. It fails with the withdrawal of the earlier puts taken out.

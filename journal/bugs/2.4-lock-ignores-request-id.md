@@ -1,6 +1,6 @@
 # 2.4 Lock and Campaign ignored the request ID
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -34,10 +34,11 @@ The Go client's generated IDs need none of this, because its list names all thei
 ## Cost
 
 Two more round trips and one more event for a call under its caller's ID, and up to three round trips for each earlier attempt that failed (counted, not timed). Other calls are unchanged.
+Such a call that has waited only on members or proxies of 0.2 does not fail over to a member of 0.3 once its ID has expired.
 
 ## Test
 
-`internal/api/lockonce_test.go`, and `TestOnlyRequestIDOfCallerMakesLockRepeatable` in `client`.
+`internal/api/lockonce_test.go`, `TestProxyReportsQueuedLockWhileItWaits`, and `TestRepeatableLockSaysThatItHasWaited` and `TestOnlyRequestIDOfCallerMakesLockRepeatable` in `client`.
 
 ## Independent check
 
@@ -46,10 +47,13 @@ An independent tester (a model) of the fix found four regressions in its first f
 | Regression | Repair |
 |---|---|
 | Through the Go client, a repetition after a failure was refused: the attempt's ID was spent on the deleted key | The ID of each join is derived from the attempt's and the key's |
-| A call did not fail over once its ID was 10 minutes old | The client marks a call that has waited for 10 s. If its ID has expired, it continues as one with a generated ID. |
+| A call did not fail over once its ID was 10 minutes old | The client marks a call that has waited. If its ID has expired, it continues as one with a generated ID. |
 | A call that failed while it recorded "returned" made its repetition fail with `AlreadyExists` | A withdrawal that deletes the key proves that no attempt returned it, so that attempt records a correction |
 | Below feature version 3, a failed call took its own creating put for another call's, and left the key | Both puts count as one call |
 
-The tester then showed that an attempt which timed out after 10 s also counted as waiting, so that an expired ID took a released lock again. A timeout no longer counts.
-An attempt on a member that is paused for 10 s and then killed still does, if no other member is healthy meanwhile: the client cannot tell it from one that waited
-(`TestExpiredRepetitionAfterSilentAttemptHasNoEffect`, an expected failure). Response headers that a member sends once the call is queued would tell; that was not built.
+The client first took any attempt of 10 s for one that had waited. The tester showed that a timeout or a paused member then let an expired ID take a released lock again.
+A member now sends the response header `tailrace-lock-queued` once the attempt has joined the key, the proxy passes it on at once, and only that counts.
+
+One case is left. Two calls under one ID are queued at the same time, one returns the key and releases it, and the other fails over after the ID has expired. It then queues again.
+The records of the ID are gone, so the state is the same as after a graceful stop has withdrawn the key of a single waiting call, which must fail over.
+`TestConcurrentRepetitionThatFailsOverAfterExpiryHasNoEffect` is expected to fail.

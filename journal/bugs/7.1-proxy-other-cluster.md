@@ -1,6 +1,6 @@
 # The proxy acknowledged writes in another cluster
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -17,18 +17,25 @@ Every ready connection got calls. Nothing compared cluster IDs.
 ## Fix
 
 Each connection reports its cluster ID by the probe, or by `AuthStatus` on members of 0.1. The balancer uses the cluster that most configured endpoints have last reported, connected or not; a tie keeps its choice. The first calls wait until that result is certain, or for 2 s. A discovered address gets no call before it has reported that ID.
-An ID that is pinned for good was rejected, because a restore at the same addresses must keep working. A cluster at a minority of them gets calls only if it has never answered beside the present one, and has been alone for 20 s.
+An ID that is pinned for good was rejected, because a restore at the same addresses must keep working. A cluster at a minority of them gets calls only if it has never answered beside the present one, has been alone for 20 s, and has the revision of a restore:
+above 10^12, and above the last one that the present cluster has reported. Every release restores at a revision that follows the clock, so this needs nothing new from the members.
 
-One case has no fix without a configured cluster ID: another cluster is the only one that answers from the moment the client first sees it. The client then receives the same responses as from the last member of its own cluster, or from a restore with fewer members, and both must work.
+Two cases have no fix without a configured cluster ID. In each, two runs give the client the same responses, and one of them must work.
+
+| Case | The run that must work |
+|---|---|
+| The client starts while only the other cluster answers | The same configuration names that cluster, of which one member is left |
+| The other cluster was itself restored later than the client's, and appears in an outage | The client's cluster was restored with fewer members. A backup holds no cluster ID, and releases up to 0.2 record no source, so no member can say where it came from. |
 
 ## Cost
 
 A new connection gets calls one round trip later, or after a default read on a member of 0.1. A client that starts while half or more of its endpoints are silent waits 2 s, and one that starts with a tie serves nothing.
 A restore at a minority of the endpoints is followed after 20 to 22 s instead of 1 s, and needs a restart of the client if it has run beside the old cluster.
+So does a new or imported cluster there, and a restore that starts too low because of [wrong clocks](6.4-restore-lowers-revision.md).
 
 ## Test
 
-`TestOtherClusterAtMemberAddressGetsNoCall`, `TestCallsFollowRestoreAtConfiguredAddress`, `TestCallsFollowRestoreWithFewerMembers`, `TestOtherClusterGetsNoCallDuringOutage`, `TestOtherClusterThatAppearsDuringRestartGetsNoCall`, `TestFirstCallWaitsForMajorityOfEndpoints`, `TestCallsFollowRestoreWhileOldMembersAreSilent`.
+`TestOtherClusterAtMemberAddressGetsNoCall`, `TestCallsFollowRestoreAtConfiguredAddress`, `TestCallsFollowRestoreWithFewerMembers`, `TestOtherClusterGetsNoCallDuringOutage`, `TestOtherClusterThatAppearsDuringRestartGetsNoCall`, `TestClusterThatCannotBeRestoreGetsNoCallInLongOutage`, `TestFirstCallWaitsForMajorityOfEndpoints`, `TestCallsFollowRestoreWhileOldMembersAreSilent`.
 `TestProxyThatStartsDuringOutageAvoidsOtherCluster` is expected to fail.
 
 ## Independent check
@@ -36,4 +43,4 @@ A restore at a minority of the endpoints is followed after 20 to 22 s instead of
 An independent tester (a model) of the fix still got puts into the other cluster: up to 20 of 60 from new Go clients, because the first report counted as a majority, and 1,297 of 1,357 after a restart of the last member, because only connected clusters counted.
 The Go client also did not follow a restore while connections to vanished hosts stayed open. The first calls now wait, reports outlast their connections, and probes decide whether the present cluster is gone.
 
-A second such tester found that this wait makes first calls with a short deadline fail. That is open as [7.21](7.21-first-call-waits.md).
+A second such tester found that this wait makes first calls with a short deadline fail. That is [7.21](7.21-first-call-waits.md).

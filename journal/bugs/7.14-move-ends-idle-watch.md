@@ -1,6 +1,6 @@
 # The Go client's moves ended idle watches as compacted
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -17,20 +17,31 @@ A pause of 0.5 s, 15 s after a compaction, ended a watch that had missed nothing
 ## Fix
 
 The client requests progress every 5 s and before it spreads a stream, hides the responses, and raises the start revision of each resumed watch. Passing the responses on was rejected, because programs that request no progress may not expect a response without events.
-A watch still gets the compaction error where no response has proved the revisions empty: within 5 s of a compaction, or on a stream with a watch from a future revision. So does a watch from revision 0 that has had no event: see the independent check.
+
+Three more cases need the members of 0.3:
+
+| Case | Fix |
+|---|---|
+| A move within 5 s of a compaction | The client and the proxy mark a resumed watch by a filter value that other servers ignore. The member accepts its compacted start if its window of recent events has none for it before the compaction. |
+| A watch from a future revision suppresses progress | With `tailrace-watch-positions`, the member answers anyway. The client drops the response for its caller. |
+| A watch from revision 0 without an event | With the same key, the member also sends its events at the revision R of its creation. The client hides them, and repeats them if it raises a start at R. That is right for a resumed watch, to which `clientv3` would give them too, and for a new one. |
+
+The compaction error stays where nothing proves the revisions empty. Once they have left the new member's memory, a key that was put and deleted in them leaves the same state as one that was never written.
+Members of 0.2 send none of this evidence. A watch from revision 0 also has none if R is compacted before it is read, or has over 16 KiB of its events. That limit is a choice: the client would hold them for each idle watch.
 
 ## Cost
 
-One progress request every 5 s for each watch stream. A stream with a watch from a future revision gets no response, so it does not spread onto a returned member.
+One progress request every 5 s for each watch stream. A watch from revision 0, of the Go client or the proxy, costs the member a read of one revision, usually from memory (not timed).
 
 ## Test
 
 `TestResumedWatchSkipsOnlyRevisionsThatAreKnownToBeEmpty`, `TestAmbiguousResumptionSkipsNothing`, `TestRebalancedWatchResumesAtCurrentRevision`, `TestIdleWatchOfGoClientResumesAfterCompaction`, `TestNewWatchFromRevisionOfEarlierCreationSkipsNothing`, `TestWatchInAnotherClusterSkipsNothing`.
-`TestIdleWatchResumesRightAfterCompaction`, `TestStreamWithFutureWatchSpreads` and `TestIdleWatchOfGoClientResumesAfterCompaction/without_start_revision` are expected to fail.
+`TestIdleWatchSurvivesKillRightAfterCompaction`, `TestStreamWithFutureWatchSpreads`, `TestCallerGetsNoProgressBesideFutureWatch`, `TestWatchFromRevisionZeroResumesWithEventsOfItsCreation`, `internal/api/watch/resumption_test.go`.
+`TestIdleWatchResumesRightAfterCompaction`, whose members have no window, is expected to fail.
 
 ## Independent check
 
 An independent tester (a model) of the fix made a new watch from revision R skip its event at R. The client took it for the resumption of a canceled watch from revision 0 that was created at R.
-`clientv3` sends the same request for both, and none for a cancellation during a reconnection, so the fix is undone for such watches. A start revision is now raised only past revisions that are empty for every watch with that request, and only in the cluster that has reported them.
+`clientv3` sends the same request for both, and none for a cancellation during a reconnection, so the fix was undone for such watches until members sent the events of R. A start revision is raised only past revisions that are known for every watch with that request, and only in the cluster that has reported them.
 
-The tester also found that a stream with a future watch no longer spreads. That stays, because a move without progress can end its other watches.
+The tester also found that a stream with a future watch no longer spread. That stays on members of 0.2, because a move without progress can end its other watches.

@@ -1,6 +1,6 @@
 # One cut-off member ended the Go client's hasleader watches
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -16,20 +16,32 @@ The client passed the member's error on, and `clientv3` does not resume after it
 
 ## Fix
 
-The stream moves if another member answers a default read within the probe interval. A stream of renewals has no such check. A probe was rejected as the test: members pass it early in an outage, and the login for the resumption would then hide the outage.
+A watch stream moves if another member answers a default read. The read goes on for up to 10 s while that member passes probes, so a slow store has time and a silent member has one probe interval.
+A probe alone was rejected as the test: members pass it early in an outage, and the login for the resumption would then hide the outage.
+
+A stream of renewals cannot wait for that check. The client opens it again on a member that has not failed, and repeats the unanswered requests, without an error for `clientv3`.
+The check runs beside it. The caller gets `no leader` once the check fails, or every member has.
 
 ## Cost
 
-Up to three reads for each such stream, and up to one probe interval before the error in a real outage.
+Up to three reads and their probes for each such stream. In a real outage, the error comes when the last member notices it, not the first.
+
+With 12 clients on three real members, one run each, before and after the change for renewals:
+
+| Fault | Before | After |
+|---|---|---|
+| One member cut off | 2 `KeepAlive` channels closed | None |
+| An outage of the store: the last channel closes after | 2.6 s | 2.6 s |
+| The same, with one member paused | 3.5 s | 3.6 s |
+| An outage of 3 s with one member paused, TTL 8 s, three runs | 1 session ended in each | None |
 
 ## Test
 
-`TestLeaderWatchEndsOnlyIfNoMemberHasStore`, `TestSilentMemberDoesNotDelayRenewals`, `TestSilentMemberDelaysNoLeaderErrorByOneProbeInterval`.
-`TestLeaderWatchMovesWhileStoreIsSlow` and `TestLeaderRenewalsMoveToMemberWithStore` are expected to fail.
+`TestLeaderWatchEndsOnlyIfNoMemberHasStore`, `TestLeaderWatchMovesWhileStoreIsSlow`, `TestLeaderRenewalsMoveToMemberWithStore`, `TestSilentMemberDoesNotDelayRenewals`,
+`TestSilentMemberDoesNotHideOutageFromRenewals`, `TestSilentMemberDelaysNoLeaderErrorByOneProbeInterval`.
 
 ## Independent check
 
 An independent tester (a model) of the fix still got `no leader` with store requests of 1.1 s, because the read had only one probe interval.
 
-A timeout of 5 s repaired that, but a second such tester found that it delayed renewals by 5 s while one member was silent: an outage of 3 s ended 10 of 12 sessions with a TTL of 8 s. That change is undone. A wait of one probe interval still ended one session in one of three runs, so renewals now skip the check.
-As in 0.2, one cut-off member therefore ends a `KeepAlive` that has `WithRequireLeader`, and such a watch if default reads take over one probe interval.
+A timeout of 5 s repaired that, but a second such tester found that it delayed renewals by 5 s while one member was silent: an outage of 3 s ended 10 of 12 sessions with a TTL of 8 s. A wait of one probe interval still ended one session in one of three runs, so renewals do not wait for the check.

@@ -1,6 +1,6 @@
 # With a slow store, puts timed out only through the proxy
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -17,12 +17,13 @@ Attempts were canceled after 1 s and 2 s, and the third had only 2 s left.
 ## Fix
 
 The first attempt gets at least twice the recent latency. An attempt gets all the remaining time if a further one would be no longer.
-Until two slow calls have succeeded, the first attempt still costs 1 s of the deadline. Keeping it running beside the next one would close that. It was not tried, because it multiplies the calls in flight during an outage.
+If the call has a deadline, its first attempt also goes on after its timeout, beside the later ones. The first success or recorded error of any of them counts.
 
 ## Cost
 
-None measured.
+A call that has waited for over `AttemptTimeout` has one more attempt in flight. Once the client has noticed an outage, that takes eight times as long.
+Each KV or Lease call with a deadline has one more timer in the client (not timed).
 
 ## Test
 
-`TestAttemptTimeoutFollowsSlowStore`. `TestPutSucceedsWithLatencyJustBelowItsDeadline` is expected to fail.
+`TestAttemptTimeoutFollowsSlowStore`, `TestPutSucceedsWithLatencyJustBelowItsDeadline`, `TestCallTakesFirstFinalOutcomeOfOverlappingAttempts`.

@@ -1,6 +1,6 @@
 # A slow link or a stalled caller blocked watches through the proxy
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -17,7 +17,8 @@ Probes waited behind the response, so the stream moved and requested it from the
 ## Fix
 
 A watch stream that meets a fault right after a move waits twice as long before the next one. Counting received bytes was rejected: the Go client does not own its connections, and renewals would stay on a congested link.
-Once a caller has not read for 1 s, the proxy buffers up to 1 MiB for it. Beyond that it closes the member's stream, and resumes it later.
+Once a caller has not read for 1 s, the proxy buffers up to 1 MiB for it. Beyond that it goes on reading the member's stream, and cancels each watch that gets a further event.
+Once the caller reads, it creates that watch again at the revision of that event. Idle watches stay on the member, and a compaction ends only a watch that has missed events.
 
 ## Cost
 
@@ -25,13 +26,13 @@ The first transfers of such a revision are still abandoned. A stalled caller can
 
 ## Test
 
-`TestWatchStreamOutlastsResponseThatDelaysProbes`, `TestCallerThatDoesNotReadReleasesItsMemberStream`, `TestCallerWithSmallBacklogKeepsItsMemberStream`.
-`TestIdleWatchOfCallerWithLargeBacklogSurvivesCompaction` is expected to fail.
+`TestWatchStreamOutlastsResponseThatDelaysProbes`, `TestCallerThatDoesNotReadReleasesItsMemberStream`, `TestCallerWithSmallBacklogKeepsItsMemberStream`,
+`TestIdleWatchOfCallerWithLargeBacklogSurvivesCompaction`, `TestStalledCallerGetsEachEventOnce`.
 
 ## Independent check
 
 An independent tester (a model) of the fix found that a caller with 320 KiB unread lost its watches at a compaction, because the proxy closed the member's stream whatever the backlog. The buffer repairs that.
-With a larger backlog, a compaction still ends the stream with an error, idle watches included. That stays, because the old bug delayed every other caller.
+With a larger backlog, it still closed that stream, so a compaction ended the idle watches too. Canceling single watches repairs that.
 
 A second such tester found that 100 stalled streams of small events took 886 MiB in the proxy, against 120 MiB in 0.2, because the buffer counted the encoded size of decoded responses. Each response and each event now counts 320 bytes more, and the same load takes 142 to 155 MiB.
 The buffer therefore holds at most about 1,600 responses of one event. `TestBacklogLimitCountsDecodedSizeOfSmallEvents` shows it.

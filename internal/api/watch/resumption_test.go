@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 func TestResumedWatchPassesOnlyCompactedRevisionsThatAreKnownToBeEmpty(t *testing.T) {
@@ -52,4 +54,19 @@ func TestTrackedStreamReportsCreationRevisionAndProgress(t *testing.T) {
 	require.True(t, c.create(&pb.WatchCreateRequest{Key: []byte("future"), StartRevision: revision + 100}).Created)
 	c.requestProgress()
 	requireEqualMessage(t, &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: revision}, WatchId: invalidWatchID}, c.receive())
+}
+
+func TestResumedWatchDoesNotPassCompactedRangeDeletion(t *testing.T) {
+	f := newFixture(t, Options{})
+	startRevision := f.apply(write{"a", "1"}, write{"b", "1"}, write{"c", "1"}) + 1
+	f.hub.Publish(f.commitBatch(func(batch *mvcc.Batch) {
+		f.deleteRange(batch, newKeyRange([]byte("a"), []byte("d")))
+		batch.EndTransaction()
+	}))
+	compactedRevision := f.apply(write{"other", "1"})
+	f.compact(compactedRevision)
+	c := f.connect(Connection{})
+	c.create(&pb.WatchCreateRequest{Key: []byte("b"), StartRevision: startRevision, Filters: []pb.WatchCreateRequest_FilterType{resumedFilter}})
+	c.requestProgress()
+	require.Equal(t, compactedRevision, c.receive().CompactRevision)
 }
