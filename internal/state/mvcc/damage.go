@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,7 +42,7 @@ type compactionInputs struct {
 }
 
 // noteCompaction runs under Pebble's mutex, so it leaves the validation to the
-// Create of the first output, which follows the first surviving key.
+// Open of the first input or, at the latest, the Create of the first output.
 func (f *engineFS) noteCompaction(info pebble.CompactionInfo) {
 	f.inputs.mutex.Lock()
 	defer f.inputs.mutex.Unlock()
@@ -49,6 +51,24 @@ func (f *engineFS) noteCompaction(info pebble.CompactionInfo) {
 			f.inputs.paths = append(f.inputs.paths, f.store.formatTablePath(table.FileNum))
 		}
 	}
+}
+
+func (i *compactionInputs) isPending(path string) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return slices.Contains(i.paths, path)
+}
+
+// refusedInput is the first input of a compaction that must not run. The first
+// block is the only one at whose read Pebble cannot be eliding a SingleDelete.
+type refusedInput struct{ openedFile }
+
+func (f refusedInput) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset == 0 {
+		time.Sleep(failedCreateDelay) //nolint:forbidigo // This is Pebble's goroutine, and the store has failed.
+		return 0, hideCause(f.store.Err())
+	}
+	return f.openedFile.ReadAt(buffer, offset)
 }
 
 func (f *engineFS) validateCompactionInputs() {

@@ -21,14 +21,18 @@ import (
 )
 
 func TestDamagedTableFailsTheStoreInsteadOfItsCompaction(t *testing.T) {
-	compactDamagedTable(t, 1)
+	compactDamagedTable(t, 1, false)
+}
+
+func TestDamageBeforeFirstSurvivingKeyDoesNotPanic(t *testing.T) {
+	compactDamagedTable(t, 0, false)
 }
 
 // Pebble panics on its own goroutine, so the compaction runs in a child process.
-func TestDamageBeforeFirstSurvivingKeyDoesNotPanic(t *testing.T) {
+func TestDamageAfterCachedFirstBlockDoesNotPanic(t *testing.T) {
 	const childVariable = "TAILRACE_TEST_DAMAGED_COMPACTION"
 	if os.Getenv(childVariable) != "" {
-		compactDamagedTable(t, 0)
+		compactDamagedTable(t, 0, true)
 		return
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
@@ -41,8 +45,8 @@ func TestDamageBeforeFirstSurvivingKeyDoesNotPanic(t *testing.T) {
 }
 
 // compactDamagedTable damages the middle of a table, and compacts it with tombstones for its rows from firstDeletedIndex on.
-func compactDamagedTable(t *testing.T, firstDeletedIndex int) {
-	store := openTestStore(t, Options{Deterministic: true})
+func compactDamagedTable(t *testing.T, firstDeletedIndex int, cachesFirstBlocks bool) {
+	store := openTestStore(t, Options{Deterministic: true, CacheSize: 256 << 20})
 	const rowCount = 4000
 	writeRows := func(firstIndex int, write func(key []byte) error) {
 		for index := firstIndex; index < rowCount; index++ {
@@ -54,6 +58,13 @@ func compactDamagedTable(t *testing.T, firstDeletedIndex int) {
 	tables, err := store.database.SSTables()
 	require.NoError(t, err)
 	writeRows(firstDeletedIndex, func(key []byte) error { return store.database.SingleDelete(key, pebble.NoSync) })
+
+	if cachesFirstBlocks {
+		iterator, err := store.database.NewIter(&pebble.IterOptions{UpperBound: formatChunkKey(1, 0)})
+		require.NoError(t, err)
+		iterator.First()
+		require.NoError(t, iterator.Close())
+	}
 
 	table := tables[0][0]
 	file, err := store.options.FS.OpenReadWrite(store.formatTablePath(table.FileNum), vfs.WriteCategoryUnspecified)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -121,6 +122,12 @@ func (f *engineFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	file, err := f.FS.Open(name, options...)
 	if err != nil || !strings.HasSuffix(name, blobSuffix) && !strings.HasSuffix(name, tableSuffix) {
 		return file, err
+	}
+	// A compaction opens each input again for sequential reads.
+	if slices.Contains(options, vfs.SequentialReadsOption) && f.inputs.isPending(name) {
+		if f.validateCompactionInputs(); f.store.Err() != nil {
+			return refusedInput{openedFile{file, f.store}}, nil
+		}
 	}
 	return openedFile{file, f.store}, nil
 }
