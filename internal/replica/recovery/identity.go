@@ -41,6 +41,8 @@ type identityGuard struct {
 	mutex sync.Mutex
 	// confirmedAt is when the last successful check was sent, and startedAt the last background one.
 	confirmedAt, startedAt time.Duration
+	// recentLatencies are those of the last answered checks. The lower one is the usual latency, so one outlier delays no hedge.
+	recentLatencies [2]time.Duration
 	// answered opens at the next answer to a check.
 	answered scheduler.Latch
 	failure  error
@@ -75,6 +77,7 @@ func (g *identityGuard) checkIdentity(ctx context.Context) error {
 		g.failure = &objectstore.ContradictionError{Key: cluster.IdentityKey, Evidence: evidence}
 		g.failed.Notify()
 	}
+	g.recentLatencies = [2]time.Duration{g.recentLatencies[1], g.scheduler.Now() - sentAt}
 	g.answered.Open()
 	g.answered = g.scheduler.NewLatch()
 	return nil
@@ -128,6 +131,7 @@ func (g *identityGuard) waitForCheck(ctx context.Context, since time.Duration) e
 	for startTime := g.scheduler.Now(); ; {
 		g.mutex.Lock()
 		isConfirmed, failure, answered := g.confirmedAt >= since, g.failure, g.answered
+		usualLatency := min(g.recentLatencies[0], g.recentLatencies[1])
 		g.mutex.Unlock()
 		if isConfirmed || failure != nil {
 			return failure
@@ -136,7 +140,7 @@ func (g *identityGuard) waitForCheck(ctx context.Context, since time.Duration) e
 			return fmt.Errorf("read %s: %w", cluster.IdentityKey, err)
 		}
 		now := g.scheduler.Now()
-		hedgeDelay := min(max(now-startTime, 2*minIdentityHedgeDelay)/2, identityCheckInterval)
+		hedgeDelay := min(max((now-startTime)/2, minIdentityHedgeDelay, usualLatency*5/4), identityCheckInterval)
 		g.startCheck(now - hedgeDelay)
 		waitContext, cancel := g.scheduler.WithTimeout(ctx, hedgeDelay/2)
 		_ = answered.Wait(waitContext) // The next iteration checks ctx.
