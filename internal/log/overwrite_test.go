@@ -1,0 +1,34 @@
+package log
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+// After one failed disk read, MinIO would let such a claim overwrite the acknowledged entry.
+func TestAlternatingUnlinkedWritersClaimNoAcknowledgedPosition(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.bucket.DrawLatency = func() time.Duration { return 3 * time.Millisecond }
+	var claimedKeys []string
+	c.run(func(ctx context.Context) {
+		first, second := c.startUnlinkedPair(ctx)
+		second.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+			if position, isEntry := ParseKey(key); isEntry && operation == simstore.OperationCreate && position <= c.acknowledgedPosition {
+				claimedKeys = append(claimedKeys, key)
+			}
+			return nil
+		}
+		for range 10 {
+			first.writeEntries(ctx, 1)
+			second.writeEntries(ctx, 1)
+		}
+	})
+	requireAllCompleted(t, c.members)
+	assert.Empty(knownbug.ExpectFailure(t, "1.9", knownbug.Always), claimedKeys)
+}
