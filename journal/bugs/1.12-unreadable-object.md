@@ -1,6 +1,6 @@
 # 1.12 An object that the store cannot read is retried without end
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -20,8 +20,14 @@ An object is unreadable after ten reads in a row that get status 500 or MinIO's 
 Even that may be transient, so it never counts as damage:
 
 - A restoring member and `restore --from` skip a checkpoint with an unreadable chunk. They try it again if no older state replaces it.
-- An unreadable copy of a manifest is retried after the other copies.
-- `verify` ends with an error that names an unreadable chunk or entry.
+- A member that an entry blocks reports the position. A member that has applied it, and cannot read it either, writes two checkpoints, and the first restores one.
+- A checkpoint without a readable manifest is skipped, and serving members write two more. The collector deletes nothing while it needs that manifest.
+- A marker counts as present if a listing shows it or a later one.
+- A stop report counts as the most advanced one: it ends a start, unless another member serves.
+- A manifest or a record may be the only witness of lost entries. A member passes a manifest once it has applied that checkpoint's verification,
+  and a record once any member has seen the tail after the record's modification time (the new field `tail_seen_at`). Only then does it overwrite its own.
+- An unreadable record blocks neither heartbeats nor discovery, but does block a raise of the feature version.
+- Tools end with an error that names the object.
 
 ## Independent check
 
@@ -32,15 +38,19 @@ An independent tester (a model) of the fix found two regressions. The first fix 
 
 Excluding those errors is not enough, because no status says that a fault is permanent. So the damage reports and the repair of unreadable entries were undone.
 
-## Still open
+## What remains
 
-Members and tools retry without end an unreadable entry that they need, a manifest without a readable copy, a member record, a stop report and a retirement marker.
-So does `verify`, for the entries that it reads to find the tail or to check a checkpoint. Only the next regular checkpoints replace an unreadable one.
+If no fallback applies, a member logs an error that names the object, and keeps reading it: an entry that no running member has applied, a witness that nothing supersedes,
+or an unlisted marker. An unreadable witness looks the same whether or not it shows lost entries, and an entry has no other copy, so no member can serve safely.
+A member with a wrong state hash also waits for its replay base, with warnings only, because a newer checkpoint may share the fault.
+
+An unreadable entry is not compared with a data directory or a checkpoint that includes it, as a damaged one never was. The next entry's checksum of its predecessor remains.
 
 ## Cost
 
-One more GET after each read of these objects that gets one of those two errors.
+One more GET after each failed read, and one at a start below the newest checkpoint. A transient fault can cause two needless checkpoints.
+On MinIO, the whole case with a flipped bit in an entry took 31 s.
 
 ## Test
 
-`unreadable_test.go` in `internal/replica/recovery` and `internal/ops/replay`. `TestRunningMemberRepairsUnreadableEntry` is expected to fail.
+`unreadable_test.go` in `internal/replica/recovery` and `internal/ops/replay`, and `TestToolsNameObjectThatStaysUnreadable` in the latter.

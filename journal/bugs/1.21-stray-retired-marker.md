@@ -1,6 +1,6 @@
 # 1.21 One stray `retired/` marker stops the cluster
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -17,15 +17,17 @@ A marker retires every segment below it.
 ## Fix
 
 A member deletes the markers beyond the last entry and the newest checkpoint, in its periodic survey and when it finds no usable checkpoint. GETs confirm the end of the log.
-If the segment of the last entry has a marker too, nothing is deleted, because an incomplete copy of a prefix looks like that.
+
+A true marker follows the verification of a checkpoint above its segment, and that verification is an entry of the log. So a member also deletes the markers between the newest checkpoint
+and the last entry, if it can read every entry there and none verifies a later checkpoint. A wrong listing cannot imitate that.
 
 ## Cost
 
-Two LISTs and a GET in each survey of the bucket.
+Two LISTs and a GET in each survey of the bucket. With a marker inside the log, one read of the log above the newest checkpoint.
 
 ## Test
 
-`TestStrayRetirementMarkerIsDeleted` and `TestMarkersOfLostEntriesAreKept` in `internal/replica/recovery`.
+`TestStrayRetirementMarkerIsDeleted`, `TestMarkersOfLostEntriesAreKept` and `straymarker_test.go` in `internal/replica/recovery`.
 
 ## Independent check
 
@@ -33,6 +35,10 @@ An independent tester (a model) of the fix let the log grow into the segment of 
 A marker now overrides a valid pin only if the next segment has its first object or its own marker, as after every true retirement.
 Tests: `TestStrayMarkerOfLastSegmentStopsNoServingMember`, `TestMemberPausedInSegmentWithStrayMarkerServesAgain` and `TestEveryCollectedSegmentIsConfirmedAsRetired`.
 
-What remains: as in 0.2, no member starts while the last segment has a marker. That is the expected failure in the first test. A member that was cut off while the log left the marked segment restores, where 0.2 kept serving. Its report makes the others write a checkpoint for it.
-A second independent tester (a model) found that it does not serve if no other member does, because no checkpoint arrives. `TestMemberPausedBelowStrayMarkerServesAlone` is expected to fail, and does with two of its three seeds.
-No fix was tried: GETs alone do not tell that marker from a true retirement, and ignoring a true one loses writes.
+A second independent tester (a model) found that a member that was cut off while the log left the marked segment did not serve alone; 0.2 did.
+It now deletes the marker and opens its database again. Test: `TestMemberPausedBelowStrayMarkerServesAlone`.
+
+## What remains
+
+Markers of the last segment and of a neighbouring one above the newest checkpoint are kept, and no member starts. A copy of a running cluster that took `retired/` last
+has the same objects, and there the markers are the only evidence of lost writes. `TestMemberStartsBelowConsecutiveStrayMarkers` is expected to fail.

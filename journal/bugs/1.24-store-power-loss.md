@@ -1,6 +1,6 @@
 # 1.24 A power loss of MinIO, SeaweedFS or versitygw loses acknowledged writes
 
-Status: open
+Status: open; no fix is possible
 
 ## Found by
 
@@ -18,6 +18,8 @@ With their defaults, these stores answer a PUT before it is on the disk. The man
 ## Fix
 
 No fix in Tailrace is possible. The S3 API cannot request or show a sync, and the bucket afterwards is one that existed earlier, witnesses included.
+Only state outside the bucket can show the loss, and members already use theirs: a running member, or one with its data directory, stops at an applied entry that is missing.
+Syncing each entry to the members' disks before its acknowledgement would only widen that detection to a power loss of the members too, and not to members with empty directories.
 
 The remedy is in the store's setup. With its file system mounted `sync,dirsync`, none of the three lost a write, with running members or with empty ones (one run each).
 `docs/stores.md` now requires that, and `docs/guarantees.md` lists the assumption.

@@ -1,6 +1,6 @@
 # 1.6 A member serves although a report or a record shows lost entries
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -22,21 +22,27 @@ After the newest entries were deleted, a member served without them and issued t
 2. If only an older record contradicts the witness, a starting member waits until that record is written again or has expired.
 3. A member that has lost sight of the tail heeds a record that was written since, if the PUT budget allows its position.
 
-What remains of 3: the record is still ignored if another member's live record is behind it, as when two members were paused.
-They cannot tell that from one wrong record during an outage of the store, which must not stop a cluster.
+Two paused members still refuted that record for each other, because any live record counted. Records have two new fields:
+
+- `tail_seen_at`. Only a member that saw the tail after a record was written refutes it.
+- `position_checksum`. The stricter rule applies only to a record that is as its member wrote it. A member that has served ignores a damaged or edited one.
 
 ## Cost
 
-Beside a wrong record, a start waits for the next heartbeat of a serving member. A wrong but plausible record stops a lone member that did not see the tail when it was written.
+Beside a wrong record, a start waits for the next heartbeat of a serving member. A plausible record with a valid checksum, from a faulty member or a copy of the prefix, stops all members if none saw the tail after it was written.
 
 ## Test
 
-`TestRepairedMemberDoesNotStartBehindAnotherStopReport`, `TestRecordOfKilledMemberDoesNotHideLaterRecord` and `TestResumedMemberHeedsRecordFromItsPause` in `internal/replica/recovery`. `TestTwoResumedMembersHeedRecordFromTheirPause` is expected to fail.
+`TestRepairedMemberDoesNotStartBehindAnotherStopReport`, `TestRecordOfKilledMemberDoesNotHideLaterRecord` and `TestResumedMemberHeedsRecordFromItsPause` are in `internal/replica/recovery`. So are `TestTwoResumedMembersHeedRecordFromTheirPause` and `TestWrongRecordFromStartOfOutageStopsNoMember`.
 
 ## Independent check
 
 An independent tester (a model) of the fix stored a wrong record with a date an hour ahead. A later outage of 4 s stopped a lone member; 0.2 kept serving.
 The modification time of the object now replaces a date that is more than 2 s after it, at the cost of a second LIST. Test: `TestRefutedRecordWithFutureDateStopsNoMember`.
 
-A wrong record from about the last second before an outage still stops a lone member. Each member knows the store's time only to half a second, so that record looks like a true one from the start of the outage.
-Ignoring it would lose acknowledged writes. `TestWrongRecordFromStartOfOutageStopsNoMember` is expected to fail.
+## What remains
+
+A wrong record that no checksum exposes, from an outage or the second before it, still stops members. The bucket is then byte for byte that of a run in which
+the record is true and the entries were deleted, so ignoring it would lose acknowledged writes. `TestWrongRecordWithoutChecksumFromStartOfOutageStopsNoMember` is expected to fail.
+
+Releases up to 0.2 write neither field, so the earlier rule applies to their records, both as witnesses and as refutations. The tools use the earlier rule too.
