@@ -126,7 +126,7 @@ func (f *engineFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	// A compaction opens each input again for sequential reads.
 	if slices.Contains(options, vfs.SequentialReadsOption) && f.inputs.isPending(name) {
 		if f.validateCompactionInputs(); f.store.Err() != nil {
-			return refusedInput{openedFile{file, f.store}}, nil
+			return refusedInput{openedFile{file, f.store}}, nil //nolint:nilerr // Pebble ignores a failure of this Open.
 		}
 	}
 	return openedFile{file, f.store}, nil
