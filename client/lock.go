@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/uuid"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -33,7 +34,7 @@ type lockAttempt struct {
 // invokeCandidacy runs a Lock or Campaign call. The request ID covers the grant of a lease.
 // Each attempt puts the candidate under an ID of its own, and lists those of the earlier
 // attempts. Before its member returns the key, it revokes their puts, applied or not (journal/lock-service.md).
-func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message, send func(ctx context.Context, header *metadata.MD) error) error {
+func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn, response proto.Message, send func(ctx context.Context, header *metadata.MD) error) error {
 	// The proxy continues the list of its caller, whose last ID is for the first attempt only:
 	// if two attempts shared a put, the withdrawal of one would delete the key that the other has returned.
 	attempts, nextID := getInheritedAttempts(ctx)
@@ -55,10 +56,11 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 		}
 		// ErrGRPCNoLeader also ends a call that has put its key.
 		mayHaveApplied = mayHaveApplied || outcome == unknownOutcome || errors.Is(err, rpctypes.ErrGRPCNoLeader)
+		hasNewToken := mayHaveApplied && isTokenError(err) && refreshToken(ctx, conn)
 		if mayHaveApplied && status.Code(err) != codes.Unavailable {
 			err = rpctypes.ErrGRPCTimeout
 		}
-		if outcome == permanentRefusal || hasEnded(ctx) {
+		if outcome == permanentRefusal && !hasNewToken || hasEnded(ctx) {
 			return err
 		}
 		if member != nil {
@@ -67,6 +69,9 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, response proto.Message
 				return err
 			}
 			attempts, selected = append(attempts, attempt), &selection{avoided: member, needsDescription: true}
+		}
+		if hasNewToken {
+			selected.avoided = nil
 		}
 		if len(header[LockQueuedKey]) > 0 {
 			ctx = setMetadata(ctx, LockRepeatableKey, "waiting") // Members let such a call outlive its request ID.

@@ -54,7 +54,7 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 		}
 	}
 	if policy.strategy == failOverCandidate {
-		return p.invokeCandidacy(ctx, response.(proto.Message), func(ctx context.Context, header *metadata.MD) error {
+		return p.invokeCandidacy(ctx, conn, response.(proto.Message), func(ctx context.Context, header *metadata.MD) error {
 			return invoke(ctx, method, request, response, conn, append(slices.Clip(options), grpc.Header(header))...)
 		})
 	}
@@ -164,8 +164,7 @@ func classifyOutcome(err error) outcome {
 		return finalOutcome
 	case code == codes.DeadlineExceeded, code == codes.Canceled, code == codes.Unavailable, code == codes.Internal, errors.Is(err, errFinalTimeout):
 		return unknownOutcome
-	case code == codes.ResourceExhausted, code == codes.PermissionDenied, code == codes.Unauthenticated,
-		errors.Is(err, rpctypes.ErrGRPCUserEmpty), errors.Is(err, rpctypes.ErrGRPCAuthOldRevision):
+	case code == codes.ResourceExhausted, code == codes.PermissionDenied, code == codes.Unauthenticated, isTokenError(err):
 		return permanentRefusal
 	}
 	return finalOutcome

@@ -50,6 +50,10 @@ func deriveRequestID(id, step string) string {
 func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.PutRequest, creationID string, attempts lockAttempts) (*candidacy, error) {
 	for ; ctx.Err() == nil; creationID = deriveRequestID(creationID, "creation") {
 		creation := s.newCandidacy(ctx, name, put, creationID)
+		// A withdrawal that deletes the key proves that no attempt has returned it, whichever has recorded outcomeReturned.
+		creation.afterDeletion = func(ctx context.Context) {
+			_, _ = creation.recordOutcome(ctx, correctionStep, outcomeAbandoned) // Without it, a repetition may be refused, which is safe.
+		}
 		err := creation.addCandidate()
 		if attempts.isWaiting && hasRequestIDExpired(err) {
 			return s.putCandidate(ctx, name, put, attempts)
@@ -96,13 +100,8 @@ func (c *candidacy) newJoin(attempts lockAttempts) *candidacy {
 	return &join
 }
 
-// recordReturn precedes the response of a join. If the call still fails and its
-// withdrawal deletes the key, no attempt has returned it, so it corrects the record.
+// recordReturn precedes the response of a join.
 func (c *candidacy) recordReturn() error {
-	c.afterDeletion = func(ctx context.Context) {
-		_, _ = c.creation.recordOutcome(ctx, correctionStep, outcomeAbandoned) // Without it, a repetition is refused, which is safe.
-	}
-	c.creation.afterDeletion = c.afterDeletion
 	hasOther, err := c.creation.recordOutcome(c.callCtx, outcomeStep, outcomeReturned)
 	if hasOther {
 		return errSessionExpired

@@ -1,0 +1,27 @@
+# 2.22 After two timeouts, a repeated Lock was refused
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) that checked recorded client histories.
+
+## How it showed
+
+Two Lock calls under one request ID timed out on a free name. The third got `AlreadyExists` in 86 of 602 sequences, although none had returned the key.
+
+## Cause
+
+Only an attempt that had [recorded "returned"](2.4-lock-ignores-request-id.md) corrected that record, but another attempt's withdrawal could be the one that deleted the key.
+
+## Fix
+
+Every withdrawal that deletes the key records the correction. A repetition is still refused, without effect, if the withdrawing member fails or stalls between those two writes.
+
+## Cost
+
+One more write when the last attempt under a caller's request ID fails.
+
+## Test
+
+`TestLockCanBeRepeatedAfterOverlappingAttemptsFail` in `internal/api`.
