@@ -128,9 +128,7 @@ func TestSlowListingVerifiesTailAtItsFirstAnswer(t *testing.T) {
 			return nil
 		}
 		c.members[0].startRead()
-		c.sleep(ctx, listingTime)
-		assert.Empty(knownbug.ExpectFailure(t, "1.27", knownbug.Always), c.members[0].reads)
-		c.sleep(ctx, 3*listingTime) // The attempts that time out take less than twice as long as the last.
+		c.sleep(ctx, listingTime+500*time.Millisecond) // The listing's round trip and a probe follow its delay.
 		requireAllCompleted(t, c.members)
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// checkTimeout bounds the first attempt of each request of an audit, or of a survey on a fast store.
+	// checkTimeout bounds the first attempt of each request of a survey or an audit.
 	checkTimeout   = 2 * time.Second
 	surveyPageSize = 1000
 )
@@ -21,8 +21,6 @@ const (
 type surveyRequest struct {
 	committed uint64
 	startedAt time.Duration
-	// timeout bounds the first attempt of each request for the log.
-	timeout time.Duration
 }
 
 type surveyResult struct {
@@ -49,12 +47,10 @@ func (l *Log) runSurvey(ctx context.Context, request surveyRequest) error {
 	result := surveyResult{surveyRequest: request}
 	var positions []uint64
 	var others []Witness
-	store := l.newRetryingStore()
-	store.Timeout = request.timeout
 	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
 	group.Go(func() (err error) {
-		if positions, err = listPositions(ctx, store, request.committed); err == nil {
-			err = l.readLastEntries(ctx, store, positions, &result)
+		if positions, err = l.listPositions(ctx, request.committed); err == nil {
+			err = l.readLastEntries(ctx, positions, &result)
 		}
 		return err
 	})
@@ -83,9 +79,9 @@ func (l *Log) runSurvey(ctx context.Context, request surveyRequest) error {
 }
 
 // listPositions returns the positions above committed that hold an object other than a tombstone.
-func listPositions(ctx context.Context, store retry.Store, committed uint64) (positions []uint64, err error) {
+func (l *Log) listPositions(ctx context.Context, committed uint64) (positions []uint64, err error) {
 	for afterKey := FormatKey(committed); ; {
-		objects, err := store.ListAfter(ctx, KeyPrefix, afterKey, surveyPageSize)
+		objects, err := l.listPage(ctx, committed, afterKey)
 		positions = appendPositions(positions, objects)
 		if err != nil || len(objects) < surveyPageSize {
 			return positions, err
@@ -105,8 +101,8 @@ func appendPositions(positions []uint64, objects []objectstore.ObjectInfo) []uin
 
 // readLastEntries reads entries from the highest position down, until one is
 // valid and no lower one can prove more about the first gap.
-func (l *Log) readLastEntries(ctx context.Context, store retry.Store, positions []uint64, result *surveyResult) error {
-	gaplessCount := 0
+func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *surveyResult) error {
+	store, gaplessCount := l.newRetryingStore(), 0
 	for gaplessCount < len(positions) && positions[gaplessCount] == result.committed+uint64(gaplessCount)+1 {
 		gaplessCount++
 	}

@@ -166,7 +166,7 @@ func (p *protocol) checkTail() {
 	// Far below the proof, a survey would tell nothing new.
 	if !t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !p.health.isFailing(p.now) && p.isDue(max(t.surveyAt, t.pacedUntil)) {
 		t.isSurveying, t.surveyAt = true, distantFuture
-		p.effects.survey = &surveyRequest{committed: p.committed, startedAt: p.now, timeout: checkTimeout + 2*min(t.delay, maxResponseAge)}
+		p.effects.survey = &surveyRequest{committed: p.committed, startedAt: p.now}
 	}
 }
 

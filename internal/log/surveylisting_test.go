@@ -1,0 +1,51 @@
+package log
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+func TestSurveyRepeatsListingOnlyIfItMayBeLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		listingTime, outageDuration, deadline time.Duration
+		lostCount, expectedCount              int
+		isShort                               bool
+	}{
+		"slow listing":      {listingTime: 20 * time.Second, deadline: 21 * time.Second, expectedCount: maxPendingListings},
+		"one lost listing":  {lostCount: 1, deadline: checkTimeout + time.Second, expectedCount: 2},
+		"two lost listings": {lostCount: 2, deadline: maxListingRetryDelay + 10*time.Second, expectedCount: 3},
+		"short log":         {isShort: true, lostCount: 2, deadline: 3 * checkTimeout, expectedCount: 3},
+		"outage":            {lostCount: 2, outageDuration: 5 * time.Second, deadline: 15 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			if !test.isShort {
+				c.adjustConfig, c.isBucketDamaged = func(config *Config) { config.Position = 1_000_000 }, true
+			}
+			listingCount := 0
+			c.run(func(ctx context.Context) {
+				c.startMembers(ctx, 1)
+				outageStart := c.simulation.Now() + checkTimeout + time.Second
+				c.members[0].store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
+					isLost := c.simulation.Now() >= outageStart && c.simulation.Now() < outageStart+test.outageDuration
+					if operation != simstore.OperationList {
+						return &simstore.Outcome{DropResponse: isLost}
+					}
+					listingCount++
+					return &simstore.Outcome{CommitDelay: test.listingTime, DropResponse: isLost || listingCount <= test.lostCount}
+				}
+				c.members[0].startRead()
+				c.sleep(ctx, test.deadline)
+			})
+			requireAllCompleted(t, c.members)
+			if test.outageDuration == 0 {
+				require.Equal(t, test.expectedCount, listingCount)
+			}
+		})
+	}
+}
