@@ -18,6 +18,9 @@ const (
 	// maximumTimeoutFactor bounds the growth of the timeout, which lets a large
 	// object or listing complete on a slow link.
 	maximumTimeoutFactor = 16
+	// The first attempt may take latencyFactor times the store's latency. Otherwise each
+	// request to a slow store would begin with several attempts that time out.
+	latencyFactor = 3
 	// probeKey names no object. A GET of it costs the link and the store least.
 	probeKey     = "probe"
 	probeTimeout = 4 * time.Second
@@ -53,7 +56,11 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 		if isProbeAnswered.Swap(false) {
 			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
 		}
-		attemptContext, cancel := s.Scheduler.WithTimeout(ctx, timeout)
+		attemptTimeout := timeout
+		if attemptCount == 1 {
+			attemptTimeout = max(timeout, latencyFactor*min(s.Store.GetLatency(), probeTimeout))
+		}
+		attemptContext, cancel := s.Scheduler.WithTimeout(ctx, attemptTimeout)
 		err := attempt(attemptContext)
 		hasTimedOut := attemptContext.Err() != nil
 		cancel()
