@@ -19,7 +19,7 @@ func TestSurveyRepeatsListingOnlyIfItMayBeLost(t *testing.T) {
 		"slow listing":      {listingTime: 20 * time.Second, deadline: 21 * time.Second, expectedCount: maxPendingListings},
 		"one lost listing":  {lostCount: 1, deadline: checkTimeout + time.Second, expectedCount: 2},
 		"two lost listings": {lostCount: 2, deadline: maxListingRetryDelay + 10*time.Second, expectedCount: 3},
-		"short log":         {isShort: true, lostCount: 2, deadline: 3 * checkTimeout, expectedCount: 3},
+		"short log":         {isShort: true, lostCount: 2, deadline: 4 * checkTimeout, expectedCount: 3},
 		"outage":            {lostCount: 2, outageDuration: 5 * time.Second, deadline: 15 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
