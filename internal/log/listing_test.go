@@ -75,7 +75,7 @@ func TestThrottlingSeldomExpiresTailCheck(t *testing.T) {
 		c.bucket.Faults.Throttle = 0.8
 		c.runLoad(ctx, 3*time.Minute, 0.4, 0.4)
 	})
-	require.Less(t, int(c.bucket.RequestCounts[simstore.OperationList]), 9, "surveys of 3 members in 3 minutes")
+	require.Less(t, c.bucket.RequestCounts[simstore.OperationList], 9, "surveys of 3 members in 3 minutes")
 }
 
 // Requests and responses are delayed independently, so the store may evaluate none of a member's requests during an entry's life.
