@@ -47,7 +47,9 @@ func (p *protocol) updateStragglerStatus() {
 	if p.isStraggler {
 		margin /= 2
 	}
-	p.isStraggler = self.hasRoundTrip(p.now) && self.roundTrip > roundTrips[len(roundTrips)/2]+margin
+	// When a load ends, a prober's last responses are its slowest, and few later samples correct its mean.
+	hasLoad := p.now-p.opener.lastOpenAt < claimGracePeriod/2 || p.frontier > p.committed
+	p.isStraggler = hasLoad && self.hasRoundTrip(p.now) && self.roundTrip > roundTrips[len(roundTrips)/2]+margin
 }
 
 func (s *peerState) hasRoundTrip(now time.Duration) bool {

@@ -256,8 +256,10 @@ func (p *protocol) submitBatches(hasDemand bool) {
 
 // expediteOwnBatches has the batches that may not have reached the racers sent again at once, because their path has changed.
 func (p *protocol) expediteOwnBatches() {
+	// The racers that have held a batch for longer may have left the core.
+	maxAge := racerTimeout + 2*p.health.putLatency.getHedgeDelay() + 2*p.getQueueDelay()
 	for _, batch := range p.pool.ownBatches {
-		if batch.claimCount == 0 {
+		if batch.claimCount == 0 || p.now-batch.createdAt > maxAge {
 			batch.sentAt = distantPast
 		}
 	}

@@ -1,0 +1,38 @@
+package log
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOldBatchIsSubmittedAgainAfterChangeOfParent(t *testing.T) {
+	for age, isSubmitted := range map[time.Duration]bool{heartbeatInterval: false, silenceTimeout / 2: true} {
+		p := newFollower(t)
+		_, _, err := p.intake.addRecord([]byte("record"), p.now)
+		require.NoError(t, err)
+		p.step()
+		p.receive(testParentID, update{batches: []Batch{p.pool.ownBatches[0].Batch}})
+		p.now += age
+		p.setParent(p.upstream.parent)
+		p.submitBatches(false)
+		isSubmission := func(u unicast) bool { _, ok := u.message.(submission); return ok }
+		require.Equal(t, isSubmitted, slices.ContainsFunc(p.effects.unicasts, isSubmission), "age %v", age)
+	}
+}
+
+func TestIdleMemberIsNoStraggler(t *testing.T) {
+	p := newProtocol(Config{MemberID: 1, SegmentSize: 1024}, newTestCluster(t, 1).simulation, &intake{}, 1)
+	p.members = append(p.members, newPeerState(), newPeerState())
+	for _, member := range p.members {
+		member.roundTrip, member.roundTripExpiresAt = time.Millisecond, distantFuture
+	}
+	p.group.self.roundTrip, p.opener.lastOpenAt = 2*stragglerMargin, p.now
+	p.updateStragglerStatus()
+	require.True(t, p.isStraggler)
+	p.now += claimGracePeriod - heartbeatInterval
+	p.updateStragglerStatus()
+	require.False(t, p.isStraggler)
+}
