@@ -13,9 +13,16 @@ import (
 
 // After one failed disk read, MinIO would let such a claim overwrite the acknowledged entry.
 func TestAlternatingUnlinkedWritersClaimNoAcknowledgedPosition(t *testing.T) {
-	c := newTestCluster(t, 1)
-	c.bucket.DrawLatency = func() time.Duration { return 3 * time.Millisecond }
 	var claimedKeys []string
+	for seed := range uint64(16) {
+		claimedKeys = append(claimedKeys, listClaimsOfAcknowledgedPositions(t, seed)...)
+	}
+	assert.Empty(knownbug.ExpectFailure(t, "1.9", knownbug.Always), claimedKeys)
+}
+
+func listClaimsOfAcknowledgedPositions(t *testing.T, seed uint64) (claimedKeys []string) {
+	c := newTestCluster(t, seed)
+	c.bucket.DrawLatency = func() time.Duration { return 3 * time.Millisecond }
 	c.run(func(ctx context.Context) {
 		first, second := c.startUnlinkedPair(ctx)
 		second.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
@@ -30,5 +37,5 @@ func TestAlternatingUnlinkedWritersClaimNoAcknowledgedPosition(t *testing.T) {
 		}
 	})
 	requireAllCompleted(t, c.members)
-	assert.Empty(knownbug.ExpectFailure(t, "1.9", knownbug.Always), claimedKeys)
+	return claimedKeys
 }
