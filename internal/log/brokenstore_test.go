@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
 func TestUnlinkedMemberDoesNotClaimAcknowledgedPosition(t *testing.T) {
@@ -27,6 +28,32 @@ func TestUnlinkedMemberDoesNotClaimAcknowledgedPosition(t *testing.T) {
 	})
 	requireAllCompleted(t, c.members)
 	require.GreaterOrEqual(t, c.acknowledgedPosition, uint64(10))
+}
+
+func TestPartitionedGroupDoesNotClaimAcknowledgedPosition(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.bucket.DrawLatency = func() time.Duration { return 20 * time.Millisecond }
+	claimCount := 0
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 4)
+		for _, link := range [][2]uint64{{1, 3}, {1, 4}, {2, 3}, {2, 4}} {
+			c.network.CutLink(link[0], link[1])
+			c.network.CutLink(link[1], link[0])
+		}
+		for _, member := range c.members[2:] {
+			member.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+				if operation == simstore.OperationCreate && key == FormatKey(1) {
+					claimCount++
+				}
+				return nil
+			}
+		}
+		c.sleep(ctx, 2500*time.Millisecond)
+		c.members[0].writeEntries(ctx, 1)
+		c.members[2].writeEntries(ctx, 1)
+	})
+	requireAllCompleted(t, c.members)
+	require.Zero(t, claimCount)
 }
 
 func TestConcurrentClaimsOnOverwritingStoreHaveOneWinner(t *testing.T) {

@@ -79,12 +79,14 @@ func (p *protocol) claimIfDue(s *slot) {
 // MinIO skips the check if a disk read fails. Under contention, claims of occupied positions are unavoidable.
 func (p *protocol) needsVacancyCheck(s *slot) bool {
 	isUnlinked := len(p.members) == 1 && p.budget.peerCount > 0 && len(p.downstream.followers) == 0
+	// A member that has died looks like one behind a partition, so a group pays the round trip only for its first claim after a quiet time.
+	isPartitioned := s.openedAt-p.writes.committedAt > idlePollInterval && p.countGroupMembers() <= p.budget.peerCount
 	checkedSince := s.openedAt
 	if p.tail.delay > minListingDelay {
 		// A poll that is in flight will be no older at its arrival than another GET.
 		checkedSince -= p.tail.delay
 	}
-	return isUnlinked && s.claims.count == 0 && !s.isHole && !p.schedule.IsBusy(p.now) && (!s.wasVacant || s.vacantAt < checkedSince)
+	return (isUnlinked || isPartitioned) && s.claims.count == 0 && !s.isHole && !p.schedule.IsBusy(p.now) && (!s.wasVacant || s.vacantAt < checkedSince)
 }
 
 // getResolveDelay returns how long a claim of s may take before it is presumed lost.
@@ -133,6 +135,7 @@ func (p *protocol) claim(s *slot) {
 	request := claimRequest{entry: entry, object: objectBuffers.Get().(*[]byte)}
 	*request.object = appendEntry((*request.object)[:0], entry, p.clusterID)
 	request.entry.Checksum = ReadChecksum(*request.object)
+	s.ownChecksums = append(s.ownChecksums, request.entry.Checksum)
 	notice := claimNotice{position: s.position, batchIDs: listBatchIDs(entry.Batches)}
 	p.recordClaim(s, notice.batchIDs)
 	p.broadcast(notice)

@@ -2,12 +2,17 @@ package log
 
 import (
 	"maps"
+	"slices"
 	"time"
 )
 
 const (
 	foreignClaimantTimeout = 3 * time.Second
 	maxClaimOffset         = claimWindow * 3 / 4
+	// Each of more than crowdedClaimantCount claimants opens positions so seldom that larger
+	// offsets than crowdedClaimOffset mostly leave holes, which all later entries wait for.
+	crowdedClaimantCount = 16
+	crowdedClaimOffset   = 10
 )
 
 // contention adapts a group to foreign claimants, which it sees only through the store.
@@ -35,6 +40,12 @@ func (p *protocol) isForeign(claimantID uint64) bool {
 	return !p.role.isFollower && p.group.isForeign(claimantID, p.now)
 }
 
+// isWonByClone reports whether another process with this member's ID has won s. It spends the same share of the budget.
+// The entries of an earlier run precede the first read.
+func (p *protocol) isWonByClone(s *slot) bool {
+	return s.entry.ClaimantID == p.group.self.ID && !slices.Contains(s.ownChecksums, s.entry.Checksum) && (s.isOpen || !p.isStarting()) && !p.role.isFollower
+}
+
 func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
 	c.seenAt[claimantID], c.lastSeenAt = now, now
 }
@@ -57,6 +68,9 @@ func countRecent(seenAt map[uint64]time.Duration, now time.Duration) int {
 // pipelined losses count as one.
 func (c *contention) observeLoss(usedClaimOffset float64) {
 	c.claimOffset = min(max(c.claimOffset, usedClaimOffset*1.2+1), maxClaimOffset)
+	if len(c.seenAt) > crowdedClaimantCount {
+		c.claimOffset = min(c.claimOffset, crowdedClaimOffset)
+	}
 }
 
 func (c *contention) observeWin() {

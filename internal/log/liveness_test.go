@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -80,7 +78,7 @@ func TestWritesOf24UnlinkedMembersDoNotTimeOut(t *testing.T) {
 }
 
 func TestWritesOf35UnlinkedMembersDoNotTimeOut(t *testing.T) {
-	assert.Less(knownbug.ExpectFailure(t, "1.22", knownbug.Always), measureUnlinkedWrites(t, 35), callTimeoutMilliseconds)
+	require.Less(t, measureUnlinkedWrites(t, 35), callTimeoutMilliseconds)
 }
 
 func TestStalledMemberBoundsBatchesOfItsPeers(t *testing.T) {
@@ -113,7 +111,7 @@ func TestClonesOfOneMemberShareThePutBudget(t *testing.T) {
 		c.startMembers(ctx, 3)
 		c.runLoad(ctx, seconds*time.Second, 200, 0)
 	})
-	assert.Less(knownbug.ExpectFailure(t, "8.7", knownbug.Always), c.bucket.RequestCounts[simstore.OperationCreate], 2*c.tuning.PutBudget*seconds)
+	require.Less(t, c.bucket.RequestCounts[simstore.OperationCreate], 2*c.tuning.PutBudget*seconds)
 }
 
 func TestSlowListingVerifiesTailAtItsFirstAnswer(t *testing.T) {

@@ -317,7 +317,7 @@ func (p *protocol) decide(s *slot, entry Entry) {
 	isForeign := p.isForeign(entry.ClaimantID)
 	p.observeMarker(s, isForeign)
 	switch {
-	case isForeign:
+	case isForeign, p.isWonByClone(s):
 		p.contention.observeForeignEntry(entry.ClaimantID, p.now)
 		p.markLost(s)
 	case s.isHole:

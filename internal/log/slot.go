@@ -51,6 +51,8 @@ type slot struct {
 	claimedBytes    int
 	candidates      []candidate
 	repair          repair
+	// ownChecksums are those of this member's claims.
+	ownChecksums []uint32
 	// firstClaimTimestamp is the entry timestamp of this member's first claim.
 	firstClaimTimestamp int64
 	// objectPrefix is the start of the stored object, if hasObjectPrefix.
