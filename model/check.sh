@@ -84,6 +84,18 @@ expect_violation missing BUG_NARROWER_WINDOW noFalseAlarm
 expect_violation missing BUG_NAME_OPEN_POSITION noFalseAlarm
 expect_violation missing BUG_REPORT_IS_PROOF noFalseAlarm
 
+expect_no_violation tail
+expect_violation tail BUG_DATE_BY_ARRIVAL neverFilled
+expect_violation tail BUG_OLD_LISTING_VERIFIES neverFilled
+expect_violation tail BUG_IGNORE_GAP freshRead
+expect_violation tail BUG_TRUST_EMPTY_LISTING freshRead
+expect_violation tail BUG_LISTING_PROVES_LATER_READ freshRead
+
+expect_no_violation confirmation
+expect_violation confirmation BUG_SKIP_MARKER durability
+expect_violation confirmation BUG_READ_MARKER_BEFORE_RESPONSE durability
+expect_violation confirmation BUG_READ_IDENTITY_BEFORE_WRITE durability
+
 expect_no_violation conflict
 expect_violation conflict BUG_IGNORE_OWN_SUCCESS oneHistory
 expect_violation conflict BUG_IGNORE_PREDECESSOR oneHistory
