@@ -20,9 +20,9 @@ type logObject struct {
 }
 
 // getListedStart returns the position from which listLog lists. Members replay nothing
-// below their oldest checkpoint, where a recovery window may keep millions of entries.
+// below their oldest checkpoint, where a recovery window may keep millions of entries, unless none is usable.
 func getListedStart(descriptions []checkpoint.Description) uint64 {
-	if len(descriptions) == 0 {
+	if findRestorePoints(descriptions).newest.ID == 0 {
 		return 1
 	}
 	return descriptions[0].Position + 1

@@ -108,11 +108,11 @@ func (r *Repository) CheckRetained(ctx context.Context, inventory Inventory) (ma
 	damages := make([]error, len(inventory.RetainedIDs))
 	err := scheduler.ForEach(ctx, r.store.Scheduler, len(damages), manifestConcurrency, func(ctx context.Context, index int) error {
 		manifest, err := r.ReadRetainedManifest(ctx, inventory.RetainedIDs[index])
-		if errors.Is(err, retry.ErrUnreadable) {
-			return err
+		if err == nil {
+			err = r.confirmFiles(ctx, inventory.listing, manifest.Files)
 		}
-		if damages[index] = err; err == nil {
-			damages[index] = inventory.listing.checkFiles(manifest.Files...)
+		if damages[index] = err; errors.Is(err, retry.ErrUnreadable) {
+			return err
 		}
 		return ctx.Err()
 	})

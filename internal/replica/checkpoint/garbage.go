@@ -14,7 +14,7 @@ import (
 // With retained checkpoints, each call covers the next part of the objects.
 //
 // If it finds a manifest damaged or a chunk missing, it reports that through log, deletes nothing
-// and returns ErrDamaged. After nil, current's usable checkpoints were listed.
+// and returns ErrDamaged. With retry.ErrUnreadable it deletes nothing either. After nil, current's usable checkpoints were listed.
 func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Catalog) error {
 	listedIDs, err := r.ListVerified(ctx)
 	if err != nil {
@@ -28,7 +28,7 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 	for _, checkpoint := range current.Verified {
 		manifest, err := r.ReadManifest(ctx, checkpoint.ID)
 		if err == nil && !checkpoint.IsDamaged {
-			err = listing.checkFiles(manifest.Files...)
+			err = r.confirmFiles(ctx, listing, manifest.Files)
 		}
 		if err == nil && !checkpoint.IsDamaged && manifest.EntryChecksum != 0 {
 			// A copy of the prefix uses the same IDs, so its checkpoint can overwrite this one.

@@ -3,10 +3,12 @@ package checkpoint
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // dataListing holds the checkpoint objects of a range of keys, in order.
@@ -28,6 +30,29 @@ func (r *Repository) listData(ctx context.Context, afterKey string, limit int) (
 	return listing, err
 }
 
+// unlistedChunkError is the ErrDamaged for a chunk that a listing lacks.
+type unlistedChunkError struct{ key string }
+
+func (e unlistedChunkError) Error() string {
+	return fmt.Sprintf("%v: %s is missing", ErrDamaged, e.key)
+}
+
+func (e unlistedChunkError) Unwrap() error { return ErrDamaged }
+
+// confirmFiles is dataListing.checkFiles with a GET of a chunk that seems missing, because a store
+// can end a listing early without an error. It returns retry.ErrUnreadable for such a listing.
+func (r *Repository) confirmFiles(ctx context.Context, listing dataListing, files []File) error {
+	damage := listing.checkFiles(files...)
+	unlisted, isUnlisted := errors.AsType[unlistedChunkError](damage)
+	if !isUnlisted {
+		return damage
+	}
+	if _, err := r.store.ReadObject(ctx, unlisted.key); !errors.Is(err, objectstore.ErrNotFound) {
+		return cmp.Or(err, fmt.Errorf("%w: a listing omits %s, which exists", retry.ErrUnreadable, unlisted.key))
+	}
+	return damage
+}
+
 // checkFiles returns ErrDamaged for the first chunk within the listed range that is missing or has another size.
 func (l dataListing) checkFiles(files ...File) error {
 	for _, file := range files {
@@ -39,7 +64,7 @@ func (l dataListing) checkFiles(files ...File) error {
 			_, length := file.getChunkBounds(index)
 			objectIndex, exists := slices.BinarySearchFunc(l.objects, key, func(object objectstore.ObjectInfo, key string) int { return cmp.Compare(object.Key, key) })
 			if !exists {
-				return fmt.Errorf("%w: %s is missing", ErrDamaged, key)
+				return unlistedChunkError{key}
 			} else if size := l.objects[objectIndex].Size; size != length {
 				return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, key, size, length)
 			}

@@ -26,6 +26,8 @@ const (
 	verifiedPrefix = "checkpoints/verified/"
 	retainedPrefix = "checkpoints/retained/"
 	requestTimeout = 5 * time.Second
+	// maxChecksumFailures allows for a chunk that was damaged only in transit.
+	maxChecksumFailures = 3
 )
 
 // ErrDamaged reports that an object of a checkpoint is missing or has the wrong
@@ -162,7 +164,7 @@ func (r *Repository) readChunk(ctx context.Context, file File, index int, consum
 	defer r.buffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], int(length))[:length]
 
-	chunk, isFirstAttempt := *buffer, true
+	chunk, isFirstAttempt, mismatchCount := *buffer, true, 0
 	retryRead := r.store.DoRead
 	if consume == nil {
 		retryRead = r.store.Do // An upload has no fallback.
@@ -170,10 +172,16 @@ func (r *Repository) readChunk(ctx context.Context, file File, index int, consum
 	err := retryRead(ctx, key, func(ctx context.Context) (err error) {
 		if isFirstAttempt {
 			isFirstAttempt = false
-			return r.store.Store.GetRange(ctx, key, 0, chunk)
+			err = r.store.Store.GetRange(ctx, key, 0, chunk)
+		} else {
+			// A ranged read cannot tell a truncated object from a broken connection.
+			chunk, err = r.store.Store.Get(ctx, key)
 		}
-		// A ranged read cannot tell a truncated object from a broken connection.
-		chunk, err = r.store.Store.Get(ctx, key)
+		if err == nil && xxhash.Sum64(chunk) != file.Checksums[index] {
+			if mismatchCount++; mismatchCount < maxChecksumFailures {
+				return errors.New("response does not match the chunk's checksum")
+			}
+		}
 		return err
 	})
 	switch {
@@ -181,7 +189,7 @@ func (r *Repository) readChunk(ctx context.Context, file File, index int, consum
 		return fmt.Errorf("%w: %s is missing", ErrDamaged, key)
 	case err != nil:
 		return err
-	case xxhash.Sum64(chunk) != file.Checksums[index]:
+	case mismatchCount == maxChecksumFailures:
 		return fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, key)
 	case consume == nil:
 		return nil

@@ -57,7 +57,7 @@ func (c *collection) run(ctx context.Context) error {
 	for {
 		hasMoreWork, err := c.collectGarbage(ctx)
 		if errors.Is(err, checkpoint.ErrDamaged) || errors.Is(err, retry.ErrUnreadable) {
-			c.config.Logger.Warn("cannot read a checkpoint's manifest", "error", err)
+			c.config.Logger.Warn("cannot read a checkpoint's manifest or chunks", "error", err)
 		} else if err != nil {
 			return err
 		}

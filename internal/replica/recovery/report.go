@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -71,7 +72,20 @@ func ReadStopReports(ctx context.Context, store retry.Store, clusterID uint64) (
 
 // listStopReports also returns the unreadable reports, with the highest possible Position.
 func listStopReports(ctx context.Context, store retry.Store, clusterID uint64) (reports []StopReport, err error) {
-	objects, err := store.List(ctx, reportPrefix, 0)
+	var objects []objectstore.ObjectInfo
+	var memberIDs []uint64
+	group, groupContext := scheduler.NewGroup(ctx, store.Scheduler)
+	group.Go(func() (err error) {
+		objects, err = store.List(groupContext, reportPrefix, 0)
+		return err
+	})
+	group.Go(func() (err error) {
+		memberIDs, err = registry.ListMemberIDs(groupContext, store)
+		return err
+	})
+	if err = group.Wait(); err == nil && len(objects) == 0 {
+		objects, err = findUnlistedReports(ctx, store, memberIDs)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +110,21 @@ func listStopReports(ctx context.Context, store retry.Store, clusterID uint64) (
 		}
 	}
 	return reports, nil
+}
+
+// findUnlistedReports reads the key of each known member, because a fault of the store can make a listing empty.
+// The age of a report that it finds is unknown, so the report counts as new.
+func findUnlistedReports(ctx context.Context, store retry.Store, ids []uint64) ([]objectstore.ObjectInfo, error) {
+	objects := make([]objectstore.ObjectInfo, len(ids))
+	err := scheduler.ForEach(ctx, store.Scheduler, len(ids), replayWindow, func(ctx context.Context, index int) error {
+		key := formatReportKey(ids[index])
+		if _, err := store.ReadObject(ctx, key); !errors.Is(err, objectstore.ErrNotFound) {
+			objects[index] = objectstore.ObjectInfo{Key: key, LastModified: store.Store.EstimateTime()}
+			return err
+		}
+		return nil
+	})
+	return slices.DeleteFunc(objects, func(object objectstore.ObjectInfo) bool { return object.Key == "" }), err
 }
 
 // recordStop saves stop in the data directory, and reports it in the bucket if it is new.

@@ -66,7 +66,8 @@ func getReportedPosition(record registry.Record) uint64 {
 // findNewestManifest returns the newest checkpoint with an intact manifest, or the zero value.
 // With retry.ErrUnreadable, the result has only the ID.
 func (m *Manager) findNewestManifest(ctx context.Context) (checkpoint.Manifest, error) {
-	for previousIDs := []uint64(nil); ; {
+	// No checkpoint has ID 0, so an empty listing, which a fault of the store can cause, is repeated too.
+	for previousIDs := []uint64{0}; ; {
 		// Checkpoints that cannot be read may have been dropped since they were listed.
 		ids, err := m.repository.ListVerified(ctx)
 		if err != nil || slices.Equal(ids, previousIDs) {

@@ -214,7 +214,7 @@ func (e *UnreadableError) Unwrap() error { return e.error }
 // ReadRecords returns all recent records and the newest maxSilentRecordCount others, in order of member ID.
 // With an *UnreadableError, it also returns the records that it could read.
 func ReadRecords(ctx context.Context, store retry.Store) ([]Record, error) {
-	objects, err := store.List(ctx, keyPrefix, 0)
+	objects, err := listObjects(ctx, store)
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ func (r *Registry) refreshRecords(ctx context.Context) error {
 	refreshed, requests := r.nextRefresh, r.rotation
 	r.nextRefresh, r.rotation = nil, rotation{allRecordsUntil: requests.allRecordsUntil}
 	r.mutex.Unlock()
-	objects, err := r.store.List(ctx, keyPrefix, 0)
+	objects, err := r.listWithLiveMembers(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,29 @@
+# 1.35 One empty listing hides a stop report or a member
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of recovery.
+
+## How it showed
+
+With an empty listing of `stops/`, `verify` and `restore --from` passed, and a member served without acknowledged writes. With one of `members/`, the feature version was raised beside a member of 0.2.
+
+## Cause
+
+Both readers trusted one LIST, which MinIO answers with an empty page if it cannot open a directory. So did the search for witnesses among records and checkpoints.
+
+## Fix
+
+- After an empty listing of `stops/`, the key of each member that has a record is read.
+- A running member repeats a listing of `members/` that omits the existing record of a live member, such as its own.
+- The search for witnesses repeats an empty listing of the records or checkpoints once. It knows no key that it could read instead, so two wrong listings in a row still hide those witnesses.
+
+## Cost
+
+One LIST, and one GET for each record, at each start and each survey of the bucket.
+
+## Test
+
+`wronglisting_test.go` in `internal/replica/recovery`, and `TestEmptyListingHidesNoMember` in `internal/replica/registry`.
