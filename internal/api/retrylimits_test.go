@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -12,11 +13,30 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
+
+// undelayedBackend omits Command.DelayMillis. The fixture's batches have no lifetime, so a write that took 1 s would time out.
+type undelayedBackend struct{ *localBackend }
+
+func (b undelayedBackend) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
+	proposal.DelayMillis = 0
+	return b.localBackend.Propose(ctx, proposal)
+}
+
+func (b undelayedBackend) StartProposal(proposal command.Command) (replica.Pending, int, error) {
+	return startLocalProposal(b, proposal)
+}
+
+func startUndelayedFixture(t *testing.T) *fixture {
+	f := openFixture(t)
+	require.NoError(t, f.serveBackend(undelayedBackend{f.backend}))
+	return f
+}
 
 func TestRetryAboveLoweredLimitsGetsItsFirstResponse(t *testing.T) {
 	for _, featureVersion := range []uint64{command.FeatureBoundedApply, command.FeatureStrictApply} {
@@ -25,19 +45,24 @@ func TestRetryAboveLoweredLimitsGetsItsFirstResponse(t *testing.T) {
 			"many operations":                newSquareTxn(6),
 			uuid.Must(uuid.NewV7()).String(): commandtest.NewTxn(commandtest.NewPut("key", strings.Repeat("x", 1<<20), 0)),
 		} {
-			f, ctx := startFixture(t), withMetadata(t, requestIDKey, id)
+			f, ctx := startUndelayedFixture(t), withMetadata(t, requestIDKey, id)
 			testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(featureVersion)))(t)
 			kv := pb.NewKVClient(f.dial())
-			first := testassert.RequireOK(kv.Txn(ctx, request))(t)
+			sendAttempt := func() *pb.TxnResponse {
+				response := testassert.RequireOK(kv.Txn(ctx, request))(t)
+				response.Header.RaftTerm = 0 // It follows log time.
+				return response
+			}
+			first := sendAttempt()
 			lowering := newFeatureCommand(featureVersion)
 			lowering.Settings.WorkLimits = command.WorkLimits{TxnOperations: 4, RequestBytes: 2048}
 			f.backend.commitElsewhere(lowering)
-			require.True(t, proto.Equal(first, testassert.RequireOK(kv.Txn(ctx, request))(t)), "on a lagging member")
+			require.True(t, proto.Equal(first, sendAttempt()), "on a lagging member")
 
 			f.server.Stop(t.Context())
 			require.NoError(t, f.startServer())
 			kv = pb.NewKVClient(f.dial())
-			require.True(t, proto.Equal(first, testassert.RequireOK(kv.Txn(ctx, request))(t)), "on a member that started later")
+			require.True(t, proto.Equal(first, sendAttempt()), "on a member that started later")
 
 			position, refusal := f.backend.machine.Position(), getError(kv.Txn(t.Context(), request))
 			require.Error(t, refusal)
@@ -49,7 +74,7 @@ func TestRetryAboveLoweredLimitsGetsItsFirstResponse(t *testing.T) {
 }
 
 func TestRefusalForTheResponseSizeHoldsForEveryAttempt(t *testing.T) {
-	f, ctx := startFixture(t), withMetadata(t, requestIDKey, "id")
+	f, ctx := startUndelayedFixture(t), withMetadata(t, requestIDKey, "id")
 	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureStrictApply), newPutCommand("large", strings.Repeat("x", 1400<<10))))(t)
 	kv := pb.NewKVClient(f.dial())
 	require.ErrorIs(t, getError(kv.Txn(ctx, newRepeatedRead())), state.ErrResponseTooLarge)
@@ -59,7 +84,7 @@ func TestRefusalForTheResponseSizeHoldsForEveryAttempt(t *testing.T) {
 }
 
 func TestChurnOfAProxiedCallerLeavesRoomForTheOthers(t *testing.T) {
-	f, settings, random := startFixture(t), newFeatureCommand(command.FeatureStrictApply), rand.New(rand.NewPCG(1, 1))
+	f, settings, random := startUndelayedFixture(t), newFeatureCommand(command.FeatureStrictApply), rand.New(rand.NewPCG(1, 1))
 	settings.Settings.QuotaBytes = 4 << 20
 	testassert.RequireOK(f.backend.applyCommands(settings))(t)
 	kv, refusedCount := pb.NewKVClient(f.dial()), 0

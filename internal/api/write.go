@@ -24,6 +24,8 @@ type asyncWrite struct {
 	hasUncheckedReads bool
 	// hasCheckedRecord is set once proposeIfRetry has run.
 	hasCheckedRecord bool
+	// returnsValues is set if the response may hold keys, and holdsResponseShare by proposeWithinShare.
+	returnsValues, holdsResponseShare bool
 }
 
 // startWrite proposes the one command of a call, under the call's request ID.
@@ -46,7 +48,7 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 	if proposal.LeaseRenew == nil {
 		if demand = getWriteDemand(proposal); demand[admission.HeavyReads] > 0 {
 			demand[admission.HeavyWrites] += call.server.estimateReturnedBytes(proposal)
-			w.hasUncheckedReads = true
+			w.hasUncheckedReads, w.returnsValues = true, true
 		}
 	}
 	w.applyCost, w.proposal.ClientAddress = demand[admission.Apply], call.server.getRecordedAddress(call.Context, proposal)
@@ -69,6 +71,7 @@ func proposeCommand[Response response](ctx context.Context, s *Server, proposal 
 
 // finish ends every write that has passed admission, so its command may be in the log.
 func (w *asyncWrite) finish(result response, err error) {
+	w.releaseResponseShare()
 	w.asyncCall.finish(result, convertCancellation(err))
 }
 
@@ -99,6 +102,10 @@ func (w *asyncWrite) propose(identity auth.Identity) error {
 	}
 	if w.annotateProposal(); w.needsResponseCheck() {
 		go w.proposeAfterResponseCheck()
+		return nil
+	}
+	if w.needsResponseShare() {
+		go w.proposeWithinShare()
 		return nil
 	}
 	if isLargeTxn(w.proposal.Txn) {
@@ -148,6 +155,7 @@ func (w *asyncWrite) resume(results []state.Result, err error) {
 }
 
 func (w *asyncWrite) completeAndFinish(result state.Result) {
+	w.releaseResponseShare()
 	if completed, err := w.server.completeResult(w.Context, w.proposal, w.startedAt, result); err != nil {
 		w.finish(nil, err)
 	} else {
@@ -168,6 +176,9 @@ func (w *asyncWrite) finishResult(result state.Result) {
 	}
 	answer, err := getResponse[response](result)
 	w.server.chargeRead(w.Context, answer)
+	if w.returnsValues {
+		w.recordResponseSize(answer)
+	}
 	if result.IsAuthRepeat {
 		answer = repeatedAuthResponse{answer}
 	}

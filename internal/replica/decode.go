@@ -46,6 +46,7 @@ func getDecodedBytes(entry log.Entry) (size int64) {
 // convertEntry asks for the results of the batches that this member cut.
 func convertEntry(entry log.Entry, decode func(log.Batch) ([]command.Command, error)) (state.Entry, error) {
 	converted := state.Entry{Position: entry.Position, Timestamp: entry.Timestamp, Batches: make([]state.Batch, 0, len(entry.Batches))}
+	converted.PendingCount = entry.Position - 1 - entry.GetProvenPosition()
 	var residentBytes int64
 	for _, batch := range entry.Batches {
 		if len(batch.Payload) == 0 {

@@ -94,10 +94,10 @@ func IsGrowth(c *command.Command) bool {
 // HasDiskAlarm reports whether the members have logged that all their disks are short of space.
 func (m *Machine) HasDiskAlarm() bool { return slices.Contains(m.committed.Load().alarms, diskAlarm) }
 
-// IsWaitingForLogTime reports whether space is short, and later entries may free some even if they are empty.
+// IsWaitingForLogTime reports whether later entries, even empty ones, may free space that is short or may become so.
 func (m *Machine) IsWaitingForLogTime() bool {
 	s, stats := m.committed.Load(), m.store.Stats()
-	return (s.isShortOfSpace(stats) || slices.Contains(s.alarms, diskAlarm)) &&
+	return s.hasLargeUnmarkedHistory(stats) || (s.isShortOfSpace(stats) || slices.Contains(s.alarms, diskAlarm)) &&
 		(s.settings.AutoCompaction && stats.HistoryBytes > 0 && stats.CompactedRevision < stats.Revision || s.chunkCount > 0 || s.responseBytes > 0 || s.hasRetryHolds)
 }
 

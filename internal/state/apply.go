@@ -46,6 +46,8 @@ type applier struct {
 	churn     churnSketch
 	// responseUsage is empty below FeatureStrictApply.
 	responseUsage responseUsage
+	// provisionalPosition, unless 0, is the last position that the newest mark covers. It may have committed after the mark's time.
+	provisionalPosition uint64
 	// eventLimit bounds the memory of the events of one call of Apply.
 	eventLimit int64
 	// revisionLimit is 0 unless SetRevisionLimit has set it.
@@ -180,7 +182,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 		return err
 	}
 	a.expireRetryHolds(a.hasAlarm(pb.AlarmType_NOSPACE))
-	if err := a.compactHistory(elapsedMillis); err != nil {
+	if err := a.compactHistory(entry.PendingCount); err != nil {
 		return err
 	}
 	baseRevision := a.batch.Stats().Revision

@@ -19,9 +19,12 @@ type historyMark struct {
 
 // compactHistory runs before each entry. It compacts to the marks that are older
 // than the retention time, one by one, while there is too much history.
-func (a *applier) compactHistory(elapsedMillis int64) error {
+func (a *applier) compactHistory(pendingCount uint64) error {
 	previousCount := len(a.marks)
-	hasNewMark := a.isStrict() && a.markRecentHistory(elapsedMillis)
+	hasNewMark := a.isStrict() && (a.provisionalPosition != 0 || a.markRecentHistory())
+	if hasNewMark {
+		a.dateNewestMark(pendingCount)
+	}
 	for len(a.marks) != 0 {
 		oldest, stats := a.marks[0], a.batch.Stats()
 		if a.settings.AutoCompaction && oldest.revision > stats.CompactedRevision {
@@ -51,8 +54,8 @@ func (a *applier) isBeyondRetention(mark historyMark) bool {
 }
 
 // markRecentHistory replaces needsMark from FeatureStrictApply on. It marks history of any size, so that
-// its age is known when a quota fills. elapsedMillis is the log time since the previous entry.
-func (a *applier) markRecentHistory(elapsedMillis int64) (hasNewMark bool) {
+// its age is known when a quota fills.
+func (a *applier) markRecentHistory() (hasNewMark bool) {
 	stats := a.batch.Stats()
 	start := historyMark{revision: stats.CompactedRevision, totalHistoryBytes: stats.TotalHistoryBytes - stats.HistoryBytes}
 	newest, stepBytes := start, a.settings.HistoryBytes/markCount
@@ -64,9 +67,8 @@ func (a *applier) markRecentHistory(elapsedMillis int64) (hasNewMark bool) {
 		intervalMillis = max(intervalMillis, maxLogTimeLagMillis)
 	}
 	if hasNewMark = a.settings.AutoCompaction && growth > 0 && a.logTime-newest.logTime >= intervalMillis; hasNewMark {
-		// The revision has been current since the previous entry, however long the log was idle.
-		logTime := a.logTime - max(elapsedMillis-maxLogTimeLagMillis, 0)
-		a.marks = append(a.marks, historyMark{logTime: logTime, revision: stats.Revision, totalHistoryBytes: stats.TotalHistoryBytes})
+		a.provisionalPosition = a.position - 1
+		a.marks = append(a.marks, historyMark{logTime: a.logTime, revision: stats.Revision, totalHistoryBytes: stats.TotalHistoryBytes})
 	}
 	// Beyond the retention only sizes matter, so one mark for each step is enough.
 	kept, previous := a.marks[:0], start
@@ -77,6 +79,28 @@ func (a *applier) markRecentHistory(elapsedMillis int64) (hasNewMark bool) {
 	}
 	a.marks = kept
 	return hasNewMark
+}
+
+// dateNewestMark moves the mark's time on, up to the first entry that was claimed after its history had
+// committed. The time of an earlier entry may precede an outage. pendingCount is Entry.PendingCount.
+func (a *applier) dateNewestMark(pendingCount uint64) {
+	if len(a.marks) == 0 {
+		a.provisionalPosition = 0
+		return
+	}
+	newest := &a.marks[len(a.marks)-1]
+	if newest.logTime = a.logTime; a.provisionalPosition+pendingCount < a.position {
+		a.provisionalPosition, a.markedHistoryBytes = 0, newest.totalHistoryBytes
+	}
+}
+
+// hasLargeUnmarkedHistory reports whether history that matters to a quota needs another entry before it starts to age.
+func (s *snapshot) hasLargeUnmarkedHistory(stats mvcc.Stats) bool {
+	quotaBytes := s.settings.QuotaBytes
+	for _, prefixBytes := range s.settings.PrefixQuotas.ToMap() {
+		quotaBytes = min(quotaBytes, prefixBytes)
+	}
+	return s.isStrict() && s.settings.AutoCompaction && min(stats.HistoryBytes, stats.TotalHistoryBytes-s.markedHistoryBytes) > quotaBytes/markCount
 }
 
 func (a *applier) needsMark(stats mvcc.Stats) bool {
@@ -105,10 +129,18 @@ func (a *applier) encodeMarks(w *codec.Writer) {
 		w.WriteInt(mark.revision)
 		w.WriteInt(mark.totalHistoryBytes)
 	}
+	if a.provisionalPosition != 0 {
+		w.WriteUint(a.provisionalPosition)
+	}
 }
 
 func (a *applier) decodeMarks(r *codec.Reader) {
 	a.marks = codec.ReadList(r, func() historyMark {
 		return historyMark{logTime: r.ReadInt(), revision: r.ReadInt(), totalHistoryBytes: r.ReadInt()}
 	})
+	if r.HasMore() {
+		a.provisionalPosition = r.ReadUint()
+	} else if len(a.marks) != 0 {
+		a.markedHistoryBytes = a.marks[len(a.marks)-1].totalHistoryBytes
+	}
 }

@@ -65,7 +65,7 @@ func appendWithoutResponses(records *codec.Writer, chunk []byte) error {
 	err := scanChunk(chunk, func(key requestKey, encoded []byte) {
 		var record requestRecord
 		decodeErr = cmp.Or(decodeErr, decodeRecord([]byte{prefixResponses}, encoded, record.decode))
-		record.response, record.code, record.body = responseAbsent, 0, nil
+		record.response, record.body = responseAbsent, nil
 		var w codec.Writer
 		record.encode(&w)
 		records.WriteBytes(key[:])

@@ -53,6 +53,8 @@ type snapshot struct {
 	hasRetryHolds       bool
 	// responseBytes is what the stored responses count toward the quota.
 	responseBytes int64
+	// markedHistoryBytes is the totalHistoryBytes of the newest mark. Apply does not read it.
+	markedHistoryBytes int64
 }
 
 // Machine is the state of one member. Apply and SnapshotLeases belong to one

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,13 @@ func newStrictHarness(t *testing.T, quotaBytes int64, prefixQuotas map[string]in
 
 func (h *harness) updateSpaceAlarm(action pb.AlarmRequest_AlarmAction) {
 	h.requireApplied(command.Command{Alarm: &pb.AlarmRequest{Action: action, MemberID: DiskAlarmMemberID, Alarm: pb.AlarmType_NOSPACE}})
+}
+
+// applyIdleEntries applies the empty entries that members propose after a burst of writes.
+func (h *harness) applyIdleEntries() {
+	for end := h.now + h.Settings().HistoryRetention.Milliseconds()/markCount; h.IsWaitingForLogTime(); h.advanceTime(time.Second) {
+		require.Less(h.t, h.now, end, "members stop proposing empty entries")
+	}
 }
 
 func TestRefusalForSpaceHoldsForEveryAttempt(t *testing.T) {
@@ -130,6 +138,7 @@ func TestFullPrefixQuotaCompactsOldHistoryAtOnce(t *testing.T) {
 				h.requireApplied(overwrite)
 			}
 			h.overwriteEachSecond(heartbeatCount)
+			h.applyIdleEntries()
 			require.LessOrEqual(t, len(h.applier.marks), 2*markCount+1)
 			h.now += h.Settings().HistoryRetention.Milliseconds() + 2000
 			refusedCount := 0

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestRefusalsWithoutRecordsAffectOnlyTheirSpan(t *testing.T) {
@@ -45,4 +46,17 @@ func TestAlmostFullQuotaAcceptsLargeTransactionsAndRaisesNoAlarm(t *testing.T) {
 	}
 	assert.Empty(t, h.Alarms())
 	h.requireApplied(newPutCommand("other", "", 0))
+}
+
+func TestLateRetryOfARefusedWriteIsNotReportedAsApplied(t *testing.T) {
+	for featureVersion, expected := range map[uint64]assert.TestingT{
+		command.FeatureBoundedApply: knownbug.ExpectFailure(t, "2.24", knownbug.Always), command.FeatureStrictApply: t,
+	} {
+		h, put := newHarnessAtVersion(t, featureVersion), command.Command{RequestID: "order-1042", Put: newPut("key", "", 7)}
+		require.ErrorIs(t, h.applyCommand(put).Err, rpctypes.ErrGRPCLeaseNotFound)
+		h.requireApplied(newGrantCommand(7))
+		h.advanceTime(2 * RequestWindow)
+		assert.ErrorContains(expected, h.applyCommand(put).Err, "refused with code NotFound and had no effect")
+		assert.Empty(t, h.listKeys())
+	}
 }

@@ -108,6 +108,7 @@ func TestExhaustedQuotaAcceptsLargeTransactionOfDeletions(t *testing.T) {
 func TestRefusedGrantCompactsOldHistory(t *testing.T) {
 	h := newStrictHarness(t, 100_000, nil)
 	h.requireApplied(newPutCommand("large", strings.Repeat("x", 80_000), 0), command.Command{DeleteRange: newDelete("large", "")})
+	h.applyIdleEntries()
 	h.advanceTime(h.Settings().HistoryRetention + time.Minute)
 	refusedCount := 0
 	for range 400 {

@@ -163,6 +163,19 @@ func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, 
 	return true, decodeRecord([]byte{prefixResponses}, encoded, record.decode)
 }
 
+// getError returns the answer to a retry, or nil if body holds a response.
+func (record *requestRecord) getError() error {
+	switch {
+	case record.response == responseAbsent && record.code == codes.OK:
+		return newLostResponseError(record.revision, "its response is not stored")
+	case record.response == responseAbsent:
+		return status.Errorf(codes.FailedPrecondition, "tailrace: request was refused with code %v and had no effect; send it under a new request ID", record.code)
+	case record.code != codes.OK:
+		return status.Error(record.code, string(record.body))
+	}
+	return nil
+}
+
 func (record *requestRecord) matchesRequest(c *command.Command, fingerprint int64) bool {
 	return record.fingerprint == fingerprint && record.user == c.Identity.User
 }
@@ -221,6 +234,9 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 		return nil, refusal
 	}
 	record = requestRecord{user: c.Identity.User, fingerprint: fingerprint, revision: a.batch.Stats().Revision, date: a.getDate()}
+	if a.isStrict() {
+		record.code = status.Code(refusal) // The permanent record must not pass for that of an applied write.
+	}
 	if !id.isUUIDv7 {
 		writeRecord(a.batch, id.formatPermanentKey(), record.encode)
 		a.requestIDCount++
@@ -283,10 +299,9 @@ func (a *applier) repeatResponse(c *command.Command, record *requestRecord) (pro
 	a.updateHash(record.revision)
 	if record.response == responseAbsent {
 		a.repeated = a.recoverDeletionResponse(c, record)
-		return nil, newLostResponseError(record.revision, "its response is not stored")
 	}
-	if record.code != codes.OK {
-		return nil, status.Error(record.code, string(record.body))
+	if err := record.getError(); err != nil {
+		return nil, err
 	}
 	if !a.needsResult && c.LeaseGrant == nil {
 		return nil, nil

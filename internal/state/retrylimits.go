@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
@@ -67,13 +65,8 @@ func (m *Machine) decodeStoredResponse(c *command.Command, record *requestRecord
 	for _, read := range appendReturnedRanges(nil, c) {
 		err = cmp.Or(err, permissions.CheckRead(c.Identity, read.Key, read.RangeEnd))
 	}
-	switch {
-	case err != nil:
+	if err = cmp.Or(err, record.getError()); err != nil {
 		return nil, err
-	case record.response == responseAbsent:
-		return nil, newLostResponseError(record.revision, "its response is not stored")
-	case record.code != codes.OK:
-		return nil, status.Error(record.code, string(record.body))
 	}
 	response := newEmptyResponse(c)
 	return response, proto.Unmarshal(record.body, response)

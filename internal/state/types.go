@@ -28,7 +28,9 @@ type Entry struct {
 	Position uint64
 	// Timestamp is in Unix milliseconds. Log time is the running maximum of it plus the offset of a TimeCorrection.
 	Timestamp int64
-	Batches   []Batch
+	// PendingCount is the number of directly preceding entries that may have committed after Timestamp.
+	PendingCount uint64
+	Batches      []Batch
 }
 
 // Batch is a list of commands that applies at most once, and only while log

@@ -16,7 +16,7 @@ History ages with log time, which stands still on an idle log. The age of less t
 
 ## Fix
 
-At every feature version, a member proposes an empty entry every 2 s while the log is idle, space is short and time can free some. From version 4, history of any size gets marks, dated by the entry that wrote it. Marks beyond the retention are merged.
+At every feature version, a member proposes an empty entry every 2 s while the log is idle, space is short and time can free some. From version 4, history of any size gets marks. Dating them by the entry that wrote it caused [4.15](4.15-outage-shortens-retention.md). Marks beyond the retention are merged.
 
 ## Cost
 

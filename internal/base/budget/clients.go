@@ -75,6 +75,8 @@ type Client struct {
 	StreamedReads Account
 	// LockWaiterCount counts the open Lock and Campaign calls.
 	LockWaiterCount atomic.Int64
+	// ExcessWriteBytes counts the responses to writes since the last one that found Responses within its share.
+	ExcessWriteBytes atomic.Int64
 
 	owner *Clients
 	host  netip.Addr

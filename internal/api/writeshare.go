@@ -1,0 +1,48 @@
+package api
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/nilvane/tailrace/internal/base/budget"
+)
+
+// recordResponseSize follows each write that may return values. Its response is charged whether or not it fits.
+func (w *asyncWrite) recordResponseSize(answer response) {
+	if client := budget.GetClient(w.Context); client.Responses.IsWithinShare() {
+		client.ExcessWriteBytes.Store(0)
+	} else {
+		client.ExcessWriteBytes.Add(getResponseCost(answer))
+	}
+}
+
+// needsResponseShare reports whether responses to writes have taken the connection beyond its share. Its reads alone delay no write.
+func (w *asyncWrite) needsResponseShare() bool {
+	if !w.returnsValues || w.isStep || w.holdsResponseShare {
+		return false
+	}
+	client := budget.GetClient(w.Context)
+	return client.ExcessWriteBytes.Load() > mediumResponseBytes && !client.Responses.IsWithinShare()
+}
+
+// proposeWithinShare keeps its reservation until apply, so that the waiting writes do not all start at once.
+func (w *asyncWrite) proposeWithinShare() {
+	ctx, cancel := context.WithDeadline(w.Context, w.startedAt.Add(writeLifetime))
+	defer cancel()
+	if budget.GetClient(ctx).Responses.Reserve(ctx, mediumResponseBytes) != nil {
+		w.finish(nil, cmp.Or(w.Err(), errTooManyRequests))
+		return
+	}
+	w.holdsResponseShare = true
+	if err := w.propose(w.proposal.Identity); err != nil {
+		w.finish(nil, err)
+	}
+}
+
+// releaseResponseShare must precede any other wait for memory.
+func (w *asyncWrite) releaseResponseShare() {
+	if w.holdsResponseShare {
+		w.holdsResponseShare = false
+		budget.GetClient(w.Context).Responses.Release(mediumResponseBytes)
+	}
+}
