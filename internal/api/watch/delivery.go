@@ -13,6 +13,9 @@ import (
 // maxCreationEventBytes limits what package client holds for each idle watch.
 const maxCreationEventBytes = 16 << 10
 
+// maxUncheckedEventBytes is the size up to which each stream of a connection may exceed its share.
+const maxUncheckedEventBytes = 16 << 10
+
 // delivery is a span of revisions that has left a watcher's pending span, to be sent now.
 type delivery struct {
 	watcher *watcher
@@ -107,8 +110,14 @@ func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (re
 	}
 	rest = revisionSpan{first: c.span.last + 1, last: span.last}
 	release := func() {}
-	if c.hasRead {
+	isLarge := c.events.Len() > maxUncheckedEventBytes
+	if c.hasRead || isLarge {
 		release = s.holdEvents(c.events)
+	}
+	// The streams that one event wakes have all passed the check above. The next round waits there.
+	if isLarge && s.client.Responses.IsFarBeyondShare(int64(c.events.Len())) {
+		release()
+		return span, nil
 	}
 	err = s.sendEvents(w, c.events, c.span.last, false)
 	if release(); err == nil && c.isBeforeLargeRevision {

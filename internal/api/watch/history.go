@@ -31,7 +31,7 @@ func (h *Hub) reserveRead(ctx context.Context) (release func(), err error) {
 	}
 }
 
-// holdEvents charges for events that the stream has read under reserveRead, because Connection.Send may wait
+// holdEvents charges for events that are large or were read under reserveRead, because Connection.Send may wait
 // before the transport charges them. The stream must not wait for memory until it calls release.
 func (s *stream) holdEvents(events mem.BufferSlice) (release func()) {
 	byteCount := int64(events.Len())

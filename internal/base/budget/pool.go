@@ -176,6 +176,12 @@ func (a *Account) IsWithinShare() bool {
 	return heldBytes <= allowanceBytes || isWithinShare(heldBytes, a.pool.getFreeBytes())
 }
 
+// IsFarBeyondShare reports whether the account, without the caller's ownBytes, holds clearly more than
+// the largest share, which is a third of the pool. It implies that IsWithinShare is false.
+func (a *Account) IsFarBeyondShare(ownBytes int64) bool {
+	return getPooledBytes(a.heldBytes.Load()-ownBytes) > a.pool.capacityBytes/8*3
+}
+
 // IsOverdrawn reports whether Charge has taken the pool far past its capacity, and this account has a part in that.
 func (a *Account) IsOverdrawn() bool {
 	return a.heldBytes.Load() > allowanceBytes && a.pool.getFreeBytes() < -a.pool.capacityBytes/2
