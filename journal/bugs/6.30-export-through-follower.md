@@ -17,7 +17,9 @@ The export renewed all leases on one stream. A follower forwards the renewals of
 
 ## Fix
 
-The renewals during the export, and the final ones, use up to 128 streams. The same export now takes 3 s. No other tool renews leases.
+The renewals during the export, and the final ones, use a stream for every 500 leases, up to 64. The same export now takes 4 s. No other tool renews leases.
+
+The first fix opened 128 streams at once. clientv3 logs in for each, and the tester found that those hashes made every export with a password fail. The final streams now open one at a time.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package etcd_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 type forwardingStream struct{ grpc.ServerStream }
 
 func (s forwardingStream) SendMsg(message any) error {
-	time.Sleep(200 * time.Millisecond)
+	time.Sleep(10 * time.Millisecond)
 	return s.ServerStream.SendMsg(message)
 }
 
@@ -25,18 +26,21 @@ func TestExportThroughFollowerRenewsLeasesWithinTTL(t *testing.T) {
 	t.Parallel()
 	source := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 	client := source.NewClient()
-	require.NoError(t, scheduler.ForEach(t.Context(), scheduler.System{}, 300, 32, func(ctx context.Context, _ int) error {
+	require.NoError(t, scheduler.ForEach(t.Context(), scheduler.System{}, 4000, 256, func(ctx context.Context, _ int) error {
 		lease, err := client.Grant(ctx, 20)
 		if err == nil {
 			_, err = client.KeepAlive(t.Context(), lease.ID)
 		}
 		return err
 	}))
+	var streamCount atomic.Int64
 	output, err := runExport(t, source.Endpoints()[0], startConfiguredEtcd(t, func(config *embed.Config) {
 		config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainStreamInterceptor(
 			func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+				streamCount.Add(1)
 				return handler(server, forwardingStream{stream})
 			})}
 	}))
 	require.NoError(t, err, output)
+	require.LessOrEqual(t, streamCount.Load(), int64(16), "with a password, each stream costs etcd a hash")
 }

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,7 +19,7 @@ import (
 // partitionLeases returns the IDs for each keep-alive stream. A follower of etcd takes a round trip to
 // its leader for each renewal of a stream, one at a time. The streams are few, because clientv3 logs in again for each.
 func partitionLeases(ttls map[int64]int64) iter.Seq[[]int64] {
-	const maxStreamCount, minLeasesPerStream = 128, 16
+	const maxStreamCount, minLeasesPerStream = 64, 500
 	return slices.Chunk(slices.Collect(maps.Keys(ttls)), max(minLeasesPerStream, len(ttls)/maxStreamCount+1))
 }
 
@@ -30,18 +31,21 @@ func (e Etcd) renewLeases(ctx context.Context, ttls map[int64]int64) error {
 	}
 	defer member.Close()
 	group, ctx := errgroup.WithContext(ctx)
+	var loginMutex sync.Mutex
 	for ids := range partitionLeases(ttls) {
-		group.Go(func() error { return member.renewLeases(ctx, ids) })
+		group.Go(func() error { return member.renewLeases(ctx, ids, &loginMutex) })
 	}
 	return group.Wait()
 }
 
-func (m *sourceMember) renewLeases(ctx context.Context, ids []int64) error {
+func (m *sourceMember) renewLeases(ctx context.Context, ids []int64, loginMutex *sync.Mutex) error {
+	loginMutex.Lock() // Concurrent password hashes would delay etcd's other renewals.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(etcdTimeout, cancel)
 	defer stallTimer.Stop()
 	stream, err := pb.NewLeaseClient(m.conn).LeaseKeepAlive(ctx)
+	loginMutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("renew the leases in etcd: %w", err)
 	}
