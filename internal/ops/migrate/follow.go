@@ -57,11 +57,7 @@ type follower struct {
 // Members wait for the prefix until then. After an error it deletes its objects, if the prefix is still its own.
 func Follow(ctx context.Context, options FollowOptions) (summary state.Summary, revision int64, err error) {
 	f := &follower{FollowOptions: options}
-	keyTag := ""
-	if f.hasStrictApply() {
-		keyTag = fmt.Sprintf("%016x-", f.Identity.ClusterID)
-	}
-	if f.reserved, err = reserveStore(ctx, f.Options, cluster.MembersWait, keyTag); err != nil {
+	if f.reserved, err = reserveStore(ctx, f.Options, cluster.MembersWait); err != nil {
 		return summary, 0, err
 	}
 	var final sourceStatus

@@ -83,7 +83,7 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 	if err := (scheduler.System{}).Sleep(ctx, time.Until(activationTime)); err != nil {
 		return 0, err
 	}
-	store, err := reserveStore(ctx, options, cluster.MembersFail, "")
+	store, err := reserveStore(ctx, options, cluster.MembersFail)
 	if err != nil {
 		return 0, err
 	}

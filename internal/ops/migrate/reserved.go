@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
 
 var (
@@ -21,7 +22,7 @@ var (
 // reservedStore is the store of a loader. Each attempt of a mutation first checks the reservation.
 //
 // A request can still take effect long after its check, when the prefix may hold another cluster.
-// So a loader also never overwrites, and one that deletes has keyTag in the keys of its chunks.
+// So a loader also never overwrites, and from feature version 4 has keyTag in the keys of its chunks.
 type reservedStore struct {
 	objectstore.Store
 	reservation cluster.Reservation
@@ -37,7 +38,11 @@ type reservedStore struct {
 	hasPendingDeletion bool
 }
 
-func reserveStore(ctx context.Context, options Options, policy cluster.StartPolicy, keyTag string) (*reservedStore, error) {
+func reserveStore(ctx context.Context, options Options, policy cluster.StartPolicy) (*reservedStore, error) {
+	keyTag := ""
+	if options.hasStrictApply() {
+		keyTag = fmt.Sprintf("%016x-", options.Identity.ClusterID)
+	}
 	reservation, err := cluster.ReservePrefix(ctx, options.Store, options.Identity.ClusterID, policy)
 	return &reservedStore{Store: options.Store, reservation: reservation, keyTag: keyTag, createdKeys: map[string]bool{}}, err
 }
@@ -118,7 +123,7 @@ func (s *reservedStore) deleteObjects(ctx context.Context, options Options) erro
 	defer cancel()
 	err := s.runGuarded(ctx, func(ctx context.Context) error {
 		store, keys := options.newRetryingStore(s), slices.Sorted(maps.Keys(s.createdKeys))
-		if s.keyTag != "" && slices.ContainsFunc(keys, s.isSharedKey) {
+		if slices.ContainsFunc(keys, checkpoint.IsSeedManifestKey) {
 			return errManifestSent
 		}
 		if err := store.Delete(ctx, keys...); err != nil {

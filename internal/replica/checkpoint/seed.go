@@ -13,6 +13,11 @@ import (
 // SeedID is the checkpoint from which a restored or imported cluster starts.
 const SeedID = 1
 
+// IsSeedManifestKey reports whether key is that of a copy of the seed's manifest, which is the same in all clusters.
+func IsSeedManifestKey(key string) bool {
+	return key == formatManifestKey(SeedID) || key == FormatVerifiedKey(SeedID)
+}
+
 // seedConcurrency is high because no member shares the link with the upload.
 const seedConcurrency = 16
 
