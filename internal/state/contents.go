@@ -31,7 +31,7 @@ type Summary struct {
 	Revision, KeyCount int64
 	// RequestFloor is above the timestamp of every UUIDv7 request ID that has taken effect. It is 0 only for etcd.
 	RequestFloor int64
-	// FutureRequests is nil if it would refuse the same IDs as RequestFloor, and in a backup below feature version 4.
+	// FutureRequests is nil if it would refuse the same IDs as RequestFloor, and in a backup of a release up to 0.2.
 	FutureRequests *FutureRequests
 	Settings       command.Settings
 	// Auth has its token key redacted.
@@ -162,4 +162,14 @@ func DecodeSummary(r *codec.Reader) Summary {
 		s.FutureRequests = decodeFutureRequests(r)
 	}
 	return s
+}
+
+// EncodeFutureRequests writes future for a format that stores it apart from its Summary.
+func EncodeFutureRequests(w *codec.Writer, future *FutureRequests) { future.encode(w) }
+
+// ParseFutureRequests reads what EncodeFutureRequests wrote.
+func ParseFutureRequests(encoded []byte) (*FutureRequests, error) {
+	r := codec.NewReader(encoded)
+	future := decodeFutureRequests(r)
+	return future, r.Finish()
 }

@@ -87,6 +87,11 @@ func Open(input *io.SectionReader) (*File, error) {
 	if expected := selectFormatVersion(f.summary); version[0] != expected {
 		return nil, fmt.Errorf("backup has format version %d, but the summary of version %d", version[0], expected)
 	}
+	future, err := readFutureFrame(input)
+	if err != nil {
+		return nil, fmt.Errorf("read the backup's frame of request IDs: %w", err)
+	}
+	f.summary.FutureRequests = cmp.Or(f.summary.FutureRequests, future)
 	return f, nil
 }
 

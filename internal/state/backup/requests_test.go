@@ -60,7 +60,15 @@ func (f requestFixture) restoreBackup() requestFixture {
 }
 
 func TestRestoreRefusesOnlyTheRequestIDsThatWereAhead(t *testing.T) {
-	source := openRequestFixture(t, command.DefaultSettings(), nil)
+	settings := command.DefaultSettings()
+	checkRestoreOfRequestIDThatWasAhead(t, settings)
+	settings.FeatureVersion = command.FeatureBoundedApply
+	checkRestoreOfRequestIDThatWasAhead(t, settings)
+	checkRestoreOfRequestIDThatWasAhead(t, command.FallbackSettings())
+}
+
+func checkRestoreOfRequestIDThatWasAhead(t *testing.T, settings command.Settings) {
+	source := openRequestFixture(t, settings, nil)
 	require.NoError(t, source.applyCommands(0, newPutWithID(9*time.Minute, 1)))
 	restored := source.restoreBackup().restoreBackup()
 	assert.NoError(t, restored.applyCommands(2*time.Second, newPutWithID(2*time.Second, 1)))

@@ -2,6 +2,7 @@
 // from Tailrace:
 //
 //	magic, format version (1 byte)
+//	an optional skippable zstd frame (futureframe.go)
 //	zstd stream of records, each a uvarint length, a type byte and a body:
 //	    one summary, the request IDs, the keys in ascending order, one end record
 //	zeros up to a multiple of 512 bytes
@@ -65,7 +66,8 @@ func selectFormatVersion(summary state.Summary) byte {
 func Write(output io.Writer, contents state.Contents) error {
 	buffered, checksum := bufio.NewWriterSize(output, writeBytes), sha256.New()
 	body := &countingWriter{output: io.MultiWriter(buffered, checksum)}
-	if _, err := body.Write(append([]byte(magic), selectFormatVersion(getStoredSummary(contents)))); err != nil {
+	header := append([]byte(magic), selectFormatVersion(getStoredSummary(contents)))
+	if _, err := body.Write(appendFutureFrame(header, contents)); err != nil {
 		return err
 	}
 	// One goroutine leaves the other cores to clients.
