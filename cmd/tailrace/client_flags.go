@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -27,6 +28,8 @@ type clientFlags struct {
 	tls    transport.TLSInfo
 	user   string
 	prefix string
+	// endpointsMutex serializes the additions to a client's endpoints.
+	endpointsMutex sync.Mutex
 }
 
 func addClientFlags(flags *pflag.FlagSet, defaultEndpoints []string, endpointsUsage string) *clientFlags {
@@ -53,9 +56,13 @@ func (f *clientFlags) usesTLS() bool {
 }
 
 // connect returns a client that has received a response.
-func (f *clientFlags) connect(ctx context.Context) (client *clientv3.Client, err error) {
+func (f *clientFlags) connect(ctx context.Context) (*clientv3.Client, error) {
+	return f.connectTo(ctx, f.config.Endpoints)
+}
+
+func (f *clientFlags) connectTo(ctx context.Context, endpoints []string) (client *clientv3.Client, err error) {
 	config := f.config
-	config.Context, config.Username = ctx, f.user
+	config.Context, config.Username, config.Endpoints = ctx, f.user, endpoints
 	config.MaxCallSendMsgSize = math.MaxInt32 // The server's limit applies, which can exceed the client's default of 2 MiB.
 	if config.Password == "" {
 		config.Username, config.Password, _ = strings.Cut(f.user, ":")
@@ -80,6 +87,6 @@ func (f *clientFlags) connect(ctx context.Context) (client *clientv3.Client, err
 }
 
 func (f *clientFlags) connectEtcd(ctx context.Context) (migrate.Etcd, error) {
-	client, err := f.connect(ctx)
-	return migrate.Etcd{Client: client, Logger: slog.Default()}, err
+	client, err := f.connectToResponding(ctx)
+	return migrate.Etcd{Client: client, Logger: slog.Default(), Endpoints: f.config.Endpoints}, err
 }

@@ -29,6 +29,8 @@ var errAuthDiffers = errors.New("its users or roles differ from those of its sna
 type Etcd struct {
 	Client *clientv3.Client
 	Logger *slog.Logger
+	// Endpoints, if set, has those of all members, of which Client may use only some.
+	Endpoints []string
 }
 
 // SaveSnapshot downloads a snapshot. Unlike the other calls of etcd's API, it

@@ -47,7 +47,10 @@ func (e Etcd) dialCurrentMember(ctx context.Context, listing leaseListing) (memb
 	}
 	results, decided := make(chan result), make(chan struct{})
 	defer close(decided)
-	endpoints := e.Client.Endpoints()
+	endpoints := e.Endpoints
+	if len(endpoints) == 0 {
+		endpoints = e.Client.Endpoints()
+	}
 	for _, endpoint := range endpoints {
 		go func() {
 			member, err := e.dialMember(ctx, endpoint, listing)

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+)
+
+const endpointProbeInterval = time.Second
+
+// connectToResponding returns the client of the first endpoint that responds, and adds each other one once it has responded too.
+// clientv3 sends logins and reads to all its endpoints in turn, and a member without a leader holds them until their timeout.
+func (f *clientFlags) connectToResponding(ctx context.Context) (_ *clientv3.Client, err error) {
+	if len(f.config.Endpoints) <= 1 {
+		return f.connect(ctx)
+	}
+	results := make(chan probeResult, len(f.config.Endpoints))
+	for _, endpoint := range f.config.Endpoints {
+		go func() { results <- f.probeEndpoint(ctx, endpoint) }()
+	}
+	for index := range f.config.Endpoints {
+		result := <-results
+		if result.err != nil {
+			err = errors.Join(err, result.err)
+			continue
+		}
+		for range f.config.Endpoints[index+1:] {
+			go func() { f.addEndpoint(result.client, <-results) }()
+		}
+		return result.client, nil
+	}
+	return nil, err
+}
+
+type probeResult struct {
+	endpoint string
+	client   *clientv3.Client
+	err      error
+}
+
+func (f *clientFlags) probeEndpoint(ctx context.Context, endpoint string) probeResult {
+	client, err := f.connectTo(ctx, []string{endpoint})
+	return probeResult{endpoint, client, err}
+}
+
+// addEndpoint repeats a failed probe until client is closed.
+func (f *clientFlags) addEndpoint(client *clientv3.Client, probe probeResult) {
+	for probe.err != nil {
+		if (scheduler.System{}).Sleep(client.Ctx(), endpointProbeInterval) != nil {
+			return
+		}
+		probe = f.probeEndpoint(client.Ctx(), probe.endpoint)
+	}
+	defer probe.client.Close()
+	f.endpointsMutex.Lock()
+	defer f.endpointsMutex.Unlock()
+	client.SetEndpoints(append(client.Endpoints(), probe.endpoint)...)
+}
