@@ -8,21 +8,20 @@ import (
 )
 
 // ReplacePeerCA stores the identity of clusterID with a new CA. Of concurrent calls the last one wins.
-func ReplacePeerCA(ctx context.Context, store objectstore.Store, clusterID uint64) error {
+func ReplacePeerCA(ctx context.Context, store *objectstore.S3, clusterID uint64) error {
 	authority, err := newAuthority()
 	if err != nil {
 		return err
 	}
 	// Each attempt reads the identity again, because the prefix may have been given to another cluster during an outage.
 	return objectstore.Retry(ctx, func(ctx context.Context) error {
-		body, err := store.Get(ctx, IdentityKey)
-		if err != nil {
-			return err
-		}
-		if body, err = replaceAuthority(body, clusterID, authority); err != nil {
-			return objectstore.MarkPermanent(err)
-		}
-		return store.Put(ctx, IdentityKey, body)
+		return store.ReplaceObject(ctx, IdentityKey, func(body []byte) ([]byte, error) {
+			body, err := replaceAuthority(body, clusterID, authority)
+			if err != nil {
+				return nil, objectstore.MarkPermanent(err)
+			}
+			return body, nil
+		})
 	})
 }
 

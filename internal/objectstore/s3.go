@@ -162,13 +162,13 @@ func (s *S3) Create(ctx context.Context, key string, body []byte) error {
 
 // putObject sends a checksum, without which a store commits a body that was damaged or cut short in
 // transit. It is Content-MD5, because SeaweedFS ignores the faster x-amz-checksum-crc32.
-func (s *S3) putObject(ctx context.Context, key string, body []byte, ifNoneMatch *string) error {
+func (s *S3) putObject(ctx context.Context, key string, body []byte, ifNoneMatch *string, options ...func(*s3.Options)) error {
 	checksum, sentAt := md5.Sum(body), time.Since(s.transport.start)
 	output, err := s.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &s.location.Bucket, Key: s.qualifyKey(key), Body: bytes.NewReader(body),
 		ContentMD5: aws.String(base64.StdEncoding.EncodeToString(checksum[:])), IfNoneMatch: ifNoneMatch,
 		ServerSideEncryption: s.encryption, SSEKMSKeyId: s.kmsKeyID,
-	})
+	}, options...)
 	if err != nil {
 		return err
 	}

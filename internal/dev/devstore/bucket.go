@@ -1,6 +1,7 @@
 package devstore
 
 import (
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -158,14 +159,37 @@ func (b *bucket) stageUpload(key string, body io.Reader) (upload, error) {
 	return staged, err
 }
 
+// checkETag accepts any object if expectedETag is empty. The caller holds the lock of key.
+func (b *bucket) checkETag(key, expectedETag string) error {
+	if expectedETag == "" {
+		return nil
+	} else if !b.hasKey(key) {
+		return errNoSuchKey
+	}
+	file, err := os.Open(b.getPath(key))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	digest := md5.New()
+	if _, err := io.Copy(digest, file); err != nil || formatETag(digest) == expectedETag {
+		return err
+	}
+	return errETagMismatch
+}
+
 // commitUpload consumes staged.
-func (b *bucket) commitUpload(staged upload, isCreateOnly bool, dateOffset time.Duration) error {
+func (b *bucket) commitUpload(staged upload, isCreateOnly bool, expectedETag string, dateOffset time.Duration) error {
 	lock := b.getKeyLock(staged.key)
 	lock.Lock()
 	defer lock.Unlock()
 	if isCreateOnly && b.hasKey(staged.key) {
 		staged.discard()
 		return errPreconditionFailed
+	}
+	if err := b.checkETag(staged.key, expectedETag); err != nil {
+		staged.discard()
+		return err
 	}
 	if err := os.Rename(staged.path, b.getPath(staged.key)); err != nil {
 		staged.discard()

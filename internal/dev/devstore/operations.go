@@ -117,11 +117,14 @@ func preparePut(bucket *bucket, request s3Request, isCreateOnly bool, dateOffset
 			return newFailedAction(errBadDigest)
 		}
 	}
-	prepared := newAction(func() error { return bucket.commitUpload(staged, isCreateOnly, dateOffset) })
+	expectedETag := request.Header.Get("If-Match")
+	prepared := newAction(func() error { return bucket.commitUpload(staged, isCreateOnly, expectedETag, dateOffset) })
 	prepared.discard = staged.discard
-	prepared.respond = func(writer http.ResponseWriter) { writer.Header().Set("ETag", fmt.Sprintf(`"%x"`, digest.Sum(nil))) }
+	prepared.respond = func(writer http.ResponseWriter) { writer.Header().Set("ETag", formatETag(digest)) }
 	return prepared
 }
+
+func formatETag(digest hash.Hash) string { return fmt.Sprintf(`"%x"`, digest.Sum(nil)) }
 
 type listedObject struct {
 	Key          string

@@ -26,6 +26,7 @@ var (
 	errNoSuchKey          = newS3Error(http.StatusNotFound, "NoSuchKey", "the key does not exist")
 	errNoSuchBucket       = newS3Error(http.StatusNotFound, "NoSuchBucket", "the bucket does not exist")
 	errPreconditionFailed = newS3Error(http.StatusPreconditionFailed, "PreconditionFailed", "the key exists")
+	errETagMismatch       = newS3Error(http.StatusPreconditionFailed, "PreconditionFailed", "the object does not match If-Match")
 	errConflict           = newS3Error(http.StatusConflict, "ConditionalRequestConflict", "injected conflict")
 	errSlowDown           = newS3Error(http.StatusServiceUnavailable, "SlowDown", "injected throttling")
 	errKeyRateLimit       = newS3Error(http.StatusTooManyRequests, "TooManyRequests", "a key accepts one write a second")
@@ -81,7 +82,8 @@ func (r s3Request) classify() operation {
 	query := r.URL.Query()
 	query.Del("x-id") // The SDK's name for the operation.
 	condition := r.Header.Get("If-None-Match")
-	isPlain := len(query) == 0 && r.Header.Get("If-Match") == "" && r.Header.Get("X-Amz-Copy-Source") == "" &&
+	isOverwrite := r.Method == http.MethodPut && r.key != "" && condition == ""
+	isPlain := len(query) == 0 && (isOverwrite || r.Header.Get("If-Match") == "") && r.Header.Get("X-Amz-Copy-Source") == "" &&
 		!strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING-")
 	switch {
 	case r.key == "" && r.Method == http.MethodPut && isPlain:
