@@ -46,6 +46,9 @@ func restoreBucket(ctx context.Context, loader *loader, flags *bucketSourceFlags
 	}
 	defer replayed.Close()
 	if err == nil {
+		err = replayed.AdvancePastHoles(ctx, point)
+	}
+	if err == nil {
 		err = replayed.CheckStopReports(ctx, point)
 	}
 	output := loader.command.OutOrStdout()

@@ -58,13 +58,14 @@ func listFromBucket(ctx context.Context, source *replay.Source, directory string
 	}
 	replayed.SetEventLimit(math.MaxInt64)
 	// Only the leading entries are skipped, because a later one can have a date that was behind.
-	hasStarted := false
-	return replayed.Advance(ctx, replay.Point{Time: query.Until}, func(record *replay.Record, applied state.Applied) error {
+	hasStarted, last := replayed.PrecedesLowDates, replay.Point{Time: query.Until}
+	err = replayed.Advance(ctx, last, func(record *replay.Record, applied state.Applied) error {
 		if hasStarted = hasStarted || replayed.GetTime().After(query.Since); !hasStarted {
 			return nil
 		}
 		return reportEntry(replayed.Machine, &query, record, applied.Events)
 	})
+	return cmp.Or(err, replayed.CheckLowDates(last))
 }
 
 // reportEntry reports the events of the entry that machine has just applied.

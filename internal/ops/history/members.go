@@ -65,8 +65,10 @@ func listOrigins(ctx context.Context, source *replay.Source, client *clientv3.Cl
 	request := &adminpb.OriginsRequest{AfterDate: filter.Since.UnixMilli()}
 	for lastRevision := int64(math.MaxInt64); request.AfterRevision < lastRevision; {
 		response, err := adminpb.NewHistoryClient(client.ActiveConnection()).ListOrigins(ctx, request)
-		if err != nil || len(response.Entries) == 0 {
+		if err != nil {
 			return origins, err
+		} else if len(response.Entries) == 0 {
+			break
 		}
 		for _, entry := range response.Entries {
 			if isAfterEnd := !filter.Until.IsZero() && entry.Date > filter.Until.UnixMilli(); isAfterEnd || len(origins) == 0 {
@@ -80,6 +82,12 @@ func listOrigins(ctx context.Context, source *replay.Source, client *clientv3.Cl
 			request = &adminpb.OriginsRequest{AfterRevision: entry.LastRevision}
 		}
 		lastRevision = min(lastRevision, response.Revision)
+	}
+	switch {
+	case !filter.Until.IsZero():
+		return origins, source.CheckDateAfterLog(ctx, filter.Until.UnixMilli())
+	case len(origins) == 0:
+		return nil, source.CheckDateAfterLog(ctx, filter.Since.UnixMilli())
 	}
 	return origins, nil
 }

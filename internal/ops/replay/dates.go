@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log"
 )
 
 const (
@@ -24,10 +25,8 @@ var ErrAmbiguousTime = errors.New("the time is ambiguous")
 // CheckDate returns ErrAmbiguousTime if the log above position shows that date, in Unix milliseconds,
 // may have been ahead there, or the log below it that the preceding date may have been behind.
 func (s *Source) CheckDate(ctx context.Context, position uint64, date int64) error {
-	if higherPosition, err := s.FindDateDecrease(ctx, position, date); err != nil {
+	if err := s.checkDateDecrease(ctx, position, date); err != nil {
 		return err
-	} else if higherPosition != 0 {
-		return fmt.Errorf("%w: the date decreases between positions %d and %d", ErrAmbiguousTime, higherPosition, position)
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		tail, err := s.FindTail(ctx, position)
@@ -45,6 +44,14 @@ func (s *Source) CheckDate(ctx context.Context, position uint64, date int64) err
 			return err
 		}
 	}
+}
+
+func (s *Source) checkDateDecrease(ctx context.Context, position uint64, date int64) error {
+	higherPosition, err := s.FindDateDecrease(ctx, position, date)
+	if higherPosition != 0 {
+		return fmt.Errorf("%w: the date decreases between positions %d and %d", ErrAmbiguousTime, higherPosition, position)
+	}
+	return err
 }
 
 // FindDateDecrease reports whether the entry at position, with date in Unix milliseconds, ends a period whose dates
@@ -90,9 +97,7 @@ func (s *Source) FindEarlierDate(ctx context.Context, position uint64, date int6
 	}
 	for len(pending) > 0 && foundPosition == 0 && err == nil {
 		err = s.ReadLog(ctx, slices.Values(pending), nil, func(record *Record) (bool, error) {
-			// An entry that was claimed while position was still vacant can be of any age.
-			isOrdered := record.Entry.Predecessor.Position == 0 || record.Entry.Predecessor.Position >= position
-			if timestamps[record.Position] = record.Entry.Timestamp; record.Entry.Timestamp != 0 && isOrdered && record.Entry.Timestamp < date-dateToleranceMillis {
+			if timestamps[record.Position] = record.Entry.Timestamp; hasEarlierDate(record.Entry, position, date) {
 				foundPosition = record.Position
 			}
 			return true, nil
@@ -100,6 +105,13 @@ func (s *Source) FindEarlierDate(ctx context.Context, position uint64, date int6
 		pending = listMidpoints(timestamps, date)
 	}
 	return foundPosition, err
+}
+
+// hasEarlierDate reports whether entry contradicts the date of a lower position.
+func hasEarlierDate(entry log.Entry, position uint64, date int64) bool {
+	// An entry that was claimed while position was still vacant can be of any age.
+	isOrdered := entry.Predecessor.Position == 0 || entry.Predecessor.Position >= position
+	return entry.Timestamp != 0 && isOrdered && entry.Timestamp < date-dateToleranceMillis
 }
 
 // listMidpoints returns a position between each two samples whose timestamps are far apart. An unreadable entry has timestamp 0.
@@ -128,7 +140,7 @@ func (s *State) checkNextDate(ctx context.Context, point Point, nextDate int64, 
 	}
 	revision := s.Revision()
 	if point.AcceptsEarlierState {
-		s.source.Store.Logger.Warn("the log's date moves back after this revision, so all later changes are listed, and some of their times are wrong", "revision", revision)
+		s.source.warnOfEarlierState(revision)
 		return nil
 	}
 	if err := s.source.ReadLog(ctx, ListPositions(s.Position()+1, tail.Position), s.prefetchKeys, func(record *Record) (proceed bool, err error) {
@@ -140,7 +152,16 @@ func (s *State) checkNextDate(ctx context.Context, point Point, nextDate int64, 
 	}); err != nil || s.Revision() == revision {
 		return err
 	}
+	return newAmbiguousTimeError(point, nextDate, revision, s.Revision(), fmt.Sprint(revision))
+}
+
+func (s *Source) warnOfEarlierState(revision int64) {
+	s.Store.Logger.Warn("the log's date moves back after this revision, so all later changes are listed, and some of their times are wrong", "revision", revision)
+}
+
+// newAmbiguousTimeError takes in lowDatesChoice the revision to select if the dates below highDate were wrong.
+func newAmbiguousTimeError(point Point, highDate, minRevision, maxRevision int64, lowDatesChoice string) error {
 	return fmt.Errorf("%w: the log's date was %s after revision %d, and later moved back. The state at %v is between revisions %[3]d and %[5]d: "+
-		"%[3]d if the lower dates were wrong, and %[5]d if the higher ones were (select one with --revision; `tailrace history` without --until lists the revisions)",
-		ErrAmbiguousTime, FormatTime(time.UnixMilli(nextDate)), revision, point, s.Revision())
+		"%[6]s if the lower dates were wrong, and %[5]d if the higher ones were (select one with --revision; `tailrace history` without --until lists the revisions)",
+		ErrAmbiguousTime, FormatTime(time.UnixMilli(highDate)), minRevision, point, maxRevision, lowDatesChoice)
 }

@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestTimeAfterDateJumpIsRefused(t *testing.T) {
@@ -39,7 +39,10 @@ func TestTimeAfterDateJumpIsRefused(t *testing.T) {
 	f.requireRevision(3, replay.Point{Time: beforeJump.Add(-time.Second)})
 	_, err := f.replayTo(replay.Point{Time: afterCorrection})
 	assert.ErrorContains(t, err, "between revisions 4 and 45")
-	f.requireRevision(45, replay.Point{Time: afterCorrection.Add(2 * time.Hour)})
+	// The same log results if the higher dates were right, and the date of revision 45 was three hours behind.
+	_, err = f.replayTo(replay.Point{Time: afterCorrection.Add(2 * time.Hour)})
+	assert.ErrorContains(t, err, "between revisions 44 and 45")
+	f.requireRevision(46, replay.Point{Time: afterCorrection.Add(10*time.Hour + time.Second)})
 }
 
 func TestHistoryHasFirstChangesOfWindowBelowFeatureVersion3(t *testing.T) {
@@ -84,8 +87,18 @@ func TestTimeBeforeLowDatesOmitsNothing(t *testing.T) {
 		if hasCheckpoint {
 			f.uploadCheckpoint()
 		}
+		checkTimeOfLowDates := func() {
+			// At this time, the date was behind and the revision was 12.
+			point := replay.Point{Time: instant.Add(10 * time.Second)}
+			_, err := f.replayTo(point)
+			assert.ErrorContains(t, err, "between revisions 5 and 25")
+			assert.Len(t, f.listChanges(point.Time), int(f.reference.Revision())-5)
+		}
+		checkTimeOfLowDates()
+		assert.ErrorIs(t, f.CheckDateAfterLog(t.Context(), instant.Add(10*time.Second).UnixMilli()), replay.ErrAmbiguousTime)
 		f.now = f.now.Add(time.Hour)
 		f.appendLateEntry(put)
+		f.requireRevision(26, replay.Point{Time: f.now})
 
 		assert.Len(t, f.listChanges(instant), 23)
 		_, err := f.replayTo(replay.Point{Time: instant})
@@ -93,9 +106,7 @@ func TestTimeBeforeLowDatesOmitsNothing(t *testing.T) {
 		assert.ErrorIs(t, f.CheckDate(t.Context(), f.reference.Position(), f.now.UnixMilli()), replay.ErrAmbiguousTime)
 		assert.Len(t, f.listEntryPositions(replay.Filter{Since: instant}), 24)
 
-		// At this time, the date was behind and the revision was 12.
-		revision, err := f.replayTo(replay.Point{Time: instant.Add(10 * time.Second)})
-		assert.True(knownbug.ExpectFailure(t, "6.2", knownbug.Always), revision == 12 || err != nil, "revision %d", revision)
+		checkTimeOfLowDates()
 	}
 }
 
@@ -111,4 +122,15 @@ func TestLogContinuesAfterDateJump(t *testing.T) {
 	until := f.now
 	f.appendPuts(2)
 	assert.Equal(t, []uint64{1, 2, 3, 4, 5}, f.listEntryPositions(replay.Filter{Since: since, Until: until}))
+}
+
+func TestDelayedClaimMakesNoTimeAmbiguous(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, command.DefaultSettings())
+	f.appendPuts(3)
+	pipelined := f.encodeEntryAfter(5, 3, f.newBatch(command.Command{Put: commandtest.NewPut("key", "", 0)}))
+	f.now = f.now.Add(7 * time.Second)
+	f.appendPuts(1)
+	assert.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(5), pipelined))
+	f.requireRevision(6, replay.Point{Time: f.now.Add(time.Minute)})
 }

@@ -34,18 +34,21 @@ var errTooNew = errors.New("the checkpoint is later than the point")
 // it also returns the state before the gap. The caller closes any state that it gets.
 func (s *Source) Open(ctx context.Context, parentDirectory string, point Point) (*State, error) {
 	opened, err := s.replayToPoint(ctx, parentDirectory, point)
-	if err != nil || opened.nextDate == 0 {
+	if err != nil || point.Time.IsZero() {
 		return opened, err
 	}
 	// A checkpoint with a date that was behind can be later than point.
-	point.maxBasePosition, err = s.FindDateDecrease(ctx, opened.Position()+1, opened.nextDate)
+	point.maxBasePosition, err = s.FindDateDecrease(ctx, opened.Position()+1, cmp.Or(opened.nextDate, point.Time.UnixMilli()))
 	if err == nil && point.maxBasePosition == 0 {
-		return opened, nil
+		return s.resolveLowDates(ctx, parentDirectory, point, opened)
 	}
 	if err := errors.Join(err, opened.Close()); err != nil {
 		return nil, err
 	}
-	return s.replayToPoint(ctx, parentDirectory, point)
+	if opened, err = s.replayToPoint(ctx, parentDirectory, point); err != nil {
+		return opened, err
+	}
+	return s.resolveLowDates(ctx, parentDirectory, point, opened)
 }
 
 func (s *Source) replayToPoint(ctx context.Context, parentDirectory string, point Point) (*State, error) {
@@ -152,5 +155,6 @@ func (s *Source) openCheckpoint(ctx context.Context, directory string, id uint64
 	if err != nil {
 		return nil, errors.Join(err, machine.Close())
 	}
-	return &State{Machine: machine, source: s, directory: directory}, nil
+	dates := dateTracker{maxDate: machine.Date(), position: machine.Position(), revision: machine.Revision()}
+	return &State{Machine: machine, source: s, directory: directory, dates: dates}, nil
 }

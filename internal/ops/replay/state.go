@@ -35,12 +35,18 @@ func (e *GapError) Error() string {
 // State is a private copy of a cluster's state, in a temporary directory.
 type State struct {
 	*state.Machine
+	// PrecedesLowDates is set if Open has gone back to before entries that may be later than its time, although their dates are not.
+	PrecedesLowDates bool
+
 	source    *Source
 	directory string
 	// checksums has the last applied entries, indexed by position modulo its length.
 	checksums [checksumCount]log.Predecessor
 	// nextDate is that of the entry before which the time of the last Advance has stopped it, or 0.
 	nextDate int64
+	// tailPosition is the end of the log as the last Advance has listed it.
+	tailPosition uint64
+	dates        dateTracker
 	// unreadableErr is set if Open has skipped a newer checkpoint because of retry.ErrUnreadable.
 	unreadableErr error
 }
@@ -73,7 +79,7 @@ func (s *State) Advance(ctx context.Context, point Point, observe func(*Record, 
 	defer reportProgress(func() {
 		s.source.Store.Logger.Info("replaying the log", "position", s.Position(), "revision", s.Revision(), "log_time", FormatTime(s.GetTime()), "target", point.String())
 	})()
-	s.nextDate = 0
+	s.nextDate, s.tailPosition = 0, tail.Position
 	err = s.source.ReadLog(ctx, ListPositions(s.Position()+1, cmp.Or(point.Position, tail.Position)), s.prefetchKeys, func(record *Record) (bool, error) {
 		if record.Err != nil {
 			return false, s.classifyUnreadable(record, tail)
@@ -139,5 +145,7 @@ func (s *State) applyRecord(record *Record) (applied state.Applied, err error) {
 		}
 	}()
 	s.RetainHistoryFrom(revision)
-	return s.Apply([]state.Entry{record.Decoded})
+	applied, err = s.Apply([]state.Entry{record.Decoded})
+	s.dates.addEntry(record.Entry, s.Revision())
+	return applied, err
 }

@@ -3,8 +3,6 @@ package replay_test
 import (
 	"context"
 	"encoding/json"
-	"log/slog"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -17,7 +15,6 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -98,12 +95,22 @@ func TestReplicaWithoutUnprovenEntryIsRefused(t *testing.T) {
 	pipelined := f.encodeEntryAfter(5, 3)
 	f.appendPuts(1)
 	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(5), pipelined))
-	require.NoError(t, f.bucket.Delete(t.Context(), log.FormatKey(4)))
-	var output strings.Builder
-	f.Store.Logger = slog.New(slog.NewTextHandler(&output, nil))
-	_, err := f.replayTo(replay.Point{})
-	assert.Contains(t, output.String(), "the replay ends at a vacant position")
-	assert.Error(knownbug.ExpectFailure(t, "6.19", knownbug.Always), err)
+	ctx := t.Context()
+	missing := testassert.RequireOK(f.bucket.Get(ctx, log.FormatKey(4)))(t)
+	require.NoError(t, f.bucket.Delete(ctx, log.FormatKey(4)))
+	replayed := testassert.RequireOK(f.Open(ctx, t.TempDir(), replay.Point{}))(t)
+	defer replayed.Close()
+	var gap *replay.GapError
+	require.ErrorAs(t, replayed.AdvancePastHoles(ctx, replay.Point{}), &gap)
+	assert.EqualValues(t, 4, gap.Position)
+
+	// The hole is filled, and no entry of this cluster follows the next one.
+	require.NoError(t, f.bucket.Put(ctx, log.FormatKey(4), missing))
+	require.NoError(t, f.bucket.Put(ctx, log.FormatKey(9), []byte("foreign")))
+	for range 2 {
+		require.NoError(t, replayed.AdvancePastHoles(ctx, replay.Point{}))
+		assert.EqualValues(t, 5, replayed.Position())
+	}
 }
 
 // unlistedStore answers every listing with an empty page.

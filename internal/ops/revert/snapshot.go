@@ -67,7 +67,7 @@ func (o *Options) findRevision(ctx context.Context, point replay.Point) (revisio
 			next := response.Entries[0]
 			return next.BaseRevision, o.Source.CheckDate(ctx, next.Position, next.Date)
 		} else if err == nil {
-			return response.Revision, nil
+			return response.Revision, o.Source.CheckDateAfterLog(ctx, point.Time.UnixMilli())
 		}
 	}
 	return 0, err

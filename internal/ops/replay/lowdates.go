@@ -1,0 +1,64 @@
+package replay
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nilvane/tailrace/internal/log"
+)
+
+// This file handles a time that directly follows entries whose dates are below earlier ones.
+// If those dates were behind, each of the entries may be from before or after that time.
+
+// dateTracker follows the dates of the applied entries.
+type dateTracker struct {
+	maxDate int64
+	// position and revision are those after the last entry whose date was near maxDate.
+	position uint64
+	revision int64
+	// hasLowDates is set if an entry that was claimed after that one has a lower date.
+	hasLowDates bool
+}
+
+// addEntry takes the revision after entry.
+func (t *dateTracker) addEntry(entry log.Entry, revision int64) {
+	if entry.Timestamp >= t.maxDate-dateToleranceMillis {
+		*t = dateTracker{maxDate: max(t.maxDate, entry.Timestamp), position: entry.Position, revision: revision}
+	} else if hasEarlierDate(entry, t.position, t.maxDate) {
+		t.hasLowDates = true
+	}
+}
+
+// CheckLowDates returns ErrAmbiguousTime if s, the state at point, ends with changes whose dates may have been behind.
+func (s *State) CheckLowDates(point Point) error {
+	if point.Time.IsZero() || !s.dates.hasLowDates || s.dates.revision == s.Revision() {
+		return nil
+	}
+	return newAmbiguousTimeError(point, s.dates.maxDate, s.dates.revision, s.Revision(), "any of them")
+}
+
+// resolveLowDates consumes opened, the state at point. It returns that, or the state before its low dates if point accepts it.
+func (s *Source) resolveLowDates(ctx context.Context, parentDirectory string, point Point, opened *State) (*State, error) {
+	ambiguityErr := opened.CheckLowDates(point)
+	if ambiguityErr == nil {
+		return opened, nil
+	}
+	if err := opened.Close(); err != nil || !point.AcceptsEarlierState {
+		return nil, errors.Join(ambiguityErr, err)
+	}
+	s.warnOfEarlierState(opened.dates.revision)
+	earlier, err := s.replayToPoint(ctx, parentDirectory, Point{Position: opened.dates.position})
+	if earlier != nil {
+		earlier.PrecedesLowDates = true
+	}
+	return earlier, err
+}
+
+// CheckDateAfterLog is CheckDate for a date, in Unix milliseconds, that no change follows.
+func (s *Source) CheckDateAfterLog(ctx context.Context, date int64) error {
+	tail, err := s.FindTail(ctx, 0)
+	if err != nil {
+		return err
+	}
+	return s.checkDateDecrease(ctx, tail.Position+1, date)
+}
