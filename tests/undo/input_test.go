@@ -84,7 +84,7 @@ func TestVerifyNamesDamagedChunkOfRetainedCheckpoint(t *testing.T) {
 	chunks := testassert.RequireOK(f.bucket.List(ctx, fmt.Sprintf("checkpoints/data/%020d/MANIFEST", id), 0))(t)
 	require.NotEmpty(t, chunks)
 	require.NoError(t, f.bucket.Put(ctx, chunks[0].Key, make([]byte, chunks[0].Size)))
-	assert.Contains(knownbug.ExpectFailure(t, "6.20", knownbug.Always), f.requireOutput("verify"), "cannot be restored")
+	assert.Contains(t, f.requireOutput("verify"), "cannot be restored")
 }
 
 func TestRestoreToRevisionBeforeRaiseKeepsItsFeatureVersion(t *testing.T) {

@@ -42,6 +42,8 @@ type Verification struct {
 	Problems    []Problem                `json:"problems"`
 	// UnreadEntryCount entries at the start of the recovery window were only listed.
 	UnreadEntryCount uint64 `json:"unread_entries,omitzero"`
+	// UnreadCheckpointCount retained checkpoints were only listed too.
+	UnreadCheckpointCount int `json:"unread_checkpoints,omitzero"`
 }
 
 // verifier is one attempt to verify a bucket.
@@ -52,17 +54,18 @@ type verifier struct {
 	directory, cacheDirectory string
 	inventory                 checkpoint.Inventory
 	// machine is restored from the newest usable checkpoint, or empty.
-	machine *state.Machine
+	machine     *state.Machine
+	intactFiles fileSet
 }
 
 // Verify reads every checkpoint and the log that a restore may need. To find the
 // revision, it restores the newest usable checkpoint to directory and replays the log.
-// The rest of the recovery window is checked by listings, and by reading its newest entries. Members may run meanwhile.
+// The rest of the recovery window is checked by listings, and by reading its newest entries and checkpoints. Members may run meanwhile.
 func (b *Bucket) Verify(ctx context.Context, directory string) (Verification, error) {
 	verification, err := repeatWhileCollected(func() (Verification, error) {
 		v := &verifier{
 			Bucket: b, directory: filepath.Join(directory, "state"), cacheDirectory: filepath.Join(directory, "files"),
-			Verification: Verification{ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Problems: []Problem{}},
+			Verification: Verification{ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Problems: []Problem{}}, intactFiles: fileSet{},
 		}
 		err := v.run(ctx)
 		if v.machine != nil {
@@ -108,6 +111,9 @@ func (v *verifier) run(ctx context.Context) error {
 		return err
 	}
 	if err := v.verifyWindowEntries(ctx); err != nil {
+		return err
+	}
+	if err := v.verifyRetainedChunks(ctx); err != nil {
 		return err
 	}
 	slices.SortStableFunc(v.Problems, func(a, b Problem) int { return cmp.Compare(a.Key, b.Key) })
@@ -179,9 +185,14 @@ func (v *verifier) verifyCheckpoint(ctx context.Context, id uint64) error {
 	case err != nil:
 		return err
 	case v.machine == nil:
-		return v.restoreCheckpoint(ctx, manifest)
+		err = v.restoreCheckpoint(ctx, manifest)
+	default:
+		err = v.Repository.Verify(ctx, manifest, new(atomic.Int64))
 	}
-	return v.Repository.Verify(ctx, manifest, new(atomic.Int64))
+	if err == nil {
+		v.intactFiles.addFiles(manifest.Files)
+	}
+	return err
 }
 
 func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Manifest) error {
@@ -299,6 +310,9 @@ func (v Verification) WriteText(output io.Writer) error {
 	fmt.Fprintf(&text, "Read %d checkpoints and %d log entries of cluster %s\n", len(v.Checkpoints), v.EntryCount, v.ClusterID)
 	if v.UnreadEntryCount > 0 {
 		fmt.Fprintf(&text, "The oldest %d entries of the recovery window were listed, but not read\n", v.UnreadEntryCount)
+	}
+	if v.UnreadCheckpointCount > 0 {
+		fmt.Fprintf(&text, "The oldest %d checkpoints of the recovery window were listed, but not read\n", v.UnreadCheckpointCount)
 	}
 	for _, problem := range v.Problems {
 		fmt.Fprintf(&text, "  %s\n", commandline.EscapeText(problem.String()))

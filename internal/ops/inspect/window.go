@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -14,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
@@ -26,6 +28,8 @@ const (
 	pageLength  = 1000
 	// maxWindowReadCount bounds the entries that Verify reads there, because a day of full load would take hours.
 	maxWindowReadCount = 20_000
+	// maxWindowReadBytes bounds the chunks that it reads there, for the same reason.
+	maxWindowReadBytes = 4 << 30
 )
 
 // RecoveryStatus describes the recovery window.
@@ -120,7 +124,7 @@ func (b *Bucket) findWindowProblems(ctx context.Context, inventory checkpoint.In
 		return nil, err
 	}
 	for _, id := range slices.Sorted(maps.Keys(damages)) {
-		problems = append(problems, Problem{Key: checkpoint.FormatRetainedKey(id), Description: "cannot be restored: " + damages[id].Error(), IsSuperseded: true})
+		problems = append(problems, newRetainedProblem(id, damages[id]))
 	}
 	gaps, err := b.findWindowGaps(ctx, getListedStart(inventory.Verified))
 	for _, missing := range gaps {
@@ -186,4 +190,57 @@ func (v *verifier) verifyWindowEntries(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+func newRetainedProblem(id uint64, damage error) Problem {
+	return Problem{Key: checkpoint.FormatRetainedKey(id), Description: "cannot be restored: " + damage.Error(), IsSuperseded: true}
+}
+
+// fileSet holds files, which checkpoints share.
+type fileSet map[fileID]bool
+
+type fileID struct {
+	ownerID uint64
+	name    string
+}
+
+func (s fileSet) hasFile(file checkpoint.File) bool { return s[fileID{file.OwnerID, file.Name}] }
+
+func (s fileSet) addFiles(files []checkpoint.File) {
+	for _, file := range files {
+		s[fileID{file.OwnerID, file.Name}] = true
+	}
+}
+
+// verifyRetainedChunks reads the files of the newest retained checkpoints that no intact verified one has.
+func (v *verifier) verifyRetainedChunks(ctx context.Context) error {
+	var readBytes int64
+	for index, id := range v.inventory.RetainedIDs {
+		if readBytes >= maxWindowReadBytes {
+			v.UnreadCheckpointCount = len(v.inventory.RetainedIDs) - index
+			break
+		}
+		if slices.ContainsFunc(v.Problems, func(problem Problem) bool { return problem.Key == checkpoint.FormatRetainedKey(id) }) {
+			continue
+		}
+		manifest, damage := v.Repository.ReadRetainedManifest(ctx, id)
+		if damage == nil {
+			manifest.Files = slices.DeleteFunc(manifest.Files, v.intactFiles.hasFile)
+			readBytes += manifest.GetSize()
+			damage = v.Repository.Verify(ctx, manifest, new(atomic.Int64))
+		}
+		if damage == nil {
+			v.intactFiles.addFiles(manifest.Files)
+			continue
+		} else if !errors.Is(damage, checkpoint.ErrDamaged) && !errors.Is(damage, retry.ErrUnreadable) {
+			return damage
+		}
+		// A checkpoint that was released meanwhile has missing objects too.
+		if ids, err := v.Repository.ListRetained(ctx); err != nil {
+			return err
+		} else if slices.Contains(ids, id) {
+			v.Problems = append(v.Problems, newRetainedProblem(id, damage))
+		}
+	}
+	return nil
 }
