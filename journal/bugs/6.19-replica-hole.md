@@ -1,6 +1,6 @@
 # 6.19 `restore --from` ends at a hole that no object proves to be a gap
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,12 +16,15 @@ Entry N was claimed before N-1 committed. A crash leaves the same objects withou
 
 ## Fix
 
-The bucket cannot tell the two apart, and a refusal would also block restores after an ordinary crash. The replay now names the hole in a warning.
+The bucket cannot tell the two apart, so `restore --from` refuses, names both cases and offers `--accept-gap`. That is what the manual of 0.2 says of a missing entry.
+It first waits 5 s for the position, and continues if a member or the replication fills it. Only a later entry of the same cluster makes a hole.
+
+A replica that lacks all entries from some position on has no hole. It equals the bucket of a cluster that stopped there, which remains a documented limit.
 
 ## Cost
 
-None.
+After a crash that left a hole, a restore needs `--accept-gap` until a member has filled it. It then loses nothing.
 
 ## Test
 
-The expected failure `TestReplicaWithoutUnprovenEntryIsRefused` in `internal/ops/replay`.
+`TestRestoreFromReplicaWithUnprovenGapNeedsConsent` in `tests/undo`, `TestReplicaWithoutUnprovenEntryIsRefused` in `internal/ops/replay`.

@@ -1,6 +1,6 @@
 # 6.2 A time after a date jump selects the state before the jump
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest, except for periods that the samples miss
 
 ## Found by
 
@@ -36,5 +36,14 @@ An independent tester (a model) of the fix set the store's date an hour back. Th
 The log cannot show which date was wrong, so the refusal now names the revision for each case. `history` skips only leading entries.
 
 The same period could also mislead the bisections over checkpoints, over a member's index and in `tailrace log`. They now sample the earlier log for a decrease of the date,
-at a logarithmic number of GETs. `log --until` continues through dates that later move back. A time within a period of low dates still selects the end of that period.
-Tests: `TestTimeBeforeLowDatesOmitsNothing`, `TestLogContinuesAfterDateJump`. The first has an expected failure for that time.
+at a logarithmic number of GETs. `log --until` continues through dates that later move back.
+Tests: `TestTimeBeforeLowDatesOmitsNothing`, `TestLogContinuesAfterDateJump`.
+
+## Times within a period of low dates
+
+Such a time selected the end of that period. If a replay ends with changes whose dates are below earlier ones, the tools now refuse and name the revisions; `--since` starts before them.
+A date that was ahead leaves the same log, so there too the times from the wrong date until the next entry are refused. An entry that was claimed before its predecessor
+committed does not count (`TestDelayedClaimMakesNoTimeAmbiguous`).
+
+Dates that are behind, but not below any earlier one, cannot be noticed. A write at 12:00 that is dated 11:00 in a cluster that was idle since 10:00
+leaves the same objects as a write at 11:00. The expected failure is `TestTimeBeforeLowDateOfIdleClusterOmitsItsChange`.

@@ -1,6 +1,6 @@
 # 6.20 `verify` misses damaged content in the recovery window
 
-Status: partly fixed
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -16,14 +16,16 @@ One flipped bit in an old entry failed `history`, and `verify` named nothing.
 
 ## Fix
 
-`verify` reads the newest 20,000 entries of the window, and says how many older ones it has only listed.
+`verify` reads the newest 20,000 entries of the window, and its checkpoints from the newest on until it has read 4 GiB. It reads a shared file once, and says what it has only listed.
 
-Open: those entries, and the chunks of retained checkpoints. Reading a day's log at the reference load would make each `verify` take hours, and operators wait for it after a stop.
+A build without both bounds took 50 s for 26,327 small entries on the development store at 20-80 ms. By extrapolation, a day at the members' highest rate of 230 entries a second
+takes 10 hours, before any chunk. It was undone: operators wait for `verify` after a stop, and these objects do not affect its exit status.
 
 ## Cost
 
-Up to 20,000 more GETs for each `verify`.
+Up to 20,000 more GETs of entries for each `verify`, and up to 4 GiB and one checkpoint of chunks.
 
 ## Test
 
-`TestVerifyNamesDamagedEntryOfTheWindow`, and the expected failure `TestVerifyNamesDamagedChunkOfRetainedCheckpoint`, in `tests/undo`.
+`TestVerifyNamesDamagedEntryOfTheWindow` and `TestVerifyNamesDamagedChunkOfRetainedCheckpoint` in `tests/undo`.
+The expected failure is `TestVerifyNamesDamagedEntryBelowItsBound` there.

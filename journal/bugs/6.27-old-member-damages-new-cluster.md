@@ -1,6 +1,6 @@
 # 6.27 A member of 0.1.2 damages the next cluster of its prefix
 
-Status: open
+Status: open; no fix is possible within the bucket's layout
 
 ## Found by
 
@@ -16,7 +16,11 @@ Release 0.1.2 reads `cluster.json` only at its start.
 
 ## Fix
 
-No change to this release can stop that program's DELETEs while both use the same keys. Stop all members before deleting a prefix, or use another one.
+None. Such a member acknowledges a write once its create-only PUT has succeeded, which it also does in an emptied prefix before any code of this release has run.
+`init` cannot wait for it: a paused member sends no request, so its prefix equals one that never had members. Its DELETEs carry no condition and no cluster ID.
+
+Only other key names would take the new cluster's objects out of its reach. That is what another prefix does. As a new layout it was not built: it would change every documented key,
+and the old member would still acknowledge writes that the new cluster lacks.
 
 ## Cost
 

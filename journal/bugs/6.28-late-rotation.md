@@ -1,6 +1,6 @@
 # 6.28 A late PUT of `rotate-keys` overwrites the next cluster's identity
 
-Status: open
+Status: partly fixed; fixed on every store that enforces If-Match
 
 ## Found by
 
@@ -16,12 +16,17 @@ The rotation checks the cluster ID before each attempt, but its PUT is unconditi
 
 ## Fix
 
-None. It needs If-Match, which Tailrace does not demand of stores, or a new key for the CA, which members of earlier releases would not read.
+The PUT carries If-Match with the ETag of the identity that was checked. The development store now implements that header.
+If a store refuses the PUT although the object is unchanged, a plain PUT follows, because the answer to a leak must not depend on an optional feature.
+
+The bug remains on a store that refuses or ignores the header. There, any PUT that replaces `cluster.json` replaces whatever it holds. A new key for the CA would avoid that
+from feature version 4, since earlier releases read only `cluster.json`. It was not built, because no tested store needs it.
 
 ## Cost
 
-None.
+A GET and a PUT more for each rotation on a store that refuses the header.
 
 ## Test
 
-The expected failure `TestDelayedRotationKeepsIdentityOfNextCluster` in `internal/cluster`.
+`internal/cluster/rotation_delay_test.go`, with the expected failure `TestDelayedRotationWithoutIfMatchKeepsIdentityOfNextCluster`.
+It has also passed with `-rotation-store` set to `minio`, `seaweedfs` and `versitygw`.

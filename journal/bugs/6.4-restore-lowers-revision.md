@@ -1,6 +1,6 @@
 # 6.4 A later restore starts at or below an earlier one
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -19,8 +19,12 @@ Those paths started 10⁹ ahead of the clock revision. Only starts at the clock 
 A source below half of the clock revision starts at it, and sources that release 0.1 restored follow the same rule as others, on their own scale. A first attempt still failed within a second
 of such a restore, because estimates of the store's time lag; that scale now has a margin.
 
-Open: a command sees only its own source. It cannot know of an earlier restore by release 0.1, which is above the bound of 10¹⁴, or of one from another backup that was ahead of the clock.
-Rounding the lead up to fixed steps only moves the boundary. A restore that starts ahead of the clock now says so.
+A start depends only on the source and the clocks, because the earlier restore may be in another store. So one backup starts equally in a run with an earlier restore and in a run without it:
+
+- After a restore by release 0.1 it would have to exceed 1.8 × 10¹⁵. Without one, it must stay below 10¹⁴.
+- A backup that is ahead of the clock can have any revision below 10¹⁴, and its restore starts above that. No start for an older backup exceeds all of those and leaves room for writes.
+
+Rounding the lead up to fixed steps only moves the boundary. A restore that starts ahead of the clock says so.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 6.9 A restored or imported cluster refuses new request IDs
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -18,8 +18,10 @@ Responses are not transferred, so one floor above every applied ID kept retries 
 
 An import sets no floor, because etcd has no request IDs. A restore carries the IDs that are ahead of the date, without their responses and up to 1 MiB, and keeps the floor for all others.
 
-Open: the floor still refuses a clock that is behind, for as long as its lag. Accepting it needs every ID of the last 10 minutes, which is millions at the reference load.
-A backup file below feature version 4 does not carry the IDs, so that earlier releases can read it; `restore` prints when its floor ends.
+A backup below feature version 4 has those IDs in a skippable zstd frame. Releases 0.1.2 and 0.2 ignore it, and have restored such files. A file that they wrote lacks the IDs; `restore` prints when its floor ends.
+
+The floor still refuses a clock that is behind, for as long as its lag. Its ID is dated before the restore, like that of a request that the source applied after the backup.
+The backup and the request are the same in both runs, whatever IDs the backup carries, so accepting one would apply the other a second time.
 
 ## Cost
 

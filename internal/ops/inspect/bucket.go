@@ -12,7 +12,11 @@ import (
 )
 
 // Bucket is the prefix of one cluster.
-type Bucket struct{ *replay.Source }
+type Bucket struct {
+	*replay.Source
+	// WindowReadCount, unless it is 0, replaces the number of entries that Verify reads in the recovery window.
+	WindowReadCount uint64
+}
 
 type logObject struct {
 	objectstore.ObjectInfo

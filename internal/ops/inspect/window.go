@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -168,7 +169,7 @@ func (v *verifier) verifyWindowEntries(ctx context.Context) error {
 	if err != nil || start.Time.IsZero() || last <= start.Position {
 		return err
 	}
-	damages := make([]error, min(last-start.Position, maxWindowReadCount))
+	damages := make([]error, min(last-start.Position, cmp.Or(v.WindowReadCount, maxWindowReadCount)))
 	v.UnreadEntryCount = last - start.Position - uint64(len(damages))
 	err = scheduler.ForEach(ctx, v.Store.Scheduler, len(damages), readConcurrency, func(ctx context.Context, index int) error {
 		position := last - uint64(index)
