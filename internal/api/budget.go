@@ -42,7 +42,7 @@ var errNoStreamMemory = status.Error(codes.Unavailable,
 func runRead(ctx context.Context, read func(maxBytes int64) error) error {
 	account := &budget.GetClient(ctx).Responses
 	limitBytes, copyCount := getResponseLimit(ctx)
-	for maxBytes := int64(mediumResponseBytes); ; maxBytes = min(maxBytes*responseGrowthFactor, limitBytes) {
+	for maxBytes := int64(mediumResponseBytes); ; maxBytes = selectNextReadSize(maxBytes, limitBytes) {
 		reservedBytes := copyCount * maxBytes
 		var headroomBytes int64
 		if maxBytes > mediumResponseBytes {
@@ -66,6 +66,16 @@ func runRead(ctx context.Context, read func(maxBytes int64) error) error {
 			return err
 		}
 	}
+}
+
+// selectNextReadSize only doubles a size that is a large part of the pool, because a read waits for all that it reserves.
+// Two thirds of limitBytes is the most that fits beside the whole share of another connection.
+func selectNextReadSize(maxBytes, limitBytes int64) int64 {
+	next := min(maxBytes*responseGrowthFactor, max(2*maxBytes, mediumResponseBytes*responseGrowthFactor, limitBytes/6))
+	if sharedBytes := limitBytes / 3 * 2; maxBytes < sharedBytes {
+		return min(next, sharedBytes)
+	}
+	return limitBytes
 }
 
 // getResponseLimit returns the size of the largest response of the call, and how often it is held.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -44,11 +45,23 @@ func (s *leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantReq
 		}
 		start = time.Now()
 		renewed, err := proposeCommand[*pb.LeaseKeepAliveResponse](ctx, s.Server, command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: response.ID}})
+		if errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+			return s.setRemainingTTL(ctx, response)
+		}
 		if response.TTL = lease.AdjustTTL(renewed.GetTTL(), time.Since(start)); err != nil || renewed.TTL == 0 || response.TTL == 0 && attempt == maxRenewalAttempts {
 			return nil, rpctypes.ErrGRPCTimeout // Any other error would deny that the grant applied.
 		}
 	}
 	return response, nil
+}
+
+// setRemainingTTL completes a grant whose caller may not renew the lease, because another user has attached a key.
+func (s *leaseService) setRemainingTTL(ctx context.Context, grant *pb.LeaseGrantResponse) (*pb.LeaseGrantResponse, error) {
+	remaining, err := s.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: grant.ID})
+	if grant.TTL = remaining.GetTTL(); err != nil || grant.TTL <= 0 {
+		return nil, rpctypes.ErrGRPCTimeout
+	}
+	return grant, nil
 }
 
 func (s *leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
