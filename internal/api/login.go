@@ -41,7 +41,8 @@ func wrapLogin(handler grpc.MethodHandler) grpc.MethodHandler {
 func (s *authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	address := getRemoteAddress(ctx)
 	client := hashClient{user: request.Name}
-	if _, hasToken := s.readOwnClaims(ctx, s.state.Auth(), request.Name); !hasToken {
+	initialClaims, hasToken := s.readOwnClaims(ctx, s.state.Auth(), request.Name)
+	if !hasToken {
 		client = hashClient{host: address.Addr()}
 	}
 	connection, leave, err := s.hashes.admitCall(client, getCallerConnection(ctx), proto.Size(request))
@@ -63,7 +64,7 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 	var identity auth.Identity
 	removeWaiter := func(time.Time, bool) {}
 	if client.user != "" {
-		removeWaiter = s.wave.addWaiter(time.Now(), getCallerConnection(ctx))
+		removeWaiter = s.wave.addWaiter(time.Now(), getCallerConnection(ctx), initialClaims.GetID())
 	}
 	if waitErr := s.hashes.runHash(ctx, connection, func() {
 		removeWaiter(time.Now(), true)
@@ -75,6 +76,9 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 		return nil, waitErr
 	}
 	if err != nil {
+		if client.user != "" {
+			s.wave.recordFailure(initialClaims.GetID())
+		}
 		return nil, err
 	}
 	s.tags.resumeTag(identity.User, claims.GetPasswordTag())

@@ -18,6 +18,7 @@ const (
 	// maxWaveHashes of a connection count, because clientv3 logs in for each of its streams.
 	maxWaveHashes      = 8
 	maxWaveConnections = 1 << 16
+	maxFailedTokens    = 1 << 12
 	loginCheckInterval = 250 * time.Millisecond
 	// loginSuspension covers a few checks, because a message to a peer may be lost.
 	loginSuspension = time.Second
@@ -31,9 +32,13 @@ type loginWave struct {
 	memberCount int
 	// connections has the results of getCallerConnection as keys.
 	connections map[any]*waveConnection
+	// failedTokens came with a wrong password in this wave. A returning client sends the one that its token was issued for.
+	failedTokens map[string]bool
 }
 
 type waveConnection struct {
+	// tokenID is auth.Claims.GetID for the last login.
+	tokenID string
 	// waitingSince is arrivedAt, or the start of the last hash.
 	arrivedAt, waitingSince time.Time
 	// initialWaiterCount of the waiters arrived while hashCount was 0.
@@ -45,7 +50,7 @@ func (c *waveConnection) isDelayed(now time.Time) bool {
 }
 
 // addWaiter counts a login with an earlier token until removeWaiter is called.
-func (w *loginWave) addWaiter(now time.Time, key any) (removeWaiter func(now time.Time, startsHash bool)) {
+func (w *loginWave) addWaiter(now time.Time, key any, tokenID string) (removeWaiter func(now time.Time, startsHash bool)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.connections == nil {
@@ -57,6 +62,7 @@ func (w *loginWave) addWaiter(now time.Time, key any) (removeWaiter func(now tim
 			w.connections[key] = connection
 		}
 	}
+	connection.tokenID = tokenID
 	connection.waiterCount++
 	isInitial := connection.hashCount == 0
 	if isInitial {
@@ -75,13 +81,25 @@ func (w *loginWave) addWaiter(now time.Time, key any) (removeWaiter func(now tim
 	}
 }
 
+// recordFailure removes all connections with tokenID from the wave.
+func (w *loginWave) recordFailure(tokenID string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.failedTokens == nil {
+		w.failedTokens = map[string]bool{}
+	}
+	if len(w.failedTokens) < maxFailedTokens {
+		w.failedTokens[tokenID] = true
+	}
+}
+
 // observeQueue reports whether a connection of the wave has waited for minLoginWait.
 func (w *loginWave) observeQueue(now time.Time, memberCount int) (isBacklogged bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	isNewWave := memberCount != w.memberCount
 	if isNewWave {
-		w.startedAt, w.memberCount = now, memberCount
+		w.startedAt, w.memberCount, w.failedTokens = now, memberCount, nil
 	}
 	for key, connection := range w.connections {
 		if isNewWave {
@@ -89,7 +107,7 @@ func (w *loginWave) observeQueue(now time.Time, memberCount int) (isBacklogged b
 		}
 		isInWave := connection.arrivedAt.Sub(w.startedAt) < maxLoginArrival && now.Sub(w.startedAt) < maxLoginWave
 		if connection.waiterCount > 0 {
-			isBacklogged = isBacklogged || isInWave && connection.isDelayed(now)
+			isBacklogged = isBacklogged || isInWave && connection.isDelayed(now) && !w.failedTokens[connection.tokenID]
 		} else if isNewWave || !isInWave {
 			delete(w.connections, key)
 		}

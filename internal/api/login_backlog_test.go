@@ -1,6 +1,8 @@
 package api
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,14 +44,14 @@ func TestRepeatedLoginsOfOneConnectionSuspendNoLeaseTimers(t *testing.T) {
 	service := newAuthService(f.server)
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("token", f.issueToken(t, "alice")))
 	logIn := func() error {
-		return getError(service.Authenticate(ctx, &pb.AuthenticateRequest{Name: "alice", Password: "wrong"}))
+		return getError(service.Authenticate(ctx, &pb.AuthenticateRequest{Name: "alice", Password: testPassword}))
 	}
 	waitUntil(t, func() bool {
 		service.wave.mutex.Lock()
 		defer service.wave.mutex.Unlock()
 		return !service.wave.startedAt.IsZero()
 	})
-	require.Error(t, logIn())
+	require.NoError(t, logIn())
 	service.hashes.mutex.Lock()
 	service.hashes.freeSlotCount = 0
 	service.hashes.mutex.Unlock()
@@ -60,7 +62,7 @@ func TestRepeatedLoginsOfOneConnectionSuspendNoLeaseTimers(t *testing.T) {
 func TestLoginsCountAsBacklogOnlyAfterAChangeOfMembers(t *testing.T) {
 	var wave loginWave
 	start := time.Now()
-	wave.addWaiter(start, "connection")
+	wave.addWaiter(start, "connection", "token")
 	require.False(t, wave.observeQueue(start, 3))
 	require.True(t, wave.observeQueue(start.Add(time.Second), 3))
 	require.False(t, wave.observeQueue(start.Add(maxLoginWave), 3))
@@ -71,17 +73,17 @@ func TestConnectionCountsOnceInEachWaveThatItJoinsInTime(t *testing.T) {
 	var wave loginWave
 	now := time.Now()
 	wave.observeQueue(now, 3)
-	wave.addWaiter(now, "early")(now, true)
+	wave.addWaiter(now, "early", "token")(now, true)
 	require.False(t, wave.observeQueue(now, 3))
-	removeRepeated, removeLate := wave.addWaiter(now, "early"), wave.addWaiter(now.Add(maxLoginArrival), "late")
+	removeRepeated, removeLate := wave.addWaiter(now, "early", "token"), wave.addWaiter(now.Add(maxLoginArrival), "late", "token")
 	now = now.Add(time.Minute)
 	require.False(t, wave.observeQueue(now, 3))
 	removeRepeated(now, true)
 	removeLate(now, true)
 
 	wave.observeQueue(now, 2)
-	wave.addWaiter(now, "early")(now, false) // The login times out, and the client repeats it.
-	wave.addWaiter(now.Add(minLoginWait), "early")
+	wave.addWaiter(now, "early", "token")(now, false) // The login times out, and the client repeats it.
+	wave.addWaiter(now.Add(minLoginWait), "early", "token")
 	require.True(t, wave.observeQueue(now.Add(minLoginWait), 2))
 }
 
@@ -91,7 +93,7 @@ func TestConcurrentLoginsOfAConnectionCountUpToALimit(t *testing.T) {
 	wave.observeQueue(now, 3)
 	var removers []func(time.Time, bool)
 	for range maxWaveHashes + 1 {
-		removers = append(removers, wave.addWaiter(now, "connection"))
+		removers = append(removers, wave.addWaiter(now, "connection", "token"))
 	}
 	for index, removeWaiter := range removers {
 		require.False(t, wave.observeQueue(now, 3))
@@ -102,11 +104,47 @@ func TestConcurrentLoginsOfAConnectionCountUpToALimit(t *testing.T) {
 }
 
 func TestFailingLoginsOfManyConnectionsSuspendNoLeaseTimers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.enableAuth(t)
+	service := newAuthService(f.server)
+	logIn := func(connection int, user, token, password string) error {
+		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("token", token, callerKey, strconv.Itoa(connection)))
+		return getError(service.Authenticate(ctx, &pb.AuthenticateRequest{Name: user, Password: password}))
+	}
+	waitUntil(t, func() bool {
+		service.wave.mutex.Lock()
+		defer service.wave.mutex.Unlock()
+		return !service.wave.startedAt.IsZero()
+	})
+	token := f.issueToken(t, "alice")
+	require.Error(t, logIn(0, "alice", token, "wrong"))
+	service.hashes.mutex.Lock()
+	service.hashes.freeSlotCount = 0
+	service.hashes.mutex.Unlock()
+	const connectionCount = 100
+	for connection := 1; connection < connectionCount; connection++ {
+		// Base64 ignores line breaks.
+		runAsync(func() error { return logIn(connection, "alice", token+strings.Repeat("\n", connection), "wrong") })
+	}
+	waitUntil(t, func() bool {
+		service.wave.mutex.Lock()
+		defer service.wave.mutex.Unlock()
+		return len(service.wave.connections) == connectionCount
+	})
+	require.Never(t, f.backend.expirer.IsSuspended, 6*loginCheckInterval, pollInterval)
+
+	otherToken := f.issueToken(t, "root")
+	runAsync(func() error { return logIn(connectionCount, "root", otherToken, testPassword) })
+	waitUntil(t, f.backend.expirer.IsSuspended)
+}
+
+func TestLoginsWithManyTokensOfOneClientSuspendNoLeaseTimers(t *testing.T) {
 	expected := knownbug.ExpectFailure(t, "3.4", knownbug.Always)
 	var wave loginWave
 	now := time.Now()
 	for connection := range 100 {
-		wave.addWaiter(now, connection) // Only its hash would show that the password is wrong.
+		wave.addWaiter(now, connection, strconv.Itoa(connection)) // Returning clients that share a user send the same.
 	}
 	assert.False(expected, wave.observeQueue(now.Add(time.Second), 3))
 }

@@ -1,6 +1,6 @@
 # A restart lost the leases of clients with passwords
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -36,6 +36,18 @@ Now a connection counts only if it arrived within 15 s of the change, and has wa
 
 A first attempt counted one login for each connection, and the restart lost 49 of 430 leases: each client also logs in for its watch.
 
-Many connections of one user with a token look like many returning clients, and delay expiry as those do. `TestFailingLoginsOfManyConnectionsSuspendNoLeaseTimers` is an expected failure. Undoing the fix would lose leases instead.
-
 `TestRepeatedLoginsOfOneConnectionSuspendNoLeaseTimers` and `TestConnectionCountsOnceInEachWaveThatItJoinsInTime` in `internal/api`.
+
+## Many connections with one token
+
+The holder of a token could still suspend the timers with a wrong password on many connections. A returning client sends the password that its token was issued for, so the first failed hash now removes all connections with that token from the wave. Other tokens of the user still count. The key is the token's claims, because its text has many encodings.
+
+Test: `TestFailingLoginsOfManyConnectionsSuspendNoLeaseTimers`. Its earlier form demanded that result before any hash, when nothing tells a wrong password from a right one.
+
+## The rest
+
+A client with the right password on many connections, or with a different token on each, sends what as many returning clients of that user would send. A member cannot tell the two runs apart before each hash, and counting the time in the second loses renewed leases. `TestLoginsWithManyTokensOfOneClientSuspendNoLeaseTimers` is an expected failure.
+
+## Tests without the fix
+
+The tests fail with their part of the fix removed: the suspension, its broadcast, its effect on the timers, the conditions on a connection, and the failed tokens. `TestRepeatedLoginsOfOneConnectionSuspendNoLeaseTimers` uses the right password, because the rule on failed tokens would otherwise make it pass.
