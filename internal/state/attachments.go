@@ -49,13 +49,17 @@ type attachedKeys struct {
 
 // measureAttachedKeys chooses a tombstone if deleting the keys of a lease one by one
 // costs more than a command may, so that no limit ever refuses a revocation.
-func (a *applier) measureAttachedKeys(id int64) (attachedKeys, error) {
+// With mustFitExpiryWork, it also does so if they cost more than expiryWork.
+func (a *applier) measureAttachedKeys(id int64, mustFitExpiryWork bool) (attachedKeys, error) {
 	if !a.meter.isEnabled {
 		return attachedKeys{}, nil
 	}
 	const keyCost = lookupCost + writeCost
 	countLimit := min(int64(a.getDeferredDeletionKeys()), a.meter.commandLimit.keys/keyCost/2)
 	byteLimit := min(maxImmediateKeyBytes, a.meter.commandLimit.bytes/2)
+	if mustFitExpiryWork {
+		countLimit, byteLimit = min(countLimit, (expiryWork.keys-writeCost)/keyCost), min(byteLimit, expiryWork.bytes)
+	}
 	// Either way costs at least 2 for each key, so a longer scan could only confirm that the command must wait.
 	count, keyBytes, firstKey, err := a.batch.MeasureAttachments(id, min(countLimit, a.meter.allowance.keys/2+1), byteLimit)
 	if count >= countLimit || keyBytes >= byteLimit {

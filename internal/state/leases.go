@@ -57,10 +57,11 @@ type LeaseChange struct {
 
 // LeaseChanges brings a member's lease timers up to Position.
 type LeaseChanges struct {
-	Position uint64
-	LogTime  int64
-	Clock    LeaseClock
-	Changes  []LeaseChange
+	Position   uint64
+	LogTime    int64
+	Clock      LeaseClock
+	Activation LeaseActivation
+	Changes    []LeaseChange
 }
 
 // leaseWriter is a user under one version of the permissions.
@@ -137,7 +138,7 @@ func (a *applier) newLeaseChange(lease *leaseState) LeaseChange {
 }
 
 func (a *applier) newLeaseChanges(changes []LeaseChange) LeaseChanges {
-	return LeaseChanges{Position: a.position, LogTime: a.logTime, Clock: a.leaseClock, Changes: changes}
+	return LeaseChanges{Position: a.position, LogTime: a.logTime, Clock: a.leaseClock, Activation: a.cohorts.activation, Changes: changes}
 }
 
 // selectLeases returns the matching leases in ID order.
@@ -210,7 +211,12 @@ func (a *applier) revokeLease(id int64) error {
 	if a.leases[id] == nil {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
-	keys, err := a.measureAttachedKeys(id)
+	return a.removeLease(id, false)
+}
+
+// removeLease is revokeLease for an existing lease. It passes mustFitExpiryWork to measureAttachedKeys.
+func (a *applier) removeLease(id int64, mustFitExpiryWork bool) error {
+	keys, err := a.measureAttachedKeys(id, mustFitExpiryWork)
 	if err != nil {
 		return err
 	}
@@ -236,11 +242,13 @@ func (a *applier) expireLeases(expiry *command.LeaseExpire) error {
 		return nil
 	}
 	a.meter.raiseAllowance(expiryWork)
+	// The first lease would otherwise wait for an entry without debt, which costly commands can always take first.
+	mustFitExpiryWork := a.settings.FeatureVersion >= command.FeatureStrictApply && a.meter.allowance == expiryWork && !a.hasDeletionBacklog()
 	for _, id := range expiry.IDs {
 		if lease := a.leases[id]; lease == nil || lease.RenewedPosition > expiry.Position {
 			continue
 		}
-		if err := a.revokeLease(id); errors.Is(err, ErrDeferred) {
+		if err := a.removeLease(id, mustFitExpiryWork); errors.Is(err, ErrDeferred) {
 			return nil // The remaining leases stay overdue, so a member proposes their expiry again.
 		} else if err != nil {
 			return err
@@ -248,7 +256,7 @@ func (a *applier) expireLeases(expiry *command.LeaseExpire) error {
 		if a.isAtRevisionLimit(a.batch.EndTransaction()) {
 			return nil
 		}
-		if a.meter.allowance.exceeds(expiryWork) {
+		if mustFitExpiryWork = false; a.meter.allowance.exceeds(expiryWork) {
 			a.meter.allowance = expiryWork
 		}
 	}

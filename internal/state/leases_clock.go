@@ -15,7 +15,36 @@ import (
 // ClockNotStarted is the clock start of a lease that was renewed after the last tick.
 const ClockNotStarted = -1
 
-const tickRecordVersion = 1
+const (
+	tickRecordVersion       = 1
+	activationRecordVersion = 1
+)
+
+// activationKey precedes the tick records, whose positions start at 1.
+var activationKey = formatTickKey(0)
+
+// LeaseActivation is the first tick of a cluster that was created with leases, from FeatureStrictApply.
+// No member counts time toward a TTL before it. It is zero in any other cluster.
+type LeaseActivation struct {
+	IsPending bool
+	Position  uint64
+	// Date is the store's time at Position, in Unix milliseconds.
+	Date int64
+}
+
+func (l *LeaseActivation) encode(w *codec.Writer) {
+	w.WriteUint(activationRecordVersion)
+	w.WriteUint(l.Position)
+	w.WriteInt(l.Date)
+}
+
+func (l *LeaseActivation) decode(r *codec.Reader) {
+	if version := r.ReadUint(); version != activationRecordVersion {
+		r.Fail(fmt.Errorf("%w: lease activation record version %d", mvcc.ErrUnknownFormat, version))
+	}
+	l.Position, l.Date = r.ReadUint(), r.ReadInt()
+	l.IsPending = l.Position == 0
+}
 
 // LeaseClock tells a member that did not see a renewal how old it is at least.
 // Each tick adds a duration that a member measured after it applied the previous
@@ -49,6 +78,7 @@ func (c *LeaseCohort) GetClockStart() int64 { return c.clockStart.Load() }
 type leaseCohorts struct {
 	// latest has the last tick record, or is nil. open waits for the next tick.
 	latest, open *LeaseCohort
+	activation   LeaseActivation
 }
 
 func (c *leaseCohorts) selectForRenewal(position uint64) *LeaseCohort {
@@ -89,6 +119,10 @@ func (a *applier) advanceLeaseClock(tick *command.LeaseTick) {
 	a.leaseClock.TickCount++
 	a.leaseClock.Millis += int64(tick.ElapsedMillis)
 	a.updateHash(a.leaseClock.Millis)
+	if a.cohorts.activation.IsPending {
+		a.cohorts.activation = LeaseActivation{Position: a.position, Date: a.entryTimestamp}
+		a.writeHashedRecord(activationKey, a.cohorts.activation.encode)
+	}
 	if isBounded {
 		a.startOpenCohort()
 		return
@@ -104,7 +138,7 @@ func (a *applier) startOpenCohort() {
 	previous, started := a.cohorts.latest, a.cohorts.open
 	started.tickPosition = a.position
 	started.clockStart.Store(a.leaseClock.Millis)
-	a.cohorts = leaseCohorts{latest: started, open: newLeaseCohort(0, ClockNotStarted)}
+	a.cohorts.latest, a.cohorts.open = started, newLeaseCohort(0, ClockNotStarted)
 	writeRecord(a.batch, formatTickKey(a.position), func(w *codec.Writer) {
 		w.WriteUint(tickRecordVersion)
 		w.WriteInt(a.leaseClock.Millis)
@@ -118,7 +152,10 @@ func (a *applier) startOpenCohort() {
 func (a *applier) loadLeases(reader mvcc.Reader) error {
 	var cohorts []*LeaseCohort
 	a.cohorts = leaseCohorts{open: newLeaseCohort(0, ClockNotStarted)}
-	if err := scanRecords(reader, []byte{prefixLeaseTick}, []byte{prefixLeaseTick + 1}, func(key, value []byte) error {
+	if _, err := readRecord(reader, activationKey, a.cohorts.activation.decode); err != nil {
+		return err
+	}
+	if err := scanRecords(reader, formatTickKey(1), []byte{prefixLeaseTick + 1}, func(key, value []byte) error {
 		return decodeRecord(key, value, func(r *codec.Reader) {
 			if version := r.ReadUint(); version != tickRecordVersion {
 				r.Fail(fmt.Errorf("%w: tick record version %d", mvcc.ErrUnknownFormat, version))

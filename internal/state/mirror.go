@@ -110,7 +110,7 @@ func (m *Mirror) ReplaceLeasesAndAuth(leaseTTLs map[int64]int64, permissions *au
 		start.leaseCount, start.logTime = int64(len(leaseTTLs)), committed.logTime
 		writeRecord(batch, []byte{prefixProgress}, start.encodeProgress)
 		writeRecord(batch, []byte{prefixAuth}, permissions.RenewTokenKey().Encode)
-		return loadLeases(batchLoader{batch}, leaseTTLs, start.position, selectStoredDate(options.InitialSettings, start.logTime))
+		return loadLeases(batchLoader{batch}, leaseTTLs, options.InitialSettings, start)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/state/catalog"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
@@ -43,7 +44,7 @@ func Create(options Options, seed Seed, contents Contents) error {
 		}); err != nil {
 			return err
 		}
-		if err := loadLeases(loader, summary.LeaseTTLs, seed.Position, selectStoredDate(options.InitialSettings, seed.LogTime)); err != nil {
+		if err := loadLeases(loader, summary.LeaseTTLs, options.InitialSettings, start); err != nil {
 			return err
 		}
 		if err := contents.ScanKeys(func(keyValue *mvccpb.KeyValue) error {
@@ -67,12 +68,17 @@ func Create(options Options, seed Seed, contents Contents) error {
 }
 
 // loadLeases gives each lease its full TTL, as etcd does after a restart.
-func loadLeases(loader metadataLoader, ttls map[int64]int64, position uint64, logTime int64) error {
+func loadLeases(loader metadataLoader, ttls map[int64]int64, settings command.Settings, start progress) error {
+	if len(ttls) > 0 && settings.FeatureVersion >= command.FeatureStrictApply {
+		if err := loadRecord(loader, activationKey, new(LeaseActivation{IsPending: true}).encode); err != nil {
+			return err
+		}
+	}
 	for id, ttl := range ttls {
 		if id == 0 || ttl <= 0 {
 			return fmt.Errorf("lease has ID %x and TTL %d, expected a non-zero ID and a positive TTL", id, ttl)
 		}
-		lease := Lease{TTL: ttl, RenewedPosition: position, RenewedDate: logTime, ClockStart: ClockNotStarted}
+		lease := Lease{TTL: ttl, RenewedPosition: start.position, RenewedDate: selectStoredDate(settings, start.logTime), ClockStart: ClockNotStarted}
 		if err := loadRecord(loader, formatLeaseKey(prefixLease, id, nil), lease.encode); err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 # 6.23 A restored lease reports too low a TTL
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,13 +16,15 @@ The report is a lower bound that counts from the date of the load.
 
 ## Fix
 
-Not attempted. A later date needs proof that no member served before it, or the report could be too high. The log does not record the first start,
-and the bound from the lease clock is loose, and reports 0 for short leases. The lease itself keeps its full TTL, and a renewal corrects the report.
+A later date needs proof that no member counted time before it. From feature version 4, a state that is created with leases has a pending
+`LeaseActivation`. A member that finds it proposes a tick before it counts any time. That tick stores its position and date, and no reported TTL counts from earlier.
+
+A cluster that is created at a lower version keeps the bug, because members of earlier releases may serve it, and count time without any entry.
 
 ## Cost
 
-None.
+One record, and one log entry at the first start of such a cluster.
 
 ## Test
 
-The expected failure `TestRestoredLeaseReportsItsTTLAfterLateStart` in `tests/undo`.
+`TestRestoredLeaseReportsItsTTLAfterLateStart` in `tests/undo`, also after a restart and with an empty data directory.

@@ -16,7 +16,6 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -44,8 +43,20 @@ func TestRestoredLeaseReportsItsTTLAfterLateStart(t *testing.T) {
 	lease := f.grantLease()
 	// The first member starts two hours after the restore.
 	store, _ := f.restoreWithDateOffset(-2 * time.Hour)
-	client := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store}).NewClient()
-	assert.Positive(knownbug.ExpectFailure(t, "6.23", knownbug.Always), testassert.RequireOK(client.TimeToLive(t.Context(), lease))(t).TTL)
+	startedAt := time.Now()
+	member := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store}).Members[0]
+	requireTTL := func() {
+		response := testassert.RequireOK(member.NewClient().TimeToLive(t.Context(), lease))(t)
+		require.Less(t, response.TTL, response.GrantedTTL)
+		require.InDelta(t, response.GrantedTTL, response.TTL, time.Since(startedAt).Seconds()+4)
+	}
+	requireTTL()
+	member.Stop()
+	member.Restart()
+	requireTTL()
+	member.Wipe()
+	member.Restart()
+	requireTTL()
 }
 
 func TestRestoreRefusesLowerFeatureVersion(t *testing.T) {

@@ -72,7 +72,30 @@ func TestRepeatedRestartsDoNotPreventExpiryOfShortLeases(t *testing.T) {
 	expected := knownbug.ExpectFailure(t, "3.9", knownbug.Always)
 	runCluster(t, 3, func(c *cluster) {
 		c.grantLeases(1, int64(ttl.Seconds()))
-		assert.LessOrEqual(expected, c.restartUntilExpiry(2*time.Second, time.Minute), ttl+maxGracePeriod+2*time.Second)
+		elapsed := c.restartUntilExpiry(2*time.Second, time.Minute)
+		assert.Greater(t, elapsed, ttl)
+		assert.LessOrEqual(t, elapsed, ttl+maxGracePeriod+4*time.Second)
+		assert.LessOrEqual(expected, elapsed, ttl+maxGracePeriod+2*time.Second)
+	})
+}
+
+func TestSecondRestartLeavesTimeToRenewAShortLease(t *testing.T) {
+	const ttl = 5 * time.Second
+	runCluster(t, 1, func(c *cluster) {
+		c.grantLeases(1, int64(ttl.Seconds()))
+		c.replaceMember(0)
+		c.sleep(ttl)
+		c.replaceMember(0)
+		c.requireExpiryBetween(ttl+expiryMargin, ttl+2*time.Second)
+	})
+}
+
+func TestRenewalEndsTheTicksForAShortLease(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.grantLeases(1, 5)
+		c.replaceMember(0)
+		c.renewFor(time.Minute, 2*time.Second)
+		assert.Equal(t, 1, c.proposalCounts[command.KindLeaseTick])
 	})
 }
 

@@ -72,6 +72,8 @@ type LogStatus struct {
 	StoreTime int64
 	// WriteStall is how long this member's writes have waited without a commit.
 	WriteStall time.Duration
+	// IsPutFailing means that the store does not answer this member's own claims.
+	IsPutFailing bool
 }
 
 // Expirer proposes lease expiries and ticks of the lease clock.
@@ -91,7 +93,7 @@ func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
 	now := config.Scheduler.Now()
 	e := &Expirer{
 		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
-		timers: timerSet{serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock},
+		timers: timerSet{serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime},
 	}
 	storeTime := config.GetLogStatus().StoreTime
 	e.timers.update(leases, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, storeTime) })
@@ -137,6 +139,8 @@ func (e *Expirer) Run(ctx context.Context) error {
 		case e.IsSuspended():
 		case !e.config.IsStoreReachable():
 			e.observePoll(false)
+		case probe == probeActivation:
+			e.propose(ctx, command.Command{LeaseTick: &command.LeaseTick{}})
 		case probe == probeNone:
 			e.observePoll(true)
 		case probe == probeBarrier:
@@ -163,6 +167,8 @@ const (
 	probeBarrier
 	// probeWrite is an expiry of no lease. A barrier also passes while the store refuses writes.
 	probeWrite
+	// probeActivation is the tick of state.LeaseActivation. Serving time starts once it is applied.
+	probeActivation
 )
 
 func (e *Expirer) selectProbe(rank time.Duration) probeKind {
@@ -182,6 +188,8 @@ func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 	isNearTick := e.getTimeSinceTick()+pollInterval-rank*rankDelay >= e.timers.getTickInterval()
 	needsVacancy := e.appliedAt > e.bounds.reached.At && now-e.bounds.reached.At > maxVacancyAge
 	switch isNearDeadline := remaining <= probeWindow; {
+	case e.timers.activation.IsPending:
+		return probeActivation
 	case e.isExpiryDue(rank), isNearDeadline && now-e.appliedAt >= writeProbeInterval+rank*writeProbeRankDelay:
 		return probeWrite
 	case isNearDeadline, isNearTick, remaining != never && (needsVacancy || e.timers.serving.isStoreSlow()):

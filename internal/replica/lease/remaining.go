@@ -62,22 +62,30 @@ func (b *commitBounds) boundCommitTime(lease state.Lease, now time.Duration, sto
 	return bound
 }
 
-// GetRemainingTTL returns a lower bound of the whole seconds that a lease has left, and 0 if it is
-// missing. A barrier precedes it. It counts interruptions, because another member may have served through them.
-func (e *Expirer) GetRemainingTTL(id int64) int64 {
+// GetRemainingTTL is GetRemainingTime in whole seconds. A barrier precedes it.
+func (e *Expirer) GetRemainingTTL(id int64) int64 { return int64(e.GetRemainingTime(id) / time.Second) }
+
+// GetRemainingTime returns a lower bound of the time that a lease has left, and 0 if it is
+// missing. It counts interruptions, because another member may have served through them.
+func (e *Expirer) GetRemainingTime(id int64) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	t := e.timers.timers[id]
 	if t == nil {
 		return 0
 	}
-	age := e.config.Scheduler.Now() - t.committedAfter
+	now, startedAfter := e.config.Scheduler.Now(), max(t.committedAfter, e.timers.activatedAfter)
+	if e.timers.activation.IsPending {
+		e.bounds.observeVacancy(e.config.GetLogStatus().Vacancy, e.timers.position)
+		startedAfter = max(startedAfter, e.bounds.reached.At)
+	}
+	age := now - startedAfter
 	// The lease clock never runs fast, so a lower age than it shows comes from a wrong date.
-	if t.committedAfter == unknownTime || age < t.getTTL()-(t.end-e.timers.serving.now) {
+	if startedAfter == unknownTime || age < t.getTTL()-(t.end-e.timers.serving.now) {
 		age = e.timers.boundAgeByClock(t)
 	}
 	// As in etcd, the result is below the granted TTL.
-	return int64(max(t.getTTL()-max(age-responseMargin, 1), 0) / time.Second)
+	return max(t.getTTL()-max(age-responseMargin, 1), 0)
 }
 
 // boundAgeByClock returns the most serving time that any member can have counted for t, if this

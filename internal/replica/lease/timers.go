@@ -63,6 +63,9 @@ type timerSet struct {
 	position uint64
 	logTime  int64
 	clock    state.LeaseClock
+	// activatedAfter is a scheduler time before the commit of activation, or unknownTime.
+	activation     state.LeaseActivation
+	activatedAfter time.Duration
 	// tickedAt is the serving time at which this member learned of the last tick.
 	tickedAt time.Duration
 	// needsFirstTick is set if a lease that gains from ticks was renewed after the last one.
@@ -78,6 +81,9 @@ func (s *timerSet) getQueue(t *timer) *timerQueue { return &s.queues[min(t.TTL, 
 func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state.Lease) time.Duration) {
 	now := s.serving.now
 	s.position, s.logTime = changes.Position, changes.LogTime
+	if activation := changes.Activation; activation != s.activation {
+		s.activation, s.activatedAfter = activation, boundCommitTime(state.Lease{RenewedPosition: activation.Position, RenewedDate: activation.Date})
+	}
 	if changes.Clock != s.clock {
 		gain := time.Duration(changes.Clock.Millis-s.clock.Millis)*time.Millisecond - (now - s.tickedAt)
 		s.clock, s.tickedAt, s.clockLead = changes.Clock, now, max(s.clockLead+gain, 0)
@@ -160,9 +166,14 @@ func (s *timerSet) rewindOverdueTimers() {
 	s.serving.rewound = 0
 }
 
-// getTickInterval returns never if no lease gains from ticks. A new member
-// gives a full TTL to a lease that is no longer than the grace period.
+// getTickInterval returns never if no lease gains from ticks. A new member gives a full TTL to a lease that
+// is no longer than the grace period. Ticks log that period, or each further start would repeat it.
 func (s *timerSet) getTickInterval() time.Duration {
+	for graceSeconds, queue := range s.queues {
+		if len(queue) > 0 && queue[0].timer.end <= time.Duration(graceSeconds)*time.Second {
+			return minTickInterval
+		}
+	}
 	for ttl := maxGraceSeconds + 1; ttl <= maxTickedSeconds; ttl++ {
 		if s.countsByTTL[ttl] > 0 {
 			interval := time.Duration(ttl) * time.Second / ticksPerTTL
