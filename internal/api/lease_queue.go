@@ -40,6 +40,8 @@ type renewal struct {
 	identity auth.Identity
 	// allowedDelay is how long the renewal waits before the window grows for it.
 	allowedDelay time.Duration
+	// requestedAt is since when the stream has had an unanswered request for the lease.
+	requestedAt time.Time
 	// proposedAt is zero until the proposal, and index locates the result.
 	proposedAt time.Time
 	index      int
@@ -169,8 +171,11 @@ func (s *renewalStream) requestRenewal(id int64, identity auth.Identity) *renewa
 	}
 	next := &renewal{stream: s, id: id, identity: identity, allowedDelay: allowedDelay}
 	if s.newest[id] = next; previous == nil {
-		q.markReady(next, time.Now())
+		next.requestedAt = time.Now()
+		q.markReady(next, next.requestedAt)
 		q.proposeReady()
+	} else {
+		next.requestedAt = previous.requestedAt
 	}
 	return next
 }

@@ -25,6 +25,10 @@ const (
 	maxUrgentDelay = firstResponseTimeout / renewalDelayDivisor
 	// divertDelay exceeds the 500 ms after which clientv3 opens its next keep-alive stream.
 	divertDelay = 800 * time.Millisecond
+	// A lease with minFailoverTime left outlasts those 500 ms and a renewal of 1 s, which contention
+	// can cause. One with maxFailoverTime left also outlasts the wait until maxIsolatedSilence.
+	minFailoverTime = 1900 * time.Millisecond
+	maxFailoverTime = minFailoverTime + maxIsolatedSilence
 )
 
 var errPartitioned = status.Error(codes.Unavailable, "tailrace: this member cannot write to the store, and does not hear all other members")
@@ -35,6 +39,9 @@ var errRenewalsLag = status.Error(codes.Unavailable, "tailrace: this member lags
 // TTLs. It hedges them, or ends their streams so that the clients move to one of those in time.
 func (q *renewalQueue) runStallMonitor(ctx context.Context, cancelStoreCtx context.CancelFunc) {
 	wakeup.RunPeriodically(ctx, monitorInterval, func(time.Time) {
+		if !q.server.backend.IsStoreReachable() {
+			q.server.backend.Leases().ObserveUnreachableStore()
+		}
 		if !q.canRenewLeases() {
 			cancelPrevious := cancelStoreCtx
 			cancelStoreCtx = q.renewStoreContext()
@@ -59,7 +66,8 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context, cancelStoreCtx conte
 
 func (q *renewalQueue) endPartitionedStreams() {
 	backend := q.server.backend
-	stall, silence := backend.Leases().GetLogStatus().WriteStall, q.server.peers.GetPeerSilence()
+	logStatus := backend.Leases().GetLogStatus()
+	stall, silence := logStatus.WriteStall, q.server.peers.GetPeerSilence()
 	groupSize := backend.GetApplyProgress().MemberCount
 	previousGroupSize := q.observeGroupSize(groupSize)
 	if stall < minIsolatedStall {
@@ -67,8 +75,9 @@ func (q *renewalQueue) endPartitionedStreams() {
 	}
 	memberCount := len(backend.Members())
 	isIsolated := memberCount > 1 && silence >= minIsolatedStall && silence < maxIsolatedSilence
+	isUnlinked := groupSize == 1 && memberCount > 1
 	isPartitioned := stall >= minPartitionedStall && 2*groupSize <= cmp.Or(previousGroupSize, memberCount) ||
-		stall >= maxIsolatedSilence && groupSize == 1 && memberCount > 1
+		stall >= maxIsolatedSilence && isUnlinked
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if stall < stallLatencyFactor*q.latency {
@@ -80,7 +89,7 @@ func (q *renewalQueue) endPartitionedStreams() {
 			// A client that balances its calls could otherwise return here until its lease has expired.
 			s.divertClient()
 			s.fail(errPartitioned)
-		case isPartitioned:
+		case isPartitioned, isUnlinked && logStatus.IsPutFailing && s.needsEarlyFailover():
 			s.fail(errPartitioned)
 		}
 	}
@@ -108,6 +117,22 @@ func (s *renewalStream) isUrgent() bool {
 		}
 	}
 	return false
+}
+
+// needsEarlyFailover is for a member that cannot tell its own stall from a general one. It reports whether
+// ending s saves a lease in the first case, and loses none in the second. A new login could wait for a hash.
+func (s *renewalStream) needsEarlyFailover() (isNeeded bool) {
+	for _, r := range s.newest {
+		if r.allowedDelay > maxUrgentDelay {
+			continue
+		}
+		remaining := s.queue.server.backend.Leases().GetRemainingTime(r.id)
+		if hasPassword := r.identity.CredentialRevision != 0; hasPassword || remaining < minFailoverTime {
+			return false
+		}
+		isNeeded = isNeeded || remaining < maxFailoverTime && time.Since(r.requestedAt) >= minPartitionedStall
+	}
+	return isNeeded
 }
 
 // endLaggingStreams is for a member that hears no peer to hedge with. From a lag of a third of

@@ -30,6 +30,7 @@ type peerFixture struct {
 	lag, silence, writeStall, storeTime atomic.Int64
 	// uncommittedLag is the part of lag in which the entry was not committed.
 	uncommittedLag atomic.Int64
+	isPutFailing   atomic.Bool
 }
 
 func (f *peerFixture) ListPeerIDs() []uint64         { return []uint64{silentPeerID, linkedPeerID} }
@@ -48,9 +49,16 @@ func (f *peerFixture) SendToPeer(memberID uint64, message []byte) {
 
 // startPeerFixture returns a member that has lease 1.
 func startPeerFixture(t *testing.T) *peerFixture {
+	return startPeerFixtureWithScheduler(t, scheduler.System{})
+}
+
+func startPeerFixtureWithScheduler(t *testing.T, leaseScheduler scheduler.Scheduler) *peerFixture {
 	f := &peerFixture{fixture: openFixture(t)}
-	f.backend.expirer = lease.NewExpirer(lease.Config{Scheduler: scheduler.System{}, GetLogStatus: func() lease.LogStatus {
-		return lease.LogStatus{WriteStall: time.Duration(f.writeStall.Load()), StoreTime: f.storeTime.Load()}
+	f.backend.expirer = lease.NewExpirer(lease.Config{Scheduler: leaseScheduler, GetLogStatus: func() lease.LogStatus {
+		return lease.LogStatus{
+			Vacancy: lease.Vacancy{Position: 1, At: leaseScheduler.Now()}, StoreTime: f.storeTime.Load(),
+			WriteStall: time.Duration(f.writeStall.Load()), IsPutFailing: f.isPutFailing.Load(),
+		}
 	}}, f.backend.machine.SnapshotLeases())
 	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(1, 1000)))(t)
 	f.server = testassert.RequireOK(f.listener.Serve(Generation{Backend: f.backend, Hub: f.backend.hub, MemberID: testMemberID, Peers: f}))(t)

@@ -1,6 +1,6 @@
 # An isolated member kept its keep-alive streams for too long
 
-Status: partly fixed
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -41,3 +41,28 @@ A member now diverts each client with a token whose stream it ends or refuses fo
 A member now counts as partitioned only if its group has halved since its last renewal. Five of six runs then lost no lease, and one lost 1 of 60, as 0.2 sometimes does. Test: `TestShortStallAfterTheLossOfAPeerEndsNoStream`.
 
 That leaves a member that has renewed without peers, and then loses the store. It sees the same as in a general stall, so it ends its streams after 2.5 to 3 s, not 1 s. `TestLongStallWithoutPeersEndsStreams` is an expected failure.
+
+## A member without peers whose PUTs fail
+
+`TestKeepAlivesLeaveAMemberThatCannotWrite` in `tests/leases` failed now and then. An instrumented run showed one cause in the product. All clients renew together, so the others' entries arrived in the first 0.3 s of the stall, which prove nothing, and the next came 2 s later. The streams ended after 2.6 s, and the renewal was answered 24 ms before the end of its TTL of 5 s. Bug 8.11 has the other cause.
+
+A member without peers whose PUTs fail now ends a stream whose request has waited 1 s, if the lease has 1.9 to 4.9 s left and the client needs no login (`needsEarlyFailover`). With 12 such clients, the longest gap between responses was 3.2-3.8 s in eight runs, against 3.4-4.8 s. Test: `TestStallWithoutPeersEndsOnlyStreamsThatNeedAndSurviveAFailover`.
+
+## An attempt at the rest
+
+The first version applied to any write stall of 1 s, however new the request. Two unlinked members had 30 stock clients for each TTL, on a machine with three to four runnable threads for each core. The table has the closed channels for TTLs of 3, 4 and 5 s, each beside a concurrent run of the previous code.
+
+| Fault | First version, 7 runs | Previous | Final version, 8 runs | Previous |
+|---|---|---|---|---|
+| Two general stalls of 1.7 s | 140, 18, 5 | 114, 17, 6 | 124, 15, 0 | 102, 8, 0 |
+| The same for writes alone | | | 196, 7, 0 | 188, 8, 0 |
+| One member cannot write | 22, 5, 4 | 8, 0, 0 | 2, 0, 0 | 0, 0, 0 |
+| One member loses the store | 107, 35, 18 | 88, 24, 1 | | |
+
+The first version saved no leases, and was undone. The likely reason is that the healthy member also stalls at times, and then sent its clients to the failing one. Single runs of the first row range from 7 to 30 for 3 s, so its differences are within the noise.
+
+A member without peers sees the same in its own stall and in a general one. Ending the stream costs the client 0.5 s, which a lease of 3 s does not have.
+
+## Tests without the fix
+
+Each test above fails with its part of the fix removed.

@@ -30,3 +30,13 @@ func (e *Expirer) IsSuspended() bool {
 	defer e.mutex.Unlock()
 	return e.timers.serving.isSuspended(e.config.Scheduler.Now())
 }
+
+// ObserveUnreachableStore interrupts the timers if the stall limit is raised. Run
+// does not poll during a store call, and would count one that succeeds within that limit.
+func (e *Expirer) ObserveUnreachableStore() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if serving := &e.timers.serving; serving.isServing && serving.isStoreSlow() {
+		serving.interrupt()
+	}
+}
