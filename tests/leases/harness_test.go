@@ -33,9 +33,15 @@ func startCluster(t testing.TB, options testcluster.Options) *testcluster.Cluste
 	return testcluster.Start(t, options)
 }
 
-// startTest marks t as parallel. The timeout of its result only turns a hang into a failure.
+// startTest marks t as parallel.
 func startTest(t *testing.T) context.Context {
 	t.Parallel()
+	return startSerialTest(t)
+}
+
+// startSerialTest is for a test with thousands of concurrent callers, or one that needs a prompt store, because
+// this process runs the stores of all its tests. The timeout of its result only turns a hang into a failure.
+func startSerialTest(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	return ctx
@@ -78,6 +84,13 @@ func countKeys(ctx context.Context, t testing.TB, client *clientv3.Client) int {
 
 // keepAlives holds the channels of clientv3's KeepAlive, which closes one when it gives up the lease.
 type keepAlives []<-chan *clientv3.LeaseKeepAliveResponse
+
+// waitForResponses consumes one response of each lease.
+func (k keepAlives) waitForResponses(t testing.TB) {
+	for _, responses := range k {
+		require.NotNil(t, <-responses)
+	}
+}
 
 // countClosed also empties the channels.
 func (k keepAlives) countClosed() (closedCount int) {

@@ -83,9 +83,7 @@ func TestRepeatedRenewalsCostOneCommand(t *testing.T) {
 	}
 	time.Sleep(2100 * time.Millisecond)
 	refuseWrites(t, cluster, nil)
-	for _, responses := range held {
-		require.NotNil(t, <-responses)
-	}
+	held.waitForResponses(t)
 	time.Sleep(time.Second)
 	renewalCounts := map[int64]int{}
 	for _, logged := range listCommands(ctx, t, cluster) {
@@ -102,10 +100,11 @@ func TestRepeatedRenewalsCostOneCommand(t *testing.T) {
 
 func TestKeepAlivesSurviveOutage(t *testing.T) {
 	const leaseCount, ttl = 6000, 30 * time.Second
-	ctx := startTest(t)
+	ctx := startSerialTest(t)
 	cluster := startCluster(t, testcluster.Options{MemberCount: 2})
 	clients := newClients(cluster, 4)
 	held := holdLeases(ctx, t, clients, leaseCount, ttl)
+	held.waitForResponses(t) // clientv3 waits only 5 s for the first one, whatever the TTL.
 	time.Sleep(time.Second)
 	cluster.CutFromStore(devstore.FailureTimeout)
 	time.Sleep(ttl / 3)
@@ -227,7 +226,7 @@ func TestRenewedLeasesSurviveRefusedWrites(t *testing.T) {
 // The other members can write, so they count the TTL. The clients must move to them in time.
 func TestKeepAlivesLeaveAMemberThatCannotWrite(t *testing.T) {
 	const clientCount, ttl = 12, 5 * time.Second
-	ctx := startTest(t)
+	ctx := startSerialTest(t)
 	cluster := startCluster(t, testcluster.Options{ProxyPeerLinks: true})
 	isolated := cluster.Members[0]
 	cluster.CutFromPeers(isolated)
@@ -242,7 +241,7 @@ func TestKeepAlivesLeaveAMemberThatCannotWrite(t *testing.T) {
 // A backlog of many commands is expired completely, and spares the leases that are renewed meanwhile.
 func TestMassExpirySparesRenewedLeases(t *testing.T) {
 	const abandonedCount, heldCount = 20_000, 100
-	ctx := startTest(t)
+	ctx := startSerialTest(t)
 	cluster := startCluster(t, testcluster.Options{})
 	clients := newClients(cluster, 3)
 	held := holdLeases(ctx, t, clients, heldCount, 10*time.Second)
