@@ -25,3 +25,4 @@ Not measured.
 ## Test
 
 `TestDeniedRenewalEndsItsStreamAfterTheOtherResponses` in `internal/api`.
+It fails if the stream ends at the denial.

@@ -1,6 +1,6 @@
 # An outage of two thirds of the TTL ends a keep-alive of clientv3
 
-Status: open
+Status: open; no fix is possible
 
 ## Found by
 
@@ -17,6 +17,10 @@ After a store outage of 12 s, 3-5 of 10 sessions with a TTL of 15 s ended.
 ## Fix
 
 None on the member. Only a response during the outage, or a TTL above the true one, would keep the client going. Both promise time that a member without the store cannot vouch for: another member may have the store, and expire the lease. The manual now gives the true limit.
+
+The Go client and the proxy cannot hide it either. Take a run in which everyone loses the store just before a renewal is due, and one in which only the members that the client reaches do. The client, its proxy and those members see the same in both. In the second, the others must expire the lease one TTL after its last renewal, and the closed channel is what tells a lock holder to stop. So it has to close in the first too.
+
+Renewing on the client's behalf, between its requests or after its channel has closed, would keep an abandoned lease beyond its TTL. An unrequested response also postpones the next request of `clientv3`, which is the only sign that the program still holds the lease.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Leases that were renewed through lagging members expired
 
-Status: partly fixed
+Status: partly fixed; no fix is possible for the rest
 
 ## Found by
 
@@ -44,3 +44,13 @@ Keep-alive streams now get `no leader` too once a round of hedges has gone unans
 
 A tester of those repairs found that a member without peers took its own uncommitted claim for a lag, so a store stall of 1.7 s ended its streams and lost up to all leases of 3 s.
 It now ends them only for a lag behind committed entries (`TestUncommittedClaimEndsNoKeepAliveStream`).
+
+## The rest
+
+A member that receives entries late, and hears no peer, has not read the entries before its renewal. Take two runs that differ only in whether one of those revokes the lease. The member sees the same in both, so it can send neither a TTL nor 0. `clientv3` then stops renewing, whatever the other members do with their timers.
+
+One part could be closed, and was not built: a member that holds all those entries, and only applies them late, could search them for revocations, expiries and changes of permissions. That repeats apply's rules outside apply, and ends when the backlog is full.
+
+## Tests without the fix
+
+Each test above fails with its part of the fix removed: the hedges, either branch of `canRenewLeases`, the reads of the records as evidence of the store, and the use of `GetApplyLag`.

@@ -25,3 +25,4 @@ Two channel operations for each read of 1 KiB or more. The speed was not measure
 ## Test
 
 `TestFewReadersHandleLargeInputAndRenewalsPassThem` in `internal/api/transport`.
+It fails without the slots, and without the separate ones for renewals.

@@ -1,6 +1,6 @@
 # LeaseTimeToLive reported too much after a wrong store date
 
-Status: partly fixed
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -18,7 +18,11 @@ A member that did not see a renewal takes its age from the stored date and the s
 
 From feature version 4 a renewal stores its own entry's timestamp. At every version, an age below that on the lease clock is discarded for the looser bound of that clock.
 
-A step back that is smaller than the lease clock's lag, which is up to one tick interval and 5 s, still goes unnoticed. So does any step for a TTL of up to 10 s, if it is smaller than the lease's age. Always using the looser bound would close that, but break the documented precision of 4 s.
+A step back that is smaller than the lease clock's lag, which is up to one tick interval and 5 s, still goes unnoticed. So does any step for a TTL of up to 10 s, if it is smaller than the lease's age.
+
+An attempt never used the date. The expected failure then passed, but after an ordinary restart with a right date a member reported 0 for a lease with 4 s of 10 s left. It also reported 0 for one with 20 s of 45 s left. That breaks the documented precision of 4 s without any wrong date, so it was undone.
+
+A new member reads the same bucket and date after a step back as it would have read that much earlier without one. It cannot keep both promises alone. Two designs that involve the other members were not built: they could postpone expiries by a step that they observe, which fails for a step that only one endpoint shows; or log the ages of leases whenever a member starts.
 
 ## Cost
 
