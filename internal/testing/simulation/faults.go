@@ -48,6 +48,7 @@ func listFaults() []fault {
 		{name: "store date jump", isExclusive: true, inject: injectDateJump},
 		{name: "store refuses writes", inject: injectWriteOutage},
 		{name: "store latency spike", inject: injectLatencySpike},
+		{name: "slow store", inject: injectSlowStore},
 		{name: "peer partition", inject: injectPartition},
 	}
 }
@@ -222,6 +223,14 @@ func injectLatencySpike(w *simulatedCluster, _ *member, wait func()) {
 	w.bucket.Faults.SlowRequest, w.bucket.Faults.SlowResponse = 0.2, 0.2
 	wait()
 	w.bucket.Faults.SlowRequest, w.bucket.Faults.SlowResponse = w.scenario.StoreFaults.SlowRequest, w.scenario.StoreFaults.SlowResponse
+}
+
+// injectSlowStore raises the latency of all requests to around the timeout of the tail check.
+func injectSlowStore(w *simulatedCluster, _ *member, wait func()) {
+	delay := w.DrawDuration(500*time.Millisecond, 3500*time.Millisecond)
+	w.bucket.DrawLatency = func() time.Duration { return delay + w.scenario.drawLatency(w.Random) }
+	wait()
+	delay = 0
 }
 
 func injectPartition(w *simulatedCluster, target *member, wait func()) {
