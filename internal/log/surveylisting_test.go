@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -48,4 +50,26 @@ func TestSurveyRepeatsListingOnlyIfItMayBeLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCallsAfterOutageNeedNoListing(t *testing.T) {
+	const listingTime = 10 * time.Second
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		member, _ := c.startUnlinkedPair(ctx)
+		member.store.Outage = simstore.OutageRefuse
+		c.sleep(ctx, 2*tailTimeout)
+		member.store.Outage = simstore.OutageNone
+		member.store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
+			if operation == simstore.OperationList {
+				return &simstore.Outcome{CommitDelay: listingTime}
+			}
+			return nil
+		}
+		member.startRead()
+		c.sleep(ctx, listingTime)
+		assert.Empty(knownbug.ExpectFailure(t, "1.27", knownbug.Always), member.reads)
+		c.sleep(ctx, listingTime)
+	})
+	requireAllCompleted(t, c.members)
 }

@@ -1,6 +1,6 @@
 # 1.22 Puts time out with 24 members and no peer links
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -26,12 +26,16 @@ More than 16 groups suspend the schedule for a minute. Simulated write p99 in se
 | 24 | 4.6-7.6 | 4.1-4.2 |
 | 35 | 8.1-9.1 | 7.3-7.4 |
 
-So with 35 members, more than 1% of writes still exceed the limit of 7 s. Starting the schedule sooner changed nothing. Three times longer timeouts for a group starved up to 23% of the writes.
+With 35 members, more than 1% of writes then still exceeded the limit of 7 s. Starting the schedule sooner changed nothing. Three times longer timeouts for a group starved up to 23% of the writes.
+
+Half of their positions were holes, left by large claim offsets. A member that sees more than 16 foreign claimants now limits its offset to 10.
+On six seeds, the 99.5th percentile is 5.3-5.9 s with 35 members (8.2 s or more before), and 3.0-3.4 s with 24.
+Limits of 6 and 20 gave up to 7.8 and 7.1 s. Faster growth of the offset did not help. More than 35 members were not run, nor real processes.
 
 ## Cost
 
-Up to 80% more GETs with 24 such members, and 30% with 35. Both modes exceed the GET budget there.
+Such members exceed the GET budget: 35 send 1,600 GETs a second, against 2,800 without the limit.
 
 ## Test
 
-`TestWritesOf24UnlinkedMembersDoNotTimeOut` in `internal/log`. `TestWritesOf35UnlinkedMembersDoNotTimeOut` is expected to fail.
+`TestWritesOf24UnlinkedMembersDoNotTimeOut` and `TestWritesOf35UnlinkedMembersDoNotTimeOut` in `internal/log`.

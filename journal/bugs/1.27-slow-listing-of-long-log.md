@@ -1,6 +1,6 @@
 # 1.27 With a long log, a short pause of versitygw stops the cluster for minutes
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -16,14 +16,19 @@ These stores read the whole directory for each LIST, which took 9 s on versitygw
 
 ## Fix
 
-None. Letting an attempt finish beside its retries was tried: no put succeeded within 150 s, probably because the attempts of all members share the store's CPU.
-GETs cannot replace the listing, because a deleted range of entries can have any length. A fix needs subdirectories in the log, which is another format.
-`docs/stores.md` prescribes a short recovery window on these stores.
+A survey abandons no listing. While the store answers GETs, it has at most two in flight, and sends another only after 100 µs for each committed entry, up to 30 s. That delay then doubles.
+
+With seven members, 975,000 files and versitygw on two threads, one LIST took 2.1-2.5 s. The first put after a pause of 4 s came after 25 and 30 s, against 50 and 88 s before.
+The files were not entries, so the measured build added their number to its position.
+
+Each member still lists the log twice. A narrower `prefix` saves nothing, because versitygw reads the directory first.
+An earlier attempt that let every retry run got no put within 150 s. GETs cannot replace the listing, because a deleted range can have any length.
+The rest needs subdirectories in the log, which is another format, or a survey that peers share, which was not tried. MinIO was not measured again.
 
 ## Cost
 
-None.
+If both listings of a long log are lost while GETs succeed, the survey takes 30 s.
 
 ## Test
 
-`TestSlowListingVerifiesTailAtItsFirstAnswer` in `internal/log` has the expected failure.
+`TestSlowListingVerifiesTailAtItsFirstAnswer` and `TestSurveyRepeatsListingOnlyIfItMayBeLost` in `internal/log`. `TestCallsAfterOutageNeedNoListing` is expected to fail.

@@ -22,8 +22,8 @@ A race that is lost to a foreign entry renews the check only up to that entry's 
 
 ## Cost
 
-A further survey after a pause or an outage during one. On a store slower than 1 s, a member polls up to four times a second, without waiting for the response.
-On a store slower than about 2 s, [writes and default reads fail](1.30-slow-store.md).
+A further survey after a pause or an outage during one. On a store slower than 0.5 s, a member polls up to four times a second, without waiting for the response.
+On a store slower than 3 s, [writes fail](1.30-slow-store.md).
 
 ## Test
 
@@ -38,4 +38,4 @@ Tests: `TestInterruptedSurveysDoNotAdmitOlderSurvey` and `TestProbeThatOutlastsT
 The tester also found that almost no default read succeeded once each store request took 3.2 s. The second fix therefore dated each 404 by its arrival, which reopened this bug:
 another independent tester (a model) raised the response delay gradually to 8 s, and got a stale read and a reused revision.
 A 404 is now dated by its request. Tests: `TestDelayedResponsesDoNotRenewTailCheck` and `TestLostRaceRenewsTailCheckOnlyToEntryTime`.
-The loss of availability is open as [1.30](1.30-slow-store.md).
+The loss of availability is [1.30](1.30-slow-store.md).

@@ -1,6 +1,6 @@
 # 8.7 Two unexplained simulation seeds
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -20,12 +20,12 @@ In the second, processes with one member ID neither hear nor count each other, s
 ## Fix
 
 The check now requires the core to count all members, the followers of all parents to add up, and each member to count all that it knows. Release 0.2 passes the seed with it.
-The budget of clones is open, and no fix was tried. It costs only requests.
+An entry with a member's ID that is none of its own claims now counts as foreign for pacing. All clones count as one claimant, so many more than the three of the test would still exceed the budget.
 
 ## Cost
 
-None.
+A late PUT of a member's earlier run that wins a position slows that member's claims for 3 s.
 
 ## Test
 
-`TestClonesOfOneMemberShareThePutBudget` in `internal/log` is expected to fail.
+`TestClonesOfOneMemberShareThePutBudget` in `internal/log`.

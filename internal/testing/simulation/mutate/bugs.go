@@ -202,9 +202,11 @@ var bugs = []bug{
 		{"replica/recovery/manager.go", "\"sync\"", "pinslices \"slices\"\n\tpinstrings \"strings\"\n\t\"sync\""},
 		{"replica/recovery/manager.go", "m.pins = retention.NewPins(retention.PinsConfig{", recordPins + "m.pins = retention.NewPins(retention.PinsConfig{Record: record, Recorded: recorded, "},
 	})},
-	// The simulation's empty listings hide pins from the collector.
-	{"skip-retirement-confirmation", falseLog, []substitution{{"log/confirmation.go",
-		"checksRetirement: p.mayFollowTruncation(s)", "checksRetirement: false"}}},
+	// The marker matters only after a missed pin. The surveys remain.
+	{"skip-retirement-confirmation", falseLog, []substitution{
+		{"log/retention/collector.go", "; !isPinned {", "; !isPinned || true {"},
+		{"log/confirmation.go", "checksRetirement: p.mayFollowTruncation(s)", "checksRetirement: false"},
+	}},
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"log/fetch.go",
 		"case len(result.body) == 0:", "case len(result.body) == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
 	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"replica/recovery/collection.go",
