@@ -163,8 +163,10 @@ func (p *protocol) checkTail() {
 	if !t.isVerified && t.surveyedAt >= t.expiredAt && (t.gap <= max(p.committed, t.proof.Position, t.record.Position) || p.isDue(t.gapDeadline)) {
 		p.verifyTail()
 	}
+	// A survey that starts during an outage would be too old at its end, and delay the next one.
+	isStoreSilent := p.health.isFailing(p.now) || p.health.unansweredCount > 0 && p.now-p.health.unansweredSince > idlePollInterval
 	// Far below the proof, a survey would tell nothing new.
-	if !t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !p.health.isFailing(p.now) && p.isDue(max(t.surveyAt, t.pacedUntil)) {
+	if !t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !isStoreSilent && p.isDue(max(t.surveyAt, t.pacedUntil)) {
 		t.isSurveying, t.surveyAt = true, distantFuture
 		p.effects.survey = &surveyRequest{committed: p.committed, startedAt: p.now}
 	}
