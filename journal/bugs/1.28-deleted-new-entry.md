@@ -1,6 +1,6 @@
 # 1.28 A member without peers fills an entry that was just deleted
 
-Status: open
+Status: open; no fix is possible
 
 ## Found by
 

@@ -17,6 +17,8 @@ The create-only PUT is the only arbiter. A member without peers also depended on
 ## Fix
 
 A member that knows of others and hears none now reads a position before it claims it, unless the log is busy. One missed check on a quiet log then overwrites nothing.
+An independent tester (a model) of recovery got two winners in a partition of 2 + 2 members. A group that lacks a known member now reads too, after a second without a commit of its own.
+Doing so for every claim would add a round trip to each write whenever a member has died. A member that has not yet read the other's record does not read.
 Of three runs on MinIO with a failed read, two passed. In the third, a PUT of the member overwrote an entry that it knew, and it stopped and reported that.
 
 No complete fix exists:
@@ -30,8 +32,8 @@ The checks of predecessors and the self-test notice both faults afterwards, and 
 
 ## Cost
 
-One more round trip for each write on a quiet log, on a member that hears none of the other live members. That includes the last survivor, until the records of the others expire.
+One more round trip for each write on a quiet log, on a member that hears none of the other live members. That includes the last survivor, until the records of the others expire. A group that lacks a member pays it for its first write after a quiet second.
 
 ## Test
 
-`TestUnlinkedMemberDoesNotClaimAcknowledgedPosition` in `internal/log`. `TestConcurrentClaimsOnOverwritingStoreHaveOneWinner` and `TestFailoverToLaggingReplicaReusesNoPosition` are expected to fail.
+`TestUnlinkedMemberDoesNotClaimAcknowledgedPosition` and `TestPartitionedGroupDoesNotClaimAcknowledgedPosition` in `internal/log`. `TestConcurrentClaimsOnOverwritingStoreHaveOneWinner` and `TestFailoverToLaggingReplicaReusesNoPosition` are expected to fail.

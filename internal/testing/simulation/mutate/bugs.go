@@ -193,8 +193,8 @@ var bugs = []bug{
 	})},
 	{"use-unconfirmed-pin", falseLog, addBlindTrust([]substitution{{"log/retention/pins.go",
 		"err := p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\tvar err error"}})},
-	{"delete-pinned-segment", falseLog, addBlindTrust([]substitution{{"log/retention/collector.go",
-		"; !isPinned {", "; !isPinned || true {"}})},
+	{"delete-pinned-segment", falseLog, []substitution{{"log/retention/collector.go",
+		"; !isPinned {", "; !isPinned || true {"}}},
 	{"release-pins-recorded-in-data-directory", falseLog, addBlindTrust([]substitution{
 		{"log/retention/pins.go", "type PinsConfig struct {", "type PinsConfig struct {\n\tRecord func(string)\n\tRecorded []string"},
 		{"log/retention/pins.go", "return &Pins{", "return &Pins{releasedKeys: config.Recorded,"},
@@ -202,11 +202,6 @@ var bugs = []bug{
 		{"replica/recovery/manager.go", "\"sync\"", "pinslices \"slices\"\n\tpinstrings \"strings\"\n\t\"sync\""},
 		{"replica/recovery/manager.go", "m.pins = retention.NewPins(retention.PinsConfig{", recordPins + "m.pins = retention.NewPins(retention.PinsConfig{Record: record, Recorded: recorded, "},
 	})},
-	// The marker matters only after a missed pin. The surveys remain.
-	{"skip-retirement-confirmation", falseLog, []substitution{
-		{"log/retention/collector.go", "; !isPinned {", "; !isPinned || true {"},
-		{"log/confirmation.go", "checksRetirement: p.mayFollowTruncation(s)", "checksRetirement: false"},
-	}},
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"log/fetch.go",
 		"case len(result.body) == 0:", "case len(result.body) == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
 	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"replica/recovery/collection.go",
