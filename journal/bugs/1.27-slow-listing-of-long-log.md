@@ -19,7 +19,7 @@ These stores read the whole directory for each LIST, which took 9 s on versitygw
 A survey abandons no listing. While the store answers GETs, it has at most two in flight, and sends another only after 100 µs for each committed entry, up to 30 s. That delay then doubles.
 No survey starts while the store has been silent for a second, because it would be too old at the end of the outage.
 
-With seven members, 975,000 files and versitygw on two threads, one LIST took 2.1-2.5 s. The first put after a pause of 4 s came after 25 and 30 s, against 50 and 88 s before. On a busier machine, with LISTs of 3.5 s, it came after 39 s.
+With seven members, 975,000 files and versitygw on two threads, one LIST took 2.1-2.5 s. The first put after a pause of 4 s came after 25 and 30 s, against 50 and 88 s before. On a busier machine, with LISTs of 2.9 and 3.5 s, it came after 17 and 39 s.
 The files were not entries, so the measured build added their number to its position.
 
 Each member still lists the log twice. A narrower `prefix` saves nothing, because versitygw reads the directory first.
