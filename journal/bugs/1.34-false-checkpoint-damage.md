@@ -18,12 +18,16 @@ The collector took a listing as proof that a chunk is missing, and a restore too
 
 A GET confirms a chunk that a listing lacks. If the chunk exists, the collector deletes nothing and lists again later. A chunk is damaged only after three reads with a wrong checksum.
 
-A member whose link or memory damages three reads of one chunk is still believed.
+The tester then showed two more faults:
+
+- A member whose own disk returned wrong bytes reported intact checkpoints as damaged, with the same effect. A wrong mark is now harmless to the window:
+  after a truncation, the oldest checkpoint is retained despite its mark, unless another one precedes the window.
+- The first fix stopped the collector at a chunk with damaged metadata, which MinIO neither lists nor returns. Such a chunk counts as damaged again.
 
 ## Cost
 
-A damaged chunk is read three times.
+A damaged chunk is read three times. If the retained oldest checkpoint is really damaged, the first one that restores can be up to three checkpoints later than before.
 
 ## Test
 
-`TestEmptyListingMarksNoCheckpointAsDamaged` in `internal/replica/recovery`, and `TestChunkDamagedInTransitIsReadAgain` in `internal/ops/replay`.
+`TestEmptyListingMarksNoCheckpointAsDamaged`, `TestDamageMarkKeepsOnlyBaseOfWindow` and `TestCheckpointWithUnlistedUnreadableChunkIsReplaced` in `internal/replica/recovery`, and `TestChunkDamagedInTransitIsReadAgain` in `internal/ops/replay`.

@@ -47,7 +47,8 @@ func (r *Repository) confirmFiles(ctx context.Context, listing dataListing, file
 	if !isUnlisted {
 		return damage
 	}
-	if _, err := r.store.ReadObject(ctx, unlisted.key); !errors.Is(err, objectstore.ErrNotFound) {
+	// MinIO omits an object with damaged metadata from listings, and fails its GETs.
+	if _, err := r.store.ReadObject(ctx, unlisted.key); !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, retry.ErrUnreadable) {
 		return cmp.Or(err, fmt.Errorf("%w: a listing omits %s, which exists", retry.ErrUnreadable, unlisted.key))
 	}
 	return damage

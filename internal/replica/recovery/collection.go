@@ -99,7 +99,11 @@ func (c *collection) collectGarbage(ctx context.Context) (hasMoreWork bool, err 
 		if err := c.config.Registry.Refresh(ctx); err != nil { // A member may have begun a restore.
 			return false, err
 		}
-		if err := c.proposeAll(ctx, c.findDrops()); err != nil {
+		drops := c.findDrops()
+		if err := c.keepOnlyWindowBase(ctx, drops); err != nil {
+			return false, err
+		}
+		if err := c.proposeAll(ctx, drops); err != nil {
 			return false, err
 		}
 	}
