@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/wakeup"
+	"github.com/nilvane/tailrace/internal/replica/lease"
 )
 
 const (
 	// A wave consists of the connections whose first login arrives within maxLoginArrival of a member's
-	// start or stop, which no client can cause. They suspend the lease timers until maxLoginWave at most.
+	// start or stop, or of an outage of the store. They suspend the lease timers until maxLoginWave at most.
 	maxLoginArrival = 15 * time.Second
 	maxLoginWave    = 2 * time.Minute
 	// minLoginWait needs many waiting connections, because connections take turns for hashes.
@@ -93,6 +94,13 @@ func (w *loginWave) recordFailure(tokenID string) {
 	}
 }
 
+// requestRestart makes the next observeQueue start a wave.
+func (w *loginWave) requestRestart() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.memberCount = -1
+}
+
 // observeQueue reports whether a connection of the wave has waited for minLoginWait.
 func (w *loginWave) observeQueue(now time.Time, memberCount int) (isBacklogged bool) {
 	w.mutex.Lock()
@@ -117,10 +125,19 @@ func (w *loginWave) observeQueue(now time.Time, memberCount int) (isBacklogged b
 
 // runLoginMonitor suspends the lease timers of all members during a backlog, because any of them may expire a lease.
 func (s *authService) runLoginMonitor(ctx context.Context) {
+	storeCtx := *s.renewals.storeCtx.Load()
 	wakeup.RunPeriodically(ctx, loginCheckInterval, func(now time.Time) {
-		if s.wave.observeQueue(now, s.backend.GetApplyProgress().MemberCount) {
+		// An outage ends the keep-alive streams, and clientv3 logs in before each new one.
+		if storeCtx.Err() != nil {
+			storeCtx = *s.renewals.storeCtx.Load()
+			s.wave.requestRestart()
+		}
+		if groupSize := s.backend.GetApplyProgress().MemberCount; s.wave.observeQueue(now, groupSize) {
 			s.backend.Leases().SuspendFor(loginSuspension)
 			s.broadcast(topicLoginBacklog, nil)
+			if groupSize < len(s.backend.Members()) {
+				_, _, _ = s.backend.StartProposal(lease.NewSuspensionCommand()) // The next check repeats a failed one.
+			}
 		}
 	})
 }

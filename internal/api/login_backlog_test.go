@@ -11,9 +11,29 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/replica/lease"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
+
+func waitForLoginWave(t *testing.T, service *authService) {
+	waitUntil(t, func() bool {
+		service.wave.mutex.Lock()
+		defer service.wave.mutex.Unlock()
+		return !service.wave.startedAt.IsZero()
+	})
+}
+
+func waitForWaveConnections(t *testing.T, service *authService, connectionCount int) {
+	waitUntil(t, func() bool {
+		service.wave.mutex.Lock()
+		defer service.wave.mutex.Unlock()
+		return len(service.wave.connections) == connectionCount
+	})
+}
 
 func TestWaitingLoginsOfReturningClientsSuspendLeaseTimersOnAllMembers(t *testing.T) {
 	f, other := openFixture(t), startFixture(t)
@@ -46,17 +66,57 @@ func TestRepeatedLoginsOfOneConnectionSuspendNoLeaseTimers(t *testing.T) {
 	logIn := func() error {
 		return getError(service.Authenticate(ctx, &pb.AuthenticateRequest{Name: "alice", Password: testPassword}))
 	}
-	waitUntil(t, func() bool {
-		service.wave.mutex.Lock()
-		defer service.wave.mutex.Unlock()
-		return !service.wave.startedAt.IsZero()
-	})
+	waitForLoginWave(t, service)
 	require.NoError(t, logIn())
 	service.hashes.mutex.Lock()
 	service.hashes.freeSlotCount = 0
 	service.hashes.mutex.Unlock()
 	runAsync(logIn)
 	require.Never(t, f.backend.expirer.IsSuspended, 6*loginCheckInterval, pollInterval)
+}
+
+func TestWaitingLoginsAfterAnOutageSuspendLeaseTimers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.enableAuth(t)
+	service := newAuthService(f.server)
+	service.hashes.freeSlotCount = 0
+	waitForLoginWave(t, service)
+	service.wave.mutex.Lock()
+	service.wave.startedAt = time.Now().Add(-maxLoginWave)
+	service.wave.mutex.Unlock()
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("token", f.issueToken(t, "alice")))
+	runAsync(func() error {
+		return getError(service.Authenticate(ctx, &pb.AuthenticateRequest{Name: "alice", Password: testPassword}))
+	})
+	waitForWaveConnections(t, service, 1)
+	require.Never(t, f.backend.expirer.IsSuspended, 4*loginCheckInterval, pollInterval)
+
+	storeCtx := *f.server.renewals.storeCtx.Load()
+	f.backend.isUnreachable.Store(true)
+	<-storeCtx.Done()
+	f.backend.isUnreachable.Store(false)
+	waitUntil(t, f.backend.expirer.IsSuspended)
+}
+
+// unlinkedBackend passes its proposals to the timers of another member, as the log does.
+type unlinkedBackend struct {
+	*localBackend
+	other *lease.Expirer
+}
+
+func (b *unlinkedBackend) StartProposal(proposal command.Command) (replica.Pending, int, error) {
+	b.other.ObserveSuspensions([]state.Entry{{Batches: []state.Batch{{Commands: []command.Command{proposal}}}}})
+	return b.localBackend.StartProposal(proposal)
+}
+
+func TestWaitingLoginsSuspendLeaseTimersOfMembersWithoutAPeerLink(t *testing.T) {
+	t.Parallel()
+	f, other := openFixture(t), openFixture(t).backend.expirer
+	f.enableAuth(t)
+	require.NoError(t, f.serveBackend(&unlinkedBackend{f.backend, other}))
+	newAuthService(f.server).wave.addWaiter(time.Now(), "connection", "token")
+	waitUntil(t, other.IsSuspended)
 }
 
 func TestLoginsCountAsBacklogOnlyAfterAChangeOfMembers(t *testing.T) {
@@ -112,11 +172,7 @@ func TestFailingLoginsOfManyConnectionsSuspendNoLeaseTimers(t *testing.T) {
 		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("token", token, callerKey, strconv.Itoa(connection)))
 		return getError(service.Authenticate(ctx, &pb.AuthenticateRequest{Name: user, Password: password}))
 	}
-	waitUntil(t, func() bool {
-		service.wave.mutex.Lock()
-		defer service.wave.mutex.Unlock()
-		return !service.wave.startedAt.IsZero()
-	})
+	waitForLoginWave(t, service)
 	token := f.issueToken(t, "alice")
 	require.Error(t, logIn(0, "alice", token, "wrong"))
 	service.hashes.mutex.Lock()
@@ -127,11 +183,7 @@ func TestFailingLoginsOfManyConnectionsSuspendNoLeaseTimers(t *testing.T) {
 		// Base64 ignores line breaks.
 		runAsync(func() error { return logIn(connection, "alice", token+strings.Repeat("\n", connection), "wrong") })
 	}
-	waitUntil(t, func() bool {
-		service.wave.mutex.Lock()
-		defer service.wave.mutex.Unlock()
-		return len(service.wave.connections) == connectionCount
-	})
+	waitForWaveConnections(t, service, connectionCount)
 	require.Never(t, f.backend.expirer.IsSuspended, 6*loginCheckInterval, pollInterval)
 
 	otherToken := f.issueToken(t, "root")
@@ -147,4 +199,13 @@ func TestLoginsWithManyTokensOfOneClientSuspendNoLeaseTimers(t *testing.T) {
 		wave.addWaiter(now, connection, strconv.Itoa(connection)) // Returning clients that share a user send the same.
 	}
 	assert.False(expected, wave.observeQueue(now.Add(time.Second), 3))
+}
+
+func TestLoginsFromAFailedMemberWithoutPeerLinksSuspendLeaseTimers(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.18", knownbug.Always)
+	var wave loginWave
+	now := time.Now()
+	wave.observeQueue(now.Add(-time.Hour), 1)
+	wave.addWaiter(now, "connection", "token") // This member has seen neither an outage nor a change of its group.
+	assert.True(expected, wave.observeQueue(now.Add(time.Second), 1))
 }

@@ -54,6 +54,7 @@ func (r *Replica) applyEntries(logEntries []log.Entry) error {
 		r.config.OnApplied(entries, applied)
 	}
 	r.expirer.Observe(applied.Leases)
+	r.expirer.ObserveSuspensions(entries)
 	if r.machine.HasPendingSteps() {
 		r.deletionPending.Notify()
 	}

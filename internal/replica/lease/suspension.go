@@ -1,6 +1,38 @@
 package lease
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+const (
+	// suspensionPosition marks an expiry as a request to suspend the timers. Every release applies it as a no-op.
+	suspensionPosition = math.MaxUint64
+	// loggedSuspension covers the time until the next request commits, on a member without peers.
+	loggedSuspension = 2 * time.Second
+)
+
+// NewSuspensionCommand returns a command that interrupts the timers of all members, also of those without a peer link.
+func NewSuspensionCommand() command.Command {
+	return command.Command{LeaseExpire: &command.LeaseExpire{Position: suspensionPosition}}
+}
+
+// ObserveSuspensions acts on the results of NewSuspensionCommand in entries.
+func (e *Expirer) ObserveSuspensions(entries []state.Entry) {
+	for _, entry := range entries {
+		for _, batch := range entry.Batches {
+			for index := range batch.Commands {
+				if expiry := batch.Commands[index].LeaseExpire; expiry != nil && expiry.Position == suspensionPosition {
+					e.SuspendFor(loggedSuspension)
+					return
+				}
+			}
+		}
+	}
+}
 
 // SetAcceptsRenewals records whether this member serves clients, as it initially does. While it does
 // not, it counts no time and proposes nothing, because it cannot know that any other member serves.
@@ -11,13 +43,13 @@ func (e *Expirer) SetAcceptsRenewals(acceptsRenewals bool) {
 	e.timers.serving.refusesRenewals = !acceptsRenewals
 }
 
-// SuspendFor interrupts the timers for duration from now, because clients cannot renew.
+// SuspendFor interrupts the timers for at least duration from now, because clients cannot renew.
 func (e *Expirer) SuspendFor(duration time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	now := e.config.Scheduler.Now()
 	e.timers.serving.advance(now)
-	e.timers.serving.suspendedUntil = now + duration
+	e.timers.serving.suspendedUntil = max(e.timers.serving.suspendedUntil, now+duration)
 }
 
 func (c *servingClock) isSuspended(now time.Duration) bool {
