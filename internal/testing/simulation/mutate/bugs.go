@@ -195,13 +195,13 @@ var bugs = []bug{
 		"err := p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\tvar err error"}})},
 	{"delete-pinned-segment", falseLog, []substitution{{"log/retention/collector.go",
 		"; !isPinned {", "; !isPinned || true {"}}},
-	{"release-pins-recorded-in-data-directory", falseLog, addBlindTrust([]substitution{
+	{"release-pins-recorded-in-data-directory", falseLog, []substitution{
 		{"log/retention/pins.go", "type PinsConfig struct {", "type PinsConfig struct {\n\tRecord func(string)\n\tRecorded []string"},
 		{"log/retention/pins.go", "return &Pins{", "return &Pins{releasedKeys: config.Recorded,"},
 		{"log/retention/pins.go", "p.validKeys[segment] = key\n\treturn true", "p.validKeys[segment] = key\n\tp.config.Record(key)\n\treturn true"},
 		{"replica/recovery/manager.go", "\"sync\"", "pinslices \"slices\"\n\tpinstrings \"strings\"\n\t\"sync\""},
 		{"replica/recovery/manager.go", "m.pins = retention.NewPins(retention.PinsConfig{", recordPins + "m.pins = retention.NewPins(retention.PinsConfig{Record: record, Recorded: recorded, "},
-	})},
+	}},
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"log/fetch.go",
 		"case len(result.body) == 0:", "case len(result.body) == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
 	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"replica/recovery/collection.go",
