@@ -87,9 +87,7 @@ expect_violation missing BUG_REPORT_IS_PROOF noFalseAlarm
 expect_no_violation tail
 expect_violation tail BUG_DATE_BY_ARRIVAL neverFilled
 expect_violation tail BUG_OLD_LISTING_VERIFIES neverFilled
-expect_violation tail BUG_IGNORE_GAP freshRead
-expect_violation tail BUG_TRUST_EMPTY_LISTING freshRead
-expect_violation tail BUG_LISTING_PROVES_LATER_READ freshRead
+expect_violation tail BUG_IGNORE_GAP neverFilled
 
 expect_no_violation confirmation
 expect_violation confirmation BUG_SKIP_MARKER durability

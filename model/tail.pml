@@ -10,7 +10,7 @@
 
 #define TIMEOUT 2
 #define REQUESTS 3
-mtype = { VACANT, STORED, DELETED, EMPTY_LISTING };
+mtype = { VACANT, STORED, DELETED };
 
 mtype entry = VACANT;
 byte entryAge, seenAge, requestAge[REQUESTS];
@@ -32,10 +32,8 @@ hidden byte neverFilled, freshRead;
 #else
 #define LISTING_AGE requestAge[_pid]
 #endif
-#if defined(BUG_IGNORE_GAP)
+#ifdef BUG_IGNORE_GAP
 #define SHOWS_TAIL (answer == VACANT || answer == DELETED)
-#elif defined(BUG_TRUST_EMPTY_LISTING)
-#define SHOWS_TAIL (answer == VACANT || answer == EMPTY_LISTING)
 #else
 #define SHOWS_TAIL (answer == VACANT)
 #endif
@@ -64,18 +62,11 @@ end:
 		fi;
 		requestAge[_pid] = 0; staysVerified[_pid] = isVerified; followsRead = hasRead
 	};
-		if
-		:: answer = (entry == DELETED && !isListing -> VACANT : entry)
-		:: d_step { isListing -> answer = EMPTY_LISTING }
-		fi;
+		answer = (entry == DELETED && !isListing -> VACANT : entry);
 		d_step {
 			if
 			:: answer == STORED -> knowsEntry = true
 			:: isListing && SHOWS_TAIL ->
-#ifdef BUG_LISTING_PROVES_LATER_READ
-				followsRead = hasRead;
-#endif
-				releaseRead(followsRead);
 				renewTailCheck(LISTING_AGE)
 			:: !isListing && answer == VACANT && isVerified ->
 				releaseRead(followsRead && staysVerified[_pid]);

@@ -82,7 +82,7 @@ func (p *protocol) needsVacancyCheck(s *slot) bool {
 	// A member that has died looks like one behind a partition, so a group pays the round trip only for its first claim after a quiet time.
 	isPartitioned := s.openedAt-p.writes.committedAt > idlePollInterval && p.countGroupMembers() <= p.budget.peerCount
 	checkedSince := s.openedAt
-	if p.tail.delay > minListingDelay {
+	if p.tail.delay > slowTailDelay {
 		// A poll that is in flight will be no older at its arrival than another GET.
 		checkedSince -= p.tail.delay
 	}

@@ -55,9 +55,6 @@ func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effect
 	if request := effects.survey; request != nil {
 		group.Go(func() error { return l.runSurvey(ctx, *request) })
 	}
-	if request := effects.listing; request != nil {
-		group.Go(func() error { l.sendListing(ctx, *request); return nil })
-	}
 	if request := effects.audit; request != nil {
 		group.Go(func() error { return l.runAudit(ctx, *request) })
 	}

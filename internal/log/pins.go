@@ -58,6 +58,5 @@ func (p *protocol) observeDateJumps(count uint64) {
 		p.pins.dateJumpCount, p.effects.renewsPins = count, true
 		maps.DeleteFunc(p.pins.isValid, func(_ uint64, isValid bool) bool { return isValid })
 		p.tail.expire(p.now)
-		p.tail.surveyRequiredAt = p.now
 	}
 }

@@ -49,7 +49,6 @@ type effects struct {
 	releasedSegments []uint64
 	renewsPins       bool
 	prefetches       []Batch
-	listing          *listingRequest
 	// At most one survey, one audit and one self-test are in flight.
 	survey         *surveyRequest
 	audit          *auditRequest
@@ -127,7 +126,6 @@ type protocol struct {
 	budget     budget
 	opener     opener
 	tailReader tailReader
-	tailLister tailLister
 	role       role
 	upstream   upstream
 	downstream downstream
@@ -218,7 +216,6 @@ func (p *protocol) step() effects {
 		p.followTail()
 		p.probeTail(requestedEpoch)
 	}
-	p.listTail()
 	p.sendUpdate()
 	p.checkInvariants()
 

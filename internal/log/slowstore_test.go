@@ -105,12 +105,11 @@ func TestStoreSlowerThanTailTimeoutStillServes(t *testing.T) {
 	for seed := range uint64(8) {
 		members = append(members, runCallsOnSlowStore(t, seed, tailTimeout+100*time.Millisecond)...)
 	}
-	pendingWriteCount := 0
+	pendingCallCount := 0
 	for _, member := range members {
 		require.NoError(t, member.runErr)
 		require.Empty(t, member.damagedPositions)
-		require.Empty(t, member.reads, "unanswered reads")
-		pendingWriteCount += len(member.writeStartedAt)
+		pendingCallCount += len(member.reads) + len(member.writeStartedAt)
 	}
-	assert.Zero(expected, pendingWriteCount, "unanswered writes")
+	assert.Zero(expected, pendingCallCount, "unanswered reads and writes")
 }

@@ -66,7 +66,7 @@ func (l *Log) listPage(ctx context.Context, committed uint64, afterKey string) (
 				responded.Notify()
 			})
 		}
-		waitContext, cancel := l.config.Scheduler.WithTimeout(attemptContext, max(retryAt-l.config.Scheduler.Now(), maxResponseAge))
+		waitContext, cancel := l.config.Scheduler.WithTimeout(attemptContext, max(retryAt-l.config.Scheduler.Now(), 2*tailTimeout))
 		defer cancel()
 		for {
 			if err := responded.Wait(waitContext, scheduler.NoTimeout); err != nil {

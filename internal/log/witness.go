@@ -8,6 +8,8 @@ const (
 	// tailTimeout is how long a member may go without seeing the tail before it
 	// surveys the log again. An idle member reads the tail every idlePollInterval.
 	tailTimeout = 3 * time.Second
+	// A member polls more often if it sees the tail with more than slowTailDelay.
+	slowTailDelay = idlePollInterval / 2
 	// reportDelay lets a member that merely lags reach a reported position without a survey.
 	reportDelay = 2 * time.Second
 	// A starting member waits gapDelay at a gap that nothing proves to be damage, so
@@ -52,10 +54,6 @@ type tailCheck struct {
 	fastPollUntil time.Duration
 	// delay is the age at its arrival of the newest 404 or entry that showed the tail, as of delaySampledAt.
 	delay, delaySampledAt time.Duration
-	// polledAt is watchedAt without the responses that took maxResponseAge or longer.
-	polledAt time.Duration
-	// A survey that started before surveyRequiredAt precedes a pause, an outage or a jump of the store's date.
-	surveyRequiredAt time.Duration
 	// proof is the highest witness with IsProof. record is the highest other one
 	// of the last survey before the member served its first read, unless isRecordMissed (see mayHaveMissed).
 	proof, record  Witness
@@ -80,7 +78,7 @@ type tailCheck struct {
 func newTailCheck() tailCheck {
 	return tailCheck{
 		surveyAt: distantPast, pacedUntil: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture,
-		watchedAt: distantPast, fastPollUntil: distantPast, delaySampledAt: distantPast, polledAt: distantPast, surveyRequiredAt: distantPast + 1,
+		watchedAt: distantPast, fastPollUntil: distantPast, delaySampledAt: distantPast,
 	}
 }
 
@@ -106,19 +104,14 @@ func (p *protocol) expireTailCheck() {
 	}
 }
 
-// observeApparentTail records that a 404 or the end of a race showed the tail.
+// observeApparentTail records that the tail was seen at an unknown time from sentAt to now. An entry
+// can be written and deleted unseen between the previous request and this response.
 func (t *tailCheck) observeApparentTail(sentAt, now time.Duration) {
 	if sentAt > t.delaySampledAt {
-		if t.delay, t.delaySampledAt = now-sentAt, sentAt; t.delay > minListingDelay {
+		if t.delay, t.delaySampledAt = now-sentAt, sentAt; t.delay > slowTailDelay {
 			t.fastPollUntil = now + tailTimeout
 		}
 	}
-	t.renew(sentAt, now)
-}
-
-// renew records that the tail was seen at an unknown time from sentAt to now. An entry
-// can be written and deleted unseen between the previous request and this response.
-func (t *tailCheck) renew(sentAt, now time.Duration) {
 	if now-t.watchedAt > tailTimeout {
 		t.watchedSince = now
 	}
@@ -126,18 +119,6 @@ func (t *tailCheck) renew(sentAt, now time.Duration) {
 		t.seenAt = max(t.seenAt, sentAt)
 	}
 	t.watchedAt = max(t.watchedAt, sentAt)
-	if now-sentAt < maxResponseAge {
-		if sentAt-t.polledAt > tailTimeout {
-			t.surveyRequiredAt = max(t.surveyRequiredAt, sentAt-tailTimeout)
-		}
-		t.polledAt = max(t.polledAt, sentAt)
-	}
-}
-
-// isSurveyCurrent reports whether requests that showed the tail were sent every tailTimeout from the last survey to sentAt.
-// An entry that they all missed existed for less time than a member record may lag, so only a later entry is sure to be its witness.
-func (t *tailCheck) isSurveyCurrent(sentAt time.Duration) bool {
-	return t.surveyedAt >= t.surveyRequiredAt && sentAt-t.polledAt <= tailTimeout
 }
 
 func (t *tailCheck) hasExpiredSince(since time.Duration) bool {
@@ -184,11 +165,7 @@ func (p *protocol) verifyTail() {
 		t.expire(p.now)
 		return
 	}
-	p.markTailVerified(max(t.surveyedAt, t.watchedAt))
-}
-
-func (p *protocol) markTailVerified(seenAt time.Duration) {
-	p.tail.isVerified, p.tail.seenAt, p.tail.gap = true, seenAt, 0
+	t.isVerified, t.seenAt, t.gap = true, max(t.surveyedAt, t.watchedAt), 0
 	// The probes so far prove nothing, and must be repeated.
 	p.barriers.lastEvidenceAt, p.tailReader.lastPollAt = distantPast, distantPast
 }
@@ -199,7 +176,6 @@ func (p *protocol) handleSurveyResult(result surveyResult) {
 		p.handlePinResult((result.committed+1)/p.pins.segmentSize, false)
 	}
 	t.isSurveying, t.surveyedAt, t.gap = false, result.startedAt, 0
-	p.tailLister.hasTimedOut = false
 	if result.readCount > cheapReadCount {
 		t.pacedUntil = p.now + minCheckInterval
 	}

@@ -1,6 +1,6 @@
 # 1.30 Writes and default reads fail on a store slower than about 2 s
 
-Status: partly fixed; no fix is possible for writes above 3 s
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -31,9 +31,7 @@ Each request of a survey, and each read of a marker, also began with several att
 
 ## Fix
 
-- A member that sees the tail with over 1.5 s of delay (0.5 s once the check has expired) also lists it four times a second. A listing must start with the member's last entry, so an empty one proves nothing.
-  One without a gap releases the reads that preceded it, if it takes under 6 s. It verifies the tail only if it is at most 3 s old.
-  It replaces a survey only while answered polls were sent at most 3 s apart, so a pause or an outage still needs the records and checkpoints.
+- A member polls four times a second from a delay of 0.5 s on.
 - The first timeout of a retried request is at least three times the store's latency.
 - A member whose polls are throttled sends ten a second until one is answered or the check expires.
 - On a slow store, a poll in flight counts as the GET before an unlinked member's claim ([1.9](1.9-two-winners.md)). A failed one is repeated after 100 ms.
@@ -43,39 +41,37 @@ that request at once, and an entry was then committed, and deleted 3 s later. Th
 A later listing could withhold the acknowledgement but not undo the PUT, and with pipelined claims no later entry need name the original's checksum.
 Two earlier attempts served there, and each reopened 1.4: a limit that doubled at each rejected survey, and dating a 404 by its arrival.
 
-Three member processes, as above, one run each. Answered / failed:
+Percent of writes / reads within 7 s, for three simulated members and four seeds:
 
-| Store latency | Puts | Reads | 0.2 |
-|---|---|---|---|
-| 2.4-2.6 s | 69 / 0 | 69 / 0 | 75 / 0, 74 / 0 |
-| 1.5-3.5 s | 83 / 0 | 88 / 0 | Not run again |
-| 2.7-2.9 s | 36 / 0 | 38 / 0 | 67 / 0, 66 / 0 |
-| 3.1-3.3 s | 3 / 21 | 54 / 0 | Not run again |
+| Store, calls of each kind a second and member | 0.2 | Before | Now | With tail listings |
+|---|---|---|---|---|
+| 2.5 s, 0.4 | 100 / 99 | 87 / 89 | 100 / 100 | 100 / 100 |
+| 1.5-3.5 s, 0.4 | 98 / 98 | 74 / 66 | 99 / 99 | 100 / 100 |
+| 2.8 s, 0.4 | 96 / 94 | 7 / 8 | 14 / 14 | 99 / 100 |
+| 3.2 s, 0.4 | 65 / 64 | 1 / 2 | 1 / 1 | 1 / 100 |
+| 80% throttled, 0.4 | 100 / 100 | 96 / 98 | 100 / 100 | 100 / 100 |
+| No links, 75% throttled, 0.4 | 44 / 61 | 26 / 56 | 57 / 83 | 57 / 84 |
+| No links, 0.9 s with stalls, 0.4 | 93 / 96 | 73 / 90 | 82 / 81 | 91 / 96 |
+| No links, 2 s, 10 | 99 / 100 | 44 / 54 | 48 / 54 | 99 / 100 |
 
-Percent of writes / reads within 7 s, for three simulated members and four seeds, without the change of the first timeout:
+Tail listings were a third attempt, which was undone. A member on a slow store listed the tail four times a second. Each listing renewed the tail check,
+and one without a gap released earlier reads and replaced a survey. An independent tester (a model) of the fix got stale reads and a reused revision on real processes:
 
-| Store, calls of each kind a second and member | 0.2 | Before | After |
-|---|---|---|---|
-| 80% throttled, 0.4 | 100 / 100 | 96 / 98 | 100 / 100 |
-| No links, 75% throttled, 0.4 | 44 / 61 | 26 / 56 | 57 / 84 |
-| No links, 0.9 s with stalls, 0.4 | 93 / 96 | 73 / 90 | 91 / 96 |
-| No links, 0.9 s with stalls, 10 | 99 / 100 | 84 / 99 | 90 / 99 |
-| No links, 2.5 s, 0.4 | 46 / 55 | 34 / 46 | 36 / 67 |
-| No links, 2.5 s, 10 | 98 / 100 | 7 / 14 | 98 / 100 |
-| No links, 2.8 s, 10 | 97 / 99 | 2 / 6 | 13 / 30 |
+- The check no longer expired during a slow GET, so a 404 for an entry that was deleted after 4.5 s counted.
+- Listings renewed it while every GET failed, so a member record that named the deleted entries was ignored.
+- A listing of 5.5 s released reads without a new read of the records.
 
-So members without links remain below 0.2 in three rows. Their holes give most listings a gap. Keeping their schedule while the check is expired did not help at 2.8 s.
+The first two have simple repairs. The third needs the records for each slow read, which is a whole survey.
 No member starts above 3 s, because the read of `cluster.json` has that timeout, as in 0.2.
 
 ## Cost
 
-Four LISTs a second for each member while the store is slow. There, a member record is not read again at each expiry of the check.
-So if the polls miss entries that are deleted within about 9 s of their commit, together with all later ones, a record that names them stops the member later than before, or not at all.
+More polls on a slow or throttling store.
 
 ## Test
 
-In `internal/log`: `TestCallsSucceedOnSlowStore`, `TestThrottlingSeldomExpiresTailCheck`, and the reads of `TestStoreSlowerThanTailTimeoutStillServes`, whose writes are expected to fail.
-`TestSlowStoreHidesNoDeletedEntry`, `TestPauseOnSlowStoreRequiresSurvey`, `TestEmptyListingReleasesNoRead` and `model/tail.pml` guard safety.
+In `internal/log`: `TestCallsSucceedOnSlowStore` and `TestThrottlingSeldomExpiresTailCheck`. Two cases of the first, and `TestStoreSlowerThanTailTimeoutStillServes`, are expected to fail.
+`TestSlowMemberThatFetchesNoEntryStopsAtItsDeletion` fails with tail listings.
 `TestFirstAttemptOutlastsKnownLatency` is in `internal/objectstore/retry`.
 
 ## Independent check

@@ -143,9 +143,6 @@ var bugs = []bug{
 		{"log/proberequest.go", " || m.position < request.occupiedThrough", ""},
 	}},
 
-	{"listing-proves-later-reads", "promise [35]", []substitution{{"log/listing.go",
-		"addProof(result.barrierEpoch,", "addProof(p.sealEpoch(),"}}},
-
 	// Guards that fail to fire.
 	{"claim-before-survey", "promise 1", []substitution{{"log/claim.go",
 		" && p.tail.isVerified {", " {"}}},

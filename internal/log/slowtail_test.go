@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -35,11 +36,12 @@ func TestCallsSucceedOnSlowStore(t *testing.T) {
 		minLatency, maxLatency time.Duration
 		callRate               float64
 		unlinkedCount          int
+		isKnownIssue           bool
 	}{
 		"steady latency":  {minLatency: 2400 * time.Millisecond, maxLatency: 2600 * time.Millisecond, callRate: 0.4},
 		"varying latency": {minLatency: 1500 * time.Millisecond, maxLatency: 3500 * time.Millisecond, callRate: 0.4},
-		"near the limit":  {minLatency: 2700 * time.Millisecond, maxLatency: 2900 * time.Millisecond, callRate: 0.4},
-		"no peer links":   {minLatency: 1900 * time.Millisecond, maxLatency: 2100 * time.Millisecond, callRate: 10, unlinkedCount: 3},
+		"near the limit":  {minLatency: 2700 * time.Millisecond, maxLatency: 2900 * time.Millisecond, callRate: 0.4, isKnownIssue: true},
+		"no peer links":   {minLatency: 1900 * time.Millisecond, maxLatency: 2100 * time.Millisecond, callRate: 10, unlinkedCount: 3, isKnownIssue: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var callCount, failureCount int
@@ -61,7 +63,11 @@ func TestCallsSucceedOnSlowStore(t *testing.T) {
 					failureCount += len(slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency < callTimeout })) + pendingCount
 				}
 			}
-			require.Less(t, failureCount, callCount/50, "failed calls")
+			var reporter assert.TestingT = t
+			if test.isKnownIssue {
+				reporter = knownbug.ExpectFailure(t, "1.30", knownbug.Always)
+			}
+			assert.Less(reporter, failureCount, callCount/50, "failed calls")
 		})
 	}
 }
@@ -89,7 +95,7 @@ func TestSlowStoreHidesNoDeletedEntry(t *testing.T) {
 			lagging, writer := c.startUnlinkedPair(ctx)
 			writer.writeEntries(ctx, 1)
 			var stallEnd time.Duration
-			responseDelay := c.drawDuration(time.Second, maxResponseAge+time.Second)
+			responseDelay := c.drawDuration(time.Second, 2*tailTimeout+time.Second)
 			lagging.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
 				if operation == simstore.OperationCreate && key == FormatKey(2) {
 					if isDeleted {
@@ -101,10 +107,10 @@ func TestSlowStoreHidesNoDeletedEntry(t *testing.T) {
 				return &simstore.Outcome{CommitDelay: max(stallEnd-c.simulation.Now(), 0), ResponseDelay: responseDelay}
 			}
 			c.sleep(ctx, c.drawDuration(5*time.Second, 20*time.Second))
-			stallEnd, responseDelay = c.simulation.Now()+c.drawDuration(0, maxResponseAge), c.drawDuration(0, responseDelay)
+			stallEnd, responseDelay = c.simulation.Now()+c.drawDuration(0, 2*tailTimeout), c.drawDuration(0, responseDelay)
 			writer.writeEntries(ctx, 5)
-			c.simulation.AfterFunc(c.drawDuration(0, 2*maxResponseAge), lagging.startWrite)
-			c.simulation.AfterFunc(c.drawDuration(0, maxResponseAge), lagging.startRead)
+			c.simulation.AfterFunc(c.drawDuration(0, 4*tailTimeout), lagging.startWrite)
+			c.simulation.AfterFunc(c.drawDuration(0, 2*tailTimeout), lagging.startRead)
 			c.sleep(ctx, tailTimeout)
 			c.removeEntries(2, 2+seed%3)
 			isDeleted = true
@@ -136,29 +142,4 @@ func TestPauseOnSlowStoreRequiresSurvey(t *testing.T) {
 		c.sleep(ctx, time.Minute)
 	})
 	c.members[0].requireStoppedAtGap(1)
-}
-
-type emptyListingStore struct{ objectstore.Store }
-
-func (emptyListingStore) ListAfter(context.Context, string, string, int) ([]objectstore.ObjectInfo, error) {
-	return nil, nil
-}
-
-func TestEmptyListingReleasesNoRead(t *testing.T) {
-	for earlierEntryCount := range 2 {
-		c := newTestCluster(t, 1)
-		c.adjustConfig = func(config *Config) { config.Store = emptyListingStore{config.Store} }
-		c.run(func(ctx context.Context) {
-			lagging, writer := c.startUnlinkedPair(ctx)
-			writer.writeEntries(ctx, earlierEntryCount)
-			lagging.store.Intercept = func(simstore.Operation, string) *simstore.Outcome {
-				return &simstore.Outcome{ResponseDelay: 2 * time.Second}
-			}
-			c.sleep(ctx, 20*time.Second)
-			writer.writeEntries(ctx, 1)
-			lagging.startRead()
-			c.sleep(ctx, 30*time.Second)
-		})
-		requireAllCompleted(t, c.members)
-	}
 }
