@@ -32,7 +32,8 @@ Each request of a survey, and each read of a marker, also began with several att
 ## Fix
 
 - A member polls four times a second from a delay of 0.5 s on.
-- The first timeout of a retried request is at least three times the store's latency.
+- The first timeout of a retried request is at least three times the store's latency, while that stays high.
+  Without that condition, one lost request after a stall stopped a member for 11 s, as an independent tester (a model) of the fix found.
 - A member whose polls are throttled sends ten a second until one is answered or the check expires.
 - On a slow store, a poll in flight counts as the GET before an unlinked member's claim ([1.9](1.9-two-winners.md)). A failed one is repeated after 100 ms.
 
@@ -40,6 +41,8 @@ Writes above 3 s cannot be restored. Take a member whose newest answered request
 that request at once, and an entry was then committed, and deleted 3 s later. The member has the same responses in both, and its claim would fill the deleted position.
 A later listing could withhold the acknowledgement but not undo the PUT, and with pipelined claims no later entry need name the original's checksum.
 Two earlier attempts served there, and each reopened 1.4: a limit that doubled at each rejected survey, and dating a 404 by its arrival.
+
+Member processes, as above, now answer / fail 81 / 6 and 74 / 4 calls at 2.4-2.6 s, and 57 / 24 at 1.5-3.5 s.
 
 Percent of writes / reads within 7 s, for three simulated members and four seeds:
 
@@ -66,13 +69,13 @@ No member starts above 3 s, because the read of `cluster.json` has that timeout,
 
 ## Cost
 
-More polls on a slow or throttling store.
+More polls on a slow or throttling store. If a slow store then drops all requests, a first attempt waits up to 12 s.
 
 ## Test
 
 In `internal/log`: `TestCallsSucceedOnSlowStore` and `TestThrottlingSeldomExpiresTailCheck`. Two cases of the first, and `TestStoreSlowerThanTailTimeoutStillServes`, are expected to fail.
 `TestSlowMemberThatFetchesNoEntryStopsAtItsDeletion` fails with tail listings.
-`TestFirstAttemptOutlastsKnownLatency` is in `internal/objectstore/retry`.
+`TestFirstAttemptOutlastsKnownLatency` and `TestRequestLostAfterStallKeepsItsTimeout` are in `internal/objectstore/retry`.
 
 ## Independent check
 

@@ -23,7 +23,7 @@ A race that is lost to a foreign entry renews the check only up to that entry's 
 ## Cost
 
 A further survey after a pause or an outage during one. On a store slower than 0.5 s, a member polls up to four times a second, without waiting for the response.
-On a store slower than about 2.6 s, [writes and default reads fail](1.30-slow-store.md).
+On a store slower than about 2.5 s, [writes and default reads fail](1.30-slow-store.md).
 
 ## Test
 

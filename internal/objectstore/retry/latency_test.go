@@ -23,3 +23,19 @@ func TestFirstAttemptOutlastsKnownLatency(t *testing.T) {
 		require.EqualValues(t, 1, client.RequestCounts[simstore.OperationPut])
 	})
 }
+
+func TestRequestLostAfterStallKeepsItsTimeout(t *testing.T) {
+	runWithStore(t, func(ctx context.Context, store retry.Store, client *simstore.Client) {
+		store.Timeout = 2 * time.Second
+		outcomes := map[string]*simstore.Outcome{"stalled": {ResponseDelay: 4 * time.Second}, "lost": {DropResponse: true}}
+		client.Intercept = func(_ simstore.Operation, key string) *simstore.Outcome {
+			defer delete(outcomes, key)
+			return outcomes[key]
+		}
+		require.NoError(t, store.Put(ctx, "stalled", nil))
+		startedAt := store.Scheduler.Now()
+		store.Scheduler.Go(func() { _ = client.Put(ctx, "prompt", nil) })
+		require.NoError(t, store.Put(ctx, "lost", nil))
+		require.Less(t, store.Scheduler.Now()-startedAt, store.Timeout+time.Second)
+	})
+}

@@ -56,11 +56,7 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 		if isProbeAnswered.Swap(false) {
 			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
 		}
-		attemptTimeout := timeout
-		if attemptCount == 1 {
-			attemptTimeout = max(timeout, latencyFactor*min(s.Store.GetLatency(), probeTimeout))
-		}
-		attemptContext, cancel := s.Scheduler.WithTimeout(ctx, attemptTimeout)
+		attemptContext, cancel := s.limitAttempt(ctx, timeout, attemptCount == 1)
 		err := attempt(attemptContext)
 		hasTimedOut := attemptContext.Err() != nil
 		cancel()
@@ -82,6 +78,24 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 		}
 		backoff = min(2*backoff, maximumBackoff)
 	}
+}
+
+// limitAttempt extends the timeout of a first attempt only while the store stays slow. After a stall, it seems so for a moment.
+func (s Store) limitAttempt(ctx context.Context, timeout time.Duration, isFirst bool) (context.Context, context.CancelFunc) {
+	getExtendedTimeout := func() time.Duration { return latencyFactor * min(s.Store.GetLatency(), probeTimeout) }
+	extendedTimeout := getExtendedTimeout()
+	if !isFirst || extendedTimeout <= timeout {
+		return s.Scheduler.WithTimeout(ctx, timeout)
+	}
+	ctx, cancel := s.Scheduler.WithTimeout(ctx, extendedTimeout)
+	s.Scheduler.Go(func() {
+		for s.Scheduler.Sleep(ctx, timeout) == nil {
+			if getExtendedTimeout() <= timeout {
+				cancel()
+			}
+		}
+	})
+	return ctx, cancel
 }
 
 // probeStore reports whether the store answers a minimal request.
