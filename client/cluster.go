@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +19,6 @@ const (
 	selectionTimeout = 2 * time.Second
 	// replacementDelay is how long a new cluster at a minority of the endpoints must be the only one that answers.
 	replacementDelay = 20 * time.Second
-	// listingDelay replaces selectionTimeout for a silent endpoint that the leading cluster lists as its member.
-	listingDelay = 100 * time.Millisecond
 	// minRestoredRevision is below the revision of every restore, which starts at 125,000 for each second since 2026.
 	minRestoredRevision = 1_000_000_000_000
 )
@@ -92,7 +88,6 @@ type clusterSelection struct {
 	isUnrelatedCluster map[uint64]bool
 	// selectionDeadline is selectionTimeout after the first connection, or after the removal of an endpoint that had reported.
 	selectionDeadline time.Time
-	listingOnce       sync.Once
 }
 
 func (s *clusterSelection) getClusterID() uint64 { return cmp.Or(s.replacementID, s.majorityID) }
@@ -112,7 +107,6 @@ func (c *failoverConn) selectCluster() {
 			pendingCount++
 		case m.clusterID != 0:
 			c.configuredClusterIDs[m.member.address] = m.clusterID
-			c.listingOnce.Do(func() { go c.identifyListedEndpoints() })
 		}
 	}
 	if !time.Now().Before(c.selectionDeadline) {
@@ -147,39 +141,6 @@ func (c *failoverConn) publishAfterSelectionTimeout() {
 		defer c.mutex.Unlock()
 		c.publishPicker()
 	}
-}
-
-// identifyListedEndpoints takes the member list of the leading cluster as the report of the endpoints that have made none.
-func (c *failoverConn) identifyListedEndpoints() {
-	select {
-	case <-c.ctx.Done():
-		return
-	case <-time.After(listingDelay):
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	leadingID, margin := findLeadingCluster(c.countEndpoints())
-	if c.majorityID != 0 || margin == 0 {
-		return
-	}
-	ctx := setMetadata(c.ctx, addressesKey, strings.Join(c.configuredAddresses, ","))
-	for _, m := range c.monitors {
-		if m.clusterID == leadingID {
-			go func() { c.observeListing(m.member.sendProbe(ctx, selectionTimeout)) }()
-			return
-		}
-	}
-}
-
-func (c *failoverConn) observeListing(result probeResult) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, address := range c.configuredAddresses {
-		if c.configuredClusterIDs[address] == 0 && slices.Contains(result.listedAddresses, address) {
-			c.configuredClusterIDs[address] = result.clusterID
-		}
-	}
-	c.publishPicker()
 }
 
 func (s *clusterSelection) countEndpoints() map[uint64]int {

@@ -45,9 +45,9 @@ func TestProxyThatConnectsAfterRestoreGetsCalls(t *testing.T) {
 	})
 }
 
-func TestFirstCallDoesNotWaitForSilentEndpointThatIsListed(t *testing.T) {
+func TestClusterThatListsSlowEndpointOfAnotherWinsNoTie(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		header := &pb.ResponseHeader{ClusterId: 1, MemberId: 1}
+		header, resumeTime := &pb.ResponseHeader{ClusterId: 1, MemberId: 1}, time.Now().Add(500*time.Millisecond)
 		answering := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 			if method, _ := grpc.Method(stream.Context()); method == pb.KV_Put_FullMethodName {
 				return stream.SendMsg(&pb.PutResponse{Header: header})
@@ -57,12 +57,14 @@ func TestFirstCallDoesNotWaitForSilentEndpointThatIsListed(t *testing.T) {
 			}
 			return stream.SendMsg(header)
 		}))
-		silent := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-			<-stream.Context().Done()
-			return stream.Context().Err()
+		slow := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+			time.Sleep(time.Until(resumeTime))
+			return stream.SendMsg(&pb.ResponseHeader{ClusterId: 2, MemberId: 2})
 		}))
-		ctx, cancel := context.WithTimeout(t.Context(), 150*time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		testassert.RequireOK(connectInMemory(t, client.Options{}, []*grpc.Server{answering, silent}).Put(ctx, "key", "value"))(t)
+		_, err := connectInMemory(t, client.Options{}, []*grpc.Server{answering, slow}).Put(ctx, "key", "value")
+		time.Sleep(time.Until(resumeTime.Add(time.Second)))
+		require.Error(t, err)
 	})
 }

@@ -19,8 +19,9 @@ type keepAliveStream struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	open   func(context.Context) (movableStream, error)
-	// stopCheck ends the check of the other members that follows a move. Only RecvMsg uses it.
-	stopCheck context.CancelFunc
+	// checkCtx, unless nil, is that of the checks of the other members since the last response. Only RecvMsg uses both.
+	checkCtx   context.Context
+	stopChecks context.CancelFunc
 
 	// sendMutex is held while requests are sent, which can wait for flow control.
 	sendMutex    sync.Mutex
@@ -33,7 +34,7 @@ type keepAliveStream struct {
 }
 
 func openKeepAliveStream(ctx context.Context, open func(context.Context) (movableStream, error)) (_ grpc.ClientStream, err error) {
-	s := &keepAliveStream{open: open, stopCheck: func() {}}
+	s := &keepAliveStream{open: open}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	if s.current, err = s.openNext(); err != nil {
 		s.cancel(nil)
@@ -85,8 +86,11 @@ func (s *keepAliveStream) RecvMsg(response any) error {
 	for {
 		current := s.getCurrent()
 		err := current.RecvMsg(response)
-		s.stopCheck()
 		if err == nil {
+			if s.checkCtx != nil {
+				s.stopChecks()
+				s.checkCtx = nil
+			}
 			s.mutex.Lock()
 			s.pending = s.pending[min(1, len(s.pending)):]
 			s.mutex.Unlock()
@@ -102,15 +106,17 @@ func (s *keepAliveStream) RecvMsg(response any) error {
 	}
 }
 
-// moveStream tries no member twice in an outage, because ErrGRPCNoLeader marks each as failed.
+// moveStream tries no member twice in quick succession, because ErrGRPCNoLeader marks each as failed.
 func (s *keepAliveStream) moveStream(failed movableStream) (hasMoved bool) {
 	conn := failed.selected.conn.Load()
 	if conn == nil || !slices.ContainsFunc(conn.picker.Load().rankMembers(time.Now()), func(status healthStatus) bool { return status.rank < failedRank }) {
 		return false
 	}
-	// The next member may be silent, and so never report an outage.
-	checkCtx, stopCheck := context.WithCancel(s.ctx)
-	s.stopCheck = stopCheck
+	// The next member may be silent, and so never report an outage. A further move does not end the check, which may take longer than each stream.
+	if s.checkCtx == nil {
+		s.checkCtx, s.stopChecks = context.WithCancel(s.ctx)
+	}
+	checkCtx := s.checkCtx
 	go func() {
 		if !failed.hasOtherMemberWithStore(checkCtx) && checkCtx.Err() == nil {
 			s.cancel(rpctypes.ErrGRPCNoLeader)

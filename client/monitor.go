@@ -23,8 +23,6 @@ const (
 	probeMethod = "/tailrace.Member/Probe"
 	zoneKey     = "tailrace-zone-bin"
 	unreadyKey  = "tailrace-unready"
-	// addressesKey has addresses in the request, and those of them that are in the member list in the response.
-	addressesKey = "tailrace-addresses"
 )
 
 const (
@@ -49,8 +47,7 @@ type probeResult struct {
 	// hasAnswered is also set for a member without the probe, which counts as ready.
 	hasAnswered, isReady bool
 	// lacksProbe is set if the server would refuse a further probe too.
-	lacksProbe      bool
-	listedAddresses []string
+	lacksProbe bool
 }
 
 // connectionProducer exposes one connection, so that a probe passes no picker or interceptor.
@@ -81,7 +78,6 @@ func (m readyMember) sendProbe(ctx context.Context, timeout time.Duration) probe
 	return probeResult{
 		description: description{memberID: header.MemberId, zone: strings.Join(fields[zoneKey], "")},
 		clusterID:   header.ClusterId, revision: header.Revision, hasAnswered: true, isReady: len(fields[unreadyKey]) == 0,
-		listedAddresses: fields[addressesKey],
 	}
 }
 

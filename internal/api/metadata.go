@@ -21,7 +21,7 @@ const (
 
 // metadataKeys are all that the services read. The transports drop the others.
 var metadataKeys = []string{
-	requestIDKey, minRevisionKey, lockAttemptsKey, lockRepeatableKey, callerKey, requireAuthKey, addressesKey, watchPositionsKey,
+	requestIDKey, minRevisionKey, lockAttemptsKey, lockRepeatableKey, callerKey, requireAuthKey, watchPositionsKey,
 	adminpb.TokenExtensionKey, rpctypes.MetadataClientAPIVersionKey,
 	rpctypes.MetadataRequireLeaderKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
 }

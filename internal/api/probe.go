@@ -1,10 +1,6 @@
 package api
 
 import (
-	"net/url"
-	"slices"
-	"strings"
-
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
@@ -17,8 +13,6 @@ import (
 const (
 	zoneKey    = "tailrace-zone-bin"
 	unreadyKey = "tailrace-unready"
-	// addressesKey has those of the request's comma-separated addresses that are in the member list.
-	addressesKey = "tailrace-addresses"
 )
 
 // registerProbe serves /tailrace.Member/Probe, with which package client finds a member that is silent,
@@ -35,9 +29,6 @@ func (s *Server) registerProbe(zone string) {
 		if health, _ := s.health.Check(stream.Context(), &grpc_health_v1.HealthCheckRequest{}); health.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
 			fields.Set(unreadyKey, "true")
 		}
-		if addresses := getMetadata(stream.Context(), addressesKey); addresses != "" {
-			fields.Set(addressesKey, s.selectListedAddresses(strings.Split(addresses, ","))...)
-		}
 		if err := stream.SetHeader(fields); err != nil {
 			return err
 		}
@@ -46,16 +37,4 @@ func (s *Server) registerProbe(zone string) {
 	s.grpc.RegisterService(&grpc.ServiceDesc{
 		ServiceName: "tailrace.Member", Streams: []grpc.StreamDesc{{StreamName: "Probe", Handler: answerProbe, ServerStreams: true}},
 	}, s)
-}
-
-// selectListedAddresses returns no address that the caller has not named, because the member list needs credentials.
-func (s *Server) selectListedAddresses(addresses []string) (listed []string) {
-	for _, member := range s.backend.Members() {
-		for _, text := range member.ClientURLs {
-			if parsed, err := url.Parse(text); err == nil && slices.Contains(addresses, parsed.Host) {
-				listed = append(listed, parsed.Host)
-			}
-		}
-	}
-	return listed
 }

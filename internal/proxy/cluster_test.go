@@ -94,7 +94,6 @@ func TestFirstCallWaitsForMajorityOfEndpoints(t *testing.T) {
 	}
 }
 
-// No probe lists the silent endpoint, as after the expiry of its member's record.
 func TestFirstCallDoesNotWaitForSilentEndpoint(t *testing.T) {
 	var clusterID int
 	synctest.Test(t, func(t *testing.T) {

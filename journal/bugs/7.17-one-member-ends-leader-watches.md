@@ -45,3 +45,6 @@ With 12 clients on three real members, one run each, before and after the change
 An independent tester (a model) of the fix still got `no leader` with store requests of 1.1 s, because the read had only one probe interval.
 
 A timeout of 5 s repaired that, but a second such tester found that it delayed renewals by 5 s while one member was silent: an outage of 3 s ended 10 of 12 sessions with a TTL of 8 s. A wait of one probe interval still ended one session in one of three runs, so renewals do not wait for the check.
+
+A third such tester found that a `KeepAlive` through three proxies without any member never got `no leader`. Each move ended the check of the previous one, and the first proxy no longer counted as failed when the last one did.
+Only a response now ends the checks. `TestRenewalsEndIfEveryEndpointReportsOutageLate` shows it.

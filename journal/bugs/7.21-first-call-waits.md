@@ -1,6 +1,6 @@
 # The first calls wait 2 s if half of the endpoints are silent
 
-Status: partly fixed; no fix is possible for the rest
+Status: open; an attempt failed
 
 ## Found by
 
@@ -16,18 +16,17 @@ One of two endpoints dropped packets. The first call of 5 of 5 new Go clients mi
 
 ## Fix
 
-If the choice is open 100 ms after the first report, the client asks the leading cluster which of the configured addresses are in its member list. Those count for it until they report themselves.
-The question is part of the probe, because `MemberList` needs a login, which is itself a first call. The 100 ms let a prompt endpoint contradict a list that is out of date.
+None. Until the silent endpoint answers, the client has the same responses as from another cluster beside a slow member of its own. Without the wait, up to 20 of 60 puts were acknowledged in that other cluster. A wait that follows the call's deadline was rejected for that reason.
 
-The wait stays for a silent endpoint that is not listed: its member's record has expired, it is configured under another name, or the members are of release 0.2.
-The client then has the same responses as from another cluster beside a slow member of its own. Without the wait, up to 20 of 60 puts were acknowledged in that other cluster. A wait that follows the call's deadline was rejected for that reason.
+## Failed attempt
+
+After 100 ms, the client asked the leading cluster which of the configured addresses were in its member list, and counted those for it. That removed the wait.
+An independent tester (a model) of the change showed that a cluster still lists a killed member whose address a member of another cluster has taken. If that member was paused for 500 ms, the wrong cluster won the tie and got the writes. That is worse than the wait, so the change was undone.
 
 ## Cost
 
-One more probe at such a start. A probe confirms, without credentials, whether an address that its caller names is that of a member.
-Another cluster that still lists most of the configured addresses is chosen if their new owners are silent for 100 ms.
+None.
 
 ## Test
 
-`TestFirstCallDoesNotWaitForSilentEndpointThatIsListed`, `TestProbeConfirmsOnlyRequestedAddressesOfMembers`.
-`TestFirstCallDoesNotWaitForSilentEndpoint`, whose endpoint is not listed, is expected to fail.
+`TestFirstCallDoesNotWaitForSilentEndpoint` in `internal/proxy` is expected to fail. `TestClusterThatListsSlowEndpointOfAnotherWinsNoTie` in `client` fails with the attempt.
