@@ -59,7 +59,14 @@ func changeAuth[Response response](ctx context.Context, s *authService, request 
 	if err != nil {
 		return none, err
 	}
-	result, err := proposeRequest[response](ctx, s.Server, command.Command{Auth: operation})
+	proposal := command.Command{Auth: operation}
+	if proposal.RequestID, err = parseRequestID(ctx); err != nil {
+		return none, err
+	}
+	if err := s.checkAuthSpace(ctx, &proposal); err != nil {
+		return none, err
+	}
+	result, err := proposeCommand[response](ctx, s.Server, proposal)
 	if repeated, isRepeat := result.(repeatedAuthResponse); isRepeat {
 		result, err = repeated.response, s.checkRepeatedPassword(ctx, identity, request, operation)
 	}

@@ -49,10 +49,15 @@ func runRead(ctx context.Context, read func(maxBytes int64) error) error {
 			// No read waits for more free memory than the largest response needs.
 			headroomBytes = min(account.GetCapacity()/smallReadDivisor, copyCount*limitBytes-reservedBytes)
 		}
-		if err := account.Reserve(ctx, reservedBytes+headroomBytes); err != nil {
+		awaitedBytes := reservedBytes + headroomBytes
+		if copyCount == grpcCopyCount {
+			// The largest read overdraws the pool by up to an eighth until it is encoded, rather than wait for the share of a slow connection.
+			awaitedBytes = min(awaitedBytes, account.GetCapacity()/8*5)
+		}
+		if err := account.Reserve(ctx, awaitedBytes); err != nil {
 			return err
 		}
-		account.Release(headroomBytes)
+		account.Charge(reservedBytes - awaitedBytes)
 		release := func() { account.Release(reservedBytes) }
 		err := read(maxBytes)
 		// The reservation lasts until the transport has charged the encoded response.

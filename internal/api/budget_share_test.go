@@ -14,10 +14,13 @@ import (
 
 func TestLargeReadRunsBesideTheShareOfASlowClient(t *testing.T) {
 	for _, memoryBytes := range []int64{1 << 30, 8 << 30} {
+		slowClientCount := 1
 		readPercentOfLimit := func(percent int64) error {
 			clients := budget.NewClients(budget.DivideMemory(memoryBytes, 0).Clients)
-			for slow := clients.Admit(netip.IPv6Loopback(), func() {}); slow.Responses.IsWithinShare(); {
-				slow.Responses.Charge(chunkBytes)
+			for range slowClientCount {
+				for slow := clients.Admit(netip.IPv6Loopback(), func() {}); slow.Responses.IsWithinShare(); {
+					slow.Responses.Charge(chunkBytes)
+				}
 			}
 			ctx, cancel := context.WithCancel(budget.WithClient(t.Context(), clients.Admit(netip.Addr{}, func() {})))
 			cancel() // A reservation now fails instead of waiting.
@@ -31,6 +34,8 @@ func TestLargeReadRunsBesideTheShareOfASlowClient(t *testing.T) {
 		}
 		assert.NoError(t, readPercentOfLimit(30))
 		assert.NoError(t, readPercentOfLimit(65))
+		assert.NoError(t, readPercentOfLimit(100))
+		slowClientCount = 2
 		assert.NoError(knownbug.ExpectFailure(t, "4.17", knownbug.Always), readPercentOfLimit(100))
 	}
 }

@@ -3,14 +3,11 @@ package api
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
-	// decodedOperationBytes is about the memory of a comparison or an operation, which may take 2 bytes encoded.
-	decodedOperationBytes = 256
-	// freeOperationCount keeps a compare-and-swap from a second charge.
-	freeOperationCount = 4
-
 	txnCompareField   protowire.Number = 1
 	operationTxnField protowire.Number = 4
 )
@@ -20,10 +17,10 @@ func estimateDecodedBytes(data []byte, message any) int {
 	if _, isTxn := message.(*pb.TxnRequest); !isTxn {
 		return 0
 	}
-	return decodedOperationBytes * max(countEncodedOperations(data, maxMessageDepth/2)-freeOperationCount, 0)
+	return int(command.EstimateOperationBytes(int64(countEncodedOperations(data, maxMessageDepth/2))))
 }
 
-// countEncodedOperations is countOperations before decoding, which fails beyond maxDepth or at a malformed field.
+// countEncodedOperations is command.CountOperations before decoding, which fails beyond maxDepth or at a malformed field.
 func countEncodedOperations(txn []byte, maxDepth int) (count int) {
 	visitMessageFields(txn, func(number protowire.Number, element []byte) {
 		if count++; number == txnCompareField || maxDepth == 0 {

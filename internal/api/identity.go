@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/credentials"
@@ -85,14 +86,19 @@ func (s *Server) requiresAuth(ctx context.Context) bool {
 }
 
 func (s *Server) identifyCaller(ctx context.Context, authState *auth.State) (auth.Identity, error) {
-	pin, isLongCall := ctx.Value(pinnedIdentityKey{}).(*atomic.Pointer[auth.Identity])
+	pin, isLongCall := ctx.Value(pinnedIdentityKey{}).(*identityPin)
 	if !isLongCall {
 		return s.verifyCredentials(ctx, authState)
 	}
-	if pinned := pin.Load(); pinned != nil && authState.CheckAuthenticated(*pinned) == nil {
+	pinned := pin.Load()
+	if pinned != nil && authState.CheckAuthenticated(*pinned) == nil {
 		return *pinned, nil
 	}
 	identity, err := s.verifyCredentials(ctx, authState)
+	// A member that lagged could not verify the token when the stream opened. An outside token may precede its user.
+	if token := getToken(ctx); err != nil && pinned == nil && !isJWT(token) {
+		identity, err = s.tokens.verifyCallToken(ctx, token, authState, pin.openedAt)
+	}
 	if err == nil && identity.User != "" {
 		pin.Store(new(identity))
 	}
@@ -102,7 +108,7 @@ func (s *Server) identifyCaller(ctx context.Context, authState *auth.State) (aut
 // verifyCredentials prefers a token to a client certificate, as etcd does.
 func (s *Server) verifyCredentials(ctx context.Context, authState *auth.State) (auth.Identity, error) {
 	if token := getToken(ctx); token != "" {
-		return s.tokens.verifyCallToken(ctx, token, authState)
+		return s.tokens.verifyCallToken(ctx, token, authState, time.Now())
 	}
 	if client, found := peer.FromContext(ctx); found && s.config.ClientCertAuth {
 		if info, ok := client.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
@@ -118,10 +124,15 @@ func getToken(ctx context.Context) string {
 
 type pinnedIdentityKey struct{}
 
+type identityPin struct {
+	atomic.Pointer[auth.Identity]
+	openedAt time.Time
+}
+
 // pinIdentity makes a token that has been valid once last as long as a stream, which
 // cannot present another. Changes to permissions, the password and the token key still take effect.
 func (s *Server) pinIdentity(ctx context.Context) context.Context {
-	ctx = context.WithValue(ctx, pinnedIdentityKey{}, new(atomic.Pointer[auth.Identity]))
+	ctx = context.WithValue(ctx, pinnedIdentityKey{}, &identityPin{openedAt: time.Now()})
 	_, _ = s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated) // On a member that lags, a later check pins the identity.
 	return ctx
 }

@@ -20,26 +20,14 @@ const (
 	maxProposedOperations = 16 << 10
 )
 
-// countOperations counts the comparisons and operations of both branches, nested ones included.
-func countOperations(request *pb.TxnRequest) int64 {
-	count := int64(len(request.GetCompare()))
-	for _, branch := range command.GetBranches(request) {
-		count += int64(len(branch))
-		for _, operation := range branch {
-			if nested := operation.GetRequestTxn(); nested != nil {
-				count += countOperations(nested)
-			}
-		}
-	}
-	return count
+func isLargeTxn(request *pb.TxnRequest) bool {
+	return command.CountOperations(request) > maxSmallTxnOperations
 }
-
-func isLargeTxn(request *pb.TxnRequest) bool { return countOperations(request) > maxSmallTxnOperations }
 
 // proposeWithinLimit is Backend.Propose, except that a large transaction waits for earlier ones.
 func (s *Server) proposeWithinLimit(ctx context.Context, proposal command.Command, acceptedAt time.Time) (state.Result, error) {
 	if isLargeTxn(proposal.Txn) {
-		count := min(countOperations(proposal.Txn), maxProposedOperations)
+		count := min(command.CountOperations(proposal.Txn), maxProposedOperations)
 		if err := s.acquireOperations(ctx, count, acceptedAt); err != nil {
 			return state.Result{}, err
 		}

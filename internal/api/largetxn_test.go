@@ -29,7 +29,7 @@ func (b *operationCountingBackend) StartProposal(proposal command.Command) (repl
 }
 
 func (b *operationCountingBackend) Propose(ctx context.Context, proposal command.Command) (state.Result, error) {
-	count := countOperations(proposal.Txn)
+	count := command.CountOperations(proposal.Txn)
 	if b.operationCount.Add(count) > maxProposedOperations {
 		b.hasExceeded.Store(true)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -49,11 +50,7 @@ func deriveRequestID(id, step string) string {
 // neither changes the value nor creates the key.
 func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.PutRequest, creationID string, attempts lockAttempts) (*candidacy, error) {
 	for ; ctx.Err() == nil; creationID = deriveRequestID(creationID, "creation") {
-		creation := s.newCandidacy(ctx, name, put, creationID)
-		// A withdrawal that deletes the key proves that no attempt has returned it, whichever has recorded outcomeReturned.
-		creation.afterDeletion = func(ctx context.Context) {
-			_, _ = creation.recordOutcome(ctx, correctionStep, outcomeAbandoned) // Without it, a repetition may be refused, which is safe.
-		}
+		creation := s.newCreation(ctx, name, put, creationID)
 		err := creation.addCandidate()
 		if attempts.isWaiting && hasRequestIDExpired(err) {
 			return s.putCandidate(ctx, name, put, attempts)
@@ -64,6 +61,9 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 				continue
 			}
 		}
+		if errors.Is(err, rpctypes.ErrGRPCTimeout) && len(attempts.abandonedIDs) > 0 && creation.hasWithdrawals() {
+			creation.withdrawAbandonedJoins(attempts)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -72,13 +72,54 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 			return call, nil
 		} else if !errors.Is(err, errSessionExpired) {
 			creation.withdrawCandidate()
-			return nil, err
+			return nil, creation.convertJoinError(err)
 		}
 		if err := creation.recordAbandonment(); err != nil {
 			return nil, err
 		}
 	}
 	return nil, ctx.Err()
+}
+
+func (s *Server) newCreation(ctx context.Context, name []byte, put *pb.PutRequest, creationID string) *candidacy {
+	creation := s.newCandidacy(ctx, name, put, creationID)
+	// A withdrawal that deletes the key proves that no attempt has returned it, whichever has recorded outcomeReturned.
+	creation.afterDeletion = func(ctx context.Context) {
+		_, _ = creation.recordOutcome(ctx, correctionStep, outcomeAbandoned) // Without it, a repetition may be refused, which is safe.
+	}
+	return creation
+}
+
+// withdrawAbandonedJoins follows a timeout of the creation c, without whose create revision the joins of earlier attempts cannot be repeated.
+func (c *candidacy) withdrawAbandonedJoins(attempts lockAttempts) {
+	c.retryInBackground(func(ctx context.Context) error {
+		if err := c.withdrawUnknownPut(ctx); isTransient(err) {
+			return err
+		}
+		if c.createRevision != 0 {
+			join := c.newJoin(attempts)
+			join.withdrawUnknownPuts(join.abandonedIDs)
+		}
+		// An earlier attempt may have gone on to create the key again.
+		next := c.server.newCreation(c.callCtx, c.name, c.put.Put, deriveRequestID(c.put.RequestID, "creation"))
+		if next.user = c.user; c.server.state.HasRequestRecord(next.put.RequestID) {
+			next.withdrawAbandonedJoins(attempts)
+		}
+		return nil
+	})
+}
+
+// convertJoinError reports a lack of space as an unknown outcome while another attempt keeps the key of the creation c.
+func (c *candidacy) convertJoinError(joinErr error) error {
+	if status.Code(joinErr) != codes.ResourceExhausted || isTransient(joinErr) {
+		return joinErr
+	}
+	found, err := c.server.readCandidates(c.callCtx, &pb.RangeRequest{Key: c.key})
+	if err == nil && (len(found.Kvs) == 0 || found.Kvs[0].CreateRevision != c.createRevision) {
+		return joinErr
+	}
+	return status.Errorf(codes.Unavailable,
+		"tailrace: an earlier attempt has left the key %.256q, which may be the owner, and this attempt cannot join it: %s", c.key, status.Convert(joinErr).Message())
 }
 
 // newJoin returns an attempt's own part in the key of c. Its put fails with errSessionExpired if that key is gone.

@@ -29,7 +29,7 @@ func (s *adminService) ExtendToken(ctx context.Context, request *adminpb.ExtendT
 
 func (c *tokenCache) extendToken(token, extension string, authState *auth.State) (*adminpb.ExtendTokenResponse, error) {
 	_, err := authState.ReadClaims(token)
-	if err == nil && !c.isExtended(token, extension, authState) {
+	if err == nil && !c.isExtended(token, extension, authState, time.Now()) {
 		_, err = c.verifyToken(token, authState, time.Now())
 	}
 	if err != nil {
@@ -38,16 +38,15 @@ func (c *tokenCache) extendToken(token, extension string, authState *auth.State)
 	return &adminpb.ExtendTokenResponse{Extension: authState.IssueExtension(token, c.computeExpiry(time.Now())), TtlNanoseconds: int64(c.ttl)}, nil
 }
 
-func (c *tokenCache) isExtended(token, extension string, authState *auth.State) bool {
-	earlier, _ := c.readClocks(time.Now())
+func (c *tokenCache) isExtended(token, extension string, authState *auth.State, now time.Time) bool {
+	earlier, _ := c.readClocks(now)
 	return authState.IsExtended(token, extension, earlier)
 }
 
 // verifyCallToken is verifyToken, and also accepts an expired token if the call has an extension of it.
-func (c *tokenCache) verifyCallToken(ctx context.Context, token string, authState *auth.State) (auth.Identity, error) {
-	now := time.Now()
+func (c *tokenCache) verifyCallToken(ctx context.Context, token string, authState *auth.State, now time.Time) (auth.Identity, error) {
 	identity, err := c.verifyToken(token, authState, now)
-	if err == nil || !c.isExtended(token, getMetadata(ctx, adminpb.TokenExtensionKey), authState) {
+	if err == nil || !c.isExtended(token, getMetadata(ctx, adminpb.TokenExtensionKey), authState, now) {
 		return identity, err
 	}
 	// This entry is fresh and has no authState, so verifyToken checks everything but the expiry.

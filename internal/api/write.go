@@ -26,6 +26,8 @@ type asyncWrite struct {
 	hasCheckedRecord bool
 	// returnsValues is set if the response may hold keys, and holdsResponseShare by proposeWithinShare.
 	returnsValues, holdsResponseShare bool
+	// returnsLargeValue is set if the response is expected to exceed smallResponseBytes.
+	returnsLargeValue bool
 }
 
 // startWrite proposes the one command of a call, under the call's request ID.
@@ -47,8 +49,9 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 	var demand admission.Demand
 	if proposal.LeaseRenew == nil {
 		if demand = getWriteDemand(proposal); demand[admission.HeavyReads] > 0 {
-			demand[admission.HeavyWrites] += call.server.estimateReturnedBytes(proposal)
-			w.hasUncheckedReads, w.returnsValues = true, true
+			returnedBytes := call.server.estimateReturnedBytes(proposal)
+			demand[admission.HeavyWrites] += returnedBytes
+			w.hasUncheckedReads, w.returnsValues, w.returnsLargeValue = true, true, returnedBytes > 0
 		}
 	}
 	w.applyCost, w.proposal.ClientAddress = demand[admission.Apply], call.server.getRecordedAddress(call.Context, proposal)

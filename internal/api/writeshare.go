@@ -9,7 +9,8 @@ import (
 
 // recordResponseSize follows each write that may return values. Its response is charged whether or not it fits.
 func (w *asyncWrite) recordResponseSize(answer response) {
-	if client := budget.GetClient(w.Context); client.Responses.IsWithinShare() {
+	client := budget.GetClient(w.Context)
+	if client.Responses.IsWithinShare() && (!client.Responses.IsPoolContended() || getResponseCost(answer) <= smallResponseBytes) {
 		client.ExcessWriteBytes.Store(0)
 	} else {
 		client.ExcessWriteBytes.Add(getResponseCost(answer))
@@ -17,11 +18,15 @@ func (w *asyncWrite) recordResponseSize(answer response) {
 }
 
 // needsResponseShare reports whether responses to writes have taken the connection beyond its share. Its reads alone delay no write.
+// In a contended pool, a large response needs its share at once, because many connections would each exceed theirs.
 func (w *asyncWrite) needsResponseShare() bool {
 	if !w.returnsValues || w.isStep || w.holdsResponseShare {
 		return false
 	}
 	client := budget.GetClient(w.Context)
+	if client.Responses.IsPoolContended() {
+		return w.returnsLargeValue || client.ExcessWriteBytes.Load() > mediumResponseBytes
+	}
 	return client.ExcessWriteBytes.Load() > mediumResponseBytes && !client.Responses.IsWithinShare()
 }
 

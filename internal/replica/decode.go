@@ -15,7 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-// The sizes are those of decompressed payloads. Decoded commands take about as much
+// The sizes are those of decompressed payloads, plus estimateTxnBytes. Decoded commands take about as much
 // if they have large values, and 30 times as much if they are all tiny.
 const (
 	// targetApplyBytes is the size beyond which one call of Apply takes no further entry.
@@ -43,6 +43,16 @@ func getDecodedBytes(entry log.Entry) (size int64) {
 	return size
 }
 
+// estimateTxnBytes returns the memory that the transactions among commands take beyond their encoded size.
+func estimateTxnBytes(commands []command.Command) (size int64) {
+	for index := range commands {
+		if txn := commands[index].Txn; txn != nil {
+			size += command.EstimateOperationBytes(command.CountOperations(txn))
+		}
+	}
+	return size
+}
+
 // convertEntry asks for the results of the batches that this member cut.
 func convertEntry(entry log.Entry, decode func(log.Batch) ([]command.Command, error)) (state.Entry, error) {
 	converted := state.Entry{Position: entry.Position, Timestamp: entry.Timestamp, Batches: make([]state.Batch, 0, len(entry.Batches))}
@@ -62,7 +72,7 @@ func convertEntry(entry log.Entry, decode func(log.Batch) ([]command.Command, er
 		})
 		// Apply cannot stop within an entry, so every batch has been decoded once before it starts.
 		// Recovery looks for checkpoint commands afterwards.
-		if residentBytes += batch.GetDecodedBytes(); residentBytes > maxResidentEntryBytes && !slices.ContainsFunc(commands, isCheckpoint) {
+		if residentBytes += batch.GetDecodedBytes() + estimateTxnBytes(commands); residentBytes > maxResidentEntryBytes && !slices.ContainsFunc(commands, isCheckpoint) {
 			added := &converted.Batches[len(converted.Batches)-1]
 			added.Commands, added.LoadCommands = nil, func() ([]command.Command, error) { return decodeBatch(batch) }
 		}
@@ -125,7 +135,7 @@ func (d *batchDecoder) admitBatch(batch log.Batch) func() error {
 	}
 	return func() error {
 		// An error matters only if the batch commits, and take reports it then.
-		if commands, err := decode(); err == nil {
+		if commands, err := decode(); err == nil && d.admitTxnBytes(batch.ID, estimateTxnBytes(commands)) {
 			d.machine.Prefetch(commands)
 		}
 		return nil
@@ -167,6 +177,23 @@ func (d *batchDecoder) admit(id log.BatchID, batch prefetchedBatch) bool {
 		return false
 	}
 	d.batches[id], d.decodedBytes = batch, total
+	return true
+}
+
+// admitTxnBytes adds size to a prefetched batch, or drops its commands. Its ID stays, so that it is not prefetched again.
+func (d *batchDecoder) admitTxnBytes(id log.BatchID, size int64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	batch, found := d.batches[id]
+	if !found {
+		return true // Apply has taken it.
+	}
+	if d.decodedBytes+size > d.maxBytes {
+		d.batches[id], d.decodedBytes = prefetchedBatch{receivedAt: batch.receivedAt}, d.decodedBytes-batch.decodedBytes
+		return false
+	}
+	batch.decodedBytes += size
+	d.batches[id], d.decodedBytes = batch, d.decodedBytes+size
 	return true
 }
 

@@ -327,6 +327,9 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 	case command.KindLeaseGrant:
 		return a.grantLease(c.LeaseGrant)
 	case command.KindLeaseRevoke:
+		if a.isStrict() {
+			a.meter.prioritizeCommand() // The puts of its keys have paid for it.
+		}
 		err := a.revokeLease(c.LeaseRevoke.ID)
 		return &pb.LeaseRevokeResponse{Header: a.query.newHeader()}, err
 	case command.KindLeaseRenew:
@@ -342,6 +345,9 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 	case command.KindSettings:
 		if c.ExpectedSettings != (command.Settings{}) && c.ExpectedSettings != a.settings {
 			return nil, ErrSettingsChanged
+		}
+		if !a.isStrict() && c.Settings.FeatureVersion >= command.FeatureStrictApply {
+			a.storeAuth(a.auth.RevokeEmptyKeyPermissions())
 		}
 		a.settings = *c.Settings
 		a.meter.configure(&a.settings)

@@ -54,14 +54,14 @@ func (a *applier) checkDeleteRange(request *pb.DeleteRangeRequest) error {
 		return a.meter.reserve(work{keys: writeCost})
 	}
 	a.hasPrepaidDeletions = a.hasDeletionBacklog()
+	if a.isStrict() {
+		a.meter.waiveOnce(rangeDeletionCost) // checkDeletionBacklog still bounds the tombstones.
+	}
 	if err := a.meter.reserve(work{keys: tinyDeletionCost}); err != nil || !a.meter.isEnabled {
 		return err
 	}
 	if scanned, err := a.scanKeyWork(request.Key, request.RangeEnd, scanWork.isTiny); err != nil || scanned.isTiny() {
 		return err
-	}
-	if a.isStrict() {
-		a.meter.waiveOnce(rangeDeletionCost) // checkDeletionBacklog still bounds the tombstones.
 	}
 	if err := a.meter.reserve(work{keys: rangeDeletionCost - tinyDeletionCost}); err != nil {
 		return err

@@ -138,6 +138,13 @@ func (m *workMeter) raiseAllowance(allowance work) {
 	}
 }
 
+// prioritizeCommand lets the current command run at a debt that ordinary costly ones cannot reach. It adds debt like them.
+func (m *workMeter) prioritizeCommand() {
+	if !m.debt.exceeds(m.entryLimit.times(2).plus(m.commandLimit)) {
+		m.raiseAllowance(m.commandLimit)
+	}
+}
+
 // waiveOnce lets a command that others' debt would defer examine keyCount more keys, which add no debt.
 func (m *workMeter) waiveOnce(keyCount int64) {
 	if m.waivedKeys == 0 && m.isThrottled() && !m.isEntryExhausted() {

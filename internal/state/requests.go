@@ -298,7 +298,7 @@ func (a *applier) storeRequest(id requestID, record *requestRecord) error {
 func (a *applier) repeatResponse(c *command.Command, record *requestRecord) (proto.Message, error) {
 	a.updateHash(record.revision)
 	if record.response == responseAbsent {
-		a.repeated = a.recoverDeletionResponse(c, record)
+		a.repeated = a.recoverResponse(c, record)
 	}
 	if err := record.getError(); err != nil {
 		return nil, err

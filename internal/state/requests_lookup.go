@@ -18,6 +18,12 @@ func (m *Machine) IsRequestIDUsed(requestID string) (bool, error) {
 	return found, err
 }
 
+// HasRequestRecord is false for an ID that is too old, or whose record cannot be read.
+func (m *Machine) HasRequestRecord(requestID string) bool {
+	found, err := m.readRequest(requestID, new(requestRecord))
+	return found && err == nil
+}
+
 // readRequest is applier.findRequest outside apply.
 func (m *Machine) readRequest(requestID string, record *requestRecord) (found bool, err error) {
 	if requestID == "" {

@@ -109,7 +109,13 @@ func TestStoredResponsesOfOneEntryAreBounded(t *testing.T) {
 	commands := entries[3].Batches[0].Commands
 	results := h.applyCommands(commands[0], commands[19])
 	assert.NoError(t, results[0].Err)
-	assert.Equal(t, codes.AlreadyExists, status.Code(results[1].Err))
+	for index, expectsResponse := range map[int]bool{0: true, 19: false} {
+		var record requestRecord
+		found, err := h.readRequest(commands[index].RequestID, &record)
+		require.NoError(t, err)
+		require.True(t, found)
+		assert.Equal(t, expectsResponse, record.response != responseAbsent)
+	}
 	assert.Empty(t, h.applied.Events)
 }
 

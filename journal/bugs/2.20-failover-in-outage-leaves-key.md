@@ -16,7 +16,7 @@ The second member revokes earlier attempts after its own put. When that timed ou
 
 ## Fix
 
-It now withdraws the earlier attempts' puts in the background too. Under a [caller's request ID](2.4-lock-ignores-request-id.md) it can do so only once it has learned the key's create revision; before that, the documented limit for a killed member applies.
+It now withdraws the earlier attempts' puts in the background too. Under a [caller's request ID](2.4-lock-ignores-request-id.md) it first repeats the put that created the key, to learn the create revision that the other puts name.
 
 ## Cost
 
@@ -25,3 +25,7 @@ A further attempt of the same call can lose its turn.
 ## Test
 
 `TestAttemptThatTimesOutAlsoWithdrawsPutOfKilledMember` in `internal/api`. It fails with the withdrawal of the earlier puts taken out.
+
+## Independent check
+
+An independent tester (a model) of the API found that the first fix left the keys of all 19 calls under a caller's request ID that timed out. `TestAttemptThatTimesOutWithdrawsJoinOfKilledMember` shows that case.

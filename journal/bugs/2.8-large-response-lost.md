@@ -42,5 +42,5 @@ The state and its hash do not change. `TestRetryOfALargeDeletionGetsItsResponseB
 Each remaining case gets `AlreadyExists` with the revision, which is no refusal.
 
 - Frozen versions delete the history after a compaction, or at version 3 in a NOSPACE alarm. No member then has the response.
-- Below version 3, the record of a Txn has neither its branch nor whether it created the revision. The state is the same if it wrote, or if another client made that change and the Txn took a branch that only reads. Some transactions could be decided from history; that was not built.
+- Below version 3, the record of a Txn has neither its branch nor whether it created the revision. The state is the same if it wrote, or if another client made that change and the Txn took a branch that only reads. A flat Txn without comparisons that begins its writes with a put, and has `prev_kv` in each deletion, is now read from history (`TestRetryOfUnconditionalTxnGetsItsResponseBelowFeatureVersion3`). Some others, such as one with a put in both branches, could be decided too; that was not built.
 - A write can grow the range between any check and apply. Only apply could refuse then, and it knows neither the member's memory nor, in bounded work, the size.

@@ -25,3 +25,9 @@ Not measured.
 ## Test
 
 `TestDeletionOfOneRangeDoesNotWaitForTheDebtOfOthers` in `internal/state`.
+
+## Independent check
+
+An independent tester (a model) of the API found that the revocation of a lease with 40 keys, and a transaction that deletes three tiny ranges, still timed out.
+The waiver now begins at a command's first range, tiny or not. A revocation runs at a debt that other costly writes cannot reach, and adds to it, so a burst of revocations is still paced but delays those writes.
+None of the tester's 56 light writes then failed (one run). `TestRevocationPrecedesOtherCostlyWrites` and `TestDeletionOfSeveralTinyRangesDoesNotWaitForTheDebtOfOthers` show both.

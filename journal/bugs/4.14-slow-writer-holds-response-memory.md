@@ -28,3 +28,9 @@ Such a write waits for up to 30 s, and then gets `too many requests`. Every writ
 ## Test
 
 `TestWritesThatReturnValuesWaitForTheirConnectionsShare` in `internal/api`.
+
+## Independent check
+
+An independent tester (a model) of the API still blocked reads for 11-18 s with the same writes over 10 to 40 connections, each of which overshot its share.
+While more than half of the pool is used, a write that is known to return a value above 64 KiB now reserves at once. So does any write that returns values, after 2 MiB of large responses on its connection.
+The slowest read then took 0.2 s beside 20 slow connections, and 0.1 s beside 40 that never read (one run each). Writes that return large ranges were not run. `TestWritesOfManySlowConnectionsLeaveMemoryToOtherHosts` shows it.

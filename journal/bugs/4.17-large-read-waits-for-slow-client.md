@@ -18,7 +18,10 @@ After 16 MiB the read tried the largest size, and so reserved three quarters of 
 
 Large sizes now only double, and one step is the most that fits beside a whole share.
 
-A response above two thirds of the member's limit still waits until the slow client has released memory, as can a smaller one beside several such clients. Resetting their calls, which are within their shares and make progress, was not tried.
+The largest gRPC read waits for five eighths of the pool, and overdraws it by up to an eighth until its response is encoded. So any response fits beside one slow connection.
+
+Beside several, a large read still waits: they may hold seven eighths of the pool, and the read needs three quarters. It could start only by exceeding the budget by that difference, or by resetting calls that are within their shares and make progress.
+A JSON read above two thirds of its limit waits beside one too, because it keeps its reservation during its own transfer, so an overdraft would block all other reads for that long.
 
 ## Cost
 
@@ -26,4 +29,4 @@ A read above 32 MiB can take up to three more attempts.
 
 ## Test
 
-`TestLargeReadRunsBesideTheShareOfASlowClient` in `internal/api`. Its largest read is an expected failure.
+`TestLargeReadRunsBesideTheShareOfASlowClient` in `internal/api`. Its largest read beside two slow clients is an expected failure.

@@ -25,3 +25,8 @@ None.
 ## Test
 
 `TestStreamOnLaggingMemberOutlastsItsToken` in `internal/api`.
+
+## Independent check
+
+An independent tester (a model) of the API still lost the token of a stream whose first request followed the TTL. Until it is pinned, a token of the cluster is now also verified as of the time at which its stream opened.
+An outside JWT is not, because it can be older than its user. `TestFirstRequestOfStreamOnLaggingMemberMayFollowTokenExpiry` shows it.

@@ -75,7 +75,8 @@ type Client struct {
 	StreamedReads Account
 	// LockWaiterCount counts the open Lock and Campaign calls.
 	LockWaiterCount atomic.Int64
-	// ExcessWriteBytes counts the responses to writes since the last one that found Responses within its share.
+	// ExcessWriteBytes counts the responses to writes since the last one that found Responses within its share,
+	// and was small or found the pool uncontended.
 	ExcessWriteBytes atomic.Int64
 
 	owner *Clients

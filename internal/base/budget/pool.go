@@ -187,13 +187,16 @@ func (a *Account) IsOverdrawn() bool {
 	return a.heldBytes.Load() > allowanceBytes && a.pool.getFreeBytes() < -a.pool.capacityBytes/2
 }
 
+// IsPoolContended reports whether more than half of the pool is used.
+func (a *Account) IsPoolContended() bool { return a.pool.getFreeBytes() < a.pool.capacityBytes/2 }
+
 // GetStallTimeout returns how long a call may hold the account's memory while
 // its client neither sends nor reads. Zero stands for no limit, because nobody needs the memory.
 func (a *Account) GetStallTimeout() time.Duration {
 	switch {
 	case a.heldBytes.Load() <= allowanceBytes:
 		return 0
-	case a.pool.getFreeBytes() < a.pool.capacityBytes/2 || a.pool.starvedCount.Load() > 0:
+	case a.IsPoolContended() || a.pool.starvedCount.Load() > 0:
 		return contendedStallTimeout
 	case a.part != nil && a.part.heldBytes.Load() > 0 && a.part.pool.starvedCount.Load() > 0:
 		return contendedStallTimeout

@@ -120,6 +120,8 @@ func (s *State) beginChange() *change {
 
 func (c *change) applyOperation(operation *Operation) error {
 	defer c.removeOrphans()
+	previousBytes := c.estimateChangedBytes(operation)
+	defer func() { c.estimatedBytes += c.estimateChangedBytes(operation) - previousBytes }()
 	if operation.Kind == Enable || operation.Kind == ReplaceTokenKey {
 		return c.enable(operation.Secret)
 	}

@@ -87,6 +87,7 @@ func DecodeState(r *codec.Reader) *State {
 			s.loadUser(name, decodeCredentials(r, passwordHash, flags), codec.ReadList(r, r.ReadString))
 		}
 	}
+	s.initializeEstimatedBytes()
 	return s
 }
 

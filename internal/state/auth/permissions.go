@@ -60,8 +60,9 @@ type permissionTree struct {
 	end         upperBound
 	priority    uint64
 	left, right *permissionTree
-	// highestEnd covers the permissions of the whole subtree.
-	highestEnd [accessCount]upperBound
+	// highestEnd and estimatedBytes cover the permissions of the whole subtree.
+	estimatedBytes int64
+	highestEnd     [accessCount]upperBound
 }
 
 // prioritySeed decides only the shape of a tree, which no result depends on.
@@ -74,6 +75,7 @@ func compareRanges(a, b keyrange.Range) int {
 // copyWithChildren returns a copy of the root of t above left and right.
 func (t *permissionTree) copyWithChildren(left, right *permissionTree) *permissionTree {
 	node := &permissionTree{permission: t.permission, end: t.end, priority: t.priority, left: left, right: right}
+	node.estimatedBytes = int64(entryOverheadBytes+len(t.permission.Range.Key)+len(t.end)) + left.getEstimatedBytes() + right.getEstimatedBytes()
 	for needed := range accessCount {
 		node.highestEnd[needed] = selectHigherBound(node.getOwnEnd(needed), selectHigherBound(left.getHighestEnd(needed), right.getHighestEnd(needed)))
 	}

@@ -110,6 +110,7 @@ func LoadRecords(scan func(visit func(Record) error) error) (*State, error) {
 	}); err != nil || !s.hasRecords {
 		return nil, err
 	}
+	s.initializeEstimatedBytes()
 	return s, nil
 }
 

@@ -82,6 +82,8 @@ type State struct {
 	lastID uint64
 	// hasRecords is set once the state is stored as separate records.
 	hasRecords bool
+	// estimatedBytes is not stored.
+	estimatedBytes int64
 
 	users       table[string, *user]
 	rolesByName table[string, *role]

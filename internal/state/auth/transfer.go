@@ -23,6 +23,7 @@ func Import(isEnabled bool, revision uint64, users []*authpb.User, roles []*auth
 		credentials := &user{passwordHash: account.Password, noPassword: account.Options.GetNoPassword(), credentialRevision: s.revision}
 		s.loadUser(string(account.Name), credentials, account.Roles)
 	}
+	s.initializeEstimatedBytes()
 	return s
 }
 
@@ -45,6 +46,20 @@ func importPermissions(stored []*authpb.Permission) (permissions []Permission) {
 		}
 	}
 	return permissions
+}
+
+// RevokeEmptyKeyPermissions removes what only an import by release 0.1.0 has stored, and returns the records to write.
+func (s *State) RevokeEmptyKeyPermissions() (*State, []Record) {
+	next := s.beginChange()
+	for name, held := range s.rolesByName.iterateRows() {
+		held.permissions.visitPermissions(func(granted grantedPermission) bool { // Empty keys sort first.
+			return len(granted.Range.Key) == 0 && next.applyOperation(&Operation{Kind: RoleRevokePermission, Role: name, Permission: granted.Permission}) == nil
+		})
+	}
+	if len(next.records) == 0 {
+		return s, nil
+	}
+	return next.finishRecords()
 }
 
 const redactedTokenKey = "redacted"

@@ -1,0 +1,47 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+func TestAttemptThatTimesOutWithdrawsJoinOfKilledMember(t *testing.T) {
+	for _, isFirstCreationSpent := range []bool{false, true} {
+		f := startWithdrawalFixture(t)
+		requestID, abandonedID := f.newAttemptID(), f.newAttemptID()
+		if isFirstCreationSpent {
+			testassert.RequireOK(f.backend.applyCommands(newEmptyTxnCommand(requestID)))(t)
+		}
+		put := &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}
+		testassert.RequireOK(f.server.joinSharedCandidate(t.Context(), []byte("lock"), put, requestID, lockAttempts{putID: abandonedID}))(t)
+		member := f.newMember(&timingOutBackend{Backend: f.backend})
+		_, err := member.joinSharedCandidate(t.Context(), []byte("lock"), put, requestID, lockAttempts{putID: f.newAttemptID(), abandonedIDs: []string{abandonedID}})
+		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+		member.tasks.Wait()
+		assert.Zero(t, f.countKeys("lock/2"), "isFirstCreationSpent=%v", isFirstCreationSpent)
+	}
+}
+
+func TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey(t *testing.T) {
+	f := startWithdrawalFixture(t)
+	f.unlockKey("lock/1")
+	ctx := metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID())
+	require.NoError(t, <-f.startLock(ctx, 2))
+	testassert.RequireOK(f.backend.applyCommands(command.Command{Alarm: &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}}))(t)
+	err := <-f.startLock(ctx, 2)
+	require.Contains(t, []codes.Code{codes.OK, codes.Unavailable}, status.Code(err))
+	require.EqualValues(t, 1, f.countKeys("lock/2"))
+	require.ErrorIs(t, <-f.startLock(metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID()), 3), rpctypes.ErrGRPCNoSpace)
+	assert.NoError(knownbug.ExpectFailure(t, "2.26", knownbug.Always), err)
+}

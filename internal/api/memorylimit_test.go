@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+func TestWritesOfManySlowConnectionsLeaveMemoryToOtherHosts(t *testing.T) {
+	const valueBytes = 1 << 20
+	f, clients := startFixture(t), budget.NewClients(budget.DivideMemory(512<<20, 0).Clients)
+	testassert.RequireOK(f.backend.applyCommands(newPutCommand("large", strings.Repeat("x", valueBytes))))(t)
+	for range 150 {
+		client := clients.Admit(netip.MustParseAddr("192.0.2.1"), func() {})
+		ctx, cancel := context.WithTimeout(budget.WithClient(t.Context(), client), time.Second)
+		_, err := (&kvService{Server: f.server}).Txn(ctx, commandtest.NewTxn(commandtest.NewPut("marker", "", 0), commandtest.NewRange("large", "")))
+		if cancel(); err != nil {
+			break
+		}
+		client.Responses.Charge(valueBytes) // The transport does this for an unsent response.
+	}
+	require.True(t, clients.Admit(netip.MustParseAddr("192.0.2.2"), func() {}).Responses.TryCharge(chunkBytes))
+}
+
+func TestAuthStateIsLimited(t *testing.T) {
+	for _, featureVersion := range []uint64{command.FeatureBoundedApply, command.FeatureStrictApply} {
+		f, limits := startFixture(t), testLimits
+		testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(featureVersion)))(t)
+		limits.ResponseBytes = 4 << 20
+		ctx, service := budget.WithClient(t.Context(), budget.NewClients(limits).Admit(netip.Addr{}, func() {})), &authService{Server: f.server}
+		formatName := func(index int) string { return fmt.Sprint(strings.Repeat("x", 1<<20), index) }
+		addRole := func(index int) error {
+			return getError(service.RoleAdd(metadata.NewIncomingContext(ctx, metadata.Pairs(requestIDKey, fmt.Sprint(index))), &pb.AuthRoleAddRequest{Name: formatName(index)}))
+		}
+		require.NoError(t, addRole(0))
+		require.NoError(t, addRole(1))
+		require.Equal(t, codes.ResourceExhausted, status.Code(addRole(2)))
+		require.NoError(t, addRole(1), "a retry gets its first response")
+		testassert.RequireOK(service.RoleDelete(ctx, &pb.AuthRoleDeleteRequest{Role: formatName(0)}))(t)
+		require.NoError(t, addRole(3))
+	}
+}

@@ -1,0 +1,28 @@
+# 4.19 Users, roles and permissions had no limit
+
+Status: fixed
+
+## Found by
+
+A developer (a model) that listed what grows with requests.
+
+## How it showed
+
+Every member keeps them in memory, and accepted any number, each with a name or key of over 1 MiB. No crash was produced.
+
+## Cause
+
+No quota counted them.
+
+## Fix
+
+The auth state keeps an estimate of its memory. The receiving member refuses additions once that reaches half of its memory for responses, at every feature version. A retry still gets its first response.
+Concurrent additions can overshoot the limit, and members with a larger budget or of release 0.2 accept more.
+
+## Cost
+
+Two lookups for each change.
+
+## Test
+
+`TestAuthStateIsLimited` in `internal/api`, `TestEstimatedBytesFollowChangesAndSurviveDecoding` in `internal/state/auth`.
