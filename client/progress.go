@@ -64,6 +64,13 @@ type watchPosition struct {
 	startEvents []*mvccpb.Event
 }
 
+func (p *watchPosition) getResumeRevision() int64 {
+	if len(p.startEvents) > 0 {
+		return max(p.startRevision+1, p.emptyRevision)
+	}
+	return max(p.startRevision, p.emptyRevision)
+}
+
 func (p *watchPosition) advanceTo(revision int64) {
 	if revision >= p.startRevision {
 		p.startRevision, p.startEvents = revision+1, nil
@@ -164,7 +171,7 @@ func (s *progressStream) observeRequest(request *pb.WatchRequest) *pb.WatchReque
 		s.inherited[position.resumeRequest], position = positions[1:], positions[0]
 		position.hiddenRevision, request = 0, proto.CloneOf(request)
 		create = request.GetCreateRequest()
-		create.StartRevision, create.Filters = max(create.StartRevision, position.emptyRevision), append(create.Filters, ResumedWatchFilter)
+		create.StartRevision, create.Filters = position.getResumeRevision(), append(create.Filters, ResumedWatchFilter)
 	}
 	s.pending = append(s.pending, position)
 	return request
@@ -241,6 +248,7 @@ func (s *progressStream) observeResponse(response *pb.WatchResponse) bool {
 		return false
 	case len(response.Events) > 0 && position.hiddenRevision != 0 && response.Events[0].Kv.GetModRevision() == position.hiddenRevision:
 		position.startEvents = response.Events
+		position.clusterID, position.emptyRevision = response.Header.GetClusterId(), max(position.emptyRevision, position.hiddenRevision)
 		return false
 	default:
 		if count := len(response.Events); count > 0 {
@@ -259,7 +267,7 @@ func (s *progressStream) observeCreation(response *pb.WatchResponse, position *w
 	}
 	if position.startRevision == 0 && s.tracksPositions {
 		position.startRevision, position.hiddenRevision = response.Header.GetRevision(), response.Header.GetRevision()
-	} else if position.emptyRevision > position.startRevision && len(position.startEvents) > 0 {
+	} else if len(position.startEvents) > 0 {
 		s.replay = &pb.WatchResponse{Header: proto.CloneOf(response.Header), WatchId: response.WatchId, Events: position.startEvents}
 		s.replay.Header.Revision = position.startRevision
 	}

@@ -442,3 +442,17 @@ func TestStaleReadReachesNewCluster(t *testing.T) {
 		testassert.RequireOK(c.Get(ctx, "key", clientv3.WithSerializable()))(t)
 	})
 }
+
+// The member would find the event of revision 10, and so refuse that start after a compaction.
+func TestWatchWithEventsOfItsCreationResumesAfterThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.confirmsPositions.Store(true)
+		c.openStream()
+		c.startWatch("key", 0)
+		c.responses <- newEventResponse(0, 10, false)
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		require.EqualValues(t, 11, c.startWatch("key", 10))
+		require.EqualValues(t, 10, (<-c.received).Events[0].Kv.ModRevision)
+	})
+}

@@ -48,7 +48,9 @@ func (o *overdueCalls) addBytes(callerNumber uint64, size int) {
 	if o.bytesByCaller == nil {
 		o.bytesByCaller = map[uint64]int{}
 	}
-	o.byteCount += size
+	// A burst is admitted before any of it is overdue. What exceeds its caller's share must not cause the refusal of others.
+	heldBytes := o.bytesByCaller[callerNumber]
+	o.byteCount += min(heldBytes+size, maxOverdueBytes/2) - min(heldBytes, maxOverdueBytes/2)
 	if o.bytesByCaller[callerNumber] += size; o.bytesByCaller[callerNumber] == 0 {
 		delete(o.bytesByCaller, callerNumber)
 	}

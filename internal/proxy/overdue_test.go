@@ -51,3 +51,22 @@ func TestOverdueCallsOfOneCallerLeaveRoomForOthers(t *testing.T) {
 		testassert.RequireOK(calls.admitCall(2, new(pb.PutRequest)))(t)()
 	})
 }
+
+func TestBurstOfOneCallerLeavesRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls overdueCalls
+		var releases []func()
+		request := &pb.PutRequest{Value: make([]byte, 1<<20)}
+		for range 600 {
+			releases = append(releases, testassert.RequireOK(calls.admitCall(1, request))(t))
+		}
+		time.Sleep(2 * overdueAge)
+		_, err := calls.admitCall(1, request)
+		require.Error(t, err)
+		testassert.RequireOK(calls.admitCall(2, request))(t)()
+		for _, release := range releases {
+			release()
+		}
+		require.Zero(t, calls.byteCount)
+	})
+}

@@ -348,6 +348,7 @@ func (s *watchStream) finishCreation(response *pb.WatchResponse) error {
 		if w.nextRevision == 0 {
 			response.Header = s.newHeader(max(response.Header.GetRevision(), request.minRevision))
 			w.advanceTo(response.Header.Revision)
+			w.lastEventRevision = response.Header.Revision // It may have an event in the range.
 		}
 		if revision := response.Header.GetRevision(); w.nextRevision > revision+1 {
 			w.earlyRevision, s.futureWatches = revision, append(s.futureWatches, w)

@@ -1,6 +1,6 @@
 # 4.18 Transactions of very many operations exceeded the budget of the members that applied them
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -17,7 +17,7 @@ Apply counted batches by their encoded size, but an operation of 4 bytes decodes
 ## Fix
 
 Prefetched batches, and the batches of one entry, count 256 bytes for each operation, as [requests do](4.8-nested-txn-and-observe-memory.md).
-MEASURED
+The two members then peaked at 164 and 210 MiB. With 39,000 executed operations from five members, a replay still reached 274 MiB instead of 282 to 337, because one call of apply takes 2 MiB of encoded entries (one run each).
 
 ## Cost
 

@@ -45,3 +45,6 @@ An independent tester (a model) of the fix made a new watch from revision R skip
 `clientv3` sends the same request for both, and none for a cancellation during a reconnection, so the fix was undone for such watches until members sent the events of R. A start revision is raised only past revisions that are known for every watch with that request, and only in the cluster that has reported them.
 
 The tester also found that a stream with a future watch no longer spread. That stays on members of 0.2, because a move without progress can end its other watches.
+
+A second such tester found that a watch from revision 0 with an event at R still ended after a compaction, because it resumed at R, where the member found that event.
+It now resumes at R + 1. `TestWatchWithEventsOfItsCreationResumesAfterThem` and `TestWatchCreatedRightAfterPutSurvivesKillAfterCompaction` show it.

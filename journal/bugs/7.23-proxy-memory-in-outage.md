@@ -26,3 +26,8 @@ One timer and one mutex for each call (not timed). One connection can have about
 ## Test
 
 `TestCallsAreRefusedWhileTooManyAreOverdue`, `TestOverdueCallsOfOneCallerLeaveRoomForOthers`.
+
+## Independent check
+
+An independent tester (a model) of the fix sent 600 concurrent puts of 1 MB on one connection. All were admitted before any was overdue, and the proxy then refused other connections too.
+One connection now counts for at most half of the limit (`TestBurstOfOneCallerLeavesRoomForOthers`). Two such bursts at once still exhaust it.

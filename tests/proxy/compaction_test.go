@@ -64,3 +64,21 @@ func requireEvent(t *testing.T, revision int64, watch clientv3.WatchChan) {
 	require.Len(t, response.Events, 1)
 	require.Equal(t, revision, response.Events[0].Kv.ModRevision)
 }
+
+func TestWatchCreatedRightAfterPutSurvivesKillAfterCompaction(t *testing.T) {
+	ctx := startTest(t)
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 2})
+	etcd := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{c.StartProxy(c.Endpoints()).Endpoint()}})
+	put := func(key string) int64 { return testassert.RequireOK(etcd.Put(ctx, key, "value"))(t).Header.Revision }
+	put("key")
+	for _, member := range c.Members {
+		testassert.RequireOK(member.NewClient().Get(ctx, "key"))(t)
+	}
+	watch := etcd.Watch(ctx, "key", clientv3.WithCreatedNotify())
+	member := findMember(c, (<-watch).Header)
+	put("other")
+	put("other")
+	testassert.RequireOK(member.NewClient().Compact(ctx, put("other")))(t)
+	member.Kill()
+	requireEvent(t, put("key"), watch)
+}
