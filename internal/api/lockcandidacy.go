@@ -144,26 +144,27 @@ func newEmptyTxnCommand(requestID string) command.Command {
 	return command.Command{RequestID: requestID, Txn: &pb.TxnRequest{}}
 }
 
+// proposeWithoutToken is for a cleanup that changes no key, because the caller's token may have ended.
+func (c *candidacy) proposeWithoutToken(ctx context.Context, proposal command.Command) (response, error) {
+	proposal.Identity.User = c.user
+	result, err := c.server.backend.Propose(ctx, proposal)
+	if err == nil {
+		result, err = c.server.completeResult(ctx, proposal, time.Now(), result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return getResponse[response](result)
+}
+
 // withdrawUnknownPut first spends the put's request ID on an empty transaction.
 // If that succeeds, the put can never apply. Otherwise it has applied, and
 // repeating it only returns its response.
 func (c *candidacy) withdrawUnknownPut(ctx context.Context) error {
-	// Neither command changes a key, so they need no token, which may have ended.
-	propose := func(proposal command.Command) (response, error) {
-		proposal.Identity.User = c.user
-		result, err := c.server.backend.Propose(ctx, proposal)
-		if err == nil {
-			result, err = c.server.completeResult(ctx, proposal, time.Now(), result)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return getResponse[response](result)
-	}
-	if _, err := propose(newEmptyTxnCommand(c.put.RequestID)); !errors.Is(err, state.ErrRequestIDReused) {
+	if _, err := c.proposeWithoutToken(ctx, newEmptyTxnCommand(c.put.RequestID)); !errors.Is(err, state.ErrRequestIDReused) {
 		return err
 	}
-	if err := c.recordPut(propose(c.put)); err != nil {
+	if err := c.recordPut(c.proposeWithoutToken(ctx, c.put)); err != nil {
 		return err
 	}
 	return c.proposeWithdrawal(ctx)

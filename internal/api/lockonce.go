@@ -85,7 +85,10 @@ func (s *Server) newCreation(ctx context.Context, name []byte, put *pb.PutReques
 	creation := s.newCandidacy(ctx, name, put, creationID)
 	// A withdrawal that deletes the key proves that no attempt has returned it, whichever has recorded outcomeReturned.
 	creation.afterDeletion = func(ctx context.Context) {
-		_, _ = creation.recordOutcome(ctx, correctionStep, outcomeAbandoned) // Without it, a repetition may be refused, which is safe.
+		if _, err := creation.proposeWithoutToken(ctx, creation.newOutcomeCommand(correctionStep, outcomeAbandoned)); err != nil {
+			// A member that lagged may not have known the user. Without the correction, a repetition may be refused, which is safe.
+			_, _ = creation.recordOutcome(ctx, correctionStep, outcomeAbandoned)
+		}
 	}
 	return creation
 }
@@ -164,15 +167,17 @@ func (c *candidacy) recordAbandonment() error {
 // recordOutcome reports whether step already has the other outcome for the key that c has created.
 // A transaction without an effect suffices, because a request ID accepts only its first payload.
 func (c *candidacy) recordOutcome(ctx context.Context, step string, outcome candidateOutcome) (hasOther bool, err error) {
-	payload := &pb.Compare{Key: c.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(outcome)}}
-	_, err = proposeCommand[response](ctx, c.server, command.Command{
-		RequestID: deriveRequestID(c.put.RequestID, step), Txn: &pb.TxnRequest{Compare: []*pb.Compare{payload}},
-	})
+	_, err = proposeCommand[response](ctx, c.server, c.newOutcomeCommand(step, outcome))
 	// After an expiry, apply refuses every later attempt too, or has this outcome without its response.
 	if hasOther = errors.Is(err, state.ErrRequestIDReused); hasOther || hasRequestIDExpired(err) {
 		return hasOther, nil
 	}
 	return false, err
+}
+
+func (c *candidacy) newOutcomeCommand(step string, outcome candidateOutcome) command.Command {
+	payload := &pb.Compare{Key: c.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(outcome)}}
+	return command.Command{RequestID: deriveRequestID(c.put.RequestID, step), Txn: &pb.TxnRequest{Compare: []*pb.Compare{payload}}}
 }
 
 // hasRequestIDExpired reports whether err refuses a UUIDv7 as too old, or another ID whose response is gone.

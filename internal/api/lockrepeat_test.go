@@ -45,3 +45,18 @@ func TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey(t *testing.T) {
 	require.ErrorIs(t, <-f.startLock(metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID()), 3), rpctypes.ErrGRPCNoSpace)
 	assert.NoError(knownbug.ExpectFailure(t, "2.26", knownbug.Always), err)
 }
+
+func TestLockCanBeRepeatedAfterAttemptFailsWithEndedToken(t *testing.T) {
+	f := startAccessFixture(t, command.FeatureStrictApply)
+	requestID, put := newRequestID(f.backend.machine.Date()), &pb.PutRequest{Key: []byte("lock/1"), Lease: 1, PrevKv: true}
+	joinWithNewToken := func() *candidacy {
+		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("token", f.issueToken(t, "alice")))
+		return testassert.RequireOK(f.server.joinSharedCandidate(ctx, []byte("lock"), put, requestID, lockAttempts{}))(t)
+	}
+	failed := joinWithNewToken()
+	require.NoError(t, failed.recordReturn())
+	f.rotateKeysElsewhere()
+	require.NoError(t, f.backend.Barrier(t.Context()))
+	failed.withdrawCandidate()
+	joinWithNewToken()
+}

@@ -26,9 +26,11 @@ func TestWritesOfManySlowConnectionsLeaveMemoryToOtherHosts(t *testing.T) {
 	testassert.RequireOK(f.backend.applyCommands(newPutCommand("large", strings.Repeat("x", valueBytes))))(t)
 	for range 150 {
 		client := clients.Admit(netip.MustParseAddr("192.0.2.1"), func() {})
-		ctx, cancel := context.WithTimeout(budget.WithClient(t.Context(), client), time.Second)
+		ctx, cancel := context.WithTimeout(budget.WithClient(t.Context(), client), testTimeout)
+		t.Cleanup(cancel)
+		timer := time.AfterFunc(time.Second, cancel)
 		_, err := (&kvService{Server: f.server}).Txn(ctx, commandtest.NewTxn(commandtest.NewPut("marker", "", 0), commandtest.NewRange("large", "")))
-		if cancel(); err != nil {
+		if timer.Stop(); err != nil {
 			break
 		}
 		client.Responses.Charge(valueBytes) // The transport does this for an unsent response.
@@ -52,5 +54,18 @@ func TestAuthStateIsLimited(t *testing.T) {
 		require.NoError(t, addRole(1), "a retry gets its first response")
 		testassert.RequireOK(service.RoleDelete(ctx, &pb.AuthRoleDeleteRequest{Role: formatName(0)}))(t)
 		require.NoError(t, addRole(3))
+	}
+}
+
+func TestDeliveredWriteResponsesDelayNoWrite(t *testing.T) {
+	f := startFixture(t)
+	testassert.RequireOK(f.backend.applyCommands(newPutCommand("large", strings.Repeat("x", 60<<10))))(t)
+	client := budget.NewClients(testLimits).Admit(netip.Addr{}, func() {})
+	client.Responses.Charge(testLimits.ResponseBytes / 2) // Its reads hold this.
+	for range 100 {
+		ctx, cancel := context.WithTimeout(budget.WithClient(t.Context(), client), testTimeout)
+		_, err := (&kvService{Server: f.server}).Txn(ctx, commandtest.NewTxn(commandtest.NewPut("marker", "", 0), commandtest.NewRange("large", "")))
+		cancel()
+		require.NoError(t, err)
 	}
 }

@@ -9,11 +9,10 @@ import (
 
 // recordResponseSize follows each write that may return values. Its response is charged whether or not it fits.
 func (w *asyncWrite) recordResponseSize(answer response) {
-	client := budget.GetClient(w.Context)
-	if client.Responses.IsWithinShare() && (!client.Responses.IsPoolContended() || getResponseCost(answer) <= smallResponseBytes) {
-		client.ExcessWriteBytes.Store(0)
-	} else {
-		client.ExcessWriteBytes.Add(getResponseCost(answer))
+	client, cost := budget.GetClient(w.Context), getResponseCost(answer)
+	if !w.isStep && (cost > smallResponseBytes || !client.Responses.IsWithinShare()) {
+		client.AddExcessWriteBytes(cost)
+		context.AfterFunc(w.Context, func() { client.AddExcessWriteBytes(-cost) }) // A call ends once its response is sent.
 	}
 }
 
@@ -24,6 +23,9 @@ func (w *asyncWrite) needsResponseShare() bool {
 		return false
 	}
 	client := budget.GetClient(w.Context)
+	if !client.HasWriteBacklog() {
+		return false
+	}
 	if client.Responses.IsPoolContended() {
 		return w.returnsLargeValue || client.ExcessWriteBytes.Load() > mediumResponseBytes
 	}
@@ -34,7 +36,7 @@ func (w *asyncWrite) needsResponseShare() bool {
 func (w *asyncWrite) proposeWithinShare() {
 	ctx, cancel := context.WithDeadline(w.Context, w.startedAt.Add(writeLifetime))
 	defer cancel()
-	if budget.GetClient(ctx).Responses.Reserve(ctx, mediumResponseBytes) != nil {
+	if budget.GetClient(ctx).ReserveForWrite(ctx, mediumResponseBytes) != nil {
 		w.finish(nil, cmp.Or(w.Err(), errTooManyRequests))
 		return
 	}

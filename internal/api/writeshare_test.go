@@ -20,12 +20,12 @@ func TestWritesThatReturnValuesWaitForTheirConnectionsShare(t *testing.T) {
 	client, kv := clients.Admit(netip.Addr{}, func() {}), &kvService{Server: f.server}
 	sendTxn := func(timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(budget.WithClient(t.Context(), client), timeout)
-		defer cancel()
+		t.Cleanup(cancel) // The response stays unsent.
 		return getError(kv.Txn(ctx, commandtest.NewTxn(commandtest.NewPut("marker", "", 0), commandtest.NewRange("large", ""))))
 	}
 	unsentBytes := testLimits.ResponseBytes / 2
 	client.Responses.Charge(unsentBytes)
-	for range 2 {
+	for range testLimits.ResponseBytes / 8 >> 20 {
 		require.NoError(t, sendTxn(testTimeout), "reads alone delay no write")
 	}
 	revision := f.backend.machine.Revision()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // applyDelivery applies entries, and only then answers the calls that they complete.
@@ -20,11 +21,12 @@ func (r *Replica) applyDelivery(ctx context.Context, delivery log.Delivery) erro
 	r.decoder.prefetchEntries(delivery.Upcoming)
 	// The log bounds a delivery by its compressed size, which says little about its memory.
 	for entries := delivery.Entries; len(entries) > 0; {
-		count := 0
-		for size := int64(0); count < len(entries) && size < targetApplyBytes; count++ {
-			size += getDecodedBytes(entries[count])
+		converted, err := r.convertNextEntries(entries)
+		if err != nil {
+			return err
 		}
-		if err := cmp.Or(r.applyEntries(entries[:count]), ctx.Err()); err != nil {
+		count := len(converted)
+		if err := cmp.Or(r.applyEntries(entries[:count], converted), ctx.Err()); err != nil {
 			return err
 		}
 		entries = entries[count:]
@@ -35,14 +37,24 @@ func (r *Replica) applyDelivery(ctx context.Context, delivery log.Delivery) erro
 	return nil
 }
 
-func (r *Replica) applyEntries(logEntries []log.Entry) error {
-	entries := make([]state.Entry, len(logEntries))
-	for index, logEntry := range logEntries {
-		var err error
-		if entries[index], err = convertEntry(logEntry, r.decoder.take); err != nil {
-			return err
+// convertNextEntries converts as many of logEntries as one call of Apply takes.
+func (r *Replica) convertNextEntries(logEntries []log.Entry) (entries []state.Entry, err error) {
+	for size := int64(0); len(entries) < len(logEntries) && size < targetApplyBytes; {
+		logEntry := logEntries[len(entries)]
+		entry, err := convertEntry(logEntry, func(batch log.Batch) ([]command.Command, error) {
+			commands, err := r.decoder.take(batch)
+			size += estimateTxnBytes(commands)
+			return commands, err
+		})
+		if err != nil {
+			return nil, err
 		}
+		entries, size = append(entries, entry), size+getDecodedBytes(logEntry)
 	}
+	return entries, nil
+}
+
+func (r *Replica) applyEntries(logEntries []log.Entry, entries []state.Entry) error {
 	applied, err := r.machine.Apply(entries)
 	if err != nil {
 		return fmt.Errorf("apply positions %d to %d: %w", entries[0].Position, entries[len(entries)-1].Position, err)

@@ -25,3 +25,8 @@ One more write when the last attempt under a caller's request ID fails.
 ## Test
 
 `TestLockCanBeRepeatedAfterOverlappingAttemptsFail` in `internal/api`.
+
+## Independent check
+
+The same tester still got 62 such refusals in 1,289 repetitions beside `rotate-keys`, because the correction used the caller's ended token. It now needs no token, and one run had none.
+`TestLockCanBeRepeatedAfterAttemptFailsWithEndedToken` shows it.

@@ -32,5 +32,15 @@ Such a write waits for up to 30 s, and then gets `too many requests`. Every writ
 ## Independent check
 
 An independent tester (a model) of the API still blocked reads for 11-18 s with the same writes over 10 to 40 connections, each of which overshot its share.
-While more than half of the pool is used, a write that is known to return a value above 64 KiB now reserves at once. So does any write that returns values, after 2 MiB of large responses on its connection.
-The slowest read then took 0.2 s beside 20 slow connections, and 0.1 s beside 40 that never read (one run each). Writes that return large ranges were not run. `TestWritesOfManySlowConnectionsLeaveMemoryToOtherHosts` shows it.
+Another found the same with one connection to a member of 256 MiB, and a regression: delivered responses counted too, so beside a connection's own reads its small writes queued behind them for 30 s, and were refused.
+
+Only unsent responses now count, and no write waits until those of all connections take an eighth of the pool. From then on, while half of the pool is used, a write that is known to return a value above 64 KiB reserves at once.
+Writes have their own turn. Without the threshold of an eighth, puts of 300 KB with `prev_kv` took up to 11 s beside their connection's reads, and with it 3 s.
+
+| Case | Slowest call |
+|---|---|
+| A read beside 20 slow connections | 0.12 s |
+| A read beside one, at 256 MiB (two runs) | 0.38 s |
+| A put of 10 KB beside its connection's reads | 0.34 s |
+
+Writes that return large ranges were not run. The tests are `TestWritesOfManySlowConnectionsLeaveMemoryToOtherHosts` and `TestDeliveredWriteResponsesDelayNoWrite`.

@@ -1,6 +1,6 @@
 # 4.18 Transactions of very many operations exceeded the budget of the members that applied them
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ Apply counted batches by their encoded size, but an operation of 4 bytes decodes
 
 ## Fix
 
-Prefetched batches, and the batches of one entry, count 256 bytes for each operation, as [requests do](4.8-nested-txn-and-observe-memory.md).
-The two members then peaked at 164 and 210 MiB. With 39,000 executed operations from five members, a replay still reached 274 MiB instead of 282 to 337, because one call of apply takes 2 MiB of encoded entries (one run each).
+Prefetched batches, the batches of one entry and the entries of one call of apply count 256 bytes for each operation, as [requests do](4.8-nested-txn-and-observe-memory.md).
+With the first two of these changes, the two members peaked at 164 and 210 MiB. A replay of 39,000 executed operations from each of five members fell from 282-337 MiB to 274, and with the third change to 209 (one run each).
 
 ## Cost
 
@@ -25,4 +25,4 @@ A pass over the operations of each transaction. A batch that exceeds a limit is 
 
 ## Test
 
-`TestBatchOfManyOperationsIsNotKeptDecoded` in `internal/replica`.
+`TestBatchOfManyOperationsIsNotKeptDecoded` in `internal/replica`. The third change has no test.

@@ -1,6 +1,6 @@
 # 5.1 A token still wrote after its key was replaced
 
-Status: fixed from feature version 4; partly fixed below it
+Status: fixed from feature version 4; partly fixed below it; an attempt at the rest failed
 
 ## Found by
 
@@ -43,5 +43,10 @@ The member proposes an empty command each second meanwhile. `TestRotationOutlast
 
 Apply cannot refuse these commands below version 4: their bytes equal those of a caller with a new token. Members of release 0.2 keep no bound at all.
 
-- `auth disable` cannot wait, because etcd's clients time out after 5 s. The writes that follow it were authorized, and began before it.
-- A member that lags cannot tell whether it has missed a rotation. A barrier before each renewal would close that, but would let valid leases expire on such a member. It was not built.
+Three attempts were built, run on a real member at version 3, and undone:
+
+| Attempt | Result |
+|---|---|
+| `auth disable` waits as `rotate-keys` does | `etcdctl auth disable` fails with `context deadline exceeded`. The writes that follow it without the wait were authorized, and began before it. |
+| A barrier before each renewal, because a member that lags cannot tell whether it has missed a rotation | With a store of 20-80 ms, all 300 leases of 5 s on one stream expired. Without it, none did. |
+| A barrier before a renewal only if the last such barrier is 20 s old | With a store of 1.2-2.1 s, those renewals took 3.6-3.9 s instead of 1.8-2.0 s. A lease of 5 s has 3.3 s left when `clientv3` renews it, and an early expiry is worse than a renewal with a revoked token. |

@@ -75,9 +75,10 @@ type Client struct {
 	StreamedReads Account
 	// LockWaiterCount counts the open Lock and Campaign calls.
 	LockWaiterCount atomic.Int64
-	// ExcessWriteBytes counts the responses to writes since the last one that found Responses within its share,
-	// and was small or found the pool uncontended.
+	// ExcessWriteBytes counts the unsent responses to writes that are large, or found Responses beyond its share.
 	ExcessWriteBytes atomic.Int64
+	// writeTurn is Account.turn for ReserveForWrite.
+	writeTurn chan struct{}
 
 	owner *Clients
 	host  netip.Addr
@@ -116,6 +117,7 @@ func (c *Clients) Admit(host netip.Addr, closeConnection func()) *Client {
 	client.Requests.initialize(c.requests, &usage.requestBytes)
 	client.Streams.initialize(c.streams, &usage.streamBytes)
 	client.Responses.initialize(c.responses, &usage.responseBytes)
+	client.writeTurn = make(chan struct{}, 1)
 	client.StreamedReads.initialize(c.streamedReads, &usage.streamedReadBytes)
 	client.Responses.part = &client.StreamedReads
 	client.Reserve.initialize(c.reserve, &usage.reserveBytes)
@@ -222,4 +224,20 @@ func GetClient(ctx context.Context) *Client {
 		return client
 	}
 	return unlimitedClient
+}
+
+// ReserveForWrite is Responses.Reserve, but does not queue behind the connection's reads.
+func (c *Client) ReserveForWrite(ctx context.Context, byteCount int64) error {
+	return c.Responses.reserveInTurn(ctx, byteCount, c.writeTurn)
+}
+
+// AddExcessWriteBytes changes ExcessWriteBytes.
+func (c *Client) AddExcessWriteBytes(byteCount int64) {
+	c.ExcessWriteBytes.Add(byteCount)
+	c.Responses.pool.excessWriteBytes.Add(byteCount)
+}
+
+// HasWriteBacklog reports whether the ExcessWriteBytes of all connections exceed an eighth of the memory for responses.
+func (c *Client) HasWriteBacklog() bool {
+	return c.Responses.pool.excessWriteBytes.Load() > c.Responses.GetCapacity()/8
 }

@@ -29,6 +29,8 @@ const (
 type pool struct {
 	capacityBytes int64
 	usedBytes     atomic.Int64
+	// excessWriteBytes is the sum of Client.ExcessWriteBytes, in the pool for responses.
+	excessWriteBytes atomic.Int64
 	// prefersSmallCharges gives them a quarter more of a share, so that a connection's large requests do not cause the refusal of its small ones.
 	prefersSmallCharges bool
 	// waiterCount counts the accounts with a waiting Reserve, and starvedCount
@@ -140,12 +142,16 @@ func (a *Account) TryCharge(byteCount int64) bool {
 
 // Reserve waits until TryCharge succeeds. byteCount must be below the pool's capacity.
 func (a *Account) Reserve(ctx context.Context, byteCount int64) error {
+	return a.reserveInTurn(ctx, byteCount, a.turn)
+}
+
+func (a *Account) reserveInTurn(ctx context.Context, byteCount int64, turn chan struct{}) error {
 	if a.TryCharge(byteCount) {
 		return nil
 	}
 	select {
-	case a.turn <- struct{}{}:
-		defer func() { <-a.turn }()
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
