@@ -38,7 +38,17 @@ Tests: `TestStrayMarkerOfLastSegmentStopsNoServingMember`, `TestMemberPausedInSe
 A second independent tester (a model) found that a member that was cut off while the log left the marked segment did not serve alone; 0.2 did.
 It now deletes the marker and opens its database again. Test: `TestMemberPausedBelowStrayMarkerServesAlone`.
 
+A third independent tester (a model) copied a running cluster and took `retired/` last. The true markers ended below the copy's last segment, so a member deleted them, and served 280 of 350 keys; 0.2 waited.
+That part of the fix is undone: all markers are kept if one between the newest checkpoint and the last entry names segment 0 or follows another marker.
+Tests: `TestMarkersFromFirstSegmentOnAreKept` and `TestMarkersThatContinueTruncationAreKept`. `TestEmptyMemberStartsAloneBelowStrayMarkers` had required the deletion of such markers, and now uses isolated ones.
+
+The same tester showed that a sweep that met a stray marker before the survey did deleted the log of the recovery window. A sweep now ends at the start of the window.
+After the window is lengthened, garbage in retired segments inside it therefore stays longer. Test: `TestSweepKeepsWindowBelowStrayMarker`.
+
 ## What remains
 
-Markers of the last segment and of a neighbouring one above the newest checkpoint are kept, and no member starts. A copy of a running cluster that took `retired/` last
+A stray marker between the newest checkpoint and the last entry is kept if it names segment 0 or has a neighbour, and no member starts until a serving one writes a checkpoint. A copy of a running cluster that took `retired/` last
 has the same objects, and there the markers are the only evidence of lost writes. `TestMemberStartsBelowConsecutiveStrayMarkers` is expected to fail.
+
+A stray marker that a checkpoint passes before a survey meets it is kept too, because a true marker with a gap below it looks the same, and its DELETEs may be in flight.
+The tools then refuse the states below it until it is deleted. The last assertion of `TestSweepKeepsWindowBelowStrayMarker` is expected to fail.

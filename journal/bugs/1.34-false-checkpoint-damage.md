@@ -24,9 +24,14 @@ The tester then showed two more faults:
   after a truncation, the oldest checkpoint is retained despite its mark, unless another one precedes the window.
 - The first fix stopped the collector at a chunk with damaged metadata, which MinIO neither lists nor returns. Such a chunk counts as damaged again.
 
+## Independent check
+
+An independent tester (a model) deleted a chunk of a restored cluster's first checkpoint. The retained damaged checkpoint displaced its intact successor, so the states up to the fourth checkpoint were lost; the earlier code kept them.
+The next usable checkpoint is now retained too. Test: `TestSuccessorOfDamagedWindowBaseIsRetained`.
+
 ## Cost
 
-A damaged chunk is read three times. If the retained oldest checkpoint is really damaged, the first one that restores can be up to three checkpoints later than before.
+A damaged chunk is read three times. The recovery window can hold one more checkpoint.
 
 ## Test
 

@@ -122,7 +122,8 @@ func (c *collection) collectGarbage(ctx context.Context) (hasMoreWork bool, err 
 		}
 	}
 	if isSweepDue || c.isSweeping {
-		err = c.continueSweep(ctx, current.GetNewest().Position)
+		// A sweep takes every segment below a marker for retired, and the marker may be stray.
+		err = c.continueSweep(ctx, min(current.GetNewest().Position, c.planWindow(current).Floor))
 	}
 	return c.isSweeping || c.collector.IsDue(floor), err
 }
@@ -186,8 +187,10 @@ func (c *collection) findDrops() (operations []catalog.Operation) {
 			operations = append(operations, catalog.Operation{Kind: catalog.Drop, ID: verified.ID})
 		}
 	}
-	for _, retained := range current.Retained {
-		if !plan.Needs(retained.ID) && len(operations) < maxOperationsPerStep {
+	for index, retained := range current.Retained {
+		// The oldest one may be damaged; see keepOnlyWindowBase.
+		isSecondBase := index == 1 && plan.Needs(current.Retained[0].ID)
+		if !plan.Needs(retained.ID) && !isSecondBase && len(operations) < maxOperationsPerStep {
 			operations = append(operations, catalog.Operation{Kind: catalog.Release, ID: retained.ID})
 		}
 	}

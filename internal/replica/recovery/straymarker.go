@@ -28,7 +28,10 @@ func (m *Manager) deleteStrayMarkers(ctx context.Context) error {
 		return err
 	}
 	segmentSize := m.config.Identity.SegmentSize
-	markerKeys, err := retention.ListMarkersFrom(ctx, m.store, max(newest.Position+1, m.config.Identity.GetFirstPosition())/segmentSize)
+	firstSegment := max(newest.Position+1, m.config.Identity.GetFirstPosition()) / segmentSize
+	listedKeys, err := retention.ListMarkersFrom(ctx, m.store, max(firstSegment, 1)-1)
+	markerKeys := maps.Clone(listedKeys)
+	maps.DeleteFunc(markerKeys, func(segment uint64, _ string) bool { return segment < firstSegment })
 	if err != nil || len(markerKeys) == 0 {
 		return err
 	}
@@ -44,9 +47,11 @@ func (m *Manager) deleteStrayMarkers(ctx context.Context) error {
 	if isRetired, err := m.pins.ConfirmRetirement(ctx, lastSegment, segmentSize); err != nil || isRetired {
 		return err
 	}
-	// Consecutive markers that reach the last entry are evidence that later entries were lost.
-	if markerKeys[lastSegment] != "" && (markerKeys[lastSegment-1] != "" || lastPosition == 0) {
-		return nil
+	// True markers are consecutive from segment 0. In an incomplete copy they are the only evidence that later entries were lost.
+	for segment := range markerKeys {
+		if segment <= lastSegment && (segment == 0 || listedKeys[segment-1] != "") {
+			return nil
+		}
 	}
 	if slices.Min(slices.Collect(maps.Keys(markerKeys))) <= lastSegment {
 		if err := m.checkNoLaterCheckpoint(ctx, newest, lastPosition); errors.Is(err, errLaterCheckpointPossible) {

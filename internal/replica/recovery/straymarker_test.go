@@ -22,9 +22,42 @@ func (f *fixture) storeMarkers(segments ...int) {
 func TestEmptyMemberStartsAloneBelowStrayMarkers(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		f.members[0].stop()
-		f.storeMarkers(0, 1, 5, 12)
+		f.storeMarkers(1, 5, 12)
 		f.waitUntilServing(f.addMember())
 		assert.Zero(f.t, f.countRetired())
+	})
+}
+
+// A copy of a running cluster that took retired/ last has such markers, and lacks the newest entries.
+func TestMarkersFromFirstSegmentOnAreKept(t *testing.T) {
+	for _, segments := range [][]int{{0}, {0, 1}} {
+		t.Run(fmt.Sprint(segments), func(t *testing.T) {
+			runWithoutCheckpoints(t, 1, func(f *fixture) {
+				f.members[0].stop()
+				f.storeMarkers(segments...)
+				empty := f.addMember()
+				f.sleepFor(time.Minute)
+				assert.False(f.t, f.isServing(empty))
+				assert.Equal(f.t, len(segments), f.countRetired())
+			})
+		})
+	}
+}
+
+func TestMarkersThatContinueTruncationAreKept(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		member := f.members[0]
+		f.writeUntilTruncated(member)
+		f.sleepFor(time.Minute)
+		expectedCount := int((member.replica.State().Catalog().GetNewest().Position+1)/identity.SegmentSize) + 1
+		member.stop()
+		for segment := range expectedCount {
+			f.storeMarkers(segment)
+		}
+		empty := f.addMember()
+		f.sleepFor(time.Minute)
+		assert.False(f.t, f.isServing(empty))
+		assert.Equal(f.t, expectedCount, f.countRetired())
 	})
 }
 

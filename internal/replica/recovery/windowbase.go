@@ -9,21 +9,36 @@ import (
 
 // keepOnlyWindowBase changes the Drop of the oldest checkpoint in operations to a Retain if nothing
 // else can start the recovery window. Its damage mark may come from the faulty disk or link of one member.
+// The mark may also be true, and a retained checkpoint has none, so the next usable checkpoint is retained too.
 func (c *collection) keepOnlyWindowBase(ctx context.Context, operations []catalog.Operation) error {
 	current := c.log.GetCatalog()
-	if len(current.Verified) == 0 {
+	if c.planWindow(current).Floor != 0 {
 		return nil
 	}
-	oldest := current.Verified[0]
-	index := slices.Index(operations, catalog.Operation{Kind: catalog.Drop, ID: oldest.ID})
-	hasOlderBase := len(current.Retained) > 0 && current.Retained[0].ID < oldest.ID
-	if index < 0 || hasOlderBase || c.planWindow(current).Floor != 0 {
-		return nil
-	}
-	// After a truncation its state is correct, because it is the replay base.
-	isTruncated, err := c.isTruncatedAbove(ctx, 0)
-	if isTruncated {
+	for _, id := range findWindowBaseIDs(current) {
+		index := slices.Index(operations, catalog.Operation{Kind: catalog.Drop, ID: id})
+		if index < 0 {
+			continue
+		}
+		// After a truncation the oldest state is correct, because it is the replay base.
+		if isTruncated, err := c.isTruncatedAbove(ctx, 0); !isTruncated {
+			return err
+		}
 		operations[index].Kind = catalog.Retain
 	}
-	return err
+	return nil
+}
+
+// findWindowBaseIDs returns the oldest checkpoint of current, and the next one without a damage mark.
+func findWindowBaseIDs(current catalog.Catalog) (ids []uint64) {
+	for _, retained := range current.Retained {
+		ids = append(ids, retained.ID)
+	}
+	for _, verified := range current.Verified {
+		if !verified.IsDamaged || len(ids) == 0 || verified.ID < slices.Min(ids) {
+			ids = append(ids, verified.ID)
+		}
+	}
+	slices.Sort(ids)
+	return ids[:min(len(ids), 2)]
 }
