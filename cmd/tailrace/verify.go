@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-var errBucketDamaged = errors.New("the bucket is damaged. Keep every member's data directory. A running member repairs it with new checkpoints, for damaged content only after a member with an empty directory has started and met it; " +
+var errBucketDamaged = errors.New("the bucket is damaged. Keep every member's data directory. A running member repairs it with new checkpoints, for damaged content only after a member has read it, which a member with an empty directory does at its start; " +
 	"if none can start, put the objects back or run `tailrace restore --from-data-dir DIR --store NEW-URL`")
 
 func newVerifyCommand() *cobra.Command {

@@ -1,6 +1,6 @@
 # 1.12 An object that the store cannot read is retried without end
 
-Status: partly fixed; no fix is possible for the rest
+Status: partly fixed; no fix is possible for most of the rest
 
 ## Found by
 
@@ -38,7 +38,17 @@ An independent tester (a model) of the fix found two regressions. The first fix 
 
 Excluding those errors is not enough, because no status says that a fault is permanent. So the damage reports and the repair of unreadable entries were undone.
 
+Another independent tester (a model) showed that MinIO omits an unreadable object from listings, which the fix had not assumed for records:
+
+- A member did not see its own unreadable record, and served 1 of 21 keys; 0.2 waited. It now reads its own key even if that is not listed, and passes it only once another member has seen the tail since its start.
+- The feature version was raised beside a running member of 0.2, as before the fix. A member now keeps reading the unlisted record of one that it knew as live, and refuses the raise while that is unreadable.
+
+Tests: `unlisted_test.go` in `internal/replica/recovery` and `internal/replica/registry`.
+
 ## What remains
+
+An unlisted record is invisible to a tool or a starting member that does not know its key, as in 0.2: every request that they send is answered as if the record had been deleted.
+`TestUnlistedRecordIsNotTakenForMissing/other_record` is expected to fail. A running member that knew the key refuses a raise, but does not count that record as a witness; that was not tried.
 
 If no fallback applies, a member logs an error that names the object, and keeps reading it: an entry that no running member has applied, a witness that nothing supersedes,
 or an unlisted marker. An unreadable witness looks the same whether or not it shows lost entries, and an entry has no other copy, so no member can serve safely.

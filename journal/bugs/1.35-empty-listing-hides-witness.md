@@ -24,6 +24,14 @@ Both readers trusted one LIST, which MinIO answers with an empty page if it cann
 
 One LIST, and one GET for each record, at each start and each survey of the bucket.
 
+## Independent check
+
+An independent tester (a model) of the fix damaged one old stop report on MinIO, which then neither lists nor returns it. No member could start, although another one served.
+The error of the new GET ended the search, and a report that the GET found counted as new at every reading.
+
+Such a report now dates from its first reading, so a serving member supersedes it and later deletes it. MinIO fails that DELETE, so the report is overwritten first.
+Without a serving member, a start waits. Tests: `TestUnlistedReportIsSupersededByServingMember` and `TestLoneMemberWaitsForUnlistedReport`.
+
 ## Test
 
 `wronglisting_test.go` in `internal/replica/recovery`, and `TestEmptyListingHidesNoMember` in `internal/replica/registry`.

@@ -1,6 +1,6 @@
 # 1.36 `verify` reports existing entries as missing, and promises a repair that does not happen
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -19,12 +19,14 @@ An independent tester (a model) of recovery.
 ## Fix
 
 1. Without a usable checkpoint, it lists the whole log.
-2. Not fixed, and no fix was tried: members would have to read all checkpoints periodically, or `verify` would need write access. Its message now names what starts the repair, a member with an empty directory.
+2. Every 5 minutes, the member that collects garbage reads the next 16 chunks of each of the two newest checkpoints, and has a damaged one replaced.
+   A full rotation takes about 3 hours for each GiB of a checkpoint. In a busy cluster the chunks change, so the rotation is a sample, beside the reading once in 64 checkpoints.
+   The message of `verify` names what starts the repair at once, a member with an empty directory.
 
 ## Cost
 
-None.
+Up to 34 GETs and 64 MiB every 5 minutes for the whole cluster, also while it is idle.
 
 ## Test
 
-`TestVerifyReplaysWholeLogWithoutUsableCheckpoint` in `internal/ops/replay`. `TestIdleMemberReplacesCheckpointsWithDamagedContent` in `internal/replica/recovery` is expected to fail.
+`TestVerifyReplaysWholeLogWithoutUsableCheckpoint` in `internal/ops/replay`. `TestIdleMemberReplacesCheckpointsWithDamagedContent` in `internal/replica/recovery`.

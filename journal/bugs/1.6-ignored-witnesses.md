@@ -40,6 +40,10 @@ Beside a wrong record, a start waits for the next heartbeat of a serving member.
 An independent tester (a model) of the fix stored a wrong record with a date an hour ahead. A later outage of 4 s stopped a lone member; 0.2 kept serving.
 The modification time of the object now replaces a date that is more than 2 s after it, at the cost of a second LIST. Test: `TestRefutedRecordWithFutureDateStopsNoMember`.
 
+Another independent tester (a model) restarted the witness's member with an empty directory while the other two were paused. Its new record had applied position 0, so the stricter rule
+no longer applied, and all three served 6 of 21 keys, as before the fix. A record now carries the position and date of the one that it replaced, in the new field `replaced`, until it reaches that position.
+Test: `TestRecordRemainsWitnessAfterWipeOfItsMember`.
+
 ## What remains
 
 A wrong record that no checksum exposes, from an outage or the second before it, still stops members. The bucket is then byte for byte that of a run in which

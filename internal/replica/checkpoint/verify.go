@@ -20,3 +20,21 @@ func (r *Repository) Verify(ctx context.Context, manifest Manifest, byteCount *a
 		})
 	})
 }
+
+// VerifyChunks is Verify for up to maxCount chunks from firstIndex on. The index runs through all files, and wraps around.
+func (r *Repository) VerifyChunks(ctx context.Context, manifest Manifest, firstIndex uint64, maxCount int) error {
+	type chunkReference struct{ fileIndex, chunkIndex int }
+	var chunks []chunkReference
+	for fileIndex, file := range manifest.Files {
+		for chunkIndex := range file.countChunks() {
+			chunks = append(chunks, chunkReference{fileIndex, chunkIndex})
+		}
+	}
+	for offset := range min(maxCount, len(chunks)) {
+		chunk := chunks[(firstIndex+uint64(offset))%uint64(len(chunks))]
+		if err := r.readChunk(ctx, manifest.Files[chunk.fileIndex], chunk.chunkIndex, func([]byte) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -228,7 +228,7 @@ func (m *Manager) checkRepaired(ctx context.Context, stop *StopError) error {
 	if err := m.checkAppliedEntries(ctx); err != nil {
 		return err
 	}
-	if err := m.store.Delete(ctx, formatReportKey(m.config.MemberID)); err != nil {
+	if err := m.deleteReport(ctx, formatReportKey(m.config.MemberID)); err != nil {
 		return err
 	}
 	m.config.Logger.Info("the store again holds what this member has read", "key", stop.Cause.Key)

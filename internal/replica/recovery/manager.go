@@ -92,6 +92,10 @@ type Manager struct {
 	wasRestoreForced bool
 	// hasDiverged is set if the previous state was found wrong.
 	hasDiverged bool
+	// openedAt is the store's time at the end of Open. Later versions of this member's record add only positions that machine has applied.
+	openedAt time.Time
+	// unlistedReportTimes belongs to listDatedReports, which Open and later the survey task call.
+	unlistedReportTimes map[string]time.Time
 	// hasReadFailed is that of logStore.
 	hasReadFailed atomic.Bool
 
@@ -143,6 +147,7 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	if err := directory.saveOwner(config.Identity); err != nil {
 		config.Logger.Warn("cannot record the cluster in the data directory", "error", err)
 	}
+	m.openedAt = config.Store.EstimateTime()
 	position, hash := m.machine.Position(), m.machine.Hash()
 	m.history = checkpoint.NewHistory(position, hash)
 	m.updateProgress(func(progress *registry.Progress) {
@@ -222,6 +227,7 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 		collection := newCollection(m, log)
 		group.Go(func() error { return collection.run(ctx) })
 		group.Go(func() error { return m.runSurveys(ctx, log, collection.isResponsible) })
+		group.Go(func() error { return m.runScrubs(ctx, log, collection.isResponsible) })
 		group.Go(func() error { return m.runHashComparison(ctx, log) })
 		group.Go(func() error { return m.runBacklogChecks(ctx) })
 		if err := m.directory.releaseReplaced(m.hasDiverged); err != nil {

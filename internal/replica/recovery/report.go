@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,11 +39,12 @@ type StopReport struct {
 	// FaultKey and Evidence are those of the objectstore.ContradictionError.
 	FaultKey string `json:"key"`
 	Evidence string `json:"evidence"`
-	// Key and WrittenAt describe the report's own object.
+	// Key and WrittenAt describe the report's own object. For an unlisted one, WrittenAt is an upper bound.
 	Key       string    `json:"-"`
 	WrittenAt time.Time `json:"-"`
 	// unreadableErr is the retry.ErrUnreadable of that object, or nil.
 	unreadableErr error
+	isUnlisted    bool
 }
 
 // Describe completes the sentence that starts with Key. It escapes control characters.
@@ -83,7 +85,9 @@ func listStopReports(ctx context.Context, store retry.Store, clusterID uint64) (
 		memberIDs, err = registry.ListMemberIDs(groupContext, store)
 		return err
 	})
-	if err = group.Wait(); err == nil && len(objects) == 0 {
+	err = group.Wait()
+	isListingEmpty := len(objects) == 0
+	if err == nil && isListingEmpty {
 		objects, err = findUnlistedReports(ctx, store, memberIDs)
 	}
 	if err != nil {
@@ -105,7 +109,7 @@ func listStopReports(ctx context.Context, store retry.Store, clusterID uint64) (
 		} else if json.Unmarshal(body, &report) != nil || report.FormatVersion != reportFormatVersion {
 			report = StopReport{ClusterID: clusterID, Position: 1}
 		}
-		if report.Key, report.WrittenAt = object.Key, object.LastModified; report.ClusterID == clusterID {
+		if report.Key, report.WrittenAt, report.isUnlisted = object.Key, object.LastModified, isListingEmpty; report.ClusterID == clusterID {
 			reports = append(reports, report)
 		}
 	}
@@ -120,11 +124,25 @@ func findUnlistedReports(ctx context.Context, store retry.Store, ids []uint64) (
 		key := formatReportKey(ids[index])
 		if _, err := store.ReadObject(ctx, key); !errors.Is(err, objectstore.ErrNotFound) {
 			objects[index] = objectstore.ObjectInfo{Key: key, LastModified: store.Store.EstimateTime()}
-			return err
+			return ignoreUnreadable(err)
 		}
 		return nil
 	})
 	return slices.DeleteFunc(objects, func(object objectstore.ObjectInfo) bool { return object.Key == "" }), err
+}
+
+// listDatedReports is listStopReports, but an unlisted report keeps the time at which it was first found, so that it ages.
+func (m *Manager) listDatedReports(ctx context.Context) ([]StopReport, error) {
+	reports, err := listStopReports(ctx, m.store, m.config.Identity.ClusterID)
+	foundTimes := map[string]time.Time{}
+	for index := range reports {
+		if report := &reports[index]; report.isUnlisted {
+			report.WrittenAt = cmp.Or(m.unlistedReportTimes[report.Key], report.WrittenAt)
+			foundTimes[report.Key] = report.WrittenAt
+		}
+	}
+	m.unlistedReportTimes = foundTimes
+	return reports, err
 }
 
 // recordStop saves stop in the data directory, and reports it in the bucket if it is new.
@@ -155,7 +173,7 @@ func (m *Manager) recordStop(stop *StopError) error {
 // member knows the log, and no member has served since. It never stops a cluster that serves.
 func (m *Manager) checkStopReports(ctx context.Context, position uint64) error {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		reports, err := listStopReports(ctx, m.store, m.config.Identity.ClusterID)
+		reports, err := m.listDatedReports(ctx)
 		index := slices.IndexFunc(reports, func(report StopReport) bool { return report.Position > position })
 		if err != nil || index < 0 {
 			return err
@@ -168,6 +186,9 @@ func (m *Manager) checkStopReports(ctx context.Context, position uint64) error {
 			return record.ID == m.config.MemberID || !record.IsReady || !record.IsLive(m.config.Store.EstimateTime())
 		})
 		if len(records) == 0 {
+			if report := reports[index]; report.isUnlisted && report.unreadableErr != nil {
+				return report.unreadableErr // The key may be vacant.
+			}
 			return m.directory.newStop(stopForReport, reports[index].Key, reports[index].Describe())
 		}
 		// WrittenAt of a report is rounded down to a second.
@@ -186,15 +207,26 @@ func (m *Manager) checkStopReports(ctx context.Context, position uint64) error {
 
 // deleteExpiredReports is for a serving member.
 func (m *Manager) deleteExpiredReports(ctx context.Context) error {
-	reports, err := listStopReports(ctx, m.store, m.config.Identity.ClusterID)
+	reports, err := m.listDatedReports(ctx)
 	if err != nil {
 		return err
 	}
-	var keys []string
 	for _, report := range reports {
 		if m.config.Store.EstimateTime().Sub(report.WrittenAt).Abs() > reportLifetime {
-			keys = append(keys, report.Key)
+			if err := m.deleteReport(ctx, report.Key); err != nil {
+				return err
+			}
 		}
 	}
-	return m.store.Delete(ctx, keys...)
+	return nil
+}
+
+// deleteReport first overwrites an unreadable report, because MinIO fails the DELETE of such an object.
+func (m *Manager) deleteReport(ctx context.Context, key string) error {
+	if _, err := m.store.ReadObject(ctx, key); errors.Is(err, retry.ErrUnreadable) {
+		if err := m.store.Put(ctx, key, nil); err != nil {
+			return err
+		}
+	}
+	return m.store.Delete(ctx, key)
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestIdleMemberReplacesCheckpointsWithDamagedContent(t *testing.T) {
@@ -22,6 +20,6 @@ func TestIdleMemberReplacesCheckpointsWithDamagedContent(t *testing.T) {
 			}
 		}
 		f.sleepFor(10 * time.Minute)
-		assert.NotEqual(knownbug.ExpectFailure(f.t, "1.36", knownbug.Always), damagedKeys, f.bucket.ListKeys("checkpoints/verified/"))
+		assert.NotEqual(f.t, damagedKeys, f.bucket.ListKeys("checkpoints/verified/"))
 	})
 }

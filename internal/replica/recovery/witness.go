@@ -123,7 +123,7 @@ func (m *Manager) readCheckpointWitness(ctx context.Context) (log.Witness, error
 func (m *Manager) readRecordWitness(ctx context.Context) (log.Witness, error) {
 	var firstRecords []registry.Record
 	for {
-		records, err := registry.ReadRecords(ctx, m.store)
+		records, err := registry.ReadRecordsIncluding(ctx, m.store, m.config.MemberID, m.openedAt)
 		if unreadable, isUnreadable := errors.AsType[*registry.UnreadableError](err); isUnreadable && m.wasTailSeenAfter(unreadable.LatestWriteTime, records) {
 			err = nil
 		}
@@ -174,9 +174,15 @@ func (m *Manager) readRecordWitness(ctx context.Context) (log.Witness, error) {
 // value. FindRecordWitness lets any live record refute it, but a member that was paused or cut off has a live record too.
 func (m *Manager) findUnrefutedRecord(records []registry.Record) (highest registry.Record) {
 	for _, record := range records {
-		if record.AppliedPosition > highest.AppliedPosition && record.ClusterID == m.config.Identity.ClusterID && record.HasValidChecksum() &&
-			record.ModifiedAt.IsZero() && !m.wasTailSeenAfter(record.WrittenAt.Add(storeTimeError), records) {
-			highest = record
+		if record.ClusterID != m.config.Identity.ClusterID || !record.HasValidChecksum() || !record.ModifiedAt.IsZero() {
+			continue
+		}
+		replaced := record
+		replaced.AppliedPosition, replaced.WrittenAt = record.Replaced.Position, record.Replaced.WrittenAt
+		for _, version := range []registry.Record{record, replaced} {
+			if version.AppliedPosition > highest.AppliedPosition && !m.wasTailSeenAfter(version.WrittenAt.Add(storeTimeError), records) {
+				highest = version
+			}
 		}
 	}
 	return highest

@@ -20,7 +20,7 @@ func (r *Registry) MarkStopped(ctx context.Context) error {
 	return r.writeRecord(ctx, true)
 }
 
-// adoptPreviousRecord keeps CommittedPosition and TailSeenAt of the record that this process
+// adoptPreviousRecord keeps the positions and TailSeenAt of the record that this process
 // replaces. Its response also makes the store's time known.
 func (r *Registry) adoptPreviousRecord(ctx context.Context) error {
 	previous, err := ReadRecord(ctx, r.store, r.config.Member.ID)
@@ -38,6 +38,12 @@ func (r *Registry) adoptPreviousRecord(ctx context.Context) error {
 	r.lastRecord.StartedAt = r.config.Store.EstimateTime()
 	if previous.belongsTo(r.config.ClusterID) {
 		r.lastRecord.CommittedPosition, r.tailSeenAt = previous.CommittedPosition, cmp.Or(r.tailSeenAt, previous.TailSeenAt)
+		// No member could refute a date in the future.
+		if previous.HasValidChecksum() && previous.WrittenAt.Sub(r.lastRecord.StartedAt) <= maxDateError {
+			if r.lastRecord.Replaced = previous.Replaced; previous.AppliedPosition > previous.Replaced.Position {
+				r.lastRecord.Replaced = DatedPosition{previous.AppliedPosition, previous.WrittenAt}
+			}
+		}
 	}
 	return nil
 }
@@ -100,6 +106,9 @@ func (r *Registry) writeRecord(ctx context.Context, isStopped bool) error {
 		record.CommittedPosition, record.TailSeenAt = max(record.CommittedPosition, record.AppliedPosition), r.GetTailSeenAt()
 		if record.Progress != r.lastRecord.Progress {
 			record.ProgressedAt = record.WrittenAt
+		}
+		if record.AppliedPosition >= record.Replaced.Position {
+			record.Replaced = DatedPosition{}
 		}
 		record.PositionChecksum = record.computePositionChecksum()
 		body, err := json.Marshal(record)

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
@@ -34,30 +35,47 @@ func ListMemberIDs(ctx context.Context, store retry.Store) (ids []uint64, err er
 	return ids, err
 }
 
+func containsKey(objects []objectstore.ObjectInfo, key string) bool {
+	return slices.ContainsFunc(objects, func(object objectstore.ObjectInfo) bool { return object.Key == key })
+}
+
 // listWithLiveMembers repeats a listing that omits the existing record of a live member, such as this one.
+// MinIO never lists an unreadable record, so the result has the last listed version of that.
 func (r *Registry) listWithLiveMembers(ctx context.Context) (objects []objectstore.ObjectInfo, err error) {
+	expectedKeys := slices.Clone(r.GetUnreadableKeys())
+	for _, member := range r.GetLiveMembers() {
+		expectedKeys = append(expectedKeys, FormatKey(member.ID))
+	}
 	err = r.store.Do(ctx, keyPrefix, func(ctx context.Context) error {
 		if objects, err = r.config.Store.List(ctx, keyPrefix, 0); err != nil {
 			return err
 		}
-		// A listing that ended early lacks the highest key, so one GET decides.
-		for _, member := range slices.Backward(r.GetLiveMembers()) {
-			if key := FormatKey(member.ID); !slices.ContainsFunc(objects, func(object objectstore.ObjectInfo) bool { return object.Key == key }) {
-				return r.checkUnlisted(ctx, key)
+		unlistedKeys := slices.DeleteFunc(slices.Clone(expectedKeys), func(key string) bool { return containsKey(objects, key) })
+		isUnreadable := make([]bool, len(unlistedKeys))
+		// The GETs share the timeout of one request, so all are sent at once.
+		err := scheduler.ForEach(ctx, r.config.Scheduler, len(unlistedKeys), len(unlistedKeys), func(ctx context.Context, index int) (err error) {
+			isUnreadable[index], err = r.checkUnlisted(ctx, unlistedKeys[index])
+			return err
+		})
+		for index, key := range unlistedKeys {
+			if cached, isCached := r.cachedRecords[key]; isCached && isUnreadable[index] && !containsKey(objects, key) {
+				objects = append(objects, cached.object)
 			}
 		}
-		return nil
+		return err
 	})
 	return objects, err
 }
 
-func (r *Registry) checkUnlisted(ctx context.Context, key string) error {
+func (r *Registry) checkUnlisted(ctx context.Context, key string) (isUnreadable bool, err error) {
 	switch _, err := r.config.Store.Get(ctx, key); {
 	case err == nil:
-		return fmt.Errorf("%w: a LIST omits %s", objectstore.ErrStaleRead, key)
-	case errors.Is(err, objectstore.ErrNotFound), errors.Is(err, objectstore.ErrInternal):
-		return nil // No listing may ever show an unreadable object.
+		return false, fmt.Errorf("%w: a LIST omits %s", objectstore.ErrStaleRead, key)
+	case errors.Is(err, objectstore.ErrNotFound):
+		return false, nil
+	case errors.Is(err, objectstore.ErrInternal):
+		return true, nil
 	default:
-		return err
+		return false, err
 	}
 }

@@ -116,6 +116,8 @@ type Record struct {
 	// CommittedPosition is the highest AppliedPosition of this record and of those
 	// that it replaced. Unlike that, it survives a wipe and a restore.
 	CommittedPosition uint64 `json:"committed_position,omitempty"`
+	// Replaced is from the most advanced record that this one replaced, until AppliedPosition reaches it. Releases up to 0.2 omit it.
+	Replaced DatedPosition `json:"replaced,omitzero"`
 	// PositionChecksum covers the writer's identity, its positions and WrittenAt. Releases up to 0.2 omit it.
 	PositionChecksum uint64 `json:"position_checksum,string,omitempty"`
 	// Statistics holds named figures for `tailrace status`.
@@ -132,8 +134,15 @@ type Record struct {
 	ProgressedAt time.Time `json:"progressed_at"`
 }
 
+// DatedPosition is the AppliedPosition and WrittenAt of a record with a valid checksum.
+type DatedPosition struct {
+	Position  uint64    `json:"position"`
+	WrittenAt time.Time `json:"written_at"`
+}
+
 func (r Record) computePositionChecksum() uint64 {
-	return max(xxhash.Sum64String(fmt.Sprint(r.ClusterID, r.ID, r.Incarnation, r.AppliedPosition, r.CommittedPosition, r.WrittenAt.UnixMilli())), 1)
+	return max(xxhash.Sum64String(fmt.Sprint(r.ClusterID, r.ID, r.Incarnation, r.AppliedPosition, r.CommittedPosition, r.WrittenAt.UnixMilli(),
+		r.Replaced.Position, r.Replaced.WrittenAt.UnixMilli())), 1)
 }
 
 // HasValidChecksum reports whether the positions are shown to be those that the member wrote.
@@ -218,10 +227,27 @@ func ReadRecords(ctx context.Context, store retry.Store) ([]Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	return readListedRecords(ctx, store, objects)
+}
+
+// ReadRecordsIncluding is ReadRecords, but reads the record of memberID even if the listing omits it,
+// as MinIO does with an unreadable object. Such a record counts as modified at latestWriteTime.
+func ReadRecordsIncluding(ctx context.Context, store retry.Store, memberID uint64, latestWriteTime time.Time) ([]Record, error) {
+	objects, err := listObjects(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	if key := FormatKey(memberID); !containsKey(objects, key) {
+		objects = append(objects, objectstore.ObjectInfo{Key: key, LastModified: latestWriteTime})
+	}
+	return readListedRecords(ctx, store, objects)
+}
+
+func readListedRecords(ctx context.Context, store retry.Store, objects []objectstore.ObjectInfo) ([]Record, error) {
 	objects, _ = selectObjects(objects, store.Store.EstimateTime())
 	slices.SortFunc(objects, func(left, right objectstore.ObjectInfo) int { return cmp.Compare(left.Key, right.Key) })
 	records, unreadableErrs := make([]Record, len(objects)), make([]error, len(objects))
-	err = scheduler.ForEach(ctx, store.Scheduler, len(objects), readConcurrency, func(ctx context.Context, index int) (err error) {
+	err := scheduler.ForEach(ctx, store.Scheduler, len(objects), readConcurrency, func(ctx context.Context, index int) (err error) {
 		if records[index], err = readRecordAt(ctx, store, objects[index].Key); errors.Is(err, retry.ErrUnreadable) {
 			unreadableErrs[index], err = err, nil
 		}
