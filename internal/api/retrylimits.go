@@ -1,6 +1,9 @@
 package api
 
 import (
+	"cmp"
+	"errors"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/state"
@@ -31,7 +34,7 @@ func (w *asyncWrite) proposeIfRetry() {
 		return
 	}
 	if refusal := validateWrite(w.server.getLimits(), &w.proposal); refusal != nil {
-		if result, isAnswered := w.server.state.AnswerOversizedWrite(&w.proposal, w.selectLimitError(refusal)); isAnswered {
+		if result, isAnswered := w.answerOversizedWrite(w.selectLimitError(refusal)); isAnswered {
 			w.completeAndFinish(result)
 			return
 		}
@@ -39,6 +42,24 @@ func (w *asyncWrite) proposeIfRetry() {
 	if err := w.propose(w.proposal.Identity); err != nil {
 		w.finish(nil, err)
 	}
+}
+
+// answerOversizedWrite spends the request ID on an empty transaction before a refusal, from command.FeatureStrictApply.
+// Otherwise a delayed attempt could apply once the limit is raised.
+func (w *asyncWrite) answerOversizedWrite(refusal error) (result state.Result, isAnswered bool) {
+	s := w.server
+	if s.state.Settings().FeatureVersion >= command.FeatureStrictApply {
+		empty := newEmptyTxnCommand(w.proposal.RequestID)
+		empty.Identity = w.proposal.Identity
+		spent, err := s.proposeWithinLimit(w.Context, empty, w.startedAt)
+		if err == nil {
+			spent, err = s.completeResult(w.Context, empty, w.startedAt, spent)
+		}
+		if err = cmp.Or(err, spent.Err); !errors.Is(err, state.ErrRequestIDReused) {
+			return state.Result{Err: cmp.Or(err, refusal)}, true
+		}
+	}
+	return s.state.AnswerOversizedWrite(&w.proposal, refusal)
 }
 
 // selectLimitError returns the error that the write would have got without a request ID.

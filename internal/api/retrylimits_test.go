@@ -64,10 +64,20 @@ func TestRetryAboveLoweredLimitsGetsItsFirstResponse(t *testing.T) {
 			kv = pb.NewKVClient(f.dial())
 			require.True(t, proto.Equal(first, sendAttempt()), "on a member that started later")
 
+			f.server.Stop(t.Context())
+			require.NoError(t, f.serveBackend(interceptingBackend{f.backend, func(proposal command.Command) {
+				if proto.Size(proposal.Txn) > 0 {
+					t.Error("an oversized transaction that is no retry has reached the log")
+				}
+			}}))
+			kv = pb.NewKVClient(f.dial())
 			position, refusal := f.backend.machine.Position(), getError(kv.Txn(t.Context(), request))
 			require.Error(t, refusal)
 			require.ErrorIs(t, getError(kv.Txn(withMetadata(t, requestIDKey, "new"), request)), refusal)
 			require.ErrorIs(t, getError(kv.Txn(ctx, newSquareTxn(7))), state.ErrRequestIDReused)
+			if featureVersion >= command.FeatureStrictApply {
+				position += 2 // Each refusal under an ID proposes one empty transaction.
+			}
 			require.Equal(t, position, f.backend.machine.Position(), "only a retry reaches the log")
 		}
 	}

@@ -55,3 +55,9 @@ A member cannot tell a first attempt from a retry whose predecessor waits at a p
 - A span of timestamps ahead of the date would let one wrong clock block the later puts of every client.
 
 Only the caller knows of the earlier attempt. The Go client and the proxy report an unknown outcome.
+
+## Refusals for the size of a request
+
+An independent tester (a model) of the state machine made a delayed put apply after its retry got `request is too large`, by raising the limit in between.
+From feature version 4, the member spends the request ID on an empty transaction before it refuses. That costs one small write, and the caller needs a new ID after the raise.
+Below version 4 it does not, because programs for release 0.2 may send the write again under its ID. `TestWriteThatWasTooLargeDoesNotApplyAfterLimitIsRaised` passes at version 4, and is expected to fail at 3.

@@ -35,11 +35,12 @@ An independent tester (a model) of the API still blocked reads for 11-18 s with 
 Another found the same with one connection to a member of 256 MiB, and a regression: delivered responses counted too, so beside a connection's own reads its small writes queued behind them for 30 s, and were refused.
 
 Only unsent responses now count, and no write waits until those of all connections take an eighth of the pool. From then on, while half of the pool is used, a write that is known to return a value above 64 KiB reserves at once.
-Writes have their own turn. Without the threshold of an eighth, puts of 300 KB with `prev_kv` took up to 11 s beside their connection's reads, and with it 3 s.
+Writes have their own turn. Without the threshold of an eighth, puts of 300 KB with `prev_kv` took up to 11 s beside their connection's reads, and with it 3 s, as before the first fix.
 
 | Case | Slowest call |
 |---|---|
 | A read beside 20 slow connections | 0.12 s |
+| A read beside 40 that never read | 0.08 s |
 | A read beside one, at 256 MiB (two runs) | 0.38 s |
 | A put of 10 KB beside its connection's reads | 0.34 s |
 
