@@ -40,7 +40,7 @@ func (a *applier) compactHistory(pendingCount uint64) error {
 	}
 	stats := a.batch.Stats()
 	if !a.isStrict() && a.needsMark(stats) {
-		hasNewMark = true
+		hasNewMark, a.markedHistoryBytes = true, stats.TotalHistoryBytes
 		a.marks = append(a.marks, historyMark{logTime: a.logTime, revision: stats.Revision, totalHistoryBytes: stats.TotalHistoryBytes})
 	}
 	if hasNewMark || len(a.marks) != previousCount {
