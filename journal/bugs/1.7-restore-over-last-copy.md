@@ -16,7 +16,7 @@ A truncated log cannot be compared with the applied entries, so a rollback looks
 
 ## Fix
 
-The member cannot tell the two apart, so it keeps every database that a truncation replaces, in `unconfirmed/`. It deletes that only for the next such database, or when the disk is short of space:
+The member cannot tell the two apart, so it keeps every database that a truncation replaces, in `unconfirmed/`. It deletes that only when the disk is short of space (since [1.38](1.38-second-truncation-deletes-last-copy.md)):
 an ordinary pause must not fill a disk. It still serves the history of the bucket, like the other members.
 
 ## Cost

@@ -29,6 +29,8 @@ const (
 	appliedName     = "applied-entries"
 	stopName        = "contradiction.json"
 	ownerName       = "owner.json"
+	// earlierName, inside an unconfirmed database, is the previous one.
+	earlierName = "earlier"
 )
 
 var errMalformed = errors.New("file is malformed")
@@ -43,7 +45,7 @@ type dataDirectory struct {
 }
 
 func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
-	if err := fs.MkdirAll(path, 0o700); err != nil {
+	if err := localfs.CreateDirectory(fs, path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	names, err := fs.List(path)
@@ -77,9 +79,18 @@ func CheckDirectory(fs vfs.FS, path string) error {
 
 func (d *dataDirectory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
+// contains is also true if the file system cannot tell, so a deletion needs checkExists.
 func (d *dataDirectory) contains(name string) bool {
+	exists, err := d.checkExists(name)
+	return exists || err != nil
+}
+
+func (d *dataDirectory) checkExists(name string) (bool, error) {
 	_, err := d.fs.Stat(d.getPath(name))
-	return !errors.Is(err, os.ErrNotExist)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (d *dataDirectory) removeAll(names ...string) (err error) {
@@ -167,7 +178,11 @@ func (d *dataDirectory) readReplayBaseID() (replayBaseID uint64, isSet bool) {
 // above a checkpoint may turn out to be incomplete. If an earlier state is still kept,
 // this one has never served, and a checkpoint and the log reproduce it.
 func (d *dataDirectory) setStateAside() error {
-	if d.contains(replacedName) || !d.contains(stateName) {
+	hasReplaced, err := d.checkExists(replacedName)
+	if err != nil {
+		return err
+	}
+	if hasReplaced || !d.contains(stateName) {
 		return d.removeAll(stateName)
 	}
 	return d.fs.Rename(d.getPath(stateName), d.getPath(replacedName))
@@ -192,13 +207,19 @@ func (d *dataDirectory) installIncoming() error {
 // releaseReplaced follows the first read barrier of the state. A state with another hash
 // is kept for the operator: a changed log causes that too, if no checksum shows the change.
 func (d *dataDirectory) releaseReplaced(hasDiverged bool) error {
-	if !d.contains(replacedName) {
-		return nil
+	if hasReplaced, err := d.checkExists(replacedName); !hasReplaced {
+		return err
 	}
 	keptName := divergedName
 	if !hasDiverged {
 		if keptName = unconfirmedName; !d.contains(d.fs.PathJoin(replacedName, unconfirmedName)) {
 			return d.removeAll(replacedName)
+		}
+		// Any of the truncations may have followed a rollback.
+		if d.contains(unconfirmedName) {
+			if err := d.fs.Rename(d.getPath(unconfirmedName), d.fs.PathJoin(d.path, replacedName, earlierName)); err != nil {
+				return err
+			}
 		}
 	}
 	if err := d.removeAll(keptName); err != nil {

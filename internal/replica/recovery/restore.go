@@ -158,6 +158,7 @@ func (m *Manager) attemptRestore(ctx context.Context) error {
 			if err := m.directory.markUnconfirmed(); err != nil && !isDiskFull(err) {
 				return err
 			}
+			m.config.Logger.Info("the truncated log cannot confirm the database, which is kept after the restore while the disk has room", "directory", m.directory.getPath(unconfirmedName))
 		}
 		if restoreErr := m.restoreNewest(ctx, position+1); restoreErr != nil {
 			return cmp.Or(err, restoreErr)

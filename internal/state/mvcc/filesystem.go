@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/base/localfs"
 )
 
 const (
@@ -65,6 +68,10 @@ func (f *engineFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 	}
 	buffer := bufio.NewWriterSize(file, f.store.limits.fileBufferBytes)
 	return &createdFile{File: file, store: f.store, buffer: buffer, hidesErrors: !isTable}, nil
+}
+
+func (f *engineFS) MkdirAll(path string, mode os.FileMode) error {
+	return localfs.CreateDirectory(f.FS, path, mode)
 }
 
 func (f *engineFS) Remove(name string) error {

@@ -1,0 +1,66 @@
+package recovery
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// failingStatFS fails the Stat of failingPath, which exists.
+type failingStatFS struct {
+	vfs.FS
+	failingPath string
+}
+
+func (f failingStatFS) Stat(path string) (vfs.FileInfo, error) {
+	if path == f.failingPath {
+		return nil, syscall.ENOMEM
+	}
+	return f.FS.Stat(path)
+}
+
+// MkdirAll returns what os.MkdirAll does if it cannot see that an existing path is a directory.
+func (f failingStatFS) MkdirAll(path string, mode os.FileMode) error {
+	if path == f.failingPath {
+		return syscall.EEXIST
+	}
+	return f.FS.MkdirAll(path, mode)
+}
+
+func newDirectoryWithEntries(t *testing.T, failingPath string, names ...string) *dataDirectory {
+	fs := vfs.NewMem()
+	for _, name := range names {
+		require.NoError(t, fs.MkdirAll("data/"+name, 0o700))
+	}
+	return &dataDirectory{fs: failingStatFS{fs, failingPath}, path: "data"}
+}
+
+func TestFailedStatDoesNotRefuseExistingDirectory(t *testing.T) {
+	directory := newDirectoryWithEntries(t, "data", "other")
+	require.NoError(t, CheckDirectory(directory.fs, directory.path))
+}
+
+func TestFailedStatDeletesNoDatabase(t *testing.T) {
+	directory := newDirectoryWithEntries(t, "data/"+replacedName, stateName, divergedName)
+	assert.ErrorIs(t, directory.setStateAside(), syscall.ENOMEM)
+	assert.True(t, directory.contains(stateName))
+	assert.ErrorIs(t, directory.releaseReplaced(true), syscall.ENOMEM)
+	assert.True(t, directory.contains(divergedName))
+}
+
+func TestLaterTruncationsKeepUnconfirmedDatabase(t *testing.T) {
+	directory := newDirectoryWithEntries(t, "")
+	for _, content := range []string{"first", "second", "third"} {
+		require.NoError(t, directory.fs.MkdirAll("data/state/"+content, 0o700))
+		require.NoError(t, directory.markUnconfirmed())
+		require.NoError(t, directory.setStateAside())
+		require.NoError(t, directory.releaseReplaced(false))
+	}
+	for _, name := range []string{"unconfirmed/third", "unconfirmed/earlier/second", "unconfirmed/earlier/earlier/first"} {
+		assert.True(t, directory.contains(name), name)
+	}
+}
