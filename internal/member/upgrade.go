@@ -2,8 +2,6 @@ package member
 
 import (
 	"context"
-	"net"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -72,8 +70,8 @@ func (g *generation) ListMembersWithout(ctx context.Context, featureVersion uint
 	return names, ctx.Err()
 }
 
-// listSilentMembers returns the members without featureVersion that live omits, but whose peer
-// port still accepts connections. They may be serving through peers other than this member.
+// listSilentMembers returns the members without featureVersion that live omits, but that may
+// still hold their peer port. They may be serving through peers other than this member.
 func (g *generation) listSilentMembers(ctx context.Context, live []registry.Member, featureVersion uint64) (members []registry.Member) {
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
@@ -85,7 +83,11 @@ func (g *generation) listSilentMembers(ctx context.Context, live []registry.Memb
 			continue
 		}
 		probes.Go(func() {
-			if slices.ContainsFunc(record.PeerURLs, func(peerURL string) bool { return isListening(ctx, peerURL) }) {
+			if slices.ContainsFunc(record.PeerURLs, func(peerURL string) bool {
+				ctx, cancel := context.WithTimeout(ctx, silentMemberDialTimeout)
+				defer cancel()
+				return g.transport.MayBeRunning(ctx, peer.Member{ID: record.ID, URL: peerURL})
+			}) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				members = append(members, record.Member)
@@ -94,13 +96,4 @@ func (g *generation) listSilentMembers(ctx context.Context, live []registry.Memb
 	}
 	probes.Wait()
 	return members
-}
-
-func isListening(ctx context.Context, peerURL string) bool {
-	parsed, err := url.Parse(peerURL)
-	if err != nil {
-		return false
-	}
-	conn, err := (&net.Dialer{Timeout: silentMemberDialTimeout}).DialContext(ctx, "tcp", parsed.Host)
-	return err == nil && conn.Close() == nil
 }
