@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -56,7 +57,7 @@ func (b *Bucket) ListEntries(ctx context.Context, query LogQuery, visit func(Ent
 	// The entry at earlierDatePosition shows that suspectDate, and the higher dates before it, may have been ahead.
 	var earlierDatePosition uint64
 	var suspectDate int64
-	return b.ReadLog(ctx, replay.ListPositions(first, last), nil, func(record *replay.Record) (_ bool, err error) {
+	return b.readRetainedLog(ctx, first, last, func(record *replay.Record) (_ bool, err error) {
 		isSuspect := record.Position < earlierDatePosition && record.Entry.Timestamp >= suspectDate
 		if !query.Until.IsZero() && record.Entry.Timestamp > query.Until.UnixMilli() && !isSuspect {
 			suspectDate = record.Entry.Timestamp
@@ -65,7 +66,7 @@ func (b *Bucket) ListEntries(ctx context.Context, query LogQuery, visit func(Ent
 			}
 			b.Store.Logger.Warn("listing entries with dates after --until, because the log's date later moves back", "position", record.Position)
 		}
-		if hasStarted = hasStarted || record.Entry.Timestamp > query.Since.UnixMilli(); !hasStarted {
+		if hasStarted = hasStarted || record.Entry.Timestamp > query.Since.UnixMilli(); !hasStarted && !errors.Is(record.Err, replay.ErrTruncated) {
 			return true, nil
 		}
 		entry := Entry{Position: record.Position, Bytes: record.Size, Batches: []Batch{}}
@@ -77,6 +78,27 @@ func (b *Bucket) ListEntries(ctx context.Context, query LogQuery, visit func(Ent
 		remainingCount--
 		return remainingCount > 0, visit(entry)
 	})
+}
+
+// readRetainedLog is ReadLog, except that one record with replay.ErrTruncated stands for the positions that a truncation has overtaken.
+func (b *Bucket) readRetainedLog(ctx context.Context, next, last uint64, visit func(*replay.Record) (bool, error)) error {
+	for {
+		readErr := b.ReadLog(ctx, replay.ListPositions(next, last), nil, func(record *replay.Record) (bool, error) {
+			next = record.Position + 1
+			return visit(record)
+		})
+		if !errors.Is(readErr, replay.ErrTruncated) {
+			return readErr
+		}
+		first, err := b.FindFirstPosition(ctx)
+		if err != nil || first <= next {
+			return errors.Join(readErr, err)
+		}
+		if proceed, err := visit(&replay.Record{Position: next, Err: fmt.Errorf("%w through position %d", replay.ErrTruncated, first-1)}); err != nil || !proceed {
+			return err
+		}
+		next = first
+	}
 }
 
 func (b *Bucket) selectPositions(ctx context.Context, query LogQuery) (first, last uint64, err error) {
