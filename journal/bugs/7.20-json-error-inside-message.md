@@ -25,3 +25,8 @@ The client sees a broken connection instead of the error's text.
 ## Test
 
 `TestErrorInsideMessageAbortsTheResponse` in `internal/api/gateway`.
+
+## Independent check
+
+An independent tester (a model) of the API noted that the cut response still ended cleanly over HTTP/2, and with close code 1000 over a WebSocket.
+The stream is now reset, and the code is 1011. Tests: `TestExpiredWriteDeadlineResetsHTTPStream` in `internal/api/transport`, `TestErrorInsideMessageIsNoNormalClosure` in `internal/api/gateway`.

@@ -58,9 +58,13 @@ func (g *Gateway) serveWebSocket(writer http.ResponseWriter, request *http.Reque
 	if target.unary != nil { // A stream's message without a line break is incomplete.
 		_ = exchange.finishMessage()
 	}
+	closeCode := websocket.CloseNormalClosure
+	if exchange.message != nil {
+		closeCode = websocket.CloseInternalServerErr
+	}
 	body.Close()
 	deadline := time.Now().Add(closeTimeout)
-	_ = conn.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(websocket.CloseNormalClosure, ""), deadline)
+	_ = conn.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(closeCode, ""), deadline)
 	_ = conn.NetConn().SetReadDeadline(deadline)
 	reader.Wait()
 	conn.Close()

@@ -94,13 +94,16 @@ func (e *httpExchange) serve(handler http.Handler, request *http.Request) {
 	}
 	handler.ServeHTTP(e, request.WithContext(context.WithValue(httpContext{e.ctx}, http.LocalAddrContextKey, remote.LocalAddr)))
 	e.WriteHeader(http.StatusOK)
+	// As in net/http, a response whose deadline has passed must not look complete.
+	deadline := e.writeDeadline.Load()
+	isAborted := deadline != nil && !deadline.IsZero() && !time.Now().Before(*deadline)
 
 	call, conn := e.call, e.call.conn
 	conn.mutex.Lock()
 	defer conn.unlockAndScheduleFlush()
 	if err := e.waitForBacklog(1); call.isClosed.Load() {
 		return
-	} else if err != nil {
+	} else if err != nil || isAborted {
 		conn.resetStream(call.id, http2.ErrCodeCancel)
 		return
 	}
