@@ -63,6 +63,10 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 		if outcome == permanentRefusal && !hasNewToken || hasEnded(ctx) {
 			return err
 		}
+		// In an outage, the next attempt could reach a paused member, and would find no healthy one to move to.
+		if errors.Is(err, rpctypes.ErrGRPCNoLeader) && hasLeaderRequirement(ctx) && !(movableStream{selected: selected}).hasOtherMemberWithStore(ctx) {
+			return err
+		}
 		if member != nil {
 			// A member of release 0.1 ignores the ID, so nothing could keep its put from applying after Unlock.
 			if !member.isDescribed() {
@@ -87,6 +91,11 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 			return err
 		}
 	}
+}
+
+func hasLeaderRequirement(ctx context.Context) bool {
+	outgoing, _ := metadata.FromOutgoingContext(ctx)
+	return slices.Contains(outgoing[rpctypes.MetadataRequireLeaderKey], rpctypes.MetadataHasLeader)
 }
 
 // getInheritedAttempts splits the list in the metadata of ctx. lastID is empty if there is none.
