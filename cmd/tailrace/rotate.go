@@ -27,7 +27,7 @@ func newRotateKeysCommand() *cobra.Command {
 		defer client.Close()
 		response, err := adminpb.NewAdminClient(client.ActiveConnection()).RotateKeys(command.Context(), &adminpb.RotateKeysRequest{})
 		if err != nil {
-			return err
+			return fmt.Errorf("%w (one or both keys may be replaced already; it is safe to run the command again)", err)
 		}
 		message := "Replaced the peer CA. There is no token key, because authentication is disabled."
 		if response.TokenKeyReplaced {

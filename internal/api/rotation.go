@@ -18,10 +18,12 @@ const (
 	// maxLegacyWriteLifetime holds below command.FeatureStrictApply: writeLifetime in the member, as long in a batch, and the error of two dates.
 	maxLegacyWriteLifetime = 2*writeLifetime + 2*time.Second
 	voidCheckInterval      = time.Second
+	// voidWaitTimeout ends a wait in which the log's time stands still, as in an outage.
+	voidWaitTimeout = 5 * maxLegacyWriteLifetime
 )
 
 var errRotationInterrupted = status.Errorf(codes.Unavailable,
-	"tailrace: the keys are replaced, but this member stops; writes with old tokens can commit for up to %v", maxLegacyWriteLifetime)
+	"tailrace: the keys are replaced, but this member stops or its log does not advance; writes with old tokens can commit for up to %v of the log's time", maxLegacyWriteLifetime)
 
 // RotateKeys needs the root role. It replaces the token key last, which ends the caller's own token.
 func (s *adminService) RotateKeys(ctx context.Context, _ *adminpb.RotateKeysRequest) (*adminpb.RotateKeysResponse, error) {
@@ -50,6 +52,7 @@ func (s *adminService) RotateKeys(ctx context.Context, _ *adminpb.RotateKeysRequ
 func (s *Server) waitForVoidWrites(ctx context.Context) error {
 	ticker := time.NewTicker(voidCheckInterval)
 	defer ticker.Stop()
+	timeout := time.After(voidWaitTimeout)
 	for end := s.state.LogTime() + maxLegacyWriteLifetime.Milliseconds(); s.state.LogTime() <= end; {
 		select {
 		case <-ticker.C:
@@ -57,6 +60,8 @@ func (s *Server) waitForVoidWrites(ctx context.Context) error {
 			_, _ = s.backend.Propose(ctx, command.Command{DeletionStep: &command.DeletionStep{}})
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-timeout:
+			return errRotationInterrupted
 		case <-s.drainCtx.Done():
 			return errRotationInterrupted
 		}
