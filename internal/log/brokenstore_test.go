@@ -98,3 +98,22 @@ func TestStoreThatDoesNotSyncLosesNoAcknowledgedWrite(t *testing.T) {
 	})
 	assert.NotContains(knownbug.ExpectFailure(t, "1.24", knownbug.Always), fmt.Sprint(c.members[0].runErr), "was acknowledged before it")
 }
+
+func TestPollInFlightDoesNotReplaceReadBeforeClaim(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.bucket.DrawLatency = func() time.Duration { return 10 * time.Millisecond }
+	claimCount := 0
+	c.run(func(ctx context.Context) {
+		first, second := c.startUnlinkedPair(ctx)
+		second.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+			if operation == simstore.OperationCreate && key == FormatKey(1) {
+				claimCount++
+			}
+			return &simstore.Outcome{ResponseDelay: 700 * time.Millisecond}
+		}
+		c.sleep(ctx, 5*time.Second)
+		first.writeEntries(ctx, 1)
+		second.writeEntries(ctx, 1)
+	})
+	require.Zero(t, claimCount)
+}

@@ -81,12 +81,7 @@ func (p *protocol) needsVacancyCheck(s *slot) bool {
 	isUnlinked := len(p.members) == 1 && p.budget.peerCount > 0 && len(p.downstream.followers) == 0
 	// A member that has died looks like one behind a partition, so a group pays the round trip only for its first claim after a quiet time.
 	isPartitioned := s.openedAt-p.writes.committedAt > idlePollInterval && p.countGroupMembers() <= p.budget.peerCount
-	checkedSince := s.openedAt
-	if p.tail.delay > slowTailDelay {
-		// A poll that is in flight will be no older at its arrival than another GET.
-		checkedSince -= p.tail.delay
-	}
-	return (isUnlinked || isPartitioned) && s.claims.count == 0 && !s.isHole && !p.schedule.IsBusy(p.now) && (!s.wasVacant || s.vacantAt < checkedSince)
+	return (isUnlinked || isPartitioned) && s.claims.count == 0 && !s.isHole && !p.schedule.IsBusy(p.now) && (!s.wasVacant || s.vacantAt < s.openedAt)
 }
 
 // getResolveDelay returns how long a claim of s may take before it is presumed lost.

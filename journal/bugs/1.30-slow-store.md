@@ -35,7 +35,7 @@ Each request of a survey, and each read of a marker, also began with several att
 - The first timeout of a retried request is at least three times the store's latency, while that stays high.
   Without that condition, one lost request after a stall stopped a member for 11 s, as an independent tester (a model) of the fix found.
 - A member whose polls are throttled sends ten a second until one is answered or the check expires.
-- On a slow store, a poll in flight counts as the GET before an unlinked member's claim ([1.9](1.9-two-winners.md)). A failed one is repeated after 100 ms.
+- A failed GET before an unlinked member's claim is repeated after 100 ms. Letting a poll in flight replace that GET widened [1.9](1.9-two-winners.md), and was undone (`TestPollInFlightDoesNotReplaceReadBeforeClaim`).
 
 Writes above 3 s cannot be restored. Take a member whose newest answered request was sent 3.2 s ago. In one run the log is idle. In another, the store evaluated
 that request at once, and an entry was then committed, and deleted 3 s later. The member has the same responses in both, and its claim would fill the deleted position.
@@ -54,8 +54,8 @@ Percent of writes / reads within 7 s, for three simulated members and four seeds
 | 3.2 s, 0.4 | 65 / 64 | 1 / 2 | 1 / 1 | 1 / 100 |
 | 80% throttled, 0.4 | 100 / 100 | 96 / 98 | 100 / 100 | 100 / 100 |
 | No links, 75% throttled, 0.4 | 44 / 61 | 26 / 56 | 57 / 83 | 57 / 84 |
-| No links, 0.9 s with stalls, 0.4 | 93 / 96 | 73 / 90 | 82 / 81 | 91 / 96 |
-| No links, 2 s, 10 | 99 / 100 | 44 / 54 | 48 / 54 | 99 / 100 |
+| No links, 0.9 s with stalls, 0.4 | 93 / 96 | 73 / 90 | 75 / 86 | 91 / 96 |
+| No links, 2 s, 10 | 99 / 100 | 44 / 54 | 52 / 65 | 99 / 100 |
 
 Tail listings were a third attempt, which was undone. A member on a slow store listed the tail four times a second. Each listing renewed the tail check,
 and one without a gap released earlier reads and replaced a survey. An independent tester (a model) of the fix got stale reads and a reused revision on real processes:
