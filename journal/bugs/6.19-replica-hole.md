@@ -23,8 +23,14 @@ A replica that lacks all entries from some position on has no hole. It equals th
 
 ## Cost
 
-After a crash that left a hole, a restore needs `--accept-gap` until a member has filled it. It then loses nothing.
+After a crash that left a hole, a restore needs `--accept-gap` until a member has filled it or reported it as the end of the log. It then loses nothing.
 
 ## Test
 
 `TestRestoreFromReplicaWithUnprovenGapNeedsConsent` in `tests/undo`, `TestReplicaWithoutUnprovenEntryIsRefused` in `internal/ops/replay`.
+
+## Independent check
+
+An independent tester (a model) of the fix restarted a cluster after such a crash. Only a write fills the hole, so the restore of the healthy, idle cluster was refused for as long as it stayed idle.
+A hole is now accepted if the record of a serving member ends there, with a `tail_seen_at` more than 5 s after every later object. That takes one heartbeat, about 30 s.
+Test: `TestHoleAtTailOfServingMemberIsAccepted` in `internal/ops/replay`.

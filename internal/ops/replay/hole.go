@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
 // AdvancePastHoles continues a replay to point that has ended at a vacant position below later entries. It returns a
@@ -24,6 +27,9 @@ func (s *State) AdvancePastHoles(ctx context.Context, point Point) error {
 			return err
 		}
 		if !isOccupied {
+			if isTail, err := s.source.isConfirmedTail(ctx, hole); err != nil || isTail {
+				return err
+			}
 			return &GapError{Position: hole, Revision: s.Revision(), Time: s.GetTime(), Description: fmt.Sprintf(
 				"is missing below %s: a copy may lack acknowledged writes there, but in the cluster's own bucket a crash leaves such a hole without any loss",
 				log.FormatKey(laterPosition))}
@@ -45,4 +51,26 @@ func (s *Source) findEntryAbove(ctx context.Context, hole uint64) (foundPosition
 		return !isValid && err == nil
 	})
 	return foundPosition, cmp.Or(err, scanErr)
+}
+
+// isConfirmedTail reports whether a serving member saw the log end at hole more than holeTimeout after
+// every later object was written. The bucket then holds the cluster's whole state of that time.
+func (s *Source) isConfirmedTail(ctx context.Context, hole uint64) (bool, error) {
+	records, err := s.ReadRecords(ctx)
+	if err != nil {
+		return false, err
+	}
+	var lastWriteTime time.Time
+	if err := s.ScanLog(ctx, hole, func(_ uint64, object objectstore.ObjectInfo) bool {
+		if object.LastModified.After(lastWriteTime) {
+			lastWriteTime = object.LastModified
+		}
+		return true
+	}); err != nil || lastWriteTime.IsZero() {
+		return false, err
+	}
+	return slices.ContainsFunc(records, func(record registry.Record) bool {
+		return record.ClusterID == s.Identity.ClusterID && !record.IsAltered() && record.IsReady && !record.IsLagging &&
+			record.AppliedPosition == hole-1 && record.TailSeenAt.After(lastWriteTime.Add(holeTimeout))
+	}), nil
 }
