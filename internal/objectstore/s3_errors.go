@@ -74,7 +74,8 @@ func classifyError(err error) (outcome string, classified error) {
 		return "error", fmt.Errorf("%w: %w", ErrAccessDenied, err)
 	case status == http.StatusBadRequest && !slices.Contains(transientBadRequestCodes, code), status == http.StatusMethodNotAllowed, status == http.StatusNotImplemented:
 		return "error", fmt.Errorf("%w: %w", ErrRejected, err)
-	case status == http.StatusInternalServerError:
+	// The error of one key of DeleteObjects has no status.
+	case status == http.StatusInternalServerError, status == 0 && code == "InternalError":
 		return "error", fmt.Errorf("%w: %w", ErrInternal, err)
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return "canceled", err

@@ -43,11 +43,13 @@ Another independent tester (a model) showed that MinIO omits an unreadable objec
 - A member did not see its own unreadable record, and served 1 of 21 keys; 0.2 waited. It now reads its own key even if that is not listed, and passes it only once another member has seen the tail since its start.
 - The feature version was raised beside a running member of 0.2, as before the fix. A member now keeps reading the unlisted record of one that it knew as live, and refuses the raise while that is unreadable.
 
-Tests: `unlisted_test.go` in `internal/replica/recovery` and `internal/replica/registry`.
+MinIO also fails the DELETE of such an entry, which blocked a member's collector, as before the fix. After five internal errors, the collector overwrites the request's keys with tombstones and deletes those, at the cost of up to 1,000 PUTs.
+
+Tests: `unlisted_test.go` in `internal/replica/recovery` and `internal/replica/registry`, and `TestCollectOverwritesEntryThatCannotBeDeleted` in `internal/log/retention`.
 
 ## What remains
 
-An unlisted record is invisible to a tool or a starting member that does not know its key, as in 0.2: every request that they send is answered as if the record had been deleted.
+An unlisted record is invisible to a tool or a starting member that does not know its key, as in 0.2: MinIO omits it from both versions of LIST, also with a delimiter, and from the listing of versions.
 `TestUnlistedRecordIsNotTakenForMissing/other_record` is expected to fail. A running member that knew the key refuses a raise, but does not count that record as a witness; that was not tried.
 
 If no fallback applies, a member logs an error that names the object, and keeps reading it: an entry that no running member has applied, a witness that nothing supersedes,

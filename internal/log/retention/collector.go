@@ -2,9 +2,11 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +29,7 @@ const (
 	// pageSize is what one LIST or DELETE covers. A step takes the segments that fit in it, and at least one.
 	pageSize             = 1000
 	maxTombstonesPerStep = 2048
+	maxDeleteFailures    = 5
 )
 
 // CollectorConfig configures a Collector.
@@ -209,7 +212,33 @@ func (c *Collector) clearSegments(ctx context.Context, segments []segmentObjects
 			c.tombstoneKeys = append(c.tombstoneKeys, current.entryKeys...)
 		}
 	}
-	return c.store.Delete(ctx, unpinnedKeys...)
+	return c.deleteRetiredKeys(ctx, unpinnedKeys)
+}
+
+// deleteRetiredKeys overwrites keys with tombstones if their DELETE keeps failing, and then deletes those.
+// MinIO cannot delete an object with damaged metadata, but can replace it.
+func (c *Collector) deleteRetiredKeys(ctx context.Context, keys []string) error {
+	for page := range slices.Chunk(keys, pageSize) {
+		failureCount := 0
+		err := c.store.Do(ctx, page[0], func(ctx context.Context) error {
+			err := c.config.Store.Delete(ctx, page...)
+			if errors.Is(err, objectstore.ErrInternal) {
+				if failureCount++; failureCount == maxDeleteFailures {
+					return nil
+				}
+			}
+			return err
+		})
+		if failureCount == maxDeleteFailures {
+			if err = c.putTombstones(ctx, page); err == nil {
+				err = c.store.Delete(ctx, page...)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findPins returns the key of one pin for each of segments that has any, and maybe for others.
@@ -262,11 +291,15 @@ func (c *Collector) listPins(ctx context.Context, segment uint64) (pins []object
 
 func (c *Collector) writeTombstones(ctx context.Context) error {
 	keys := c.tombstoneKeys[:min(len(c.tombstoneKeys), maxTombstonesPerStep)]
-	err := scheduler.ForEach(ctx, c.config.Scheduler, len(keys), putConcurrency, func(ctx context.Context, index int) error {
-		return c.putStore.Put(ctx, keys[index], nil)
-	})
+	err := c.putTombstones(ctx, keys)
 	if err == nil {
 		c.tombstoneKeys = c.tombstoneKeys[len(keys):]
 	}
 	return err
+}
+
+func (c *Collector) putTombstones(ctx context.Context, keys []string) error {
+	return scheduler.ForEach(ctx, c.config.Scheduler, len(keys), putConcurrency, func(ctx context.Context, index int) error {
+		return c.putStore.Put(ctx, keys[index], nil)
+	})
 }
