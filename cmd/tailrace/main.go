@@ -19,10 +19,12 @@ func newRootCommand() *cobra.Command {
 	commandline.ConfigureRoot(root)
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), proxy.NewCommand(),
-		newStatusCommand(), newTopCommand(), newRotateKeysCommand(), newSettingsCommand(), newVerifyCommand(), newCheckStoreCommand(), newLogCommand(), newHistoryCommand(),
-		newRevertCommand(), newRestoreCommand(), newImportCommand(), newExportCommand(),
+		newTopCommand(), newRotateKeysCommand(), newSettingsCommand(), newCheckStoreCommand(), newExportCommand(),
 		newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
+	root.AddCommand(limitStoreRetries(
+		newStatusCommand(), newVerifyCommand(), newLogCommand(), newHistoryCommand(), newRevertCommand(), newRestoreCommand(), newImportCommand(),
+	)...)
 	return root
 }
 

@@ -52,6 +52,7 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 	var isProbeAnswered atomic.Bool
 	ctx, cancelProbes := s.Scheduler.WithCancel(ctx)
 	defer cancelProbes()
+	startTime := s.Scheduler.Now()
 	for attemptCount := 1; ; attemptCount++ {
 		if isProbeAnswered.Swap(false) {
 			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
@@ -70,6 +71,7 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 				}
 			})
 		}
+		applyFailureTimeout(ctx, key, attemptCount, s.Scheduler.Now()-startTime, err)
 		if attemptCount%warningPeriod == 3 {
 			s.Logger.Warn("retrying a store request", "key", key, "attempt_count", attemptCount, "error", err)
 		}
