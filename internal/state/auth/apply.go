@@ -126,6 +126,7 @@ func (c *change) applyOperation(operation *Operation) error {
 		return c.enable(operation.Secret)
 	}
 	c.revision++
+	c.trackRegrant(operation)
 	switch operation.Kind {
 	case Disable:
 		c.tokenKey = nil

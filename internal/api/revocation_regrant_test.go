@@ -1,0 +1,45 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+func TestWatchDeliversNoWriteBetweenRevocationAndGrant(t *testing.T) {
+	changePermission := func(kind auth.OperationKind, key, end string) *auth.Operation {
+		return &auth.Operation{Kind: kind, Role: "alice", Permission: auth.Permission{Range: keyrange.Range{Key: []byte(key), End: []byte(end)}}}
+	}
+	changeRole := func(kind auth.OperationKind, user string) *auth.Operation {
+		return &auth.Operation{Kind: kind, User: user, Role: "alice"}
+	}
+	revocation, widerGrant := changePermission(auth.RoleRevokePermission, "alice/", "alice0"), changePermission(auth.RoleGrantPermission, "a", "b")
+	for name, test := range map[string]struct {
+		before, after *auth.Operation
+		expected      error
+	}{
+		"role":         {changeRole(auth.UserRevokeRole, "alice"), changeRole(auth.UserGrantRole, "alice"), errAccessReduced},
+		"permission":   {revocation, widerGrant, errAccessReduced},
+		"grant first":  {widerGrant, revocation, nil},
+		"another user": {changeRole(auth.UserRevokeRole, "root"), changeRole(auth.UserGrantRole, "root"), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.enableAuth(t)
+			f.applyAsRoot(command.Command{Auth: changeRole(auth.UserGrantRole, "root")})
+			stream := f.openWatch(withMetadata(t, "token", f.issueToken(t, "alice")))
+			commands := []command.Command{{Auth: test.before}, newPutCommand("alice/key", "secret"), {Auth: test.after}}
+			for index := range commands {
+				commands[index].Identity = commandtest.Root
+			}
+			require.NoError(t, testassert.RequireOK(f.backend.applyCommands(commands...))(t).Err)
+			require.ErrorIs(t, getError(stream.Recv()), test.expected)
+		})
+	}
+}
