@@ -1,6 +1,6 @@
 # 6.30 `export` through a follower of etcd lets its leases expire
 
-Status: fixed
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -28,3 +28,25 @@ With a password, one login for each stream.
 ## Test
 
 `TestExportThroughFollowerRenewsLeasesWithinTTL` in `tests/etcd`.
+
+## Independent check
+
+With a TTL of 5 s and a password, the tester's export still failed. Three changes followed:
+
+1. A lease with a TTL below 10 s counts as several when the streams are counted.
+2. The export has its own renewal loop. That of clientv3 repeats each unanswered renewal every 500 ms, so a slow follower fell ever further behind.
+3. The streams open one at a time before the first grant, so that their logins use no TTL.
+
+These exports succeeded, by the one-way delay between etcd's members, on an overloaded machine:
+
+| Changes | 1 ms | 3 or 5 ms |
+|---|---|---|
+| None | 1 of 2 | 0 of 6 |
+| 1 | 0 of 1 | 1 of 4 |
+| 2 | 1 of 1 | 1 of 4 |
+| 1 and 2 | 1 of 2 | 2 of 4 |
+| All | 2 of 4 | 4 of 4 |
+
+The last two failures, at a load of about 150 on 32 cores, are unexplained. The export takes 8-10 s instead of 6. At 5 ms, some leases had only 1 s left at its end.
+A follower that needs longer than the TTL for the renewals of one stream still fails it.
+`TestLeasesSurviveRenewalsThroughSlowFollower` in `internal/ops/migrate` has that case as an expected failure.

@@ -12,15 +12,20 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 )
 
 // partitionLeases returns the IDs for each keep-alive stream. A follower of etcd takes a round trip to
 // its leader for each renewal of a stream, one at a time. The streams are few, because clientv3 logs in again for each.
 func partitionLeases(ttls map[int64]int64) iter.Seq[[]int64] {
-	const maxStreamCount, minLeasesPerStream = 64, 500
-	return slices.Chunk(slices.Collect(maps.Keys(ttls)), max(minLeasesPerStream, len(ttls)/maxStreamCount+1))
+	const maxStreamCount, weightPerStream, referenceTTL = 64, 500, 10
+	// A lease with a shorter TTL is renewed more often, so it counts as several.
+	weight := 0
+	for _, ttl := range ttls {
+		weight += 1 + int((referenceTTL-1)/max(ttl, 1))
+	}
+	streamCount := min(1+(weight-1)/weightPerStream, maxStreamCount)
+	return slices.Chunk(slices.Collect(maps.Keys(ttls)), len(ttls)/streamCount+1)
 }
 
 // renewLeases restarts each TTL. It fails if a lease, and so its keys, has expired during a stall of the export.
@@ -49,13 +54,7 @@ func (m *sourceMember) renewLeases(ctx context.Context, ids []int64, loginMutex 
 	if err != nil {
 		return fmt.Errorf("renew the leases in etcd: %w", err)
 	}
-	go func() {
-		for _, id := range ids {
-			if stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) != nil {
-				return // Recv returns the stream's error.
-			}
-		}
-	}()
+	go sendRenewals(stream, ids)
 	for range ids {
 		stallTimer.Reset(etcdTimeout)
 		if response, err := stream.Recv(); err != nil {
@@ -72,21 +71,24 @@ func (e Etcd) grantLeases(ctx context.Context, ttls map[int64]int64) error {
 	lessor := pb.NewLeaseClient(e.Client.ActiveConnection())
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(leaseConcurrency)
-	for ids := range partitionLeases(ttls) {
-		renewer := clientv3.NewLease(e.Client)
-		context.AfterFunc(ctx, func() { _ = renewer.Close() }) // It always returns nil.
+	partitions := slices.Collect(partitionLeases(ttls))
+	granted := make([]chan int64, len(partitions))
+	// The logins of the streams come before the first TTL starts.
+	for index, ids := range partitions {
+		granted[index] = make(chan int64, len(ids))
+		startLeaseRenewer(ctx, lessor, ttls, granted[index])
+	}
+	for index, ids := range partitions {
 		for _, id := range ids {
 			group.Go(func() error {
 				_, err := lessor.LeaseGrant(groupCtx, &pb.LeaseGrantRequest{ID: id, TTL: ttls[id]})
 				if errors.Is(err, rpctypes.ErrGRPCLeaseExist) {
 					err = nil // It is from an earlier export, or from before an import. WriteContents checks its TTL.
 				}
-				if err == nil {
-					_, err = renewer.KeepAlive(ctx, clientv3.LeaseID(id)) // The client drops the responses that nobody reads.
-				}
 				if err != nil {
 					return fmt.Errorf("grant lease %x: %w", id, err)
 				}
+				granted[index] <- id
 				return nil
 			})
 		}

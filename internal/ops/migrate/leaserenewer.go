@@ -1,0 +1,83 @@
+package migrate
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+)
+
+const renewalCheckInterval, streamRetryInterval = 100 * time.Millisecond, 500 * time.Millisecond
+
+// leaseRenewer keeps leases alive on one stream. clientv3's KeepAlive repeats each
+// unanswered renewal every 500 ms, so a follower that needs longer for a pass falls ever further behind.
+type leaseRenewer struct {
+	ttls    map[int64]int64
+	granted <-chan int64
+	// expiryTimes has the leases that were received from granted.
+	expiryTimes map[int64]time.Time
+}
+
+// startLeaseRenewer returns once its first stream has opened or failed, and renews
+// the IDs from granted until ctx ends. Etcd.renewLeases reports a lease that has expired.
+func startLeaseRenewer(ctx context.Context, lessor pb.LeaseClient, ttls map[int64]int64, granted <-chan int64) {
+	r, opened := &leaseRenewer{ttls, granted, map[int64]time.Time{}}, make(chan struct{})
+	reportOpened := sync.OnceFunc(func() { close(opened) })
+	go func() {
+		for {
+			r.runStream(ctx, lessor, reportOpened)
+			if (scheduler.System{}).Sleep(ctx, streamRetryInterval) != nil {
+				return
+			}
+		}
+	}()
+	<-opened
+}
+
+func (r *leaseRenewer) runStream(ctx context.Context, lessor pb.LeaseClient, reportOpened func()) {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	stream, err := lessor.LeaseKeepAlive(ctx)
+	for reportOpened(); err == nil; err = (scheduler.System{}).Sleep(ctx, renewalCheckInterval) {
+		ids := r.listDueLeases()
+		var sender sync.WaitGroup
+		sender.Go(func() { sendRenewals(stream, ids) })
+		for _, id := range ids {
+			if _, err := stream.Recv(); err != nil {
+				return
+			}
+			r.expiryTimes[id] = time.Now().Add(r.getTTL(id))
+		}
+		sender.Wait()
+	}
+}
+
+func (r *leaseRenewer) getTTL(id int64) time.Duration { return time.Duration(r.ttls[id]) * time.Second }
+
+// listDueLeases returns the new leases and those that have used a third of their TTL, the most urgent first.
+func (r *leaseRenewer) listDueLeases() (ids []int64) {
+	now := time.Now()
+	for len(r.granted) > 0 {
+		r.expiryTimes[<-r.granted] = now // It may be from an earlier export.
+	}
+	for id, expiryTime := range r.expiryTimes {
+		if expiryTime.Sub(now) <= r.getTTL(id)/3*2 {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, func(a, b int64) int { return r.expiryTimes[a].Compare(r.expiryTimes[b]) })
+	return ids
+}
+
+func sendRenewals(stream pb.Lease_LeaseKeepAliveClient, ids []int64) {
+	for _, id := range ids {
+		if stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) != nil {
+			return // Recv returns the stream's error.
+		}
+	}
+}
