@@ -48,5 +48,6 @@ These exports succeeded, by the one-way delay between etcd's members, on an over
 | All | 2 of 4 | 4 of 4 |
 
 The last two failures, at a load of about 150 on 32 cores, are unexplained. The export takes 8-10 s instead of 6. At 5 ms, some leases had only 1 s left at its end.
+With a TTL of 3 s, an export through the leader took 16 s instead of 2, and left 1 s instead of 2.
 A follower that needs longer than the TTL for the renewals of one stream still fails it.
 `TestLeasesSurviveRenewalsThroughSlowFollower` in `internal/ops/migrate` has that case as an expected failure.
