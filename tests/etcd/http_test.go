@@ -73,6 +73,11 @@ func TestHTTPAnswersMatchEtcd(t *testing.T) {
 	t.Parallel()
 	reference := startEtcdWithGateway(t)
 	member := testcluster.Start(t, testcluster.Options{MemberCount: 1, ServeFlags: []string{"--cors", "*"}}).Members[0].Endpoint()
+	testassert.WaitUntil(t, "etcd has raised its storage version, which it does after its start", func() bool {
+		var versions struct{ EtcdCluster, Storage string }
+		require.NoError(t, json.Unmarshal([]byte(httpCase{method: http.MethodGet, path: "/version"}.send(t, reference).Body), &versions))
+		return versions.Storage == versions.EtcdCluster
+	})
 	const key = `{"key":"YQ=="}`
 	var cases []httpCase
 	for _, path := range []string{
