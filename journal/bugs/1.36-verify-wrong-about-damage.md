@@ -30,3 +30,8 @@ Up to 34 GETs and 64 MiB every 5 minutes for the whole cluster, also while it is
 ## Test
 
 `TestVerifyReplaysWholeLogWithoutUsableCheckpoint` in `internal/ops/replay`. `TestIdleMemberReplacesCheckpointsWithDamagedContent` in `internal/replica/recovery`.
+
+## Independent check
+
+An independent tester (a model) damaged both checkpoints of an idle cluster. The first reading gave one intact checkpoint. The other reused a damaged chunk, because its parent was dropped before it could be marked.
+A later reading finds that chunk. The test checks on simulated time that no damaged chunk remains; on real processes the second reading was not awaited.
