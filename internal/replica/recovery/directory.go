@@ -23,13 +23,13 @@ const (
 	replayName   = "replay"
 	incomingName = "incoming"
 	replacedName = "replaced"
-	divergedName = "diverged"
-	// unconfirmedName is also the name of the file that marks such a database while it is the state.
+	// divergedName and unconfirmedName also name the file that marks such a database while it is the state.
+	divergedName    = "diverged"
 	unconfirmedName = "unconfirmed"
 	appliedName     = "applied-entries"
 	stopName        = "contradiction.json"
 	ownerName       = "owner.json"
-	// earlierName, inside an unconfirmed database, is the previous one.
+	// earlierName, inside a diverged or unconfirmed database, is the previous one.
 	earlierName = "earlier"
 )
 
@@ -151,8 +151,10 @@ func (d *dataDirectory) requireRestore() error {
 }
 
 // requireRestoreFrom is requireRestore with a marker that names checkpoint
-// replayBaseID, unless the disk is too full for that.
+// replayBaseID, unless the disk is too full for that. It marks the state as diverged.
 func (d *dataDirectory) requireRestoreFrom(replayBaseID uint64) error {
+	// A wrong state must be replaced even without this mark, which Manager.hasDiverged duplicates until a restart.
+	_ = localfs.CreateMarker(d.fs, d.fs.PathJoin(d.path, stateName, divergedName))
 	file, err := d.fs.Create(d.getPath(markerName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_, err = fmt.Fprintln(file, replayBaseID)
@@ -211,21 +213,22 @@ func (d *dataDirectory) releaseReplaced(hasDiverged bool) error {
 		return err
 	}
 	keptName := divergedName
-	if !hasDiverged {
+	if !hasDiverged && !d.isMarkedDiverged(replacedName) {
 		if keptName = unconfirmedName; !d.contains(d.fs.PathJoin(replacedName, unconfirmedName)) {
 			return d.removeAll(replacedName)
 		}
-		// Any of the truncations may have followed a rollback.
-		if d.contains(unconfirmedName) {
-			if err := d.fs.Rename(d.getPath(unconfirmedName), d.fs.PathJoin(d.path, replacedName, earlierName)); err != nil {
-				return err
-			}
+	}
+	// Any of the kept databases may be the only copy of what the bucket has lost.
+	if d.contains(keptName) {
+		if err := d.fs.Rename(d.getPath(keptName), d.fs.PathJoin(d.path, replacedName, earlierName)); err != nil {
+			return err
 		}
 	}
-	if err := d.removeAll(keptName); err != nil {
-		return err
-	}
 	return d.fs.Rename(d.getPath(replacedName), d.getPath(keptName))
+}
+
+func (d *dataDirectory) isMarkedDiverged(name string) bool {
+	return d.contains(d.fs.PathJoin(name, divergedName))
 }
 
 // markUnconfirmed makes releaseReplaced keep the state. A truncated log cannot show that the checkpoints
@@ -234,9 +237,9 @@ func (d *dataDirectory) markUnconfirmed() error {
 	return localfs.CreateMarker(d.fs, d.fs.PathJoin(d.path, stateName, unconfirmedName))
 }
 
-// deleteStates frees the space of every database, and leaves the marker.
+// deleteStates frees the space of every database but the diverged one, and leaves the marker.
 func (d *dataDirectory) deleteStates() error {
-	if err := errors.Join(d.removeAll(divergedName, unconfirmedName), d.requireRestore()); err != nil {
+	if err := errors.Join(d.removeAll(unconfirmedName), d.requireRestore()); err != nil {
 		return err
 	}
 	return errors.Join(d.removeAll(stateName, replacedName), d.createMarker())

@@ -257,7 +257,7 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	}
 	startTime := m.config.Scheduler.Now()
 	err := m.downloadIncoming(ctx, manifest)
-	if isDiskFull(err) && slices.ContainsFunc([]string{stateName, replacedName, divergedName, unconfirmedName}, m.directory.contains) {
+	if isDiskFull(err) && slices.ContainsFunc([]string{stateName, replacedName, unconfirmedName}, m.directory.contains) {
 		if err = m.deleteReplaceableStates(ctx, manifest); err == nil {
 			err = m.downloadIncoming(ctx, manifest)
 		}
@@ -311,6 +311,13 @@ func (m *Manager) downloadIncoming(ctx context.Context, manifest checkpoint.Mani
 // deleteReplaceableStates is for a disk without room for two databases. It first reads
 // all of the checkpoint, and lists the log from there to the last applied entry.
 func (m *Manager) deleteReplaceableStates(ctx context.Context, manifest checkpoint.Manifest) error {
+	if name, isFound := m.findDivergedState(); isFound {
+		if m.FreeUnconfirmedState() {
+			return nil
+		}
+		return fmt.Errorf("the disk has no room for checkpoint %d beside %s, which differs from the log and may be the only copy of acknowledged writes "+
+			"(enlarge the disk, or move that directory to another one)", manifest.ID, m.directory.getPath(name))
+	}
 	m.config.Logger.Warn("the disk has no room for a second database; verifying the checkpoint before the local state is deleted", "checkpoint_id", manifest.ID)
 	err := m.trackDownload(ctx, manifest, func(ctx context.Context, byteCount *atomic.Int64) error {
 		return m.repository.Verify(ctx, manifest, byteCount)
@@ -330,14 +337,24 @@ func (m *Manager) deleteReplaceableStates(ctx context.Context, manifest checkpoi
 	return m.directory.deleteStates()
 }
 
-// freeKeptStates deletes the earlier databases if cause is a full disk, which they could
+// findDivergedState returns the name of the database that releaseReplaced will keep as the diverged one.
+func (m *Manager) findDivergedState() (name string, isFound bool) {
+	for _, name := range []string{replacedName, stateName} {
+		if m.directory.isMarkedDiverged(name) || m.hasDiverged && m.directory.contains(name) {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// freeKeptStates deletes the earlier databases, except diverged ones, if cause is a full disk, which they could
 // keep full for ever. The replaced one goes only if the log reaches the last applied entry.
 func (m *Manager) freeKeptStates(ctx context.Context, cause error) {
 	if !isDiskFull(cause) {
 		return
 	}
-	err := m.directory.removeAll(divergedName, unconfirmedName)
-	if err == nil && m.directory.contains(replacedName) {
+	err := m.directory.removeAll(unconfirmedName)
+	if name, _ := m.findDivergedState(); err == nil && name != replacedName && m.directory.contains(replacedName) {
 		var missingPosition uint64
 		if missingPosition, err = m.findUnrestorablePosition(ctx); err == nil && missingPosition == 0 {
 			err = m.directory.removeAll(replacedName)
