@@ -40,12 +40,20 @@ func (f *fixture) forgeNextEntry(writer *testMember, members []*testMember) uint
 	}
 	_, err := writer.replica.Propose(f.ctx, newPut("key-0"))
 	require.NoError(f.t, err)
+	// With the IDs of the real batches, only the hash shows the forgery.
+	object, _ := f.bucket.Lookup(log.FormatKey(position))
+	entry, err := log.DecodeEntry(object, identity.ClusterID, position)
+	require.NoError(f.t, err)
+	var emptyBatches []state.Batch
+	for _, batch := range entry.Batches {
+		emptyBatches = append(emptyBatches, state.Batch{Incarnation: batch.ID.Incarnation, Sequence: batch.ID.Sequence, ExpiresAt: batch.ExpiresAt})
+	}
 	for _, member := range members {
 		machine, err := state.Open(state.Options{ClusterID: identity.ClusterID, Directory: dataDirectory + "/state", FS: member.fs, Deterministic: true})
 		require.NoError(f.t, err)
-		_, err = machine.Apply([]state.Entry{{Position: position, Batches: []state.Batch{
+		_, err = machine.Apply([]state.Entry{{Position: position, Batches: append([]state.Batch{
 			{ExpiresAt: machine.LogTime(), Commands: []command.Command{newPut(forgedKey)}},
-		}}})
+		}, emptyBatches...)}})
 		require.NoError(f.t, err)
 		require.NoError(f.t, machine.Close())
 		f.startMember(member)

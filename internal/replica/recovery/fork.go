@@ -25,6 +25,7 @@ const (
 	maxTimestampLag = 10 * time.Second
 	// maxDateEntryCount bounds the entries that are searched for the one that set a state's date.
 	maxDateEntryCount = 1024
+	lastEntryTimeout  = 5 * time.Second
 )
 
 // readEntry reads position without a pin. isFound is false if the object is missing or cannot be decoded. It may return retry.ErrUnreadable.
@@ -100,20 +101,37 @@ func (m *Manager) hasForeignHistory(ctx context.Context) (bool, error) {
 	return lastPosition > 0 && lastPosition <= maxDateEntryCount, nil
 }
 
+// lacksLastEntry reports whether the state cannot have applied the entry at its position. The checksums
+// do not show that, because they are outside the database. No date can cause true: apply records
+// each batch of that entry that has not expired at the state's log time.
+func (m *Manager) lacksLastEntry(ctx context.Context) (bool, error) {
+	// An entry that the store does not return is no evidence, and must not block a start.
+	readCtx, cancel := m.config.Scheduler.WithTimeout(ctx, lastEntryTimeout)
+	defer cancel()
+	entry, isFound, _ := readEntry(readCtx, m.store, m.config.Identity.ClusterID, m.machine.Position())
+	if !isFound || !slices.ContainsFunc(entry.Batches, m.lacksBatch) {
+		return false, ctx.Err()
+	}
+	// A late PUT may have written the position again after its truncation.
+	isRetired, err := m.isTruncatedAbove(ctx, entry.Position-1)
+	return err == nil && !isRetired, ignoreUnreadable(err)
+}
+
 func (m *Manager) lacksBatch(batch log.Batch) bool {
 	return len(batch.Payload) > 0 && m.machine.LacksBatch(batch.ID.Incarnation, batch.ID.Sequence, batch.ExpiresAt)
 }
 
 // discardForeignState has the open state restored, and kept as a diverged one, if it may be from another history.
 func (m *Manager) discardForeignState(ctx context.Context) error {
-	if m.machine == nil || m.machine.Position() <= m.applied.getLastPosition() {
-		return nil // checkLocalState has compared a checksum.
-	}
-	// A power loss leaves checksums of earlier positions. Only release 0.1 leaves none, and no owner.
-	if m.directory.contains(ownerName) {
+	if m.machine == nil || m.machine.Position() == 0 {
 		return nil
 	}
-	if isForeign, err := m.hasForeignHistory(ctx); err != nil || !isForeign {
+	checkHistory := m.lacksLastEntry
+	// A power loss leaves checksums of earlier positions. Only release 0.1 leaves none, and no owner.
+	if m.machine.Position() > m.applied.getLastPosition() && !m.directory.contains(ownerName) {
+		checkHistory = m.hasForeignHistory
+	}
+	if isForeign, err := checkHistory(ctx); err != nil || !isForeign {
 		return err
 	}
 	m.config.Logger.Warn("restoring, because the log does not confirm the local state, which may be from a copy of this prefix", "position", m.machine.Position())
