@@ -60,6 +60,7 @@ type Listener struct {
 	// hasCheckedAuth is set once a Server has started with needsAuthEnabled. Later ones, as after
 	// a restore, also start while authentication is disabled, and refuse each remote call.
 	hasCheckedAuth bool
+	lockCleanups   pendingCleanups
 
 	serverMutex sync.Mutex
 	server      *Server // nil while no generation is ready

@@ -80,7 +80,7 @@ func (c *candidacy) revokeAbandonedPuts(ctx context.Context) error {
 			err = abandoned.proposeWithdrawal(ctx)
 		}
 		// After any other error the put has failed, or its version is lost. That keeps the key, which is safe.
-		if isTransient(err) {
+		if isTransient(err) || isServerStopped(err) {
 			return err
 		}
 	}

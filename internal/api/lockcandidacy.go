@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/google/uuid"
@@ -38,8 +39,8 @@ type candidacy struct {
 	abandonedIDs []string
 	// creation is set by joinSharedCandidate.
 	creation *candidacy
-	// afterDeletion, unless nil, follows a withdrawal that has deleted the key.
-	afterDeletion func(context.Context)
+	// afterDeletion, unless nil, follows the withdrawal of last, which has deleted the key.
+	afterDeletion func(ctx context.Context, last *candidacy)
 
 	// These describe the put once it is applied.
 	createRevision, putRevision, version int64
@@ -85,7 +86,7 @@ func (c *candidacy) addCandidate() error {
 		propose = c.proposePutWithNewID
 	}
 	err := c.runDetached(propose)
-	if errors.Is(err, rpctypes.ErrGRPCTimeout) && c.put.RequestID != "" {
+	if (errors.Is(err, rpctypes.ErrGRPCTimeout) || isServerStopped(err)) && c.put.RequestID != "" {
 		c.withdrawUnknownPuts(append([]string{c.put.RequestID}, c.abandonedIDs...))
 	}
 	return err
@@ -100,7 +101,7 @@ func (c *candidacy) withdrawUnknownPuts(ids []string) {
 	for _, id := range ids {
 		unknown := *c
 		unknown.put.RequestID = id
-		c.retryInBackground(unknown.withdrawUnknownPut)
+		unknown.retryInBackground(unknown.withdrawUnknownPut)
 	}
 }
 
@@ -192,7 +193,7 @@ func (c *candidacy) proposeWithdrawal(ctx context.Context) error {
 	if !c.hasWithdrawals() {
 		removal, err := proposeCommand[*pb.TxnResponse](ctx, c.server, command.Command{Txn: c.newRemoval()})
 		if removal.GetSucceeded() && c.isFirstCall() && c.afterDeletion != nil {
-			c.afterDeletion(ctx)
+			c.afterDeletion(ctx, c)
 		}
 		return err
 	}
@@ -202,21 +203,54 @@ func (c *candidacy) proposeWithdrawal(ctx context.Context) error {
 		return err
 	}
 	if result.IsLastWithdrawal && c.afterDeletion != nil {
-		c.afterDeletion(ctx)
+		c.afterDeletion(ctx, c)
 	}
 	return c.server.state.CheckWithdrawn(withdrawal)
 }
 
 func needsCleanupRetry(err error) bool {
-	return isTransient(err) || errors.Is(err, state.ErrWithdrawalDropped)
+	return isTransient(err) || isServerStopped(err) || errors.Is(err, state.ErrWithdrawalDropped)
 }
 
 func isTransient(err error) bool {
 	return errors.Is(err, rpctypes.ErrGRPCTimeout) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
 }
 
-// retryInBackground repeats step through an outage of the store or an overload.
-// If the member stops first, the candidate stays until its lease ends.
+// isServerStopped takes the error of a step of runDetached, which only the server cancels.
+func isServerStopped(err error) bool {
+	return errors.Is(convertCancellation(err), rpctypes.ErrGRPCStopped)
+}
+
+// pendingCleanups holds the steps of retryInBackground that a stopped Server has left for the next one.
+type pendingCleanups struct {
+	mutex sync.Mutex
+	steps map[*candidacy][]func(context.Context) error
+}
+
+func (p *pendingCleanups) addStep(c *candidacy, step func(context.Context) error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.steps == nil {
+		p.steps = map[*candidacy][]func(context.Context) error{}
+	}
+	p.steps[c] = append(p.steps[c], step)
+}
+
+// resumeSteps requires that the previous Server has stopped, so that nothing else uses the candidacies.
+func (p *pendingCleanups) resumeSteps(s *Server) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for c, steps := range p.steps {
+		c.server = s
+		for _, step := range steps {
+			c.retryInBackground(step)
+		}
+	}
+	p.steps = nil
+}
+
+// retryInBackground repeats step through an outage of the store, an overload or a restore, so step
+// must reach its Server through c. If the process ends first, the candidate stays until its lease ends.
 func (c *candidacy) retryInBackground(step func(context.Context) error) {
 	s := c.server
 	s.tasks.Go(func() {
@@ -232,9 +266,12 @@ func (c *candidacy) retryInBackground(step func(context.Context) error) {
 			}
 			if err := c.runDetached(step); errors.Is(err, state.ErrWithdrawalDropped) {
 				interval += interval / 16
-			} else if !isTransient(err) {
+			} else if !needsCleanupRetry(err) {
 				return
 			}
+		}
+		if s.drainCtx.Err() != nil {
+			s.listener.lockCleanups.addStep(c, step)
 		}
 	})
 }

@@ -61,7 +61,7 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 				continue
 			}
 		}
-		if errors.Is(err, rpctypes.ErrGRPCTimeout) && len(attempts.abandonedIDs) > 0 && creation.hasWithdrawals() {
+		if (errors.Is(err, rpctypes.ErrGRPCTimeout) || isServerStopped(err)) && len(attempts.abandonedIDs) > 0 && creation.hasWithdrawals() {
 			creation.withdrawAbandonedJoins(attempts)
 		}
 		if err != nil {
@@ -84,7 +84,10 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 func (s *Server) newCreation(ctx context.Context, name []byte, put *pb.PutRequest, creationID string) *candidacy {
 	creation := s.newCandidacy(ctx, name, put, creationID)
 	// A withdrawal that deletes the key proves that no attempt has returned it, whichever has recorded outcomeReturned.
-	creation.afterDeletion = func(ctx context.Context) {
+	creation.afterDeletion = func(ctx context.Context, last *candidacy) {
+		// The withdrawal may have moved to a later Server.
+		creation := last.server.newCandidacy(last.callCtx, name, put, creationID)
+		creation.user = last.user
 		if _, err := creation.proposeWithoutToken(ctx, creation.newOutcomeCommand(correctionStep, outcomeAbandoned)); err != nil {
 			// A member that lagged may not have known the user. Without the correction, a repetition may be refused, which is safe.
 			_, _ = creation.recordOutcome(ctx, correctionStep, outcomeAbandoned)
@@ -96,7 +99,7 @@ func (s *Server) newCreation(ctx context.Context, name []byte, put *pb.PutReques
 // withdrawAbandonedJoins follows a timeout of the creation c, without whose create revision the joins of earlier attempts cannot be repeated.
 func (c *candidacy) withdrawAbandonedJoins(attempts lockAttempts) {
 	c.retryInBackground(func(ctx context.Context) error {
-		if err := c.withdrawUnknownPut(ctx); isTransient(err) {
+		if err := c.withdrawUnknownPut(ctx); isTransient(err) || isServerStopped(err) {
 			return err
 		}
 		if c.createRevision != 0 {

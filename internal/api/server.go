@@ -178,6 +178,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 		s.abort()
 		return nil, err
 	}
+	l.lockCleanups.resumeSteps(s)
 	l.setServer(s)
 	return s, nil
 }
