@@ -83,7 +83,10 @@ func (a *applier) recoverResponse(c *command.Command, record *requestRecord) *De
 		return newDeferredResponse(c, &pb.DeleteRangeResponse{Header: &pb.ResponseHeader{Revision: record.revision}}, record.revision-1, record.revision)
 	}
 	if outline := deriveTxnOutline(c.Txn, record.revision); outline != nil {
-		return newDeferredResponse(c, outline, record.revision-1, record.revision)
+		// No hold has kept the explicit revision of a range.
+		if d := newDeferredResponse(c, outline, record.revision-1, record.revision); d.oldestRevision >= a.batch.Stats().CompactedRevision {
+			return d
+		}
 	}
 	return nil
 }

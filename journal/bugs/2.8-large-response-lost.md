@@ -32,6 +32,9 @@ Where the data exceeds the largest response, a write that returns a range withou
 
 An independent tester (a model) of the fix found a regression: the retry of an applied deletion was refused after its range had grown. Before it refuses a write, the proposer now looks up the request ID, and passes a retry on to apply. `TestRetryGetsItsResponseAfterItsRangeHasGrown` shows it.
 
+Another found a regression of the second fix, below: at version 2, a retried Txn whose range names a compacted revision got `OK` with 200 of its 300 keys. Only the Txn's own revision was compared with the compaction.
+Now the oldest revision that it reads is, and the retry gets `AlreadyExists` (`TestRetryOfTxnThatReadsACompactedRevisionGetsNoResponseBelowFeatureVersion3`).
+
 ## Second fix
 
 Below feature version 3, the proposer now reads the response of a retried DeleteRange from history. A deletion whose response was too large has created the revision in its record, so the revision before holds its previous values.
