@@ -32,6 +32,11 @@ func startRangeCall(call asyncCall, request *pb.RangeRequest) error {
 	if err := command.ValidateRange(request); err != nil {
 		return err
 	}
+	if len(request.Key)+len(request.RangeEnd) > messageOverheadBytes {
+		if err := call.checkMessageSize(); err != nil {
+			return err
+		}
+	}
 	return (&asyncRead{asyncCall: call, rangeRequest: request}).start(request.Serializable)
 }
 

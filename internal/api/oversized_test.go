@@ -2,12 +2,14 @@ package api
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -28,4 +30,21 @@ func TestWriteThatWasTooLargeDoesNotApplyAfterLimitIsRaised(t *testing.T) {
 	}
 	assert.False(t, isApplied(command.FeatureStrictApply))
 	assert.False(knownbug.ExpectFailure(t, "2.7", knownbug.Always), isApplied(command.FeatureBoundedApply))
+}
+
+func TestRequestIDDoesNotRaiseTheMessageLimitOfARange(t *testing.T) {
+	kv, request := pb.NewKVClient(startFixture(t).dial()), &pb.RangeRequest{Key: make([]byte, 3<<20)}
+	refusal := getError(kv.Range(t.Context(), request))
+	require.Error(t, refusal)
+	require.ErrorIs(t, getError(kv.Range(withMetadata(t, requestIDKey, "id"), request)), refusal)
+}
+
+func TestLateRetryOfWriteThatWasTooLargeIsNotReportedAsApplied(t *testing.T) {
+	f := startFixture(t)
+	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureStrictApply)))(t)
+	kv, put := pb.NewKVClient(f.dial()), &pb.PutRequest{Key: testKey, Value: make([]byte, 1600<<10)}
+	for _, age := range []time.Duration{0, 2 * state.RequestWindow} {
+		f.backend.dateOffset.Store(int64(age))
+		require.ErrorIs(t, getError(kv.Put(withMetadata(t, requestIDKey, "id"), put)), rpctypes.ErrGRPCRequestTooLarge, "age=%v", age)
+	}
 }

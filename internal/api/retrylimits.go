@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/state"
@@ -55,7 +57,10 @@ func (w *asyncWrite) answerOversizedWrite(refusal error) (result state.Result, i
 		if err == nil {
 			spent, err = s.completeResult(w.Context, empty, w.startedAt, spent)
 		}
-		if err = cmp.Or(err, spent.Err); !errors.Is(err, state.ErrRequestIDReused) {
+		if err = cmp.Or(err, spent.Err); status.Code(err) == codes.AlreadyExists {
+			err = nil // The request that was processed is the empty transaction.
+		}
+		if !errors.Is(err, state.ErrRequestIDReused) {
 			return state.Result{Err: cmp.Or(err, refusal)}, true
 		}
 	}
@@ -64,10 +69,13 @@ func (w *asyncWrite) answerOversizedWrite(refusal error) (result state.Result, i
 
 // selectLimitError returns the error that the write would have got without a request ID.
 func (w *asyncWrite) selectLimitError(refusal error) error {
-	if message, isMessage := w.request.(proto.Message); isMessage && w.transport != nil {
-		if err := w.server.grpc.CheckMessageSize(proto.Size(message)); err != nil {
-			return err
-		}
+	return cmp.Or(w.checkMessageSize(), refusal)
+}
+
+// checkMessageSize enforces the limit that the transport raises for a call with a request ID.
+func (c *asyncCall) checkMessageSize() error {
+	if message, isMessage := c.request.(proto.Message); isMessage && c.transport != nil {
+		return c.server.grpc.CheckMessageSize(proto.Size(message))
 	}
-	return refusal
+	return nil
 }

@@ -28,3 +28,8 @@ A recorded refusal that is not on the list, such as `user name not found`, is re
 ## Test
 
 `TestRefusalIsReportedOnlyIfNoAttemptMayHaveApplied`, `TestLockHasUnknownOutcomeIfItsFailoverIsRefused`, `TestRepeatableWritesEndAfterMaxAttempts`, `TestRetryGetsFirstResponseAfterLimitsAreLowered` and `TestRetryAboveLoweredLimitsGetsItsFirstResponse`.
+
+## Independent check
+
+An independent tester (a model) found that a Range with a request ID was served up to 4.5 MiB. It now gets the same error as without one (`TestRequestIDDoesNotRaiseTheMessageLimitOfARange`).
+Other unary calls with an ID, such as UserGet, are still received up to that size.

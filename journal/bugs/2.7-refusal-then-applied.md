@@ -61,3 +61,8 @@ Only the caller knows of the earlier attempt. The Go client and the proxy report
 An independent tester (a model) of the state machine made a delayed put apply after its retry got `request is too large`, by raising the limit in between.
 From feature version 4, the member spends the request ID on an empty transaction before it refuses. That costs one small write, and the caller needs a new ID after the raise.
 Below version 4 it does not, because programs for release 0.2 may send the write again under its ID. `TestWriteThatWasTooLargeDoesNotApplyAfterLimitIsRaised` passes at version 4, and is expected to fail at 3.
+
+### Independent check
+
+An independent tester (a model) of that fix found a regression. After a restore, the retry of a refused put under an ID that is not a UUIDv7 got "request was processed". So did one after 10 minutes.
+That was the answer to the empty transaction, whose response was gone. The member now repeats the refusal (`TestLateRetryOfWriteThatWasTooLargeIsNotReportedAsApplied`).
