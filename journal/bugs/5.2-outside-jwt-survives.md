@@ -54,6 +54,11 @@ A change of access now carries its proposer's clock (`Annotations.HostDate`), if
 
 From feature version 4, a correction visits all users in memory. `TestPasswordChangeEndsJWTAfterDateJumpsBack`, `TestCorrectionOfADateJumpAdmitsOnlyNewJWTs` and `TestDisputedCredentialDateOutlastsRestarts` test it.
 
+### Independent check
+
+An independent tester (a model) suspected that a backup from during a jump keeps the later date for good, because the restored cluster's log needs no correction. `TestRestoreOfBackupFromADateJumpAdmitsOnlyNewJWTs` confirmed the lockout.
+A restore now lowers that date to its store's. The proposer's clock remains the lower bound.
+
 ## The rest
 
 - A member that started after the jump sees the same as one whose own clock is wrong beside a right store. Trusting its clock would move the same two faults to that case. Differences within the margins look like the error of an estimate, or the wait of a command.

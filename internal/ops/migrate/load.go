@@ -107,11 +107,13 @@ func createState(ctx context.Context, options Options, revision int64, source st
 		ClusterID: options.Identity.ClusterID, InitialSettings: options.Identity.InitialSettings,
 		Directory: filepath.Join(options.Directory, "state"), CacheSize: cacheSize,
 	}
-	if options.Identity.InitialSettings.FeatureVersion < command.FeatureStrictApply {
-		summary := source.GetSummary()
+	summary := source.GetSummary()
+	if options.hasStrictApply() {
+		summary.Auth = summary.Auth.LimitDisputedDates(logTime)
+	} else {
 		summary.Auth = summary.Auth.OmitCredentialDates()
-		source = summaryOverride{source, summary}
 	}
+	source = summaryOverride{source, summary}
 	if err := state.Create(stateOptions, seed, trackProgress(ctx, source, options.Logger, "loading keys")); err != nil {
 		return nil, err
 	}

@@ -65,6 +65,19 @@ func (s *State) SettleDisputedDates(date int64) (*State, []Record) {
 	return next.finishRecords()
 }
 
+// LimitDisputedDates returns a copy for a new cluster whose log starts at date, and so needs no correction that would settle them.
+func (s *State) LimitDisputedDates(date int64) *State {
+	next := s.beginChange()
+	for name, account := range s.users.iterateRows() {
+		if account.disputedDate > date {
+			limited := *account
+			limited.disputedDate = date
+			next.users.set(name, &limited)
+		}
+	}
+	return next.State
+}
+
 // OmitCredentialDates returns a copy that a cluster below feature version 4 can store.
 func (s *State) OmitCredentialDates() *State {
 	next := s.beginChange()
