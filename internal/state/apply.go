@@ -75,6 +75,7 @@ type applier struct {
 	// The fields below are valid during one command.
 	query       query
 	identity    auth.Identity
+	requestID   string
 	needsResult bool
 	// plannedPutBytes is the size of the puts that checkChurn has admitted.
 	plannedPutBytes int64
@@ -273,6 +274,7 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 func (a *applier) applyCommand(c *command.Command, batchExpiresAt int64) (proto.Message, error) {
 	a.hasClientCommand = a.hasClientCommand || c.Kind().IsFromClient()
 	a.identity, a.clientAddress, a.proxiedCaller, a.plannedPutBytes = c.Identity, c.ClientAddress, c.Annotations.ProxiedCaller, 0
+	a.requestID = c.RequestID
 	a.resetPlannedAccounts()
 	a.isRepeat, a.query.keepsLeases = false, a.settings.FeatureVersion >= command.FeatureStrictApply
 	err := a.validateCommand(c)

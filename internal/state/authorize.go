@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/state/auth"
@@ -84,7 +85,19 @@ func (a *applier) authorizePut(request *pb.PutRequest) error {
 	if err := a.authorizeWrite(request.Key, nil, request.PrevKv); err != nil {
 		return err
 	}
-	return a.authorizeLease(request.Lease)
+	if a.isRepeat {
+		return nil
+	}
+	denial := a.authorizeLease(request.Lease)
+	if denial == nil || a.requestID == "" || !a.isStrict() || !errors.Is(denial, rpctypes.ErrGRPCPermissionDenied) {
+		return denial
+	}
+	// executeOnce never executes a command whose ID has a record, and a response reveals nothing about the lease's other keys.
+	var err error
+	if a.isRepeat, err = a.findRequest(a.parseRequestID(a.requestID), new(requestRecord)); a.isRepeat || err != nil {
+		return err
+	}
+	return denial
 }
 
 // authorizeLease requires write permission on every key that is attached to the lease.
