@@ -68,11 +68,14 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 			return nil, err
 		}
 		call := creation.newJoin(attempts)
-		if err = call.addCandidate(); err == nil {
+		if err = call.addCandidate(); err != nil && !errors.Is(err, errSessionExpired) {
+			creation.withdrawCandidate()
+			err = call.joinWithoutPut(err)
+		}
+		if err == nil {
 			return call, nil
 		} else if !errors.Is(err, errSessionExpired) {
-			creation.withdrawCandidate()
-			return nil, creation.convertJoinError(err)
+			return nil, err
 		}
 		if err := creation.recordAbandonment(); err != nil {
 			return nil, err
@@ -115,8 +118,8 @@ func (c *candidacy) withdrawAbandonedJoins(attempts lockAttempts) {
 	})
 }
 
-// convertJoinError reports a lack of space as an unknown outcome while another attempt keeps the key of the creation c.
-func (c *candidacy) convertJoinError(joinErr error) error {
+// joinWithoutPut returns joinErr, unless that is a lack of space while another attempt keeps the key.
+func (c *candidacy) joinWithoutPut(joinErr error) error {
 	if status.Code(joinErr) != codes.ResourceExhausted || isTransient(joinErr) {
 		return joinErr
 	}
@@ -124,8 +127,26 @@ func (c *candidacy) convertJoinError(joinErr error) error {
 	if err == nil && (len(found.Kvs) == 0 || found.Kvs[0].CreateRevision != c.createRevision) {
 		return joinErr
 	}
+	if err == nil && c.hasWithdrawals() {
+		return c.pinOwner()
+	}
 	return status.Errorf(codes.Unavailable,
 		"tailrace: an earlier attempt has left the key %.256q, which may be the owner, and this attempt cannot join it: %s", c.key, status.Convert(joinErr).Message())
+}
+
+// pinOwner waits until the key is the owner, and then keeps every withdrawal from deleting it. That cannot
+// be undone, so a waiter relies on the other attempts. The caller must check afterwards that the key exists.
+func (c *candidacy) pinOwner() error {
+	_, _, err := c.server.waitForOwnership(c.callCtx, getCandidateRange(c.name), candidate{c.createRevision, string(c.key)})
+	if err == nil {
+		err = checkResponseMargin(c.callCtx)
+	}
+	if err != nil {
+		c.withdrawUnknownPuts(c.abandonedIDs)
+		return err
+	}
+	c.version = command.PinnedVersion
+	return c.runDetached(c.proposeWithdrawal)
 }
 
 // newJoin returns an attempt's own part in the key of c. Its put fails with errSessionExpired if that key is gone.

@@ -1,6 +1,6 @@
 # 2.26 A repeated Lock was refused for space while it owned the lock
 
-Status: partly fixed
+Status: fixed from feature version 3
 
 ## Found by
 
@@ -16,14 +16,17 @@ Each attempt keeps the key by a put of its own, which quotas and NOSPACE refuse.
 
 ## Fix
 
-While the key exists, the repetition gets `Unavailable` with the key's name, which is an unknown outcome and no refusal. A repetition succeeds once there is space.
+While the key exists, the repetition waits for its turn without a put. It then withdraws version 0, which no put has, so that no concurrent attempt's withdrawal can delete the key that it returns. Apply is unchanged.
+If the other attempts fail first, the key goes, and the repetition needs space for a new one.
 
-It still does not get the key at once. Two ways were considered, and neither was built. Without its own put, an attempt could return a key that a concurrent one then withdraws. Puts that bypass the quotas would let repetitions add history without a bound.
+Below feature version 3 there are no withdrawals, and only a put keeps a released member from removing the key. The repetition gets `Unavailable` with the key's name there, which is an unknown outcome and no refusal.
+
+Puts that bypass the quotas were rejected, because repetitions could add history without a bound.
 
 ## Cost
 
-One local read after such a refusal.
+A local read and a withdrawal after such a refusal. If the repetition and all other attempts fail after that withdrawal, the key stays until its lease ends, as after a lost response.
 
 ## Test
 
-`TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey` in `internal/api`. Its demand for success is an expected failure.
+`TestRepetitionWithoutSpaceKeepsTheKeyOnlyOnceItIsTheOwner` and `TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey` in `internal/api`. The latter's case below version 3 is an expected failure.
