@@ -22,6 +22,8 @@ const (
 	maxShortLeaseSeconds = 600
 	// minLeaseBytes is the memory for each lease below which even an idle member is killed.
 	minLeaseBytes = 448
+	// replayReserveBytes is what a replay needs beyond that.
+	replayReserveBytes = 48 << 20
 )
 
 // selectLeaseLimit returns the number of leases that every live member has memory for, because each holds them all.
@@ -68,7 +70,7 @@ func (m *member) getMaxLeaseCount() int64 {
 	if err != nil {
 		return 0
 	}
-	return max(availableBytes, m.memory.TotalBytes) / minLeaseBytes
+	return (max(availableBytes, m.memory.TotalBytes) - replayReserveBytes) / minLeaseBytes
 }
 
 // addLeaseMemoryAdvice returns other errors than state.LeaseCountError unchanged.

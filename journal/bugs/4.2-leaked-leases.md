@@ -20,6 +20,9 @@ The proposer refuses a grant at the limit of the smallest live member, which the
 
 A member that cannot hold the existing leases does not load them, and exits with the memory that it needs. With 851,999 leases that release 0.2 had granted, a member in 256 MiB did so with its database and after a wipe. In 1 GiB it served them all.
 
+The first threshold, 599,000 leases in 256 MiB, left no room for a replay. The test of a bucket of 0.2 failed once for that reason. In four starts each, the member was killed once
+with 560,000 leases and twice with 595,000, but not with 420,000, 470,000 or 520,000. The threshold now reserves 48 MiB, which gives 487,000. Larger members were not measured.
+
 ## Cost
 
 A grant fails from 559,104 long leases in 1 GiB, and from 3.2 million in 8 GiB. One small member lowers the limit of all.

@@ -61,7 +61,7 @@ func TestFailedTransactionsOfRelease02ReplayInSmallContainer(t *testing.T) {
 
 func TestLeakedLeasesOfRelease02AreServedInTheMemoryThatTheMemberNames(t *testing.T) {
 	t.Parallel()
-	const callerCount, leaseCount = 1000, 620_000
+	const callerCount, leaseCount = 1000, 560_000
 	smallCgroup, largeCgroup := newCgroup(t, smallContainerBytes), newCgroup(t, 1024*mebibyte)
 	member := fillWithRelease02(t, func(etcd *clientv3.Client) {
 		var callers errgroup.Group
