@@ -1,6 +1,6 @@
 # 2.23 A waiting Lock loses its turn when its token is revoked
 
-Status: open; no fix is possible
+Status: open; an attempt failed
 
 ## Found by
 
@@ -16,8 +16,16 @@ The member refuses the call at its turn, and withdraws its key. `clientv3` logs 
 
 ## Fix
 
-None was built. At that moment, a caller that will log in again and one with a leaked token are the same to the member.
+None. At its turn, a caller that will log in again and one with a leaked token are the same to the member.
 Returning the key gives the lock to a revoked token. Keeping it for a repetition makes a refused caller the owner, for as long as a login may take.
+
+An attempt refused the call earlier: each waiter checked its token every second, and after a refusal its key stayed in the queue until its turn, so that the repetition could join it.
+In a test of one member, 900 waiters logged in and put their keys again within 8 s. It was undone for two reasons:
+
+- The refused call's put kept the key after the repetition was cancelled, so a caller that had left stayed a candidate, outside the limit on waiters. Without the change that key was deleted.
+- A waiter whose turn comes before its login still loses it, as the test below did.
+
+A repetition cannot take over that put, because `clientv3` sends nothing that tells it from another call with the same lease.
 
 ## Cost
 
