@@ -17,7 +17,10 @@ const maxOrdinarySecretBytes = 128
 // checkAuthSpace refuses a change that adds to an auth state at its limit. It passes a retry, and a command whose refusal apply will record.
 func (s *Server) checkAuthSpace(ctx context.Context, proposal *command.Command) error {
 	limitBytes := budget.GetClient(ctx).Responses.GetCapacity() / 2
-	hasSpace := func() bool { return s.state.Auth().EstimateBytes() < limitBytes }
+	hasSpace := func() bool {
+		current := s.state.Auth()
+		return current.EstimateBytes() < limitBytes || current.ReplacesPermission(proposal.Auth)
+	}
 	if !isAuthGrowth(proposal.Auth) || hasSpace() {
 		return nil
 	}

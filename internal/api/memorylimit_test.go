@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -48,9 +49,15 @@ func TestAuthStateIsLimited(t *testing.T) {
 		addRole := func(index int) error {
 			return getError(service.RoleAdd(metadata.NewIncomingContext(ctx, metadata.Pairs(requestIDKey, fmt.Sprint(index))), &pb.AuthRoleAddRequest{Name: formatName(index)}))
 		}
+		grantPermission := func(key string, access authpb.Permission_Type) error {
+			return getError(service.RoleGrantPermission(ctx, &pb.AuthRoleGrantPermissionRequest{Name: formatName(0), Perm: &authpb.Permission{PermType: access, Key: []byte(key)}}))
+		}
 		require.NoError(t, addRole(0))
+		require.NoError(t, grantPermission("key", authpb.Permission_READWRITE))
 		require.NoError(t, addRole(1))
 		require.Equal(t, codes.ResourceExhausted, status.Code(addRole(2)))
+		require.Equal(t, codes.ResourceExhausted, status.Code(grantPermission("other", authpb.Permission_READ)))
+		require.NoError(t, grantPermission("key", authpb.Permission_READ), "replacing a permission takes no memory")
 		require.NoError(t, addRole(1), "a retry gets its first response")
 		testassert.RequireOK(service.RoleDelete(ctx, &pb.AuthRoleDeleteRequest{Role: formatName(0)}))(t)
 		require.NoError(t, addRole(3))

@@ -26,3 +26,7 @@ Two lookups for each change.
 ## Test
 
 `TestAuthStateIsLimited` in `internal/api`, `TestEstimatedBytesFollowChangesAndSurviveDecoding` in `internal/state/auth`.
+
+## Independent check
+
+An independent tester (a model) of the fix could not reduce a permission from READWRITE to READ at the limit. A grant on an existing range now passes. `TestAuthStateIsLimited` shows it.

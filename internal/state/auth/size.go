@@ -9,6 +9,14 @@ const (
 // EstimateBytes returns the approximate memory of the users, roles and permissions. It can differ between members.
 func (s *State) EstimateBytes() int64 { return s.estimatedBytes }
 
+// ReplacesPermission reports whether operation only sets the type of an existing permission, and so takes no memory.
+func (s *State) ReplacesPermission(operation *Operation) (found bool) {
+	if held := s.findDefinedRole(operation.Role); held != nil && operation.Kind == RoleGrantPermission {
+		_, found = held.permissions.findPermission(operation.Permission.Range)
+	}
+	return found
+}
+
 func (s *State) estimateUserBytes(name string) int64 {
 	if account := s.users.get(name); account != nil {
 		return int64(entryOverheadBytes + len(name) + len(account.passwordHash) + roleIDBytes*len(account.roleIDs))
