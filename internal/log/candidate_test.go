@@ -17,7 +17,7 @@ func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
 	// claimPosition returns a process that has claimed position 1, and the object of that claim.
 	claimPosition := func(incarnation uint64) (*protocol, []byte) {
 		p := newProtocol(Config{ClusterID: testClusterID, SegmentSize: 1024, MemberID: memberID}, rand.NewPCG(1, 1), &intake{}, incarnation)
-		p.handlePinResult(0, true)
+		p.pinAndObserveEmptyLog()
 		p.addToPool(&pooledBatch{Batch: peerBatch, target: 1})
 		p.cutBatch(p.createToken(), 1)
 		p.claim(p.getSlot(1))

@@ -7,21 +7,62 @@ import (
 	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
-// confirmation is a check of the store that must pass before a response decides a position.
+// maxMarkerCheckInterval bounds how long a response waits to share the GET of a marker with later responses.
+const maxMarkerCheckInterval = 25 * time.Millisecond
+
+// confirmation is a check of the store that must pass before responses decide positions of segment.
 type confirmation struct {
-	position         uint64
+	segment          uint64
 	checksRetirement bool
 	// The prefix must have belonged to this cluster at or after identitySince, unless that is distantPast.
 	identitySince time.Duration
+	responses     []unconfirmedResponse
+}
+
+type unconfirmedResponse struct {
+	position uint64
 	// accept uses the response. Its slot is undecided and pinned.
 	accept func(s *slot)
 }
 
-// mayFollowTruncation reports whether the group has raced for s, and a response for it may
-// follow the position's commit by more than tailTimeout. If the collector has missed this member's
-// pin, the response may then describe an object that a late PUT created after the truncation.
+// markerCheckQueue holds at most one unsent confirmation for each segment, so that a replay does not double its GETs.
+type markerCheckQueue struct {
+	confirmations []confirmation
+	pacedUntil    time.Duration
+}
+
+func (q *markerCheckQueue) addConfirmation(request confirmation) {
+	for index := range q.confirmations {
+		if queued := &q.confirmations[index]; queued.segment == request.segment {
+			queued.identitySince = max(queued.identitySince, request.identitySince)
+			queued.responses = append(queued.responses, request.responses...)
+			return
+		}
+	}
+	q.confirmations = append(q.confirmations, request)
+}
+
+func (p *protocol) sendMarkerChecks() {
+	if q := &p.markerChecks; len(q.confirmations) > 0 && p.isDue(q.pacedUntil) {
+		p.effects.confirmations = append(p.effects.confirmations, q.confirmations...)
+		q.confirmations, q.pacedUntil = nil, p.now+min(p.health.getLatency.getHedgeDelay()/4, maxMarkerCheckInterval)
+	}
+}
+
+// observeTailPosition records that position appeared uncommitted at sentAt or later.
+func (p *protocol) observeTailPosition(position uint64, sentAt time.Duration) {
+	p.tail.observeApparentTail(sentAt, p.now)
+	if p.tail.isVerified {
+		p.pins.markIncomplete(position, sentAt)
+	}
+}
+
+// mayFollowTruncation reports whether a response for s may follow the last commit in its segment by more than
+// tailTimeout. If the collector has missed this member's pin, the response may then describe an object that
+// a late PUT created after the truncation. A verified tail does not exclude that: s may be far below it.
 func (p *protocol) mayFollowTruncation(s *slot) bool {
-	return s.isOpen && p.tail.hasExpiredSince(s.openedAt)
+	incompleteAt, isKnown := p.pins.incompleteAt[s.position/p.pins.segmentSize]
+	return !isKnown || p.now-incompleteAt > tailTimeout || p.tail.hasExpiredSince(incompleteAt)
 }
 
 // findLastWriteTime returns a time by which the writes of this group in batches had begun, or distantPast if there are none.
@@ -42,25 +83,29 @@ func (p *protocol) acceptResponse(s *slot, identitySince time.Duration, accept f
 	if !p.checksIdentity {
 		identitySince = distantPast
 	}
-	request := confirmation{position: s.position, checksRetirement: p.mayFollowTruncation(s), identitySince: identitySince, accept: accept}
+	request := confirmation{segment: s.position / p.pins.segmentSize, checksRetirement: p.mayFollowTruncation(s), identitySince: identitySince}
 	if !request.checksRetirement && identitySince == distantPast {
 		accept(s)
 		return
 	}
 	s.isOccupied, s.fetchAt = true, p.now+2*pacing.ComputeBackoff(p.health.getLatency.getHedgeDelay(), max(s.fetches.count, 1))
 	s.isConfirming = true
-	p.effects.confirmations = append(p.effects.confirmations, request)
+	request.responses = []unconfirmedResponse{{s.position, accept}}
+	if request.checksRetirement {
+		p.markerChecks.addConfirmation(request)
+	} else {
+		p.effects.confirmations = append(p.effects.confirmations, request)
+	}
 }
 
-// runConfirmation reads the retirement marker after the response. No object is removed before its segment has one.
+// runConfirmation reads the retirement marker after the responses. No object is removed before its segment has one.
 func (l *Log) runConfirmation(ctx context.Context, request confirmation) {
 	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	segment := request.position / l.config.SegmentSize
 	var isRetired bool
 	var err error
 	if request.checksRetirement {
-		isRetired, err = l.config.Pins.ConfirmRetirement(ctx, segment, l.config.SegmentSize)
+		isRetired, err = l.config.Pins.ConfirmRetirement(ctx, request.segment, l.config.SegmentSize)
 	}
 	if err == nil && request.identitySince != distantPast {
 		err = l.config.WaitForIdentity(ctx, request.identitySince)
@@ -70,10 +115,12 @@ func (l *Log) runConfirmation(ctx context.Context, request confirmation) {
 	}
 	l.enqueueInput(func(p *protocol) {
 		if isRetired {
-			p.handlePinResult(segment, false)
+			p.handlePinResult(request.segment, false)
 		}
-		if s := p.slots[request.position]; s != nil && s.entry == nil && p.pins.isPinned(s.position) {
-			request.accept(s)
+		for _, response := range request.responses {
+			if s := p.slots[response.position]; s != nil && s.entry == nil && p.pins.isPinned(s.position) {
+				response.accept(s)
+			}
 		}
 	})
 }

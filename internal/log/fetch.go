@@ -139,7 +139,7 @@ func (p *protocol) followTail() {
 		if s == nil {
 			return
 		}
-		if s.entry == nil && (s.fetches.count == 0 || s.fetches.inFlightCount == 0 && p.isDue(s.fetches.lastSentAt+interval)) && p.acquireFetch(s) {
+		if s.entry == nil && !s.isConfirming && (s.fetches.count == 0 || s.fetches.inFlightCount == 0 && p.isDue(s.fetches.lastSentAt+interval)) && p.acquireFetch(s) {
 			p.fetch(s, false)
 		}
 	}
@@ -184,7 +184,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	}
 	isVacant := errors.Is(result.err, objectstore.ErrNotFound)
 	if !result.isExpected && isVacant {
-		p.tail.observeApparentTail(result.sentAt, p.now)
+		p.observeTailPosition(result.position, result.sentAt)
 	}
 	if isVacant && result.isTailVerified && !p.tail.hasExpiredSince(result.sentAt) && !result.isExpected {
 		// Nothing at or above a vacant position has been acknowledged.

@@ -15,7 +15,7 @@ import (
 func newProcessCopy(randomSeed uint64) *protocol {
 	const memberID, incarnation = 1, 100
 	p := newProtocol(Config{ClusterID: testClusterID, SegmentSize: 1024, MemberID: memberID}, rand.NewPCG(randomSeed, 0), &intake{}, incarnation)
-	p.handlePinResult(0, true)
+	p.pinAndObserveEmptyLog()
 	return p
 }
 

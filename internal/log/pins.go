@@ -1,6 +1,9 @@
 package log
 
-import "maps"
+import (
+	"maps"
+	"time"
+)
 
 // pinSet tracks the segments in which store responses can be trusted.
 //
@@ -15,13 +18,15 @@ type pinSet struct {
 	// Segments in [first, next) have been requested, and those in isValid granted (true) or found retired (false).
 	first, next uint64
 	isValid     map[uint64]bool
+	// incompleteAt holds the latest time at which a requested segment was seen not to be wholly committed.
+	incompleteAt map[uint64]time.Duration
 	// A pin counts only if it was requested after the latest of dateJumpCount jumps.
 	dateJumpCount uint64
 }
 
 func newPinSet(segmentSize, firstPosition uint64) pinSet {
 	segment := firstPosition / segmentSize
-	return pinSet{segmentSize: segmentSize, first: segment, next: segment, isValid: map[uint64]bool{}}
+	return pinSet{segmentSize: segmentSize, first: segment, next: segment, isValid: map[uint64]bool{}, incompleteAt: map[uint64]time.Duration{}}
 }
 
 func (s *pinSet) isPinned(position uint64) bool {
@@ -34,6 +39,7 @@ func (s *pinSet) updateSegments(committed uint64) (acquired, released []uint64) 
 	// Peers can take the prefix past a segment whose pin is still pending.
 	for ; s.first < (committed+1)/s.segmentSize; s.first++ {
 		delete(s.isValid, s.first)
+		delete(s.incompleteAt, s.first)
 		if s.first < s.next {
 			released = append(released, s.first)
 		}
@@ -42,6 +48,15 @@ func (s *pinSet) updateSegments(committed uint64) (acquired, released []uint64) 
 		acquired = append(acquired, s.next)
 	}
 	return acquired, released
+}
+
+// markIncomplete records that position, and so every later one, was uncommitted at seenAt.
+func (s *pinSet) markIncomplete(position uint64, seenAt time.Duration) {
+	for segment := max(position/s.segmentSize, s.first); segment < s.next; segment++ {
+		if previous, isKnown := s.incompleteAt[segment]; !isKnown || seenAt > previous {
+			s.incompleteAt[segment] = seenAt
+		}
+	}
 }
 
 // isNeeded reports whether the committed prefix has yet to pass segment.

@@ -136,6 +136,8 @@ type protocol struct {
 	writes     writeProgress
 	checksums  checksumHistory
 
+	markerChecks markerCheckQueue
+
 	// members is the core of the group as of this step, or this member alone if it follows.
 	members                          []*peerState
 	lastHeartbeatAt, nextHeartbeatAt time.Duration
@@ -177,6 +179,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
 		growth:          growthMeter{measuredAt: distantPast, largeEntryBytes: cmp.Or(tuning.LargeEntryBytes, defaultLargeEntryBytes)},
 		relay:           relay{lastRequestAt: distantPast},
+		markerChecks:    markerCheckQueue{pacedUntil: distantPast},
 		nextHeartbeatAt: distantPast,
 		logger:          config.Logger,
 		tail:            newTailCheck(),
@@ -216,6 +219,7 @@ func (p *protocol) step() effects {
 		p.followTail()
 		p.probeTail(requestedEpoch)
 	}
+	p.sendMarkerChecks()
 	p.sendUpdate()
 	p.checkInvariants()
 
@@ -289,7 +293,7 @@ func (p *protocol) decide(s *slot, entry Entry) {
 	// A member that is far behind loses every race, and a slow link delivers old entries. Each shows the tail only at its own time.
 	entryAge := time.Duration(p.storeTime-entry.Timestamp) * time.Millisecond
 	if s.isOpen && entryAge < tailTimeout {
-		p.tail.observeApparentTail(min(s.openedAt, p.now-entryAge), p.now)
+		p.observeTailPosition(s.position, min(s.openedAt, p.now-entryAge))
 	}
 	if s.missing != nil {
 		p.requestAudit(s.position)

@@ -31,11 +31,33 @@ func (b bug) getFirstSeed() uint64 {
 // barrier, or waits forever for an object that its peers have announced.
 const falseLog = "promise [123]|progress"
 
+var skipMarkerCheck = substitution{"log/confirmation.go", "checksRetirement: p.mayFollowTruncation(s)", "checksRetirement: false"}
+
 // addBlindTrust also removes the surveys and confirmations, which hide most effects of an invalid pin.
 func addBlindTrust(substitutions []substitution) []substitution {
-	return append(substitutions,
+	return append(substitutions, skipMarkerCheck,
 		substitution{"log/log.go", "p.expireTailCheck()", "p.tail.isVerified, p.tail.surveyAt = true, distantFuture"},
 		substitution{"log/fetch.go", " && !p.tail.hasExpiredSince(result.sentAt)", ""})
+}
+
+var ignorePins = substitution{"log/retention/collector.go", "; !isPinned {", "; !isPinned || true {"}
+
+// addMissedPins sets up the runs in which only the marker checks prevent a wrong entry: the collector ignores pins, the
+// retention is 10 s, and claims land after the truncation. A member may then find a gap and restore, so guards may fire.
+func addMissedPins(substitutions ...substitution) []substitution {
+	const directory = "testing/simulation/"
+	return append(substitutions, ignorePins,
+		substitution{directory + "scenario.go", "if random.IntN(5) == 0 {\n\t\ts.focusOnTruncation(random)", `if true {
+			s.focusOnTruncation(random)
+			s.LogRetention, s.Duration, s.MaxFaultDuration, s.MaxThinkTime = 10*second, time.Minute, 30*second, 2*second
+			s.StoreFaults = simstore.Faults{LateCommit: 0.002, SlowRequest: 0.005, MaxDelay: time.Minute}`},
+		substitution{directory + "faults.go", "isRelevant :=",
+			`if operation == simstore.OperationCreate && strings.HasPrefix(key, "log/") && w.bucket.Faults.LateCommit > 0 && w.DrawChance(0.3) {
+				return &simstore.Outcome{Err: simstore.ErrConnectionReset, CommitDelay: w.DrawDuration(12*time.Second, 20*time.Second)}
+			}
+			isRelevant :=`},
+		substitution{directory + "mistakes.go", "if !w.mayMembersStop {", "if true {\n\t\treturn true\n\t} else {"},
+		substitution{directory + "mistakes.go", "if !w.mayGuardsFire &&", "if false &&"})
 }
 
 const falseAlarm = "no guard fires"
@@ -190,8 +212,9 @@ var bugs = []bug{
 	})},
 	{"use-unconfirmed-pin", falseLog, addBlindTrust([]substitution{{"log/retention/pins.go",
 		"err := p.config.Store.Put(ctx, key, nil)", "_ = p.config.Store.Put(ctx, key, nil)\n\t\tvar err error"}})},
-	{"delete-pinned-segment", falseLog, []substitution{{"log/retention/collector.go",
-		"; !isPinned {", "; !isPinned || true {"}}},
+	// The simulated retention is too short for the marker checks to hide this one.
+	{"delete-pinned-segment", falseLog, []substitution{ignorePins}},
+	{"skip-marker-check-after-missed-pin", "promise 2 .* applied an entry", addMissedPins(skipMarkerCheck)},
 	{"release-pins-recorded-in-data-directory", falseLog, []substitution{
 		{"log/retention/pins.go", "type PinsConfig struct {", "type PinsConfig struct {\n\tRecord func(string)\n\tRecorded []string"},
 		{"log/retention/pins.go", "return &Pins{", "return &Pins{releasedKeys: config.Recorded,"},

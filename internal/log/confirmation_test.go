@@ -1,0 +1,104 @@
+package log
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+func TestEntryOfLatePutIsNotApplied(t *testing.T) {
+	const segmentSize, lastPosition, lagTime = 8, 7, 12 * time.Second
+	// The member keeps seeing the tail, which is in the next segment.
+	delayFetches := func(c *testCluster, member *testMember) {
+		arrivalTime := c.simulation.Now() + lagTime + 2*time.Second
+		member.store.Intercept = func(_ simstore.Operation, key string) *simstore.Outcome {
+			if key != FormatKey(lastPosition) {
+				return nil
+			}
+			return &simstore.Outcome{CommitDelay: max(arrivalTime-c.simulation.Now(), 0)}
+		}
+	}
+	for _, cause := range []string{"pause", "slow catch-up", "replay at start"} {
+		t.Run(cause, func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			c.bucket.DrawLatency = func() time.Duration { return 10 * time.Millisecond }
+			c.adjustConfig = func(config *Config) { config.SegmentSize = segmentSize }
+			var lagging, writer *testMember
+			c.run(func(ctx context.Context) {
+				lagging, writer = c.startUnlinkedPair(ctx)
+				writer.writeEntries(ctx, lastPosition-1)
+				c.sleep(ctx, 2*time.Second)
+				switch cause {
+				case "pause":
+					lagging.process.Pause()
+				case "slow catch-up":
+					delayFetches(c, lagging)
+				}
+				writer.writeEntries(ctx, 3)
+				if cause == "replay at start" {
+					c.startMembers(ctx, 1)
+					c.cutPeerLinks(3)
+					lagging = c.members[2]
+					delayFetches(c, lagging)
+				}
+				c.sleep(ctx, lagTime)
+				c.retiredSegmentCount = 1
+				c.removeEntries(1, lastPosition)
+				lateEntry := Entry{Position: lastPosition, ClaimantID: 9}
+				require.NoError(t, c.bucket.NewClient(c.simulation).Create(ctx, FormatKey(lastPosition), encodeEntry(lateEntry, testClusterID)))
+				lagging.store.Intercept = nil
+				lagging.process.Resume()
+				c.sleep(ctx, 10*time.Second)
+			})
+			require.EqualValues(t, lastPosition-1, lagging.position)
+			require.ErrorIs(t, lagging.runErr, ErrTruncated)
+		})
+	}
+}
+
+func TestOnlySegmentsAtRecentTailNeedNoMarkerCheck(t *testing.T) {
+	p := newProtocol(Config{SegmentSize: 8, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
+	p.pins.updateSegments(0)
+	p.observeTailPosition(7, p.now)
+	p.tail.isVerified = true
+	require.True(t, p.mayFollowTruncation(p.getSlot(7)), "after a 404 that preceded the survey")
+	p.observeTailPosition(7, p.now)
+	require.False(t, p.mayFollowTruncation(p.getSlot(1)))
+
+	p.now += tailTimeout + 1
+	p.observeTailPosition(8, p.now)
+	p.markOpen(p.getSlot(7))
+	require.True(t, p.mayFollowTruncation(p.getSlot(7)), "a race that a delayed proposal opened")
+	require.False(t, p.mayFollowTruncation(p.getSlot(8)))
+	require.False(t, p.mayFollowTruncation(p.getSlot(16)))
+
+	p.observeDateJumps(1)
+	require.True(t, p.mayFollowTruncation(p.getSlot(8)), "after a date jump")
+}
+
+func TestResponsesShareOnlyLaterMarkerCheck(t *testing.T) {
+	p := newProtocol(Config{SegmentSize: 8, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
+	for position := uint64(1); position <= 9; position++ {
+		p.acceptResponse(p.getSlot(position), distantPast, nil)
+		p.sendMarkerChecks()
+	}
+	p.now += maxMarkerCheckInterval
+	p.sendMarkerChecks()
+	var responseCounts []int
+	for _, request := range p.effects.confirmations {
+		responseCounts = append(responseCounts, len(request.responses))
+	}
+	require.Equal(t, []int{1, 6, 2}, responseCounts)
+}
+
+// pinAndObserveEmptyLog lets responses for the first segment count without a confirmation.
+func (p *protocol) pinAndObserveEmptyLog() {
+	p.pins.updateSegments(0)
+	p.handlePinResult(0, true)
+	p.tail.isVerified = true
+	p.observeTailPosition(1, p.now)
+}
