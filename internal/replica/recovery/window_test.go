@@ -137,6 +137,8 @@ func (f *fixture) measureStart(member *testMember) (cost startCost) {
 		require.Less(f.t, f.Now()-startTime, 10*time.Minute, "the member does not serve")
 		f.sleepFor(time.Millisecond)
 	}
+	// The loop can end at the instant at which the member serves, before or after its other requests of that instant.
+	f.sleepFor(time.Microsecond)
 	for _, count := range member.client.RequestCounts {
 		cost.requestCount += count
 	}
