@@ -24,7 +24,7 @@ Status: fixed
 
 A member asks a peer after two unsuccessful GETs of the next entry. A change of parent resubmits batches that should have committed by then. An idle group has no stragglers.
 
-The first and third faults now pass on all those seeds. In the second, replacing the whole core still takes 1.6-1.9 s on 3 of 32 seeds, above the test's limit of 1.5 s and far below a call's timeout.
+The first and third faults now pass on all those seeds. In the second, replacing the whole core still takes 1.6-1.9 s on 3 of 32 seeds, above the test's limit of 1.5 s and far below a call's timeout. That is 1.40.
 
 ## Cost
 

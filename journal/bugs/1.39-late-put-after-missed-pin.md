@@ -1,0 +1,41 @@
+# 1.39 After a missed pin, a member applies an entry that never committed
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of the fix of 1.3.
+
+## How it showed
+
+A member was paused before the last position of a segment. The collector missed its pin, and another member's PUT of that position landed after the truncation.
+The resumed member applied that object. A watch delivered its write, and default reads lacked an acknowledged key.
+
+## Cause
+
+The retirement marker was read only for positions that the group had raced for, and only after an expiry of the tail check.
+A fetched entry got no check: after a pause, in the replay at a start, or on a member that saw the tail but was far behind it.
+
+## Fix
+
+A member records for each pinned segment when it last saw the tail in or below it. A won claim, a fetched entry or a fingerprint counts at once only if that was within 3 s, with no expiry since.
+Otherwise a GET of the marker must follow the response. Responses for one segment share that GET. A peer passes on only entries that it has accepted in this way.
+The operator's tools already read the marker after each group of entries.
+
+This second defence has limits:
+
+- It rests on the member's monotonic clock, and on a `--log-retention` of 10 s or more.
+- A member of release 0.2 or earlier lacks it, and can pass a wrong entry to its peers.
+- A missed pin can still stop a member. If it knows the true entry and a response then shows the late one, it reports two winners.
+
+## Cost
+
+A replay needs one more round trip for each window of entries, and at most one GET for each segment every quarter of a round trip, or every 25 ms. A simulated start with a short replay took 0.85 s instead of 0.80 s.
+The throughput of a long replay was not measured. A member that keeps up sends no further request.
+
+## Test
+
+`TestEntryOfLatePutIsNotApplied` in `internal/log`, whose three cases fail on the old code, the reader in `model/confirmation.pml`, and the deliberate bug `skip-marker-check-after-missed-pin`.
+
+In that bug's scenario, with a collector that ignores pins, the old rule applied a wrong entry on 16 of 300 seeds, and the new one on none. Six seeds still ended early:
+two with the report of two winners, three above the PUT budget while 30% of the claims failed, and one with a restore of a lagging member that the simulation does not expect.

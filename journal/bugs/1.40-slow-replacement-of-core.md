@@ -1,0 +1,30 @@
+# 1.40 Writes take up to 1.9 s when the whole core loses the store
+
+Status: open
+
+## Found by
+
+`TestTreeFaultsKeepBudgetAndLatency` on other seeds than its own. It is the remainder of 1.32.
+
+## How it showed
+
+With 24 members, the slowest write took 1.6-1.9 s on 3 of 32 seeds. The limit is 1.5 s. No write failed. One more seed ended with a core of eight.
+
+## Cause
+
+The old core keeps opening positions, so over 30 are vacant when the first follower joins. That member claims them from its retry budget: 16 at once, and then one every 86 ms.
+Its first commit also gives the old core the grace period for overload, so the vacancies close and no more followers join.
+On seed 10, the notices of the old core's failing claims moreover postponed the takeover of one position by 0.9 s. Seed 22, with few slow writes, was not explained.
+
+## Fix
+
+None. In one attempt, the notices of members that cannot claim no longer postponed a takeover. The same three seeds failed, with 1.6-2.3 s, because the retry budget then set the pace. It was undone.
+A fix must change the budget or the grace period, which both protect an overloaded store.
+
+## Cost
+
+None.
+
+## Test
+
+`TestCoreWithoutStoreIsReplacedInTimeOnEverySeed` in `internal/log` is expected to fail.
