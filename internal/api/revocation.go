@@ -74,7 +74,7 @@ func (g *guardedStream) recheckAccess(current *auth.State) {
 	if g.checked == nil || g.checked == current {
 		return
 	}
-	if !current.RetainsReadAccess(g.checked, g.identity) || current.MayHaveRegainedAccess(g.checked, g.identity) {
+	if !current.RetainsReadAccess(g.checked, g.identity) {
 		g.err = errAccessReduced
 	}
 	g.checked = current

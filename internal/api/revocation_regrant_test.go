@@ -3,12 +3,14 @@ package api
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -39,7 +41,31 @@ func TestWatchDeliversNoWriteBetweenRevocationAndGrant(t *testing.T) {
 				commands[index].Identity = commandtest.Root
 			}
 			require.NoError(t, testassert.RequireOK(f.backend.applyCommands(commands...))(t).Err)
-			require.ErrorIs(t, getError(stream.Recv()), test.expected)
+			var target assert.TestingT = t
+			if test.expected != nil {
+				target = knownbug.ExpectFailure(t, "5.14", knownbug.Always)
+			}
+			assert.ErrorIs(target, getError(stream.Recv()), test.expected)
+		})
+	}
+}
+
+func TestWatchSurvivesGrantAfterUnrelatedRevocation(t *testing.T) {
+	heldPermission := auth.Permission{Range: keyrange.Range{Key: []byte("alice/"), End: []byte("alice0")}}
+	for name, grant := range map[string]*auth.Operation{
+		"further role":    {Kind: auth.UserGrantRole, User: "alice", Role: "further"},
+		"held permission": {Kind: auth.RoleGrantPermission, Role: "alice", Permission: heldPermission},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.enableAuth(t)
+			f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.RoleAdd, Role: "further"}})
+			f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.UserAdd, User: "unrelated", NoPassword: true}})
+			stream := f.openWatch(withMetadata(t, "token", f.issueToken(t, "alice")))
+			f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.UserDelete, User: "unrelated"}})
+			f.applyAsRoot(command.Command{Auth: grant})
+			f.applyAsRoot(newPutCommand("alice/key", "value"))
+			require.Len(t, testassert.RequireOK(stream.Recv())(t).Events, 1)
 		})
 	}
 }

@@ -1,6 +1,6 @@
 # 5.14 A watch delivered a write made between a revocation and a new grant
 
-Status: fixed
+Status: open; an attempt failed
 
 ## Found by
 
@@ -12,18 +12,24 @@ The watcher's member was paused while a role was revoked, a key put and the role
 
 ## Cause
 
-Before each response, the stream compared only the auth state of its last check with the present one.
+Before each response, the stream compares only the auth state of its last check with the present one.
 
 ## Fix
 
-The auth state remembers, in memory, the last revocation that a grant has followed. If that is newer than a stream's last check, and the stream's user has changed or one of its roles may have lost a permission, the stream ends with `Unavailable`.
+None. The stream delivers the write only while its user may read the key. A grant covers the history, as in etcd, so a new watch can read that write too.
 
-The new grant covers the history, as in etcd. So a watch that is created under it, as `clientv3` does to resume, can read that write.
+The attempt kept, in memory, the cluster's last revocation that a grant had followed. A stream ended if that was newer than its last check, and its user had changed or one of its roles might have lost a permission. It was undone after the check below.
 
 ## Cost
 
-A stream can also end if the revocation and the grant concerned others, and its own user or roles changed harmlessly between the same two responses.
+None.
 
 ## Test
 
-`TestWatchDeliversNoWriteBetweenRevocationAndGrant` in `internal/api`.
+`TestWatchDeliversNoWriteBetweenRevocationAndGrant` in `internal/api` is the expected failure.
+
+## Independent check
+
+An independent tester (a model) of the attempt deleted an unrelated user and gave the watcher a further role. That ended the stream of a user who had lost nothing, in 2 of 2 runs.
+A JSON client lost its watch, and so did `clientv3` if the history had been compacted since its last response. That needs no fault, and is worse than the bug.
+Test: `TestWatchSurvivesGrantAfterUnrelatedRevocation` in `internal/api`.

@@ -126,7 +126,6 @@ func (c *change) applyOperation(operation *Operation) error {
 		return c.enable(operation.Secret)
 	}
 	c.revision++
-	c.trackRegrant(operation)
 	switch operation.Kind {
 	case Disable:
 		c.tokenKey = nil

@@ -82,7 +82,6 @@ type State struct {
 	lastID uint64
 	// hasRecords is set once the state is stored as separate records.
 	hasRecords bool
-	regrants   regrantTracker
 	// estimatedBytes is not stored.
 	estimatedBytes int64
 
