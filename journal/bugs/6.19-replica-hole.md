@@ -34,3 +34,6 @@ After a crash that left a hole, a restore needs `--accept-gap` until a member ha
 An independent tester (a model) of the fix restarted a cluster after such a crash. Only a write fills the hole, so the restore of the healthy, idle cluster was refused for as long as it stayed idle.
 A hole is now accepted if the record of a serving member ends there, with a `tail_seen_at` more than 5 s after every later object. That takes one heartbeat, about 30 s.
 Test: `TestHoleAtTailOfServingMemberIsAccepted` in `internal/ops/replay`.
+
+A second tester (a model) ran the replica's store 15 s behind the source's. A record from before the missing entry then seemed later than the objects, and the restore lost 3 acknowledged writes without an error, in 3 of 3 runs.
+`tail_seen_at` must now also follow the timestamps inside the later entries, which are from the same clock. Test: the case `replica's clock behind` of the same test.

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
 // AdvancePastHoles continues a replay to point that has ended at a vacant position below later entries. It returns a
@@ -60,17 +58,19 @@ func (s *Source) isConfirmedTail(ctx context.Context, hole uint64) (bool, error)
 	if err != nil {
 		return false, err
 	}
-	var lastWriteTime time.Time
-	if err := s.ScanLog(ctx, hole, func(_ uint64, object objectstore.ObjectInfo) bool {
-		if object.LastModified.After(lastWriteTime) {
-			lastWriteTime = object.LastModified
+	var tailSeenAt time.Time
+	for _, record := range records {
+		if record.ClusterID == s.Identity.ClusterID && !record.IsAltered() && record.IsReady && !record.IsLagging &&
+			record.AppliedPosition == hole-1 && record.TailSeenAt.After(tailSeenAt) {
+			tailSeenAt = record.TailSeenAt
 		}
-		return true
-	}); err != nil || lastWriteTime.IsZero() {
-		return false, err
 	}
-	return slices.ContainsFunc(records, func(record registry.Record) bool {
-		return record.ClusterID == s.Identity.ClusterID && !record.IsAltered() && record.IsReady && !record.IsLagging &&
-			record.AppliedPosition == hole-1 && record.TailSeenAt.After(lastWriteTime.Add(holeTimeout))
-	}), nil
+	isConfirmed, maxWriteTime := false, tailSeenAt.Add(-holeTimeout)
+	err = s.ScanLog(ctx, hole, func(position uint64, object objectstore.ObjectInfo) bool {
+		entry, isValid, err := s.ReadEntry(ctx, position)
+		// In a replica, LastModified is from another clock than tailSeenAt and Timestamp.
+		isConfirmed = err == nil && isValid && time.UnixMilli(entry.Timestamp).Before(maxWriteTime) && object.LastModified.Before(maxWriteTime)
+		return isConfirmed
+	})
+	return isConfirmed, cmp.Or(err, ctx.Err())
 }
