@@ -16,7 +16,7 @@ The fix of [1.7](1.7-restore-over-last-copy.md) kept one database, but a member 
 
 ## Fix
 
-The previous database moves to `unconfirmed/earlier/`, and so on. Each such restore logs the directory. A disk that is short of space still deletes them all.
+The previous database moves to `unconfirmed/earlier/`, and so on. Each such restore logs the directory. A disk that is short of space still deletes them, the newest last.
 
 ## Cost
 
@@ -25,3 +25,9 @@ The space of one database for each restore that a truncation causes, until the o
 ## Test
 
 `TestLaterTruncationsKeepUnconfirmedDatabase` in `internal/replica/recovery`.
+
+## Independent check
+
+An independent tester (a model) of the fix ran 40 MiB of data on a disk of 140 MiB. The databases accumulated until the disk was short, and the member then deleted all of them, including the newest, after 3 of 6 truncations.
+A shortage now deletes `unconfirmed/earlier/` first, and the newest database only if it persists. A download without room deletes them in that order too, and is repeated before the member gives up `state/`.
+Test: `TestFullDiskKeepsNewestUnconfirmedDatabase` in `internal/replica/recovery`.

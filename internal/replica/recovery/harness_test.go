@@ -65,6 +65,8 @@ type testMember struct {
 	uploadRate int64
 	// hasRoomForOneDatabase fails a download while the member has a state.
 	hasRoomForOneDatabase bool
+	// downloadBlockingName, if set, names the entry of the data directory that leaves a download no space.
+	downloadBlockingName string
 	// fillingName, if set, names the entry of the data directory that leaves the state no space.
 	fillingName string
 	client      *simstore.Client
@@ -163,7 +165,8 @@ func (f *fixture) startMember(member *testMember) {
 			if (isFilled || member.isDiskFull.Load()) && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
 				return syscall.ENOSPC
 			}
-			if member.hasRoomForOneDatabase && operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "incoming") && member.hasFile("state") {
+			if operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "incoming") &&
+				(member.hasRoomForOneDatabase && member.hasFile("state") || member.downloadBlockingName != "" && member.hasFile(member.downloadBlockingName)) {
 				return syscall.ENOSPC
 			}
 			return nil

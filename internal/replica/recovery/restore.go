@@ -257,6 +257,9 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	}
 	startTime := m.config.Scheduler.Now()
 	err := m.downloadIncoming(ctx, manifest)
+	for isDiskFull(err) && m.FreeUnconfirmedState() {
+		err = m.downloadIncoming(ctx, manifest)
+	}
 	if isDiskFull(err) && slices.ContainsFunc([]string{stateName, replacedName, unconfirmedName}, m.directory.contains) {
 		if err = m.deleteReplaceableStates(ctx, manifest); err == nil {
 			err = m.downloadIncoming(ctx, manifest)
@@ -312,9 +315,6 @@ func (m *Manager) downloadIncoming(ctx context.Context, manifest checkpoint.Mani
 // all of the checkpoint, and lists the log from there to the last applied entry.
 func (m *Manager) deleteReplaceableStates(ctx context.Context, manifest checkpoint.Manifest) error {
 	if name, isFound := m.findDivergedState(); isFound {
-		if m.FreeUnconfirmedState() {
-			return nil
-		}
 		return fmt.Errorf("the disk has no room for checkpoint %d beside %s, which differs from the log and may be the only copy of acknowledged writes "+
 			"(enlarge the disk, or move that directory to another one)", manifest.ID, m.directory.getPath(name))
 	}
@@ -350,7 +350,8 @@ func (m *Manager) findDivergedState() (name string, isFound bool) {
 // freeKeptStates deletes the earlier databases, except diverged ones, if cause is a full disk, which they could
 // keep full for ever. The replaced one goes only if the log reaches the last applied entry.
 func (m *Manager) freeKeptStates(ctx context.Context, cause error) {
-	if !isDiskFull(cause) {
+	// If the disk stays full, the next failure deletes the rest.
+	if !isDiskFull(cause) || m.freeEarlierUnconfirmedStates() {
 		return
 	}
 	err := m.directory.removeAll(unconfirmedName)
@@ -365,13 +366,22 @@ func (m *Manager) freeKeptStates(ctx context.Context, cause error) {
 	}
 }
 
-// FreeUnconfirmedState deletes the database that a truncation left behind, and reports whether it deleted one.
+// FreeUnconfirmedState deletes databases that truncations left behind, and reports whether it deleted any.
+// It deletes the newest only if no other is left.
 func (m *Manager) FreeUnconfirmedState() bool {
-	if !m.directory.contains(unconfirmedName) {
+	return m.freeEarlierUnconfirmedStates() || m.freeDatabase(unconfirmedName)
+}
+
+func (m *Manager) freeEarlierUnconfirmedStates() bool {
+	return m.freeDatabase(m.directory.fs.PathJoin(unconfirmedName, earlierName))
+}
+
+func (m *Manager) freeDatabase(name string) bool {
+	if exists, _ := m.directory.checkExists(name); !exists { // The caller's next attempt repeats a failed stat.
 		return false
 	}
-	m.config.Logger.Warn("deleting an earlier database, because the disk is short of space", "directory", m.directory.getPath(unconfirmedName))
-	err := m.directory.removeAll(unconfirmedName)
+	m.config.Logger.Warn("deleting an earlier database, because the disk is short of space", "directory", m.directory.getPath(name))
+	err := m.directory.removeAll(name)
 	if err != nil {
 		m.config.Logger.Warn("cannot free the space of an earlier database", "error", err)
 	}
