@@ -70,7 +70,12 @@ func (p *protocol) mayFollowTruncation(s *slot) bool {
 func (p *protocol) findLastWriteTime(batches []Batch) time.Duration {
 	lastTime := distantPast
 	for _, batch := range batches {
-		if pooled := p.pool.byID[batch.ID]; pooled != nil && !pooled.isDecided && len(batch.Payload) > 0 {
+		switch pooled := p.pool.byID[batch.ID]; {
+		case len(batch.Payload) == 0:
+		case pooled == nil && p.countGroupMembers() > 1:
+			// The proposal may have been lost. Its sender acknowledges the batch once this member passes the entry on.
+			return p.now
+		case pooled != nil && !pooled.isDecided:
 			lastTime = max(lastTime, pooled.createdAt, pooled.cutAt)
 		}
 	}

@@ -95,6 +95,26 @@ func TestResponsesShareOnlyLaterMarkerCheck(t *testing.T) {
 	require.Equal(t, []int{1, 6, 2}, responseCounts)
 }
 
+func TestLinkedMemberChecksIdentityForUnknownBatch(t *testing.T) {
+	for _, isLinked := range []bool{false, true} {
+		p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
+		p.checksIdentity, p.now = true, time.Minute
+		p.pinAndObserveEmptyLog()
+		p.setPeers([]Peer{{ID: 2}})
+		if isLinked {
+			p.receive(2, heartbeat{canClaim: true, heardIDs: []uint64{1}})
+		}
+		p.step()
+		s := p.getSlot(1)
+		entry := Entry{Position: 1, ClaimantID: 3, Batches: []Batch{{ID: BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
+		p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: encodeEntry(entry, testClusterID), entry: entry})
+		require.Equal(t, isLinked, s.entry == nil)
+		if isLinked {
+			require.Equal(t, p.now, p.effects.confirmations[0].identitySince)
+		}
+	}
+}
+
 // pinAndObserveEmptyLog lets responses for the first segment count without a confirmation.
 func (p *protocol) pinAndObserveEmptyLog() {
 	p.pins.updateSegments(0)
