@@ -66,7 +66,9 @@ type Snapshot struct {
 	GroupCount, ForeignGroupCount int
 	// HasForeignSchedule is from Schedule.HasFollowers.
 	HasForeignSchedule bool
-	PutBudget          int
+	// HasClone means that another process with this member's ID has recently won a position.
+	HasClone  bool
+	PutBudget int
 	// PutLatency is that of a slow PUT, or 0 if unknown. PutSpread is the difference from a fast one.
 	PutLatency, PutSpread time.Duration
 	// IsRacingObstructed is from LossMeter.IsObstructed.
@@ -177,6 +179,10 @@ func (s Snapshot) ComputePlan() Plan {
 		plan.RacerCount, plan.Interval = s.limitUploads(scheduledRacerCount), time.Duration(s.GroupCount)*plan.ScheduleInterval
 		if s.IsRacingObstructed {
 			plan.RacerCount = racerCount
+		}
+		if s.HasClone && len(s.Members) == 1 {
+			// The schedule counts both processes as one group, so both claim each of its positions.
+			plan.RacerCount = 1
 		}
 		plan.RetrySpacing = computeSpacing(budget * (faultShare - openingShare) / claimantCount)
 		// Every poll that is in flight when an entry appears downloads it.
