@@ -1,6 +1,6 @@
 # 3.18 The logins after a store outage lost renewed leases
 
-Status: partly fixed
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -20,7 +20,9 @@ A wave of logins also starts whenever a member ends its keep-alive streams with 
 
 A member that does not hear all others therefore also logs a command that suspends every member's timers for 2 s. It is an expiry from the highest position, which every release applies as a no-op. The case then lost no lease in three runs.
 
-If only one member without links loses the store, its clients log in on members that saw no outage, and no wave starts there. This was read from the code. Letting such logins count at any time would let a client suspend expiry.
+If only one member without links loses the store, its clients log in on members that saw no outage, and no wave starts there. An independent tester (a model) of the fix lost 8 of 400 leases of 5 s that way, and none of 10 s.
+
+An attempt let a member that does not hear all others count such logins at any time, within a budget of one minute that refilled at a tenth of real time. It suspended the timers for about 3 s, but the case still lost 0 and 4 of 400 leases of 5 s. With 800 clients it lost 7, against 13 without it. The cause of those losses was not traced; the 2.5 s in which the failed member keeps its streams (bug 3.5) count in either case. The attempt was undone, because it also let a client with a password delay all expiries by a minute without any fault.
 
 ## Cost
 
@@ -28,4 +30,4 @@ Abandoned leases can expire up to 2 minutes later after an outage, as after a re
 
 ## Test
 
-`TestWaitingLoginsAfterAnOutageSuspendLeaseTimers` and `TestWaitingLoginsSuspendLeaseTimersOfMembersWithoutAPeerLink` in `internal/api`. `TestLoginsFromAFailedMemberWithoutPeerLinksSuspendLeaseTimers` is an expected failure.
+`TestWaitingLoginsAfterAnOutageSuspendLeaseTimers` and `TestWaitingLoginsSuspendLeaseTimersOfMembersWithoutAPeerLink` in `internal/api`. `TestLoginsFromAFailedMemberWithoutPeerLinksSuspendLeaseTimers` is an expected failure. `TestLoggedSuspensionReachesTheLeaseTimersOfAnotherReplica` in `internal/replica/recovery` fails without the call of `ObserveSuspensions` after apply.

@@ -1,6 +1,6 @@
 # Leases that were renewed through lagging members expired
 
-Status: partly fixed; no fix is possible for the rest
+Status: partly fixed; a prototype for late apply helped in one of three failing cases and was not merged; no fix is possible for entries that arrive late
 
 ## Found by
 
@@ -49,7 +49,18 @@ It now ends them only for a lag behind committed entries (`TestUncommittedClaimE
 
 A member that receives entries late, and hears no peer, has not read the entries before its renewal. Take two runs that differ only in whether one of those revokes the lease. The member sees the same in both, so it can send neither a TTL nor 0. `clientv3` then stops renewing, whatever the other members do with their timers.
 
-One part could be closed, and was not built: a member that holds all those entries, and only applies them late, could search them for revocations, expiries and changes of permissions. That repeats apply's rules outside apply, and ends when the backlog is full.
+That argument does not cover a member that holds all those entries, and only applies them late. A prototype decoded each entry at its commit, and answered a committed renewal unless an unapplied entry revoked or expired the lease, or had an auth, alarm or time command. It ran only without authentication, because a renewal's permission depends on the attached keys.
+
+Two of three members without peer links had frozen disks, and 90 clients with leases of 10 s had only those two. Each cell is one run:
+
+| Puts every 60 ms for each client | Frozen for | Client | Lost without the prototype | Lost with it |
+|---|---|---|---|---|
+| 12,000 bytes | 35 s | Calls `KeepAlive` once | 90 | 90 |
+| 12,000 bytes | 50 s | Calls it again | 90 | 90 |
+| 1,500 bytes | 35 s | Calls it once | 90 | 0 |
+| 1,500 bytes | 50 s | Calls it again | 0 | 0 |
+
+It can help only until the log's backlog of 64 MiB is full, and until then calling `KeepAlive` again kept the leases too. It was not merged: it repeats apply's rules outside apply, where a mistake confirms a renewal that never took effect. That part is open, and not impossible.
 
 ## Tests without the fix
 

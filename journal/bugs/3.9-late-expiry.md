@@ -25,13 +25,14 @@ Abandoned leases outlasted their bound after a rolling restart, during repeated 
 - From feature version 4, apply answers a repeated grant with a TTL of 0. The member then renews the lease only if the call is still open.
 - A new member ticks each second while a lease that it found would end in its first 10 s. A lease of up to 10 s had no ticks, so it lasted while no member ran for its whole TTL. On simulated time, with a restart every 2 s, a lease of 10 s now expires after 22-24 s.
 - From feature version 4, the first lease of an expiry gets a tombstone if its keys exceed the allowance that an expiry has under debt. It had to win an entry without debt against costly transactions. Eight leases of 2,000 keys and one of a single key now expire within 0.8 s of their TTL (three runs), against 10.8-20.9 s. With more than 32 unfinished deletions it waits as before, which bounds the tombstones.
+- Crashes within each tick interval prevented expiry: with one every 20 s, a lease of 300 s still existed after 900 s. A member that finds more than an interval unlogged now doubles its interval from 1 s, and the lease expires after 620 s. This needs the date of the renewal, so feature version 3.
 
-Frequent restarts still exceed the bound by seconds: the lease clock loses the time to the first tick, and the latency of each. Expiry is also limited by the work allowed for each log entry, so enough attached keys still delay it. On an overloaded machine, 1,000 leases of 15 s with 1,000 keys each took 22.4 s and 27.8 s against a bound of 25 s, and 45 s before the commands were spread. With one of three members restarted every 3 s, a lease of 15 s now expires, but after 31 s.
+Frequent restarts still exceed the bound. Crashes can double a TTL, and graceful restarts add seconds: the lease clock loses the time to the first tick, and the latency of each. Expiry is also limited by the work allowed for each log entry, so enough attached keys still delay it. On an overloaded machine, 1,000 leases of 15 s with 1,000 keys each took 22.4 s and 27.8 s against a bound of 25 s, and 45 s before the commands were spread. With one of three members restarted every 3 s, a lease of 15 s now expires, but after 31 s.
 
 ## Cost
 
-At most one more command every 5 s while leases above 50 s are renewed. A start adds up to 10 ticks, until the short leases are renewed. A stop takes up to 0.5 s longer. A repeated grant takes a second round trip.
+At most one more command every 5 s while leases above 50 s are renewed. A start adds up to 10 ticks, until the short leases are renewed. At feature version 2, each tick scans all leases: 29-42 ms for 400,000 on an overloaded machine, and 63-150 ms with 20,000 renewed ones to rewrite. These ticks also used up the grace period of clients in a reconnect backoff, which the fix of bug 3.19 prevents from feature version 3. A stop takes up to 0.5 s longer. A repeated grant takes a second round trip.
 
 ## Test
 
-`TestRollingRestartDelaysExpiryByLessThanAGracePeriod`, `TestRepeatedRestartsDoNotPreventExpiry` and `TestLeasesWithManyKeysExpireTogether` in `internal/replica/lease`, and `TestRepeatedGrantRenewsItsLeaseOnlyForAWaitingClient` in `internal/api`. `TestDebtDoesNotDeferTheFirstLeaseOfAnExpiry` in `internal/state`. `TestRepeatedRestartsDoNotPreventExpiryOfShortLeases` requires an expiry within 24 s, and its bound of 22 s is an expected failure.
+`TestCrashesWithinTheTickIntervalDoNotPreventExpiry`, `TestRollingRestartDelaysExpiryByLessThanAGracePeriod`, `TestRepeatedRestartsDoNotPreventExpiry` and `TestLeasesWithManyKeysExpireTogether` in `internal/replica/lease`, and `TestRepeatedGrantRenewsItsLeaseOnlyForAWaitingClient` in `internal/api`. `TestDebtDoesNotDeferTheFirstLeaseOfAnExpiry` in `internal/state`. `TestRepeatedRestartsDoNotPreventExpiryOfShortLeases` requires an expiry within 24 s, and its bound of 22 s is an expected failure.

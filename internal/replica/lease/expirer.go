@@ -93,7 +93,7 @@ func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
 	now := config.Scheduler.Now()
 	e := &Expirer{
 		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
-		timers: timerSet{serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime},
+		timers: timerSet{startedAt: now, serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime},
 	}
 	storeTime := config.GetLogStatus().StoreTime
 	e.timers.update(leases, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, storeTime) })

@@ -257,7 +257,11 @@ func TestRestartOfAllMembersLeavesTimeToRenew(t *testing.T) {
 		c.members[0].process.Kill()
 		c.sleep(time.Minute)
 		c.replaceMember(0)
-		c.requireExpiryBetween(maxGracePeriod, 15*time.Second)
+		earliest := maxGracePeriod
+		if c.machine.Settings().FeatureVersion >= command.FeatureBoundedApply {
+			earliest = 50 * time.Second // The renewal has a date, so the lease has a reconnect period.
+		}
+		c.requireExpiryBetween(earliest, earliest+5*time.Second)
 	})
 }
 

@@ -35,7 +35,9 @@ type timer struct {
 	end time.Duration
 	// committedAfter is a scheduler time before the commit of the renewal, or unknownTime.
 	committedAfter time.Duration
-	queueIndex     int
+	// downtime is the result of measureDowntime, less what the lease clock has since accounted for.
+	downtime   time.Duration
+	queueIndex int
 }
 
 func (t *timer) getTTL() time.Duration { return time.Duration(t.TTL) * time.Second }
@@ -52,13 +54,17 @@ func (t *timer) getClockStart() int64 {
 // No lease expires early. The member applies a renewal only after it committed,
 // serving time never runs faster than real time, and neither does the lease clock.
 type timerSet struct {
-	serving servingClock
-	timers  map[int64]*timer
+	// startedAt is the scheduler time at which this member started.
+	startedAt time.Duration
+	serving   servingClock
+	timers    map[int64]*timer
 	// queues has one heap for each longest grace period, in seconds. Within
-	// one, the order of the ends is also the order of the deadlines.
+	// one, the order of the extended ends is also the order of the deadlines.
 	queues [maxGraceSeconds + 1]timerQueue
 	// countsByTTL counts the leases by their TTL, up to maxTickedSeconds.
 	countsByTTL [maxTickedSeconds + 1]int
+	// reconnectCount counts the timers with a reconnect period.
+	reconnectCount int
 
 	position uint64
 	logTime  int64
@@ -70,12 +76,21 @@ type timerSet struct {
 	tickedAt time.Duration
 	// needsFirstTick is set if a lease that gains from ticks was renewed after the last one.
 	needsFirstTick bool
+	// isClockBehind is set if the lease clock missed a tick before this member started.
+	isClockBehind bool
 	// clockLead is how much the lease clock has gained on serving time since the
 	// timers adopted it. It gains while this member catches up with the log.
 	clockLead time.Duration
 }
 
 func (s *timerSet) getQueue(t *timer) *timerQueue { return &s.queues[min(t.TTL, maxGraceSeconds)] }
+
+func (s *timerSet) countTimer(t *timer, delta int) {
+	s.countsByTTL[min(t.TTL, maxTickedSeconds)] += delta
+	if t.getReconnectPeriod() > 0 {
+		s.reconnectCount += delta
+	}
+}
 
 // update applies changes. boundCommitTime returns the committedAfter of a renewal.
 func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state.Lease) time.Duration) {
@@ -96,7 +111,7 @@ func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state
 			continue
 		}
 		if t != nil {
-			s.countsByTTL[min(t.TTL, maxTickedSeconds)]--
+			s.countTimer(t, -1)
 			if t.queueIndex != notQueued {
 				s.getQueue(t).remove(t)
 			}
@@ -112,7 +127,9 @@ func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state
 		t.LeaseChange, t.committedAfter = change, boundCommitTime(change.Lease)
 		t.end = min(now+t.getTTL(), s.computeEndByClock(t))
 		s.needsFirstTick = s.needsFirstTick || t.TTL > maxGraceSeconds && t.getClockStart() == state.ClockNotStarted
-		s.countsByTTL[min(t.TTL, maxTickedSeconds)]++
+		t.downtime = s.measureDowntime(t)
+		s.isClockBehind = s.isClockBehind || t.downtime > maxFirstTickDelay+computeTickInterval(t.TTL)
+		s.countTimer(t, 1)
 		s.getQueue(t).insert(t)
 	}
 }
@@ -138,7 +155,9 @@ func (s *timerSet) adoptLeaseClock(yield func()) {
 	for _, t := range s.timers {
 		if end := s.computeEndByClock(t); end < t.end && t.queueIndex != notQueued {
 			s.getQueue(t).remove(t)
-			t.end = end
+			s.countTimer(t, -1)
+			t.end, t.downtime = end, max(t.downtime-(t.end-end), 0)
+			s.countTimer(t, 1)
 			s.getQueue(t).insert(t)
 		}
 		if visitedCount++; visitedCount%timersPerYield == 0 {
@@ -154,7 +173,7 @@ func (s *timerSet) rewindOverdueTimers() {
 	}
 	var overdue []*timer
 	for index := range s.queues {
-		for queue := &s.queues[index]; len(*queue) > 0 && (*queue)[0].timer.end <= s.serving.now; {
+		for queue := &s.queues[index]; len(*queue) > 0 && (*queue)[0].timer.getExtendedEnd() <= s.serving.now; {
 			overdue = append(overdue, (*queue)[0].timer)
 			queue.remove((*queue)[0].timer)
 		}
@@ -166,9 +185,16 @@ func (s *timerSet) rewindOverdueTimers() {
 	s.serving.rewound = 0
 }
 
+func computeTickInterval(ttlSeconds int64) time.Duration {
+	return time.Duration(min(ttlSeconds, maxTickedSeconds)) * time.Second / ticksPerTTL
+}
+
 // getTickInterval returns never if no lease gains from ticks. A new member gives a full TTL to a lease that
-// is no longer than the grace period. Ticks log that period, or each further start would repeat it.
+// is no longer than the grace period. Ticks log that period and the reconnect period, or each further start would repeat them.
 func (s *timerSet) getTickInterval() time.Duration {
+	if s.reconnectCount > 0 {
+		return minTickInterval
+	}
 	for graceSeconds, queue := range s.queues {
 		if len(queue) > 0 && queue[0].timer.end <= time.Duration(graceSeconds)*time.Second {
 			return minTickInterval
@@ -176,7 +202,11 @@ func (s *timerSet) getTickInterval() time.Duration {
 	}
 	for ttl := maxGraceSeconds + 1; ttl <= maxTickedSeconds; ttl++ {
 		if s.countsByTTL[ttl] > 0 {
-			interval := time.Duration(ttl) * time.Second / ticksPerTTL
+			interval := computeTickInterval(ttl)
+			if s.isClockBehind {
+				// The interval doubles from the start, so that this member has logged half of its time if it crashes too.
+				interval = min(interval, max(s.tickedAt, minTickInterval))
+			}
 			if s.needsFirstTick {
 				return min(interval, maxFirstTickDelay)
 			}
@@ -203,7 +233,7 @@ func (s *timerSet) findEarliest() (earliest *timer, remaining time.Duration) {
 
 // getRemainingTime returns the serving time until t may be expired.
 func (s *timerSet) getRemainingTime(t *timer) time.Duration {
-	return s.serving.addGracePeriod(t.end, t.getTTL()) + expiryMargin - s.serving.now
+	return s.serving.addGracePeriod(t.getExtendedEnd(), t.getTTL()) + expiryMargin - s.serving.now
 }
 
 // takeExpired dequeues up to limit timers whose deadline passed at least delay ago. requeue follows.

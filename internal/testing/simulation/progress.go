@@ -15,11 +15,15 @@ const recoveryTimeout = 60 * time.Second
 
 // waitUntil reports a violation unless attempt succeeds within recoveryTimeout.
 func (w *simulatedCluster) waitUntil(ctx context.Context, violated property, description string, attempt func(ctx context.Context) bool) {
-	ctx, cancel := w.WithTimeout(ctx, recoveryTimeout)
+	w.waitWithTimeout(ctx, recoveryTimeout, violated, description, attempt)
+}
+
+func (w *simulatedCluster) waitWithTimeout(ctx context.Context, timeout time.Duration, violated property, description string, attempt func(ctx context.Context) bool) {
+	ctx, cancel := w.WithTimeout(ctx, timeout)
 	defer cancel()
 	for !attempt(ctx) {
 		if w.Sleep(ctx, retryDelay) != nil {
-			w.failf(violated, "%v without faults passed before %s", recoveryTimeout, description)
+			w.failf(violated, "%v without faults passed before %s", timeout, description)
 			return
 		}
 	}
@@ -47,7 +51,21 @@ func (w *simulatedCluster) checkProgress(ctx context.Context) {
 			w.recorder.addCount("recovery: slower than "+threshold.String(), 1)
 		}
 	}
-	w.waitUntil(ctx, propertyProgress, "all leases expired", func(context.Context) bool { return len(w.oracle.reference.leases) == 0 })
+	w.waitWithTimeout(ctx, w.computeExpiryTimeout(), propertyProgress, "all leases expired", func(context.Context) bool { return len(w.oracle.reference.leases) == 0 })
+}
+
+// computeExpiryTimeout exceeds recoveryTimeout only for the reconnect period of
+// a lease, which is at most the age of its renewal unless a date was wrong.
+func (w *simulatedCluster) computeExpiryTimeout() time.Duration {
+	const maxReconnectPeriod = 144 * time.Second
+	var age time.Duration
+	if w.scenario.StoreFaults.WrongDate > 0 || w.recorder.copyCounts()["fault: store date jump"] > 0 {
+		age = maxReconnectPeriod
+	}
+	for _, position := range w.oracle.reference.leases {
+		age = max(age, w.Now()-w.checker.leases.commitTimes[position])
+	}
+	return max(recoveryTimeout, min(age, maxReconnectPeriod)+maxLeaseTTL*time.Second+maxGracePeriod)
 }
 
 // checkDurability wipes every disk, and requires the bucket alone to yield the whole state.

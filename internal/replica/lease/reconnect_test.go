@@ -1,0 +1,92 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+)
+
+// killMembers leaves the cluster without a member for downtime.
+func (c *cluster) killMembers(downtime time.Duration) {
+	for _, m := range c.members {
+		m.process.Kill()
+	}
+	c.sleep(downtime)
+}
+
+func TestLeaseOutlastsTheReconnectBackoffAfterDowntime(t *testing.T) {
+	for _, ttl := range []time.Duration{5 * time.Second, 15 * time.Second, time.Minute} {
+		for _, downtime := range []time.Duration{20 * time.Second, 50 * time.Second, time.Hour} {
+			runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+				c.grantLeases(1, int64(ttl.Seconds()))
+				c.sleep(ttl / 3)
+				c.killMembers(downtime)
+				c.replaceMember(0)
+				longestBackoff := min(1200*time.Millisecond+downtime*9/10, 144*time.Second)
+				c.requireExpiryBetween(longestBackoff, ttl+min(downtime, 144*time.Second))
+			})
+		}
+	}
+}
+
+func TestLeaseWithoutADateOutlastsTheReconnectBackoff(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Always)
+	runClusterWithSettings(t, command.FallbackSettings(), 1, func(c *cluster) {
+		c.grantLeases(1, 5)
+		c.commit() // The last entry has a date at every feature version.
+		c.killMembers(50 * time.Second)
+		c.replaceMember(0)
+		c.sleep(30 * time.Second)
+		assert.Positive(expected, c.machine.LeaseCount())
+	})
+}
+
+func TestLaterMembersNeitherShortenNorRepeatTheReconnectPeriod(t *testing.T) {
+	runClusterWithSettings(t, command.DefaultSettings(), 2, func(c *cluster) {
+		c.grantLeases(2, 5)
+		c.killMembers(50 * time.Second)
+		for _, rank := range []int{0, 1, 0} {
+			c.replaceMember(rank)
+			c.renewFor(10*time.Second, time.Second)
+		}
+		c.sleep(10 * time.Second)
+		require.EqualValues(t, 1, c.machine.LeaseCount(), "a renewal ends the reconnect period of its lease")
+		c.requireExpiryBetween(10*time.Second, 18*time.Second)
+	})
+}
+
+func TestCrashLoopLeavesTimeToReconnect(t *testing.T) {
+	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+		c.grantLeases(1, 3)
+		for range 15 {
+			c.sleep(1500 * time.Millisecond)
+			c.killMembers(4 * time.Second)
+			c.replaceMember(0)
+		}
+		c.requireExpiryBetween(45*time.Second, 85*time.Second)
+	})
+}
+
+func TestRestartWithoutDowntimeAddsNoReconnectPeriod(t *testing.T) {
+	runCluster(t, 1, func(c *cluster) {
+		c.grantLeases(1, 120)
+		c.sleep(100 * time.Second)
+		c.replaceMember(0)
+		c.requireExpiryBetween(20*time.Second, 40*time.Second)
+	})
+}
+
+func TestCrashesWithinTheTickIntervalDoNotPreventExpiry(t *testing.T) {
+	const ttl = 5 * time.Minute
+	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+		c.grantLeases(1, int64(ttl.Seconds()))
+		elapsed := c.restartUntilExpiry(20*time.Second, 3*ttl)
+		assert.Greater(t, elapsed, ttl)
+		assert.LessOrEqual(t, elapsed, 2*ttl+ttl/ticksPerTTL+maxGracePeriod)
+	})
+}
