@@ -11,6 +11,9 @@ import (
 // levels, and a valid request nests at most MaxTxnOperations of them.
 const maxMessageDepth = 2*command.MaxTxnOperations + 8
 
+// maxPooledResponseBytes is the last size of mem.DefaultBufferPool below 1 MiB.
+const maxPooledResponseBytes = 32 << 10
+
 // codec is the protobuf codec with support for watchMessage and a limit on nesting.
 type codec struct{}
 
@@ -38,7 +41,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 	}
 	pool := mem.DefaultBufferPool()
-	if size > smallResponseBytes {
+	if size > maxPooledResponseBytes {
 		pool = mem.NopBufferPool{} // A pooled buffer could be many times the size that the budget counts.
 	}
 	buffer := pool.Get(size)

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,6 +21,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -75,4 +79,34 @@ func TestDeliveredWriteResponsesDelayNoWrite(t *testing.T) {
 		cancel()
 		require.NoError(t, err)
 	}
+}
+
+func TestFirstBurstOfASlowConnectionsWritesLeavesMemoryToOtherHosts(t *testing.T) {
+	const valueBytes, writeCount = 1 << 20, 8
+	f, limits := startFixture(t), testLimits
+	limits.ResponseBytes = writeCount * valueBytes
+	clients := budget.NewClients(limits)
+	testassert.RequireOK(f.backend.applyCommands(newPutCommand("large", strings.Repeat("x", valueBytes))))(t)
+	gatherCtx, endGathering := context.WithTimeout(t.Context(), testTimeout)
+	defer endGathering()
+	var proposalCount atomic.Int64
+	f.server.Stop(t.Context())
+	require.NoError(t, f.serveBackend(interceptingBackend{f.backend, func(proposal command.Command) {
+		if proposal.Txn != nil && proposalCount.Add(1) == writeCount {
+			endGathering()
+		}
+		<-gatherCtx.Done()
+	}}))
+	client := clients.Admit(netip.MustParseAddr("192.0.2.1"), func() {})
+	var writes sync.WaitGroup
+	for range writeCount {
+		writes.Go(func() {
+			request := commandtest.NewTxn(commandtest.NewPut("marker", "", 0), commandtest.NewRange("large", ""))
+			if getError((&kvService{Server: f.server}).Txn(budget.WithClient(t.Context(), client), request)) == nil {
+				client.Responses.Charge(valueBytes) // The transport does this for an unsent response.
+			}
+		})
+	}
+	writes.Wait()
+	assert.True(knownbug.ExpectFailure(t, "4.14", knownbug.Always), clients.Admit(netip.MustParseAddr("192.0.2.2"), func() {}).Responses.TryCharge(chunkBytes))
 }

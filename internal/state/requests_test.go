@@ -107,6 +107,7 @@ func TestStoredResponsesOfOneEntryAreBounded(t *testing.T) {
 	commands := entries[3].Batches[0].Commands
 	results := h.applyCommands(commands[0], commands[19])
 	assert.NoError(t, results[0].Err)
+	assert.NoError(t, results[1].Err, "its response is read from history")
 	for index, expectsResponse := range map[int]bool{0: true, 19: false} {
 		var record requestRecord
 		found, err := h.readRequest(commands[index].RequestID, &record)

@@ -1,6 +1,6 @@
 # 4.14 A slow client's writes blocked the reads of others
 
-Status: fixed
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -45,3 +45,6 @@ Writes have their own turn. Without the threshold of an eighth, puts of 300 KB w
 | A put of 10 KB beside its connection's reads | 0.34 s |
 
 Writes that return large ranges were not run. The tests are `TestWritesOfManySlowConnectionsLeaveMemoryToOtherHosts` and `TestDeliveredWriteResponsesDelayNoWrite`.
+
+A third tester still blocked a read for 22 s with one connection to a member of 256 MiB, in 2 of 7 runs. Writes that are proposed before the first unsent response reserve nothing, as the expected failure `TestFirstBurstOfASlowConnectionsWritesLeavesMemoryToOtherHosts` shows.
+An attempt counted a write's estimated response as unsent from its proposal on. The read was then blocked in 2 of 5 runs, against 1 of 5 without it, so it was undone. The cause may thus be another one.
