@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -52,10 +54,9 @@ func TestReplayDoesNotFloodSlowLink(t *testing.T) {
 	})
 }
 
-// measureUnlinkedWrites returns the 99.5th percentile of the write latency, in milliseconds, at 2 writes a second on each member.
-func measureUnlinkedWrites(t *testing.T, memberCount int) float64 {
-	t.Parallel()
-	c := newTestCluster(t, 0)
+// measureUnlinkedWrites returns a percentile of the write latency, in milliseconds, at 2 writes a second on each member.
+func measureUnlinkedWrites(t *testing.T, memberCount int, seed uint64, percentile float64) float64 {
+	c := newTestCluster(t, seed)
 	c.adjustConfig = func(config *Config) { config.Transport = nil }
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, memberCount)
@@ -67,18 +68,30 @@ func measureUnlinkedWrites(t *testing.T, memberCount int) float64 {
 	for _, member := range c.members {
 		latencies = slices.Concat(latencies, member.writeLatencies, slices.Repeat([]time.Duration{RetryPeriod}, len(member.writeStartedAt)))
 	}
-	return computePercentile(latencies, 99.5)
+	return computePercentile(latencies, percentile)
 }
 
 // callTimeoutMilliseconds is when a client's write fails.
 const callTimeoutMilliseconds = 7000.0
 
 func TestWritesOf24UnlinkedMembersDoNotTimeOut(t *testing.T) {
-	require.Less(t, measureUnlinkedWrites(t, 24), callTimeoutMilliseconds)
+	t.Parallel()
+	require.Less(t, measureUnlinkedWrites(t, 24, 0, 99.5), callTimeoutMilliseconds)
 }
 
 func TestWritesOf35UnlinkedMembersDoNotTimeOut(t *testing.T) {
-	require.Less(t, measureUnlinkedWrites(t, 35), callTimeoutMilliseconds)
+	t.Parallel()
+	require.Less(t, measureUnlinkedWrites(t, 35, 0, 99.5), callTimeoutMilliseconds)
+}
+
+func TestSlowestWriteOf35UnlinkedMembersDoesNotTimeOut(t *testing.T) {
+	t.Parallel()
+	expectedFailure := knownbug.ExpectFailure(t, "1.22", knownbug.Always)
+	for seed := range uint64(6) {
+		if !assert.Less(expectedFailure, measureUnlinkedWrites(t, 35, seed, 100), callTimeoutMilliseconds, "seed %d", seed) {
+			return
+		}
+	}
 }
 
 func TestStalledMemberBoundsBatchesOfItsPeers(t *testing.T) {
@@ -103,15 +116,23 @@ func TestStalledMemberBoundsBatchesOfItsPeers(t *testing.T) {
 }
 
 func TestClonesOfOneMemberShareThePutBudget(t *testing.T) {
+	assertClonesSharePutBudget(t, t, 3)
+}
+
+func TestManyClonesOfOneMemberShareThePutBudget(t *testing.T) {
+	assertClonesSharePutBudget(t, knownbug.ExpectFailure(t, "8.7", knownbug.Always), 7)
+}
+
+func assertClonesSharePutBudget(t *testing.T, target assert.TestingT, cloneCount int) {
 	const seconds = 5
 	c := newTestCluster(t, 1)
 	c.tuning.PutBudget = 30
 	c.adjustConfig = func(config *Config) { config.Transport, config.MemberID = nil, 1 }
 	c.run(func(ctx context.Context) {
-		c.startMembers(ctx, 3)
+		c.startMembers(ctx, cloneCount)
 		c.runLoad(ctx, seconds*time.Second, 200, 0)
 	})
-	require.Less(t, c.bucket.RequestCounts[simstore.OperationCreate], 2*c.tuning.PutBudget*seconds)
+	assert.Less(target, c.bucket.RequestCounts[simstore.OperationCreate], 2*c.tuning.PutBudget*seconds)
 }
 
 func TestSlowListingVerifiesTailAtItsFirstAnswer(t *testing.T) {

@@ -17,7 +17,7 @@ The collector listed the pins after `pins/<segment>`, without the slash. Seaweed
 ## Fix
 
 The listing keeps the slash, and the self-test tries that form. The other listings pass a whole key or a slash. The simulated store now behaves like SeaweedFS in every seed.
-[1.3](1.3-empty-listing-hides-pins.md) describes why a missed pin alone no longer loses a write.
+[1.3](1.3-empty-listing-hides-pins.md) and [1.39](1.39-late-put-after-missed-pin.md) describe the second defence against a missed pin, and its limits.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 1.22 Puts time out with 24 members and no peer links
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -30,7 +30,9 @@ With 35 members, more than 1% of writes then still exceeded the limit of 7 s. St
 
 Half of their positions were holes, left by large claim offsets. A member that sees more than 16 foreign claimants now limits its offset to 10.
 On six seeds, the 99.5th percentile is 5.3-5.9 s with 35 members (8.2 s or more before), and 3.0-3.4 s with 24.
-Limits of 6 and 20 gave up to 7.8 and 7.1 s. Faster growth of the offset did not help. More than 35 members were not run, nor real processes.
+Limits of 6 and 20 gave up to 7.8 and 7.1 s. Faster growth of the offset did not help. More than 35 members were not run.
+
+An independent tester (a model) of the fix ran 35 processes on a loaded machine: 0.2-0.7% of the puts still timed out, against 0.2-0.4% before. With 24, none did. No further fix was tried.
 
 ## Cost
 
@@ -38,4 +40,4 @@ Such members exceed the GET budget: 35 send 1,600 GETs a second, against 2,800 w
 
 ## Test
 
-`TestWritesOf24UnlinkedMembersDoNotTimeOut` and `TestWritesOf35UnlinkedMembersDoNotTimeOut` in `internal/log`.
+`TestWritesOf24UnlinkedMembersDoNotTimeOut` and `TestWritesOf35UnlinkedMembersDoNotTimeOut` in `internal/log`. `TestSlowestWriteOf35UnlinkedMembersDoesNotTimeOut` is expected to fail.

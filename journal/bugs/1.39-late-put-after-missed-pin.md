@@ -31,11 +31,11 @@ This second defence has limits:
 ## Cost
 
 A replay needs one more round trip for each window of entries, and at most one GET for each segment every quarter of a round trip, or every 25 ms. A simulated start with a short replay took 0.85 s instead of 0.80 s.
-The throughput of a long replay was not measured. A member that keeps up sends no further request.
+A simulated replay of 20,000 empty entries, which only latency limits, took 10.9 s instead of 6.5 s. A member that keeps up sends no further request.
 
 ## Test
 
 `TestEntryOfLatePutIsNotApplied` in `internal/log`, whose three cases fail on the old code, the reader in `model/confirmation.pml`, and the deliberate bug `skip-marker-check-after-missed-pin`.
 
-In that bug's scenario, with a collector that ignores pins, the old rule applied a wrong entry on 16 of 300 seeds, and the new one on none. Six seeds still ended early:
-two with the report of two winners, three above the PUT budget while 30% of the claims failed, and one with a restore of a lagging member that the simulation does not expect.
+In that bug's scenario, with a collector that ignores pins, the old rule applied a wrong entry on 16 of 300 seeds, and the new one on none. Three seeds still ended early:
+two with the report of two winners, and one with a restore of a lagging member that the simulation does not expect.

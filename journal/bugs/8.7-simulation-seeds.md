@@ -1,6 +1,6 @@
 # 8.7 Two unexplained simulation seeds
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -20,7 +20,10 @@ In the second, processes with one member ID neither hear nor count each other, s
 ## Fix
 
 The check now requires the core to count all members, the followers of all parents to add up, and each member to count all that it knows. Release 0.2 passes the seed with it.
-An entry with a member's ID that is none of its own claims now counts as foreign for pacing. All clones count as one claimant, so many more than the three of the test would still exceed the budget.
+An entry with a member's ID that is none of its own claims now counts as foreign for pacing. All clones count as one claimant, so more than three can still exceed the budget.
+An independent tester (a model) of the fix measured 303-472 claims a second with five processes (457-484 before), at a budget of 250. No fix of that was tried.
+
+Under a schedule, two clones each sent three claims for every position of their shared turn, which exceeded the budget on simulation seed 8. An unlinked member that has seen a clone win now sends one.
 
 ## Cost
 
@@ -28,4 +31,4 @@ A late PUT of a member's earlier run that wins a position slows that member's cl
 
 ## Test
 
-`TestClonesOfOneMemberShareThePutBudget` in `internal/log`.
+`TestClonesOfOneMemberShareThePutBudget` in `internal/log`, and `TestScheduledCloneSendsOneClaim` in `internal/log/pacing`. `TestManyClonesOfOneMemberShareThePutBudget` is expected to fail.
