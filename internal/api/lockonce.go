@@ -135,9 +135,13 @@ func (c *candidacy) joinWithoutPut(joinErr error) error {
 }
 
 // pinOwner waits until the key is the owner, and then keeps every withdrawal from deleting it. That cannot
-// be undone, so a waiter relies on the other attempts. The caller must check afterwards that the key exists.
+// be undone, so a waiter relies on the other attempts. It returns errSessionExpired if they delete the key first.
 func (c *candidacy) pinOwner() error {
-	_, _, err := c.server.waitForOwnership(c.callCtx, getCandidateRange(c.name), candidate{c.createRevision, string(c.key)})
+	waitForOwnership := func() error {
+		_, _, err := c.server.waitForOwnership(c.callCtx, getCandidateRange(c.name), candidate{c.createRevision, string(c.key)})
+		return err
+	}
+	err := waitForOwnership()
 	if err == nil {
 		err = checkResponseMargin(c.callCtx)
 	}
@@ -146,7 +150,10 @@ func (c *candidacy) pinOwner() error {
 		return err
 	}
 	c.version = command.PinnedVersion
-	return c.runDetached(c.proposeWithdrawal)
+	if err := c.runDetached(c.proposeWithdrawal); err != nil {
+		return err
+	}
+	return waitForOwnership()
 }
 
 // newJoin returns an attempt's own part in the key of c. Its put fails with errSessionExpired if that key is gone.

@@ -107,3 +107,19 @@ func TestLockCanBeRepeatedAfterAttemptFailsWithEndedToken(t *testing.T) {
 	failed.withdrawCandidate()
 	joinWithNewToken()
 }
+
+func TestRepetitionWithoutSpaceNeedsANewKeyIfTheOwnerIsWithdrawnFirst(t *testing.T) {
+	f := startWithdrawalFixture(t)
+	f.unlockKey("lock/1")
+	requestID, put := f.newAttemptID(), &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}
+	first := testassert.RequireOK(f.server.joinSharedCandidate(t.Context(), []byte("lock"), put, requestID, lockAttempts{}))(t)
+	f.activateSpaceAlarm()
+	member := f.newMember(interceptingBackend{f.backend, func(proposal command.Command) {
+		if proposal.Withdrawal != nil && proposal.Withdrawal.Version == command.PinnedVersion {
+			first.withdrawCandidate()
+		}
+	}})
+	_, _, err := member.acquireOwnership(metadata.NewIncomingContext(t.Context(), metadata.Pairs(requestIDKey, requestID)), []byte("lock"), 2, nil)
+	member.tasks.Wait()
+	require.ErrorIs(t, err, rpctypes.ErrGRPCNoSpace)
+}

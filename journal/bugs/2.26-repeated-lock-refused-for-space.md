@@ -30,3 +30,8 @@ A local read and a withdrawal after such a refusal. If the repetition and all ot
 ## Test
 
 `TestRepetitionWithoutSpaceKeepsTheKeyOnlyOnceItIsTheOwner` and `TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey` in `internal/api`. The latter's case below version 3 is an expected failure.
+
+## Independent check
+
+An independent tester (a model) of the fix saw no second holder and no lost key, but 4 of 34,000 overlapping attempts got "session is expired" with a live lease.
+Another attempt can delete the key just before the withdrawal of version 0. The repetition now checks the key after it, and starts over (`TestRepetitionWithoutSpaceNeedsANewKeyIfTheOwnerIsWithdrawnFirst`).
