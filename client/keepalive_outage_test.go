@@ -17,6 +17,12 @@ import (
 
 // A proxy without members reports the outage only after a timeout, so the first no longer counts as failed when the last does.
 func TestRenewalsEndIfEveryEndpointReportsOutageLate(t *testing.T) {
+	for range 20 { // The client chooses endpoints at random.
+		requireRenewalsEndInOutage(t)
+	}
+}
+
+func requireRenewalsEndInOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 			var timeout <-chan time.Time
