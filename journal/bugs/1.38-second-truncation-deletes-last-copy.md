@@ -1,6 +1,6 @@
 # 1.38 A second truncation deleted `unconfirmed/`
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -31,3 +31,6 @@ The space of one database for each restore that a truncation causes, until the o
 An independent tester (a model) of the fix ran 40 MiB of data on a disk of 140 MiB. The databases accumulated until the disk was short, and the member then deleted all of them, including the newest, after 3 of 6 truncations.
 A shortage now deletes `unconfirmed/earlier/` first, and the newest database only if it persists. A download without room deletes them in that order too, and is repeated before the member gives up `state/`.
 Test: `TestFullDiskKeepsNewestUnconfirmedDatabase` in `internal/replica/recovery`.
+
+Open: if the kept databases make the disk short during a restore and the member then serves alone, it raises NOSPACE for about 0.1 s. The tester saw that in 2 of 8 rounds in each of 2 runs, without a loss of history.
+The disk monitor deletes nothing until the member has opened its state. No fix was attempted, and no test shows it.
