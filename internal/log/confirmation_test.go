@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -113,6 +115,22 @@ func TestLinkedMemberChecksIdentityForUnknownBatch(t *testing.T) {
 			require.Equal(t, p.now, p.effects.confirmations[0].identitySince)
 		}
 	}
+}
+
+func TestEntryThatWasReadWithoutLinksIsRelayedAfterIdentityCheck(t *testing.T) {
+	p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
+	p.checksIdentity, p.now = true, time.Minute
+	p.pinAndObserveEmptyLog()
+	p.setPeers([]Peer{{ID: 2}})
+	p.step()
+	p.getSlot(1)
+	entry := Entry{Position: 1, ClaimantID: 2, Batches: []Batch{{ID: BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
+	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: encodeEntry(entry, testClusterID), entry: entry})
+	p.step()
+	p.receive(2, heartbeat{canClaim: true, heardIDs: []uint64{1}})
+	p.effects.unicasts = nil
+	p.handleEntryRequest(2, entryRequest{positions: []uint64{1}})
+	assert.Empty(knownbug.ExpectFailure(t, "1.5", knownbug.Always), p.effects.unicasts, "no confirmation has passed")
 }
 
 // pinAndObserveEmptyLog lets responses for the first segment count without a confirmation.

@@ -1,6 +1,6 @@
 # 1.5 Writes are acknowledged into a deleted prefix
 
-Status: fixed
+Status: partly fixed
 
 ## Found by
 
@@ -40,4 +40,5 @@ It also fetched an entry again outside the GET budget while a check was unanswer
 
 Simulation seed 991040, with 20% of the peer messages lost, acknowledged a write 51 ms after the deletion. A peer had missed the proposal, so it read the entry without a new check, and passed it on to the writer.
 A member that has linked peers now waits for a new check if a fetched entry holds any write that it does not know. That costs it a GET and a round trip in a replay, and for the entries of another group.
-A member that reads the entry while it has no linked peer, and relays it after a link returns, still relies on a check that is up to 1.5 s older than its read. Test: `TestLinkedMemberChecksIdentityForUnknownBatch` in `internal/log`.
+A member that reads the entry while it has no linked peer, and relays it after a link returns, still relies on a check that is up to 1.5 s older than its read. That was not shown on real processes, and no fix was tried.
+Tests: `TestLinkedMemberChecksIdentityForUnknownBatch` and the expected failure `TestEntryThatWasReadWithoutLinksIsRelayedAfterIdentityCheck` in `internal/log`.

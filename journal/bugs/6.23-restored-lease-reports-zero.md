@@ -1,6 +1,6 @@
 # 6.23 A restored lease reports too low a TTL
 
-Status: fixed
+Status: fixed from feature version 4; no fix is possible for the rest
 
 ## Found by
 
@@ -28,3 +28,4 @@ One record, and one log entry at the first start of such a cluster.
 ## Test
 
 `TestRestoredLeaseReportsItsTTLAfterLateStart` in `tests/undo`, also after a restart and with an empty data directory.
+`TestRestoredLeaseReportsItsTTLAtFeatureVersion3` is expected to fail.

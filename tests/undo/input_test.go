@@ -16,6 +16,7 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -57,6 +58,17 @@ func TestRestoredLeaseReportsItsTTLAfterLateStart(t *testing.T) {
 	member.Wipe()
 	member.Restart()
 	requireTTL()
+}
+
+func TestRestoredLeaseReportsItsTTLAtFeatureVersion3(t *testing.T) {
+	t.Parallel()
+	settings := command.DefaultSettings()
+	settings.FeatureVersion = command.FeatureBoundedApply
+	f := newFixture(t, testcluster.Options{MemberCount: 1, Settings: settings})
+	lease := f.grantLease()
+	store, _ := f.restoreWithDateOffset(-2 * time.Hour)
+	client := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store}).NewClient()
+	assert.Positive(knownbug.ExpectFailure(t, "6.23", knownbug.Always), testassert.RequireOK(client.TimeToLive(t.Context(), lease))(t).TTL)
 }
 
 func TestRestoreRefusesLowerFeatureVersion(t *testing.T) {
