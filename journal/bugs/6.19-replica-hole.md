@@ -23,7 +23,7 @@ A replica that lacks all entries from some position on has no hole. It equals th
 
 ## Cost
 
-After a crash that left a hole, a restore needs `--accept-gap` until a member has filled it or reported it as the end of the log. It then loses nothing.
+After a crash that left a hole, a restore needs `--accept-gap` until a member has filled it, which takes a write. It then loses nothing.
 
 ## Test
 
@@ -32,8 +32,6 @@ After a crash that left a hole, a restore needs `--accept-gap` until a member ha
 ## Independent check
 
 An independent tester (a model) of the fix restarted a cluster after such a crash. Only a write fills the hole, so the restore of the healthy, idle cluster was refused for as long as it stayed idle.
-A hole is now accepted if the record of a serving member ends there, with a `tail_seen_at` more than 5 s after every later object. That takes one heartbeat, about 30 s.
-Test: `TestHoleAtTailOfServingMemberIsAccepted` in `internal/ops/replay`.
-
-A second tester (a model) ran the replica's store 15 s behind the source's. A record from before the missing entry then seemed later than the objects, and the restore lost 3 acknowledged writes without an error, in 3 of 3 runs.
-`tail_seen_at` must now also follow the timestamps inside the later entries, which are from the same clock. Test: the case `replica's clock behind` of the same test.
+An exemption was built for a hole at which a serving member's record ended, with a `tail_seen_at` after every later object. Two more testers (models) each made it lose 3 acknowledged writes without an error:
+one with the replica's clock 15 s behind and, after a repair, one with an old record from a date that was 60 s ahead. Dates cannot order a record and an entry, so the exemption was undone.
+Test: `TestRecordOfServingMemberDoesNotExcuseHole` in `internal/ops/replay`.

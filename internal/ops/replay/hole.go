@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -25,9 +24,6 @@ func (s *State) AdvancePastHoles(ctx context.Context, point Point) error {
 			return err
 		}
 		if !isOccupied {
-			if isTail, err := s.source.isConfirmedTail(ctx, hole); err != nil || isTail {
-				return err
-			}
 			return &GapError{Position: hole, Revision: s.Revision(), Time: s.GetTime(), Description: fmt.Sprintf(
 				"is missing below %s: a copy may lack acknowledged writes there, but in the cluster's own bucket a crash leaves such a hole without any loss",
 				log.FormatKey(laterPosition))}
@@ -49,28 +45,4 @@ func (s *Source) findEntryAbove(ctx context.Context, hole uint64) (foundPosition
 		return !isValid && err == nil
 	})
 	return foundPosition, cmp.Or(err, scanErr)
-}
-
-// isConfirmedTail reports whether a serving member saw the log end at hole more than holeTimeout after
-// every later object was written. The bucket then holds the cluster's whole state of that time.
-func (s *Source) isConfirmedTail(ctx context.Context, hole uint64) (bool, error) {
-	records, err := s.ReadRecords(ctx)
-	if err != nil {
-		return false, err
-	}
-	var tailSeenAt time.Time
-	for _, record := range records {
-		if record.ClusterID == s.Identity.ClusterID && !record.IsAltered() && record.IsReady && !record.IsLagging &&
-			record.AppliedPosition == hole-1 && record.TailSeenAt.After(tailSeenAt) {
-			tailSeenAt = record.TailSeenAt
-		}
-	}
-	isConfirmed, maxWriteTime := false, tailSeenAt.Add(-holeTimeout)
-	err = s.ScanLog(ctx, hole, func(position uint64, object objectstore.ObjectInfo) bool {
-		entry, isValid, err := s.ReadEntry(ctx, position)
-		// In a replica, LastModified is from another clock than tailSeenAt and Timestamp.
-		isConfirmed = err == nil && isValid && time.UnixMilli(entry.Timestamp).Before(maxWriteTime) && object.LastModified.Before(maxWriteTime)
-		return isConfirmed
-	})
-	return isConfirmed, cmp.Or(err, ctx.Err())
 }
