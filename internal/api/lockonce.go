@@ -68,14 +68,11 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 			return nil, err
 		}
 		call := creation.newJoin(attempts)
-		if err = call.addCandidate(); err != nil && !errors.Is(err, errSessionExpired) {
-			creation.withdrawCandidate()
-			err = call.joinWithoutPut(err)
-		}
-		if err == nil {
+		if err = call.addCandidate(); err == nil {
 			return call, nil
 		} else if !errors.Is(err, errSessionExpired) {
-			return nil, err
+			creation.withdrawCandidate()
+			return nil, creation.convertJoinError(err)
 		}
 		if err := creation.recordAbandonment(); err != nil {
 			return nil, err
@@ -118,8 +115,8 @@ func (c *candidacy) withdrawAbandonedJoins(attempts lockAttempts) {
 	})
 }
 
-// joinWithoutPut returns joinErr, unless that is a lack of space while another attempt keeps the key.
-func (c *candidacy) joinWithoutPut(joinErr error) error {
+// convertJoinError reports a lack of space as an unknown outcome while another attempt keeps the key of the creation c.
+func (c *candidacy) convertJoinError(joinErr error) error {
 	if status.Code(joinErr) != codes.ResourceExhausted || isTransient(joinErr) {
 		return joinErr
 	}
@@ -127,33 +124,8 @@ func (c *candidacy) joinWithoutPut(joinErr error) error {
 	if err == nil && (len(found.Kvs) == 0 || found.Kvs[0].CreateRevision != c.createRevision) {
 		return joinErr
 	}
-	if err == nil && c.hasWithdrawals() {
-		return c.pinOwner()
-	}
 	return status.Errorf(codes.Unavailable,
 		"tailrace: an earlier attempt has left the key %.256q, which may be the owner, and this attempt cannot join it: %s", c.key, status.Convert(joinErr).Message())
-}
-
-// pinOwner waits until the key is the owner, and then keeps every withdrawal from deleting it. That cannot
-// be undone, so a waiter relies on the other attempts. It returns errSessionExpired if they delete the key first.
-func (c *candidacy) pinOwner() error {
-	waitForOwnership := func() error {
-		_, _, err := c.server.waitForOwnership(c.callCtx, getCandidateRange(c.name), candidate{c.createRevision, string(c.key)})
-		return err
-	}
-	err := waitForOwnership()
-	if err == nil {
-		err = checkResponseMargin(c.callCtx)
-	}
-	if err != nil {
-		c.withdrawUnknownPuts(c.abandonedIDs)
-		return err
-	}
-	c.version = command.PinnedVersion
-	if err := c.runDetached(c.proposeWithdrawal); err != nil {
-		return err
-	}
-	return waitForOwnership()
 }
 
 // newJoin returns an attempt's own part in the key of c. Its put fails with errSessionExpired if that key is gone.

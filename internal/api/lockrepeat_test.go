@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -35,62 +34,20 @@ func TestAttemptThatTimesOutWithdrawsJoinOfKilledMember(t *testing.T) {
 }
 
 func TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey(t *testing.T) {
-	assert.NoError(t, repeatLockWithoutSpace(t, startWithdrawalFixture(t)))
-	assert.NoError(knownbug.ExpectFailure(t, "2.26", knownbug.Always), repeatLockWithoutSpace(t, startLockFixture(t)))
+	t.Run("with withdrawals", func(t *testing.T) { repeatLockWithoutSpace(t, startWithdrawalFixture(t)) })
+	t.Run("without withdrawals", func(t *testing.T) { repeatLockWithoutSpace(t, startLockFixture(t)) })
 }
 
-func (f lockFixture) activateSpaceAlarm() {
-	testassert.RequireOK(f.backend.applyCommands(command.Command{Alarm: &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}}))(f.t)
-}
-
-func repeatLockWithoutSpace(t *testing.T, f lockFixture) error {
+func repeatLockWithoutSpace(t *testing.T, f lockFixture) {
 	f.unlockKey("lock/1")
 	ctx := metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID())
 	require.NoError(t, <-f.startLock(ctx, 2))
-	f.activateSpaceAlarm()
+	testassert.RequireOK(f.backend.applyCommands(command.Command{Alarm: &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}}))(t)
 	err := <-f.startLock(ctx, 2)
 	require.Contains(t, []codes.Code{codes.OK, codes.Unavailable}, status.Code(err))
 	require.EqualValues(t, 1, f.countKeys("lock/2"))
 	require.ErrorIs(t, <-f.startLock(metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID()), 3), rpctypes.ErrGRPCNoSpace)
-	return err
-}
-
-func TestRepetitionWithoutSpaceKeepsTheKeyOnlyOnceItIsTheOwner(t *testing.T) {
-	for _, event := range []string{"release", "cancellation", "withdrawal"} {
-		t.Run(event, func(t *testing.T) {
-			f := startWithdrawalFixture(t)
-			requestID, put := f.newAttemptID(), &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}
-			first := testassert.RequireOK(f.server.joinSharedCandidate(t.Context(), []byte("lock"), put, requestID, lockAttempts{}))(t)
-			f.activateSpaceAlarm()
-			ctx, cancel := context.WithCancel(metadata.NewIncomingContext(t.Context(), metadata.Pairs(requestIDKey, requestID)))
-			defer cancel()
-			repetition := runAsync(func() error {
-				_, _, err := f.server.acquireOwnership(ctx, []byte("lock"), 2, nil)
-				return err
-			})
-			waitUntil(t, func() bool {
-				f.server.candidates.mutex.Lock()
-				defer f.server.candidates.mutex.Unlock()
-				tracker := f.server.candidates.byPrefix["lock/"]
-				return len(repetition) > 0 || tracker != nil && tracker.referenceCount > 0
-			})
-			require.Empty(t, repetition)
-			switch event {
-			case "release":
-				f.unlockKey("lock/1")
-				require.NoError(t, <-repetition)
-				first.withdrawCandidate()
-			case "cancellation":
-				cancel()
-				require.ErrorIs(t, <-repetition, context.Canceled)
-				first.withdrawCandidate()
-			case "withdrawal":
-				first.withdrawCandidate()
-				require.ErrorIs(t, <-repetition, rpctypes.ErrGRPCNoSpace)
-			}
-			require.Equal(t, event == "release", f.countKeys("lock/2") == 1)
-		})
-	}
+	assert.NoError(knownbug.ExpectFailure(t, "2.26", knownbug.Always), err)
 }
 
 func TestLockCanBeRepeatedAfterAttemptFailsWithEndedToken(t *testing.T) {
@@ -106,20 +63,4 @@ func TestLockCanBeRepeatedAfterAttemptFailsWithEndedToken(t *testing.T) {
 	require.NoError(t, f.backend.Barrier(t.Context()))
 	failed.withdrawCandidate()
 	joinWithNewToken()
-}
-
-func TestRepetitionWithoutSpaceNeedsANewKeyIfTheOwnerIsWithdrawnFirst(t *testing.T) {
-	f := startWithdrawalFixture(t)
-	f.unlockKey("lock/1")
-	requestID, put := f.newAttemptID(), &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}
-	first := testassert.RequireOK(f.server.joinSharedCandidate(t.Context(), []byte("lock"), put, requestID, lockAttempts{}))(t)
-	f.activateSpaceAlarm()
-	member := f.newMember(interceptingBackend{f.backend, func(proposal command.Command) {
-		if proposal.Withdrawal != nil && proposal.Withdrawal.Version == command.PinnedVersion {
-			first.withdrawCandidate()
-		}
-	}})
-	_, _, err := member.acquireOwnership(metadata.NewIncomingContext(t.Context(), metadata.Pairs(requestIDKey, requestID)), []byte("lock"), 2, nil)
-	member.tasks.Wait()
-	require.ErrorIs(t, err, rpctypes.ErrGRPCNoSpace)
 }

@@ -1,6 +1,6 @@
 # 2.26 A repeated Lock was refused for space while it owned the lock
 
-Status: fixed from feature version 3
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -16,22 +16,23 @@ Each attempt keeps the key by a put of its own, which quotas and NOSPACE refuse.
 
 ## Fix
 
-While the key exists, the repetition waits for its turn without a put. It then withdraws version 0, which no put has, so that no concurrent attempt's withdrawal can delete the key that it returns. Apply is unchanged.
-If the other attempts fail first, the key goes, and the repetition needs space for a new one.
+While the key exists, the repetition gets `Unavailable` with the key's name, which is an unknown outcome and no refusal. A repetition succeeds once there is space.
 
-Below feature version 3 there are no withdrawals, and only a put keeps a released member from removing the key. The repetition gets `Unavailable` with the key's name there, which is an unknown outcome and no refusal.
+It still does not get the key at once. Without its own put, an attempt could return a key that a concurrent one then withdraws. Puts that bypass the quotas would let repetitions add history without a bound.
 
-Puts that bypass the quotas were rejected, because repetitions could add history without a bound.
+The repetition of a call whose key was released gets `ResourceExhausted` instead of `AlreadyExists`, and leaves no key.
+
+## Failed attempt
+
+From feature version 3, the repetition waited for its turn without a put. It then withdrew version 0, which no put has, so that no withdrawal could delete the key.
+An independent tester (a model) got two holders from it. An attempt waited at feature version 2 on a member that paused. The version rose to 3, NOSPACE was raised, and the repetition succeeded on another member.
+The paused member resumed, still saw version 2, and deleted the key by a Txn that compares the mod revision, which only a put changes. The next waiter got the lock while the first lease was alive.
+The change was undone.
 
 ## Cost
 
-A local read and a withdrawal after such a refusal. If the repetition and all other attempts fail after that withdrawal, the key stays until its lease ends, as after a lost response.
+One local read after such a refusal.
 
 ## Test
 
-`TestRepetitionWithoutSpaceKeepsTheKeyOnlyOnceItIsTheOwner` and `TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey` in `internal/api`. The latter's case below version 3 is an expected failure.
-
-## Independent check
-
-An independent tester (a model) of the fix saw no second holder and no lost key, but 4 of 34,000 overlapping attempts got "session is expired" with a live lease.
-Another attempt can delete the key just before the withdrawal of version 0. The repetition now checks the key after it, and starts over (`TestRepetitionWithoutSpaceNeedsANewKeyIfTheOwnerIsWithdrawnFirst`).
+`TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey` in `internal/api`. Its demand for success is an expected failure.
