@@ -62,6 +62,24 @@ type tailReader struct {
 	lastPollAt     time.Duration
 	meanEntryBytes int
 	replay         replayWindow
+	// heldCount slots have a nonzero heldBytes, and heldBytes is the sum.
+	heldCount, heldBytes int
+}
+
+// holdResponse charges s with a response of byteCount bytes, until releaseResponses.
+func (r *tailReader) holdResponse(s *slot, byteCount int) {
+	if s.heldBytes == 0 {
+		r.heldCount++
+	}
+	s.heldBytes += byteCount
+	r.heldBytes += byteCount
+}
+
+func (r *tailReader) releaseResponses(s *slot) {
+	if s.heldBytes > 0 {
+		r.heldCount--
+		r.heldBytes -= s.heldBytes
+	}
 }
 
 func (p *protocol) getBufferBytes() int {
@@ -79,7 +97,10 @@ func (p *protocol) computeFetchLimit() uint64 {
 	budgetBytes := p.getBufferBytes()
 	// An entry's size is unknown until it has arrived, so with little memory the mean is not trusted.
 	window := min(cmp.Or(p.tuning.BufferBytes/assumedEntryBytes, fetchWindow), fetchWindow)
-	return p.committed + uint64(max(min(budgetBytes/(p.tailReader.meanEntryBytes+1), window), 8))
+	window = max(min(budgetBytes/(p.tailReader.meanEntryBytes+1), window), 8)
+	// An entry that needed a confirmation counts with its real size, so that downloads continue during that round trip.
+	downloadCount := (budgetBytes - p.tailReader.heldBytes) / max(budgetBytes/window, 1)
+	return p.committed + uint64(min(max(p.tailReader.heldCount+min(downloadCount, window), window), fetchWindow))
 }
 
 // computeFetchTime returns when this member should next fetch s, at or below the frontier.
@@ -233,6 +254,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		}
 	default:
 		p.acceptResponse(s, p.findLastWriteTime(result.entry.Batches), func(s *slot) { p.acceptFetchedEntry(s, result) })
+		if s.isConfirming {
+			p.tailReader.holdResponse(s, len(result.body))
+		}
 	}
 }
 

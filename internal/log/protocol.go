@@ -349,6 +349,7 @@ func (p *protocol) commitPrefix() {
 			break
 		}
 		delete(p.slots, s.position)
+		p.tailReader.releaseResponses(s)
 		p.decidedBytes -= estimateEncodedBytes(s.entry.Batches)
 		p.committed = s.position
 		p.checksums.add(s.position, s.entry.Checksum)

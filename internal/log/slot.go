@@ -29,6 +29,8 @@ type slot struct {
 	isOccupied bool
 	// isConfirming means that a response has shown the entry, and has needed a confirmation.
 	isConfirming bool
+	// heldBytes is the total size of the entries that were downloaded with isConfirming set.
+	heldBytes int
 	// fetchAt is when the entry of an occupied position should first be fetched.
 	fetchAt time.Duration
 

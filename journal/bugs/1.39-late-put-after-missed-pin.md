@@ -33,9 +33,14 @@ This second defence has limits:
 A replay needs one more round trip for each window of entries, and at most one GET for each segment every quarter of a round trip, or every 25 ms. A simulated start with a short replay took 0.85 s instead of 0.80 s.
 A simulated replay of 20,000 empty entries, which only latency limits, took 10.9 s instead of 6.5 s. A member that keeps up sends no further request.
 
+The first version halved the catch-up rate, because an entry kept its share of the fetch limit during the marker's GET. An independent tester (a model) found that a member of 256 MiB
+on a store of 20 to 80 ms did not catch up with 75 entries a second. Such an entry now counts with its real size. With a buffer of 10 MiB, a simulated replay of 3,000 empty entries
+takes 17.2 s, against 36.9 s in the first version and 19.4 s without the check. The round trip still slows a replay that the window of 256 positions limits, or whose entries fill the buffer.
+
 ## Test
 
 `TestEntryOfLatePutIsNotApplied` in `internal/log`, whose three cases fail on the old code, the reader in `model/confirmation.pml`, and the deliberate bug `skip-marker-check-after-missed-pin`.
+`TestConfirmationsDoNotSlowReplayWithSmallBuffer` and `TestFetchLimitCountsHeldBytes` cover the fetch limit.
 
 In that bug's scenario, with a collector that ignores pins, the old rule applied a wrong entry on 16 of 300 seeds, and the new one on none. Three seeds still ended early:
 two with the report of two winners, and one with a restore of a lagging member that the simulation does not expect.
