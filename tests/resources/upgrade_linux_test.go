@@ -62,7 +62,9 @@ func TestFailedTransactionsOfRelease02ReplayInSmallContainer(t *testing.T) {
 func TestLeakedLeasesOfRelease02AreServedInTheMemoryThatTheMemberNames(t *testing.T) {
 	t.Parallel()
 	const callerCount, leaseCount = 1000, 560_000
-	smallCgroup, largeCgroup := newCgroup(t, smallContainerBytes), newCgroup(t, 1024*mebibyte)
+	smallCgroup := newCgroup(t, smallContainerBytes)
+	// The size that the member names depends on how many leases were durable at the kill.
+	cgroupsByMiB := map[string]string{"768": newCgroup(t, 768*mebibyte), "1024": newCgroup(t, 1024*mebibyte)}
 	member := fillWithRelease02(t, func(etcd *clientv3.Client) {
 		var callers errgroup.Group
 		leases := pb.NewLeaseClient(etcd.ActiveConnection())
@@ -84,10 +86,11 @@ func TestLeakedLeasesOfRelease02AreServedInTheMemoryThatTheMemberNames(t *testin
 	wrapExecutable(t, member, formatCgroupEntry(smallCgroup))
 	member.Start()
 	require.Error(t, member.WaitExit())
-	require.Contains(t, member.ReadLog(), "give it 1024 MiB of memory")
+	advice := regexp.MustCompile(`give it (768|1024) MiB of memory`).FindStringSubmatch(member.ReadLog())
+	require.NotNil(t, advice)
 
 	member.Executable = testtool.BuildTailrace(t)
-	restartInCgroup(t, member, largeCgroup)
+	restartInCgroup(t, member, cgroupsByMiB[advice[1]])
 	require.EqualValues(t, 10, countKeys(t, member))
 	require.EqualValues(t, leaseCount, readMetric(t, member, "leases"))
 	waitForPut(t, member.NewClient())

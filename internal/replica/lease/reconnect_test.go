@@ -90,3 +90,26 @@ func TestCrashesWithinTheTickIntervalDoNotPreventExpiry(t *testing.T) {
 		assert.LessOrEqual(t, elapsed, 2*ttl+ttl/ticksPerTTL+maxGracePeriod)
 	})
 }
+
+func TestForwardDateStepAddsNoReconnectPeriod(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Always)
+	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+		c.grantLeases(1, 60)
+		c.dateOffset = time.Hour
+		c.replaceMember(0)
+		c.sleep(90 * time.Second)
+		assert.Zero(expected, c.machine.LeaseCount())
+	})
+}
+
+func TestBackwardDateStepKeepsTheReconnectPeriod(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Always)
+	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+		c.grantLeases(1, 5)
+		c.killMembers(50 * time.Second)
+		c.dateOffset = -5 * time.Minute
+		c.replaceMember(0)
+		c.sleep(30 * time.Second)
+		assert.Positive(expected, c.machine.LeaseCount())
+	})
+}
