@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 const (
@@ -61,4 +63,15 @@ func (s *watchStream) passBarriers() (needsProgress bool) {
 		return true
 	})
 	return len(s.barriers) > 0
+}
+
+// compaction is one that a member has acknowledged. A lagging member may still serve the history below it.
+type compaction struct {
+	clusterID uint64
+	revision  int64
+}
+
+// coversFirstEvent reports whether c, which may be nil, has removed the first event of response.
+func (c *compaction) coversFirstEvent(response *pb.WatchResponse) bool {
+	return c != nil && c.clusterID == response.Header.GetClusterId() && len(response.Events) > 0 && response.Events[0].Kv.ModRevision < c.revision
 }

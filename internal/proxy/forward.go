@@ -134,6 +134,10 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 		return nil, call.convertError(convertTimeout(ctx, err))
 	}
 	p.members.offerToken(call.token)
+	if compacted, isCompaction := response.(*pb.CompactionResponse); isCompaction {
+		compactionRequest, _ := request.(*pb.CompactionRequest)
+		p.lastCompaction.Store(&compaction{clusterID: compacted.Header.GetClusterId(), revision: compactionRequest.GetRevision()})
+	}
 	if list, isList := response.(*pb.MemberListResponse); isList {
 		// A client that follows the member list would otherwise leave the proxy.
 		for _, member := range list.Members {

@@ -71,6 +71,8 @@ type proxy struct {
 	overdueCalls, overdueStaleReads overdueCalls
 	// watchStreams has each open *watchStream as a key.
 	watchStreams sync.Map
+	// lastCompaction is nil until a compaction through this proxy has succeeded.
+	lastCompaction atomic.Pointer[compaction]
 }
 
 // Run serves until ctx ends.

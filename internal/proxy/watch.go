@@ -58,6 +58,8 @@ type watcher struct {
 	isResuming bool
 	// isCompacted is set for a watch that has ended, but keeps its ID until the caller cancels it.
 	isCompacted bool
+	// priorCompaction preceded the create request.
+	priorCompaction *compaction
 }
 
 // pendingRequest is a request that waits for its own response, or for those of earlier requests.
@@ -65,7 +67,8 @@ type pendingRequest struct {
 	*pb.WatchRequest
 	upstreamID int64
 	// minRevision is the highest revision that the caller may have seen before the request.
-	minRevision int64
+	minRevision     int64
+	priorCompaction *compaction
 }
 
 // watchStream makes a sequence of members look like one. Only its handler's goroutine uses it.
@@ -227,7 +230,7 @@ func (s *watchStream) sendCancelRequest(upstreamID int64) {
 
 func (s *watchStream) handleRequest(request *pb.WatchRequest) error {
 	s.lastUpstreamID++
-	s.pending = append(s.pending, pendingRequest{request, s.lastUpstreamID, s.proxy.revisions.GetHighest()})
+	s.pending = append(s.pending, pendingRequest{request, s.lastUpstreamID, s.proxy.revisions.GetHighest(), s.proxy.lastCompaction.Load()})
 	if create := request.GetCreateRequest(); create != nil {
 		s.sendCreateRequest(create, s.lastUpstreamID, create.StartRevision)
 	}
@@ -307,6 +310,11 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 		}
 		w.isCompacted, response.WatchId = true, w.id
 		return s.sendResponse(response)
+	case w.priorCompaction.coversFirstEvent(response):
+		s.sendCancelRequest(w.upstreamID)
+		s.replaceUpstreamID(w)
+		w.isCompacted = true
+		return s.sendResponse(&pb.WatchResponse{Header: s.newHeader(0), WatchId: w.id, Canceled: true, CompactRevision: w.priorCompaction.revision})
 	case response.Fragment:
 		s.fragments = append(s.fragments, response)
 		return nil
@@ -327,7 +335,7 @@ func (s *watchStream) finishCreation(response *pb.WatchResponse) error {
 		return errUnexpectedResponse
 	}
 	request := s.takePending()
-	w := &watcher{request: request.GetCreateRequest(), upstreamID: request.upstreamID}
+	w := &watcher{request: request.GetCreateRequest(), upstreamID: request.upstreamID, priorCompaction: request.priorCompaction}
 	w.id, w.nextRevision = w.request.WatchId, w.request.StartRevision
 	switch {
 	case response.Canceled:
