@@ -36,3 +36,9 @@ Each compaction reads its input tables twice. This was not timed.
 `TestDamageBeforeFirstSurvivingKeyDoesNotPanic` in `internal/state/mvcc`. `TestDamageAfterCachedFirstBlockDoesNotPanic` shows the remaining exit, and is expected to fail.
 
 The tester's script often fails in its setup, because Pebble compacts the table before the script damages it: in 5 of 9 runs, and in 3 of 8 on release 0.2 without the fault. The other 4 runs passed.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The blob case passes, and the compaction case passed in 2 runs and failed in its setup in 2. 750,000 puts beside scans caused no false failure.

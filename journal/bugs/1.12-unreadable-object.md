@@ -66,3 +66,10 @@ On MinIO, the whole case with a flipped bit in an entry took 31 s.
 ## Test
 
 `unreadable_test.go` in `internal/replica/recovery` and `internal/ops/replay`, and `TestToolsNameObjectThatStaysUnreadable` in the latter.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original cases pass. Status 500 for each of six directories in turn, and for half of all requests, stopped no member and lost no write; bits were also flipped in MinIO's metadata of markers, pins, records, manifests and entries. That showed an ignored record and a blocked collector, whose cases now pass, except for another member's unlisted record.
+- With 85% of bulk DELETEs failing and some tombstones late, the log was still truncated and no key was lost. The original cases of an undeletable entry and of unlisted records pass on MinIO.

@@ -57,3 +57,9 @@ One copy of each such body.
 ## Test
 
 `TestHeadersAndBodyOfCreateAreOneWrite` in `internal/objectstore`. `TestRealStoresAcceptClaimBesideStalledOne` in `tests/faults`, with the tag `clients`, is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. The argument holds.

@@ -52,3 +52,10 @@ has the same objects, and there the markers are the only evidence of lost writes
 
 A stray marker that a checkpoint passes before a survey meets it is kept too, because a true marker with a gap below it looks the same, and its DELETEs may be in flight.
 The tools then refuse the states below it until it is deleted. The last assertion of `TestSweepKeepsWindowBelowStrayMarker` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes. True markers of a copy were deleted, and a stray marker made the sweep delete the recovery window. At 4fdfa56 neither is deleted, but a restore still refuses states below a stray marker that a checkpoint has passed.
+- The original case of true markers passes. A stray marker that a checkpoint has passed keeps the log but still refuses the restore, as recorded.

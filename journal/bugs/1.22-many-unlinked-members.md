@@ -41,3 +41,10 @@ Such members exceed the GET budget: 35 send 1,600 GETs a second, against 2,800 w
 ## Test
 
 `TestWritesOf24UnlinkedMembersDoNotTimeOut` and `TestWritesOf35UnlinkedMembersDoNotTimeOut` in `internal/log`. `TestSlowestWriteOf35UnlinkedMembersDoesNotTimeOut` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case with 24 member processes passed once. The test with 35 members fails without the fix; 35 processes were not run.
+- With 35 member processes without peer links, 0.2-0.7% of the puts still timed out (0.2-0.4% before the change), on a loaded machine. With 24, none of 2,905 did.

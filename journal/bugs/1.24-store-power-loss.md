@@ -31,3 +31,9 @@ The cost of that mount option was not measured.
 ## Test
 
 `TestStoreThatDoesNotSyncLosesNoAcknowledgedWrite` in `internal/log` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. The argument holds.

@@ -33,3 +33,10 @@ If both listings of a long log are lost while GETs succeed, the survey takes 30 
 ## Test
 
 `TestSlowListingVerifiesTailAtItsFirstAnswer` and `TestSurveyRepeatsListingOnlyIfItMayBeLost` in `internal/log`. `TestCallsAfterOutageNeedNoListing` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- After a stall, one lost request of a survey stopped a member for 6-11 s; with 206eef3 it takes 2 s, as in 0.2. The original case on versitygw was not run.
+- With seven members on versitygw, the first put after a pause took 2 s with 300,000 files (3.5-5 s before), and 16-44 s with 900,000 (30-46 s before). The files were not entries, so the delay that grows with the log's length was not exercised.

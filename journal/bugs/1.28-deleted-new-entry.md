@@ -25,3 +25,9 @@ None.
 ## Test
 
 `TestFailoverToLaggingReplicaReusesNoPosition` in `internal/log` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. The argument holds.

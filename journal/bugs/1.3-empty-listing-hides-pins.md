@@ -30,3 +30,9 @@ One GET for each survey and each check of a retirement. A wiped member serves af
 ## Test
 
 `TestEmptyListingsDoNotHidePinFromCollector` in `internal/replica/recovery`, `TestEmptyListingDoesNotHideRetirement` in `internal/log/retention`, and `TestDelayedRequestsDoNotTrustCollectedPosition` in `internal/log`. The simulation injects empty listings of `pins/` and `retired/`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With one missed pin, a paused member applied another member's late PUT, gave a wrong read and acknowledged a write that was lost. An empty listing of the pins, a missed pin without a late PUT, and the member's own late PUT gave no wrong answer.

@@ -81,3 +81,10 @@ In `internal/log`: `TestCallsSucceedOnSlowStore` and `TestThrottlingSeldomExpire
 
 An independent tester (a model) of the fix of 1.4 ran members without peer links on a store at 0.8-1.0 s, with a stall of 2 s every 10 s.
 52% of the default reads failed, against 0.4% in 0.2. With peer links, no call failed.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With three linked members, 15 of 58 calls still failed at 2.4-2.6 s (42 of 48 before, 12 of 87 in 0.2), and 15 of 70 at 1.5-3.5 s on MinIO (none in 0.2). Without links at 0.9 s with stalls, 14 of 50 puts failed (2 of 66 in 0.2); one run each, on a loaded machine.
+- On versitygw, a lost request after a stall cost 2.0 s in 3 of 3 stalls. Availability on a slow store was not measured again.

@@ -30,3 +30,9 @@ The entries of a peer whose estimate of the store's time is 3 s behind no longer
 
 The same tester reran its case, and tried followers, a member without the store and wrong dates. It found nothing.
 Not settled: delayed responses also delay the estimate of the store's time, so an entry can seem younger than it is.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Peer links and store responses were delayed by 1.7-7 s, some runs with a pause, and entries older than 3.2 s were deleted. None of 13 runs gave a stale read or a reused revision; three were on the final code.

@@ -33,3 +33,9 @@ Some entries and batches are sent twice during these faults.
 ## Test
 
 `TestPeerSuppliesEntryWhoseGetsFailWhileOthersSucceed`, `TestOldBatchIsSubmittedAgainAfterChangeOfParent` and `TestIdleMemberIsNoStraggler` in `internal/log`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Twelve member processes failed no put, and took at most 1.1 s, while 70% of the store requests failed or the core lost the store, and the idle core kept its seven members. The earlier build did as well; the cut between zones was not run.

@@ -25,3 +25,10 @@ On a slow store, a lost check is repeated later.
 ## Test
 
 `TestIdentityReadsAreNotHedgedAtTheUsualLatency` in `internal/replica/recovery`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only (the journal entry).
+- With two and three writing members at 700 ms, the GETs of `cluster.json` fell by 15% (184 to 156, and 363 to 307).

@@ -36,3 +36,10 @@ A damaged chunk is read three times. The recovery window can hold one more check
 ## Test
 
 `TestEmptyListingMarksNoCheckpointAsDamaged`, `TestDamageMarkKeepsOnlyBaseOfWindow` and `TestCheckpointWithUnlistedUnreadableChunkIsReplaced` in `internal/replica/recovery`, and `TestChunkDamagedInTransitIsReadAgain` in `internal/ops/replay`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The earlier tester's four cases pass at b9c1680, as do false damage reports in an idle cluster. A really damaged seed displaced its intact successor; that passes at 4fdfa56.
+- The original case passes. After false damage marks from a corrupting link, every sampled revision of the window was restored.

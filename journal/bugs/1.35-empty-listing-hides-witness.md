@@ -35,3 +35,10 @@ Without a serving member, a start waits. Tests: `TestUnlistedReportIsSupersededB
 ## Test
 
 `wronglisting_test.go` in `internal/replica/recovery`, and `TestEmptyListingHidesNoMember` in `internal/replica/registry`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Both earlier scripts pass. An unreadable stop report on MinIO blocked every start; that passes at 4fdfa56.
+- The original case of an unlisted stop report passes on MinIO.

@@ -35,3 +35,10 @@ Up to 34 GETs and 64 MiB every 5 minutes for the whole cluster, also while it is
 
 An independent tester (a model) damaged both checkpoints of an idle cluster. The first reading gave one intact checkpoint. The other reused a damaged chunk, because its parent was dropped before it could be marked.
 A later reading finds that chunk. The test checks on simulated time that no damaged chunk remains; on real processes the second reading was not awaited.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With both checkpoints of an idle cluster damaged, `verify` found the data whole. The first scrub produced one intact checkpoint, but the other reused a damaged chunk, because its parent was dropped during the three reads (4 runs, tiny database); the second scrub was not awaited.
+- Rereads over a link with flipped bits, short bodies, 404 or 500 for 90 s stopped no member and lost nothing, but all except 500 had intact checkpoints replaced. Two rereads repaired both damaged checkpoints of an idle cluster.

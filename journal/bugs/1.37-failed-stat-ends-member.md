@@ -27,3 +27,9 @@ None.
 ## Test
 
 `TestFailedStatDoesNotRefuseExistingDirectory` and `TestFailedStatDeletesNoDatabase` in `internal/replica/recovery`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- No member exited in 10 trials with injected ENOMEM, of which 2 failed `stat`.

@@ -34,3 +34,10 @@ Test: `TestFullDiskKeepsNewestUnconfirmedDatabase` in `internal/replica/recovery
 
 Open: if the kept databases make the disk short during a restore and the member then serves alone, it raises NOSPACE for about 0.1 s. The tester saw that in 2 of 8 rounds in each of 2 runs, without a loss of history.
 The disk monitor deletes nothing until the member has opened its state. No fix was attempted, and no test shows it.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Repeated truncations on a small disk deleted the newest kept database with the old ones, and briefly raised the alarm on a lone member.
+- The newest database was kept through repeated truncations on disks of 110 and 140 MiB. The disk alarm of 0.1 s remains (3 of 8 rounds).

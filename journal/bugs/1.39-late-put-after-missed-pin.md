@@ -44,3 +44,9 @@ takes 17.2 s, against 36.9 s in the first version and 19.4 s without the check. 
 
 In that bug's scenario, with a collector that ignores pins, the old rule applied a wrong entry on 16 of 300 seeds, and the new one on none. Three seeds still ended early:
 two with the report of two winners, and one with a restore of a lagging member that the simulation does not expect.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case loses a write on 3d410b4^, and passes on 61ea037 with four variants. Catch-up under load takes two to four times as long with up to 1 GiB (nine times for one unlinked member), and a member of 256 MiB replays more slowly than the log grows.

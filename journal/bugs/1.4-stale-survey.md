@@ -39,3 +39,9 @@ The tester also found that almost no default read succeeded once each store requ
 another independent tester (a model) raised the response delay gradually to 8 s, and got a stale read and a reused revision.
 A 404 is now dated by its request. Tests: `TestDelayedResponsesDoNotRenewTailCheck` and `TestLostRaceRenewsTailCheckOnlyToEntryTime`.
 The loss of availability is [1.30](1.30-slow-store.md).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The tail listings of 1.30 reopened it on real processes: stale reads for an entry deleted after 4.5 s, and a reused revision for entries deleted after 20 s. After their removal, those three cases and the original one passed.

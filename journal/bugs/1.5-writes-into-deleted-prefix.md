@@ -42,3 +42,9 @@ Simulation seed 991040, with 20% of the peer messages lost, acknowledged a write
 A member that has linked peers now waits for a new check if a fetched entry holds any write that it does not know. That costs it a GET and a round trip in a replay, and for the entries of another group.
 A member that reads the entry while it has no linked peer, and relays it after a link returns, still relies on a check that is up to 1.5 s older than its read. That was not shown on real processes, and no fix was tried.
 Tests: `TestLinkedMemberChecksIdentityForUnknownBatch` and the expected failure `TestEntryThatWasReadWithoutLinksIsRelayedAfterIdentityCheck` in `internal/log`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Nine deletions of the prefix under four or nine linked members, six with interrupted links: no later put was acknowledged, and every member stopped. The journal's remainder (a relay after a link returns) was not forced.

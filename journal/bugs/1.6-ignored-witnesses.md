@@ -50,3 +50,10 @@ A wrong record that no checksum exposes, from an outage or the second before it,
 the record is true and the entries were deleted, so ignoring it would lose acknowledged writes. `TestWrongRecordWithoutChecksumFromStartOfOutageStopsNoMember` is expected to fail.
 
 Releases up to 0.2 write neither field, so the earlier rule applies to their records, both as witnesses and as refutations. The tools use the earlier rule too.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The three original cases pass, two paused or cut-off members stop at a record from their pause, and an edited record stopped nobody. After a wipe of the witness's member, all served without the writes; that passes at 4fdfa56.
+- Four runs had 123 kills, wipes, pauses, outages, prefix copies and date steps, two of them with members of 0.2; no member stopped, and none of 30,507 acknowledged keys was lost. A `replaced` position from a diverged copy stopped no member, and the original case passes.

@@ -37,3 +37,10 @@ One more round trip for each write on a quiet log, on a member that hears none o
 ## Test
 
 `TestUnlinkedMemberDoesNotClaimAcknowledgedPosition` and `TestPartitionedGroupDoesNotClaimAcknowledgedPosition` in `internal/log`. `TestConcurrentClaimsOnOverwritingStoreHaveOneWinner` and `TestFailoverToLaggingReplicaReusesNoPosition` are expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The partition of 2 + 2 members had one winner in 4 of 4 runs, and the three original cases still fail. With store responses of 700 ms, an unlinked member again overwrote an acknowledged entry after one missed check, and stopped (6 of 6; none before the change for 1.30).
+- After 66fd585, an unlinked member on a store of 700 ms overwrote nothing in 3 of 3 runs.

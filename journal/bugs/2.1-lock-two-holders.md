@@ -1,4 +1,4 @@
-# A lock had two holders when the Go client called through the proxy
+# 2.1 A lock had two holders when the Go client called through the proxy
 
 Status: fixed
 

@@ -32,3 +32,9 @@ Below feature version 3, a write with an ID reads two clocks. A client whose clo
 ## Test
 
 `TestRequestIDFromADateJumpIsNotProposedBelowFeatureVersion3` in `internal/api`. `TestIDFromDateJumpBelowFeatureVersion3AppliesOnce` in `internal/state` is an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- At feature version 2, with the store's date an hour ahead for over 5 minutes, an ID of that date got `Unavailable`; the earlier build accepted it. The later raise and retry were not run.

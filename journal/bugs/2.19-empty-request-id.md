@@ -1,4 +1,4 @@
-# With an empty request ID, a hedged write applied twice
+# 2.19 With an empty request ID, a hedged write applied twice
 
 Status: fixed
 

@@ -29,3 +29,9 @@ A further attempt of the same call can lose its turn.
 ## Independent check
 
 An independent tester (a model) of the API found that the first fix left the keys of all 19 calls under a caller's request ID that timed out. `TestAttemptThatTimesOutWithdrawsJoinOfKilledMember` shows that case.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case with a kill and an outage of 70 s left no key, also under request IDs.

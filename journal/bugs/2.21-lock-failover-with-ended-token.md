@@ -27,3 +27,10 @@ One login and one more listed attempt for such a failover.
 ## Test
 
 `TestLockOfGoClientFailsOverAfterItsTokenHasEnded` in `tests/proxy`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes (one run).
+- A lock stress run with 1,206 acquisitions and a recorded history with 1,269 lock cycles, both under faults, showed no violation. Nothing was aimed at this bug alone.

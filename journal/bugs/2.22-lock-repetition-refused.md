@@ -30,3 +30,10 @@ One more write when the last attempt under a caller's request ID fails.
 
 The same tester still got 62 such refusals in 1,289 repetitions beside `rotate-keys`, because the correction used the caller's ended token. It now needs no token, and one run had none.
 `TestLockCanBeRepeatedAfterAttemptFailsWithEndedToken` shows it.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes, and 3,200 timed-out Lock calls led to no AlreadyExists. A run with heavier faults had one such refusal while members were cut off from the store, which fits the stated remainder.
+- The original case passed. It was not run beside `rotate-keys`.

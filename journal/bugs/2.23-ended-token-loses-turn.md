@@ -34,3 +34,10 @@ None.
 ## Test
 
 `TestWaiterKeepsItsTurnWhenItsTokenEnds` in `internal/api` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case still shows it. The argument covers only the moment of the turn: a member could refuse the waiter when its token ends, and keep the key for a few seconds or until its turn, so that a repetition with the same lease keeps its position.
+- Read only. The argument holds at the waiter's turn; an earlier refusal would help only some waiters, and d575686 records that attempt.

@@ -25,3 +25,9 @@ None.
 ## Test
 
 `TestLateRetryOfARefusedWriteIsNotReportedAsApplied` in `internal/state`. Its case of version 3 is an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes: after 10.5 minutes the retry got `FailedPrecondition`.

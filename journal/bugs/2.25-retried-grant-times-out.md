@@ -25,3 +25,9 @@ One read barrier for such a retry.
 ## Test
 
 `TestRetriedGrantGetsItsLeaseAfterAnotherUserHasAttachedAKey` in `internal/api`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes.

@@ -27,3 +27,10 @@ One lookup for a write that its lease denies.
 ## Test
 
 `TestRetriedPutGetsItsResponseAfterAnotherUserHasAttachedAKey` in `internal/state`. Its case of version 3 is an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only.
+- About 18,000 puts, Txns and retries, with changing permissions, users, payloads and leases and 16 restarts, matched a model at feature versions 3 (with a member of 0.2) and 4. No response reached a caller without access, and the members' hashes agreed.

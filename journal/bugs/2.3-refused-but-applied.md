@@ -33,3 +33,9 @@ A recorded refusal that is not on the list, such as `user name not found`, is re
 
 An independent tester (a model) found that a Range with a request ID was served up to 4.5 MiB. It now gets the same error as without one (`TestRequestIDDoesNotRaiseTheMessageLimitOfARange`).
 Other unary calls with an ID, such as UserGet, are still received up to that size.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- `leads/retry-after-lowered-limit` and `clients/hedge-refused-but-applied` pass. At feature version 2, eleven kinds of oversized writes with an ID were refused; a Range of 4.5 MiB with an ID is accepted.

@@ -57,3 +57,9 @@ A member now sends the response header `tailrace-lock-queued` once the attempt h
 One case is left. Two calls under one ID are queued at the same time, one returns the key and releases it, and the other fails over after the ID has expired. It then queues again.
 The records of the ID are gone, so the state is the same as after a graceful stop has withdrawn the key of a single waiting call, which must fail over.
 `TestConcurrentRepetitionThatFailsOverAfterExpiryHasNoEffect` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The three original cases pass. About 2,500 locks under repeated request IDs, with timeouts, kills and pauses of members and proxies, at the default feature version and at 2, never had two holders. The expiry of an ID was not run.

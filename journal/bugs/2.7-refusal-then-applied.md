@@ -66,3 +66,11 @@ Below version 4 it does not, because programs for release 0.2 may send the write
 
 An independent tester (a model) of that fix found a regression. After a restore, the retry of a refused put under an ID that is not a UUIDv7 got "request was processed". So did one after 10 minutes.
 That was the answer to the empty transaction, whose response was gone. The member now repeats the refusal (`TestLateRetryOfWriteThatWasTooLargeIsNotReportedAsApplied`).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes. In 100 s of disk alarms activated by hand, full quotas, too large responses, kills and wipes, none of about 1,450 refused writes applied on a retry, and `verify` and `restore --from` passed; a write refused as too large still applies after that limit is raised.
+- The delayed put no longer applied after the limit was raised. A write that was too large was later reported as processed; the restore variant of that case passed after the repair.
+- After a restore, the retry of an oversized put under an ID that is no UUIDv7 was refused again, and no oversized call with an ID was accepted. The case of 10 minutes was not run.

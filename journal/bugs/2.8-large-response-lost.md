@@ -47,3 +47,11 @@ Each remaining case gets `AlreadyExists` with the revision, which is no refusal.
 - Frozen versions delete the history after a compaction, or at version 3 in a NOSPACE alarm. No member then has the response.
 - Below version 3, the record of a Txn has neither its branch nor whether it created the revision. The state is the same if it wrote, or if another client made that change and the Txn took a branch that only reads. A flat Txn without comparisons that begins its writes with a put, and has `prev_kv` in each deletion, is now read from history (`TestRetryOfUnconditionalTxnGetsItsResponseBelowFeatureVersion3`). Some others, such as one with a put in both branches, could be decided too; that was not built.
 - A write can grow the range between any check and apply. Only apply could refuse then, and it knows neither the member's memory nor, in bounded work, the size.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The three original cases pass. At feature version 2 beside a member of 0.1.2, 192 racing deletions, 29 of them above 2 MiB, got their first response on a retry, and the hashes agreed.
+- About 1,200 random flat transactions per run were retried at version 2, beside 0.2, 0.1.2, compactions, a kill, a wipe and the raise. Ranges at a compacted revision returned wrong data; after the repair no response or hash differed.
+- At feature version 2, the retry of a Txn that reads a compacted revision got `AlreadyExists`. The earlier tester's test of Txn retries found no wrong response.

@@ -1,4 +1,4 @@
-# Puts or waiting Lock calls made renewed leases expire
+# 3.1 Puts or waiting Lock calls made renewed leases expire
 
 Status: fixed
 

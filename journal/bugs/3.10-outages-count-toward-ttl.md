@@ -1,4 +1,4 @@
-# The start of each outage counted toward the TTL
+# 3.10 The start of each outage counted toward the TTL
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# One denied renewal lost the other leases of its stream
+# 3.11 One denied renewal lost the other leases of its stream
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# One caller's wrong logins blocked the logins of a proxy's other callers
+# 3.13 One caller's wrong logins blocked the logins of a proxy's other callers
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# A login without memory ended its client's watches
+# 3.14 A login without memory ended its client's watches
 
 Status: fixed
 

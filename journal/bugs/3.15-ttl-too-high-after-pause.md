@@ -1,4 +1,4 @@
-# LeaseTimeToLive reported too much after a pause
+# 3.15 LeaseTimeToLive reported too much after a pause
 
 Status: fixed
 

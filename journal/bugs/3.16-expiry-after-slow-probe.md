@@ -1,4 +1,4 @@
-# On a slow store, an expiry could wait out an outage
+# 3.16 On a slow store, an expiry could wait out an outage
 
 Status: fixed
 

@@ -25,3 +25,9 @@ On a store so slow that the member reports it as unreachable during every call, 
 ## Test
 
 `TestOutageAfterTwoSlowStoreCallsDoesNotCountTowardTheTTL` in `internal/api`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Thirteen series of three write stalls lost no lease, but the previous code lost none either. Abandoned leases expired at store latencies of 0.6-3 s; at 2.8-3.2 s none did within 80 s, as before the fix.

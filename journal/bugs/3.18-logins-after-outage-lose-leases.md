@@ -31,3 +31,9 @@ Abandoned leases can expire up to 2 minutes later after an outage, as after a re
 ## Test
 
 `TestWaitingLoginsAfterAnOutageSuspendLeaseTimers` and `TestWaitingLoginsSuspendLeaseTimersOfMembersWithoutAPeerLink` in `internal/api`. `TestLoginsFromAFailedMemberWithoutPeerLinksSuspendLeaseTimers` is an expected failure. `TestLoggedSuspensionReachesTheLeaseTimersOfAnotherReplica` in `internal/replica/recovery` fails without the call of `ObserveSuspensions` after apply.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case lost no lease in one run, nor did write outages of 2-8 s with 250 clients; members of 0.2 and 0.1.2 applied the suspension commands with equal hashes. Both documented remainders showed: 152 of 500 leases were lost beside a member of 0.2 (one of two runs), and 8 of 400 leases of 5 s when only one unlinked member lost the store.

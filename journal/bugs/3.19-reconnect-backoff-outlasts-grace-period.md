@@ -1,6 +1,6 @@
 # 3.19 Clients reconnected too late to renew after a downtime of all members
 
-Status: fixed from feature version 3, among members of 0.3
+Status: fixed from feature version 3, among members of 0.3, unless the store's date steps
 
 ## Found by
 
@@ -29,3 +29,15 @@ Two tests had the earlier bound. `TestRestartOfAllMembersLeavesTimeToRenew` now 
 ## Test
 
 `TestLeaseOutlastsTheReconnectBackoffAfterDowntime`, `TestLaterMembersNeitherShortenNorRepeatTheReconnectPeriod` and `TestCrashLoopLeavesTimeToReconnect` in `internal/replica/lease`. `TestLeaseWithoutADateOutlastsTheReconnectBackoff` is an expected failure.
+
+## Steps of the store's date
+
+The downtime is measured by that date. A forward step adds a reconnect period at a rolling restart, which is a regression, and a backward step removes it. No fix was tried;
+the change stays, because an early expiry is worse than a late one. `TestForwardDateStepAddsNoReconnectPeriod` and `TestBackwardDateStepKeepsTheReconnectPeriod` are expected to fail.
+The simulation's bound on the final expiries is looser than the manual's: it allows a renewal's whole age as downtime.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- After 50 s without a member, stock clients lost none of 45 leases with staggered starts (wiped at feature version 4, not wiped at 3), and abandoned leases ended within about 7 s of the formula, also in an idle cluster. They lost 32 of 45 beside a member of 0.2, as documented, and 34 of 45 after a backward step of the store's date (one run); after a forward step, a rolling restart kept an abandoned lease of 60 s for over 172 s.

@@ -1,4 +1,4 @@
-# A draining member expired renewed leases
+# 3.2 A draining member expired renewed leases
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# Leases that were renewed through lagging members expired
+# 3.3 Leases that were renewed through lagging members expired
 
 Status: partly fixed; a prototype for late apply helped in one of three failing cases and was not merged; no fix is possible for entries that arrive late
 
@@ -65,3 +65,9 @@ It can help only until the log's backlog of 64 MiB is full, and until then calli
 ## Tests without the fix
 
 Each test above fails with its part of the fix removed: the hedges, either branch of `canRenewLeases`, the reads of the records as evidence of the store, and the use of `GetApplyLag`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. The argument holds for a member that has not received the entries; the journal itself names an unbuilt fix for the other part, so "no fix is possible for the rest" is too strong.

@@ -1,4 +1,4 @@
-# A restart lost the leases of clients with passwords
+# 3.4 A restart lost the leases of clients with passwords
 
 Status: partly fixed; no fix is possible for the rest
 
@@ -51,3 +51,9 @@ A client with the right password on many connections, or with a different token 
 ## Tests without the fix
 
 The tests fail with their part of the fix removed: the suspension, its broadcast, its effect on the timers, the conditions on a connection, and the failed tokens. `TestRepeatedLoginsOfOneConnectionSuspendNoLeaseTimers` uses the right password, because the rule on failed tokens would otherwise make it pass.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passed once, and 200 clients with passwords lost no lease in a crash loop of 60 s (1 s down, 3 s up). The rule on wrong passwords was checked only by its test, which fails without it.

@@ -1,4 +1,4 @@
-# An isolated member kept its keep-alive streams for too long
+# 3.5 An isolated member kept its keep-alive streams for too long
 
 Status: partly fixed; an attempt at the rest failed
 
@@ -66,3 +66,9 @@ A member without peers sees the same in its own stall and in a general one. Endi
 ## Tests without the fix
 
 Each test above fails with its part of the fix removed.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passed once. Three unlinked members lost no lease of 3-5 s while one could not write, and none of 4-6 s in eight general write stalls of 1.2-2.7 s; the previous code lost none either.

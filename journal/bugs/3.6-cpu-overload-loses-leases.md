@@ -1,4 +1,4 @@
-# Leases expired far above a member's CPU capacity
+# 3.6 Leases expired far above a member's CPU capacity
 
 Status: fixed
 

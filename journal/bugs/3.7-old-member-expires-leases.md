@@ -1,4 +1,4 @@
-# A member of 0.1.2 expires renewed leases after refused writes
+# 3.7 A member of 0.1.2 expires renewed leases after refused writes
 
 Status: open; no fix is possible, and an attempt at a part failed
 
@@ -30,3 +30,9 @@ None.
 ## Test
 
 `TestRenewedLeaseSurvivesRefusedWritesDuringAnUpgrade` in `tests/leases`, an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case still loses 14 of 18 leases. The argument holds.

@@ -1,4 +1,4 @@
-# LeaseTimeToLive reported too much after a wrong store date
+# 3.8 LeaseTimeToLive reported too much after a wrong store date
 
 Status: partly fixed; an attempt at the rest failed
 
@@ -31,3 +31,9 @@ Not measured.
 ## Test
 
 `TestRemainingTTLIsALowerBoundAfterAWrongDate` in `internal/replica/lease`. `TestRemainingTTLIsALowerBoundAfterASmallStepOfTheDate` is an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Both original cases passed once. The argument holds for a member alone; the two unbuilt designs in the journal remain to try.

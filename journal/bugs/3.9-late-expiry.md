@@ -1,4 +1,4 @@
-# Abandoned leases expired late or never
+# 3.9 Abandoned leases expired late or never
 
 Status: partly fixed
 
@@ -36,3 +36,10 @@ At most one more command every 5 s while leases above 50 s are renewed. A start 
 ## Test
 
 `TestCrashesWithinTheTickIntervalDoNotPreventExpiry`, `TestRollingRestartDelaysExpiryByLessThanAGracePeriod`, `TestRepeatedRestartsDoNotPreventExpiry` and `TestLeasesWithManyKeysExpireTogether` in `internal/replica/lease`, and `TestRepeatedGrantRenewsItsLeaseOnlyForAWaitingClient` in `internal/api`. `TestDebtDoesNotDeferTheFirstLeaseOfAnExpiry` in `internal/state`. `TestRepeatedRestartsDoNotPreventExpiryOfShortLeases` requires an expiry within 24 s, and its bound of 22 s is an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The five original cases passed once (one accepts 31 s against its stated 25 s), and 84 expiries of leases with up to 2,500 keys, beside costly transactions, kills and wipes, came within 1.3 s of the TTL with complete watch events and equal hashes. In crash loops, 11-26 of 360 leases of stock clients in their reconnect backoff now expire during the loop, against none before; the totals after it are close.
+- Of the 24 cases of group 3, 23 passed, and that of bug 3.7 still fails. In a graceful rolling restart, abandoned leases of 5-60 s expired within 0.4 s of the previous code's times; the crash loop with a lease of 300 s was not run.

@@ -1,4 +1,4 @@
-# A full quota stayed full although its history was old
+# 4.10 A full quota stayed full although its history was old
 
 Status: fixed from feature version 4
 

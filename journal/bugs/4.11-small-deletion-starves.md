@@ -1,4 +1,4 @@
-# A deletion of 10 keys timed out beside costly writers
+# 4.11 A deletion of 10 keys timed out beside costly writers
 
 Status: fixed from feature version 4
 
@@ -31,3 +31,9 @@ Not measured.
 An independent tester (a model) of the API found that the revocation of a lease with 40 keys, and a transaction that deletes three tiny ranges, still timed out.
 The waiver now begins at a command's first range, tiny or not. A revocation runs at a debt that other costly writes cannot reach, and adds to it, so a burst of revocations is still paced but delays those writes.
 None of the tester's 56 light writes then failed (one run). `TestRevocationPrecedesOtherCostlyWrites` and `TestDeletionOfSeveralTinyRangesDoesNotWaitForTheDebtOfOthers` show both.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- None of 56 light writes failed. Beside 1,500 clients that revoked leases of 120 keys, another costly write took at most 0.9 s (0.45 s before).

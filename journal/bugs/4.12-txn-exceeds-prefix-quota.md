@@ -1,4 +1,4 @@
-# One transaction stored 12 times a prefix quota
+# 4.12 One transaction stored 12 times a prefix quota
 
 Status: fixed from feature version 4
 

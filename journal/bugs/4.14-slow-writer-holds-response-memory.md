@@ -48,3 +48,10 @@ Writes that return large ranges were not run. The tests are `TestWritesOfManySlo
 
 A third tester still blocked a read for 22 s with one connection to a member of 256 MiB, in 2 of 7 runs. Writes that are proposed before the first unsent response reserve nothing, as the expected failure `TestFirstBurstOfASlowConnectionsWritesLeavesMemoryToOtherHosts` shows.
 An attempt counted a write's estimated response as unsent from its proposal on. The read was then blocked in 2 of 5 runs, against 1 of 5 without it, so it was undone. The cause may thus be another one.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes, but 20,000 calls of one connection still blocked other clients of a member of 256 MiB in 2 of 3 runs. The fix caused a regression: a connection's reads delayed its small writes with `prev_kv` for 30 s, which were then refused.
+- The cases of 20 slow connections, of writes that return ranges and of writes beside reads passed. One slow connection still blocked a member of 256 MiB for 22 s in 2 of 7 runs.

@@ -28,3 +28,9 @@ After such a burst, each member of an idle log makes up to one PUT every 2 s, fo
 ## Test
 
 `TestHistoryOfAnEntryThatAnOutageDelayedIsRetained` in `internal/state`. Its case of version 3 is an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Both original cases pass. The fix caused a regression: after a raise to feature version 4, an idle log kept getting an entry every 2 s.

@@ -26,3 +26,9 @@ Such live events count twice while they are sent, as those from history already 
 ## Test
 
 `TestStreamsOfOneConnectionLeaveResponseMemoryAndLoseNoEvent` in `internal/api`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes. 300 streams of one connection got exactly their events of up to 700 KB beside large reads and canceled writes, and the response memory returned to 0.

@@ -30,3 +30,10 @@ A read above 32 MiB can take up to three more attempts.
 ## Test
 
 `TestLargeReadRunsBesideTheShareOfASlowClient` in `internal/api`. Its largest read beside two slow clients is an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes; the slowest read of 18 MiB took 0.27 s.
+- Reads of 18 and 72 MiB beside one slow client took at most 0.3 and 1.1 s.

@@ -26,3 +26,9 @@ A pass over the operations of each transaction. A batch that exceeds a limit is 
 ## Test
 
 `TestBatchOfManyOperationsIsNotKeptDecoded` in `internal/replica`. The third change has no test.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- In the first original case, members of 256 MiB peaked at 182 and 212 MiB.

@@ -30,3 +30,10 @@ Two lookups for each change.
 ## Independent check
 
 An independent tester (a model) of the fix could not reduce a permission from READWRITE to READ at the limit. A grant on an existing range now passes. `TestAuthStateIsLimited` shows it.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The limit held at versions 3 and 4 and after a wipe, and a retry, a password change and a deletion passed. Reducing a permission was refused at the limit, and passed at ddd313e.
+- The earlier tester's case at the auth limit passed, with its restore.

@@ -35,3 +35,9 @@ A grant fails from 559,104 long leases in 1 GiB, and from 3.2 million in 8 GiB. 
 ## Independent check
 
 An independent tester (a model) of the fix found a regression: at the limit, the retry of an applied grant was refused. Before a member refuses a command with a request ID for its memory or disk, it now waits for a barrier and looks up the ID, and passes a retry on to apply. `TestLeakedLeasesStopAtTheLimitOfTheMemory` shows it.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. The changed test is stricter.

@@ -25,3 +25,9 @@ None.
 ## Test
 
 `TestMarkFromBeforeRaiseNeedsNoFurtherEntries` in `internal/state`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes: an idle log got no entries after the raise.

@@ -25,3 +25,9 @@ One allocation for each response of 32 to 64 KiB. The speed was not measured.
 ## Test
 
 `TestEncodedResponseTakesAtMostTwiceItsSize` in `internal/api`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With 20 slow connections and values of 1,100 to 34,000 bytes, a member of 256 MiB peaked at 123 to 251 MiB.

@@ -41,3 +41,9 @@ the responses of those that delete nothing then raised NOSPACE.
 
 Stored responses now count toward the quota only up to half of what other data leaves. They cannot raise NOSPACE, so their limit is a quarter of the quota again, however much is free.
 Data and responses together can take 1.25 times the quota. `TestAlmostFullQuotaAcceptsLargeTransactionsAndRaisesNoAlarm` tests it.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Both `stored-responses-exceed-quota` cases pass. The case with a full disk was not run.

@@ -1,4 +1,4 @@
-# Waiting Lock calls made Unlock fail
+# 4.5 Waiting Lock calls made Unlock fail
 
 Status: fixed
 

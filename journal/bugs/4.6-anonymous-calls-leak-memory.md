@@ -1,4 +1,4 @@
-# Canceled gzip streams and health watches leaked memory
+# 4.6 Canceled gzip streams and health watches leaked memory
 
 Status: fixed
 

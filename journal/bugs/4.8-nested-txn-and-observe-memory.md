@@ -1,4 +1,4 @@
-# Nested transactions and Observe streams exceeded the memory budget
+# 4.8 Nested transactions and Observe streams exceeded the memory budget
 
 Status: fixed
 

@@ -33,3 +33,9 @@ Two more hashes for each anonymous put above half of the quota, and up to 4 more
 ## Independent check
 
 An independent tester (a model) of the fix found a regression: old history took the free space that leases need, and nothing compacted it, so all grants failed. The refusal now requests a compaction. `TestRefusedGrantCompactsOldHistory` shows it.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The three original cases pass. Churn through a proxy left equal hashes after kills and wipes; fairness between its callers was not measured.

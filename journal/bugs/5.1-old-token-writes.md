@@ -50,3 +50,10 @@ Three attempts were built, run on a real member at version 3, and undone:
 | `auth disable` waits as `rotate-keys` does | `etcdctl auth disable` fails with `context deadline exceeded`. The writes that follow it without the wait were authorized, and began before it. |
 | A barrier before each renewal, because a member that lags cannot tell whether it has missed a rotation | With a store of 20-80 ms, all 300 leases of 5 s on one stream expired. Without it, none did. |
 | A barrier before a renewal only if the last such barrier is 20 s old | With a store of 1.2-2.1 s, those renewals took 3.6-3.9 s instead of 1.8-2.0 s. A lease of 5 s has 3.3 s left when `clientv3` renews it, and an early expiry is worse than a renewal with a revoked token. |
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Both original cases pass. At feature version 3, none of 300 writes at three paused members committed after `rotate-keys` had answered (2 runs); the command also completes through a proxy.
+- Read only. The argument holds for apply below version 4. One attempt is left: run the periodic barrier in the background, and delay only a renewal that finds none recent, as after a pause.

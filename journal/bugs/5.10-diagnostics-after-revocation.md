@@ -28,3 +28,9 @@ With authentication on, those four calls take a round trip to the store, and fai
 ## Test
 
 `TestLaggingMemberRefusesRevokedCredentials` and `TestLaggingMemberRefusesLinearizableMemberListAfterRotation` in `internal/api`. In `TestMemberWithoutStoreRefusesDiagnosticsAfterRotation`, the two stale reads are expected failures.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only.

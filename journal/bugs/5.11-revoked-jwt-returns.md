@@ -27,3 +27,9 @@ If the issuer's clock is more than 2 s behind the store's, its tokens are refuse
 ## Test
 
 `TestRevokedJWTWithConstantRevisionStaysRevoked` in `internal/api`. Its token without `iat` is an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only.

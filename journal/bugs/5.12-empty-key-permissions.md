@@ -25,3 +25,9 @@ A user who relied on such a permission loses access at the raise.
 ## Test
 
 `TestFeatureVersion4RevokesPermissionsWithEmptyKey` in `internal/state`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- A real import by 0.1.0 was raised to version 4, directly and through 3. Running, restarted and new members agreed, `verify` passed, the affected watch ended, and other permissions stayed.

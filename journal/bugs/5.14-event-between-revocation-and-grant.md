@@ -33,3 +33,10 @@ None.
 An independent tester (a model) of the attempt deleted an unrelated user and gave the watcher a further role. That ended the stream of a user who had lost nothing, in 2 of 2 runs.
 A JSON client lost its watch, and so did `clientv3` if the history had been compacted since its last response. That needs no fault, and is worse than the bug.
 Test: `TestWatchSurvivesGrantAfterUnrelatedRevocation` in `internal/api`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes 12 of 12 times, and 13 watches of five kinds of client got every event under random changes of users and roles. A harmless grant after an unrelated deletion ended JSON watches and, after a compaction, those of clientv3.
+- After the undo, harmless auth changes and 70 s of random ones ended no watch.

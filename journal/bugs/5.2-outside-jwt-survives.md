@@ -63,3 +63,10 @@ A restore now lowers that date to its store's. The proposer's clock remains the 
 
 - A member that started after the jump sees the same as one whose own clock is wrong beside a right store. Trusting its clock would move the same two faults to that case. Differences within the margins look like the error of an estimate, or the wait of a command.
 - Below feature version 4, the frozen record has no date, and is the same for a user that was added with its present password and one whose password was changed. The first user's token must work.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Both original cases pass. After a password change with the store's date an hour ahead or behind, running, restarted and wiped members refused the old JWT and accepted a new one; the earlier build failed in both directions.
+- Credentials changed while the store's date was an hour ahead or behind, and a file, the bucket and a data directory of that time were restored. New JWTs worked and revoked ones did not; before the fix, new ones were refused after the jump ahead.

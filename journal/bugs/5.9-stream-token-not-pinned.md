@@ -30,3 +30,9 @@ None.
 
 An independent tester (a model) of the API still lost the token of a stream whose first request followed the TTL. Until it is pinned, a token of the cluster is now also verified as of the time at which its stream opened.
 An outside JWT is not, because it can be older than its user. `TestFirstRequestOfStreamOnLaggingMemberMayFollowTokenExpiry` shows it.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- None of the 10 streams of the original case lost its token.

@@ -59,3 +59,9 @@ The manual no longer offers the reuse of the prefix as safe. The expected failur
 
 On a store that enforces If-Match, an activation in two steps would make a late `cluster.json` harmless. It was not built: it needs a test of the store for each load,
 because where the header is ignored, the late request would overwrite a live cluster's identity. It would not cover the marker.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The seven original cases pass.

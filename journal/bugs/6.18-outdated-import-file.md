@@ -30,3 +30,9 @@ None.
 ## Test
 
 The expected failure `TestImportOfOutdatedFileRepeatsNoRevision` in `tests/etcd`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. The argument holds for the default behaviour.

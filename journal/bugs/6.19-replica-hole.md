@@ -35,3 +35,11 @@ An independent tester (a model) of the fix restarted a cluster after such a cras
 An exemption was built for a hole at which a serving member's record ended, with a `tail_seen_at` after every later object. Two more testers (models) each made it lose 3 acknowledged writes without an error:
 one with the replica's clock 15 s behind and, after a repair, one with an old record from a date that was 60 s ahead. Dates cannot order a record and an entry, so the exemption was undone.
 Test: `TestRecordOfServingMemberDoesNotExcuseHole` in `internal/ops/replay`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- 44 restores from a busy cluster under faults had every acknowledged write, and a crash's hole is refused without `--accept-gap`. A serving, idle cluster was refused too; at a4d4e3c it passes 50 s after the start.
+- The idle cluster's restore passes after a heartbeat. A replica whose clock was 15 s behind was restored without acknowledged writes, with status 0.
+- A replica whose clock is 15 or 60 s behind is now refused, and an idle cluster's own hole is still accepted. If the source's date steps back after the record, the restore still loses acknowledged writes without an error (3 of 3 runs).

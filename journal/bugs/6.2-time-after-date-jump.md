@@ -47,3 +47,9 @@ committed does not count (`TestDelayedClaimMakesNoTimeAmbiguous`).
 
 Dates that are behind, but not below any earlier one, cannot be noticed. A write at 12:00 that is dated 11:00 in a cluster that was idle since 10:00
 leaves the same objects as a write at 11:00. The expected failure is `TestTimeBeforeLowDateOfIdleClusterOmitsItsChange`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes. After outages, pauses, kills and a date 2 s behind, `restore --at` and `history --since` matched the clients' record within 3.5 s at 23 times, and `--until` and `revert` refused none, at feature version 4 and at 3 beside a member of 0.2.

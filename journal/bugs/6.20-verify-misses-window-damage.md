@@ -29,3 +29,9 @@ Up to 20,000 more GETs of entries for each `verify`, and up to 4 GiB and one che
 
 `TestVerifyNamesDamagedEntryOfTheWindow` and `TestVerifyNamesDamagedChunkOfRetainedCheckpoint` in `tests/undo`.
 The expected failure is `TestVerifyNamesDamagedEntryBelowItsBound` there.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- `verify` names a flipped bit in a retained checkpoint's chunk, and exited 0 in 44 runs on a busy cluster.

@@ -29,3 +29,9 @@ One record, and one log entry at the first start of such a cluster.
 
 `TestRestoredLeaseReportsItsTTLAfterLateStart` in `tests/undo`, also after a restart and with an empty data directory.
 `TestRestoredLeaseReportsItsTTLAtFeatureVersion3` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- After a restore from a file, a restore of a restored prefix, an import and an import with --follow, members that started 16 s later reported 29 of 30 s, and no lease ended before its reported TTL, also with a restart and a new member. At feature version 3 the report stays too low, as documented.

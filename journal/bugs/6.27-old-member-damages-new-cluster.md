@@ -29,3 +29,9 @@ None.
 ## Test
 
 The expected failure `TestPreviousReleaseStopsInPrefixOfAnotherCluster` in `tests/identity`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. The argument holds.

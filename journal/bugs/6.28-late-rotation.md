@@ -30,3 +30,9 @@ A GET and a PUT more for each rotation on a store that refuses the header.
 
 `internal/cluster/rotation_delay_test.go`, with the expected failure `TestDelayedRotationWithoutIfMatchKeepsIdentityOfNextCluster`.
 It has also passed with `-rotation-store` set to `minio`, `seaweedfs` and `versitygw`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Rotations succeed on the development store, MinIO and SeaweedFS. The late PUT was not run.

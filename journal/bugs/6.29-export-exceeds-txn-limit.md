@@ -25,3 +25,9 @@ None.
 ## Test
 
 `TestExportOfUnrelatedLeasedKeysFitsDefaultTxnLimit` in `tests/etcd`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original script passes.

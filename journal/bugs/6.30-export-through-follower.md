@@ -51,3 +51,10 @@ The last two failures, at a load of about 150 on 32 cores, are unexplained. The 
 With a TTL of 3 s, an export through the leader took 16 s instead of 2, and left 1 s instead of 2.
 A follower that needs longer than the TTL for the renewals of one stream still fails it.
 `TestLeasesSurviveRenewalsThroughSlowFollower` in `internal/ops/migrate` has that case as an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- 4,000 leases of 10 s export through a follower in 4 s, and through three endpoints with a password in 3 s.
+- Three exports of 4,000 leases with 1 ms between etcd's members passed, one through a follower with a password and a TTL of 5 s.

@@ -26,3 +26,9 @@ One login for each endpoint, and repeated attempts for one that does not answer.
 ## Test
 
 `TestImportAvoidsPartitionedMember` in `tests/etcd`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- `import`, `import --follow` and `export` work with TLS, client certificates, a password and a dead endpoint; both imports also work beside a paused member. A member without a leader was not run.

@@ -25,3 +25,9 @@ None.
 ## Test
 
 `TestLogListingContinuesAboveTruncation` in `internal/ops/replay`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Eight searches that a truncation overtook named the positions and exited with 0; the earlier build exited with 1.

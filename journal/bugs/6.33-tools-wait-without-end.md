@@ -31,3 +31,9 @@ An import or a restore no longer survives an outage of over 10 minutes, and must
 ## Test
 
 `TestToolEndsOnlyInLongOutage` in `cmd/tailrace`, and `TestWaitForVoidWritesEndsInOutage` in `internal/api`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- In 54 runs of eight commands with a failing or silent store, none waited without end, and 26 ended at 600 s. Each command outlasted an outage of 540 s, and `rotate-keys` failed after 315 s and then succeeded.

@@ -27,3 +27,9 @@ With a paused member, the refusal takes 2 s.
 ## Test
 
 `TestOtherServerOnPeerPortDoesNotBlockRaise` in `tests/identity`. Its case of a silent listener is an expected failure.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- An HTTP server and another cluster's member on killed members' ports did not block a raise; a paused member did.

@@ -33,3 +33,9 @@ None.
 ## Test
 
 `internal/ops/migrate/revision_order_test.go`, with two expected failures.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. The argument holds.

@@ -1,6 +1,6 @@
 # 6.9 A restored or imported cluster refuses new request IDs
 
-Status: partly fixed; no fix is possible for the rest
+Status: partly fixed; no fix is possible for a client's clock that is behind
 
 ## Found by
 
@@ -30,3 +30,11 @@ Backup format 2, from feature version 4 and only with such IDs.
 ## Test
 
 `internal/state/backup/requests_test.go`, with the expected failure `TestRestoreAcceptsRequestIDOfClockThatIsBehind`.
+
+An independent tester (a model) of the API found another trigger, also in 0.2: a backup from while the store's date was an hour ahead. Only the first 14 s of the refusals were observed, and no fix was tried.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The three original cases pass. A backup at feature version 2 with a future ID restores with this release, 0.2 and 0.1.2; after this release's restore, the retry is refused and a new ID works.

@@ -1,4 +1,4 @@
-# The proxy acknowledged writes in another cluster
+# 7.1 The proxy acknowledged writes in another cluster
 
 Status: partly fixed; no fix is possible for the rest
 
@@ -44,3 +44,9 @@ An independent tester (a model) of the fix still got puts into the other cluster
 The Go client also did not follow a restore while connections to vanished hosts stayed open. The first calls now wait, reports outlast their connections, and probes decide whether the present cluster is gone.
 
 A second such tester found that this wait makes first calls with a short deadline fail. That is [7.21](7.21-first-call-waits.md).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes. On real processes, the Go client and the proxy followed a restore at one of three addresses, with their watches ending as compacted, and sent no put to a new cluster there.

@@ -1,4 +1,4 @@
-# Calls blocked after Close, and a login through the proxy had no timeout
+# 7.10 Calls blocked after Close, and a login through the proxy had no timeout
 
 Status: fixed
 

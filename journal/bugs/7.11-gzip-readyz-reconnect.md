@@ -1,4 +1,4 @@
-# The proxy refused gzip and failed /readyz; a returned member stayed unused
+# 7.11 The proxy refused gzip and failed /readyz; a returned member stayed unused
 
 Status: fixed
 

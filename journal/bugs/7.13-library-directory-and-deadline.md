@@ -1,4 +1,4 @@
-# Two library members shared a directory, and Run failed at its deadline
+# 7.13 Two library members shared a directory, and Run failed at its deadline
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# The Go client's moves ended idle watches as compacted
+# 7.14 The Go client's moves ended idle watches as compacted
 
 Status: partly fixed; no fix is possible for the rest
 
@@ -48,3 +48,10 @@ The tester also found that a stream with a future watch no longer spread. That s
 
 A second such tester found that a watch from revision 0 with an event at R still ended after a compaction, because it resumed at R, where the member found that event.
 It now resumes at R + 1. `TestWatchWithEventsOfItsCreationResumesAfterThem` and `TestWatchCreatedRightAfterPutSurvivesKillAfterCompaction` show it.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- 2,861 watches (191,000 events) under kills, pauses and compactions, partly beside a member of 0.2, missed and repeated no event. After a kill right after a compaction, 0 of 36 idle watches ended (18 before), but those from revision 0 with an event at their creation revision still do.
+- No watch of the original case ended, and seven stress runs with about 11,000 watches missed no event. They had 1 to 132 compacted watches each, against 0 to 82 in six runs before b9a3c18.

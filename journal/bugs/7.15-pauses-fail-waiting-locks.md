@@ -1,4 +1,4 @@
-# Repeated short pauses failed waiting Lock calls
+# 7.15 Repeated short pauses failed waiting Lock calls
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# Stale reads timed out after a new cluster took the endpoints
+# 7.16 Stale reads timed out after a new cluster took the endpoints
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# One cut-off member ended the Go client's hasleader watches
+# 7.17 One cut-off member ended the Go client's hasleader watches
 
 Status: fixed
 
@@ -48,3 +48,10 @@ A timeout of 5 s repaired that, but a second such tester found that it delayed r
 
 A third such tester found that a `KeepAlive` through three proxies without any member never got `no leader`. Each move ended the check of the previous one, and the first proxy no longer counted as failed when the last one did.
 Only a response now ends the checks. `TestRenewalsEndIfEveryEndpointReportsOutageLate` shows it.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- 16 hasleader KeepAlive channels survived each member's loss of the store in turn, and closed within 1.7 s in an outage. Regression: through three proxies without any member, they stayed open for over 45 s instead of 5 s. Watches with a slow store were not run.
+- Renewals through one, two and three proxies ended 5, 10 and 15 s after all members were killed.

@@ -1,4 +1,4 @@
-# With a slow store, puts timed out only through the proxy
+# 7.18 With a slow store, puts timed out only through the proxy
 
 Status: fixed
 
@@ -27,3 +27,9 @@ Each KV or Lease call with a deadline has one more timer in the client (not time
 ## Test
 
 `TestAttemptTimeoutFollowsSlowStore`, `TestPutSucceedsWithLatencyJustBelowItsDeadline`, `TestCallTakesFirstFinalOutcomeOfOverlappingAttempts`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With store requests of 1.2 to 2.1 s, 144 puts through the Go client and the proxy succeeded and applied once, as they also did before the change. Two of the tests fail without the fix.

@@ -1,4 +1,4 @@
-# A watch from a future revision made the proxy lose the other watches of its stream
+# 7.19 A watch from a future revision made the proxy lose the other watches of its stream
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# Streams stayed on a failed member
+# 7.2 Streams stayed on a failed member
 
 Status: fixed
 

@@ -30,3 +30,9 @@ The client sees a broken connection instead of the error's text.
 
 An independent tester (a model) of the API noted that the cut response still ended cleanly over HTTP/2, and with close code 1000 over a WebSocket.
 The stream is now reset, and the code is 1011. Tests: `TestExpiredWriteDeadlineResetsHTTPStream` in `internal/api/transport`, `TestErrorInsideMessageIsNoNormalClosure` in `internal/api/gateway`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- A large JSON watch message over HTTP/1.1 broke off without a line break at a stop. So it did before the fix, so this run does not show the fix.

@@ -1,4 +1,4 @@
-# The first calls wait 2 s if half of the endpoints are silent
+# 7.21 The first calls wait 2 s if half of the endpoints are silent
 
 Status: open; an attempt failed
 
@@ -30,3 +30,10 @@ None.
 ## Test
 
 `TestFirstCallDoesNotWaitForSilentEndpoint` in `internal/proxy` is expected to fail. `TestClusterThatListsSlowEndpointOfAnotherWinsNoTie` in `client` fails with the attempt.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With one of two members paused, five first calls took 130 to 157 ms. Regression: another cluster with a stale member list kept 10 of 10 puts after the client's own member had answered.
+- In the case of the stale member list, no write succeeded in the wrong cluster.

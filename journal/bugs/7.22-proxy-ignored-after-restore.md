@@ -25,3 +25,9 @@ One default read for each such endpoint and probe interval, for each endpoint th
 ## Test
 
 `TestProxyThatConnectsAfterRestoreGetsCalls` in `client`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- After a real restore, a restart of one proxy and a kill of the other, a put of a Go client with both succeeded (one run). The new test fails without the fix.

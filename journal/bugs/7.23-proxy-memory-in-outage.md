@@ -31,3 +31,10 @@ One timer and one mutex for each call (not timed). One connection can have about
 
 An independent tester (a model) of the fix sent 600 concurrent puts of 1 MB on one connection. All were admitted before any was overdue, and the proxy then refused other connections too.
 One connection now counts for at most half of the limit (`TestBurstOfOneCallerLeavesRoomForOthers`). Two such bursts at once still exhaust it.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Regression: 600 concurrent puts of 1 MB on one connection made the proxy refuse another's calls. The memory bound was not measured again.
+- Beside a burst of 600 puts of 1 MB, no call of another connection was refused.

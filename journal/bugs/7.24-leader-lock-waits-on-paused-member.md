@@ -27,3 +27,9 @@ One default read on other members after each such refusal.
 ## Test
 
 `TestLeaderLockEndsInOutageBesidePausedMembers` in `client`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Of 18 waiting Locks with `hasleader`, 6 ended with `no leader` while one member lacked the store and the others were paused, and the rest afterwards. With the others running, all 18 acquired the lock.

@@ -1,4 +1,4 @@
-# With a certificate for the Service's name, the proxy had no failover
+# 7.3 With a certificate for the Service's name, the proxy had no failover
 
 Status: fixed
 

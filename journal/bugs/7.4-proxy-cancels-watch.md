@@ -1,4 +1,4 @@
-# After a compaction and a crash, the proxy canceled a watch on an open stream
+# 7.4 After a compaction and a crash, the proxy canceled a watch on an open stream
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# A stale read went back after a partly read RangeStream
+# 7.7 A stale read went back after a partly read RangeStream
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# A slow link or a stalled caller blocked watches through the proxy
+# 7.8 A slow link or a stalled caller blocked watches through the proxy
 
 Status: fixed
 
@@ -39,3 +39,9 @@ The buffer therefore holds at most about 1,600 responses of one event. `TestBack
 
 The original case of the slow link still failed in 5 of 10 runs. The congested member answered a probe now and then, so its next silence counted as a new fault, which reset the delay.
 A fault is now new only after a longer healthy time (`TestWatchStreamOutlastsResponseThatDelaysMostProbes`).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Both original cases pass, one run each. Callers that stalled for 1 to 5 s, with fragments and future watches, missed and repeated no event under kills, pauses and compactions.

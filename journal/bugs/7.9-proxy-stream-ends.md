@@ -1,4 +1,4 @@
-# The proxy ended streams that it could resume, and kept others without a member
+# 7.9 The proxy ended streams that it could resume, and kept others without a member
 
 Status: fixed
 

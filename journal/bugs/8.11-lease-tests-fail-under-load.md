@@ -38,3 +38,9 @@ The package takes about a minute longer.
 ## Test
 
 Those in the table.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. No limit, workload or assertion is weaker; the wait for the first responses is justified.

@@ -1,4 +1,4 @@
-# Three tests were looser than they needed to be
+# 8.4 Three tests were looser than they needed to be
 
 Status: fixed
 

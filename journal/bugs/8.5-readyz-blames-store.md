@@ -1,4 +1,4 @@
-# /readyz blamed a healthy store for a stalled apply
+# 8.5 /readyz blamed a healthy store for a stalled apply
 
 Status: fixed
 

@@ -1,6 +1,6 @@
 # 9.14 A full disk deletes a database that may be the only copy
 
-Status: partly fixed; no fix is possible for the rest
+Status: partly fixed; a permanent record of checksums was not tried
 
 ## Found by
 
@@ -32,3 +32,9 @@ After a hash mismatch, or with a database that the log contradicts, a member wit
 
 In `internal/replica/recovery`: `TestFullDiskKeepsDivergedDatabase`, `TestRestoreWithoutRoomKeepsMismatchedDatabase`, `TestLaterMismatchKeepsDivergedDatabase` and `TestRestartAfterRestoreKeepsDivergedDatabase`.
 The expected failure is `TestRestoreWithoutRoomKeepsLastCopyAfterRollback`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- On a tmpfs that was full at the start and again later, a fork's database was kept in diverged/ in two runs. The check at the start found it; a hash mismatch between running members was not run.

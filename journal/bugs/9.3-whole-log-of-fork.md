@@ -28,3 +28,9 @@ None.
 ## Test
 
 The expected failure `TestWholeLogOfForkIsNotServed` in `tests/recovery`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. The argument holds.

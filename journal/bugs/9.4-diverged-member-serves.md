@@ -30,3 +30,9 @@ One GET at each start from an existing database.
 
 `TestDatabaseOfForkInOwnDirectoryIsRestored` in `tests/recovery`. The expected failure is `TestDivergedMemberServesNoWrongState` in `internal/replica/recovery`.
 The helper `forgeNextEntry` now gives its forgery the IDs of the real batches, so that the tests of arbitration still reach the comparison of hashes.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- About 120 starts after kills and stops, with directories of 0.2 and 0.1.2, restored clusters and date steps, discarded no correct database. A fork's database was found at the start and replaced in two runs.

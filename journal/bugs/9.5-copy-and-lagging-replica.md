@@ -30,3 +30,9 @@ None.
 ## Test
 
 The expected failures `TestPreviousReleaseRefusesPreviousReleaseOnCopy` in `tests/identity`, which shows the link and not the loss, and `TestRestoreFromReplicaWithoutNewestEntriesNeedsConsent` in `tests/undo`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. The argument holds.

@@ -26,3 +26,9 @@ Renaming an argument of such an expression needs the same change in `tests/compa
 ## Test
 
 `TestRefusalTextsOfFeatureVersion3AreUnchanged`, which fails for both changes, and `TestRefusalTextsFromEtcdAreUnchanged`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Only the journal entry was read.

@@ -29,3 +29,9 @@ None on the path of a call that succeeds. The key blocks its lock until the memb
 ## Test
 
 `TestRestoredMemberWithdrawsCandidatesOfFailedLocks` in `tests/recovery`. The expected failure is `TestLockOnKilledMemberLeavesNoOwner` in `tests/locks`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- 120 clients (stock, Go client and proxy) took 25,000 locks through five restores of members at feature versions 3 and 4. No lock had two holders, and no holder lost its key.
