@@ -32,8 +32,8 @@ An independent tester (a model) of the fix ran 40 MiB of data on a disk of 140 M
 A shortage now deletes `unconfirmed/earlier/` first, and the newest database only if it persists. A download without room deletes them in that order too, and is repeated before the member gives up `state/`.
 Test: `TestFullDiskKeepsNewestUnconfirmedDatabase` in `internal/replica/recovery`.
 
-Open: if the kept databases make the disk short during a restore and the member then serves alone, it raises NOSPACE for about 0.1 s. The tester saw that in 2 of 8 rounds in each of 2 runs, without a loss of history.
-The disk monitor deletes nothing until the member has opened its state. No fix was attempted, and no test shows it.
+Open: if the kept databases make the disk short during a restore and the member then serves alone, it raises NOSPACE for about 0.1 s. The tester saw that in 2 of 8 rounds in each of 2 runs, without a loss of history. The expected failure is `TestUnconfirmedDatabaseRaisesNoAlarmAtStart` in `tests/resources`.
+The disk monitor deletes nothing until the member has opened its state. No fix was attempted. That test starts on a short disk without a restore, and showed the alarm in 0 of 12 runs.
 
 ## Testers' runs
 

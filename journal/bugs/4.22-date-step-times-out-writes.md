@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-None.
+The expected failure `TestRestartedMemberWritesAfterBackwardDateStep` in `tests/undo`. It repeats the trigger, but did not show the bug in its first run.

@@ -5,24 +5,26 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
-func TestUnconfirmedDatabaseIsDeletedBeforeDiskAlarm(t *testing.T) {
+func TestUnconfirmedDatabaseRaisesNoAlarmAtStart(t *testing.T) {
 	member := startOnSmallDisks(t, testcluster.Options{MemberCount: 1}).Members[0]
-	client := member.NewClient()
-	waitForPut(t, client)
-	directory := filepath.Join(member.DataDirectory, "unconfirmed")
-	require.NoError(t, os.Mkdir(directory, 0o700))
+	member.Stop()
+	directory := filepath.Join(member.DataDirectory, "unconfirmed", "earlier")
+	require.NoError(t, os.MkdirAll(directory, 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "table"), make([]byte, diskBytes/3), 0o600))
 	fillDisk(t, member, diskBytes/5)
-	testassert.WaitUntil(t, "unconfirmed/ is deleted", func() bool {
-		testassert.RequireOK(client.Put(t.Context(), "key", "value"))(t)
+	member.Restart()
+	testassert.WaitUntil(t, "unconfirmed/earlier/ is deleted", func() bool {
 		_, err := os.Stat(directory)
 		return os.IsNotExist(err)
 	})
-	require.Empty(t, testassert.RequireOK(client.AlarmList(t.Context()))(t).Alarms)
+	waitForPut(t, member.NewClient())
+	assert.NotContains(knownbug.ExpectFailure(t, "1.38", knownbug.Intermittent), member.ReadLog(), "every serving member is short of disk space")
 }
