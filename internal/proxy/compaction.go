@@ -71,7 +71,13 @@ type compaction struct {
 	revision  int64
 }
 
-// coversFirstEvent reports whether c, which may be nil, has removed the first event of response.
+// coversStart reports whether c, which may be nil, has removed the start revision of request.
+// Any other watch can get earlier events from a lagging member too, but does not need them.
+func (c *compaction) coversStart(request *pb.WatchCreateRequest) bool {
+	return c != nil && request.StartRevision != 0 && request.StartRevision < c.revision
+}
+
+// coversFirstEvent reports whether c has removed the first event of response.
 func (c *compaction) coversFirstEvent(response *pb.WatchResponse) bool {
-	return c != nil && c.clusterID == response.Header.GetClusterId() && len(response.Events) > 0 && response.Events[0].Kv.ModRevision < c.revision
+	return c.clusterID == response.Header.GetClusterId() && len(response.Events) > 0 && response.Events[0].Kv.ModRevision < c.revision
 }

@@ -310,7 +310,7 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 		}
 		w.isCompacted, response.WatchId = true, w.id
 		return s.sendResponse(response)
-	case w.priorCompaction.coversFirstEvent(response):
+	case w.priorCompaction.coversStart(w.request) && w.priorCompaction.coversFirstEvent(response):
 		s.sendCancelRequest(w.upstreamID)
 		s.replaceUpstreamID(w)
 		w.isCompacted = true
