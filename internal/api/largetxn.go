@@ -3,11 +3,13 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -24,7 +26,8 @@ func isLargeTxn(request *pb.TxnRequest) bool {
 	return command.CountOperations(request) > maxSmallTxnOperations
 }
 
-// proposeWithinLimit is Backend.Propose, except that a large transaction waits for earlier ones.
+// proposeWithinLimit is Backend.Propose, except that a large transaction waits for earlier ones,
+// and that a write whose batch expires within writeLifetime is proposed again.
 func (s *Server) proposeWithinLimit(ctx context.Context, proposal command.Command, acceptedAt time.Time) (state.Result, error) {
 	if isLargeTxn(proposal.Txn) {
 		count := min(command.CountOperations(proposal.Txn), maxProposedOperations)
@@ -35,10 +38,14 @@ func (s *Server) proposeWithinLimit(ctx context.Context, proposal command.Comman
 		// A cancelled call's command stays in the log, so it keeps its share until it is applied or times out.
 		ctx = s.abortCtx
 	}
-	if err := s.recordDelay(&proposal, acceptedAt); err != nil {
-		return state.Result{}, err
+	for {
+		if err := s.recordDelay(&proposal, acceptedAt); err != nil {
+			return state.Result{}, err
+		}
+		if result, err := s.backend.Propose(ctx, proposal); !errors.Is(err, replica.ErrBatchExpired) {
+			return result, err
+		}
 	}
-	return s.backend.Propose(ctx, proposal)
 }
 
 // acquireOperations times out at the end of writeLifetime, or once the store is unreachable.
@@ -52,7 +59,7 @@ func (s *Server) acquireOperations(ctx context.Context, count int64, acceptedAt 
 	return nil
 }
 
-// proposeLargeTxn is the rest of a write whose command is a large transaction.
+// proposeLargeTxn is the rest of a write whose command is a large transaction, or whose batch has expired.
 func (w *asyncWrite) proposeLargeTxn() {
 	if result, err := w.server.proposeWithinLimit(w.Context, w.proposal, w.startedAt); err != nil {
 		w.finish(nil, err)

@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
+	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -142,6 +144,10 @@ func (w *asyncWrite) annotateProposal() {
 
 func (w *asyncWrite) resume(results []state.Result, err error) {
 	w.server.admission.FinishWrite(w.applyCost)
+	if errors.Is(err, replica.ErrBatchExpired) && w.Err() == nil {
+		go w.proposeLargeTxn()
+		return
+	}
 	if err != nil {
 		w.server.listener.metrics.failedWrites.Inc()
 		w.finish(nil, err)

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -79,7 +77,8 @@ func (r *Replica) applyEntries(logEntries []log.Entry, entries []state.Entry) er
 		case state.BatchApplied:
 			r.writes.release(isBatch, outcome.Results, nil)
 		case state.BatchExpired:
-			r.writes.release(isBatch, nil, rpctypes.ErrGRPCTimeout)
+			// An earlier occurrence that was applied has left no caller waiting.
+			r.writes.release(isBatch, nil, ErrBatchExpired)
 		case state.BatchDuplicate:
 			// The first occurrence has answered the callers.
 		}

@@ -1,6 +1,6 @@
 # 4.22 Puts time out after the store's date steps back and a member restarts
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -12,16 +12,21 @@ The store's date stepped back by 5 or 60 minutes under three members, and one re
 
 ## Cause
 
-Inferred: the other members keep the old date for 5 minutes (`clockStepTimeout`). The restarted one has the new date, and corrects the log's date every 6 s, which is the period of the failures.
+The other members keep the old date for 5 minutes (`clockStepTimeout`). The restarted one has the new date, and corrects the log's date every 6 s.
+After each correction, the next entry with the old date moves log time ahead by the step, which expires the batches in flight.
 
 ## Fix
 
-None was attempted.
+A member proposes a write again if the first occurrence of its batch has expired. Log time never moves back, so that batch cannot apply later.
+The proposal passes `recordDelay`, as one after a deferral does (2.9).
+
+Delaying the correction was rejected: after a restart of all members, log time would stand still, and no batch would expire.
 
 ## Cost
 
-None.
+Such a write takes a further round trip. The corrections still repeat until the dates agree. Commands that bypass the API's write path are not proposed again.
 
 ## Test
 
-The expected failure `TestRestartedMemberWritesAfterBackwardDateStep` in `tests/undo`. It repeats the trigger, but did not show the bug in its first run.
+`TestRestartedMemberWritesAfterBackwardDateStep` in `tests/undo`. It needs the store's latency, so that batches are in flight at the jump.
+`TestWritesThatExpireAfterDateStepTakeNoEffect` in `internal/replica/recovery` shows the expiry in simulated time.
