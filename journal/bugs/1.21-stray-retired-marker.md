@@ -1,6 +1,6 @@
 # 1.21 One stray `retired/` marker stops the cluster
 
-Status: partly fixed; no fix is possible for the rest
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -52,6 +52,10 @@ has the same objects, and there the markers are the only evidence of lost writes
 
 A stray marker that a checkpoint passes before a survey meets it is kept too, because a true marker with a gap below it looks the same, and its DELETEs may be in flight.
 The tools then refuse the states below it until it is deleted. The last assertion of `TestSweepKeepsWindowBelowStrayMarker` is expected to fail.
+
+No fix is possible for the first case. In an attempt at the second, replay tested only the marker of each segment that it read. With a stray marker on segment 2, it reached a state in segment 0, and still refused those in segments 2 and 3.
+With the same single marker and a late PUT in segment 0, as in a copy that lacks the lower markers, it applied that PUT without an error. A wrong state is worse than a refusal, so it was not kept.
+Checking the replayed state against the next checkpoint was not tried.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 1.22 Puts time out with 24 members and no peer links
 
-Status: partly fixed
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -32,7 +32,18 @@ Half of their positions were holes, left by large claim offsets. A member that s
 On six seeds, the 99.5th percentile is 5.3-5.9 s with 35 members (8.2 s or more before), and 3.0-3.4 s with 24.
 Limits of 6 and 20 gave up to 7.8 and 7.1 s. Faster growth of the offset did not help. More than 35 members were not run.
 
-An independent tester (a model) of the fix ran 35 processes on a loaded machine: 0.2-0.7% of the puts still timed out, against 0.2-0.4% before. With 24, none did. No further fix was tried.
+An independent tester (a model) of the fix ran 35 processes on a loaded machine: 0.2-0.7% of the puts still timed out, against 0.2-0.4% before. With 24, none did.
+
+A later attempt gave members with old batches a larger offset. The slowest simulated write with 35 members:
+
+| Offset | Slowest write | Seeds above 7 s |
+|---|---|---|
+| Unchanged | 6.3-9.9 s | 8 of 12 |
+| Doubled after 2 s | 6.9-8.7 s | 3 of 6 |
+| Doubled after 3 s | 5.9-7.7 s | 2 of 12 |
+| The maximum after 3 s | 8.3-10.1 s | 6 of 6 |
+
+The best variant passed the six seeds on which it was chosen, and failed two of six fresh ones. It adds a tuned timer and leaves timeouts, so it was not kept.
 
 ## Cost
 
