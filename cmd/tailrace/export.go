@@ -28,6 +28,7 @@ func newExportCommand() *cobra.Command {
 	flags := command.Flags()
 	sourceFlags := addClientFlags(flags, []string{"127.0.0.1:2379"}, "client `URLs` of the cluster")
 	destinationFlags := addPrefixedClientFlags(flags, "to-", nil, "client `URLs` of the empty etcd (required)")
+	destinationFlags.config.DialOptions = append(destinationFlags.config.DialOptions, migrate.WithoutStreamLogins())
 	cobra.CheckErr(command.MarkFlagRequired("to-endpoints"))
 	workDirectory := addWorkDirectoryFlag(command)
 	ignoresLaterWrites := flags.Bool("ignore-later-writes", false, "accept that the cluster has writes after the copy, which etcd will lack")

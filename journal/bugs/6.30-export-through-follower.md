@@ -17,13 +17,14 @@ The export renewed all leases on one stream. A follower forwards the renewals of
 
 ## Fix
 
-The renewals during the export, and the final ones, use a stream for every 500 leases, up to 64. The same export now takes 4 s. No other tool renews leases.
+The renewals during the export, and the final ones, use a stream for every 32 leases, up to 64. No other tool renews leases.
 
-The first fix opened 128 streams at once. clientv3 logs in for each, and the tester found that those hashes made every export with a password fail. The final streams now open one at a time.
+The first fix opened 128 streams at once. clientv3 logs in for each, and the tester found that those hashes made every export with a password fail. The next ones therefore used a stream for every 500 leases, which was too few.
+The export now removes the interceptor that logs in, so all streams share one token.
 
 ## Cost
 
-With a password, one login for each stream.
+Up to 64 streams on each of two connections.
 
 ## Test
 
@@ -49,8 +50,19 @@ These exports succeeded, by the one-way delay between etcd's members, on an over
 
 The last two failures, at a load of about 150 on 32 cores, are unexplained. The export takes 8-10 s instead of 6. At 5 ms, some leases had only 1 s left at its end.
 With a TTL of 3 s, an export through the leader took 16 s instead of 2, and left 1 s instead of 2.
-A follower that needs longer than the TTL for the renewals of one stream still fails it.
-`TestLeasesSurviveRenewalsThroughSlowFollower` in `internal/ops/migrate` has that case as an expected failure.
+
+## Without a login for each stream
+
+That made change 1 unnecessary. These are two alternating runs each of 4,000 leases of 5 s, through a follower and with a password, on real processes:
+
+| One-way delay | Release 0.2 | With the logins | Without them |
+|---|---|---|---|
+| 5 ms | 3.0-3.1 s; 2 s of the TTL left | 8.6-8.9 s; 1 s left | 2.7-2.8 s; 3-4 s left |
+| 15 ms | Fails | Fails | 4.4 s; 2 s left |
+
+A follower that needs longer than the TTL for the renewals of one stream still fails the export: with a TTL of 5 s, by calculation, from a round trip of about 160 ms, or of 80 ms with 4,000 leases.
+`TestLeasesSurviveRenewalsThroughSlowFollower` in `internal/ops/migrate` passes at 100 ms, and has 200 ms as an expected failure. That was 30 ms before.
+More streams could exceed the limit of a load balancer, commonly 100 on a connection, and block every call.
 
 ## Testers' runs
 

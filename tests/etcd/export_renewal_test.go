@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"google.golang.org/grpc"
 
@@ -33,14 +34,19 @@ func TestExportThroughFollowerRenewsLeasesWithinTTL(t *testing.T) {
 		}
 		return err
 	}))
-	var streamCount atomic.Int64
+	var loginCount atomic.Int64
 	output, err := runExport(t, source.Endpoints()[0], startConfiguredEtcd(t, func(config *embed.Config) {
 		config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainStreamInterceptor(
 			func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-				streamCount.Add(1)
 				return handler(server, forwardingStream{stream})
+			}), grpc.ChainUnaryInterceptor(
+			func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+				if info.FullMethod == pb.Auth_Authenticate_FullMethodName {
+					loginCount.Add(1)
+				}
+				return handler(ctx, request)
 			})}
-	}))
+	}), "--to-user", "root:password")
 	require.NoError(t, err, output)
-	require.LessOrEqual(t, streamCount.Load(), int64(16), "with a password, each stream costs etcd a hash")
+	require.EqualValues(t, 1, loginCount.Load(), "each login costs etcd a hash")
 }

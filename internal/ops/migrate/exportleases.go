@@ -7,24 +7,24 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 )
 
+// WithoutStreamLogins is for the client of WriteContents. It removes clientv3's interceptor, which
+// costs etcd a password hash for each stream. Streams then use the token that the unary calls refresh.
+func WithoutStreamLogins() grpc.DialOption { return grpc.WithStreamInterceptor(nil) }
+
 // partitionLeases returns the IDs for each keep-alive stream. A follower of etcd takes a round trip to
-// its leader for each renewal of a stream, one at a time. The streams are few, because clientv3 logs in again for each.
+// its leader for each renewal of a stream, one at a time.
 func partitionLeases(ttls map[int64]int64) iter.Seq[[]int64] {
-	const maxStreamCount, weightPerStream, referenceTTL = 64, 500, 10
-	// A lease with a shorter TTL is renewed more often, so it counts as several.
-	weight := 0
-	for _, ttl := range ttls {
-		weight += 1 + int((referenceTTL-1)/max(ttl, 1))
-	}
-	streamCount := min(1+(weight-1)/weightPerStream, maxStreamCount)
+	// A load balancer may allow only 100 streams on a connection, and the unary calls need some.
+	const maxStreamCount, leasesPerStream = 64, 32
+	streamCount := min(1+len(ttls)/leasesPerStream, maxStreamCount)
 	return slices.Chunk(slices.Collect(maps.Keys(ttls)), len(ttls)/streamCount+1)
 }
 
@@ -36,21 +36,18 @@ func (e Etcd) renewLeases(ctx context.Context, ttls map[int64]int64) error {
 	}
 	defer member.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	var loginMutex sync.Mutex
 	for ids := range partitionLeases(ttls) {
-		group.Go(func() error { return member.renewLeases(ctx, ids, &loginMutex) })
+		group.Go(func() error { return member.renewLeases(ctx, ids) })
 	}
 	return group.Wait()
 }
 
-func (m *sourceMember) renewLeases(ctx context.Context, ids []int64, loginMutex *sync.Mutex) error {
-	loginMutex.Lock() // Concurrent password hashes would delay etcd's other renewals.
+func (m *sourceMember) renewLeases(ctx context.Context, ids []int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(etcdTimeout, cancel)
 	defer stallTimer.Stop()
 	stream, err := pb.NewLeaseClient(m.conn).LeaseKeepAlive(ctx)
-	loginMutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("renew the leases in etcd: %w", err)
 	}
@@ -73,7 +70,7 @@ func (e Etcd) grantLeases(ctx context.Context, ttls map[int64]int64) error {
 	group.SetLimit(leaseConcurrency)
 	partitions := slices.Collect(partitionLeases(ttls))
 	granted := make([]chan int64, len(partitions))
-	// The logins of the streams come before the first TTL starts.
+	// The streams open before the first TTL starts.
 	for index, ids := range partitions {
 		granted[index] = make(chan int64, len(ids))
 		startLeaseRenewer(ctx, lessor, ttls, granted[index])

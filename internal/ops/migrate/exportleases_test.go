@@ -52,7 +52,9 @@ func (f *slowFollower) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) erro
 
 func TestLeasesSurviveRenewalsThroughSlowFollower(t *testing.T) {
 	assert.Less(t, measureLongestRenewalGap(t, 12*time.Millisecond), followerLeaseTTL*time.Second)
-	assert.Less(knownbug.ExpectFailure(t, "6.30", knownbug.Always), measureLongestRenewalGap(t, 30*time.Millisecond), followerLeaseTTL*time.Second)
+	assert.Less(t, measureLongestRenewalGap(t, 30*time.Millisecond), followerLeaseTTL*time.Second)
+	assert.Less(t, measureLongestRenewalGap(t, 100*time.Millisecond), followerLeaseTTL*time.Second)
+	assert.Less(knownbug.ExpectFailure(t, "6.30", knownbug.Always), measureLongestRenewalGap(t, 200*time.Millisecond), followerLeaseTTL*time.Second)
 }
 
 func measureLongestRenewalGap(t *testing.T, delay time.Duration) (gap time.Duration) {
