@@ -1,6 +1,6 @@
 # 6.2 A time after a date jump selects the state before the jump
 
-Status: partly fixed; no fix is possible for the rest, except for periods that the samples miss
+Status: partly fixed; no fix is possible for dates that never decrease; an attempt at the rest failed
 
 ## Found by
 
@@ -19,8 +19,7 @@ The replay and the members' index assumed that dates only rise.
 Where a time stops at an entry, the tools look for a later entry that is dated more than 5 s earlier. If one exists, they refuse and name both revisions; `--since` starts at the earlier one.
 Timestamps are used instead of corrections, because feature version 2 has none, and a correction takes seconds.
 
-Reading the rest of a day's log would take hours, so the search samples it, at distances that grow by an eighth both in positions and in time. It can miss a wrong date that
-lasted about as long as it was ahead, or a period of low dates that lies wholly between two samples with nearly equal dates.
+Reading the rest of a day's log would take hours, so the search samples it, at distances that grow by an eighth both in positions and in time.
 
 ## Cost
 
@@ -47,6 +46,18 @@ committed does not count (`TestDelayedClaimMakesNoTimeAmbiguous`).
 
 Dates that are behind, but not below any earlier one, cannot be noticed. A write at 12:00 that is dated 11:00 in a cluster that was idle since 10:00
 leaves the same objects as a write at 11:00. The expected failure is `TestTimeBeforeLowDateOfIdleClusterOmitsItsChange`.
+
+## Periods that are longer than their error
+
+If the date is 30 s ahead for two minutes, most dates of that period occur only once. No entry contradicted them, so the tools selected a state that was 30 s too early, or too late for a date that was behind.
+They now sample both sides of the selected position, bisect each decrease of the date, and search from it toward the position for a forward jump of about that size or more.
+A time between the two is refused, and `--since` starts before dates that may be behind. An idle period leaves the same log as a jump, so a right time between one and a decrease is refused too.
+A log whose dates never decrease by over 5 s causes no refusal. Test: `TestTimeWithinPeriodLongerThanItsDateErrorIsRefused`.
+On real processes, with a date that was 20 s wrong for 70 s and members that restarted at each change, `restore --at` selected a wrong state at 5 of 6 times in that period. It now refuses all 6, and none with a right date.
+
+Two samples show a decrease only if less time than that has passed between them. At a steady rate of writes, the search therefore misses one that is over 8 times its size away. It looks for the jump up to 64 times that size away.
+An attempt read every entry instead. It found such a decrease, but one check of 20,000 entries took 583 ms instead of 21 ms on a loopback store. At the reader's 3,000 entries a second on S3,
+every time would cost up to two hours for each day of the window, also with right dates and during an incident. It was undone. The expected failure is `TestTimeFarFromSmallDateDecreaseIsRefused`.
 
 ## Testers' runs
 

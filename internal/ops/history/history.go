@@ -65,7 +65,10 @@ func listFromBucket(ctx context.Context, source *replay.Source, directory string
 		}
 		return reportEntry(replayed.Machine, &query, record, applied.Events)
 	})
-	return cmp.Or(err, replayed.CheckLowDates(last))
+	if err := cmp.Or(err, replayed.CheckLowDates(last)); err != nil {
+		return err
+	}
+	return replayed.CheckShiftedPeriod(ctx, last)
 }
 
 // reportEntry reports the events of the entry that machine has just applied.

@@ -33,6 +33,11 @@ func (s *Source) CheckDate(ctx context.Context, position uint64, date int64) err
 		if err != nil {
 			return err
 		}
+		if period, err := s.findShiftedPeriod(ctx, position-1, tail.Position); err != nil {
+			return err
+		} else if period != nil {
+			return fmt.Errorf("%w: the date changes abruptly after positions %d and %d", ErrAmbiguousTime, period.start, period.end)
+		}
 		firstPosition, err := s.FindFirstPosition(ctx)
 		if err != nil {
 			return err

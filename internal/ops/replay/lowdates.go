@@ -37,21 +37,39 @@ func (s *State) CheckLowDates(point Point) error {
 	return newAmbiguousTimeError(point, s.dates.maxDate, s.dates.revision, s.Revision(), "any of them")
 }
 
-// resolveLowDates consumes opened, the state at point. It returns that, or the state before its low dates if point accepts it.
+// resolveLowDates consumes opened, the state at point. It returns that, or the state before its low or shifted dates if point accepts it.
 func (s *Source) resolveLowDates(ctx context.Context, parentDirectory string, point Point, opened *State) (*State, error) {
-	ambiguityErr := opened.CheckLowDates(point)
-	if ambiguityErr == nil {
+	position, err := opened.findUnambiguousPosition(ctx, point)
+	if err == nil && position == opened.Position() {
 		return opened, nil
 	}
-	if err := opened.Close(); err != nil || !point.AcceptsEarlierState {
-		return nil, errors.Join(ambiguityErr, err)
+	if err := errors.Join(err, opened.Close()); err != nil {
+		return nil, err
 	}
-	s.warnOfEarlierState(opened.dates.revision)
-	earlier, err := s.replayToPoint(ctx, parentDirectory, Point{Position: opened.dates.position})
+	earlier, err := s.replayToPoint(ctx, parentDirectory, Point{Position: position})
 	if earlier != nil {
 		earlier.PrecedesLowDates = true
+		s.warnOfEarlierState(earlier.Revision())
 	}
 	return earlier, err
+}
+
+// findUnambiguousPosition returns that of s, the state at point, or an earlier one if point accepts it.
+func (s *State) findUnambiguousPosition(ctx context.Context, point Point) (uint64, error) {
+	switch err := s.CheckLowDates(point); {
+	case err != nil && point.AcceptsEarlierState:
+		return s.dates.position, nil
+	case err != nil:
+		return 0, err
+	case !point.AcceptsEarlierState:
+		return s.Position(), s.CheckShiftedPeriod(ctx, point)
+	}
+	period, err := s.source.findShiftedPeriod(ctx, s.Position(), s.tailPosition)
+	if period == nil || period.errorMillis > 0 {
+		return s.Position(), err // Dates that were ahead select an earlier state by themselves.
+	}
+	start, err := s.source.FindWindowStart(ctx)
+	return max(period.start, start.Position), err
 }
 
 // CheckDateAfterLog is CheckDate for a date, in Unix milliseconds, that no change follows.
