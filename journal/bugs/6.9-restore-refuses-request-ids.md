@@ -1,6 +1,6 @@
 # 6.9 A restored or imported cluster refuses new request IDs
 
-Status: partly fixed; no fix is possible for a client's clock that is behind
+Status: partly fixed; no fix is possible for the rest without a lower floor
 
 ## Found by
 
@@ -31,7 +31,12 @@ Backup format 2, from feature version 4 and only with such IDs.
 
 `internal/state/backup/requests_test.go`, with the expected failure `TestRestoreAcceptsRequestIDOfClockThatIsBehind`.
 
-An independent tester (a model) of the API found another trigger, also in 0.2: a backup from while the store's date was an hour ahead. Only the first 14 s of the refusals were observed, and no fix was tried.
+An independent tester (a model) of the API found another trigger, also in 0.2: a backup from while the store's date was an hour ahead. Only the first 14 s of the refusals were observed.
+The restored floor is then up to 10 minutes ahead, and it is what refuses the new IDs. So every fix needs a lower floor than the present one, which the project rules out: a floor that is too low lets a retry apply twice, and a refusal of 10 minutes is the safer failure.
+
+One design was rejected for that reason, and not built. Each backup would also carry the newest IDs below its date, and the spans of the evicted ones, so that the floor could be the time of the restore.
+Only its test was run, on unchanged code. New IDs were refused after a lead of 5 minutes and of an hour, at feature versions 2 to 4, and no retry applied twice.
+The case of version 4 remains as the expected failure `TestRestoreAcceptsNewRequestIDAfterBackupWithDateAhead`.
 
 ## Testers' runs
 

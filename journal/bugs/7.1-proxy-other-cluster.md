@@ -27,6 +27,16 @@ Two cases have no fix without a configured cluster ID. In each, two runs give th
 | The client starts while only the other cluster answers | The same configuration names that cluster, of which one member is left |
 | The other cluster was itself restored later than the client's, and appears in an outage | The client's cluster was restored with fewer members. A backup holds no cluster ID, and releases up to 0.2 record no source, so no member can say where it came from. |
 
+No default closes either case. These were considered, and not built:
+
+| Default | Why it fails |
+|---|---|
+| A configured cluster ID | It has no default value, because the ID is random. Existing configurations name only addresses. |
+| An ID that is saved on disk | A first start or a new container has none. After a restore it is outdated, so the choice between the two runs returns. |
+| No call before most endpoints have answered | A client could not start while one member of three is left, which must work. |
+| A comparison of the member list with the endpoints | The other cluster lists the address that it has taken, and can list the others too. An attempt at [7.21](7.21-first-call-waits.md) failed in that way. |
+| A restore that records its source, in a new format | A test copy of the client's cluster has the same source as its replacement. A second restore of an earlier backup replaces the client's cluster without descending from it. |
+
 ## Cost
 
 A new connection gets calls one round trip later, or after a default read on a member of 0.1. A client that starts while half or more of its endpoints are silent waits 2 s, and one that starts with a tie serves nothing.

@@ -1,6 +1,6 @@
 # 7.21 The first calls wait 2 s if half of the endpoints are silent
 
-Status: open; an attempt failed
+Status: open; no fix is possible
 
 ## Found by
 
@@ -17,6 +17,17 @@ One of two endpoints dropped packets. The first call of 5 of 5 new Go clients mi
 ## Fix
 
 None. Until the silent endpoint answers, the client has the same responses as from another cluster beside a slow member of its own. Without the wait, up to 20 of 60 puts were acknowledged in that other cluster. A wait that follows the call's deadline was rejected for that reason.
+
+Take the endpoints A and B, and a first call with a deadline below 2 s. A answers at once, and B is silent until after that deadline.
+
+| Run | A | B | The call must |
+|---|---|---|---|
+| 1 | The client's cluster | Its paused member | Go to A |
+| 2 | Another cluster, which still lists a killed member at B | The paused member of the client's cluster | Not go to A |
+
+Until the deadline, the client has the same configuration and the same responses in both, so it acts alike. That holds for reads too, which A would answer wrongly in run 2.
+Release 0.2 passes run 1 by failing run 2, and any shorter wait does the same for the pauses that it no longer covers.
+The wait also cannot precede the first call: the package supplies only dial options, so it has no constructor that could block, and a proxy that listened later would refuse the same calls.
 
 ## Failed attempt
 

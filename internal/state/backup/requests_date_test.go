@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+)
+
+// restoreBackupWithDateAhead checks the retries of applied IDs in the restored state, and returns the error of a new ID.
+func restoreBackupWithDateAhead(t *testing.T, lead time.Duration) error {
+	source := openRequestFixture(t, command.DefaultSettings(), nil)
+	timestamps := []time.Duration{-time.Minute, 0, 2 * time.Second, 4 * time.Minute, 9 * time.Minute}
+	for _, timestamp := range timestamps {
+		require.NoError(t, source.applyCommands(0, newPutWithID(timestamp, 1)))
+	}
+	require.NoError(t, source.applyCommands(lead, command.Command{Put: commandtest.NewPut("key", "", 0), RequestID: "permanent"}))
+	restored := source.restoreBackup().restoreBackup()
+	err := restored.applyCommands(3*time.Second, newPutWithID(3*time.Second, 2))
+	revision := restored.Revision()
+	for _, now := range []time.Duration{3 * time.Second, 5 * time.Minute, 15 * time.Minute} {
+		for _, timestamp := range timestamps {
+			assert.Error(t, restored.applyCommands(now, newPutWithID(timestamp, 1)), "lead %v, ID of %v at %v", lead, timestamp, now)
+		}
+	}
+	assert.Equal(t, revision, restored.Revision())
+	assert.NoError(t, restored.applyCommands(55*time.Minute, newPutWithID(55*time.Minute, 2)))
+	return err
+}
+
+func TestRestoreAcceptsNewRequestIDAfterBackupWithDateAhead(t *testing.T) {
+	for _, lead := range []time.Duration{5 * time.Minute, time.Hour} {
+		t.Run(lead.String(), func(t *testing.T) {
+			err := restoreBackupWithDateAhead(t, lead)
+			assert.NoError(knownbug.ExpectFailure(t, "6.9", knownbug.Always), err)
+		})
+	}
+}
+
+func TestRestoreWithDateBehindRepeatsNoRequest(t *testing.T) {
+	const lag = 15 * time.Minute
+	source := openRequestFixture(t, command.DefaultSettings(), nil)
+	require.NoError(t, source.applyCommands(lag, newPutWithID(lag, 1)))
+	restored := source.restoreBackup()
+	assert.Error(knownbug.ExpectFailure(t, "6.35", knownbug.Always), restored.applyCommands(lag+time.Minute, newPutWithID(lag, 1)))
+}
