@@ -27,12 +27,18 @@ type contention struct {
 	// seenAt is when each foreign claimant's last entry was learnt.
 	seenAt     map[uint64]time.Duration
 	lastSeenAt time.Duration
+	// cloneIncarnations identifies the processes that share this member's element of seenAt.
+	cloneIncarnations map[uint64]struct{}
+	cloneSeenAt       time.Duration
 	// groupSeenAt is the same for the groups that markers name.
 	groupSeenAt map[uint64]time.Duration
 }
 
 func newContention() contention {
-	return contention{seenAt: map[uint64]time.Duration{}, groupSeenAt: map[uint64]time.Duration{}, lastSeenAt: distantPast}
+	return contention{
+		seenAt: map[uint64]time.Duration{}, groupSeenAt: map[uint64]time.Duration{}, lastSeenAt: distantPast,
+		cloneIncarnations: map[uint64]struct{}{},
+	}
 }
 
 // isForeign is false for a follower, which leaves foreign claimants to the core.
@@ -50,8 +56,19 @@ func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
 	c.seenAt[claimantID], c.lastSeenAt = now, now
 }
 
+// observeCloneEntry identifies a clone by the first batch of its entry, which is its own unless it has peers.
+func (c *contention) observeCloneEntry(entry *Entry, now time.Duration) {
+	c.cloneSeenAt = now
+	if len(entry.Batches) > 0 && !isMarkerID(entry.Batches[0].ID) {
+		c.cloneIncarnations[entry.Batches[0].ID.Incarnation] = struct{}{}
+	}
+}
+
 func (c *contention) countForeignClaimants(now time.Duration) int {
-	return countRecent(c.seenAt, now)
+	if now-c.cloneSeenAt > foreignClaimantTimeout {
+		clear(c.cloneIncarnations)
+	}
+	return countRecent(c.seenAt, now) + max(len(c.cloneIncarnations)-1, 0)
 }
 
 func (c *contention) countForeignGroups(now time.Duration) int {

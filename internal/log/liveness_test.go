@@ -116,14 +116,14 @@ func TestStalledMemberBoundsBatchesOfItsPeers(t *testing.T) {
 }
 
 func TestClonesOfOneMemberShareThePutBudget(t *testing.T) {
-	assertClonesSharePutBudget(t, t, 3)
+	assertClonesSharePutBudget(t, 3)
 }
 
 func TestManyClonesOfOneMemberShareThePutBudget(t *testing.T) {
-	assertClonesSharePutBudget(t, knownbug.ExpectFailure(t, "8.7", knownbug.Always), 7)
+	assertClonesSharePutBudget(t, 7)
 }
 
-func assertClonesSharePutBudget(t *testing.T, target assert.TestingT, cloneCount int) {
+func assertClonesSharePutBudget(t *testing.T, cloneCount int) {
 	const seconds = 5
 	c := newTestCluster(t, 1)
 	c.tuning.PutBudget = 30
@@ -132,7 +132,23 @@ func assertClonesSharePutBudget(t *testing.T, target assert.TestingT, cloneCount
 		c.startMembers(ctx, cloneCount)
 		c.runLoad(ctx, seconds*time.Second, 200, 0)
 	})
-	assert.Less(target, c.bucket.RequestCounts[simstore.OperationCreate], 2*c.tuning.PutBudget*seconds)
+	assert.Less(t, c.bucket.RequestCounts[simstore.OperationCreate], 2*c.tuning.PutBudget*seconds)
+}
+
+// At the default budget, the limiters' initial bursts need no allowance.
+func TestClonesStayWithinTheDefaultPutBudget(t *testing.T) {
+	t.Parallel()
+	const seconds = 10
+	for _, cloneCount := range []int{5, 7, 12} {
+		c := newTestCluster(t, 1)
+		c.tuning.PutBudget = DefaultPutBudget
+		c.adjustConfig = func(config *Config) { config.Transport, config.MemberID = nil, 1 }
+		c.run(func(ctx context.Context) {
+			c.startMembers(ctx, cloneCount)
+			c.runLoad(ctx, seconds*time.Second, 200, 0)
+		})
+		assert.Less(t, c.bucket.RequestCounts[simstore.OperationCreate], DefaultPutBudget*seconds, "%d clones", cloneCount)
+	}
 }
 
 func TestSlowListingVerifiesTailAtItsFirstAnswer(t *testing.T) {

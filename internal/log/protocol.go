@@ -320,6 +320,9 @@ func (p *protocol) decide(s *slot, entry Entry) {
 	switch {
 	case isForeign, p.isWonByClone(s):
 		p.contention.observeForeignEntry(entry.ClaimantID, p.now)
+		if !isForeign {
+			p.contention.observeCloneEntry(s.entry, p.now)
+		}
 		p.markLost(s)
 	case s.isHole:
 		p.contention.observeHole()

@@ -1,6 +1,6 @@
 # 8.7 Two unexplained simulation seeds
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,9 @@ In the second, processes with one member ID neither hear nor count each other, s
 ## Fix
 
 The check now requires the core to count all members, the followers of all parents to add up, and each member to count all that it knows. Release 0.2 passes the seed with it.
-An entry with a member's ID that is none of its own claims now counts as foreign for pacing. All clones count as one claimant, so more than three can still exceed the budget.
-An independent tester (a model) of the fix measured 303-472 claims a second with five processes (457-484 before), at a budget of 250. No fix of that was tried.
+An entry with a member's ID that is none of its own claims now counts as foreign for pacing. At first all clones counted as one claimant, so more than three still exceeded the budget.
+An independent tester (a model) of the fix measured 303-472 claims a second with five processes (457-484 before), at a budget of 250.
+Clones are now counted by the incarnation of the first batch in their entries. The count lasts until no clone has won for 3 s: forgetting each one separately left 12 clones at 73 claims a second, with a budget of 30.
 
 Under a schedule, two clones each sent three claims for every position of their shared turn, which exceeded the budget on simulation seed 8. An unlinked member that has seen a clone win now sends one.
 
@@ -29,9 +30,11 @@ Under a schedule, two clones each sent three claims for every position of their 
 
 A late PUT of a member's earlier run that wins a position slows that member's claims for 3 s.
 
+A clone with peers passes on their batches, and can count as several. A clone counts only from its first win.
+
 ## Test
 
-`TestClonesOfOneMemberShareThePutBudget` in `internal/log`, and `TestScheduledCloneSendsOneClaim` in `internal/log/pacing`. `TestManyClonesOfOneMemberShareThePutBudget` is expected to fail.
+`TestClonesOfOneMemberShareThePutBudget` in `internal/log`, and `TestScheduledCloneSendsOneClaim` in `internal/log/pacing`. `TestManyClonesOfOneMemberShareThePutBudget` and `TestClonesStayWithinTheDefaultPutBudget` cover up to 12 clones. The count was not run on real processes.
 
 ## Testers' runs
 
