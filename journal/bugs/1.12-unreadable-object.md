@@ -50,7 +50,9 @@ Tests: `unlisted_test.go` in `internal/replica/recovery` and `internal/replica/r
 ## What remains
 
 An unlisted record is invisible to a tool or a starting member that does not know its key, as in 0.2: MinIO omits it from both versions of LIST, also with a delimiter, and from the listing of versions.
-`TestUnlistedRecordIsNotTakenForMissing/other_record` is expected to fail. A running member that knew the key refuses a raise, but does not count that record as a witness; that was not tried.
+`TestUnlistedRecordIsNotTakenForMissing/other_record` is expected to fail. A running member that knew the key refuses a raise.
+A survey also reads the unlisted record of each member that was live when this one last saw the tail (`unlistedwitness_test.go`). If that is unreadable, it waits until another member has seen the tail since the survey began.
+So if a member dies, its record becomes unreadable, and all others lose the store before the record expires, they wait until it is repaired or deleted, even on an intact log.
 
 If no fallback applies, a member logs an error that names the object, and keeps reading it: an entry that no running member has applied, a witness that nothing supersedes,
 or an unlisted marker. An unreadable witness looks the same whether or not it shows lost entries, and an entry has no other copy, so no member can serve safely.

@@ -102,7 +102,8 @@ func (m *Manager) ListWitnesses(ctx context.Context) ([]log.Witness, error) {
 		return err
 	})
 	group.Go(func() (err error) {
-		witnesses[1], err = m.waitForWitness(ctx, m.readRecordWitness)
+		latestWriteTimes := m.listExpectedRecords()
+		witnesses[1], err = m.waitForWitness(ctx, func(ctx context.Context) (log.Witness, error) { return m.readRecordWitness(ctx, latestWriteTimes) })
 		return err
 	})
 	err := group.Wait()
@@ -117,13 +118,25 @@ func (m *Manager) readCheckpointWitness(ctx context.Context) (log.Witness, error
 	return log.Witness{Position: manifest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(manifest.ID), IsProof: true}, err
 }
 
+// listExpectedRecords returns the IDs of this member and of those that were live when it last saw
+// the tail. Each has the latest time at which its record can have been written, should that be unreadable.
+func (m *Manager) listExpectedRecords() map[uint64]time.Time {
+	latestWriteTimes := map[uint64]time.Time{m.config.MemberID: m.openedAt}
+	for _, record := range m.config.Registry.GetRecords() {
+		if record.ID != m.config.MemberID && record.IsLive(m.config.Registry.GetTailSeenAt()) {
+			latestWriteTimes[record.ID] = m.config.Store.EstimateTime()
+		}
+	}
+	return latestWriteTimes
+}
+
 // readRecordWitness applies FindRecordWitness to the bucket. The record of a killed member
 // looks like that of a serving one for a while. If only such an older record contradicts the witness,
 // a starting member therefore waits until it is written again, or has expired.
-func (m *Manager) readRecordWitness(ctx context.Context) (log.Witness, error) {
+func (m *Manager) readRecordWitness(ctx context.Context, latestWriteTimes map[uint64]time.Time) (log.Witness, error) {
 	var firstRecords []registry.Record
 	for {
-		records, err := registry.ReadRecordsIncluding(ctx, m.store, m.config.MemberID, m.openedAt)
+		records, err := registry.ReadRecordsIncluding(ctx, m.store, latestWriteTimes)
 		if unreadable, isUnreadable := errors.AsType[*registry.UnreadableError](err); isUnreadable && m.wasTailSeenAfter(unreadable.LatestWriteTime, records) {
 			err = nil
 		}

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -230,15 +231,17 @@ func ReadRecords(ctx context.Context, store retry.Store) ([]Record, error) {
 	return readListedRecords(ctx, store, objects)
 }
 
-// ReadRecordsIncluding is ReadRecords, but reads the record of memberID even if the listing omits it,
-// as MinIO does with an unreadable object. Such a record counts as modified at latestWriteTime.
-func ReadRecordsIncluding(ctx context.Context, store retry.Store, memberID uint64, latestWriteTime time.Time) ([]Record, error) {
+// ReadRecordsIncluding is ReadRecords, but reads the record of each member in latestWriteTimes even if the listing
+// omits it, as MinIO does with an unreadable object. Such a record counts as modified at that time.
+func ReadRecordsIncluding(ctx context.Context, store retry.Store, latestWriteTimes map[uint64]time.Time) ([]Record, error) {
 	objects, err := listObjects(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	if key := FormatKey(memberID); !containsKey(objects, key) {
-		objects = append(objects, objectstore.ObjectInfo{Key: key, LastModified: latestWriteTime})
+	for _, memberID := range slices.Sorted(maps.Keys(latestWriteTimes)) {
+		if key := FormatKey(memberID); !containsKey(objects, key) {
+			objects = append(objects, objectstore.ObjectInfo{Key: key, LastModified: latestWriteTimes[memberID]})
+		}
 	}
 	return readListedRecords(ctx, store, objects)
 }

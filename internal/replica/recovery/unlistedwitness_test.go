@@ -1,0 +1,56 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestResumedMemberWaitsForUnlistedRecordOfKnownMember(t *testing.T) {
+	runWithoutCheckpoints(t, 2, func(f *fixture) {
+		f.sleepFor(time.Minute) // The members read each other's records.
+		f.loseEntryDuringPause()
+		f.damageMetadata(f.members[0].getRecordKey())
+		f.sleepFor(3 * time.Minute)
+		require.False(f.t, f.passesBarrier(f.members[1], time.Minute))
+		f.members[1].client.Intercept = nil // The operator has deleted the record.
+		require.True(f.t, f.passesBarrier(f.members[1], time.Minute))
+	})
+}
+
+func TestSupersededUnlistedRecordBlocksNoResumedMember(t *testing.T) {
+	for name, test := range map[string]struct {
+		memberCount int
+		servingTime time.Duration
+	}{
+		"another member serves":    {memberCount: 3},
+		"this member served since": {memberCount: 2, servingTime: 3 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutCheckpoints(t, test.memberCount, func(f *fixture) {
+				owner, paused := f.members[0], f.members[1]
+				f.sleepFor(time.Minute)
+				owner.stop()
+				f.damageMetadata(owner.getRecordKey())
+				f.sleepFor(test.servingTime)
+				paused.process.Pause()
+				f.sleepFor(10 * time.Second)
+				paused.process.Resume()
+				require.True(f.t, f.passesBarrier(paused, time.Minute))
+			})
+		})
+	}
+}
+
+func (f *fixture) passesBarrier(member *testMember, timeout time.Duration) bool {
+	ctx, cancel := member.process.WithTimeout(f.ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		if member.replica.Barrier(ctx) == nil {
+			return true
+		}
+		f.sleepFor(time.Second)
+	}
+	return false
+}
