@@ -119,6 +119,7 @@ func (l *Log) runConfirmation(ctx context.Context, request confirmation) {
 		return
 	}
 	l.enqueueInput(func(p *protocol) {
+		p.relay.observeIdentityCheck(request.identitySince)
 		if isRetired {
 			p.handlePinResult(request.segment, false)
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -130,7 +129,15 @@ func TestEntryThatWasReadWithoutLinksIsRelayedAfterIdentityCheck(t *testing.T) {
 	p.receive(2, heartbeat{canClaim: true, heardIDs: []uint64{1}})
 	p.effects.unicasts = nil
 	p.handleEntryRequest(2, entryRequest{positions: []uint64{1}})
-	assert.Empty(knownbug.ExpectFailure(t, "1.5", knownbug.Always), p.effects.unicasts, "no confirmation has passed")
+	p.sendBacklog(2, 0)
+	assert.Empty(t, p.effects.unicasts, "no confirmation has passed")
+	require.Equal(t, []confirmation{{identitySince: p.now}}, p.step().confirmations)
+	p.relay.observeIdentityCheck(p.now - 1)
+	p.handleEntryRequest(2, entryRequest{positions: []uint64{1}})
+	assert.Empty(t, p.effects.unicasts, "the check is older than the read")
+	p.relay.observeIdentityCheck(p.now)
+	p.handleEntryRequest(2, entryRequest{positions: []uint64{1}})
+	assert.Len(t, p.effects.unicasts, 1)
 }
 
 // pinAndObserveEmptyLog lets responses for the first segment count without a confirmation.

@@ -70,7 +70,7 @@ func (p *protocol) handleFollowerReport(sender *peerState, m followerReport) {
 
 // sendBacklog sends a new follower what it may have missed since its last parent failed.
 func (p *protocol) sendBacklog(followerID, committed uint64) {
-	if committed+claimWindow < p.committed || p.pool.undecidedBytes > maxBacklogBytes {
+	if committed+claimWindow < p.committed || p.pool.undecidedBytes > maxBacklogBytes || p.relay.hasUncheckedWrites() {
 		return // It reads those entries from the store.
 	}
 	var backlog update

@@ -253,6 +253,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 			p.failure = describeUndecodableObject(s.position, result.decodeError)
 		}
 	default:
+		p.observeFetchedBatches(result.entry.Batches)
 		p.acceptResponse(s, p.findLastWriteTime(result.entry.Batches), func(s *slot) { p.acceptFetchedEntry(s, result) })
 		if s.isConfirming {
 			p.tailReader.holdResponse(s, len(result.body))
@@ -263,7 +264,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 func (p *protocol) acceptFetchedEntry(s *slot, result fetchResult) {
 	p.tailReader.meanEntryBytes += (len(result.body) - p.tailReader.meanEntryBytes) / 8
 	p.decide(s, result.entry)
-	p.shareEntry(s, result.body)
+	if !p.relay.hasUncheckedWrites() {
+		p.shareEntry(s, result.body)
+	}
 }
 
 func describeUndecodableObject(position uint64, cause error) error {

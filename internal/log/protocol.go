@@ -178,7 +178,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		tailReader:      tailReader{lastPollAt: distantPast, replay: replayWindow{size: initialReplayWindow, answeredSentAt: distantPast}},
 		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
 		growth:          growthMeter{measuredAt: distantPast, largeEntryBytes: cmp.Or(tuning.LargeEntryBytes, defaultLargeEntryBytes)},
-		relay:           relay{lastRequestAt: distantPast},
+		relay:           relay{lastRequestAt: distantPast, uncheckedAt: distantPast, checkRequestedAt: distantPast},
 		markerChecks:    markerCheckQueue{pacedUntil: distantPast},
 		nextHeartbeatAt: distantPast,
 		logger:          config.Logger,
@@ -220,6 +220,7 @@ func (p *protocol) step() effects {
 		p.probeTail(requestedEpoch)
 	}
 	p.sendMarkerChecks()
+	p.confirmUncheckedWrites()
 	p.sendUpdate()
 	p.checkInvariants()
 
@@ -314,7 +315,9 @@ func (p *protocol) decide(s *slot, entry Entry) {
 		}
 		pooled.isDecided, pooled.target = true, max(pooled.target, s.position)
 	}
-	p.downstream.observeEntry(entry)
+	if !p.relay.hasUncheckedWrites() {
+		p.downstream.observeEntry(entry)
+	}
 	isForeign := p.isForeign(entry.ClaimantID)
 	p.observeMarker(s, isForeign)
 	switch {

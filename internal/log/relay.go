@@ -1,6 +1,9 @@
 package log
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// maxRelayBytes and fetchWindow bound the committed entries that are kept for peers.
@@ -19,6 +22,36 @@ type relay struct {
 	byteCount int
 	// lastRequestAt is when this member last asked for entries.
 	lastRequestAt time.Duration
+	// uncheckedAt is when this member last read a write that no later check of the identity covers, or distantPast.
+	// The last check for such writes was requested at checkRequestedAt.
+	uncheckedAt, checkRequestedAt time.Duration
+}
+
+// observeFetchedBatches notes unknown writes. A member without linked peers accepts them with no new check of the identity.
+func (p *protocol) observeFetchedBatches(batches []Batch) {
+	isUnknownWrite := func(batch Batch) bool { return len(batch.Payload) > 0 && p.pool.byID[batch.ID] == nil }
+	if p.checksIdentity && p.countGroupMembers() == 1 && slices.ContainsFunc(batches, isUnknownWrite) {
+		p.relay.uncheckedAt = p.now
+	}
+}
+
+// observeIdentityCheck takes a successful check that was sent at or after since.
+func (r *relay) observeIdentityCheck(since time.Duration) {
+	if since >= r.uncheckedAt {
+		r.uncheckedAt = distantPast
+	}
+}
+
+// hasUncheckedWrites reports whether this member may pass on only its own wins. Another entry
+// may come from a deleted prefix, and the receiver would acknowledge its writes in it.
+func (r *relay) hasUncheckedWrites() bool { return r.uncheckedAt != distantPast }
+
+// confirmUncheckedWrites has the identity checked once a link has returned.
+func (p *protocol) confirmUncheckedWrites() {
+	if r := &p.relay; r.hasUncheckedWrites() && p.countGroupMembers() > 1 && p.isDue(r.checkRequestedAt+minCheckInterval) {
+		r.checkRequestedAt = p.now
+		p.effects.confirmations = append(p.effects.confirmations, confirmation{identitySince: r.uncheckedAt})
+	}
 }
 
 func (r *relay) addEntry(entry Entry) {
@@ -52,6 +85,9 @@ func (p *protocol) requestEntries(peerID, peerCommitted uint64) {
 }
 
 func (p *protocol) handleEntryRequest(senderID uint64, m entryRequest) {
+	if p.relay.hasUncheckedWrites() {
+		return
+	}
 	entries, byteCount := p.relay.entries, 0
 	for _, position := range m.positions {
 		if position <= p.committed && p.committed-position < uint64(len(entries)) && byteCount < targetBatchBytes {

@@ -1,6 +1,6 @@
 # 1.5 Writes are acknowledged into a deleted prefix
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -40,8 +40,9 @@ It also fetched an entry again outside the GET budget while a check was unanswer
 
 Simulation seed 991040, with 20% of the peer messages lost, acknowledged a write 51 ms after the deletion. A peer had missed the proposal, so it read the entry without a new check, and passed it on to the writer.
 A member that has linked peers now waits for a new check if a fetched entry holds any write that it does not know. That costs it a GET and a round trip in a replay, and for the entries of another group.
-A member that reads the entry while it has no linked peer, and relays it after a link returns, still relies on a check that is up to 1.5 s older than its read. That was not shown on real processes, and no fix was tried.
-Tests: `TestLinkedMemberChecksIdentityForUnknownBatch` and the expected failure `TestEntryThatWasReadWithoutLinksIsRelayedAfterIdentityCheck` in `internal/log`.
+A member that read the entry while it had no linked peer could relay it after a link returned, with a check that was up to 1.5 s older than its read. That was not shown on real processes.
+Such a member now relays no entry, announces no fetched one and sends its followers none until a later check has passed. It sends that check once a link returns, which costs one GET.
+Tests: `TestLinkedMemberChecksIdentityForUnknownBatch`, `relayidentity_test.go` and `TestEntryThatWasReadWithoutLinksIsRelayedAfterIdentityCheck` in `internal/log`.
 
 ## Testers' runs
 
