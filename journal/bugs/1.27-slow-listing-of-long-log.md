@@ -26,6 +26,10 @@ Each member still lists the log twice. A narrower `prefix` saves nothing, becaus
 An earlier attempt that let every retry run got no put within 150 s. GETs cannot replace the listing, because a deleted range can have any length.
 The rest needs subdirectories in the log, which is another format, or a survey that peers share, which was not tried. MinIO was not measured again.
 
+A further attempt delayed the survey of all members but the group's lowest ID by 5 s, so that they were served through that member's claims. Seven simulated members, a store with two threads and listings of 2.3 s, three seeds:
+reads after an outage of 4 s took 2.5-2.7 s instead of 14 s. If that member stayed cut off from the store, they took 17 s instead of 12 s. It was not kept: the delay can only follow the log position,
+so an old cluster on a store with fast listings would pay it too. It was not run on versitygw.
+
 ## Cost
 
 If both listings of a long log are lost while GETs succeed, the survey takes 30 s.

@@ -65,6 +65,8 @@ and one without a gap released earlier reads and replaced a survey. An independe
 - A listing of 5.5 s released reads without a new read of the records.
 
 The first two have simple repairs. The third needs the records for each slow read, which is a whole survey.
+A fourth attempt built that: on a slow store, waiting reads started up to four surveys a second, and each survey without a gap released them. Failed calls in `TestCallsSucceedOnSlowStore` fell from 83% to 47% at 2.8 s,
+from 91% to 50% at 3.2 s, and from 53% to 31% without links at 2 s. It was undone: it does nothing for writes, multiplies the listings on a store that is already slow, and takes a listing without a 404 for the tail, which [1.3](1.3-empty-listing-hides-pins.md) forbids. No wrong read was shown.
 No member starts above 3 s, because the read of `cluster.json` has that timeout, as in 0.2.
 
 ## Cost

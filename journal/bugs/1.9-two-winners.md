@@ -19,6 +19,8 @@ The create-only PUT is the only arbiter. A member without peers also depended on
 A member that knows of others and hears none now reads a position before it claims it, unless the log is busy. One missed check on a quiet log then overwrites nothing.
 An independent tester (a model) of recovery got two winners in a partition of 2 + 2 members. A group that lacks a known member now reads too, after a second without a commit of its own.
 Doing so for every claim would add a round trip to each write whenever a member has died. A member that has not yet read the other's record does not read.
+A build that always read after a quiet second failed 26 calls in `TestCallsSucceedOnSlowStore/varying_latency`, which allows 17. With an exemption for slow stores, the tests of the log, the replica and the simulation passed.
+That variant is left to try: it adds a round trip to each isolated write of a healthy cluster, and has neither a test of its own nor a run on real processes.
 Of three runs on MinIO with a failed read, two passed. In the third, a PUT of the member overwrote an entry that it knew, and it stopped and reported that.
 
 No complete fix exists:
