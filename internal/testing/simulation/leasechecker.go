@@ -28,6 +28,7 @@ type leaseChecker struct {
 	simulatedCluster *simulatedCluster
 	promises         map[int64]leasePromise
 	endTimes         map[int64]time.Duration
+	grantedTTLs      map[int64]time.Duration
 	outages          []interval
 	// commitTimes holds when each position joined the committed prefix.
 	commitTimes map[uint64]time.Duration
@@ -41,6 +42,7 @@ type leaseChecker struct {
 func newLeaseChecker(w *simulatedCluster) *leaseChecker {
 	return &leaseChecker{
 		simulatedCluster: w, promises: map[int64]leasePromise{}, endTimes: map[int64]time.Duration{}, commitTimes: map[uint64]time.Duration{}, maxClockRate: 1,
+		grantedTTLs: map[int64]time.Duration{},
 	}
 }
 

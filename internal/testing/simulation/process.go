@@ -62,6 +62,7 @@ type generation struct {
 	*replica.Replica
 	process  *process
 	isReady  bool
+	readyAt  time.Duration
 	handlers *scheduler.Group
 	// minimumRevision is the lowest revision that the replica may still show.
 	minimumRevision int64
@@ -222,7 +223,7 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	p.updatePeers()
 	g.handlers, _ = scheduler.NewGroup(context.Background(), p)
 	g.handlers.Go(func() error {
-		g.isReady = g.WaitReady(ctx) == nil
+		g.isReady, g.readyAt = g.WaitReady(ctx) == nil, w.Now()
 		return nil
 	})
 	err = g.Run(ctx)

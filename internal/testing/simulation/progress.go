@@ -2,6 +2,9 @@ package simulation
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -51,21 +54,39 @@ func (w *simulatedCluster) checkProgress(ctx context.Context) {
 			w.recorder.addCount("recovery: slower than "+threshold.String(), 1)
 		}
 	}
-	w.waitWithTimeout(ctx, w.computeExpiryTimeout(), propertyProgress, "all leases expired", func(context.Context) bool { return len(w.oracle.reference.leases) == 0 })
+	ids := slices.Sorted(maps.Keys(w.oracle.reference.leases))
+	_ = scheduler.ForEach(ctx, w, len(ids), len(ids), func(ctx context.Context, index int) error {
+		// A delayed renewal starts a new timeout.
+		for id := ids[index]; w.oracle.reference.leases[id] != 0 && ctx.Err() == nil; {
+			position := w.oracle.reference.leases[id]
+			hasChanged := func(context.Context) bool { return w.oracle.reference.leases[id] != position }
+			if w.waitWithTimeout(ctx, w.computeExpiryTimeout(id), propertyProgress, fmt.Sprintf("lease %d expired", id), hasChanged); !hasChanged(ctx) {
+				break
+			}
+		}
+		return nil
+	})
+	// A delayed grant may have committed meanwhile.
+	w.waitUntil(ctx, propertyProgress, "all leases expired", func(context.Context) bool { return len(w.oracle.reference.leases) == 0 })
 }
 
-// computeExpiryTimeout exceeds recoveryTimeout only for the reconnect period of
-// a lease, which is at most the age of its renewal unless a date was wrong.
-func (w *simulatedCluster) computeExpiryTimeout() time.Duration {
-	const maxReconnectPeriod = 144 * time.Second
-	var age time.Duration
-	if w.scenario.StoreFaults.WrongDate > 0 || w.recorder.copyCounts()["fault: store date jump"] > 0 {
-		age = maxReconnectPeriod
+// computeExpiryTimeout returns the bound of docs/leases.md, from a time at which all members
+// serve: the TTL, one grace period, and the reconnect period of the member that started first.
+func (w *simulatedCluster) computeExpiryTimeout(id int64) time.Duration {
+	const maxDowntime, maxRankDelay = 144 * time.Second, 1600 * time.Millisecond
+	readyAt := w.Now()
+	for _, m := range w.members {
+		if g := m.process.generation; g != nil && g.isReady {
+			readyAt = min(readyAt, g.readyAt)
+		}
 	}
-	for _, position := range w.oracle.reference.leases {
-		age = max(age, w.Now()-w.checker.leases.commitTimes[position])
+	downtime := min(readyAt-w.checker.leases.commitTimes[w.oracle.reference.leases[id]], maxDowntime)
+	if downtime > 0 && (w.scenario.StoreFaults.WrongDate > 0 || w.recorder.copyCounts()["fault: store date jump"] > 0) {
+		downtime = maxDowntime
 	}
-	return max(recoveryTimeout, min(age, maxReconnectPeriod)+maxLeaseTTL*time.Second+maxGracePeriod)
+	ttl := w.checker.leases.grantedTTLs[id]
+	gracePeriod := min(ttl, maxGracePeriod)
+	return ttl + gracePeriod + max(downtime-max(ttl/2, gracePeriod), 0) + maxRankDelay + expiryAllowance
 }
 
 // checkDurability wipes every disk, and requires the bucket alone to yield the whole state.

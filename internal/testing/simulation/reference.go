@@ -3,6 +3,7 @@ package simulation
 import (
 	"maps"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -157,6 +158,7 @@ func (r *referenceMachine) execute(c *command.Command, position uint64) (isSucce
 		r.compactedRevision = c.Compact.Revision
 	case c.LeaseGrant != nil:
 		r.leases[c.LeaseGrant.ID] = position
+		r.simulatedCluster.checker.leases.grantedTTLs[c.LeaseGrant.ID] = time.Duration(c.LeaseGrant.TTL) * time.Second
 	case c.LeaseRenew != nil:
 		return r.renewLease(c.LeaseRenew.ID, position)
 	case c.LeaseRevoke != nil:
