@@ -20,17 +20,14 @@ func NewSuspensionCommand() command.Command {
 	return command.Command{LeaseExpire: &command.LeaseExpire{Position: suspensionPosition}}
 }
 
-// ObserveSuspensions acts on the results of NewSuspensionCommand in entries, and on the commands of a downtimeQuery.
+// ObserveSuspensions acts on the results of NewSuspensionCommand in entries.
 func (e *Expirer) ObserveSuspensions(entries []state.Entry) {
 	for _, entry := range entries {
 		for _, batch := range entry.Batches {
 			for index := range batch.Commands {
-				switch expiry := batch.Commands[index].LeaseExpire; {
-				case expiry == nil:
-				case expiry.Position == suspensionPosition:
+				if expiry := batch.Commands[index].LeaseExpire; expiry != nil && expiry.Position == suspensionPosition {
 					e.SuspendFor(loggedSuspension)
-				case expiry.Position == queryPosition, expiry.Position == refutationPosition:
-					e.observeDowntimeQuery(expiry)
+					return
 				}
 			}
 		}
