@@ -72,7 +72,10 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 			return call, nil
 		} else if !errors.Is(err, errSessionExpired) {
 			creation.withdrawCandidate()
-			return nil, creation.convertJoinError(err)
+			if err = creation.convertJoinError(err); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		if err := creation.recordAbandonment(); err != nil {
 			return nil, err
@@ -116,12 +119,17 @@ func (c *candidacy) withdrawAbandonedJoins(attempts lockAttempts) {
 }
 
 // convertJoinError reports a lack of space as an unknown outcome while another attempt keeps the key of the creation c.
+// It returns nil if an attempt has abandoned that key and gone on to the next creation, which then decides.
 func (c *candidacy) convertJoinError(joinErr error) error {
 	if status.Code(joinErr) != codes.ResourceExhausted || isTransient(joinErr) {
 		return joinErr
 	}
 	found, err := c.server.readCandidates(c.callCtx, &pb.RangeRequest{Key: c.key})
 	if err == nil && (len(found.Kvs) == 0 || found.Kvs[0].CreateRevision != c.createRevision) {
+		// This attempt starts no creation, because one that fits while its join does not would repeat without end.
+		if err := c.recordAbandonment(); err != nil || c.server.state.HasRequestRecord(deriveRequestID(c.put.RequestID, "creation")) {
+			return err
+		}
 		return joinErr
 	}
 	return status.Errorf(codes.Unavailable,

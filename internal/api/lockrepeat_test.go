@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -48,6 +50,41 @@ func repeatLockWithoutSpace(t *testing.T, f lockFixture) {
 	require.EqualValues(t, 1, f.countKeys("lock/2"))
 	require.ErrorIs(t, <-f.startLock(metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID()), 3), rpctypes.ErrGRPCNoSpace)
 	assert.NoError(knownbug.ExpectFailure(t, "2.26", knownbug.Always), err)
+}
+
+func TestRepeatedLockWithoutSpaceReportsTheOutcomeOfItsLastKey(t *testing.T) {
+	for _, hasAbandonedKey := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasAbandonedKey=", hasAbandonedKey), func(t *testing.T) {
+			repeatReleasedLockWithoutSpace(t, startWithdrawalFixture(t), hasAbandonedKey)
+			repeatReleasedLockWithoutSpace(t, startLockFixture(t), hasAbandonedKey)
+		})
+	}
+}
+
+func repeatReleasedLockWithoutSpace(t *testing.T, f lockFixture, hasAbandonedKey bool) {
+	setAlarm := func(action pb.AlarmRequest_AlarmAction) {
+		testassert.RequireOK(f.backend.applyCommands(command.Command{Alarm: &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}}))(t)
+	}
+	ctx := metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID())
+	if hasAbandonedKey {
+		attemptCtx, cancel := context.WithCancel(ctx)
+		attempt := f.startLock(attemptCtx, 2)
+		waitUntil(t, func() bool { return f.countKeys("lock/2") == 1 })
+		cancel()
+		require.Error(t, <-attempt)
+		waitUntil(t, func() bool { return f.countKeys("lock/2") == 0 })
+		setAlarm(pb.AlarmRequest_ACTIVATE)
+		require.ErrorIs(t, <-f.startLock(ctx, 2), rpctypes.ErrGRPCNoSpace)
+		setAlarm(pb.AlarmRequest_DEACTIVATE)
+	}
+	f.unlockKey("lock/1")
+	require.NoError(t, <-f.startLock(ctx, 2))
+	setAlarm(pb.AlarmRequest_ACTIVATE)
+	assert.Contains(t, []codes.Code{codes.OK, codes.Unavailable}, status.Code(<-f.startLock(ctx, 2)))
+	require.EqualValues(t, 1, f.countKeys("lock/2"))
+	f.unlockKey("lock/2")
+	assert.Equal(t, codes.AlreadyExists, status.Code(<-f.startLock(ctx, 2)))
+	assert.Zero(t, f.countKeys("lock/2"))
 }
 
 func TestLockCanBeRepeatedAfterAttemptFailsWithEndedToken(t *testing.T) {

@@ -20,7 +20,8 @@ While the key exists, the repetition gets `Unavailable` with the key's name, whi
 
 It still does not get the key at once. Without its own put, an attempt could return a key that a concurrent one then withdraws. Puts that bypass the quotas would let repetitions add history without a bound.
 
-The repetition of a call whose key was released gets `ResourceExhausted` instead of `AlreadyExists`, and leaves no key.
+If the key is gone, the attempt consults its recorded outcome, as one with space does. So a released call gets `AlreadyExists`.
+If the key was abandoned and another attempt has created the next one, that one decides. Before, such a repetition got `ResourceExhausted` even while the next key owned the lock.
 
 ## Failed attempt
 
@@ -31,11 +32,12 @@ The change was undone.
 
 ## Cost
 
-One local read after such a refusal.
+One local read after such a refusal, and up to two commands if the key is gone.
 
 ## Test
 
 `TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey` in `internal/api`. Its demand for success is an expected failure.
+`TestRepeatedLockWithoutSpaceReportsTheOutcomeOfItsLastKey` covers released and abandoned keys.
 
 ## Testers' runs
 
