@@ -27,7 +27,7 @@ func isLargeTxn(request *pb.TxnRequest) bool {
 }
 
 // proposeWithinLimit is Backend.Propose, except that a large transaction waits for earlier ones,
-// and that a write whose batch expires within writeLifetime is proposed again.
+// and that a write whose batch has expired early counts as deferred.
 func (s *Server) proposeWithinLimit(ctx context.Context, proposal command.Command, acceptedAt time.Time) (state.Result, error) {
 	if isLargeTxn(proposal.Txn) {
 		count := min(command.CountOperations(proposal.Txn), maxProposedOperations)
@@ -38,14 +38,14 @@ func (s *Server) proposeWithinLimit(ctx context.Context, proposal command.Comman
 		// A cancelled call's command stays in the log, so it keeps its share until it is applied or times out.
 		ctx = s.abortCtx
 	}
-	for {
-		if err := s.recordDelay(&proposal, acceptedAt); err != nil {
-			return state.Result{}, err
-		}
-		if result, err := s.backend.Propose(ctx, proposal); !errors.Is(err, replica.ErrBatchExpired) {
-			return result, err
-		}
+	if err := s.recordDelay(&proposal, acceptedAt); err != nil {
+		return state.Result{}, err
 	}
+	result, err := s.backend.Propose(ctx, proposal)
+	if errors.Is(err, replica.ErrBatchExpired) {
+		return state.Result{Err: state.ErrDeferred}, nil
+	}
+	return result, err
 }
 
 // acquireOperations times out at the end of writeLifetime, or once the store is unreachable.
@@ -59,7 +59,7 @@ func (s *Server) acquireOperations(ctx context.Context, count int64, acceptedAt 
 	return nil
 }
 
-// proposeLargeTxn is the rest of a write whose command is a large transaction, or whose batch has expired.
+// proposeLargeTxn is the rest of a write whose command is a large transaction.
 func (w *asyncWrite) proposeLargeTxn() {
 	if result, err := w.server.proposeWithinLimit(w.Context, w.proposal, w.startedAt); err != nil {
 		w.finish(nil, err)

@@ -144,8 +144,8 @@ func (w *asyncWrite) annotateProposal() {
 
 func (w *asyncWrite) resume(results []state.Result, err error) {
 	w.server.admission.FinishWrite(w.applyCost)
-	if errors.Is(err, replica.ErrBatchExpired) && w.Err() == nil {
-		go w.proposeLargeTxn()
+	if errors.Is(err, replica.ErrBatchExpired) {
+		go w.completeAndFinish(state.Result{Err: state.ErrDeferred})
 		return
 	}
 	if err != nil {

@@ -71,14 +71,17 @@ func (r *Replica) applyEntries(logEntries []log.Entry, entries []state.Entry) er
 	if r.config.OnEvents != nil && len(applied.Events) > 0 {
 		r.config.OnEvents(applied.Events)
 	}
+	now := r.config.Scheduler.Now()
+	for index := range entries {
+		r.leadingDate.observeTimestamp(entries[index].Timestamp, now)
+	}
 	for _, outcome := range applied.Outcomes {
 		isBatch := func(group *waitGroup) bool { return group.key == outcome.Sequence }
 		switch outcome.Status {
 		case state.BatchApplied:
 			r.writes.release(isBatch, outcome.Results, nil)
 		case state.BatchExpired:
-			// An earlier occurrence that was applied has left no caller waiting.
-			r.writes.release(isBatch, nil, ErrBatchExpired)
+			r.releaseExpiredBatch(isBatch)
 		case state.BatchDuplicate:
 			// The first occurrence has answered the callers.
 		}

@@ -82,6 +82,8 @@ type Replica struct {
 	writes, reads, revisions *waitQueue
 	isReady                  atomic.Bool
 	appliedWork              appliedWork
+	// leadingDate is used only by apply.
+	leadingDate leadingDate
 	// deletionPending wakes runDeletionSteps.
 	deletionPending scheduler.Signal
 }

@@ -62,11 +62,11 @@ func (q *waitQueue) join(start func() (key uint64, err error)) (Pending, error) 
 	if q.isStopped {
 		return nil, rpctypes.ErrGRPCStopped
 	}
+	now := q.scheduler.Now() // A pause after start must count toward the group's age.
 	key, err := start()
 	if err != nil {
 		return nil, err
 	}
-	now := q.scheduler.Now()
 	if last := len(q.groups) - 1; last < 0 || q.groups[last].key != key || now-q.groups[last].createdAt > timeoutCheckInterval {
 		q.groups = append(q.groups, &waitGroup{queue: q, createdAt: now, key: key, done: q.scheduler.NewLatch()})
 	}

@@ -15,12 +15,17 @@ import (
 
 func TestWritesThatExpireAfterDateStepTakeNoEffect(t *testing.T) {
 	t.Parallel()
-	runSimulation(t, 1, 2, func(f *fixture) {
+	runSimulation(t, 1, 0, func(f *fixture) {
+		f.initialSettings = command.DefaultSettings()
+		f.addMember()
+		f.addMember()
 		f.sleepFor(10 * time.Second)
 		f.bucket.Faults.DateOffset = -time.Hour
 		f.addMember()
 		f.sleepFor(10 * time.Second)
-		expectedRevision, expiredCount := int64(1), 0
+		// A first jump to the old date would void the writes in flight.
+		f.writeFor(f.members[0], 2*time.Second)
+		expectedRevision, expiredCount := 1+f.writeCount, 0
 		writers, ctx := scheduler.NewGroup(f.ctx, f.Simulation)
 		for _, member := range f.members {
 			writers.Go(func() error {
