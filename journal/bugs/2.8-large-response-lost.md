@@ -1,6 +1,6 @@
 # 2.8 A write with a large response applied and got an error
 
-Status: partly fixed
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -47,6 +47,17 @@ Each remaining case gets `AlreadyExists` with the revision, which is no refusal.
 - Frozen versions delete the history after a compaction, or at version 3 in a NOSPACE alarm. No member then has the response.
 - Below version 3, the record of a Txn has neither its branch nor whether it created the revision. The state is the same if it wrote, or if another client made that change and the Txn took a branch that only reads. A flat Txn without comparisons that begins its writes with a put, and has `prev_kv` in each deletion, is now read from history (`TestRetryOfUnconditionalTxnGetsItsResponseBelowFeatureVersion3`). Some others, such as one with a put in both branches, could be decided too; that was not built.
 - A write can grow the range between any check and apply. Only apply could refuse then, and it knows neither the member's memory nor, in bounded work, the size.
+
+## Failed attempt
+
+From feature version 4, the proposer recorded in the command how many more bytes the store could take before the response might exceed the limit. Apply deferred the command beyond that, and the proposer checked again.
+In the API's test fixture, the write of the expected failure was then refused without effect. The change was undone for two reasons.
+
+- A response also grows without new bytes. The put of an empty key changed the branch of a Txn, and a deletion moved a range with a limit to a large value. Both writes still got `AlreadyExists`.
+- The counter covers all keys. A Txn with 121 reads of a missing key was deferred at every proposal, because 1.8 MiB of unrelated puts preceded each.
+
+The check passes a write on the member's present state, which may lag; only a refusal follows a barrier. So growth that was committed before the call counts too, as in the expected failure.
+A barrier before every check was not built. It would add a round trip to each write that returns a range, and only shorten the interval.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 4.17 A read above 16 MiB waited for a slow client
 
-Status: partly fixed
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -22,6 +22,12 @@ The largest gRPC read waits for five eighths of the pool, and overdraws it by up
 
 Beside several, a large read still waits: they may hold seven eighths of the pool, and the read needs three quarters. It could start only by exceeding the budget by that difference, or by resetting calls that are within their shares and make progress.
 A JSON read above two thirds of its limit waits beside one too, because it keeps its reservation during its own transfer, so an overdraft would block all other reads for that long.
+
+## Failed attempt
+
+The largest read waited for only three eighths of the pool, and in a second variant for a sixteenth, and overdrew it by the rest. In the accounts of a member of 1 GiB, it then ran beside two slow clients.
+But the use of the pool rose from 57% to 132%, and a small read of another connection had to wait meanwhile. With that response unsent, 95% was used, and the next large read waited in both variants.
+The change was undone. In bounded memory, enough slow clients always make some read wait, unless their responses move to disk or are read again as they are sent. Neither was built.
 
 ## Cost
 
