@@ -68,6 +68,7 @@ func TestEntriesArePrefetchedOnce(t *testing.T) {
 	barrierToken := log.Batch{ID: log.BatchID{Sequence: 99}}
 	entries := []log.Entry{{Batches: []log.Batch{batches[0], barrierToken}}, {Batches: batches[1:]}}
 	decoder.prefetchEntries(entries)
+	decoder.wait() // The tasks write to decoder.batches.
 	require.Len(t, decoder.batches, 2)
 	prefetched, err := decoder.batches[batches[1].ID].decode()
 	require.NoError(t, err)
