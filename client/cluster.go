@@ -21,6 +21,8 @@ const (
 	replacementDelay = 20 * time.Second
 	// minRestoredRevision is below the revision of every restore, which starts at 125,000 for each second since 2026.
 	minRestoredRevision = 1_000_000_000_000
+	// ignoreTokenKey makes a proxy forward a call as anonymous. clientv3 adds its token to every call, and a refusal has no cluster ID.
+	ignoreTokenKey = "tailrace-ignore-token"
 )
 
 var (
@@ -263,7 +265,7 @@ func (m *monitor) needsIdentification() bool {
 
 // readClusterID uses the one default read that needs no credentials. Members of release 0.1 serve it too.
 func (m readyMember) readClusterID(ctx context.Context) (*pb.ResponseHeader, error) {
-	ctx, cancel := context.WithTimeout(ctx, exclusionPeriod)
+	ctx, cancel := context.WithTimeout(setMetadata(ctx, ignoreTokenKey, "true"), exclusionPeriod)
 	defer cancel()
 	producer, release := m.conn.GetOrBuildProducer(connectionProducer{})
 	defer release()

@@ -78,7 +78,7 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 	kind := classifyCall(request, policy.isWrite)
 	timeout, mayHaveApplied := max(p.attemptTimeout, 2*p.hedger.getLastLatency(kind)), false
 	for attempt := 1; ; attempt++ {
-		backoffStep := attempt
+		backoffStep, avoided := attempt, member
 		if p.hedger.isInOutage(kind) {
 			timeout, backoffStep = max(timeout, outageTimeoutFactor*p.attemptTimeout), attempt+outageAttemptCount
 		}
@@ -99,6 +99,10 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 			err = rpctypes.ErrGRPCTimeout
 		}
 		mayHaveApplied = mayHaveApplied || policy.isWrite && outcome == unknownOutcome
+		// A token in regular use stays valid only on the members that see that use.
+		if mayHaveApplied && isTokenError(err) && attempt < p.maxAttempts && refreshToken(ctx, conn) {
+			outcome, member = transientRefusal, avoided
+		}
 		if outcome == permanentRefusal || attempt >= p.maxAttempts {
 			if mayHaveApplied {
 				return selectTimeoutError(ctx, method)

@@ -138,7 +138,8 @@ func (s movableStream) hasOtherMemberWithStore(ctx context.Context) bool {
 		}()
 	}
 	for range others {
-		if <-results == nil {
+		// A member checks the token after the read, so its refusal also shows that it has the store.
+		if err := <-results; err == nil || isTokenError(err) {
 			return true
 		}
 	}

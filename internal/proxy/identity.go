@@ -18,6 +18,8 @@ import (
 
 const (
 	callerKey = "tailrace-caller"
+	// ignoreTokenKey lets package client read the cluster ID while its token is expired, or from another cluster.
+	ignoreTokenKey = "tailrace-ignore-token"
 	// anonymousToken replaces a missing token, because a member takes a call without one
 	// as a call of the certificate's user. Members ignore it while authentication is disabled.
 	anonymousToken = "anonymous"
@@ -60,7 +62,7 @@ func (p *proxy) newForwardedCall(ctx context.Context) (forwardedCall, error) {
 		token:          cmp.Or(getMetadata(ctx, rpctypes.TokenFieldNameGRPC), getMetadata(ctx, rpctypes.TokenFieldNameSwagger)),
 		requiresLeader: getMetadata(ctx, rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader,
 	}
-	if strings.TrimPrefix(call.token, "Bearer ") == "" {
+	if strings.TrimPrefix(call.token, "Bearer ") == "" || getMetadata(ctx, ignoreTokenKey) != "" {
 		call.token = ""
 	}
 	outgoing := metadata.MD{
