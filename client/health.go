@@ -251,7 +251,7 @@ func (h *memberHealth) getActivity() (heardAt time.Time, hasStreams bool) {
 // endStreams is called only when another member has just answered, so the streams have one to move to.
 func (h *memberHealth) endStreams() {
 	for cancel, mayMove := range h.streams {
-		if mayMove == nil || mayMove(h.faultTime) {
+		if mayMove == nil || mayMove(h.faultTime, h.description.memberID != 0) {
 			(*cancel)(errMemberUnhealthy)
 			delete(h.streams, cancel)
 		}

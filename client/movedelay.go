@@ -8,18 +8,24 @@ const (
 	maxWatchMoveDelay   = 5 * time.Minute
 	// promptLockMoveCount moves of a Lock or Campaign call have no delay.
 	promptLockMoveCount = 3
+	// lockFailureDelay is the length of a fault that ends a Lock or Campaign call on an endpoint without
+	// the probe, such as a proxy. The call cannot fail over from there, so it outlasts shorter faults.
+	lockFailureDelay = 30 * time.Second
 )
 
 // moveCondition decides whether a stream or long call leaves a member that has been unhealthy since faultTime.
 // It is asked again at each check of the member. A nil condition always holds.
-type moveCondition func(faultTime time.Time) bool
+type moveCondition func(faultTime time.Time, isDescribed bool) bool
 
 // newLockMoveCondition doubles the delay with each listed attempt, so that short faults never fill the list.
 func newLockMoveCondition(attemptCount int) moveCondition {
-	if attemptCount < promptLockMoveCount {
-		return nil
-	}
-	return func(faultTime time.Time) bool {
+	return func(faultTime time.Time, isDescribed bool) bool {
+		if !isDescribed {
+			return time.Since(faultTime) >= lockFailureDelay
+		}
+		if attemptCount < promptLockMoveCount {
+			return true
+		}
 		return attemptCount < maxLockAttempts-1 && time.Since(faultTime) >= streamSilenceTimeout<<(attemptCount-promptLockMoveCount)
 	}
 }
@@ -40,7 +46,7 @@ func (c *failoverConn) newWatchMoveCondition() moveCondition {
 	}
 	// A congested member answers now and then, so a fault is new only if it follows a longer healthy time.
 	healthySince := openTime
-	return func(faultTime time.Time) bool {
+	return func(faultTime time.Time, _ bool) bool {
 		if faultTime.Sub(healthySince) > repeatedFaultWindow+2*interval+delay {
 			return true
 		}
