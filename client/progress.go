@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -86,6 +87,8 @@ type progressStream struct {
 	owner     streamOwner
 	cancel    context.CancelCauseFunc
 	placement *watchPlacement
+	// showsCreationEvents is set if the caller has requested watchPositionsKey itself, as the proxy does for a Go client.
+	showsCreationEvents bool
 	// sendMutex is held while a request is sent, which can wait for flow control.
 	sendMutex    sync.Mutex
 	isSendClosed bool
@@ -113,6 +116,8 @@ func newProgressStream(ownerCtx context.Context, conn *grpc.ClientConn, stream g
 		ClientStream: stream, ownerCtx: ownerCtx, owner: streamOwner{conn, ownerCtx.Done()}, cancel: cancel, placement: placement,
 		progressed: make(chan struct{}, 1), byID: map[int64]*watchPosition{},
 	}
+	outgoing, _ := metadata.FromOutgoingContext(ownerCtx)
+	s.showsCreationEvents = len(outgoing[watchPositionsKey]) > 0
 	if previous, exists := failedStreams.LoadAndDelete(s.owner); exists {
 		s.inherited = previous.(*progressStream).takePositions()
 	}
@@ -245,11 +250,11 @@ func (s *progressStream) observeResponse(response *pb.WatchResponse) bool {
 	case position == nil, response.Fragment:
 	case position.hiddenRevision != 0 && revision == 0: // The member cannot send the events of hiddenRevision.
 		position.startRevision = 0
-		return false
+		return s.showsCreationEvents
 	case len(response.Events) > 0 && position.hiddenRevision != 0 && response.Events[0].Kv.GetModRevision() == position.hiddenRevision:
 		position.startEvents = response.Events
 		position.clusterID, position.emptyRevision = response.Header.GetClusterId(), max(position.emptyRevision, position.hiddenRevision)
-		return false
+		return s.showsCreationEvents
 	default:
 		if count := len(response.Events); count > 0 {
 			revision = response.Events[count-1].Kv.GetModRevision()

@@ -32,6 +32,7 @@ var errNoReachableMember = status.Error(codes.Unavailable, "tailrace: the proxy 
 // upstream is a stream to one member. Its sender never blocks, because a
 // member that cannot send its responses stops reading requests.
 type upstream[Request, Response any] struct {
+	stream grpc.ClientStream
 	// responses is closed when the stream ends, and err is then set.
 	responses chan *Response
 	err       error
@@ -131,7 +132,7 @@ func runUpstream[Request, Response any](p *proxy, call forwardedCall, methodName
 	if err != nil {
 		return err
 	}
-	u := &upstream[Request, Response]{responses: make(chan *Response), wakeup: make(chan struct{}, 1)}
+	u := &upstream[Request, Response]{stream: stream, responses: make(chan *Response), wakeup: make(chan struct{}, 1)}
 	go u.runSender(ctx, stream)
 	go u.runReceiver(ctx, stream)
 	return serve(u)

@@ -49,6 +49,8 @@ type watcher struct {
 	// nextRevision is the first revision that the caller lacks.
 	nextRevision      int64
 	lastEventRevision int64
+	// creationRevision is that of the create response, until the caller has its events (watchPositionsKey). It is otherwise 0.
+	creationRevision int64
 	// resumesWithOverlap makes a resumed watch start one revision early, because
 	// a member answers no progress request while a watch starts in the future.
 	resumesWithOverlap bool
@@ -76,6 +78,8 @@ type watchStream struct {
 	proxy  *proxy
 	call   forwardedCall
 	origin *downstream[pb.WatchRequest]
+	// tracksPositions is set if the caller has requested watchPositionsKey.
+	tracksPositions bool
 
 	byID, byUpstreamID     map[int64]*watcher
 	nextID, lastUpstreamID int64
@@ -110,9 +114,12 @@ func (p *proxy) serveWatch(call forwardedCall, stream grpc.ServerStream) error {
 		newBarriers: make(chan progressBarrier, maxQueuedBarrierCount), stallEnded: make(chan struct{}),
 	}
 	defer s.progressTimer.Stop()
+	if err := s.confirmPositions(); err != nil {
+		return err
+	}
 	p.watchStreams.Store(s, nil)
 	defer p.watchStreams.Delete(s)
-	return runResumable(p, call, pb.Watch_Watch_FullMethodName, s.serveMember)
+	return runResumable(p, s.call, pb.Watch_Watch_FullMethodName, s.serveMember)
 }
 
 func (s *watchStream) serveMember(member *upstream[pb.WatchRequest, pb.WatchResponse]) (err error) {
@@ -178,7 +185,7 @@ func (s *watchStream) bufferResponses() {
 				responses = nil
 			case isSuspended[response.WatchId]:
 			// The number of responses without a watch's events is limited by the requests and watches.
-			case byteCount <= maxBacklogBytes, response.Created, response.Canceled, response.WatchId == streamWatchID:
+			case byteCount <= maxBacklogBytes, response.Created, response.Canceled, response.WatchId == streamWatchID, isOmissionResponse(response):
 				s.backlog, byteCount = append(s.backlog, response), byteCount+estimateDecodedSize(response)
 			case len(response.Events) > 0:
 				isSuspended[response.WatchId] = true
@@ -292,6 +299,9 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 		s.replaceUpstreamID(w)
 		s.suspendedWatches = append(s.suspendedWatches, w)
 		s.restartSuspendedWatches()
+		if err := s.omitCreationEvents(w); err != nil {
+			return err
+		}
 	case response.Canceled:
 		// An event in the overlap makes a member refuse a watch that it would accept by client.ResumedWatchFilter.
 		mayResumeWithoutOverlap := response.CompactRevision <= w.nextRevision || w.isResuming && w.lastEventRevision == w.nextRevision-1
@@ -299,6 +309,11 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 			for _, other := range s.byID {
 				other.resumesWithOverlap = other.resumesWithOverlap && other.nextRevision > response.CompactRevision
 				other.advanceEarlyRevision(response.CompactRevision)
+				if !other.resumesWithOverlap {
+					if err := s.omitCreationEvents(other); err != nil {
+						return err
+					}
+				}
 			}
 			return errOverlapCompacted
 		}
@@ -320,6 +335,8 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 		return nil
 	case len(response.Events) > 0:
 		return s.deliverEvents(w, response)
+	case isOmissionResponse(response):
+		return s.omitCreationEvents(w)
 	case response.Header.GetRevision() >= w.nextRevision-1:
 		w.advanceTo(response.Header.GetRevision())
 		response.WatchId = w.id
@@ -357,6 +374,9 @@ func (s *watchStream) finishCreation(response *pb.WatchResponse) error {
 			response.Header = s.newHeader(max(response.Header.GetRevision(), request.minRevision))
 			w.advanceTo(response.Header.Revision)
 			w.lastEventRevision = response.Header.Revision // It may have an event in the range.
+			if s.tracksPositions {
+				w.creationRevision = response.Header.Revision
+			}
 		}
 		if revision := response.Header.GetRevision(); w.nextRevision > revision+1 {
 			w.earlyRevision, s.futureWatches = revision, append(s.futureWatches, w)
@@ -365,6 +385,11 @@ func (s *watchStream) finishCreation(response *pb.WatchResponse) error {
 	}
 	if err := s.sendResponse(response); err != nil {
 		return err
+	}
+	if w.creationRevision != 0 && !s.hasMemberConfirmedPositions() {
+		if err := s.omitCreationEvents(w); err != nil {
+			return err
+		}
 	}
 	if err := s.runLocalRequests(); err != nil {
 		return err
@@ -421,6 +446,9 @@ func (w *watcher) advanceEarlyRevision(revision int64) {
 // advanceTo records that the caller has every event through revision.
 func (w *watcher) advanceTo(revision int64) {
 	w.advanceEarlyRevision(revision)
+	if revision >= w.creationRevision {
+		w.creationRevision = 0
+	}
 	if revision >= w.nextRevision {
 		w.nextRevision, w.resumesWithOverlap = revision+1, true
 	}
@@ -428,7 +456,11 @@ func (w *watcher) advanceTo(revision int64) {
 
 func (s *watchStream) deliverEvents(w *watcher, last *pb.WatchResponse) error {
 	lastRevision := last.Events[len(last.Events)-1].Kv.ModRevision
-	for _, response := range append(s.fragments, last) {
+	s.fragments = append(s.fragments, last)
+	if err := s.sendCreationEvents(w, s.fragments); err != nil {
+		return err
+	}
+	for _, response := range s.fragments {
 		response.WatchId = w.id
 		response.Events = slices.DeleteFunc(response.Events, func(event *mvccpb.Event) bool { return event.Kv.ModRevision < w.nextRevision })
 		if len(response.Events) == 0 {
@@ -454,6 +486,9 @@ func (s *watchStream) handleProgress(response *pb.WatchResponse) error {
 		w.advanceTo(revision)
 		w.isResuming = false
 		if w.earlyRevision != 0 && max(revision, s.minProgressRevision) < w.nextRevision-1 {
+			if s.tracksPositions {
+				continue
+			}
 			s.progressCount = 0 // A member drops the caller's requests too.
 		}
 		// Clients resume after the revision, so an earlier one would make them repeat events.
