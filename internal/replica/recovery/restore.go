@@ -257,8 +257,13 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	}
 	startTime := m.config.Scheduler.Now()
 	err := m.downloadIncoming(ctx, manifest)
-	for isDiskFull(err) && m.FreeUnconfirmedState() {
-		err = m.downloadIncoming(ctx, manifest)
+	if isDiskFull(err) && m.directory.contains(unconfirmedName) {
+		if err := m.verifyReplacement(ctx, manifest); err != nil {
+			return err
+		}
+		for isDiskFull(err) && m.FreeUnconfirmedState() {
+			err = m.downloadIncoming(ctx, manifest)
+		}
 	}
 	if isDiskFull(err) && slices.ContainsFunc([]string{stateName, replacedName, unconfirmedName}, m.directory.contains) {
 		if err = m.deleteReplaceableStates(ctx, manifest); err == nil {
@@ -272,7 +277,11 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	if err := m.directory.installIncoming(); err != nil {
 		return err
 	}
-	if m.machine, err = m.openMachine(stateName, m.config.State.CacheSize); isDiskFull(err) {
+	m.machine, err = m.openMachine(stateName, m.config.State.CacheSize)
+	for isDiskFull(err) && m.FreeUnconfirmedState() {
+		m.machine, err = m.openMachine(stateName, m.config.State.CacheSize)
+	}
+	if isDiskFull(err) {
 		m.freeKeptStates(ctx, err)
 		m.machine, err = m.openMachine(stateName, m.config.State.CacheSize)
 	}
@@ -311,13 +320,22 @@ func (m *Manager) downloadIncoming(ctx context.Context, manifest checkpoint.Mani
 	return nil
 }
 
-// deleteReplaceableStates is for a disk without room for two databases. It first reads
-// all of the checkpoint, and lists the log from there to the last applied entry.
+// deleteReplaceableStates is for a disk without room for two databases.
 func (m *Manager) deleteReplaceableStates(ctx context.Context, manifest checkpoint.Manifest) error {
 	if name, isFound := m.findDivergedState(); isFound {
 		return fmt.Errorf("the disk has no room for checkpoint %d beside %s, which differs from the log and may be the only copy of acknowledged writes "+
 			"(enlarge the disk, or move that directory to another one)", manifest.ID, m.directory.getPath(name))
 	}
+	if err := m.verifyReplacement(ctx, manifest); err != nil {
+		return err
+	}
+	m.closeState()
+	return m.directory.deleteStates()
+}
+
+// verifyReplacement precedes the deletion of a database in favour of a checkpoint. It reads
+// all of the checkpoint, and lists the log from there to the last applied entry.
+func (m *Manager) verifyReplacement(ctx context.Context, manifest checkpoint.Manifest) error {
 	m.config.Logger.Warn("the disk has no room for a second database; verifying the checkpoint before the local state is deleted", "checkpoint_id", manifest.ID)
 	err := m.trackDownload(ctx, manifest, func(ctx context.Context, byteCount *atomic.Int64) error {
 		return m.repository.Verify(ctx, manifest, byteCount)
@@ -333,8 +351,7 @@ func (m *Manager) deleteReplaceableStates(ctx context.Context, manifest checkpoi
 		m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = missingPosition })
 		return fmt.Errorf("keeping the local state, because %s above checkpoint %d is missing", log.FormatKey(missingPosition), manifest.ID)
 	}
-	m.closeState()
-	return m.directory.deleteStates()
+	return nil
 }
 
 // findDivergedState returns the name of the database that releaseReplaced will keep as the diverged one.
@@ -351,11 +368,11 @@ func (m *Manager) findDivergedState() (name string, isFound bool) {
 // keep full for ever. The replaced one goes only if the log reaches the last applied entry.
 func (m *Manager) freeKeptStates(ctx context.Context, cause error) {
 	// If the disk stays full, the next failure deletes the rest.
-	if !isDiskFull(cause) || m.freeEarlierUnconfirmedStates() {
+	if !isDiskFull(cause) || m.FreeUnconfirmedState() {
 		return
 	}
-	err := m.directory.removeAll(unconfirmedName)
-	if name, _ := m.findDivergedState(); err == nil && name != replacedName && m.directory.contains(replacedName) {
+	var err error
+	if name, _ := m.findDivergedState(); name != replacedName && m.directory.contains(replacedName) {
 		var missingPosition uint64
 		if missingPosition, err = m.findUnrestorablePosition(ctx); err == nil && missingPosition == 0 {
 			err = m.directory.removeAll(replacedName)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -40,4 +41,38 @@ func TestFullDiskKeepsNewestUnconfirmedDatabase(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDamagedCheckpointDeletesNoUnconfirmedDatabase(t *testing.T) {
+	runFixture(t, 2, func(f *fixture) {
+		writer, behind := f.members[0], f.members[1]
+		f.writeKeys(writer, 20)
+		behind.stop()
+		require.NoError(f.t, behind.fs.MkdirAll(dataDirectory+"/unconfirmed/earlier", 0o700))
+		f.writeUntilTruncated(writer)
+		f.writeUntilTruncated(writer)
+		writer.stop()
+		f.damageCheckpoints()
+		behind.fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1, TotalBytes: 1 << 20, UsedBytes: 1<<20 - 1})
+		f.startMember(behind)
+		f.waitUntil(time.Minute, "restores fail", func() bool { return behind.log.countMessages("no usable checkpoint") > 2 })
+		assert.True(f.t, behind.hasFile("unconfirmed/earlier"))
+	})
+}
+
+func TestFullDiskAfterDownloadKeepsReplacedDatabase(t *testing.T) {
+	runFixture(t, 2, func(f *fixture) {
+		writer, behind := f.members[0], f.members[1]
+		f.writeKeys(writer, 20)
+		behind.stop()
+		require.NoError(f.t, behind.fs.MkdirAll(dataDirectory+"/unconfirmed/oldest", 0o700))
+		require.NoError(f.t, behind.fs.MkdirAll(dataDirectory+"/state/newest", 0o700))
+		f.writeUntilTruncated(writer)
+		f.writeUntilTruncated(writer)
+		f.startMember(behind)
+		f.waitUntil(time.Minute, "the download starts", func() bool { return behind.hasFile("incoming") })
+		behind.fillingName = "unconfirmed/oldest"
+		f.requireWrites(behind)
+		assert.True(f.t, behind.hasFile("unconfirmed/newest"))
+	})
 }
