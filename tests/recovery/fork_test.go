@@ -139,6 +139,43 @@ func checkDirectoryOfForkWithoutChecksums(t *testing.T, dateOffset time.Duration
 	})
 }
 
+// startAfterCorrectedDate returns a cluster of the previous release whose log time is an hour ahead of the store's date.
+func startAfterCorrectedDate(t *testing.T, memberCount int) *fixture {
+	f := startDefaultFixture(t, testcluster.Options{MemberCount: memberCount, UsePreviousRelease: true})
+	for _, dateOffset := range []time.Duration{time.Hour, 0} {
+		f.Store.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = dateOffset })
+		for _, member := range f.Members {
+			member.Stop()
+			member.Restart()
+			f.putKeys(member, 10)
+		}
+	}
+	return f
+}
+
+func TestUpgradeAfterCorrectedDateKeepsDatabase(t *testing.T) {
+	f := startAfterCorrectedDate(t, 3)
+	for _, member := range f.Members {
+		member.Upgrade()
+		f.requireWrites(member)
+		assert.NotContains(t, member.ReadLog(), "the log does not confirm the local state")
+	}
+}
+
+func TestDirectoryOfForkAfterCorrectedDateIsRestored(t *testing.T) {
+	f := startAfterCorrectedDate(t, 1)
+	fork := f.startFork()
+	fork.Members[0].Stop()
+	f.Members[0].Restart()
+	f.putKeys(f.Members[0], 30)
+	f.Members[0].Stop()
+
+	moved := f.addMemberOnDirectory(fork.Members[0].DataDirectory)
+	moved.Start()
+	f.requireWrites(moved)
+	assert.Contains(t, moved.ReadLog(), "the log does not confirm the local state")
+}
+
 func TestDirectoryOfForkStopsIfItsLastEntryCannotBeCompared(t *testing.T) {
 	f := startDefaultFixture(t, testcluster.Options{MemberCount: 1})
 	fork, original := f.startFork(), f.Members[0]

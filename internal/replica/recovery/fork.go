@@ -74,6 +74,8 @@ func (m *Manager) getManifestChecksum(position uint64) uint32 {
 // A wrong date of the store can cause true too, so it justifies a restore and not a stop.
 func (m *Manager) hasForeignHistory(ctx context.Context) (bool, error) {
 	date, lastPosition := m.machine.Date(), m.machine.Position()
+	// hasLaggingEntry makes the state foreign, unless an earlier entry explains the lag.
+	var hasLaggingEntry bool
 	for readCount := uint64(0); readCount < min(lastPosition, maxDateEntryCount); {
 		// The last entry usually decides.
 		entries := make([]log.Entry, min(readCount+1, replayWindow, lastPosition-readCount))
@@ -84,21 +86,29 @@ func (m *Manager) hasForeignHistory(ctx context.Context) (bool, error) {
 			return false, err
 		}
 		for _, entry := range entries {
+			isLagging := entry.Timestamp < date-maxTimestampLag.Milliseconds()
 			switch {
 			case slices.ContainsFunc(entry.Batches, m.lacksBatch):
 				isRetired, err := m.isTruncatedAbove(ctx, entry.Position-1)
 				return !isRetired, err
-			case entry.Position == 0, entry.Timestamp == date: // An unreadable entry is no evidence.
+			case entry.Position == 0: // An unreadable entry is no evidence.
+				return hasLaggingEntry, nil
+			case entry.Timestamp == date:
 				return false, nil
 			case entry.IsStray():
-			case entry.Timestamp > date, entry.Timestamp < date-maxTimestampLag.Milliseconds():
+			case isLagging && slices.ContainsFunc(entry.Batches, m.hasBatch): // The store's date was ahead and has been corrected.
+				return false, nil
+			case entry.Timestamp > date, isLagging:
 				isRetired, err := m.isTruncatedAbove(ctx, entry.Position-1)
-				return !isRetired, err
+				if err != nil || isRetired || !isLagging || slices.ContainsFunc(entry.Batches, hasPayload) {
+					return !isRetired, err
+				}
+				hasLaggingEntry = true
 			}
 		}
 		readCount += uint64(len(entries))
 	}
-	return lastPosition > 0 && lastPosition <= maxDateEntryCount, nil
+	return hasLaggingEntry || lastPosition > 0 && lastPosition <= maxDateEntryCount, nil
 }
 
 // lacksLastEntry reports whether the state cannot have applied the entry at its position. The checksums
@@ -120,6 +130,13 @@ func (m *Manager) lacksLastEntry(ctx context.Context) (bool, error) {
 func (m *Manager) lacksBatch(batch log.Batch) bool {
 	return len(batch.Payload) > 0 && m.machine.LacksBatch(batch.ID.Incarnation, batch.ID.Sequence, batch.ExpiresAt)
 }
+
+// hasBatch reports whether the state has applied batch. Like lacksBatch, it is false for an expired one.
+func (m *Manager) hasBatch(batch log.Batch) bool {
+	return hasPayload(batch) && batch.ExpiresAt >= m.machine.LogTime() && !m.lacksBatch(batch)
+}
+
+func hasPayload(batch log.Batch) bool { return len(batch.Payload) > 0 }
 
 // discardForeignState has the open state restored, and kept as a diverged one, if it may be from another history.
 func (m *Manager) discardForeignState(ctx context.Context) error {
