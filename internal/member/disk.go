@@ -62,6 +62,7 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		if g != nil && time.Since(sampledAt) >= databaseSampleInterval {
 			databaseBytes, sampledAt = g.State().Store().DiskBytes(), time.Now()
 		}
+		hasReleasedReplaced := g != nil && g.HasReleasedReplacedState()
 		usage, err := vfs.Default.GetDiskUsage(m.config.DataDirectory)
 		if err != nil || usage.TotalBytes == 0 {
 			continue // The database reports a directory that fails.
@@ -74,10 +75,13 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 			continue // A shortage that this ends must not raise the alarm, which discards history.
 		}
 		m.disk.isCritical.Store(availableBytes < reserveBytes/2)
+		m.disk.isShort.Store(isShort)
+		if hasReleasedReplaced {
+			g.isDiskAssessed.Store(true)
+		}
 		if isShort == wasShort {
 			continue
 		}
-		m.disk.isShort.Store(isShort)
 		m.registry.SetDiskShort(isShort)
 		if isShort {
 			m.logger.Warn("the disk is short of space", "data_dir", m.config.DataDirectory, "available_bytes", availableBytes, "reserve_bytes", reserveBytes)

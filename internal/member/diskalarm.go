@@ -71,6 +71,7 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 		if time.Since(sampledAt) >= absenceTimeout {
 			pastPosition, recentPosition, sampledAt = recentPosition, g.State().Position(), time.Now()
 		}
+		isAssessed := g.isDiskAssessed.Load() // runDiskMonitor stores it after isShort.
 		needsAlarm := m.disk.isShort.Load()
 		if !needsAlarm {
 			recordInterval = 0
@@ -81,7 +82,7 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 			readAt, recordInterval = time.Now(), min(max(recordInterval*5/4, minRecordInterval), maxRecordInterval)
 			needsAlarm = !hasPeerWithSpace(m.registry.GetRecords(), m.id, m.store.EstimateTime(), pastPosition)
 		}
-		if needsAlarm == g.State().HasDiskAlarm() {
+		if needsAlarm == g.State().HasDiskAlarm() || needsAlarm && !isAssessed {
 			continue
 		}
 		request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: state.DiskAlarmMemberID, Alarm: pb.AlarmType_NOSPACE}

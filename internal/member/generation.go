@@ -31,6 +31,8 @@ type generation struct {
 	diskBytes slowValue
 	// leaseLimit is that of the smallest live member.
 	leaseLimit atomic.Int64
+	// isDiskAssessed is set once disk.isShort no longer counts the deletable databases that restores have left.
+	isDiskAssessed atomic.Bool
 }
 
 // Members implements api.Backend.

@@ -1,6 +1,6 @@
 # 1.38 A second truncation deleted `unconfirmed/`
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -32,8 +32,10 @@ An independent tester (a model) of the fix ran 40 MiB of data on a disk of 140 M
 A shortage now deletes `unconfirmed/earlier/` first, and the newest database only if it persists. A download without room deletes them in that order too, and is repeated before the member gives up `state/`.
 Test: `TestFullDiskKeepsNewestUnconfirmedDatabase` in `internal/replica/recovery`.
 
-Open: if the kept databases make the disk short during a restore and the member then serves alone, it raises NOSPACE for about 0.1 s. The tester saw that in 2 of 8 rounds in each of 2 runs, without a loss of history. The expected failure is `TestUnconfirmedDatabaseRaisesNoAlarmAtStart` in `tests/resources`.
-The disk monitor deletes nothing until the member has opened its state. No fix was attempted. That test starts on a short disk without a restore, and showed the alarm in 0 of 12 runs.
+If the kept databases made the disk short during a restore and the member then served alone, it raised NOSPACE for about 0.1 s. The tester saw that in 2 of 8 rounds in each of 2 runs, without a loss of history.
+The alarm acted on a sample of the disk from before the member served, when `replaced/` could not be deleted yet. A member now raises it only after a sample that follows the release of `replaced/` and leaves nothing to delete.
+That delays a justified alarm after a start by the time of those deletions, plus 0.1 s for each.
+Test: `TestReplacedDatabaseRaisesNoAlarm` in `tests/resources`, which failed in 4 of 4 runs before the fix and in 0 of 12 after it. `TestUnconfirmedDatabaseRaisesNoAlarmAtStart` never showed the alarm.
 
 ## Testers' runs
 

@@ -98,6 +98,8 @@ type Manager struct {
 	unlistedReportTimes map[string]time.Time
 	// hasReadFailed is that of logStore.
 	hasReadFailed atomic.Bool
+	// hasReleasedReplaced is the result of HasReleasedReplacedState.
+	hasReleasedReplaced atomic.Bool
 
 	storageFailed                       scheduler.Signal
 	checkpointerWakeup, collectorWakeup scheduler.Signal
@@ -233,10 +235,14 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 		if err := m.directory.releaseReplaced(m.hasDiverged); err != nil {
 			m.config.Logger.Warn("cannot delete the replaced state", "error", err)
 		}
+		m.hasReleasedReplaced.Store(true)
 		return m.newCheckpointer(log).Run(ctx)
 	})
 	return group.Wait()
 }
+
+// HasReleasedReplacedState reports whether Run has ended its attempt to delete or move the database that a restore replaced.
+func (m *Manager) HasReleasedReplacedState() bool { return m.hasReleasedReplaced.Load() }
 
 // runFlushes bounds the replay after a crash, and reports a failure that a
 // reader or a compaction has found.
