@@ -55,6 +55,9 @@ A time between the two is refused, and `--since` starts before dates that may be
 A log whose dates never decrease by over 5 s causes no refusal. Test: `TestTimeWithinPeriodLongerThanItsDateErrorIsRefused`.
 On real processes, with a date that was 20 s wrong for 70 s and members that restarted at each change, `restore --at` selected a wrong state at 5 of 6 times in that period. It now refuses all 6, and none with a right date.
 
+An independent tester (a model) of that change found that `revert --at` and `history --endpoints` still selected a wrong state near the end of such a period, if a renewal or grant followed it.
+They had checked only the position before the next change. They now also check the last entry up to the time (`TestTimeAtEndOfShiftedPeriodIsRefusedBeforeEntriesWithoutChanges`), and the tester's case passes.
+
 Two samples show a decrease only if less time than that has passed between them. At a steady rate of writes, the search therefore misses one that is over 8 times its size away. It looks for the jump up to 64 times that size away.
 An attempt read every entry instead. It found such a decrease, but one check of 20,000 entries took 583 ms instead of 21 ms on a loopback store. At the reader's 3,000 entries a second on S3,
 every time would cost up to two hours for each day of the window, also with right dates and during an incident. It was undone. The expected failure is `TestTimeFarFromSmallDateDecreaseIsRefused`.

@@ -71,10 +71,13 @@ func listOrigins(ctx context.Context, source *replay.Source, client *clientv3.Cl
 			break
 		}
 		for _, entry := range response.Entries {
-			if isAfterEnd := !filter.Until.IsZero() && entry.Date > filter.Until.UnixMilli(); isAfterEnd || len(origins) == 0 {
-				if err := source.CheckDate(ctx, entry.Position, entry.Date); err != nil || isAfterEnd {
-					return origins, err
+			if len(origins) == 0 {
+				if err := source.CheckDate(ctx, filter.Since, entry.Position, entry.Date); err != nil {
+					return nil, err
 				}
+			}
+			if !filter.Until.IsZero() && entry.Date > filter.Until.UnixMilli() {
+				return origins, source.CheckDate(ctx, filter.Until, entry.Position, entry.Date)
 			}
 			origins = append(origins, state.Origins{
 				Position: entry.Position, Date: entry.Date, BaseRevision: entry.BaseRevision, LastRevision: entry.LastRevision, RevisionCounts: entry.RevisionCounts,
@@ -83,11 +86,13 @@ func listOrigins(ctx context.Context, source *replay.Source, client *clientv3.Cl
 		}
 		lastRevision = min(lastRevision, response.Revision)
 	}
-	switch {
-	case !filter.Until.IsZero():
+	if len(origins) == 0 {
+		if err := source.CheckDateAfterLog(ctx, filter.Since.UnixMilli()); err != nil {
+			return nil, err
+		}
+	}
+	if !filter.Until.IsZero() {
 		return origins, source.CheckDateAfterLog(ctx, filter.Until.UnixMilli())
-	case len(origins) == 0:
-		return nil, source.CheckDateAfterLog(ctx, filter.Since.UnixMilli())
 	}
 	return origins, nil
 }

@@ -24,7 +24,8 @@ var ErrAmbiguousTime = errors.New("the time is ambiguous")
 
 // CheckDate returns ErrAmbiguousTime if the log above position shows that date, in Unix milliseconds,
 // may have been ahead there, or the log below it that the preceding date may have been behind.
-func (s *Source) CheckDate(ctx context.Context, position uint64, date int64) error {
+// position has the first change after instant.
+func (s *Source) CheckDate(ctx context.Context, instant time.Time, position uint64, date int64) error {
 	if err := s.checkDateDecrease(ctx, position, date); err != nil {
 		return err
 	}
@@ -33,10 +34,11 @@ func (s *Source) CheckDate(ctx context.Context, position uint64, date int64) err
 		if err != nil {
 			return err
 		}
-		if period, err := s.findShiftedPeriod(ctx, position-1, tail.Position); err != nil {
+		if err := s.checkPositionUnshifted(ctx, position-1, tail.Position); err != nil {
 			return err
-		} else if period != nil {
-			return fmt.Errorf("%w: the date changes abruptly after positions %d and %d", ErrAmbiguousTime, period.start, period.end)
+		}
+		if err := s.checkDateUnshifted(ctx, instant.UnixMilli(), position-1, tail.Position); err != nil {
+			return err
 		}
 		firstPosition, err := s.FindFirstPosition(ctx)
 		if err != nil {

@@ -104,7 +104,7 @@ func TestTimeBeforeLowDatesOmitsNothing(t *testing.T) {
 		assert.Len(t, f.listChanges(instant), 23)
 		_, err := f.replayTo(replay.Point{Time: instant})
 		assert.ErrorContains(t, err, "3 if the lower dates were wrong, and 25 if the higher ones were")
-		assert.ErrorIs(t, f.CheckDate(t.Context(), f.reference.Position(), f.now.UnixMilli()), replay.ErrAmbiguousTime)
+		assert.ErrorIs(t, f.CheckDate(t.Context(), instant, f.reference.Position(), f.now.UnixMilli()), replay.ErrAmbiguousTime)
 		assert.Len(t, f.listEntryPositions(replay.Filter{Since: instant}), 24)
 
 		checkTimeOfLowDates()

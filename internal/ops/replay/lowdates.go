@@ -78,5 +78,8 @@ func (s *Source) CheckDateAfterLog(ctx context.Context, date int64) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkDateUnshifted(ctx, date, tail.Position, tail.Position); err != nil {
+		return err
+	}
 	return s.checkDateDecrease(ctx, tail.Position+1, date)
 }

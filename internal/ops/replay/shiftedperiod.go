@@ -36,6 +36,40 @@ func (s *State) CheckShiftedPeriod(ctx context.Context, point Point) error {
 		ErrAmbiguousTime, period.start, period.end, point, s.Revision(), FormatTime(time.UnixMilli(point.Time.UnixMilli()+period.errorMillis)))
 }
 
+func (s *Source) checkPositionUnshifted(ctx context.Context, position, lastPosition uint64) error {
+	period, err := s.findShiftedPeriod(ctx, position, lastPosition)
+	if period != nil {
+		return fmt.Errorf("%w: the date changes abruptly after positions %d and %d", ErrAmbiguousTime, period.start, period.end)
+	}
+	return err
+}
+
+// checkDateUnshifted checks the last entry up to date, in Unix milliseconds, if that lies below maxPosition.
+// The members list only entries with changes, and others can follow the end of a period.
+func (s *Source) checkDateUnshifted(ctx context.Context, date int64, maxPosition, lastPosition uint64) error {
+	firstPosition, err := s.FindFirstPosition(ctx)
+	if err != nil || maxPosition <= firstPosition {
+		return err
+	}
+	high, err := s.readHeader(ctx, maxPosition)
+	if high.Timestamp <= date {
+		return err
+	}
+	search, low := dateSearch{source: s}, log.Entry{Position: firstPosition - 1}
+	for {
+		switch middle, exists := search.readMidpoint(ctx, low, high); {
+		case search.err != nil:
+			return search.err
+		case !exists:
+			return s.checkPositionUnshifted(ctx, low.Position, lastPosition)
+		case middle.Timestamp > date:
+			high = middle
+		default:
+			low = middle
+		}
+	}
+}
+
 // findShiftedPeriod returns a period from whose start through whose end position lies, or nil. It prefers one whose dates may be behind.
 func (s *Source) findShiftedPeriod(ctx context.Context, position, lastPosition uint64) (*shiftedPeriod, error) {
 	firstPosition, err := s.FindFirstPosition(ctx)

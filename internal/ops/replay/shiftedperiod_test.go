@@ -38,10 +38,29 @@ func TestTimeWithinPeriodLongerThanItsDateErrorIsRefused(t *testing.T) {
 			assert.ErrorIs(t, err, replay.ErrAmbiguousTime, "error %v, position %d, revision %d", dateError, position, revision)
 			assert.GreaterOrEqual(t, uint64(len(f.listChanges(instant))), f.reference.Position()-position, "error %v, position %d", dateError, position)
 		}
-		assert.ErrorIs(t, f.CheckDate(t.Context(), 70, startTime.Add(70*time.Second+dateError).UnixMilli()), replay.ErrAmbiguousTime)
+		assert.ErrorIs(t, f.CheckDate(t.Context(), startTime.Add(69*time.Second+dateError), 70, startTime.Add(70*time.Second+dateError).UnixMilli()), replay.ErrAmbiguousTime)
 		f.requireRevision(171, replay.Point{Time: startTime.Add(170 * time.Second)})
 		if dateError > 0 {
 			f.requireRevision(6, replay.Point{Time: startTime.Add(5 * time.Second)})
+		}
+	}
+}
+
+func TestTimeAtEndOfShiftedPeriodIsRefusedBeforeEntriesWithoutChanges(t *testing.T) {
+	t.Parallel()
+	for _, dateError := range []time.Duration{-30 * time.Second, 0} {
+		f, startTime := newShiftedFixture(t, dateError, 120)
+		// The period ends at position 130. The members name position 180 as the next change, or none.
+		instant := startTime.Add(115 * time.Second)
+		for _, err := range []error{
+			f.CheckDate(t.Context(), instant, 180, startTime.Add(180*time.Second).UnixMilli()),
+			f.CheckDateAfterLog(t.Context(), instant.UnixMilli()),
+		} {
+			if dateError == 0 {
+				assert.NoError(t, err)
+			} else {
+				assert.ErrorIs(t, err, replay.ErrAmbiguousTime)
+			}
 		}
 	}
 }

@@ -65,7 +65,7 @@ func (o *Options) findRevision(ctx context.Context, point replay.Point) (revisio
 		response, err = adminpb.NewHistoryClient(o.Client.ActiveConnection()).ListOrigins(ctx, &adminpb.OriginsRequest{AfterDate: point.Time.UnixMilli(), Limit: 1})
 		if err == nil && len(response.Entries) > 0 {
 			next := response.Entries[0]
-			return next.BaseRevision, o.Source.CheckDate(ctx, next.Position, next.Date)
+			return next.BaseRevision, o.Source.CheckDate(ctx, point.Time, next.Position, next.Date)
 		} else if err == nil {
 			return response.Revision, o.Source.CheckDateAfterLog(ctx, point.Time.UnixMilli())
 		}
