@@ -10,7 +10,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 )
 
-const endpointProbeInterval = time.Second
+const endpointProbeInterval, endpointComparisonTimeout = time.Second, 2 * time.Second
 
 // connectToResponding returns the client of the first endpoint that responds, and adds each other one once it has responded too.
 // clientv3 sends logins and reads to all its endpoints in turn, and a member without a leader holds them until their timeout.
@@ -24,16 +24,48 @@ func (f *clientFlags) connectToResponding(ctx context.Context) (_ *clientv3.Clie
 	}
 	for index := range f.config.Endpoints {
 		result := <-results
-		if result.err != nil {
-			err = errors.Join(err, result.err)
-			continue
+		if result.err == nil {
+			if !errors.Is(err, errTwoClusters) {
+				err = f.addEndpoints(result.client, results, len(f.config.Endpoints)-index-1)
+			}
+			if err != nil {
+				result.client.Close()
+				return nil, err
+			}
+			return result.client, nil
 		}
-		for range f.config.Endpoints[index+1:] {
-			go func() { f.addEndpoint(result.client, <-results) }()
-		}
-		return result.client, nil
+		err = errors.Join(err, result.err)
 	}
 	return nil, err
+}
+
+// addEndpoints adds the endpoints of pendingCount results to client. It waits up
+// to endpointComparisonTimeout for them, and fails if one belongs to another cluster.
+func (f *clientFlags) addEndpoints(client *clientv3.Client, results <-chan probeResult, pendingCount int) error {
+	probeErrors := make(chan error, pendingCount)
+	for range pendingCount {
+		go func() {
+			result := <-results
+			if result.err != nil {
+				probeErrors <- result.err
+			}
+			if f.addEndpoint(client, result); result.err == nil {
+				probeErrors <- nil
+			}
+		}()
+	}
+	timeout := time.After(endpointComparisonTimeout)
+	for range pendingCount {
+		select {
+		case err := <-probeErrors:
+			if errors.Is(err, errTwoClusters) {
+				return err
+			}
+		case <-timeout:
+			return nil
+		}
+	}
+	return nil
 }
 
 type probeResult struct {

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
@@ -28,6 +29,7 @@ type clientFlags struct {
 	tls    transport.TLSInfo
 	user   string
 	prefix string
+	guard  clusterGuard
 	// endpointsMutex serializes the additions to a client's endpoints.
 	endpointsMutex sync.Mutex
 }
@@ -64,6 +66,8 @@ func (f *clientFlags) connectTo(ctx context.Context, endpoints []string) (client
 	config := f.config
 	config.Context, config.Username, config.Endpoints = ctx, f.user, endpoints
 	config.MaxCallSendMsgSize = math.MaxInt32 // The server's limit applies, which can exceed the client's default of 2 MiB.
+	config.DialOptions = append(slices.Clip(config.DialOptions),
+		migrate.WithSharedLogins(), grpc.WithChainUnaryInterceptor(f.guard.interceptCall), grpc.WithChainStreamInterceptor(f.guard.interceptStream))
 	if config.Password == "" {
 		config.Username, config.Password, _ = strings.Cut(f.user, ":")
 	}

@@ -52,7 +52,7 @@ func newHistoryCommand() *cobra.Command {
 
 // connectToSource refuses members of another cluster than that of source.
 func connectToSource(ctx context.Context, connection *clientFlags, source *replay.Source) (*clientv3.Client, error) {
-	client, err := connection.connect(ctx)
+	client, err := connection.connectToResponding(ctx)
 	if err != nil {
 		return nil, err
 	}

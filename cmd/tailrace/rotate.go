@@ -20,7 +20,7 @@ func newRotateKeysCommand() *cobra.Command {
 	}
 	connection := addClientFlags(command.Flags(), []string{"127.0.0.1:2379"}, "client `URLs` of members")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		client, err := connection.connect(command.Context())
+		client, err := connection.connectToResponding(command.Context())
 		if err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ func newSettingsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		client, err := connection.connect(subcommand.Context())
+		client, err := connection.connectToResponding(subcommand.Context())
 		if err != nil {
 			return err
 		}

@@ -2,11 +2,13 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -30,7 +32,9 @@ func startLeaseRenewer(ctx context.Context, lessor pb.LeaseClient, ttls map[int6
 	reportOpened := sync.OnceFunc(func() { close(opened) })
 	go func() {
 		for {
-			r.runStream(ctx, lessor, reportOpened)
+			if err := r.runStream(ctx, lessor, reportOpened); errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+				refreshToken(ctx, lessor)
+			}
 			if (scheduler.System{}).Sleep(ctx, streamRetryInterval) != nil {
 				return
 			}
@@ -39,7 +43,14 @@ func startLeaseRenewer(ctx context.Context, lessor pb.LeaseClient, ttls map[int6
 	<-opened
 }
 
-func (r *leaseRenewer) runStream(ctx context.Context, lessor pb.LeaseClient, reportOpened func()) {
+// refreshToken makes a unary call, for which clientv3 logs in if the token has expired.
+func refreshToken(ctx context.Context, lessor pb.LeaseClient) {
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), etcdTimeout)
+	defer cancel()
+	_, _ = lessor.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{}) // After an error, the next stream fails again.
+}
+
+func (r *leaseRenewer) runStream(ctx context.Context, lessor pb.LeaseClient, reportOpened func()) error {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	stream, err := lessor.LeaseKeepAlive(ctx)
@@ -49,12 +60,13 @@ func (r *leaseRenewer) runStream(ctx context.Context, lessor pb.LeaseClient, rep
 		sender.Go(func() { sendRenewals(stream, ids) })
 		for _, id := range ids {
 			if _, err := stream.Recv(); err != nil {
-				return
+				return err
 			}
 			r.expiryTimes[id] = time.Now().Add(r.getTTL(id))
 		}
 		sender.Wait()
 	}
+	return err
 }
 
 func (r *leaseRenewer) getTTL(id int64) time.Duration { return time.Duration(r.ttls[id]) * time.Second }

@@ -1,0 +1,28 @@
+# 6.36 An export with a password failed once its token had expired
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of the operator's tools.
+
+## How it showed
+
+With 2,000 leases, and a download that outlasted etcd's token, `export` logged in over 1,000 times at once and failed with `request timed out`. Release 0.2 succeeded.
+
+## Cause
+
+A regression of the fix of [6.30](6.30-export-through-follower.md), which removed the login for each stream. The first calls after the download were then 1,024 concurrent grants, and `clientv3` logs in for each call that is refused.
+A JWT that expires among any tool's concurrent calls has the same effect. A keep-alive stream also reopened with its expired token.
+
+## Fix
+
+Every tool merges the concurrent logins of a connection. A stream that ends for its token refreshes that first. The original case then succeeded with 2 logins.
+
+## Cost
+
+None.
+
+## Test
+
+`TestLeasesAreGrantedAndRenewedAcrossTokenExpiries` in `internal/ops/migrate`. Without the fix it counts 501 logins, and no renewal for 60 s.

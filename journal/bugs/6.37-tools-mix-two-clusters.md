@@ -1,0 +1,27 @@
+# 6.37 A revert mixed the keys of two clusters
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of the operator's tools.
+
+## How it showed
+
+One of three `--endpoints` belonged to another cluster. In 6 of 16 runs, `revert --yes` deleted right keys, overwrote others with that cluster's values, and exited with 0. Release 0.2 does that too.
+
+## Cause
+
+The tool compared one response with `--store`, and `clientv3` sends each call to the next endpoint. `history`, `settings`, `rotate-keys`, `top`, `import` and `export` did not compare their endpoints either.
+
+## Fix
+
+A tool fails each response whose header names another cluster than the first. All but `top` use an endpoint only once it has answered, and refuse to start if two answers within 2 s differ.
+
+## Cost
+
+A call, and with a password a login, for each endpoint. With an endpoint that is down, a tool starts 2 s later.
+
+## Test
+
+`TestToolsRefuseEndpointsOfTwoClusters` in `tests/undo`.
