@@ -62,12 +62,14 @@ func (s *Server) authorizeRead(ctx context.Context, key, end []byte) error {
 	return nil
 }
 
-// needsNewStreamForLogin recognizes a rotation between the login of clientv3 and its first watch.
+// needsNewStreamForLogin recognizes a rotation or an expiry between the login of clientv3 and its first watch.
 // That client logs in for each stream, and never repeats a refused watch. Other clients log in only
-// after the refusal. With a fixed token, the retries end at the token's expiry.
+// after the refusal. With a fixed token, the retries end at the token's expiry, or after one on each member.
 func (s *Server) needsNewStreamForLogin(ctx context.Context) bool {
 	now, _ := s.tokens.readClocks(time.Now())
-	return getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != "" && s.state.Auth().IsUnexpiredTokenOfOtherKey(getToken(ctx), now)
+	token, authState := getToken(ctx), s.state.Auth()
+	return getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != "" &&
+		(authState.IsUnexpiredTokenOfOtherKey(token, now) || s.tokens.recordExpiry(token, authState))
 }
 
 func (g *guardedStream) recheckAccess(current *auth.State) {

@@ -19,6 +19,8 @@ type tokenCache struct {
 	// estimateStoreTime, unless nil, is a clock that all members share.
 	estimateStoreTime func() time.Time
 	entries           sync.Map // token to *cachedToken
+	// expiredTokens has the tokens of recordExpiry since the last eviction.
+	expiredTokens sync.Map
 }
 
 type cachedToken struct {
@@ -84,8 +86,18 @@ func (c *tokenCache) verifyToken(token string, authState *auth.State, now time.T
 	return entry.identity, nil
 }
 
+// recordExpiry takes a refused token, and returns true once if only its expiry is the cause.
+func (c *tokenCache) recordExpiry(token string, authState *auth.State) (isFirst bool) {
+	if _, err := authState.ReadClaims(token); err != nil {
+		return false
+	}
+	_, isRecorded := c.expiredTokens.LoadOrStore(token, nil)
+	return !isRecorded
+}
+
 func (c *tokenCache) runEviction(ctx context.Context) {
 	wakeup.RunPeriodically(ctx, c.ttl, func(now time.Time) {
+		c.expiredTokens.Clear()
 		for token, entry := range c.entries.Range {
 			if entry.(*cachedToken).getIdleTime(now) >= c.ttl {
 				c.entries.CompareAndDelete(token, entry)

@@ -1,0 +1,27 @@
+# 5.15 A member's long pause ended watches with `invalid auth token`
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of the clients.
+
+## How it showed
+
+`clientv3` logged in on one member, and opened its watch stream on another, which was paused for longer than `--auth-token-ttl`. Seven of 20 watches ended for good. Release 0.2 does that too.
+
+## Cause
+
+The token had expired when the member read the stream, and `clientv3` never repeats a refused watch. The fix of 5.6 covered only a replaced key.
+
+## Fix
+
+For a token whose only fault is its expiry, a member ends the first stream of `clientv3` with `Unavailable`, so the client logs in again. It refuses the next one, which ends the retries of a fixed token.
+
+## Cost
+
+A fixed token that has expired takes one more attempt on each member. A member keeps such tokens for up to one `--auth-token-ttl`.
+
+## Test
+
+`TestTokenExpiryBetweenLoginAndWatchCreationEndsNoWatch` in `internal/api`.

@@ -1,0 +1,28 @@
+# 5.16 A rotation ends idle watches as compacted
+
+Status: open; no fix is possible within etcd's watch API
+
+## Found by
+
+An independent tester (a model) of the clients.
+
+## How it showed
+
+A watch had no event since before a compaction. After `rotate-keys`, it got `required revision has been compacted` instead of its next event. That affects `clientv3`, and callers of the proxy; the Go client on a direct connection resumes. Release 0.2 does it too.
+
+## Cause
+
+A rotation, like a loss of read access, must end the stream before its next message. `clientv3` then resumes after its last event, as after any reconnection, also to etcd.
+
+## Fix
+
+None. Only a message moves the revision at which `clientv3` resumes. One after the rotation would rely on the revoked token, and one before it would be a progress notification that the watch did not ask for.
+The new stream's request is the same as that of a new watch at a compacted revision, which must be canceled. This is an argument; no change was tried.
+
+## Cost
+
+None.
+
+## Test
+
+`TestRotationAfterCompactionEndsNoIdleWatch` in `internal/api` is expected to fail.
