@@ -144,6 +144,10 @@ func (h *hedger) observeResult(kind callKind, latency time.Duration, err error) 
 	} else if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		h.overloadedAt = time.Now()
 	}
+	// This refusal needs the store. If it never came within the first attempt's timeout, a caller of the proxy would never log in again.
+	if kind == write && isTokenError(err) && latency > h.latencies[kind].median {
+		h.latencies[kind].observe(latency)
+	}
 	switch outcome := classifyOutcome(err); {
 	case !kind.needsStore(), status.Code(err) == codes.Canceled:
 	case outcome == unknownOutcome, outcome == transientRefusal:
@@ -222,11 +226,12 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		case <-silenced:
 			tryHedge()
 		case <-timedOut:
+			mayHaveApplied := classifyOutcome(result) == unknownOutcome
 			result = status.FromContextError(context.DeadlineExceeded).Err()
 			for _, c := range running {
 				h.recordCopy(ctx, kind, c, result, delay)
 			}
-			return first.health.Load(), h.startLateAttempt(ctx, kind, cancel, finished, len(running)), result
+			return first.health.Load(), h.startLateAttempt(ctx, kind, cancel, finished, len(running), mayHaveApplied), result
 		case c := <-finished:
 			running = slices.DeleteFunc(running, func(other *callCopy) bool { return other == c })
 			h.recordCopy(ctx, kind, c, c.err, delay)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -16,15 +17,20 @@ type lateAttempt struct {
 	// ended is closed once no copy runs. winner is then the first one with a final outcome, or nil.
 	ended  chan struct{}
 	winner *callCopy
+	// mayHaveApplied is set, by the close of ended, unless every copy was refused.
+	mayHaveApplied bool
 }
 
-func (h *hedger) startLateAttempt(ctx context.Context, kind callKind, cancelCopies context.CancelFunc, finished <-chan *callCopy, runningCount int) *lateAttempt {
-	a := &lateAttempt{cancelCopies: cancelCopies, ended: make(chan struct{})}
+func (h *hedger) startLateAttempt(ctx context.Context, kind callKind, cancelCopies context.CancelFunc, finished <-chan *callCopy, runningCount int, mayHaveApplied bool) *lateAttempt {
+	a := &lateAttempt{cancelCopies: cancelCopies, ended: make(chan struct{}), mayHaveApplied: mayHaveApplied}
 	a.retryCtx, a.cancelRetries = context.WithCancel(ctx)
 	go func() {
 		defer close(a.ended)
 		for range runningCount {
-			if c := <-finished; a.winner == nil && kind.classifyOutcome(c.err) == finalOutcome {
+			c := <-finished
+			outcome := kind.classifyOutcome(c.err)
+			a.mayHaveApplied = a.mayHaveApplied || outcome == finalOutcome || outcome == unknownOutcome
+			if a.winner == nil && outcome == finalOutcome {
 				a.winner = c
 				h.recordCopy(ctx, kind, c, c.err, h.getDelay(kind))
 				a.cancelRetries()
@@ -32,6 +38,16 @@ func (h *hedger) startLateAttempt(ctx context.Context, kind callKind, cancelCopi
 		}
 	}()
 	return a
+}
+
+// waitForRefusal reports whether every copy was refused within timeout.
+func (a *lateAttempt) waitForRefusal(timeout time.Duration) bool {
+	select {
+	case <-a.ended:
+		return !a.mayHaveApplied
+	case <-time.After(timeout):
+		return false
+	}
 }
 
 // finishCall takes the result of the later attempts, and stores that of the call in response.

@@ -76,7 +76,8 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 		}
 	}()
 	kind := classifyCall(request, policy.isWrite)
-	timeout, mayHaveApplied := max(p.attemptTimeout, 2*p.hedger.getLastLatency(kind)), false
+	// unknownCount attempts of a write may have applied, late included.
+	timeout, unknownCount := max(p.attemptTimeout, 2*p.hedger.getLastLatency(kind)), 0
 	for attempt := 1; ; attempt++ {
 		backoffStep, avoided := attempt, member
 		if p.hedger.isInOutage(kind) {
@@ -98,12 +99,19 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 			timeout = extendTimeout(ctx, timeout)
 			err = rpctypes.ErrGRPCTimeout
 		}
-		mayHaveApplied = mayHaveApplied || policy.isWrite && outcome == unknownOutcome
+		if policy.isWrite && outcome == unknownOutcome {
+			unknownCount++
+		}
+		mayHaveApplied := unknownCount > 0
 		// A token in regular use stays valid only on the members that see that use.
 		if mayHaveApplied && isTokenError(err) && attempt < p.maxAttempts && refreshToken(ctx, conn) {
 			outcome, member = transientRefusal, avoided
 		}
 		if outcome == permanentRefusal || attempt >= p.maxAttempts {
+			// A caller of the proxy logs in again only if it gets the token error.
+			if unknownCount == 1 && late != nil && isTokenError(err) && late.waitForRefusal(timeout) {
+				return err
+			}
 			if mayHaveApplied {
 				return selectTimeoutError(ctx, method)
 			}
