@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -44,6 +46,24 @@ func TestLockOfGoClientSurvivesPauseOfProxy(t *testing.T) {
 	keys := testassert.RequireOK(admin.Get(ctx, "lock/", clientv3.WithPrefix()))(t).Kvs
 	require.Len(t, keys, 1)
 	require.Equal(t, queued.CreateRevision, keys[0].CreateRevision)
+}
+
+func TestLockOfGoClientFailsOverBetweenProxies(t *testing.T) {
+	ctx := startTest(t)
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	admin := c.NewClient()
+	etcd, active, standby := connectToTwoProxies(t, c)
+	testassert.RequireOK(admin.Put(ctx, "lock/owner", ""))(t)
+	candidates, result := admin.Watch(ctx, "lock/", clientv3.WithPrefix()), make(chan error, 1)
+	go func() {
+		_, err := concurrencypb.NewLockClient(etcd.ActiveConnection()).Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock")})
+		result <- err
+	}()
+	require.NotEmpty(t, (<-candidates).Events)
+	standby.Start()
+	active.Kill()
+	testassert.RequireOK(admin.Delete(ctx, "lock/owner"))(t)
+	assert.NoError(knownbug.ExpectFailure(t, "7.34", knownbug.Always), <-result)
 }
 
 func TestIdleWatchOfGoClientMovesBetweenProxiesAfterCompaction(t *testing.T) {
