@@ -31,6 +31,9 @@ const (
 	rangeHeaderKey = "tailrace-range-header-bin"
 )
 
+// errFinalTimeout reaches the caller of clientv3 as rpctypes.ErrTimeout, but has no code after which clientv3 repeats a call.
+var errFinalTimeout = status.Error(codes.Unknown, rpctypes.ErrorDesc(rpctypes.ErrGRPCTimeout))
+
 // method is one method of the members' API.
 type method struct {
 	name                      string
@@ -131,6 +134,10 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 		return nil, err
 	}
 	if err := invoke(call); err != nil {
+		_, hasDeadline := ctx.Deadline()
+		if code := status.Code(err); !hasDeadline && isRepeatedByCaller(ctx, target) && (code == codes.DeadlineExceeded || code == codes.Unavailable && callCtx.Err() != nil) {
+			return nil, errFinalTimeout
+		}
 		return nil, call.convertError(convertTimeout(ctx, err))
 	}
 	p.members.offerToken(call.token)
@@ -165,18 +172,32 @@ func convertTimeout(callerCtx context.Context, err error) error {
 	return err
 }
 
+// isRepeatedByCaller reports whether the call is a write that clientv3 would repeat after Unavailable, under a new request ID.
+func isRepeatedByCaller(callerCtx context.Context, target method) bool {
+	switch target.name {
+	case pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, pb.Maintenance_Alarm_FullMethodName:
+		return getMetadata(callerCtx, rpctypes.MetadataClientAPIVersionKey) != ""
+	}
+	return false
+}
+
 // forwardServerStream does not resume a stream: its caller gets the error of a member that fails.
 func (p *proxy) forwardServerStream(call forwardedCall, target method, downstream grpc.ServerStream) error {
 	request := target.requestType.New().Interface()
 	if err := downstream.RecvMsg(request); err != nil {
 		return err
 	}
-	stream, err := p.conn.NewStream(call.ctx, &grpc.StreamDesc{ServerStreams: true}, target.name)
+	ctx, cancel := context.WithCancel(call.ctx)
+	defer cancel()
+	stream, err := p.conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, target.name)
 	if err != nil {
 		return err
 	}
 	if err := stream.SendMsg(request); err != nil && !errors.Is(err, io.EOF) {
 		return err
+	}
+	if target.name == concurrencypb.Election_Observe_FullMethodName {
+		return forwardObservations(ctx, cancel, stream, downstream)
 	}
 	for isFirst := true; ; isFirst = false {
 		response := target.responseType.New().Interface()

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -67,6 +68,7 @@ func startProxy(t *testing.T) (member *fakeMember, dial func() *grpc.ClientConn)
 	pb.RegisterWatchServer(server, member)
 	pb.RegisterKVServer(server, &compactingKV{})
 	pb.RegisterLeaseServer(server, member)
+	concurrencypb.RegisterElectionServer(server, fakeElection{member: member})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	config, result := DefaultConfig(), make(chan error)
