@@ -7,6 +7,6 @@ func (r *Replica) getLeaseLogStatus() lease.LogStatus {
 	return lease.LogStatus{
 		Vacancy:   lease.Vacancy{Position: status.VacantPosition, At: status.VacantAt},
 		StoreTime: r.config.Store.EstimateTime().UnixMilli(), WriteStall: status.GetWriteStall(r.config.Scheduler.Now()),
-		IsPutFailing: status.IsPutFailing,
+		IsPutFailing: status.IsPutFailing, DateLead: r.config.Store.GetDateLead(),
 	}
 }

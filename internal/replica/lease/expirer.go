@@ -70,6 +70,8 @@ type LogStatus struct {
 	Vacancy Vacancy
 	// StoreTime is an estimate in Unix milliseconds.
 	StoreTime int64
+	// DateLead is how far StoreTime is ahead of this host's wall clock.
+	DateLead time.Duration
 	// WriteStall is how long this member's writes have waited without a commit.
 	WriteStall time.Duration
 	// IsPutFailing means that the store does not answer this member's own claims.
@@ -83,6 +85,7 @@ type Expirer struct {
 	mutex  sync.Mutex
 	timers timerSet
 	bounds commitBounds
+	query  downtimeQuery
 	// The remaining fields are scheduler times at which this member applied any entry, the first
 	// entry of a stall of its own writes, and as many removals as a mass expiry causes.
 	appliedAt, bypassedAt, massRemovalAt time.Duration
@@ -95,8 +98,9 @@ func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
 		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
 		timers: timerSet{startedAt: now, serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime},
 	}
-	storeTime := config.GetLogStatus().StoreTime
-	e.timers.update(leases, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, storeTime) })
+	status := config.GetLogStatus()
+	e.timers.observeDates(status)
+	e.timers.update(leases, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, status.StoreTime) })
 	return e
 }
 
@@ -108,6 +112,7 @@ func (e *Expirer) Observe(changes state.LeaseChanges) {
 	now, status, previousCount := e.config.Scheduler.Now(), e.config.GetLogStatus(), len(e.timers.timers)
 	e.timers.serving.advance(now)
 	e.bounds.observeVacancy(status.Vacancy, e.timers.position)
+	e.timers.observeDates(status)
 	e.timers.update(changes, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, status.StoreTime) })
 	e.appliedAt = now
 	e.timers.serving.confirm(now)
@@ -150,6 +155,7 @@ func (e *Expirer) Run(ctx context.Context) error {
 		case e.propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{}}):
 			e.expireLeases(ctx, rank)
 		}
+		e.exchangeDowntimeQueries(ctx)
 		if tick := e.newTickIfDue(rank); tick != nil {
 			e.propose(ctx, command.Command{LeaseTick: tick})
 		}

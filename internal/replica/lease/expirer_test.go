@@ -24,6 +24,7 @@ type cluster struct {
 	sim     *simscheduler.Simulation
 	machine *state.Machine
 	log     []state.LeaseChanges
+	entries []state.Entry
 	members []*member
 
 	latency time.Duration
@@ -83,6 +84,7 @@ func (c *cluster) replaceMember(rank int) {
 	catchUp := func() {
 		for ; m.observedCount < len(c.log); m.observedCount++ {
 			m.Observe(c.log[m.observedCount])
+			m.ObserveSuspensions(c.entries[m.observedCount:][:1])
 		}
 	}
 	waitForStore := func(ctx context.Context) error {
@@ -122,7 +124,7 @@ func (c *cluster) replaceMember(rank int) {
 }
 
 func (c *cluster) getLogStatus() LogStatus {
-	status := LogStatus{StoreTime: startTime + (c.sim.Now() + c.dateOffset).Milliseconds()}
+	status := LogStatus{StoreTime: startTime + (c.sim.Now() + c.dateOffset).Milliseconds(), DateLead: c.dateOffset}
 	if readAt := c.sim.Now().Truncate(time.Second); c.readsTail && (readAt <= c.outageStart || readAt >= c.outageEnd) {
 		status.Vacancy = Vacancy{Position: c.machine.Position() + 1, At: readAt}
 	}
@@ -131,10 +133,11 @@ func (c *cluster) getLogStatus() LogStatus {
 
 func (c *cluster) commit(commands ...command.Command) {
 	position := c.machine.Position() + 1
-	applied, err := c.machine.Apply([]state.Entry{{
+	c.entries = append(c.entries, state.Entry{
 		Position: position, Timestamp: c.getLogStatus().StoreTime,
 		Batches: []state.Batch{{Sequence: position, ExpiresAt: math.MaxInt64, Commands: commands}},
-	}})
+	})
+	applied, err := c.machine.Apply(c.entries[len(c.entries)-1:])
 	require.NoError(c.t, err)
 	c.log = append(c.log, applied.Leases)
 }

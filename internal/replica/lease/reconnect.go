@@ -6,14 +6,31 @@ import "time"
 // Up to that, a backoff lasts at most about as long as the client has been disconnected.
 const maxReconnectBackoff = 144 * time.Second
 
+// maxDateError is the largest difference between two dates that is no evidence of a step.
+const maxDateError = 10 * time.Second
+
+func (s *timerSet) observeDates(status LogStatus) {
+	if s.storeTime, s.dateLag = status.StoreTime, 0; status.DateLead < -maxDateError {
+		s.dateLag = -status.DateLead
+	}
+}
+
 // measureDowntime returns the time from the renewal of t to the start of this member that the lease
-// clock has not counted, or 0 if that is unknown. Members that start later compute about the same.
+// clock has not counted, or 0 if a date is unknown. Members that start later compute about the same.
+// It follows the later of the store's date and this host's clock, because the store's may have stepped back.
 func (s *timerSet) measureDowntime(t *timer) time.Duration {
-	if t.committedAfter == unknownTime || s.activation.IsPending {
+	age := s.startedAt - max(t.committedAfter, s.activatedAfter)
+	if age <= 0 || s.activation.IsPending || t.committedAfter == unknownTime && (t.RenewedDate == 0 || s.storeTime <= 0) {
 		return 0
 	}
+	if t.committedAfter == unknownTime {
+		age = time.UnixMilli(s.storeTime).Sub(time.UnixMilli(t.RenewedDate))
+	}
+	if age += s.dateLag; age < -maxDateError {
+		return maxReconnectBackoff // Both clocks are before the renewal, so any downtime is possible.
+	}
 	countedAge := t.getTTL() - (t.end - s.serving.now)
-	return max(s.startedAt-max(t.committedAfter, s.activatedAfter)-countedAge, 0)
+	return max(age-countedAge, 0)
 }
 
 // getReconnectPeriod returns how long t outlasts its TTL, so that its client's backoff ends first.

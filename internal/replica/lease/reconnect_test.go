@@ -103,13 +103,113 @@ func TestForwardDateStepAddsNoReconnectPeriod(t *testing.T) {
 }
 
 func TestBackwardDateStepKeepsTheReconnectPeriod(t *testing.T) {
+	for name, test := range map[string]struct{ offsetBefore, offsetAfter, latest time.Duration }{
+		"step above the downtime":    {0, -5 * time.Minute, 55 * time.Second},
+		"step below the downtime":    {0, -40 * time.Second, 55 * time.Second},
+		"correction of a wrong date": {5 * time.Minute, 0, maxReconnectBackoff + 5*time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterWithSettings(t, command.DefaultSettings(), 2, func(c *cluster) {
+				c.dateOffset = test.offsetBefore
+				c.grantLeases(1, 5)
+				c.killMembers(50 * time.Second)
+				c.dateOffset = test.offsetAfter
+				c.replaceMember(0)
+				c.replaceMember(1)
+				c.requireExpiryBetween(48*time.Second, test.latest)
+			})
+		})
+	}
+}
+
+func TestDateCorrectionBelowTheDowntimeKeepsTheReconnectPeriod(t *testing.T) {
 	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Always)
 	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+		c.dateOffset = 45 * time.Second
 		c.grantLeases(1, 5)
 		c.killMembers(50 * time.Second)
-		c.dateOffset = -5 * time.Minute
+		c.dateOffset = 0
 		c.replaceMember(0)
 		c.sleep(30 * time.Second)
 		assert.Positive(expected, c.machine.LeaseCount())
 	})
+}
+
+func TestRollingRestartAfterADateStepAddsNoReconnectPeriod(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		runClusterWithSettings(t, command.DefaultSettings(), 3, func(c *cluster) {
+			c.dateOffset = max(-step, 0)
+			c.grantLeases(1, 60)
+			c.sleep(time.Second)
+			c.dateOffset += step
+			for rank := range c.members {
+				c.replaceMember(rank)
+				c.sleep(time.Second)
+			}
+			c.requireExpiryBetween(56*time.Second, 56*time.Second+maxGracePeriod)
+		})
+	}
+}
+
+func TestRefutationFromBeforeADowntimeKeepsTheReconnectPeriod(t *testing.T) {
+	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+		c.grantLeases(1, 5)
+		c.killMembers(20 * time.Second)
+		c.replaceMember(0)
+		c.sleep(time.Second)
+		refutation := command.LeaseExpire{Position: refutationPosition, LogTime: c.members[0].query.ownID}
+		c.killMembers(30 * time.Second)
+		c.replaceMember(0)
+		c.sleep(time.Second)
+		c.commit(command.Command{LeaseExpire: &refutation})
+		c.requireExpiryBetween(45*time.Second, 55*time.Second)
+	})
+}
+
+func TestInterruptedMemberDoesNotRefuteTheDowntime(t *testing.T) {
+	runClusterWithSettings(t, command.DefaultSettings(), 2, func(c *cluster) {
+		c.grantLeases(1, 5)
+		c.sleep(time.Second)
+		c.members[0].process.Kill()
+		c.members[1].SuspendFor(52 * time.Second)
+		c.sleep(50 * time.Second)
+		c.replaceMember(0)
+		c.sleep(4 * time.Second)
+		c.members[1].process.Kill()
+		c.requireExpiryBetween(44*time.Second, 52*time.Second)
+	})
+}
+
+func TestConstantClockOffsetNeverShortensTheReconnectPeriod(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, -30 * time.Second, -maxDateError, time.Hour} {
+		runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+			c.dateOffset = offset
+			c.grantLeases(1, 5)
+			c.killMembers(50 * time.Second)
+			expected := 50 * time.Second
+			if offset < -maxDateError {
+				expected = min(expected-offset, maxReconnectBackoff)
+			}
+			for range 3 { // Further starts do not repeat the period.
+				c.replaceMember(0)
+				c.sleep(10 * time.Second)
+			}
+			c.requireExpiryBetween(expected-32*time.Second, expected-20*time.Second)
+		})
+	}
+}
+
+func TestRollingRestartWithAConstantClockOffsetAddsNoReconnectPeriod(t *testing.T) {
+	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+		runClusterWithSettings(t, command.DefaultSettings(), 3, func(c *cluster) {
+			c.dateOffset, c.readsTail = offset, true
+			c.sleep(time.Second)
+			c.grantLeases(1, 60)
+			for rank := range c.members {
+				c.sleep(time.Second)
+				c.replaceMember(rank)
+			}
+			c.requireExpiryBetween(57*time.Second, 57*time.Second+maxGracePeriod)
+		})
+	}
 }

@@ -20,14 +20,17 @@ func NewSuspensionCommand() command.Command {
 	return command.Command{LeaseExpire: &command.LeaseExpire{Position: suspensionPosition}}
 }
 
-// ObserveSuspensions acts on the results of NewSuspensionCommand in entries.
+// ObserveSuspensions acts on the results of NewSuspensionCommand in entries, and on the commands of a downtimeQuery.
 func (e *Expirer) ObserveSuspensions(entries []state.Entry) {
 	for _, entry := range entries {
 		for _, batch := range entry.Batches {
 			for index := range batch.Commands {
-				if expiry := batch.Commands[index].LeaseExpire; expiry != nil && expiry.Position == suspensionPosition {
+				switch expiry := batch.Commands[index].LeaseExpire; {
+				case expiry == nil:
+				case expiry.Position == suspensionPosition:
 					e.SuspendFor(loggedSuspension)
-					return
+				case expiry.Position == queryPosition, expiry.Position == refutationPosition:
+					e.observeDowntimeQuery(expiry)
 				}
 			}
 		}

@@ -65,6 +65,11 @@ type timerSet struct {
 	countsByTTL [maxTickedSeconds + 1]int
 	// reconnectCount counts the timers with a reconnect period.
 	reconnectCount int
+	// isDowntimeRefuted makes adoptLeaseClock end all reconnect periods.
+	isDowntimeRefuted bool
+	// storeTime is that of LogStatus. dateLag is how far it is behind this host's clock, or 0 up to maxDateError.
+	storeTime int64
+	dateLag   time.Duration
 
 	position uint64
 	logTime  int64
@@ -147,16 +152,20 @@ func (s *timerSet) computeEndByClock(t *timer) time.Duration {
 // knew. The set may change during yield, which it calls between timers.
 func (s *timerSet) adoptLeaseClock(yield func()) {
 	const timersPerYield = 1000
-	if s.clockLead <= maxClockLead {
+	isDowntimeRefuted := s.isDowntimeRefuted
+	if s.clockLead <= maxClockLead && !isDowntimeRefuted {
 		return
 	}
-	s.clockLead = 0
+	s.clockLead, s.isDowntimeRefuted = 0, false
 	visitedCount := 0
 	for _, t := range s.timers {
-		if end := s.computeEndByClock(t); end < t.end && t.queueIndex != notQueued {
+		if end := min(s.computeEndByClock(t), t.end); (end < t.end || isDowntimeRefuted) && t.queueIndex != notQueued {
 			s.getQueue(t).remove(t)
 			s.countTimer(t, -1)
 			t.end, t.downtime = end, max(t.downtime-(t.end-end), 0)
+			if isDowntimeRefuted {
+				t.downtime = 0
+			}
 			s.countTimer(t, 1)
 			s.getQueue(t).insert(t)
 		}
