@@ -132,6 +132,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 			return err
 		},
 		Barrier: r.Barrier, IsStoreReachable: r.IsStoreReachable, GetRank: r.getRank, GetLogStatus: r.getLeaseLogStatus,
+		HasLaggingMajority: r.hasLaggingMajority,
 	}, r.machine.SnapshotLeases())
 	return r, nil
 }

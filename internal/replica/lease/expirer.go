@@ -62,6 +62,8 @@ type Config struct {
 	GetRank func() int
 	// GetLogStatus does not block.
 	GetLogStatus func() LogStatus
+	// HasLaggingMajority, if set, reports whether most members lag, and cannot hedge renewals through this one. It does not block.
+	HasLaggingMajority func() bool
 }
 
 // LogStatus is what an Expirer needs to know of its member's log.
@@ -86,6 +88,8 @@ type Expirer struct {
 	timers timerSet
 	bounds commitBounds
 	query  downtimeQuery
+	// nextLagCheckAt is a scheduler time, and lagDelayEnd a serving time.
+	nextLagCheckAt, lagDelayEnd time.Duration
 	// The remaining fields are scheduler times at which this member applied any entry, the first
 	// entry of a stall of its own writes, and as many removals as a mass expiry causes.
 	appliedAt, bypassedAt, massRemovalAt time.Duration
@@ -96,6 +100,7 @@ func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
 	now := config.Scheduler.Now()
 	e := &Expirer{
 		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
+		nextLagCheckAt: now, lagDelayEnd: unknownTime,
 		timers: timerSet{startedAt: now, serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime},
 	}
 	status := config.GetLogStatus()
@@ -190,6 +195,9 @@ func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 	e.timers.serving.confirm(e.bounds.reached.At)
 	e.timers.rewindOverdueTimers()
 	_, remaining := e.timers.findEarliest()
+	if remaining <= probeWindow {
+		e.checkLag(now)
+	}
 	// A tick follows a barrier. Otherwise it could log the unnoticed start of an outage as serving time.
 	isNearTick := e.getTimeSinceTick()+pollInterval-rank*rankDelay >= e.timers.getTickInterval()
 	needsVacancy := e.appliedAt > e.bounds.reached.At && now-e.bounds.reached.At > maxVacancyAge
@@ -207,7 +215,7 @@ func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 // isExpiryDue leaves a mass expiry to the member that is advancing it. The caller holds the mutex.
 func (e *Expirer) isExpiryDue(rank time.Duration) bool {
 	_, remaining := e.timers.findEarliest()
-	return remaining <= -rank*rankDelay && e.config.Scheduler.Now()-e.massRemovalAt >= rank*rankDelay
+	return remaining <= -rank*rankDelay-e.getLagDelay() && e.config.Scheduler.Now()-e.massRemovalAt >= rank*rankDelay
 }
 
 func (e *Expirer) observePoll(isAnswering bool) {
@@ -266,7 +274,7 @@ func (e *Expirer) takeExpiry(rank time.Duration) *command.LeaseExpire {
 	if e.timers.serving.advance(e.config.Scheduler.Now()); e.timers.serving.isServing {
 		// The preceding write must have started after the end of the TTL. An earlier one may have committed before an outage.
 		writeDelay := e.timers.serving.latencies[1] - expiryMargin
-		expiry.IDs = e.timers.takeExpired(max(rank*rankDelay, writeDelay), maxExpiriesPerCommand)
+		expiry.IDs = e.timers.takeExpired(max(rank*rankDelay, writeDelay)+e.getLagDelay(), maxExpiriesPerCommand)
 		slices.Sort(expiry.IDs)
 	}
 	return expiry

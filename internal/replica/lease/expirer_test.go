@@ -36,6 +36,8 @@ type cluster struct {
 	readsTail bool
 	// dateOffset is the error of the store's time.
 	dateOffset time.Duration
+	// hasLaggingMajority is the result of Config.HasLaggingMajority.
+	hasLaggingMajority bool
 	// proposalCounts leaves out the probes.
 	proposalCounts map[command.Kind]int
 }
@@ -112,7 +114,7 @@ func (c *cluster) replaceMember(rank int) {
 			return c.allowsReads || c.sim.Now() < c.outageStart+detectionDelay || c.sim.Now() >= c.outageEnd
 		},
 		GetRank:      func() int { return rank },
-		GetLogStatus: c.getLogStatus,
+		GetLogStatus: c.getLogStatus, HasLaggingMajority: func() bool { return c.hasLaggingMajority },
 	}, c.machine.SnapshotLeases())
 	m.process.Go(func() { _ = m.Run(c.ctx) })
 	m.process.Go(func() {

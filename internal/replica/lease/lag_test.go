@@ -1,0 +1,41 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLaggingMajorityDelaysExpiryWithinABound(t *testing.T) {
+	runCluster(t, 2, func(c *cluster) {
+		c.grantLeases(1, 5)
+		c.hasLaggingMajority = true
+		c.requireExpiryBetween(5*time.Second+maxLagDelay, 6*time.Second+maxLagDelay)
+	})
+}
+
+func TestGracePeriodFollowsALaggingMajority(t *testing.T) {
+	runCluster(t, 2, func(c *cluster) {
+		c.grantLeases(2, 5)
+		c.hasLaggingMajority = true
+		c.sleep(30 * time.Second)
+		c.hasLaggingMajority = false
+		c.sleep(7 * time.Second)
+		require.EqualValues(t, 2, c.machine.LeaseCount())
+		c.renewFor(4*time.Second, time.Second)
+		require.EqualValues(t, 1, c.machine.LeaseCount())
+		c.requireExpiryBetween(5*time.Second, 6*time.Second)
+	})
+}
+
+func TestRepeatedLagsDelayExpiryOnce(t *testing.T) {
+	runCluster(t, 1, func(c *cluster) {
+		c.grantLeases(1, 5)
+		for range 15 {
+			c.hasLaggingMajority = !c.hasLaggingMajority
+			c.sleep(maxLagDelay / 15)
+		}
+		c.requireExpiryBetween(5*time.Second, 6*time.Second)
+	})
+}
