@@ -1,6 +1,6 @@
 # 3.19 Clients reconnected too late to renew after a downtime of all members
 
-Status: fixed from feature version 3, among members of 0.3, unless the store's date steps
+Status: partly fixed; open below feature version 3, beside members before 0.3, and for some clock errors at a restart of all members
 
 ## Found by
 
@@ -22,9 +22,11 @@ Below feature version 3 a renewal has no date, so there is no such period. Membe
 
 ## Cost
 
-An abandoned lease expires later by the downtime, up to 144 s, and the bound in the manual now includes that. A forward step of the store's date before a restart of all members has the same effect. Members log one tick a second while a lease has a reconnect period. A timer takes 8 more bytes.
+An abandoned lease expires later by the downtime, up to 144 s, and the bound in the manual now includes that. If all members were down at once, a forward step of the store's date has the same effect, and so has a store's date that is over 10 s behind the host's clock. Members log one tick a second while a lease has a reconnect period. A timer takes 8 more bytes.
 
-Two tests had the earlier bound. `TestRestartOfAllMembersLeavesTimeToRenew` now expects 50-55 s from feature version 3, not 10-15 s. The simulation's 60 s for the last expiries grow by the possible reconnect period where they do not cover it.
+Two tests had the earlier bound. `TestRestartOfAllMembersLeavesTimeToRenew` now expects 50-55 s from feature version 3, not 10-15 s.
+The simulation allowed 60 s for all final expiries. It now bounds each by its own lease: the TTL, one grace period, the reconnect period of the member that started first, and 3.1 s for ranks and latency.
+It takes the time from the renewal to that start as downtime, or 144 s if a date was wrong in that run.
 
 ## Test
 
@@ -32,9 +34,34 @@ Two tests had the earlier bound. `TestRestartOfAllMembersLeavesTimeToRenew` now 
 
 ## Steps of the store's date
 
-The downtime is measured by that date. A forward step adds a reconnect period at a rolling restart, which is a regression, and a backward step removes it. No fix was tried;
-the change stays, because an early expiry is worse than a late one. `TestForwardDateStepAddsNoReconnectPeriod` and `TestBackwardDateStepKeepsTheReconnectPeriod` are expected to fail.
-The simulation's bound on the final expiries is looser than the manual's: it allows a renewal's whole age as downtime.
+The first fix measured the downtime by that date alone. A forward step added a reconnect period at a rolling restart, and a backward step removed it.
+
+The downtime now follows the later of that date and the host's clock. If both are over 10 s before the renewal, it is 144 s.
+A member that starts with reconnect periods logs a query, and a serving member without any refutes it (`downtimequery.go`).
+Both commands are expiries with a position beyond the log, which 0.1.2, 0.2 and every feature version apply as no-ops. No format changed.
+
+This change was undone once, because `TestOutageAfterTwoSlowStoreCallsDoesNotCountTowardTheTTL` failed. The cause was not load: it failed 10 of 10 runs with the change, and passed 300 of 300 without it, in 20 copies on one core.
+Its fixture has no store time, which the change took for a backward step. An unknown store time now gives no downtime, and the test is unchanged.
+
+An independent tester (a model) who read the change asked about a paused member that refutes the period and then dies. On simulated time, that expired a lease early.
+A member now refutes nothing until as much time has passed as its interruption lasted, up to 144 s.
+
+| Three member processes, one run each | Result |
+|---|---|
+| Down for 50 s, and the date steps back by 5 minutes | Stock clients kept 45 of 45 leases of 5-15 s |
+| The date steps forward by an hour, then a rolling restart | An abandoned lease of 60 s ended after 64.1 s |
+| The date is always 40 s behind the hosts, rolling restart | 61.4 s |
+| The same, but all members are killed and start at once | 73.1 s |
+| The date is always 2 minutes behind, and two members of 0.2 or of 0.1.2 are upgraded | 60.7 s and 60.8 s, with equal hashes |
+
+Tests: `TestBackwardDateStepKeepsTheReconnectPeriod`, `TestRollingRestartAfterADateStepAddsNoReconnectPeriod`, `TestRefutationFromBeforeADowntimeKeepsTheReconnectPeriod`,
+`TestInterruptedMemberDoesNotRefuteTheDowntime`, `TestConstantClockOffsetNeverShortensTheReconnectPeriod` and `TestRollingRestartWithAConstantClockOffsetAddsNoReconnectPeriod`.
+
+Three cases stay open when all members were down at once, each with an expected failure:
+
+- A date that was ahead, and is corrected during the downtime, shortens the period (`TestDateCorrectionBelowTheDowntimeKeepsTheReconnectPeriod`).
+- A forward step lengthens it (`TestForwardDateStepAddsNoReconnectPeriod`).
+- A date that is always over 10 s behind the host's clock looks like a backward step, and lengthens it (`TestConstantClockOffsetAddsNoReconnectPeriod`). This change caused that. It stays, because an early expiry is worse than a late one.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 3.3 Leases that were renewed through lagging members expired
 
-Status: partly fixed; a prototype for late apply helped in one of three failing cases and was not merged; no fix is possible for entries that arrive late
+Status: partly fixed; open without peer links for clients that call `KeepAlive` once (no fix is possible if entries arrive late), and for lags that outlast a lease by over a minute
 
 ## Found by
 
@@ -20,7 +20,7 @@ A lagging member hedges an overdue renewal: a peer with at most half its lag pro
 
 Two other designs were rejected without a trial. Always ending the streams fails clients with one endpoint, and sends the others to a random member that may lag too. Suspending the timers lets any bulk load delay all expiries, and `clientv3` gives up anyway.
 
-That needs a link to a peer of release 0.3. A member that hears no peer ends a stream once it lags by a third of the TTL. Its client still loses the lease unless it finds a member that keeps up.
+That needs a link to a peer of release 0.3. A member that hears no peer ends a stream once it lags by a third of the TTL. Its client must then find a member that keeps up, or renew within the [delay of expiries](#delayed-expiries).
 
 ## Cost
 
@@ -62,9 +62,21 @@ Two of three members without peer links had frozen disks, and 90 clients with le
 
 It can help only until the log's backlog of 64 MiB is full, and until then calling `KeepAlive` again kept the leases too. It was not merged: it repeats apply's rules outside apply, where a mistake confirms a renewal that never took effect. That part is open, and not impossible.
 
+## Delayed expiries
+
+A second prototype, by a developer (a model), suspended the timers while a member's record or batches showed a lag. It saved 10 of 10 leases of clients that call `KeepAlive` again. It had no bound, and was not merged.
+
+A bounded form is merged (`internal/replica/lease/lag.go`). A member whose group holds at most half of the members delays expiries while most records are marked as lagging, and for 10 s afterwards. A lagging minority normally leaves service instead.
+The timers keep running, and the delay ends one minute after each lease's deadline, so neither repeated lags nor any client can extend it.
+
+Cost: abandoned leases then expire up to a minute late, also if the lagging members have crashed within the last 90 s. Such a member reads the records once a second while a lease is in its last 3 s or overdue. Members before 0.3 do not wait.
+
+`TestLeaseOutlastsALaggingMajorityWithoutPeerLinks` in `tests/overload` freezes the disks of two of three member processes until 20 s after a backlog is full. Its lease of 10 s survived 3 of 3 runs, and expired in one run with a delay of 0.
+`TestLaggingMajorityDelaysExpiryWithinABound`, `TestGracePeriodFollowsALaggingMajority` and `TestRepeatedLagsDelayExpiryOnce` in `internal/replica/lease` check the bound.
+
 ## Tests without the fix
 
-Each test above fails with its part of the fix removed: the hedges, either branch of `canRenewLeases`, the reads of the records as evidence of the store, and the use of `GetApplyLag`.
+Each test under Test and Independent check fails with its part of the fix removed: the hedges, either branch of `canRenewLeases`, the reads of the records as evidence of the store, and the use of `GetApplyLag`.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 3.9 Abandoned leases expired late or never
 
-Status: partly fixed
+Status: partly fixed; open for frequent restarts (two failed attempts) and for about a million keys (one failed attempt)
 
 ## Found by
 
@@ -28,6 +28,16 @@ Abandoned leases outlasted their bound after a rolling restart, during repeated 
 - Crashes within each tick interval prevented expiry: with one every 20 s, a lease of 300 s still existed after 900 s. A member that finds more than an interval unlogged now doubles its interval from 1 s, and the lease expires after 620 s. This needs the date of the renewal, so feature version 3.
 
 Frequent restarts still exceed the bound. Crashes can double a TTL, and graceful restarts add seconds: the lease clock loses the time to the first tick, and the latency of each. Expiry is also limited by the work allowed for each log entry, so enough attached keys still delay it. On an overloaded machine, 1,000 leases of 15 s with 1,000 keys each took 22.4 s and 27.8 s against a bound of 25 s, and 45 s before the commands were spread. With one of three members restarted every 3 s, a lease of 15 s now expires, but after 31 s.
+
+## Failed attempts
+
+A developer (a model) tried two changes for frequent restarts:
+
+- Earlier ticks moved the expiry only from 28.3 s to 27.6 s, and broke a test.
+- Without the grace period at a start it came after 18.1 s, but that shortens leases.
+
+Another tried 512 commands instead of 64 for the remainder of an expiry. On three member processes and an overloaded machine, 1,000 leases of 15 s with 1,000 keys each
+ended after 24.1 s, against 22.1 s, and the slowest put took 1.1 s, against 0.7 s (one run each). The allowance of an entry is an apply rule, and no change to it was tried.
 
 ## Cost
 

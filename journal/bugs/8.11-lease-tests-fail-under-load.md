@@ -1,6 +1,6 @@
 # 8.11 Lease tests failed now and then on an overloaded machine
 
-Status: partly fixed
+Status: partly fixed; the remaining test passed 20 of 20 starved runs, and the cause of its failures is unconfirmed
 
 ## Found by
 
@@ -25,7 +25,8 @@ Three copies of four tests ran on two cores of a machine that was overloaded alr
 
 A wrong guess: that `KeepAliveOnce` retries `no leader` in a tight loop. A delay of that refusal saved no CPU time, and was undone. The call opens one stream, without `hasleader`, and waits.
 
-`TestStaleReadsWorkThroughStoreOutage/streams` in `tests/overload` passed 24 of 24 runs with four copies on two cores, and 12 of 27 with nine. With only the nine members on those cores, the slowest read took 0.23 s. With only the test processes there, each of which runs 21,000 callers, it took 1.7 s. The delay is thus mostly in the test's own client. That test is unchanged, and can still fail with less than about half a core.
+`TestStaleReadsWorkThroughStoreOutage/streams` in `tests/overload` passed 24 of 24 runs with four copies on two cores, and 12 of 27 with nine. With only the nine members on those cores, the slowest read took 0.23 s. With only the test processes there, each of which runs 21,000 callers, it took 1.7 s. That suggests a delay in the test's own client. That test is unchanged, and failed with less than about half a core.
+Another developer (a model) later ran it starved of CPU, and it passed 20 of 20 runs, so that cause is unconfirmed.
 
 ## Fix
 

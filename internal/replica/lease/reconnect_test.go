@@ -213,3 +213,14 @@ func TestRollingRestartWithAConstantClockOffsetAddsNoReconnectPeriod(t *testing.
 		})
 	}
 }
+
+func TestConstantClockOffsetAddsNoReconnectPeriod(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Always)
+	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+		c.dateOffset = -time.Hour
+		c.grantLeases(1, 60)
+		c.replaceMember(0)
+		c.sleep(90 * time.Second)
+		assert.Zero(expected, c.machine.LeaseCount())
+	})
+}
