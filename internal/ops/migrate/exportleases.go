@@ -70,10 +70,9 @@ func (e Etcd) grantLeases(ctx context.Context, ttls map[int64]int64) error {
 	group.SetLimit(leaseConcurrency)
 	partitions := slices.Collect(partitionLeases(ttls))
 	granted := make([]chan int64, len(partitions))
-	// The streams open before the first TTL starts.
 	for index, ids := range partitions {
 		granted[index] = make(chan int64, len(ids))
-		startLeaseRenewer(ctx, lessor, ttls, granted[index])
+		go runLeaseRenewer(ctx, lessor, ttls, granted[index])
 	}
 	for index, ids := range partitions {
 		for _, id := range ids {

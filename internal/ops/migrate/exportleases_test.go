@@ -57,9 +57,13 @@ func TestLeasesSurviveRenewalsThroughSlowFollower(t *testing.T) {
 	assert.Less(knownbug.ExpectFailure(t, "6.30", knownbug.Always), measureLongestRenewalGap(t, 200*time.Millisecond), followerLeaseTTL*time.Second)
 }
 
-func measureLongestRenewalGap(t *testing.T, delay time.Duration) (gap time.Duration) {
+func TestLeasesAreGrantedAndRenewedUnderLowStreamLimit(t *testing.T) {
+	assert.Less(t, measureLongestRenewalGap(t, time.Millisecond, grpc.MaxConcurrentStreams(4)), followerLeaseTTL*time.Second)
+}
+
+func measureLongestRenewalGap(t *testing.T, delay time.Duration, options ...grpc.ServerOption) (gap time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		listener, server, follower := bufconn.Listen(1<<20), grpc.NewServer(), &slowFollower{delay: delay}
+		listener, server, follower := bufconn.Listen(1<<20), grpc.NewServer(options...), &slowFollower{delay: delay}
 		pb.RegisterLeaseServer(server, follower)
 		go func() { _ = server.Serve(listener) }()
 		defer time.Sleep(time.Second) // The handler's last delay ends.
@@ -68,7 +72,7 @@ func measureLongestRenewalGap(t *testing.T, delay time.Duration) (gap time.Durat
 			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
 		}}))(t)
 		defer client.Close()
-		ctx, cancel := context.WithCancel(t.Context())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		ttls := map[int64]int64{}
 		for id := range int64(followerLeaseCount) {

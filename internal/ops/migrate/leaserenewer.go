@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,7 +15,7 @@ import (
 
 const renewalCheckInterval, streamRetryInterval = 100 * time.Millisecond, 500 * time.Millisecond
 
-// leaseRenewer keeps leases alive on one stream. clientv3's KeepAlive repeats each
+// leaseRenewer keeps leases alive on one stream at a time. clientv3's KeepAlive repeats each
 // unanswered renewal every 500 ms, so a follower that needs longer for a pass falls ever further behind.
 type leaseRenewer struct {
 	ttls    map[int64]int64
@@ -25,22 +24,18 @@ type leaseRenewer struct {
 	expiryTimes map[int64]time.Time
 }
 
-// startLeaseRenewer returns once its first stream has opened or failed, and renews
-// the IDs from granted until ctx ends. Etcd.renewLeases reports a lease that has expired.
-func startLeaseRenewer(ctx context.Context, lessor pb.LeaseClient, ttls map[int64]int64, granted <-chan int64) {
-	r, opened := &leaseRenewer{ttls, granted, map[int64]time.Time{}}, make(chan struct{})
-	reportOpened := sync.OnceFunc(func() { close(opened) })
-	go func() {
-		for {
-			if err := r.runStream(ctx, lessor, reportOpened); errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-				refreshToken(ctx, lessor)
-			}
-			if (scheduler.System{}).Sleep(ctx, streamRetryInterval) != nil {
-				return
-			}
+// runLeaseRenewer renews the IDs from granted until ctx ends. Etcd.renewLeases reports a lease that has expired.
+func runLeaseRenewer(ctx context.Context, lessor pb.LeaseClient, ttls map[int64]int64, granted <-chan int64) {
+	r := &leaseRenewer{ttls, granted, map[int64]time.Time{}}
+	for delay := renewalCheckInterval; (scheduler.System{}).Sleep(ctx, delay) == nil; {
+		err := r.renewDueLeases(ctx, lessor)
+		if delay = renewalCheckInterval; err != nil {
+			delay = streamRetryInterval
 		}
-	}()
-	<-opened
+		if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+			refreshToken(ctx, lessor)
+		}
+	}
 }
 
 // refreshToken makes a unary call, for which clientv3 logs in if the token has expired.
@@ -50,23 +45,26 @@ func refreshToken(ctx context.Context, lessor pb.LeaseClient) {
 	_, _ = lessor.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{}) // After an error, the next stream fails again.
 }
 
-func (r *leaseRenewer) runStream(ctx context.Context, lessor pb.LeaseClient, reportOpened func()) error {
+// renewDueLeases opens a stream for each pass, because permanent ones could take all that the server allows on a connection.
+func (r *leaseRenewer) renewDueLeases(ctx context.Context, lessor pb.LeaseClient) error {
+	ids := r.listDueLeases()
+	if len(ids) == 0 {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	stream, err := lessor.LeaseKeepAlive(ctx)
-	for reportOpened(); err == nil; err = (scheduler.System{}).Sleep(ctx, renewalCheckInterval) {
-		ids := r.listDueLeases()
-		var sender sync.WaitGroup
-		sender.Go(func() { sendRenewals(stream, ids) })
-		for _, id := range ids {
-			if _, err := stream.Recv(); err != nil {
-				return err
-			}
-			r.expiryTimes[id] = time.Now().Add(r.getTTL(id))
-		}
-		sender.Wait()
+	if err != nil {
+		return err
 	}
-	return err
+	go sendRenewals(stream, ids)
+	for _, id := range ids {
+		if _, err := stream.Recv(); err != nil {
+			return err
+		}
+		r.expiryTimes[id] = time.Now().Add(r.getTTL(id))
+	}
+	return nil
 }
 
 func (r *leaseRenewer) getTTL(id int64) time.Duration { return time.Duration(r.ttls[id]) * time.Second }
