@@ -51,8 +51,12 @@ Tests: `unlisted_test.go` in `internal/replica/recovery` and `internal/replica/r
 
 An unlisted record is invisible to a tool or a starting member that does not know its key, as in 0.2: MinIO omits it from both versions of LIST, also with a delimiter, and from the listing of versions.
 `TestUnlistedRecordIsNotTakenForMissing/other_record` is expected to fail. A running member that knew the key refuses a raise.
-A survey also reads the unlisted record of each member that was live when this one last saw the tail (`unlistedwitness_test.go`). If that is unreadable, it waits until another member has seen the tail since the survey began.
-So if a member dies, its record becomes unreadable, and all others lose the store before the record expires, they wait until it is repaired or deleted, even on an intact log.
+A survey also reads the unlisted record of each member that was live when this one last saw the tail (`unlistedwitness_test.go`). It heeds the record if it can read it, and passes it otherwise.
+
+An attempt to wait for such an unreadable record failed, and was undone. An independent tester (a model) of the fix suspected that it let one dead member block all others on an intact log.
+On MinIO, after a kill, a flipped bit in the killed member's record and a pause of the store for 5 s, no put succeeded in the 120 s of the run. Now the first takes 0.4 s (3 runs).
+The survivors get the same responses whether or not that record showed lost entries, so no rule passes both cases.
+`TestUnreadableRecordOfDeadMemberBlocksNoMemberAfterOutage` shows the regression. `TestResumedMemberWaitsForUnlistedRecordOfKnownMember` is now expected to fail.
 
 If no fallback applies, a member logs an error that names the object, and keeps reading it: an entry that no running member has applied, a witness that nothing supersedes,
 or an unlisted marker. An unreadable witness looks the same whether or not it shows lost entries, and an entry has no other copy, so no member can serve safely.

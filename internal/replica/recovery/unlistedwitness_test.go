@@ -4,7 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
 func TestResumedMemberWaitsForUnlistedRecordOfKnownMember(t *testing.T) {
@@ -13,9 +18,21 @@ func TestResumedMemberWaitsForUnlistedRecordOfKnownMember(t *testing.T) {
 		f.loseEntryDuringPause()
 		f.damageMetadata(f.members[0].getRecordKey())
 		f.sleepFor(3 * time.Minute)
-		require.False(f.t, f.passesBarrier(f.members[1], time.Minute))
+		assert.False(knownbug.ExpectFailure(f.t, "1.12", knownbug.Always), f.passesBarrier(f.members[1], time.Minute))
 		f.members[1].client.Intercept = nil // The operator has deleted the record.
 		require.True(f.t, f.passesBarrier(f.members[1], time.Minute))
+	})
+}
+
+func TestResumedMemberHeedsReadableRecordThatListingOmits(t *testing.T) {
+	runWithoutCheckpoints(t, 2, func(f *fixture) {
+		f.sleepFor(time.Minute) // The members read each other's records.
+		f.loseEntryDuringPause()
+		f.members[1].client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+			return &simstore.Outcome{IsListingEmpty: operation == simstore.OperationList && key == "members/"}
+		}
+		require.Error(f.t, f.members[1].replica.Barrier(f.ctx))
+		assert.Equal(f.t, log.FormatKey(101), f.requireStop(f.members[1]))
 	})
 }
 
@@ -41,6 +58,26 @@ func TestSupersededUnlistedRecordBlocksNoResumedMember(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUnreadableRecordOfDeadMemberBlocksNoMemberAfterOutage(t *testing.T) {
+	runWithoutCheckpoints(t, 3, func(f *fixture) {
+		owner, survivors := f.members[0], f.members[1:]
+		f.sleepFor(time.Minute)
+		owner.stop()
+		f.damageMetadata(owner.getRecordKey())
+		f.sleepFor(10 * time.Second)
+		for _, member := range survivors {
+			member.process.Pause()
+		}
+		f.sleepFor(5 * time.Second)
+		for _, member := range survivors {
+			member.process.Resume()
+		}
+		for _, member := range survivors {
+			require.True(f.t, f.passesBarrier(member, 10*time.Second))
+		}
+	})
 }
 
 func (f *fixture) passesBarrier(member *testMember, timeout time.Duration) bool {

@@ -119,12 +119,13 @@ func (m *Manager) readCheckpointWitness(ctx context.Context) (log.Witness, error
 }
 
 // listExpectedRecords returns the IDs of this member and of those that were live when it last saw
-// the tail. Each has the latest time at which its record can have been written, should that be unreadable.
+// the tail. Each has the time at which its record counts as written, should that be unlisted and unreadable.
 func (m *Manager) listExpectedRecords() map[uint64]time.Time {
 	latestWriteTimes := map[uint64]time.Time{m.config.MemberID: m.openedAt}
 	for _, record := range m.config.Registry.GetRecords() {
 		if record.ID != m.config.MemberID && record.IsLive(m.config.Registry.GetTailSeenAt()) {
-			latestWriteTimes[record.ID] = m.config.Store.EstimateTime()
+			// Nothing shows that the record has changed. Waiting for it would let one dead member block all others.
+			latestWriteTimes[record.ID] = time.Time{}
 		}
 	}
 	return latestWriteTimes
