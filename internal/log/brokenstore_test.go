@@ -56,6 +56,43 @@ func TestPartitionedGroupDoesNotClaimAcknowledgedPosition(t *testing.T) {
 	require.Zero(t, claimCount)
 }
 
+// The old members have not read the record of the new one, and do not hear it.
+func TestEntryOfUnknownMemberIsNotClaimed(t *testing.T) {
+	for name, oldCount := range map[string]int{"lone member": 1, "group": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			c.bucket.DrawLatency = func() time.Duration { return 3 * time.Millisecond }
+			var claimedKeys []string
+			c.run(func(ctx context.Context) {
+				c.startMembers(ctx, 1+oldCount)
+				c.cutPeerLinks(1)
+				newMember, oldMembers := c.members[0], c.members[1:]
+				var peers []Peer
+				for _, member := range oldMembers {
+					peers = append(peers, Peer{ID: member.config.MemberID, Zone: member.config.Zone})
+				}
+				for _, member := range oldMembers {
+					member.SetPeers(peers)
+				}
+				c.sleep(ctx, 5500*time.Millisecond)
+				newMember.writeEntries(ctx, 1)
+				acknowledgedKey := FormatKey(c.acknowledgedPosition)
+				for _, member := range oldMembers {
+					member.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+						if operation == simstore.OperationCreate && key == acknowledgedKey {
+							claimedKeys = append(claimedKeys, key)
+						}
+						return nil
+					}
+				}
+				oldMembers[0].writeEntries(ctx, 1)
+			})
+			requireAllCompleted(t, c.members)
+			require.Empty(t, claimedKeys)
+		})
+	}
+}
+
 func TestConcurrentClaimsOnOverwritingStoreHaveOneWinner(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.bucket.DrawLatency = func() time.Duration { return 20 * time.Millisecond }

@@ -12,6 +12,10 @@ import (
 // targetEntryBytes is the size beyond which an entry takes no further batch.
 const targetEntryBytes = 8 << 20
 
+// fastRoundTrip is the mean GET latency below which every claim after a quiet time follows a GET.
+// It bounds the added latency, and includes a MinIO in the members' network.
+const fastRoundTrip = 15 * time.Millisecond
+
 // resolvePositions drives every position up to the frontier toward a known
 // entry. The outcome of a failed PUT needs no handling of its own: the position
 // is claimed until it is occupied, and then fetched.
@@ -80,7 +84,9 @@ func (p *protocol) claimIfDue(s *slot) {
 func (p *protocol) needsVacancyCheck(s *slot) bool {
 	isUnlinked := len(p.members) == 1 && p.budget.peerCount > 0 && len(p.downstream.followers) == 0
 	// A member that has died looks like one behind a partition, so a group pays the round trip only for its first claim after a quiet time.
-	isPartitioned := s.openedAt-p.writes.committedAt > idlePollInterval && p.countGroupMembers() <= p.budget.peerCount
+	// A group that looks complete may lack a member whose record it has yet to read.
+	isPartitioned := s.openedAt-p.writes.committedAt > idlePollInterval &&
+		(p.countGroupMembers() <= p.budget.peerCount || p.health.roundTrip.mean < fastRoundTrip)
 	return (isUnlinked || isPartitioned) && s.claims.count == 0 && !s.isHole && !p.schedule.IsBusy(p.now) && (!s.wasVacant || s.vacantAt < s.openedAt)
 }
 

@@ -1,6 +1,6 @@
 # 1.9 Members without peer links acknowledge two writes at one revision
 
-Status: partly fixed
+Status: partly fixed; no fix is possible in this log format for concurrent claims on a store that overwrites, or for a lagging replica
 
 ## Found by
 
@@ -18,10 +18,16 @@ The create-only PUT is the only arbiter. A member without peers also depended on
 
 A member that knows of others and hears none now reads a position before it claims it, unless the log is busy. One missed check on a quiet log then overwrites nothing.
 An independent tester (a model) of recovery got two winners in a partition of 2 + 2 members. A group that lacks a known member now reads too, after a second without a commit of its own.
-Doing so for every claim would add a round trip to each write whenever a member has died. A member that has not yet read the other's record does not read.
-A build that always read after a quiet second failed 26 calls in `TestCallsSucceedOnSlowStore/varying_latency`, which allows 17. With an exemption for slow stores, the tests of the log, the replica and the simulation passed.
-That variant is left to try: it adds a round trip to each isolated write of a healthy cluster, and has neither a test of its own nor a run on real processes.
-Of three runs on MinIO with a failed read, two passed. In the third, a PUT of the member overwrote an entry that it knew, and it stopped and reported that.
+Doing so for every claim would add a round trip to each write whenever a member has died.
+A build that always read after a quiet second failed 26 calls in `TestCallsSucceedOnSlowStore/varying_latency`, which allows 17.
+
+A member reads the record of a new, unlinked one only after up to a minute, and until then did not read before a claim. One failed read of MinIO then lost an acknowledged key in 10 of 10 runs.
+Every member whose GETs average less than 15 ms now reads after a quiet second, and that case lost nothing in 9 of 9 runs.
+
+These reads only make an overwrite less likely. The original case on MinIO, in which two unlinked members write in turn through ten failed reads, still ended with a stop or a lost key in 3 of 34 runs, against 6 of 38 before.
+In a further attempt, a member that knew of no other also read before each claim once it had seen a foreign entry. The original case then failed in 8 of 33 runs, so that was undone.
+No read precedes a claim on a busy log, of a hole, or by a group within a second of its last commit. On a slower store, none does in a group that looks complete.
+A read before every claim was not tried: it costs every write a round trip, and leaves the race below.
 
 No complete fix exists:
 
@@ -35,10 +41,11 @@ The checks of predecessors and the self-test notice both faults afterwards, and 
 ## Cost
 
 One more round trip for each write on a quiet log, on a member that hears none of the other live members. That includes the last survivor, until the records of the others expire. A group that lacks a member pays it for its first write after a quiet second.
+If GETs average less than 15 ms, so does a healthy cluster, with one GET by each core member.
 
 ## Test
 
-`TestUnlinkedMemberDoesNotClaimAcknowledgedPosition` and `TestPartitionedGroupDoesNotClaimAcknowledgedPosition` in `internal/log`. `TestConcurrentClaimsOnOverwritingStoreHaveOneWinner` and `TestFailoverToLaggingReplicaReusesNoPosition` are expected to fail.
+`TestUnlinkedMemberDoesNotClaimAcknowledgedPosition`, `TestEntryOfUnknownMemberIsNotClaimed` and `TestPartitionedGroupDoesNotClaimAcknowledgedPosition` in `internal/log`. `TestConcurrentClaimsOnOverwritingStoreHaveOneWinner` and `TestFailoverToLaggingReplicaReusesNoPosition` are expected to fail.
 
 ## Testers' runs
 
