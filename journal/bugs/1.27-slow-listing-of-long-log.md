@@ -1,6 +1,6 @@
 # 1.27 With a long log, a short pause of versitygw stops the cluster for minutes
 
-Status: partly fixed
+Status: partly fixed; one attempt at the rest failed, one helped in simulation but was not kept, and a survey that peers share was not tried
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # 1.40 Writes take up to 1.9 s when the whole core loses the store
 
-Status: open; an attempt at the rest failed
+Status: open; two attempts failed and were undone
 
 ## Found by
 
