@@ -9,6 +9,8 @@ import (
 const (
 	foreignClaimantTimeout = 3 * time.Second
 	maxClaimOffset         = claimWindow * 3 / 4
+	// cloneTimeout is long, because one of many clones seldom wins.
+	cloneTimeout = time.Minute
 	// Each of more than crowdedClaimantCount claimants opens positions so seldom that larger
 	// offsets than crowdedClaimOffset mostly leave holes, which all later entries wait for.
 	crowdedClaimantCount = 16
@@ -27,8 +29,8 @@ type contention struct {
 	// seenAt is when each foreign claimant's last entry was learnt.
 	seenAt     map[uint64]time.Duration
 	lastSeenAt time.Duration
-	// cloneIncarnations identifies the processes that share this member's element of seenAt.
-	cloneIncarnations map[uint64]struct{}
+	// cloneIncarnations is the same for the processes that share this member's element of seenAt.
+	cloneIncarnations map[uint64]time.Duration
 	cloneSeenAt       time.Duration
 	// groupSeenAt is the same for the groups that markers name.
 	groupSeenAt map[uint64]time.Duration
@@ -37,7 +39,7 @@ type contention struct {
 func newContention() contention {
 	return contention{
 		seenAt: map[uint64]time.Duration{}, groupSeenAt: map[uint64]time.Duration{}, lastSeenAt: distantPast,
-		cloneIncarnations: map[uint64]struct{}{},
+		cloneIncarnations: map[uint64]time.Duration{},
 	}
 }
 
@@ -60,7 +62,7 @@ func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
 func (c *contention) observeCloneEntry(entry *Entry, now time.Duration) {
 	c.cloneSeenAt = now
 	if len(entry.Batches) > 0 && !isMarkerID(entry.Batches[0].ID) {
-		c.cloneIncarnations[entry.Batches[0].ID.Incarnation] = struct{}{}
+		c.cloneIncarnations[entry.Batches[0].ID.Incarnation] = now
 	}
 }
 
@@ -68,6 +70,7 @@ func (c *contention) countForeignClaimants(now time.Duration) int {
 	if now-c.cloneSeenAt > foreignClaimantTimeout {
 		clear(c.cloneIncarnations)
 	}
+	maps.DeleteFunc(c.cloneIncarnations, func(_ uint64, seenAt time.Duration) bool { return now-seenAt > cloneTimeout })
 	return countRecent(c.seenAt, now) + max(len(c.cloneIncarnations)-1, 0)
 }
 

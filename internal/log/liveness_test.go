@@ -151,6 +151,44 @@ func TestClonesStayWithinTheDefaultPutBudget(t *testing.T) {
 	}
 }
 
+// A clone is counted only once it wins a race.
+func TestClonesThatSeldomWinStayWithinTheDefaultPutBudget(t *testing.T) {
+	t.Parallel()
+	const seconds = 5
+	c := newTestCluster(t, 0)
+	c.tuning.PutBudget = DefaultPutBudget
+	c.bucket.DrawLatency = func() time.Duration { return c.drawDuration(20*time.Millisecond, 40*time.Millisecond) }
+	c.adjustConfig = func(config *Config) { config.Transport, config.MemberID = nil, 1 }
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 12)
+		for index, member := range c.members {
+			putDelay := 75 * time.Millisecond
+			if index == 0 {
+				putDelay = 35 * time.Millisecond
+			}
+			member.store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
+				if operation != simstore.OperationCreate {
+					return nil
+				}
+				return &simstore.Outcome{CommitDelay: putDelay}
+			}
+		}
+		c.runLoad(ctx, seconds*time.Second, 200, 0)
+	})
+	assert.Less(knownbug.ExpectFailure(t, "8.7", knownbug.Always), c.bucket.RequestCounts[simstore.OperationCreate], DefaultPutBudget*seconds)
+}
+
+func TestRestartedClonesAreNotCountedForever(t *testing.T) {
+	const restartInterval = 30 * time.Second
+	c := newContention()
+	for now := time.Duration(0); now < time.Hour; now += time.Second {
+		c.observeForeignEntry(1, now)
+		c.observeCloneEntry(&Entry{Batches: []Batch{{ID: BatchID{Incarnation: uint64(now/restartInterval) + 100, Sequence: 1}}}}, now)
+		require.LessOrEqual(t, c.countForeignClaimants(now), 3, "claimants after %v", now)
+	}
+	require.Len(t, c.cloneIncarnations, 3)
+}
+
 func TestSlowListingVerifiesTailAtItsFirstAnswer(t *testing.T) {
 	const listingTime = 10 * time.Second
 	c := newTestCluster(t, 1)

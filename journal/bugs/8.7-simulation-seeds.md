@@ -1,6 +1,6 @@
 # 8.7 Two unexplained simulation seeds
 
-Status: fixed
+Status: partly fixed; an attempt at the rest failed
 
 ## Found by
 
@@ -23,6 +23,12 @@ The check now requires the core to count all members, the followers of all paren
 An entry with a member's ID that is none of its own claims now counts as foreign for pacing. At first all clones counted as one claimant, so more than three still exceeded the budget.
 An independent tester (a model) of the fix measured 303-472 claims a second with five processes (457-484 before), at a budget of 250.
 Clones are now counted by the incarnation of the first batch in their entries. The count lasts until no clone has won for 3 s: forgetting each one separately left 12 clones at 73 claims a second, with a budget of 30.
+That count grew with each restart of a clone while another kept winning, so a clone is now also forgotten a minute after its last win.
+
+Real processes can still exceed the budget of 250, probably because a clone that wins no race is not counted. With the development store's preset `s3`, in three runs of 9 s for each size,
+five clones sent 123-329 create-only PUTs a second, seven 163-202, and twelve 373-560. Twelve unlinked members with their own names sent 97-157.
+No acknowledged key was missing and no revision repeated in the seven runs that reached that check; in the other two, a member answered it with `server stopped`.
+An attempt reserved retries for twelve unseen clones. Twelve then sent 177-290 in two runs, but 476-520 in the third, so it was undone.
 
 Under a schedule, two clones each sent three claims for every position of their shared turn, which exceeded the budget on simulation seed 8. An unlinked member that has seen a clone win now sends one.
 
@@ -34,7 +40,8 @@ A clone with peers passes on their batches, and can count as several. A clone co
 
 ## Test
 
-`TestClonesOfOneMemberShareThePutBudget` in `internal/log`, and `TestScheduledCloneSendsOneClaim` in `internal/log/pacing`. `TestManyClonesOfOneMemberShareThePutBudget` and `TestClonesStayWithinTheDefaultPutBudget` cover up to 12 clones. The count was not run on real processes.
+`TestClonesOfOneMemberShareThePutBudget` in `internal/log`, and `TestScheduledCloneSendsOneClaim` in `internal/log/pacing`. `TestManyClonesOfOneMemberShareThePutBudget` and `TestClonesStayWithinTheDefaultPutBudget` cover up to 12 clones. `TestRestartedClonesAreNotCountedForever` covers restarts.
+`TestClonesThatSeldomWinStayWithinTheDefaultPutBudget` is expected to fail.
 
 ## Testers' runs
 
