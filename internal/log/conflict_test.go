@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -160,4 +162,33 @@ func TestSecondSuccessBelowThePinsStartsSelfTest(t *testing.T) {
 	p.compareResponse(3, 200, "accepted this member's create-only PUT")
 	require.NoError(t, p.failure)
 	require.Equal(t, p.now, p.auditor.selfTestAt)
+}
+
+func TestLatePutAfterMissedPinIsNoConflict(t *testing.T) {
+	const segmentSize = 8
+	c := newTestCluster(t, 1)
+	c.bucket.DrawLatency = func() time.Duration { return 10 * time.Millisecond }
+	c.adjustConfig = func(config *Config) { config.SegmentSize = segmentSize }
+	c.run(func(ctx context.Context) {
+		paused, writer := c.startUnlinkedPair(ctx)
+		paused.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+			if operation != simstore.OperationCreate || key != FormatKey(1) {
+				return nil
+			}
+			return &simstore.Outcome{CommitDelay: 5 * time.Second}
+		}
+		paused.startWrite()
+		c.sleep(ctx, 100*time.Millisecond)
+		writer.writeEntries(ctx, 1)
+		c.sleep(ctx, time.Second)
+		paused.process.Pause()
+		writer.writeEntries(ctx, segmentSize)
+		c.retiredSegmentCount = 1
+		c.removeEntries(1, segmentSize-1)
+		c.sleep(ctx, 5*time.Second)
+		paused.process.Resume()
+		c.sleep(ctx, 10*time.Second)
+	})
+	require.Error(t, c.members[0].runErr)
+	assert.ErrorIs(knownbug.ExpectFailure(t, "1.42", knownbug.Always), c.members[0].runErr, ErrTruncated)
 }
