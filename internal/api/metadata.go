@@ -44,7 +44,7 @@ func parseRequestID(ctx context.Context) (string, error) {
 	case 0:
 		return "", nil
 	case 1:
-		return values[0], cmp.Or(command.ValidateRequestID(values[0]), command.CheckRequestIDIsDistinct(values[0]))
+		return command.EscapeRequestID(values[0]), cmp.Or(command.ValidateRequestID(values[0]), command.CheckRequestIDIsDistinct(values[0]))
 	}
 	return "", status.Errorf(codes.InvalidArgument, "tailrace: %s has %d values, expected one", requestIDKey, len(values))
 }

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// These checks refuse requests that apply accepts but misreads. Only the proposer makes them, so they need no feature version.
+// These functions refuse or escape requests that apply accepts but misreads. Only the proposer calls them, so they need no feature version.
 
 // CheckRequestIDIsDistinct refuses an ID whose first and last byte apply would take for braces, and ignore.
 func CheckRequestIDIsDistinct(id string) error {
@@ -18,10 +19,30 @@ func CheckRequestIDIsDistinct(id string) error {
 	if len(id) != bracedLength || id[0] == '{' && id[bracedLength-1] == '}' {
 		return nil
 	}
-	if parsed, err := uuid.Parse(id); err == nil && parsed.Version() == 7 && parsed.Variant() == uuid.RFC4122 {
+	if _, isUUIDv7 := parseUUIDv7(id); isUUIDv7 {
 		return status.Errorf(codes.InvalidArgument, "tailrace: request ID %q has one byte on each side of a UUIDv7; send the UUID alone, or add another byte", id)
 	}
 	return nil
+}
+
+// EscapeRequestID appends a byte that no metadata can hold to 32 hexadecimal digits, such as a digest, that apply would
+// take for a UUIDv7 of an implausible year. The years are fixed, so that no clock can give two attempts different IDs.
+func EscapeRequestID(id string) string {
+	const digitCount, minYear, maxYear = 32, 2025, 2074
+	if len(id) != digitCount {
+		return id
+	}
+	if parsed, isUUIDv7 := parseUUIDv7(id); isUUIDv7 {
+		if year := time.Unix(parsed.Time().UnixTime()).UTC().Year(); year < minYear || year > maxYear {
+			return id + "\x00"
+		}
+	}
+	return id
+}
+
+func parseUUIDv7(id string) (_ uuid.UUID, isUUIDv7 bool) {
+	parsed, err := uuid.Parse(id)
+	return parsed, err == nil && parsed.Version() == 7 && parsed.Variant() == uuid.RFC4122
 }
 
 // CheckPutsKeepNoDeletedKey refuses a put with ignore_value or ignore_lease that may follow

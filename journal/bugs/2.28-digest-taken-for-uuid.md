@@ -1,0 +1,29 @@
+# 2.28 A request ID of 32 hexadecimal digits was sometimes refused
+
+Status: partly fixed; no fix is possible for the rest
+
+## Found by
+
+An independent tester (a model) of the core.
+
+## How it showed
+
+With MD5 digests as request IDs, 18 of 1,000 puts were refused for a UUIDv7 timestamp in the future. Release 0.2 does the same.
+
+## Cause
+
+A UUID may be written without hyphens, and one digest in 64 has the version and variant of a UUIDv7.
+
+## Fix
+
+The API appends a zero byte to such an ID unless its timestamp lies in the years 2025 to 2074, so apply treats it as any other ID, at every feature version. Earlier releases refuse those IDs without effect, so a retry through one applies nothing.
+
+By calculation, one digest in 11,000 still has a timestamp in those years. It is the same text as a UUIDv7 that a member of any release has applied and forgotten, or will accept on its date. To accept it as another ID could apply a write twice.
+
+## Cost
+
+`tailrace log` and `history` show the zero byte.
+
+## Test
+
+`TestDigestWithTheBitsOfUUIDv7IsARequestID` in `internal/api`. Its last assertion is an expected failure.
