@@ -42,6 +42,8 @@ type memberHealth struct {
 	// isSilent lasts from a call or probe that only another member answered until this one sends anything.
 	// isUnready lasts from a probe that showed it as lagging or not ready until one shows it as healthy.
 	isSilent, isUnready bool
+	// isSuspected lasts from the silence of another member until this one sends anything.
+	isSuspected bool
 	// faultTime is when the member last became silent or unready, having been neither.
 	faultTime time.Time
 	// silenced is closed while isSilent is set. needsProbe asks the monitor to check at once.
@@ -94,7 +96,7 @@ func (h *memberHealth) setSilent(isSilent bool) {
 	default:
 		h.silenced = make(chan struct{})
 	}
-	h.isSilent = isSilent
+	h.isSilent, h.isSuspected = isSilent, false
 }
 
 func (h *memberHealth) getStatus(now time.Time) healthStatus {
@@ -104,7 +106,7 @@ func (h *memberHealth) getStatus(now time.Time) healthStatus {
 	switch {
 	case h.isSilent || h.isUnready:
 		status.rank = unhealthyRank
-	case now.Sub(h.failedAt) <= exclusionPeriod:
+	case h.isSuspected, now.Sub(h.failedAt) <= exclusionPeriod:
 		status.rank = failedRank
 	case h.isSlow():
 		status.rank = slowRank
@@ -182,6 +184,16 @@ func (h *memberHealth) takeProbeRequest() (needsProbe bool) {
 	defer h.mutex.Unlock()
 	needsProbe, h.needsProbe = h.needsProbe, false
 	return needsProbe
+}
+
+// markSuspected makes calls skip the member, and its monitor probe it, unless it has sent anything after silenceTime.
+func (h *memberHealth) markSuspected(silenceTime time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.heardAt.After(silenceTime) {
+		h.isSuspected, h.needsProbe = true, true
+		notify(h.wakeup)
+	}
 }
 
 // observeFailure records a timeout or Unavailable.

@@ -30,7 +30,7 @@ const (
 	lagProbeIntervals = 5
 	// callsPerEarlyCheck is how many calls pay for one early check of a slow member, so that many clients add little load.
 	callsPerEarlyCheck = 20
-	// maxReferenceCount limits the other members that one check asks.
+	// maxReferenceCount limits the other members that one check asks, except the first that finds a member with streams silent.
 	maxReferenceCount = 3
 )
 
@@ -105,6 +105,8 @@ type monitor struct {
 	referenceAt         time.Time
 	// checkedCallCount is conn.callCount at the last check.
 	checkedCallCount int64
+	// hasSuspectedOthers lasts until the member answers a probe again.
+	hasSuspectedOthers bool
 }
 
 func (c *failoverConn) startMonitor(member readyMember, endpoint *EndpointState) *monitor {
@@ -180,6 +182,7 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 	own := m.probeOwnMember(ctx, timeout)
 	isHealthy := own.isReady && (own.clusterID != m.required.clusterID || own.revision >= m.required.revision)
 	if own.hasAnswered {
+		m.hasSuspectedOthers = false
 		described := own.description
 		if described.memberID == 0 {
 			described = health.getStatus(startTime).description
@@ -197,7 +200,15 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 	if isHealthy && !renewsReference {
 		return true
 	}
-	other := m.probeOthers(ctx)
+	others := m.conn.drawOtherMembers(health)
+	// A whole zone may be silent. Members without streams are not probed, so the streams would try one after another.
+	if heardAt, hasStreams := health.getActivity(); hasStreams && heardAt.Before(startTime) && !m.hasSuspectedOthers {
+		m.hasSuspectedOthers, others = true, m.conn.shuffleOtherMembers(health)
+		for _, other := range others {
+			other.health.markSuspected(startTime)
+		}
+	}
+	other := m.probeOthers(ctx, others)
 	if renewsReference {
 		m.reference = other
 	}
@@ -210,20 +221,24 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 }
 
 // drawOtherMembers returns up to maxReferenceCount members, in random order.
-func (c *failoverConn) drawOtherMembers(own *memberHealth) (others []readyMember) {
+func (c *failoverConn) drawOtherMembers(own *memberHealth) []readyMember {
+	others := c.shuffleOtherMembers(own)
+	return others[:min(len(others), maxReferenceCount)]
+}
+
+func (c *failoverConn) shuffleOtherMembers(own *memberHealth) (others []readyMember) {
 	if picker := c.picker.Load(); picker != nil {
 		others = slices.DeleteFunc(slices.Clone(picker.members), func(other readyMember) bool { return other.health == own })
 	}
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return others[:min(len(others), maxReferenceCount)]
+	return others
 }
 
 // probeOthers returns the first result of a ready member, or the zero value. It asks
 // one member, and further ones only while none has answered.
-func (m *monitor) probeOthers(ctx context.Context) probeResult {
+func (m *monitor) probeOthers(ctx context.Context, others []readyMember) probeResult {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	others := m.conn.drawOtherMembers(m.member.health)
 	results := make(chan probeResult, len(others))
 	for runningCount := 0; runningCount > 0 || len(others) > 0; {
 		var next <-chan time.Time
