@@ -1,6 +1,6 @@
 # 9.14 A full disk deletes a database that may be the only copy
 
-Status: partly fixed; a permanent record of checksums was not tried
+Status: partly fixed; open if the bucket or the data directory has no checksum of a lost entry, as after a truncation by release 0.2 or earlier
 
 ## Found by
 
@@ -19,19 +19,42 @@ Both counted as space to free. The search for the same mistake found three more 
 A member never deletes a diverged database. A marker file inside it survives a restart, unless the disk was too full even for that. An earlier one moves to `diverged/earlier/`.
 A restore without room fails, names the directory, and is repeated until the operator makes room.
 
-`unconfirmed/` is still deleted. Take a member that applied position p and stopped, and a log that is then truncated above p. In one run the bucket kept the member's entries. In the other it was rolled back, and
-other members wrote those positions again. The entries that differ are deleted, and a checkpoint has only the hash and the checksum at its own position, which the member cannot compute without them.
-On a disk with room for one database, the first run is an ordinary pause, so the member must delete its database and serve. It therefore does so in the second.
-Only a permanent record of every entry's checksum would tell the runs apart, and the bucket's format has none.
+A restore without room also deleted `unconfirmed/` before it had read the checkpoint, which could then prove damaged. It now verifies the checkpoint and the log above it first.
+A disk that filled after the download lost `replaced/` together with `unconfirmed/`. They now go one at a time, the oldest first.
+
+A truncation deleted the entries that tell a rollback from an ordinary pause, after which a member with room for one database must delete its own and serve.
+A retirement marker, which is permanent, now holds the checksum of each entry of its segment. A member behind the truncation compares the last one up to its position with `applied-entries`.
+If they differ, it logs an error and its database counts as diverged. The collector's own `applied-entries` were not enough, because they cover 45 minutes of the reference load and the recovery window is a day.
+It therefore reads the trailers of the entries that it does not remember.
+
+Two cheaper kinds of evidence were rejected without a trial: the member's record lags by up to 30 s and is deleted when the member stays silent, and a checkpoint forgets a batch when it expires.
+
+The database still counts as unconfirmed, and a disk that is short of space deletes it, if one side has no checksum of a lost entry in the segment of its position:
+
+- Release 0.2 or earlier wrote the marker, or overwrote it during an upgrade.
+- A collector crashed between the markers of one step, which takes a segment size of at most 500, or the marker is damaged or unreadable.
+- Three GETs of each such trailer failed, or took over 1 s. More would let unreadable entries block the truncation.
+- The data directory is of release 0.1, or a power loss took the end of `applied-entries`.
+
+Without the checksums the two runs are the same to the member, and keeping the database would keep a member on a small disk down after every long pause.
 
 ## Cost
 
 After a hash mismatch, or with a database that the log contradicts, a member without room for two databases stays down until an operator acts. Each further mismatch takes the space of another database.
+A restore without room reads the checkpoint once more if `unconfirmed/` exists.
+
+Markers have a new format, whose content earlier releases do not read. `retired/` grows by 4 bytes for each entry, which is 6 GB a year at 49 entries a second.
+A truncation takes one more LIST for each step. If the collector does not remember the entries, it takes another, and a GET of 4 bytes for each entry: by arithmetic, $51 a month at that rate.
+In a simulation with 80 ms for each request and 1% of them lost, it then removed 250 entries a second instead of 482. The log grows by at most 125.
+Those GETs take up to 128 of the 256 file descriptors that a member reserves for the store, listeners and outgoing links.
+A trailer that was damaged in the bucket makes a right database at exactly that position count as diverged.
 
 ## Test
 
 In `internal/replica/recovery`: `TestFullDiskKeepsDivergedDatabase`, `TestRestoreWithoutRoomKeepsMismatchedDatabase`, `TestLaterMismatchKeepsDivergedDatabase` and `TestRestartAfterRestoreKeepsDivergedDatabase`.
-The expected failure is `TestRestoreWithoutRoomKeepsLastCopyAfterRollback`.
+For the order of deletions: `TestDamagedCheckpointDeletesNoUnconfirmedDatabase` and `TestFullDiskAfterDownloadKeepsReplacedDatabase`.
+For the markers: `TestRestoreWithoutRoomKeepsLastCopyAfterRollback`, `TestRestoreWithoutRoomSucceedsAfterOrdinaryTruncation`, and on real processes `TestSmallDiskKeepsLastCopyAfterRollback` in `tests/resources`.
+The expected failure is `TestRestoreWithoutRoomKeepsLastCopyBehindEmptyMarkers`.
 
 ## Testers' runs
 

@@ -42,6 +42,8 @@ type CollectorConfig struct {
 	LogRetention time.Duration
 	// GetOwnPinKey, if set, is Pins.GetLastKey of this member. A listing of the pins counts only if it reaches that key.
 	GetOwnPinKey func() string
+	// GetEntryChecksum returns the checksum of an applied entry, if this member remembers it. If it is nil, markers are empty.
+	GetEntryChecksum func(position uint64) (checksum uint32, isKnown bool)
 }
 
 // Collector removes the start of the log, in steps of bounded size. Any number
@@ -74,6 +76,9 @@ type segmentObjects struct {
 	segment uint64
 	// entryKeys is the subset of keys that are not tombstones.
 	keys, entryKeys []string
+	markerBody      []byte
+	// isUnmarked is set if no marker was listed after markerBody was complete.
+	isUnmarked bool
 }
 
 // NewCollector returns a collector that knows nothing about the bucket yet.
@@ -112,7 +117,20 @@ func (c *Collector) Collect(ctx context.Context, floor uint64) error {
 	var segments []segmentObjects
 	for segment := c.nextSegment; segment < end; segment++ {
 		keys := c.formatSegmentKeys(segment)
-		segments = append(segments, segmentObjects{segment, keys, keys})
+		segments = append(segments, segmentObjects{segment: segment, keys: keys, entryKeys: keys})
+	}
+	if size := c.config.SegmentSize; c.config.GetEntryChecksum != nil {
+		checksums, err := c.collectChecksums(ctx, c.nextSegment*size, end*size)
+		if err != nil {
+			return err
+		}
+		isListed, err := isMarkerListed(ctx, c.store, c.nextSegment)
+		if err != nil {
+			return err
+		}
+		for index := range segments {
+			segments[index].markerBody, segments[index].isUnmarked = encodeMarker(checksums[uint64(index)*size:][:size]), !isListed
+		}
 	}
 	if err := c.clearSegments(ctx, segments); err != nil {
 		return err
@@ -194,7 +212,7 @@ func (c *Collector) clearSegments(ctx context.Context, segments []segmentObjects
 		concurrency = 1
 	}
 	err := scheduler.ForEach(ctx, c.config.Scheduler, len(segments), concurrency, func(ctx context.Context, index int) error {
-		return c.putStore.Put(ctx, formatRetiredKey(segments[index].segment), nil)
+		return c.putMarker(ctx, segments[index])
 	})
 	if err != nil {
 		return err

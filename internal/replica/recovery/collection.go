@@ -49,6 +49,7 @@ func newCollection(m *Manager, log catalogLog) *collection {
 	collector := retention.NewCollector(retention.CollectorConfig{
 		Scheduler: m.config.Scheduler, Store: m.config.Store, Logger: m.config.Logger,
 		SegmentSize: m.config.Identity.SegmentSize, LogRetention: m.config.LogRetention, GetOwnPinKey: m.pins.GetLastKey,
+		GetEntryChecksum: m.applied.getChecksum,
 	})
 	return &collection{Manager: m, log: log, collector: collector, hashes: loadCheckpointHashes(m.directory), nextSweepTime: m.config.Scheduler.Now(), snapshotDates: map[uint64]int64{}}
 }

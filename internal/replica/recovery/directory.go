@@ -153,8 +153,7 @@ func (d *dataDirectory) requireRestore() error {
 // requireRestoreFrom is requireRestore with a marker that names checkpoint
 // replayBaseID, unless the disk is too full for that. It marks the state as diverged.
 func (d *dataDirectory) requireRestoreFrom(replayBaseID uint64) error {
-	// A wrong state must be replaced even without this mark, which Manager.hasDiverged duplicates until a restart.
-	_ = localfs.CreateMarker(d.fs, d.fs.PathJoin(d.path, stateName, divergedName))
+	d.markDiverged()
 	file, err := d.fs.Create(d.getPath(markerName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_, err = fmt.Fprintln(file, replayBaseID)
@@ -225,6 +224,11 @@ func (d *dataDirectory) releaseReplaced(hasDiverged bool) error {
 		}
 	}
 	return d.fs.Rename(d.getPath(replacedName), d.getPath(keptName))
+}
+
+func (d *dataDirectory) markDiverged() {
+	// A wrong state must be replaced even without this mark, which Manager.hasDiverged duplicates until a restart.
+	_ = localfs.CreateMarker(d.fs, d.fs.PathJoin(d.path, stateName, divergedName))
 }
 
 func (d *dataDirectory) isMarkedDiverged(name string) bool {

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -65,19 +66,90 @@ func TestLaterMismatchKeepsDivergedDatabase(t *testing.T) {
 	})
 }
 
+// rewriteAndTruncate rolls the bucket back by lostCount writes of member, which it stops, and has
+// a new member rewrite and truncate their positions. It returns the number of keys in the database of member.
+func (f *fixture) rewriteAndTruncate(member *testMember, lostCount int64, isCollectorNew bool) (storedCount int64) {
+	rollBack, previousCount := f.copyBucket(), f.writeCount
+	f.writeKeys(member, lostCount)
+	member.stop()
+	f.sleepFor(time.Second) // A PUT of its record may be in flight.
+	rollBack()
+	f.writeCount, f.checkpointInterval = previousCount, 2*time.Second
+	if isCollectorNew { // It starts from a checkpoint, and so does not remember the checksums.
+		writer := f.addMember()
+		f.writeKeys(writer, 100)
+		writer.stop()
+	}
+	f.logRetention = logRetention
+	f.writeUntil(f.addMember(), "the positions are truncated", func() bool { return f.countRetiredPositions() > 130 })
+	return previousCount + lostCount
+}
+
+// emptyMarkers leaves the retirement markers as release 0.2 writes them.
+func (f *fixture) emptyMarkers() {
+	for _, key := range f.bucket.ListKeys("retired/") {
+		f.bucket.Set(key, nil)
+	}
+}
+
 func TestRestoreWithoutRoomKeepsLastCopyAfterRollback(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostCount      int64
+		isCollectorNew bool
+	}{"20 writes": {20, false}, "1 write": {1, false}, "new collector": {1, true}} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutCheckpoints(t, 1, func(f *fixture) {
+				member := f.members[0]
+				storedCount := f.rewriteAndTruncate(member, test.lostCount, test.isCollectorNew)
+				member.hasRoomForOneDatabase = true
+				f.startMember(member)
+				f.waitUntil(time.Minute, "restores fail", func() bool { return member.log.countMessages("may be the only copy") > 2 })
+				member.stop()
+				f.requireStoredKeys(member, storedCount)
+
+				member.hasRoomForOneDatabase = false
+				f.startMember(member)
+				f.requireWrites(member)
+				assert.False(f.t, member.replica.FreeUnconfirmedState())
+				assert.True(f.t, member.hasFile("diverged"))
+			})
+		})
+	}
+}
+
+func TestRestoreWithoutRoomKeepsLastCopyBehindEmptyMarkers(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
-		member, rollBack, previousCount := f.members[0], f.copyBucket(), f.writeCount
-		f.writeKeys(member, 20)
-		member.stop()
-		rollBack()
-		f.writeCount, f.checkpointInterval, f.logRetention = previousCount, 2*time.Second, logRetention
-		f.writeUntil(f.addMember(), "the positions are truncated", func() bool { return f.countRetiredPositions() > 130 })
+		member := f.members[0]
+		f.rewriteAndTruncate(member, 20, false)
+		f.emptyMarkers()
 		member.hasRoomForOneDatabase = true
 		f.startMember(member)
 		f.requireWrites(member)
 		assert.True(knownbug.ExpectFailure(f.t, "9.14", knownbug.Always), member.hasFile("unconfirmed"))
 	})
+}
+
+func TestRestoreWithoutRoomSucceedsAfterOrdinaryTruncation(t *testing.T) {
+	for name, isMarkerDamaged := range map[string]bool{"intact markers": false, "damaged markers": true} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, 2, func(f *fixture) {
+				writer, behind := f.members[0], f.members[1]
+				f.writeKeys(writer, 20)
+				behind.stop()
+				f.writeUntilTruncated(writer)
+				f.writeUntilTruncated(writer)
+				for _, key := range f.bucket.ListKeys("retired/") {
+					if body, _ := f.bucket.Lookup(key); isMarkerDamaged {
+						f.bucket.Set(key, bytes.Repeat([]byte{1}, len(body)))
+					}
+				}
+				behind.hasRoomForOneDatabase = true
+				f.startMember(behind)
+				f.requireWrites(behind)
+				assert.Positive(f.t, behind.log.countMessages("no room for a second database"))
+			})
+		})
+	}
 }
 
 func TestDivergedMemberServesNoWrongState(t *testing.T) {

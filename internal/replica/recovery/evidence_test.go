@@ -171,6 +171,7 @@ func TestRestoreKeepsDatabaseThatTruncatedLogCannotConfirm(t *testing.T) {
 		rollBack()
 		f.writeCount, f.checkpointInterval, f.logRetention = previousCount, 2*time.Second, logRetention
 		f.writeUntil(f.addMember(), "the positions are truncated", func() bool { return f.countRetiredPositions() > 130 })
+		f.emptyMarkers()
 		f.startMember(member)
 		f.requireWrites(member)
 		kept, err := state.OpenReadOnly(state.Options{Directory: dataDirectory + "/unconfirmed", FS: member.fs, Deterministic: true, Logger: f.newLogger(member)})

@@ -59,6 +59,30 @@ func CheckCheckpointEntry(ctx context.Context, store retry.Store, identity clust
 		manifest.EntryChecksum, log.FormatKey(manifest.Position), entry.Checksum)}
 }
 
+// isRewrittenAndRetired reports whether the retirement marker of position records other entries than this member
+// applied, as after a rollback of the bucket. The last checksum up to position that both know decides.
+func (m *Manager) isRewrittenAndRetired(ctx context.Context, position uint64) (bool, error) {
+	if position == 0 {
+		return false, nil
+	}
+	size := m.config.Identity.SegmentSize
+	checksums, err := retention.ReadRetiredChecksums(ctx, m.store, position/size, size)
+	for offset, retiredChecksum := range slices.Backward(checksums) {
+		comparedPosition := position/size*size + uint64(offset)
+		appliedChecksum, isKnown := m.applied.getChecksum(comparedPosition)
+		if comparedPosition > position || !isKnown || retiredChecksum == 0 {
+			continue
+		}
+		if appliedChecksum == retiredChecksum {
+			return false, nil
+		}
+		// A stray marker from a copy of the prefix leaves the entry in place.
+		entry, isFound, err := readEntry(ctx, m.store, m.config.Identity.ClusterID, comparedPosition)
+		return !isFound || entry.Checksum != appliedChecksum, ignoreUnreadable(err)
+	}
+	return false, ignoreUnreadable(err)
+}
+
 // getManifestChecksum implements checkpoint.Config.GetEntryChecksum.
 func (m *Manager) getManifestChecksum(position uint64) uint32 {
 	checksum, isKnown := m.applied.getChecksum(position)
