@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -76,7 +78,22 @@ type probeResult struct {
 
 func (f *clientFlags) probeEndpoint(ctx context.Context, endpoint string) probeResult {
 	client, err := f.connectTo(ctx, []string{endpoint})
+	if err == nil && f.requiresCurrentMember {
+		if err = f.checkMemberIsCurrent(ctx, client); err != nil {
+			client.Close()
+		}
+	}
 	return probeResult{endpoint, client, err}
+}
+
+// checkMemberIsCurrent accepts a denial, which a member sends only after a read barrier.
+func (f *clientFlags) checkMemberIsCurrent(ctx context.Context, client *clientv3.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, f.config.DialTimeout)
+	defer cancel()
+	if _, err := client.Get(ctx, "\x00", clientv3.WithCountOnly()); err != nil && !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		return fmt.Errorf("read from %s: %w", client.Endpoints()[0], err)
+	}
+	return nil
 }
 
 // addEndpoint repeats a failed probe until client is closed.

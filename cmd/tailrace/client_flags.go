@@ -30,6 +30,8 @@ type clientFlags struct {
 	user   string
 	prefix string
 	guard  clusterGuard
+	// requiresCurrentMember makes connectToResponding omit an endpoint until it answers a linearizable read.
+	requiresCurrentMember bool
 	// endpointsMutex serializes the additions to a client's endpoints.
 	endpointsMutex sync.Mutex
 }

@@ -24,6 +24,7 @@ func newRevertCommand() *cobra.Command {
 	flags := command.Flags()
 	store, point, isPrefix := addStoreFlags(command), addPointFlags(flags), addPrefixFlag(flags)
 	connection, workDirectory := addClientFlags(flags, []string{"127.0.0.1:2379"}, "client `URLs` of members"), addWorkDirectoryFlag(command)
+	connection.requiresCurrentMember = true
 	flags.Lookup("user").Usage = "`name[:password]` of a user who may read and write the keys"
 	format, showsValues := addOutputFlag(flags), addShowValuesFlag(flags)
 	isConfirmed := flags.Bool("yes", false, "write the changes")

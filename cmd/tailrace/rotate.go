@@ -19,6 +19,7 @@ func newRotateKeysCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	connection := addClientFlags(command.Flags(), []string{"127.0.0.1:2379"}, "client `URLs` of members")
+	connection.requiresCurrentMember = true
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := connection.connectToResponding(command.Context())
 		if err != nil {

@@ -23,6 +23,7 @@ func newSettingsCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	connection := addClientFlags(subcommand.Flags(), []string{"127.0.0.1:2379"}, "client `URLs` of members")
+	connection.requiresCurrentMember = true
 	flags := addSettingsFlags(subcommand.Flags(), false)
 	output := addOutputFlag(subcommand.Flags())
 	subcommand.RunE = func(subcommand *cobra.Command, _ []string) error {

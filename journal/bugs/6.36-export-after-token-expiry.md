@@ -18,6 +18,7 @@ A JWT that expires among any tool's concurrent calls has the same effect. A keep
 ## Fix
 
 Every tool merges the concurrent logins of a connection. A stream that ends for its token refreshes that first. The original case then succeeded with 2 logins.
+The tester then failed an export with a JWT that expired during the final renewals. Those are now repeated with a new token.
 
 ## Cost
 

@@ -17,6 +17,7 @@ The tool compared one response with `--store`, and `clientv3` sends each call to
 ## Fix
 
 A tool fails each response whose header names another cluster than the first. All but `top` use an endpoint only once it has answered, and refuse to start if two answers within 2 s differ.
+If another cluster takes an address during a run, the calls in flight still reach it before the tool fails. The writes of `revert` compare the revision of each key.
 
 ## Cost
 

@@ -43,6 +43,16 @@ func (e Etcd) renewLeases(ctx context.Context, ttls map[int64]int64) error {
 }
 
 func (m *sourceMember) renewLeases(ctx context.Context, ids []int64) error {
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		if err := m.renewOnStream(ctx, ids); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || attemptCount == maxAttemptCount {
+			return err
+		}
+		refreshToken(ctx, pb.NewLeaseClient(m.conn))
+	}
+}
+
+func (m *sourceMember) renewOnStream(ctx context.Context, ids []int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(etcdTimeout, cancel)

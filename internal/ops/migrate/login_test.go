@@ -95,5 +95,9 @@ func TestLeasesAreGrantedAndRenewedAcrossTokenExpiries(t *testing.T) {
 			}
 		}
 		assert.Less(t, longestGap, (followerLeaseTTL-1)*time.Second)
+
+		cancel()
+		time.Sleep(2 * tokenTTL)
+		assert.NoError(t, (&sourceMember{conn: client.ActiveConnection()}).renewLeases(t.Context(), []int64{1, 2}))
 	})
 }

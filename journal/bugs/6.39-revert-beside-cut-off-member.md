@@ -1,0 +1,28 @@
+# 6.39 A revert failed if one endpoint had lost the store
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of the operator's tools.
+
+## How it showed
+
+With one of three members cut off from the store, 14 of 20 previews ended with `request timed out`, before any write. Release 0.2 does the same.
+
+## Cause
+
+That member still answers MemberList, so it got every third call, and the tool does not repeat a range stream.
+
+## Fix
+
+`revert`, `settings` and `rotate-keys` use an endpoint only once it has answered a linearizable read. `history` already falls back to the bucket.
+A member that loses the store during the preview can still fail it, without any effect.
+
+## Cost
+
+One read for each endpoint.
+
+## Test
+
+`TestRevertAvoidsMemberWithoutTheStore` in `tests/undo`.
