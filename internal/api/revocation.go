@@ -64,12 +64,12 @@ func (s *Server) authorizeRead(ctx context.Context, key, end []byte) error {
 
 // needsNewStreamForLogin recognizes a rotation or an expiry between the login of clientv3 and its first watch.
 // That client logs in for each stream, and never repeats a refused watch. Other clients log in only
-// after the refusal. With a fixed token, the retries end at the token's expiry, or after one on each member.
+// after the refusal. With a fixed token, the retries end expiredTokenRetryPeriod after the token's expiry.
 func (s *Server) needsNewStreamForLogin(ctx context.Context) bool {
 	now, _ := s.tokens.readClocks(time.Now())
 	token, authState := getToken(ctx), s.state.Auth()
 	return getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != "" &&
-		(authState.IsUnexpiredTokenOfOtherKey(token, now) || s.tokens.recordExpiry(token, authState))
+		(authState.IsUnexpiredTokenOfOtherKey(token, now) || s.tokens.recordExpiry(token, authState, time.Now()))
 }
 
 func (g *guardedStream) recheckAccess(current *auth.State) {

@@ -19,7 +19,7 @@ type tokenCache struct {
 	// estimateStoreTime, unless nil, is a clock that all members share.
 	estimateStoreTime func() time.Time
 	entries           sync.Map // token to *cachedToken
-	// expiredTokens has the tokens of recordExpiry since the last eviction.
+	// expiredTokens maps each token of recordExpiry to the time of its first call.
 	expiredTokens sync.Map
 }
 
@@ -86,18 +86,25 @@ func (c *tokenCache) verifyToken(token string, authState *auth.State, now time.T
 	return entry.identity, nil
 }
 
-// recordExpiry takes a refused token, and returns true once if only its expiry is the cause.
-func (c *tokenCache) recordExpiry(token string, authState *auth.State) (isFirst bool) {
+// expiredTokenRetryPeriod covers all clients of a token: a user's logins within one second get the same one.
+const expiredTokenRetryPeriod = 3 * time.Second
+
+// recordExpiry takes a refused token. If only its expiry is the cause, it returns true for expiredTokenRetryPeriod.
+func (c *tokenCache) recordExpiry(token string, authState *auth.State, now time.Time) (isRetryable bool) {
 	if _, err := authState.ReadClaims(token); err != nil {
 		return false
 	}
-	_, isRecorded := c.expiredTokens.LoadOrStore(token, nil)
-	return !isRecorded
+	recordedAt, _ := c.expiredTokens.LoadOrStore(token, now)
+	return now.Sub(recordedAt.(time.Time)) < expiredTokenRetryPeriod
 }
 
 func (c *tokenCache) runEviction(ctx context.Context) {
 	wakeup.RunPeriodically(ctx, c.ttl, func(now time.Time) {
-		c.expiredTokens.Clear()
+		for token, recordedAt := range c.expiredTokens.Range {
+			if now.Sub(recordedAt.(time.Time)) >= expiredTokenRetryPeriod+c.ttl {
+				c.expiredTokens.Delete(token)
+			}
+		}
 		for token, entry := range c.entries.Range {
 			if entry.(*cachedToken).getIdleTime(now) >= c.ttl {
 				c.entries.CompareAndDelete(token, entry)

@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -36,6 +38,8 @@ func TestTokenExpiryBetweenLoginAndWatchCreationEndsNoWatch(t *testing.T) {
 		})
 	client := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}, Username: "alice", Password: testPassword, DialOptions: []grpc.DialOption{expireStreamLogin}})
 	isConnected = true
+	otherClientCtx := withMetadata(t, "token", expired, rpctypes.MetadataClientAPIVersionKey, "3.7")
+	require.ErrorIs(t, startCall(otherClientCtx, t, f.dial(), pb.Watch_Watch_FullMethodName, createWatchRequest).RecvMsg(new(pb.WatchResponse)), adminpb.ErrTokenKeyReplaced)
 	response := <-client.Watch(t.Context(), "alice/key", clientv3.WithRev(1))
 	require.NoError(t, response.Err())
 	require.Len(t, response.Events, 1)

@@ -16,11 +16,12 @@ The token had expired when the member read the stream, and `clientv3` never repe
 
 ## Fix
 
-For a token whose only fault is its expiry, a member ends the first stream of `clientv3` with `Unavailable`, so the client logs in again. It refuses the next one, which ends the retries of a fixed token.
+For a token whose only fault is its expiry, a member ends the streams of `clientv3` with `Unavailable` for 3 s, so the client logs in again. It then refuses them, which ends the retries of a fixed token.
+The first fix ended only one stream for each token. The tester still lost 3-5 of 20 watches, because a user's logins within one second share a token.
 
 ## Cost
 
-A fixed token that has expired takes one more attempt on each member. A member keeps such tokens for up to one `--auth-token-ttl`.
+A fixed token that has expired gets its refusal 3 s later. A member keeps such tokens for up to twice `--auth-token-ttl`.
 
 ## Test
 
