@@ -124,7 +124,7 @@ func (s movableStream) hasOtherMemberWithStore(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithCancel(metadata.NewOutgoingContext(ctx, nil))
 	defer cancel()
-	others := conn.drawOtherMembers(s.selected.health.Load())
+	others := conn.shuffleOtherMembers(s.selected.health.Load())
 	results := make(chan error, len(others))
 	for _, other := range others {
 		memberCtx, cancelRead := context.WithCancel(ctx)

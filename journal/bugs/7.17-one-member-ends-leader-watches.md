@@ -24,7 +24,7 @@ The check runs beside it. The caller gets `no leader` once the check fails, or e
 
 ## Cost
 
-Up to three reads and their probes for each such stream. In a real outage, the error comes when the last member notices it, not the first.
+One read of each other member, and its probes, for each such stream. In a real outage, the error comes when the last member notices it, not the first.
 
 With 12 clients on three real members, one run each, before and after the change for renewals:
 
