@@ -1,6 +1,10 @@
 package lease
 
-import "time"
+import (
+	"time"
+
+	"github.com/nilvane/tailrace/internal/state"
+)
 
 // maxReconnectBackoff is the longest default backoff of gRPC: 120 s and a fifth of jitter.
 // Up to that, a backoff lasts at most about as long as the client has been disconnected.
@@ -18,9 +22,13 @@ func (s *timerSet) observeDates(status LogStatus) {
 // measureDowntime returns the time from the renewal of t to the start of this member that the lease
 // clock has not counted, or 0 if a date is unknown. Members that start later compute about the same.
 // It follows the later of the store's date and this host's clock, because the store's may have stepped back.
-func (s *timerSet) measureDowntime(t *timer) time.Duration {
+func (s *timerSet) measureDowntime(t *timer, boundCommitTime func(state.Lease) time.Duration) time.Duration {
 	age := s.startedAt - max(t.committedAfter, s.activatedAfter)
-	if age <= 0 || s.activation.IsPending || t.committedAfter == unknownTime && (t.RenewedDate == 0 || s.storeTime <= 0) {
+	if age+s.dateLag <= 0 || s.activation.IsPending || t.committedAfter == unknownTime && (t.RenewedDate == 0 || s.storeTime <= 0) {
+		return 0
+	}
+	// Only a vacancy proves that the renewal followed the start. A date that has stepped back may suggest it too.
+	if age <= 0 && boundCommitTime(state.Lease{RenewedPosition: t.RenewedPosition}) != unknownTime {
 		return 0
 	}
 	if t.committedAfter == unknownTime {

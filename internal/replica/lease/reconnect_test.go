@@ -224,3 +224,30 @@ func TestConstantClockOffsetAddsNoReconnectPeriod(t *testing.T) {
 		assert.Zero(expected, c.machine.LeaseCount())
 	})
 }
+
+func TestBackwardDateStepKeepsTheReconnectPeriodOfAReplayedRenewal(t *testing.T) {
+	const downtime, replayDelay = 50 * time.Second, 20 * time.Second
+	for step := downtime - 5*time.Second; step < downtime+replayDelay+5*time.Second; step += 2 * time.Second {
+		runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+			config, snapshot := c.members[0].config, c.machine.SnapshotLeases()
+			c.grantLeases(1, 5)
+			c.killMembers(downtime)
+			c.dateOffset, config.Scheduler = -step, c.sim.NewProcess("member")
+			expirer := NewExpirer(config, snapshot)
+			c.sleep(replayDelay)
+			for _, changes := range c.log {
+				expirer.Observe(changes)
+			}
+			assert.GreaterOrEqual(t, expirer.timers.timers[1].getReconnectPeriod(), downtime-5*time.Second, "step of %v", step)
+		})
+	}
+}
+
+func TestLeaseGrantedAfterTheStartHasNoReconnectPeriodWithAClockOffset(t *testing.T) {
+	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+		c.dateOffset, c.readsTail = -time.Hour, true
+		c.sleep(2 * time.Second)
+		c.grantLeases(1, 5)
+		c.requireExpiryBetween(5*time.Second, 6*time.Second)
+	})
+}

@@ -132,7 +132,7 @@ func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state
 		t.LeaseChange, t.committedAfter = change, boundCommitTime(change.Lease)
 		t.end = min(now+t.getTTL(), s.computeEndByClock(t))
 		s.needsFirstTick = s.needsFirstTick || t.TTL > maxGraceSeconds && t.getClockStart() == state.ClockNotStarted
-		t.downtime = s.measureDowntime(t)
+		t.downtime = s.measureDowntime(t, boundCommitTime)
 		s.isClockBehind = s.isClockBehind || t.downtime > maxFirstTickDelay+computeTickInterval(t.TTL)
 		s.countTimer(t, 1)
 		s.getQueue(t).insert(t)
