@@ -80,3 +80,21 @@ func TestLogIsStalledOnlyIfNoMemberHasALaterEntry(t *testing.T) {
 	require.False(t, isLogStalled(records, 241, 240))
 	require.False(t, isLogStalled(records, 239, 239))
 }
+
+func TestOnlyAShortFetchLagIsMinor(t *testing.T) {
+	var severity lagSeverity
+	now := time.Now()
+	for index, sample := range []struct {
+		lag, applyLag time.Duration
+		isMinor       bool
+	}{
+		{2 * time.Second, 0, true},
+		{time.Second, time.Second, false},
+		{time.Second, 0, false},
+		{time.Second, 0, true},
+		{3 * time.Second, 0, false},
+	} {
+		now = now.Add(time.Second)
+		require.Equal(t, sample.isMinor, severity.observeLag(now, sample.lag, sample.applyLag), "sample %d", index)
+	}
+}

@@ -24,7 +24,28 @@ func (r *Replica) hasLaggingMajority() bool {
 		return false
 	}
 	r.config.Registry.RequestRefresh()
-	return 2*countLaggingMembers(r.config.Registry.GetRecords(), r.config.Store.EstimateTime()) > memberCount
+	return isMajorityLagging(r.config.Registry.GetRecords(), r.config.MemberID, r.config.Store.EstimateTime())
+}
+
+// maxHealthyRecordAge is the age up to which a lagging member without peer links takes a record for that of a running member.
+const maxHealthyRecordAge = 15 * time.Second
+
+// isMajorityLagging reports whether the lagging members stay in service, and one of them has more than a minor lag.
+// The record of a crashed member stays live, so as in their census, a healthy member must recently have been ahead.
+func isMajorityLagging(records []registry.Record, ownID uint64, now time.Time) bool {
+	hasMajorLag, laggingPosition, healthyCount := false, uint64(0), 0
+	for _, record := range records {
+		if record.IsLive(now) && record.IsReady && record.IsLagging && !record.IsLagMinor {
+			hasMajorLag, laggingPosition = true, max(laggingPosition, record.AppliedPosition)
+		}
+	}
+	for _, record := range records {
+		isAhead := record.IsLive(now) && record.IsReady && record.AppliedPosition > laggingPosition && now.Sub(record.WrittenAt) < maxHealthyRecordAge
+		if !record.IsLagging && (isAhead || record.ID == ownID) {
+			healthyCount++
+		}
+	}
+	return hasMajorLag && countLaggingMembers(records, now) > healthyCount
 }
 
 func countLaggingMembers(records []registry.Record, now time.Time) (count int) {

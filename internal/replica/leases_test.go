@@ -19,3 +19,28 @@ func TestOnlyLiveReadyMembersCountAsLagging(t *testing.T) {
 		{Progress: registry.Progress{IsReady: true}, WrittenAt: now},
 	}, now))
 }
+
+func TestLaggingMajorityIgnoresMinorLagsAndCrashedMembers(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	newRecord := func(position uint64, age time.Duration) registry.Record {
+		return registry.Record{Progress: registry.Progress{IsReady: true, AppliedPosition: position}, WrittenAt: now.Add(-age)}
+	}
+	own, healthy, major, minor := newRecord(90, 20*time.Second), newRecord(200, 0), newRecord(100, 0), newRecord(199, 0)
+	own.ID, major.IsLagging, minor.IsLagging, minor.IsLagMinor = 1, true, true, true
+	for name, test := range map[string]struct {
+		others   []registry.Record
+		expected bool
+	}{
+		"two of three lag":              {[]registry.Record{major, major}, true},
+		"two minor lags":                {[]registry.Record{minor, minor}, false},
+		"a major and a minor lag":       {[]registry.Record{major, minor}, true},
+		"one of two lags":               {[]registry.Record{major}, false},
+		"two of four lag":               {[]registry.Record{major, major, healthy}, false},
+		"the fourth crashed beforehand": {[]registry.Record{major, major, newRecord(100, time.Second)}, true},
+		"the fourth crashed in the lag": {[]registry.Record{major, major, newRecord(200, 15*time.Second)}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, test.expected, isMajorityLagging(append(test.others, own), own.ID, now))
+		})
+	}
+}

@@ -107,7 +107,7 @@ func New(config Config) *Registry {
 func (r *Registry) SetProgress(progress Progress) {
 	r.mutex.Lock()
 	previous := r.progress
-	progress.IsDiskShort, progress.IsLagging = previous.IsDiskShort, previous.IsLagging
+	progress.IsDiskShort, progress.IsLagging, progress.IsLagMinor = previous.IsDiskShort, previous.IsLagging, previous.IsLagMinor
 	r.progress = progress
 	r.mutex.Unlock()
 	if progress.hasOtherPhase(previous) {
