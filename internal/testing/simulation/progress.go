@@ -54,6 +54,31 @@ func (w *simulatedCluster) checkProgress(ctx context.Context) {
 			w.recorder.addCount("recovery: slower than "+threshold.String(), 1)
 		}
 	}
+	_ = scheduler.ForEach(ctx, w, 2, 2, func(ctx context.Context, index int) error {
+		if index == 0 {
+			w.waitWithTimeout(ctx, w.computeTotalExpiryTimeout(), propertyProgress, "all leases expired", func(context.Context) bool { return len(w.oracle.reference.leases) == 0 })
+		} else {
+			w.waitForEachExpiry(ctx)
+		}
+		return nil
+	})
+}
+
+// computeTotalExpiryTimeout bounds all expiries together, so delayed grants and renewals add nothing. It exceeds
+// recoveryTimeout only for the reconnect period of a lease, which is at most the age of its renewal unless a date was wrong.
+func (w *simulatedCluster) computeTotalExpiryTimeout() time.Duration {
+	const maxReconnectPeriod = 144 * time.Second
+	var age time.Duration
+	if w.scenario.StoreFaults.WrongDate > 0 || w.recorder.copyCounts()["fault: store date jump"] > 0 {
+		age = maxReconnectPeriod
+	}
+	for _, position := range w.oracle.reference.leases {
+		age = max(age, w.Now()-w.checker.leases.commitTimes[position])
+	}
+	return max(recoveryTimeout, min(age, maxReconnectPeriod)+maxLeaseTTL*time.Second+maxGracePeriod)
+}
+
+func (w *simulatedCluster) waitForEachExpiry(ctx context.Context) {
 	ids := slices.Sorted(maps.Keys(w.oracle.reference.leases))
 	_ = scheduler.ForEach(ctx, w, len(ids), len(ids), func(ctx context.Context, index int) error {
 		// A delayed renewal starts a new timeout.
