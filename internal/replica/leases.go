@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/replica/lease"
@@ -17,14 +18,23 @@ func (r *Replica) getLeaseLogStatus() lease.LogStatus {
 }
 
 // hasLaggingMajority uses the cached records, and requests newer ones for the next call.
-// It is false while this member hears most others, because those can hedge their renewals.
+// It is false while this member hears most others, because those can hedge their renewals, unless it trails one that it may not hear.
 func (r *Replica) hasLaggingMajority() bool {
-	memberCount := len(r.config.Registry.GetLiveMembers())
-	if 2*r.log.Status().GroupSize > memberCount {
+	memberCount, groupSize := len(r.config.Registry.GetLiveMembers()), r.log.Status().GroupSize
+	records, now := r.config.Registry.GetRecords(), r.config.Store.EstimateTime()
+	if groupSize >= memberCount || 2*groupSize > memberCount && !isBehindHealthyMember(records, r.config.MemberID, now) {
 		return false
 	}
 	r.config.Registry.RequestRefresh()
-	return isMajorityLagging(r.config.Registry.GetRecords(), r.config.MemberID, r.config.Store.EstimateTime())
+	return isMajorityLagging(records, r.config.MemberID, now)
+}
+
+// isBehindHealthyMember reports whether the record of ownID is marked as lagging, and an unmarked one is ahead of it.
+func isBehindHealthyMember(records []registry.Record, ownID uint64, now time.Time) bool {
+	ownIndex := slices.IndexFunc(records, func(record registry.Record) bool { return record.ID == ownID && record.IsLagging })
+	return ownIndex >= 0 && slices.ContainsFunc(records, func(record registry.Record) bool {
+		return record.IsLive(now) && !record.IsLagging && record.AppliedPosition > records[ownIndex].AppliedPosition
+	})
 }
 
 // maxHealthyRecordAge is the age up to which a lagging member without peer links takes a record for that of a running member.

@@ -44,3 +44,15 @@ func TestLaggingMajorityIgnoresMinorLagsAndCrashedMembers(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALaggingMemberIsBehindAHealthyOne(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	isBehind := func(own, other registry.Progress) bool {
+		return isBehindHealthyMember([]registry.Record{{Member: registry.Member{ID: 1}, Progress: own, WrittenAt: now}, {Progress: other, WrittenAt: now}}, 1, now)
+	}
+	lagging := registry.Progress{IsLagging: true, AppliedPosition: 100}
+	require.True(t, isBehind(lagging, registry.Progress{AppliedPosition: 200}))
+	require.False(t, isBehind(lagging, registry.Progress{AppliedPosition: 100}), "the other member has crashed")
+	require.False(t, isBehind(lagging, registry.Progress{IsLagging: true, AppliedPosition: 200}))
+	require.False(t, isBehind(registry.Progress{AppliedPosition: 100}, registry.Progress{AppliedPosition: 200}))
+}
