@@ -1,6 +1,6 @@
 # 3.19 Clients reconnected too late to renew after a downtime of all members
 
-Status: partly fixed; open below feature version 3, beside members before 0.3, and for some clock errors at a restart of all members
+Status: partly fixed; open below feature version 3, beside members before 0.3, and for some clock errors at a restart or an upgrade of all members
 
 ## Found by
 
@@ -27,6 +27,8 @@ An abandoned lease expires later by the downtime, up to 144 s, and the bound in 
 Two tests had the earlier bound. `TestRestartOfAllMembersLeavesTimeToRenew` now expects 50-55 s from feature version 3, not 10-15 s.
 The simulation allowed 60 s for all final expiries. It now bounds each by its own lease: the TTL, one grace period, the reconnect period of the member that started first, and 3.1 s for ranks and latency.
 It takes the time from the renewal to that start as downtime, or 144 s if a date was wrong in that run.
+An independent tester (a model) who read that found it looser for late grants, late renewals and leases of 12 s, so the previous bound on all expiries now applies too.
+Neither bound notices a missing refutation after a date fault.
 
 ## Test
 
@@ -63,8 +65,25 @@ Three cases stay open when all members were down at once, each with an expected 
 - A forward step lengthens it (`TestForwardDateStepAddsNoReconnectPeriod`).
 - A date that is always over 10 s behind the host's clock looks like a backward step, and lengthens it (`TestConstantClockOffsetAddsNoReconnectPeriod`). This change caused that. It stays, because an early expiry is worse than a late one.
 
+## A step just above the downtime
+
+An independent tester (a model) of that change lost up to 36 of 90 leases after a downtime of 50 s with a backward step of 53 s or 54 s.
+By the stepped date, a renewal that the member replayed seemed to follow its start, so it got no period.
+
+While the date is over 10 s behind the host's clock, only a vacancy of the log now shows that a renewal followed the start. Both steps then lost none of 90 leases, in one run each (54 s with wiped disks).
+`TestBackwardDateStepKeepsTheReconnectPeriodOfAReplayedRenewal` fails without the fix. `TestLeaseGrantedAfterTheStartHasNoReconnectPeriodWithAClockOffset` checks that later leases gain nothing.
+
+## A rolling upgrade with a wrong date
+
+The same tester upgraded three members of 0.2 within one TTL. With a date always 90 s behind, an abandoned lease of 60 s outlasted 104 s, and after a forward step 150 s.
+Release 0.2 refutes no query, and each upgraded member has periods of its own.
+
+This is open (`TestRollingUpgradeWithAClockOffsetAddsNoReconnectPeriod` is an expected failure), and no fix was built. A member could take a peer's record of 0.2 as a refutation.
+But such a record is stale when all members are stopped, upgraded and started, which would then expire leases early.
+
 ## Testers' runs
 
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - After 50 s without a member, stock clients lost none of 45 leases with staggered starts (wiped at feature version 4, not wiped at 3), and abandoned leases ended within about 7 s of the formula, also in an idle cluster. They lost 32 of 45 beside a member of 0.2, as documented, and 34 of 45 after a backward step of the store's date (one run); after a forward step, a rolling restart kept an abandoned lease of 60 s for over 172 s.
+- After 50 s without a member, stock clients lost none of 90 leases with backward steps of 0, 40 and 300 s, but up to 36 with steps of 53-54 s (three runs). A rolling restart added no period, but a rolling upgrade of all members from 0.2 did: an abandoned lease of 60 s outlasted 104 s with a date always 90 s behind, and 150 s after a forward step.

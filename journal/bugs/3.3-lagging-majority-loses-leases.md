@@ -74,6 +74,24 @@ Cost: abandoned leases then expire up to a minute late, also if the lagging memb
 `TestLeaseOutlastsALaggingMajorityWithoutPeerLinks` in `tests/overload` freezes the disks of two of three member processes until 20 s after a backlog is full. Its lease of 10 s survived 3 of 3 runs, and expired in one run with a delay of 0.
 `TestLaggingMajorityDelaysExpiryWithinABound`, `TestGracePeriodFollowsALaggingMajority` and `TestRepeatedLagsDelayExpiryOnce` in `internal/replica/lease` check the bound.
 
+## Repairs of the delay
+
+An independent tester (a model) of the delay found three faults on member processes. Each case was repeated after its fix (`internal/replica/leases.go`).
+
+| How it showed | Cause | Fix | Afterwards |
+|---|---|---|---|
+| Without peer links, a store at 150-400 ms delayed abandoned leases of 20 s and 30 s to 82 s and 92 s. At 300-700 ms, one of 10 s lasted 99 s | The mark includes a fetch lag of 1 s, and stays until that is below 0.5 s | A record also says whether the lag is minor: under 1 s in apply and under 3 s in all, for 2 s. One lag must be major | 29 s and 40 s (one run); 14 s and 25 s (two runs), against 18 s before the delay existed |
+| One of four or two of five members were killed, and two had frozen disks: 80 of 80 renewed leases expired | A crashed member counted for 90 s, although the lagging members did not count it and stayed in service | Healthy members are counted as in that census | None expired (one run each) |
+| Two lagging members that were linked only to each other expired overdue leases 2 s after the thaw, not 14 s | Their group was a majority | A member that trails a healthy one, and lacks a link, checks the records too | 12 s and 14 s |
+
+The first attempt wrote no record when only the new field changed, so a lag stayed minor and all 80 leases expired again.
+
+Cost: the member record has the optional field `lag_minor`, which 0.2 ignores and omits, so any mark of 0.2 counts as major. A fetch lag under 3 s no longer delays expiries.
+A slow store still delays them by about 10 s if a lag reaches 3 s. A healthy member whose record is over 15 s old is not counted, which can delay expiries within the same bound.
+
+Tests: `TestLaggingMajorityIgnoresMinorLagsAndCrashedMembers` and `TestOnlyALaggingMemberIsBehindAHealthyOne` in `internal/replica`, `TestOnlyAShortFetchLagIsMinor` in `internal/member`,
+and `TestEachChangeOfTheLagMarksIsWrittenAtOnce` in `internal/replica/registry`.
+
 ## Tests without the fix
 
 Each test under Test and Independent check fails with its part of the fix removed: the hedges, either branch of `canRenewLeases`, the reads of the records as evidence of the store, and the use of `GetApplyLag`.
@@ -83,3 +101,4 @@ Each test under Test and Independent check fails with its part of the fix remove
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - Read only. The argument holds for a member that has not received the entries; the journal itself names an unbuilt fix for the other part, so "no fix is possible for the rest" is too strong.
+- With two of three disks frozen for about 45-50 s, clients that call KeepAlive again lost none of 80 leases in eight runs, and in a longer freeze an abandoned lease of 5 s ended after 66 s. All 80 expired when other members had just crashed (one of four, two of five), and without peer links a store at 150-400 ms alone delayed abandoned leases by a minute.

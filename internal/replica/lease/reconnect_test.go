@@ -251,3 +251,21 @@ func TestLeaseGrantedAfterTheStartHasNoReconnectPeriodWithAClockOffset(t *testin
 		c.requireExpiryBetween(5*time.Second, 6*time.Second)
 	})
 }
+
+func TestRollingUpgradeWithAClockOffsetAddsNoReconnectPeriod(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Always)
+	runClusterWithSettings(t, command.DefaultSettings(), 3, func(c *cluster) {
+		c.dateOffset, c.readsTail = -90*time.Second, true
+		c.sleep(time.Second)
+		c.grantLeases(1, 60)
+		for _, m := range c.members {
+			m.timers.serving.reconnectedAt = never // Like a member of 0.2, it refutes no query.
+		}
+		for rank := range c.members {
+			c.sleep(time.Second)
+			c.replaceMember(rank)
+		}
+		c.sleep(57*time.Second + maxGracePeriod)
+		assert.Zero(expected, c.machine.LeaseCount())
+	})
+}
