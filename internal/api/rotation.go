@@ -49,15 +49,23 @@ func (s *adminService) RotateKeys(ctx context.Context, _ *adminpb.RotateKeysRequ
 }
 
 // waitForVoidWrites returns once no write that a member has accepted before the call can commit.
+//
+// Log time alone is no proof: it can jump, and a member proposes a write again that a jump has expired.
+// So the last batch's lifetime counts from an entry that follows writeLifetime on the monotonic clock.
 func (s *Server) waitForVoidWrites(ctx context.Context) error {
 	ticker := time.NewTicker(voidCheckInterval)
 	defer ticker.Stop()
 	timeout := time.After(voidWaitTimeout)
-	for end := s.state.LogTime() + maxLegacyWriteLifetime.Milliseconds(); s.state.LogTime() <= end; {
+	startedAt, end := time.Now(), s.state.LogTime()+maxLegacyWriteLifetime.Milliseconds()
+	for isEndFinal := false; !isEndFinal || s.state.LogTime() <= end || time.Since(startedAt) < maxLegacyWriteLifetime; {
 		select {
 		case <-ticker.C:
+			haveProposalsEnded := time.Since(startedAt) >= writeLifetime
 			// This advances the time of an idle log. The next interval retries.
-			_, _ = s.backend.Propose(ctx, command.Command{DeletionStep: &command.DeletionStep{}})
+			if _, err := s.backend.Propose(ctx, command.Command{DeletionStep: &command.DeletionStep{}}); err == nil && !isEndFinal {
+				end = max(end, s.state.LogTime()+(maxLegacyWriteLifetime-writeLifetime).Milliseconds())
+				isEndFinal = haveProposalsEnded
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-timeout:

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRotationOutlastsQueuedWritesBelowFeatureVersion4(t *testing.T) {
+	t.Parallel()
 	for featureVersion, expectsWait := range map[uint64]bool{command.FeatureBoundedApply: true, command.FeatureStrictApply: false} {
 		f := startAccessFixture(t, featureVersion)
 		f.interceptProposals(func(proposal command.Command) {

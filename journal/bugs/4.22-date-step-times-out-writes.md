@@ -33,6 +33,16 @@ The first fix proposed every expired write again, at once. An independent tester
   Now only a wait of at most 7 s leads to another proposal. A restore is not affected, because it ends all waits.
 - The proposals had no backoff, bypassed admission, and for a large transaction continued after a cancellation.
 
+## Second regression
+
+Another independent tester (a model) of the fix showed on real processes that it undid the second fix of 5.1. At feature version 3, with a member paused for 5 s, 11-196 puts with an old token committed after `rotate-keys` had answered, in 12 of 14 rotations.
+The command waited for 62 s of log time, which a jump supplies at once. The writes that the jump expired were now proposed again, under the identity from before the rotation.
+
+`waitForVoidWrites` now also waits for 62 s on the monotonic clock, and until log time is 32 s past an entry that it proposed after 30 s of them. Without a jump, that takes as long as before.
+`TestWaitForVoidWritesOutlastsJumpOfLogTime` in `internal/api` tests it.
+
+The other readers of log time were searched. None concludes that a write is void: the two that compare it with an expiry ask about one batch, which stays expired.
+
 ## Cost
 
 Such a write takes a further round trip. The corrections still repeat until the dates agree. Commands that bypass the API's write path are not proposed again.
