@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -14,11 +15,36 @@ const (
 	dateCheckInterval = time.Second
 	// dateCheckCount consecutive checks must find the lead, so that the estimate has new samples.
 	dateCheckCount = 5
+	// maxRecordAge exceeds the age of a running member's cached record: the intervals of an idle heartbeat and an idle refresh.
+	maxRecordAge = 2 * time.Minute
 )
+
+// recordDates holds WrittenAt of the members' last records, by member ID.
+// It outlasts the records, because the registry deletes those whose date is hours ahead.
+type recordDates map[uint64]time.Time
+
+func (d recordDates) observeRecords(records []registry.Record) {
+	for _, record := range records {
+		if d[record.ID] = record.WrittenAt; record.IsStopped {
+			delete(d, record.ID)
+		}
+	}
+}
+
+// hasMemberIgnoringStep reports whether a running member's date is ahead of storeTime and agrees with hostTime.
+func (d recordDates) hasMemberIgnoringStep(storeTime, hostTime time.Time) bool {
+	for _, writtenAt := range d {
+		if age := hostTime.Sub(writtenAt); writtenAt.Sub(storeTime) > dateTolerance && -maxDateLead <= age && age < maxRecordAge {
+			return true
+		}
+	}
+	return false
+}
 
 // runTimeCorrections repairs a log whose date was moved ahead by a wrong date of the store.
 func (r *Replica) runTimeCorrections(ctx context.Context) error {
 	var aheadSince int64
+	dates := recordDates{}
 	for checkCount := 0; ; {
 		if err := r.config.Scheduler.Sleep(ctx, dateCheckInterval); err != nil {
 			return err
@@ -26,6 +52,14 @@ func (r *Replica) runTimeCorrections(ctx context.Context) error {
 		storeTime := r.config.Store.EstimateTime().UnixMilli()
 		lead := time.Duration(r.machine.Date()-storeTime) * time.Millisecond
 		if lead <= maxDateLead || !r.isReady.Load() || !r.IsStoreReachable() {
+			checkCount = 0
+			clear(dates)
+			continue
+		}
+		// While a member ignores a backward step, its next entry would undo a correction and add the step to log time.
+		hostTime := time.UnixMilli(storeTime).Add(-r.config.Store.GetDateLead())
+		dates.observeRecords(r.config.Registry.GetRecords())
+		if time.UnixMilli(r.machine.Date()).Sub(hostTime) <= maxDateLead && dates.hasMemberIgnoringStep(time.UnixMilli(storeTime), hostTime) {
 			checkCount = 0
 			continue
 		}

@@ -45,11 +45,11 @@ The other readers of log time were searched. None concludes that a write is void
 
 ## Cost
 
-Such a write takes a further round trip. The corrections still repeat until the dates agree. Commands that bypass the API's write path are not proposed again.
+Such a write takes a further round trip. Since the fix of 4.23, the corrections repeat only beside a member of release 0.2 or with a wrong clock. Commands that bypass the API's write path are not proposed again.
 
 ## Test
 
-`TestRestartedMemberWritesAfterBackwardDateStep` in `tests/undo`. It needs the store's latency, so that batches are in flight at the jump.
+`TestRestartedMemberWritesAfterBackwardDateStep` in `tests/undo`. It needs the store's latency, so that batches are in flight at the jump, and a member of release 0.2 for the corrections.
 `TestWritesThatExpireAfterDateStepTakeNoEffect` in `internal/replica/recovery` shows the expiry in simulated time.
 `expiry_test.go` in `internal/replica` and in `internal/api` covers the regression.
 

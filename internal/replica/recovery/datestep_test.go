@@ -11,6 +11,8 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 func TestWritesThatExpireAfterDateStepTakeNoEffect(t *testing.T) {
@@ -27,6 +29,15 @@ func TestWritesThatExpireAfterDateStepTakeNoEffect(t *testing.T) {
 		f.writeFor(f.members[0], 2*time.Second)
 		expectedRevision, expiredCount := 1+f.writeCount, 0
 		writers, ctx := scheduler.NewGroup(f.ctx, f.Simulation)
+		writers.Go(func() error {
+			// A member of release 0.2 corrects the date although the others still use the old one.
+			for end, member := f.Now()+30*time.Second, f.members[2]; f.Now() < end && f.Sleep(ctx, time.Second) == nil; {
+				date := member.client.EstimateTime().UnixMilli()
+				correction := command.TimeCorrection{Offset: member.replica.State().LogTime() - date, AheadSince: date}
+				_, _ = member.replica.Propose(ctx, command.Command{TimeCorrection: &correction})
+			}
+			return nil
+		})
 		for _, member := range f.members {
 			writers.Go(func() error {
 				for end := f.Now() + 30*time.Second; f.Now() < end; {
@@ -43,5 +54,88 @@ func TestWritesThatExpireAfterDateStepTakeNoEffect(t *testing.T) {
 		require.NoError(t, f.members[0].replica.Barrier(f.ctx))
 		assert.Positive(t, expiredCount)
 		assert.Equal(t, expectedRevision, f.members[0].replica.State().Revision())
+	})
+}
+
+// startDuringDateStep starts two members, moves the store's date back by step, and returns a third that has started afterwards.
+func (f *fixture) startDuringDateStep(step time.Duration) *testMember {
+	f.initialSettings, f.checkpointInterval = command.DefaultSettings(), time.Minute
+	f.initialSettings.HistoryRetention, f.initialSettings.HistoryBytes = time.Hour, 1
+	f.addMember()
+	f.addMember()
+	f.sleepFor(10 * time.Second)
+	f.overwriteKeyFor(10*time.Second, f.members...)
+	f.bucket.Faults.DateOffset = -step
+	started := f.addMember()
+	f.sleepFor(10 * time.Second)
+	return started
+}
+
+func (f *fixture) overwriteKeyFor(duration time.Duration, members ...*testMember) {
+	for end := f.Now() + duration; f.Now() < end; f.sleepFor(time.Second) {
+		for _, member := range members {
+			require.NoError(f.t, member.replica.Barrier(f.ctx)) // A jump of log time that the member has not seen would expire its batch.
+			_, err := member.replica.Propose(f.ctx, newPut("key"))
+			assert.NoError(f.t, err)
+		}
+	}
+}
+
+// putWithRequestID returns the error of apply for a put under a constant ID that is not a UUIDv7.
+func (f *fixture) putWithRequestID(member *testMember) error {
+	put := newPut("key")
+	put.RequestID = "job"
+	return testassert.RequireOK(member.replica.Propose(f.ctx, put))(f.t).Err
+}
+
+func (f *fixture) requireCorrectedDate(member *testMember) {
+	require.WithinDuration(f.t, f.bucket.Now().Add(f.bucket.Faults.DateOffset), time.UnixMilli(member.replica.State().Date()), 5*time.Second)
+}
+
+func TestBackwardDateStepKeepsHistory(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{2 * time.Minute, 15 * time.Minute, 24 * time.Hour} {
+		runSimulation(t, 1, 0, func(f *fixture) {
+			started := f.startDuringDateStep(step)
+			f.overwriteKeyFor(8*time.Minute, f.members...)
+			assert.LessOrEqual(t, started.replica.State().Store().Stats().CompactedRevision, int64(0), "step %v", step)
+			assert.Less(t, started.replica.State().LogTime(), f.bucket.Now().Add(time.Second).UnixMilli(), "step %v", step)
+			f.requireCorrectedDate(started)
+		})
+	}
+}
+
+func TestBackwardDateStepKeepsResponses(t *testing.T) {
+	t.Parallel()
+	runSimulation(t, 1, 0, func(f *fixture) {
+		started := f.startDuringDateStep(2 * time.Hour)
+		require.NoError(t, f.putWithRequestID(started))
+		f.sleepFor(4 * time.Minute)
+		f.overwriteKeyFor(time.Second, f.members...)
+		require.NoError(t, f.putWithRequestID(started))
+	})
+}
+
+func TestDateIsCorrectedOnceMembersWithOldDateAreGone(t *testing.T) {
+	t.Parallel()
+	runSimulation(t, 1, 0, func(f *fixture) {
+		started := f.startDuringDateStep(time.Hour)
+		f.members[0].stop()
+		f.members[1].stop()
+		f.overwriteKeyFor(130*time.Second, started)
+		f.requireCorrectedDate(started)
+	})
+}
+
+func TestEndOfLastingDateStepKeepsHistoryAndResponses(t *testing.T) {
+	t.Parallel()
+	runSimulation(t, 1, 0, func(f *fixture) {
+		started := f.startDuringDateStep(2 * time.Hour)
+		f.overwriteKeyFor(8*time.Minute, f.members...)
+		require.NoError(t, f.putWithRequestID(started))
+		f.bucket.Faults.DateOffset = 0
+		f.overwriteKeyFor(30*time.Second, started)
+		assert.LessOrEqual(knownbug.ExpectFailure(t, "4.23", knownbug.Always), started.replica.State().Store().Stats().CompactedRevision, int64(0))
+		assert.NoError(knownbug.ExpectFailure(t, "2.29", knownbug.Always), f.putWithRequestID(started))
 	})
 }

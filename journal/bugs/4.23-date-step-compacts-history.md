@@ -1,0 +1,39 @@
+# 4.23 A backward step of the store's date compacts history early
+
+Status: partly fixed
+
+## Found by
+
+An independent tester (a model) of the fix of 4.22.
+
+## How it showed
+
+The store's date stepped back by 2 minutes, one of three members restarted, and all wrote. With `--history-retention 1h --history-size 1MiB`, a revision was compacted at an age of about 40 s. Release 0.2 has the bug too.
+
+## Cause
+
+The other members ignore the step for 5 minutes. The restarted one corrected the log's date, up to once a second, and each next entry with the old date added the step to log time, which measures the age of history.
+
+## Fix
+
+A member postpones the correction while another member's record has a date that is ahead of the store's and agrees with this host's clock. It does not if the log's date is ahead of that clock too.
+Records of stopped members and those older than 2 minutes do not count, so the correction still follows a restart of all members. Apply is unchanged, so the fix holds from feature version 3.
+
+## The rest
+
+- A step that lasts more than 5 minutes is corrected once. When the date is right again, history ages by the step, as in any forward jump.
+- A member of release 0.2, or one whose host's clock is wrong, still repeats the corrections.
+
+No fix was attempted, for lack of time. Apply would have to shift the history marks at a correction, but only if the log's date had been right, and a correction does not record that.
+
+## Cost
+
+While the correction waits, only entries of the members with the old date advance log time. If they write nothing, it stands still for about 5 minutes, or for 2 after they are killed.
+No batch expires meanwhile, and below feature version 4 `rotate-keys` waits longer or fails. Their next entry can time out the writes in flight at the restarted member, once (4.22).
+
+## Test
+
+In `internal/replica/recovery`: `TestBackwardDateStepKeepsHistory`, and `TestDateIsCorrectedOnceMembersWithOldDateAreGone` for the end of the wait.
+`TestEndOfLastingDateStepKeepsHistoryAndResponses` is expected to fail.
+
+The original case on real processes kept the revision for all of its 70 s (one run).
