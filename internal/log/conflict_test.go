@@ -1,6 +1,7 @@
 package log
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"testing"
@@ -165,6 +166,18 @@ func TestSecondSuccessBelowThePinsStartsSelfTest(t *testing.T) {
 }
 
 func TestLatePutAfterMissedPinIsNoConflict(t *testing.T) {
+	err := runLatePutAfterMissedPin(t, false)
+	assert.ErrorIs(knownbug.ExpectFailure(t, "1.42", knownbug.Always), err, ErrTruncated)
+}
+
+// The member resumes with the same response and the same objects as in TestLatePutAfterMissedPinIsNoConflict.
+func TestOverwriteAfterMissedPinStopsTheMember(t *testing.T) {
+	require.ErrorContains(t, runLatePutAfterMissedPin(t, true), "has two winners")
+}
+
+// runLatePutAfterMissedPin returns the error of a paused member whose PUT of position 1 lands in a retired segment.
+// If isOverwrite, that position is not deleted yet, and the store ignores create-only once.
+func runLatePutAfterMissedPin(t *testing.T, isOverwrite bool) error {
 	const segmentSize = 8
 	c := newTestCluster(t, 1)
 	c.bucket.DrawLatency = func() time.Duration { return 10 * time.Millisecond }
@@ -184,11 +197,20 @@ func TestLatePutAfterMissedPinIsNoConflict(t *testing.T) {
 		paused.process.Pause()
 		writer.writeEntries(ctx, segmentSize)
 		c.retiredSegmentCount = 1
-		c.removeEntries(1, segmentSize-1)
-		c.sleep(ctx, 5*time.Second)
+		c.removeEntries(2, segmentSize-1)
+		winner, _ := c.bucket.Lookup(FormatKey(1))
+		if c.bucket.IgnoresCreateOnly = isOverwrite; !isOverwrite {
+			c.removeEntries(1, 1)
+		}
+		for range 500 {
+			c.sleep(ctx, 10*time.Millisecond)
+			if object, _ := c.bucket.Lookup(FormatKey(1)); !bytes.Equal(object, winner) {
+				c.bucket.IgnoresCreateOnly = false
+			}
+		}
 		paused.process.Resume()
 		c.sleep(ctx, 10*time.Second)
 	})
 	require.Error(t, c.members[0].runErr)
-	assert.ErrorIs(knownbug.ExpectFailure(t, "1.42", knownbug.Always), c.members[0].runErr, ErrTruncated)
+	return c.members[0].runErr
 }
