@@ -52,6 +52,11 @@ func (g *generation) ListMembersWithout(ctx context.Context, featureVersion uint
 		return nil, err
 	}
 	live := g.registry.GetLiveMembers()
+	for _, record := range g.registry.GetRecords() {
+		if g.registry.MayBeMisdated(record) && !slices.ContainsFunc(live, func(listed registry.Member) bool { return listed.ID == record.ID }) {
+			live = append(slices.Clip(live), record.Member)
+		}
+	}
 	// A member that cannot reach the store has no live record, but still serves through its peers.
 	for _, legacy := range g.transport.ListLegacyPeers() {
 		if !slices.ContainsFunc(live, func(listed registry.Member) bool { return listed.ID == legacy.ID }) {

@@ -121,6 +121,7 @@ func (r *Registry) publishRecords(loaded []cachedRecord) {
 			r.config.Logger.Warn("another running member has the same --name (give each member its own)", "name", self.Name, "other_client_urls", current.ClientURLs)
 		}
 	}
+	r.observeMisdatedWrites(loaded, now)
 	r.cachedRecords = cachedRecords
 	slices.SortFunc(records, func(left, right Record) int { return cmp.Compare(left.ID, right.ID) })
 	slices.SortFunc(liveMembers, func(left, right Member) int { return cmp.Compare(left.ID, right.ID) })
@@ -146,7 +147,7 @@ func (r *Registry) findExpiredKeys(loaded []cachedRecord, surplus []objectstore.
 		case current.ID == 0 || current.ID == r.config.Member.ID || current.IsLive(now) || current.isUnreadable:
 		case current.belongsTo(r.config.ClusterID) && current.CommittedPosition > appliedPosition:
 			hasReachedAll = false
-		case measureAge(now, current.WrittenAt) > max(minimumRecordLifetime, r.config.LogRetention):
+		case measureAge(now, current.WrittenAt) > max(minimumRecordLifetime, r.config.LogRetention) && !r.MayBeMisdated(current.Record):
 			keys = append(keys, current.object.Key)
 		}
 	}

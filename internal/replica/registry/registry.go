@@ -75,6 +75,8 @@ type Registry struct {
 
 	// runningIDs are the members that have written a record since the first refresh.
 	runningIDs map[uint64]bool
+	// misdatedWriteSeenAt is the result of observeMisdatedWrites, by member ID.
+	misdatedWriteSeenAt map[uint64]time.Duration
 	// lastRecord is changed only by the heartbeat task, which reads it without mutex.
 	lastRecord Record
 
