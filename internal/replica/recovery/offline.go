@@ -41,13 +41,15 @@ func (d *dataDirectory) openMostAdvanced(options state.Options) (*state.Machine,
 	if options.InitialSettings = owner.InitialSettings; owner.ClusterID == 0 {
 		options.Logger.Warn("the data directory does not record the settings of `tailrace init`; pass those that were not the defaults", "missing_file", ownerName)
 	}
-	if d.isRestoreRequired() {
-		options.Logger.Warn("the member had found its database damaged, or different from the other members'; prefer another member's directory")
-	}
+	isDiverged := false
 	var machine *state.Machine
 	var openErr error
 	for _, name := range []string{stateName, replacedName} {
 		if options.Directory = d.getPath(name); !d.contains(name) {
+			continue
+		}
+		if machine != nil && machine.Position() > 0 && d.isMarkedDiverged(name) {
+			options.Logger.Warn("skipping a database that differs from the other members'", "directory", options.Directory)
 			continue
 		}
 		opened, err := state.OpenReadOnly(options)
@@ -57,11 +59,14 @@ func (d *dataDirectory) openMostAdvanced(options state.Options) (*state.Machine,
 			continue
 		}
 		if machine == nil || opened.Position() > machine.Position() {
-			machine, opened = opened, machine
+			machine, opened, isDiverged = opened, machine, d.isMarkedDiverged(name)
 		}
 		if opened != nil {
 			_ = opened.Close() // Nothing was written.
 		}
+	}
+	if isDiverged || d.isRestoreRequired() {
+		options.Logger.Warn("the member had found its database damaged, or different from the other members'; prefer another member's directory")
 	}
 	if machine == nil || machine.Position() == 0 {
 		if machine != nil {

@@ -24,3 +24,28 @@ func TestStoppedStateWithoutAppliedEntriesWarnsOfMissingWrites(t *testing.T) {
 	require.NoError(t, testassert.RequireOK(OpenStoppedState(options))(t).Close())
 	require.Contains(t, output.String(), "if the member was killed")
 }
+
+func TestStoppedStateSkipsReplacedDatabaseThatDiverged(t *testing.T) {
+	directory := testassert.RequireOK(lockDataDirectory(vfs.Default, t.TempDir()))(t)
+	require.NoError(t, directory.lock.Close())
+	writeState := func(entries ...state.Entry) {
+		machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, Directory: directory.getPath(stateName), CacheSize: incomingCacheSize}))(t)
+		testassert.RequireOK(machine.Apply(entries))(t)
+		require.NoError(t, machine.Close())
+	}
+	requireOpened := func(expectedPosition uint64, expectedWarning string) {
+		var output strings.Builder
+		options := state.Options{Directory: directory.path, FS: vfs.Default, CacheSize: incomingCacheSize, Logger: slog.New(slog.NewTextHandler(&output, nil))}
+		opened := testassert.RequireOK(OpenStoppedState(options))(t)
+		defer opened.Close()
+		require.Equal(t, expectedPosition, opened.Position())
+		require.Contains(t, output.String(), expectedWarning)
+	}
+	writeState(state.Entry{Position: 1}, state.Entry{Position: 2})
+	directory.markDiverged()
+	require.NoError(t, vfs.Default.Rename(directory.getPath(stateName), directory.getPath(replacedName)))
+	writeState(state.Entry{Position: 1})
+	requireOpened(1, "skipping a database that differs")
+	require.NoError(t, vfs.Default.RemoveAll(directory.getPath(stateName)))
+	requireOpened(2, "prefer another member's directory")
+}
