@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
@@ -68,8 +69,9 @@ func (s *Server) authorizeRead(ctx context.Context, key, end []byte) error {
 func (s *Server) needsNewStreamForLogin(ctx context.Context) bool {
 	now, _ := s.tokens.readClocks(time.Now())
 	token, authState := getToken(ctx), s.state.Auth()
+	remote, _ := peer.FromContext(ctx)
 	return getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != "" &&
-		(authState.IsUnexpiredTokenOfOtherKey(token, now) || s.tokens.recordExpiry(token, authState, time.Now()))
+		(authState.IsUnexpiredTokenOfOtherKey(token, now) || s.tokens.recordExpiry(expiredToken{token, remote.String()}, authState, time.Now()))
 }
 
 func (g *guardedStream) recheckAccess(current *auth.State) {

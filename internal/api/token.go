@@ -19,7 +19,7 @@ type tokenCache struct {
 	// estimateStoreTime, unless nil, is a clock that all members share.
 	estimateStoreTime func() time.Time
 	entries           sync.Map // token to *cachedToken
-	// expiredTokens maps each token of recordExpiry to the time of its first call.
+	// expiredTokens maps an expiredToken to the time of its first recordExpiry.
 	expiredTokens sync.Map
 }
 
@@ -86,15 +86,17 @@ func (c *tokenCache) verifyToken(token string, authState *auth.State, now time.T
 	return entry.identity, nil
 }
 
-// expiredTokenRetryPeriod covers all clients of a token: a user's logins within one second get the same one.
+// expiredTokenRetryPeriod covers all of a proxy's callers with one token: a user's logins within one second get the same one.
 const expiredTokenRetryPeriod = 3 * time.Second
 
+type expiredToken struct{ token, remoteAddress string }
+
 // recordExpiry takes a refused token. If only its expiry is the cause, it returns true for expiredTokenRetryPeriod.
-func (c *tokenCache) recordExpiry(token string, authState *auth.State, now time.Time) (isRetryable bool) {
-	if _, err := authState.ReadClaims(token); err != nil {
+func (c *tokenCache) recordExpiry(refused expiredToken, authState *auth.State, now time.Time) (isRetryable bool) {
+	if _, err := authState.ReadClaims(refused.token); err != nil {
 		return false
 	}
-	recordedAt, _ := c.expiredTokens.LoadOrStore(token, now)
+	recordedAt, _ := c.expiredTokens.LoadOrStore(refused, now)
 	return now.Sub(recordedAt.(time.Time)) < expiredTokenRetryPeriod
 }
 

@@ -65,3 +65,35 @@ func TestRotationAfterCompactionEndsNoIdleWatch(t *testing.T) {
 	response := <-responses
 	assert.NoError(knownbug.ExpectFailure(t, "5.16", knownbug.Always), response.Err())
 }
+
+func TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch(t *testing.T) {
+	f := startFixture(t)
+	enableOnce := sync.OnceFunc(func() {
+		f.enableAuth(t)
+		f.applyAsRoot(newPutCommand("alice/key", "value"))
+	})
+	enableAfterLogin := grpc.WithChainStreamInterceptor(
+		func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			enableOnce()
+			return open(ctx, description, conn, method, options...)
+		})
+	client := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}, Username: "alice", Password: testPassword, DialOptions: []grpc.DialOption{enableAfterLogin}})
+	response := <-client.Watch(t.Context(), "alice/key", clientv3.WithRev(1))
+	assert.NoError(knownbug.ExpectFailure(t, "5.17", knownbug.Always), response.Err())
+}
+
+func TestEachConnectionWithExpiredTokenMayLogInForItsWatch(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.enableAuth(t)
+	expired := testassert.RequireOK(f.backend.machine.Auth().Authenticate("alice", testPassword, time.Now()))(t)
+	createWatch := func() error {
+		ctx := withMetadata(t, "token", expired, rpctypes.MetadataClientAPIVersionKey, "3.7")
+		return startCall(ctx, t, f.dial(), pb.Watch_Watch_FullMethodName, createWatchRequest).RecvMsg(new(pb.WatchResponse))
+	}
+	require.ErrorIs(t, createWatch(), adminpb.ErrTokenKeyReplaced)
+	time.Sleep(expiredTokenRetryPeriod)
+	require.ErrorIs(t, createWatch(), adminpb.ErrTokenKeyReplaced)
+	f.rotateTokenKey()
+	assert.ErrorIs(knownbug.ExpectFailure(t, "5.15", knownbug.Always), createWatch(), adminpb.ErrTokenKeyReplaced)
+}

@@ -1,6 +1,6 @@
 # 5.15 A member's long pause ended watches with `invalid auth token`
 
-Status: fixed
+Status: partly fixed; no fix was tried for the rest
 
 ## Found by
 
@@ -18,6 +18,9 @@ The token had expired when the member read the stream, and `clientv3` never repe
 
 For a token whose only fault is its expiry, a member ends the streams of `clientv3` with `Unavailable` for 3 s, so the client logs in again. It then refuses them, which ends the retries of a fixed token.
 The first fix ended only one stream for each token. The tester still lost 3-5 of 20 watches, because a user's logins within one second share a token.
+Another lost watches of clients that reached the member 5 s apart, so each connection now has its own 3 s.
+
+If `rotate-keys` also runs during the pause, the watch still ends. The member cannot tell such a token from a forged one, so recording it would need a bound.
 
 ## Cost
 
@@ -25,4 +28,4 @@ A fixed token that has expired gets its refusal 3 s later. A member keeps such t
 
 ## Test
 
-`TestTokenExpiryBetweenLoginAndWatchCreationEndsNoWatch` in `internal/api`.
+`TestTokenExpiryBetweenLoginAndWatchCreationEndsNoWatch` and `TestEachConnectionWithExpiredTokenMayLogInForItsWatch` in `internal/api`. The last assertion of the second is an expected failure.

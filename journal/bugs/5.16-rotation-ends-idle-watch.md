@@ -1,6 +1,6 @@
 # 5.16 A rotation ends idle watches as compacted
 
-Status: open; no fix is possible within etcd's watch API
+Status: open; no fix was tried
 
 ## Found by
 
@@ -17,7 +17,8 @@ A rotation, like a loss of read access, must end the stream before its next mess
 ## Fix
 
 None. Only a message moves the revision at which `clientv3` resumes. One after the rotation would rely on the revoked token, and one before it would be a progress notification that the watch did not ask for.
-The new stream's request is the same as that of a new watch at a compacted revision, which must be canceled. This is an argument; no change was tried.
+The new stream's request is the same as that of a new watch at a compacted revision, which must be canceled.
+An independent tester (a model) objects that a notification at a revision before the rotation discloses nothing. That is left to try; its cost is a response that the caller did not request.
 
 ## Cost
 
