@@ -60,7 +60,7 @@ func changeAuth[Response response](ctx context.Context, s *authService, request 
 		return none, err
 	}
 	proposal := command.Command{Auth: operation}
-	if proposal.RequestID, err = parseRequestID(ctx); err != nil {
+	if proposal.RequestID, err = parseRequestID(ctx, s.state.Settings().FeatureVersion); err != nil {
 		return none, err
 	}
 	if err := s.checkAuthSpace(ctx, &proposal); err != nil {

@@ -38,10 +38,10 @@ type lockAttempts struct {
 	abandonedIDs []string
 }
 
-func parseLockAttempts(ctx context.Context) (attempts lockAttempts, err error) {
+func parseLockAttempts(ctx context.Context, featureVersion uint64) (attempts lockAttempts, err error) {
 	// A proxy of release 0.2 sends its caller's list and its own as two values.
 	text := strings.Join(transport.GetMetadata(ctx, lockAttemptsKey), ",")
-	attempts.grantID, err = parseRequestID(ctx)
+	attempts.grantID, err = parseRequestID(ctx, featureVersion)
 	attempts.isRepeatable = attempts.grantID != "" && (text == "" || getMetadata(ctx, lockRepeatableKey) != "")
 	attempts.isWaiting = getMetadata(ctx, lockRepeatableKey) == "waiting"
 	if err != nil || text == "" {

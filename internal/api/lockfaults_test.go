@@ -136,7 +136,7 @@ func TestLastListOfLockAttemptsNamesThePut(t *testing.T) {
 	f := startWithdrawalFixture(t)
 	first, second := f.newAttemptID(), f.newAttemptID()
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(lockAttemptsKey, first, lockAttemptsKey, second))
-	require.Equal(t, second, testassert.RequireOK(parseLockAttempts(ctx))(t).putID)
+	require.Equal(t, second, testassert.RequireOK(parseLockAttempts(ctx, command.FeatureStrictApply))(t).putID)
 }
 
 func TestProclaimWithoutLeaseKeepsThatOfTheCampaign(t *testing.T) {

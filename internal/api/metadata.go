@@ -38,13 +38,18 @@ func requiresLeader(ctx context.Context) bool {
 	return getMetadata(ctx, rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 }
 
-func parseRequestID(ctx context.Context) (string, error) {
+func parseRequestID(ctx context.Context, featureVersion uint64) (string, error) {
 	values := transport.GetMetadata(ctx, requestIDKey)
 	switch len(values) {
 	case 0:
 		return "", nil
 	case 1:
-		return command.EscapeRequestID(values[0]), cmp.Or(command.ValidateRequestID(values[0]), command.CheckRequestIDIsDistinct(values[0]))
+		id := values[0]
+		// An earlier release would refuse the retry of a write that has applied under an escaped ID.
+		if featureVersion >= command.FeatureStrictApply {
+			id = command.EscapeRequestID(id)
+		}
+		return id, cmp.Or(command.ValidateRequestID(id), command.CheckRequestIDIsDistinct(id))
 	}
 	return "", status.Errorf(codes.InvalidArgument, "tailrace: %s has %d values, expected one", requestIDKey, len(values))
 }

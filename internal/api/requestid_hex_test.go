@@ -9,12 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 func TestDigestWithTheBitsOfUUIDv7IsARequestID(t *testing.T) {
-	kv := pb.NewKVClient(startFixture(t).dial())
+	kv := pb.NewKVClient(startAccessFixture(t, command.FeatureStrictApply).dial())
 	putKey := func(requestID string) (int64, error) {
 		response, err := kv.Put(withMetadata(t, requestIDKey, requestID), &pb.PutRequest{Key: []byte("key")})
 		return response.GetHeader().GetRevision(), err
@@ -29,4 +31,10 @@ func TestDigestWithTheBitsOfUUIDv7IsARequestID(t *testing.T) {
 	}
 	_, err := putKey("019500d98f007204a9800998ecf8427e") // As a UUIDv7, it is from February 2025.
 	assert.NoError(knownbug.ExpectFailure(t, "2.28", knownbug.Always), err)
+}
+
+func TestDigestGetsTheAnswerOfEarlierReleasesBelowFeatureVersion4(t *testing.T) {
+	f := startAccessFixture(t, command.FeatureBoundedApply)
+	ctx := withMetadata(t, "token", f.issueToken(t, "root"), requestIDKey, "d41d8cd98f007204a9800998ecf8427e")
+	require.ErrorIs(t, getError(pb.NewKVClient(f.dial()).Put(ctx, &pb.PutRequest{Key: []byte("key")})), state.ErrRequestIDInFuture)
 }

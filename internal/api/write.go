@@ -34,7 +34,7 @@ type asyncWrite struct {
 
 // startWrite proposes the one command of a call, under the call's request ID.
 func startWrite(call asyncCall, proposal command.Command) (err error) {
-	if proposal.RequestID, err = parseRequestID(call.Context); err != nil {
+	if proposal.RequestID, err = parseRequestID(call.Context, call.server.state.Settings().FeatureVersion); err != nil {
 		return err
 	}
 	return startCommand(call, &proposal)
@@ -63,7 +63,7 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 
 // proposeRequest is startWrite for a handler that waits.
 func proposeRequest[Response response](ctx context.Context, s *Server, proposal command.Command) (none Response, err error) {
-	if proposal.RequestID, err = parseRequestID(ctx); err != nil {
+	if proposal.RequestID, err = parseRequestID(ctx, s.state.Settings().FeatureVersion); err != nil {
 		return none, err
 	}
 	return proposeCommand[Response](ctx, s, proposal)

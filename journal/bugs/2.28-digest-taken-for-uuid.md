@@ -1,6 +1,6 @@
 # 2.28 A request ID of 32 hexadecimal digits was sometimes refused
 
-Status: partly fixed; no fix is possible for the rest
+Status: partly fixed; no fix is possible for past timestamps, and none was tried for future ones
 
 ## Found by
 
@@ -16,13 +16,15 @@ A UUID may be written without hyphens, and one digest in 64 has the version and 
 
 ## Fix
 
-The API appends a zero byte to such an ID unless its timestamp lies in the years 2025 to 2074, so apply treats it as any other ID, at every feature version. Earlier releases refuse those IDs without effect, so a retry through one applies nothing.
+From feature version 4, the API appends a zero byte to such an ID unless its timestamp lies in the years 2025 to 2074, so apply treats it as any other ID.
+The first fix did so at every version. An independent tester (a model) found that a member of 0.2 then refused the retry of a write that had applied.
 
 By calculation, one digest in 11,000 still has a timestamp in those years. It is the same text as a UUIDv7 that a member of any release has applied and forgotten, or will accept on its date. To accept it as another ID could apply a write twice.
+For a future timestamp, apply could record the ID permanently and look there first. That is left to try.
 
 ## Cost
 
-`tailrace log` and `history` show the zero byte.
+`tailrace log` shows the zero byte.
 
 ## Test
 

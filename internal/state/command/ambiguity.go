@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// These functions refuse or escape requests that apply accepts but misreads. Only the proposer calls them, so they need no feature version.
+// These functions refuse or escape requests that apply accepts but misreads. Only the proposer calls them, so they are no apply rules.
 
 // CheckRequestIDIsDistinct refuses an ID whose first and last byte apply would take for braces, and ignore.
 func CheckRequestIDIsDistinct(id string) error {
