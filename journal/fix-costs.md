@@ -16,10 +16,14 @@ tailrace bench --endpoints ALL_SEVEN --data-size 50MB --scale 0.2 --clients 700 
 | `85a1dda` | 60.4-62.0 / 95-96 | 43.0-44.0 / 80-81 | 5.4-5.8 |
 | `6d0d7c5` | 59.9-60.9 / 95-96 | 42.5-43.5 / 80 | 5.5-6.0 |
 | `61ea037` | 60.4-60.9 / 94-95 | 43.0 / 78-80 | 5.4-5.8 |
+| `278b8bf` | 60.4-60.9 / 93-95 | 43.0-43.5 / 79-81 | Not recorded |
 
 The host delayed the slowest run of 0.2; its other two had 46-47 / 78 and 35 / 54-55. A write thus takes about 15 ms longer.
 That matches the simulated cost of [1.5](bugs/1.5-writes-into-deleted-prefix.md) alone, whose claim waits for the slower of two requests.
-The fixes between the last two rows add no cost that this load shows. It has no faults, replays or large responses.
+The fixes between the last three rows add no cost that this load shows. It has no faults, replays or large responses.
+
+With `--store-latency fixed:10ms` and one put every 1.5 s, the median of 11 puts was 14.3-14.7 ms on 0.2 and 25.1-26.6 ms on `278b8bf`.
+That matches the read before the claim of [1.9](bugs/1.9-two-winners.md).
 
 ## One member's share of the reference load
 
