@@ -21,7 +21,7 @@ The other packages are unchanged: their tests on simulated time passed 8 to 120 
 
 ## Cost
 
-Those tests have fewer interleavings under the detector.
+Those tests have fewer interleavings under the detector. An independent tester (a model) removed 46 uses of a mutex in `client`, one at a time: it reported 24 on one thread, and 28 on three.
 
 ## Test
 
