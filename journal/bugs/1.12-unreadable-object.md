@@ -58,6 +58,13 @@ On MinIO, after a kill, a flipped bit in the killed member's record and a pause 
 The survivors get the same responses whether or not that record showed lost entries, so no rule passes both cases.
 `TestUnreadableRecordOfDeadMemberBlocksNoMemberAfterOutage` shows the regression. `TestResumedMemberWaitsForUnlistedRecordOfKnownMember` is now expected to fail.
 
+Another independent tester (a model) of the fix found the same regression with status 403, which MinIO returns for a record whose file it may not open: no put succeeded in 130 s.
+Only status 500 counted as unreadable. For another member's unlisted record, a survey now counts every error and timeout, and passes it after two in a row while `cluster.json` can be read.
+A refresh of the registry had the same mistake, and now counts such a record as unreadable. The first put takes 0.1 s (3 runs). A GET that hangs delays each survey and refresh by two timeouts, of 2 s each.
+A survey still waits for a listed record, or the member's own, that gets status 403 or hangs.
+The tester also suspected, rightly, that 64 silent records displaced an unlisted one from the survey. That limit now applies only to listed records.
+Tests: `TestNoReadFaultOfUnlistedRecordBlocksSurvivors`, `TestNoReadFaultOfUnlistedRecordBlocksRefresh` and `TestSilentRecordsDisplaceNoUnlistedRecord`.
+
 If no fallback applies, a member logs an error that names the object, and keeps reading it: an entry that no running member has applied, a witness that nothing supersedes,
 or an unlisted marker. An unreadable witness looks the same whether or not it shows lost entries, and an entry has no other copy, so no member can serve safely.
 A member with a wrong state hash also waits for its replay base, with warnings only, because a newer checkpoint may share the fault.

@@ -42,6 +42,8 @@ type Store struct {
 	Timeout time.Duration
 	// UnreadableFailureCount, unless 0, replaces the default number of failures at which DoRead returns ErrUnreadable.
 	UnreadableFailureCount int
+	// CountsAnyFailure makes DoRead count every error and timeout, not only objectstore.ErrInternal. An outage still does not count.
+	CountsAnyFailure bool
 }
 
 // Do calls attempt until it returns nil or objectstore.ErrNotFound. The key

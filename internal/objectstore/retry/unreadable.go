@@ -24,9 +24,15 @@ var ErrUnreadable = errors.New("store cannot read the object at present")
 func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
 	var unreadable error
 	failureCount := 0
-	err := s.Do(ctx, key, func(ctx context.Context) error {
-		err := attempt(ctx)
-		if !s.isFailureOfObject(ctx, err) {
+	err := s.Do(ctx, key, func(attemptCtx context.Context) error {
+		err := attempt(attemptCtx)
+		if s.CountsAnyFailure && attemptCtx.Err() != nil {
+			// The attempt has left no time for the read of referenceKey.
+			var cancel context.CancelFunc
+			attemptCtx, cancel = s.Scheduler.WithTimeout(ctx, probeTimeout)
+			defer cancel()
+		}
+		if !s.isFailureOfObject(attemptCtx, err) {
 			failureCount = 0
 		} else if failureCount++; failureCount == cmp.Or(s.UnreadableFailureCount, unreadableFailureCount) {
 			unreadable = fmt.Errorf("%s: %w: %w", key, ErrUnreadable, err)
@@ -37,9 +43,9 @@ func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.
 	return cmp.Or(err, unreadable)
 }
 
-// isFailureOfObject is false for a fault of the link, throttling, an outage and a wrong configuration.
+// isFailureOfObject is false for an outage and a wrong configuration, and without CountsAnyFailure for a fault of the link and throttling.
 func (s Store) isFailureOfObject(ctx context.Context, err error) bool {
-	if !errors.Is(err, objectstore.ErrInternal) {
+	if err == nil || errors.Is(err, objectstore.ErrNotFound) || !s.CountsAnyFailure && !errors.Is(err, objectstore.ErrInternal) {
 		return false
 	}
 	_, err = s.Store.Get(ctx, referenceKey)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -78,6 +79,41 @@ func TestUnreadableRecordOfDeadMemberBlocksNoMemberAfterOutage(t *testing.T) {
 			require.True(f.t, f.passesBarrier(member, 10*time.Second))
 		}
 	})
+}
+
+var readFaults = map[string]simstore.Outcome{
+	"denied":    {Err: objectstore.ErrAccessDenied},
+	"throttled": {Err: objectstore.ErrThrottled},
+	"timeout":   {DropResponse: true},
+}
+
+func TestNoReadFaultOfUnlistedRecordBlocksSurvivors(t *testing.T) {
+	for name, fault := range readFaults {
+		t.Run(name, func(t *testing.T) {
+			runWithoutCheckpoints(t, 3, func(f *fixture) {
+				recordKey, survivors := f.members[0].getRecordKey(), f.members[1:]
+				f.sleepFor(time.Minute)
+				f.members[0].stop()
+				f.removeObjects(recordKey)
+				for _, member := range survivors {
+					member.client.Intercept = func(_ simstore.Operation, key string) *simstore.Outcome {
+						if key != recordKey {
+							return nil
+						}
+						return &fault
+					}
+					member.process.Pause()
+				}
+				f.sleepFor(5 * time.Second)
+				for _, member := range survivors {
+					member.process.Resume()
+				}
+				for _, member := range survivors {
+					require.True(f.t, f.passesBarrier(member, 10*time.Second))
+				}
+			})
+		})
+	}
 }
 
 func (f *fixture) passesBarrier(member *testMember, timeout time.Duration) bool {

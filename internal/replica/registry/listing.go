@@ -39,41 +39,51 @@ func containsKey(objects []objectstore.ObjectInfo, key string) bool {
 	return slices.ContainsFunc(objects, func(object objectstore.ObjectInfo) bool { return object.Key == key })
 }
 
+// unlistedFailureCount is low, because a GET that hangs delays a survey by each attempt's timeout.
+const unlistedFailureCount = 2
+
+// limitUnlistedReads returns a store for a record that a listing omits. MinIO omits one
+// whatever keeps it from reading the object, and the status of a GET depends on that cause.
+func limitUnlistedReads(store retry.Store) retry.Store {
+	store.CountsAnyFailure, store.UnreadableFailureCount = true, unlistedFailureCount
+	return store
+}
+
 // listWithLiveMembers repeats a listing that omits the existing record of a live member, such as this one.
 // MinIO never lists an unreadable record, so the result has the last listed version of that.
-func (r *Registry) listWithLiveMembers(ctx context.Context) (objects []objectstore.ObjectInfo, err error) {
+func (r *Registry) listWithLiveMembers(ctx context.Context) (objects []objectstore.ObjectInfo, unreadableKeys map[string]bool, err error) {
 	expectedKeys := slices.Clone(r.GetUnreadableKeys())
 	for _, member := range r.GetLiveMembers() {
 		expectedKeys = append(expectedKeys, FormatKey(member.ID))
 	}
-	err = r.store.Do(ctx, keyPrefix, func(ctx context.Context) error {
-		if objects, err = r.config.Store.List(ctx, keyPrefix, 0); err != nil {
+	err = r.store.Do(ctx, keyPrefix, func(listCtx context.Context) error {
+		if objects, err = r.config.Store.List(listCtx, keyPrefix, 0); err != nil {
 			return err
 		}
 		unlistedKeys := slices.DeleteFunc(slices.Clone(expectedKeys), func(key string) bool { return containsKey(objects, key) })
 		isUnreadable := make([]bool, len(unlistedKeys))
-		// The GETs share the timeout of one request, so all are sent at once.
 		err := scheduler.ForEach(ctx, r.config.Scheduler, len(unlistedKeys), len(unlistedKeys), func(ctx context.Context, index int) (err error) {
 			isUnreadable[index], err = r.checkUnlisted(ctx, unlistedKeys[index])
 			return err
 		})
+		unreadableKeys = map[string]bool{}
 		for index, key := range unlistedKeys {
 			if cached, isCached := r.cachedRecords[key]; isCached && isUnreadable[index] && !containsKey(objects, key) {
-				objects = append(objects, cached.object)
+				objects, unreadableKeys[key] = append(objects, cached.object), true
 			}
 		}
 		return err
 	})
-	return objects, err
+	return objects, unreadableKeys, err
 }
 
 func (r *Registry) checkUnlisted(ctx context.Context, key string) (isUnreadable bool, err error) {
-	switch _, err := r.config.Store.Get(ctx, key); {
+	switch _, err := limitUnlistedReads(r.store).ReadObject(ctx, key); {
 	case err == nil:
 		return false, fmt.Errorf("%w: a LIST omits %s", objectstore.ErrStaleRead, key)
 	case errors.Is(err, objectstore.ErrNotFound):
 		return false, nil
-	case errors.Is(err, objectstore.ErrInternal):
+	case errors.Is(err, retry.ErrUnreadable):
 		return true, nil
 	default:
 		return false, err

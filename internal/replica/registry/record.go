@@ -231,30 +231,38 @@ func ReadRecords(ctx context.Context, store retry.Store) ([]Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readListedRecords(ctx, store, objects)
+	objects, _ = selectObjects(objects, store.Store.EstimateTime())
+	return readListedRecords(ctx, store, objects, nil)
 }
 
 // ReadRecordsIncluding is ReadRecords, but reads the record of each member in latestWriteTimes even if the listing
 // omits it, as MinIO does with an unreadable object. Such a record counts as modified at that time.
+// If that is the zero time, any persistent failure makes it unreadable.
 func ReadRecordsIncluding(ctx context.Context, store retry.Store, latestWriteTimes map[uint64]time.Time) ([]Record, error) {
 	objects, err := listObjects(ctx, store)
 	if err != nil {
 		return nil, err
 	}
+	selected, _ := selectObjects(slices.Clone(objects), store.Store.EstimateTime())
+	optionalKeys := map[string]bool{}
 	for _, memberID := range slices.Sorted(maps.Keys(latestWriteTimes)) {
 		if key := FormatKey(memberID); !containsKey(objects, key) {
-			objects = append(objects, objectstore.ObjectInfo{Key: key, LastModified: latestWriteTimes[memberID]})
+			selected = append(selected, objectstore.ObjectInfo{Key: key, LastModified: latestWriteTimes[memberID]})
+			optionalKeys[key] = latestWriteTimes[memberID].IsZero()
 		}
 	}
-	return readListedRecords(ctx, store, objects)
+	return readListedRecords(ctx, store, selected, optionalKeys)
 }
 
-func readListedRecords(ctx context.Context, store retry.Store, objects []objectstore.ObjectInfo) ([]Record, error) {
-	objects, _ = selectObjects(objects, store.Store.EstimateTime())
+func readListedRecords(ctx context.Context, store retry.Store, objects []objectstore.ObjectInfo, optionalKeys map[string]bool) ([]Record, error) {
 	slices.SortFunc(objects, func(left, right objectstore.ObjectInfo) int { return cmp.Compare(left.Key, right.Key) })
 	records, unreadableErrs := make([]Record, len(objects)), make([]error, len(objects))
 	err := scheduler.ForEach(ctx, store.Scheduler, len(objects), readConcurrency, func(ctx context.Context, index int) (err error) {
-		if records[index], err = readRecordAt(ctx, store, objects[index].Key); errors.Is(err, retry.ErrUnreadable) {
+		recordStore := store
+		if optionalKeys[objects[index].Key] {
+			recordStore = limitUnlistedReads(store)
+		}
+		if records[index], err = readRecordAt(ctx, recordStore, objects[index].Key); errors.Is(err, retry.ErrUnreadable) {
 			unreadableErrs[index], err = err, nil
 		}
 		return err

@@ -40,7 +40,7 @@ func (r *Registry) refreshRecords(ctx context.Context) error {
 	refreshed, requests := r.nextRefresh, r.rotation
 	r.nextRefresh, r.rotation = nil, rotation{allRecordsUntil: requests.allRecordsUntil}
 	r.mutex.Unlock()
-	objects, err := r.listWithLiveMembers(ctx)
+	objects, unreadableKeys, err := r.listWithLiveMembers(ctx)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (r *Registry) refreshRecords(ctx context.Context) error {
 		if object := selected[index]; deferredKeys[object.Key] {
 			loaded[index] = r.deferRecord(object)
 		} else {
-			loaded[index], err = r.loadRecord(ctx, object)
+			loaded[index], err = r.loadRecord(ctx, object, unreadableKeys[object.Key])
 		}
 		return err
 	})
@@ -78,7 +78,7 @@ func selectObjects(objects []objectstore.ObjectInfo, now time.Time) (selected, s
 	return objects[:count], objects[count:]
 }
 
-func (r *Registry) loadRecord(ctx context.Context, object objectstore.ObjectInfo) (cachedRecord, error) {
+func (r *Registry) loadRecord(ctx context.Context, object objectstore.ObjectInfo, isUnreadable bool) (cachedRecord, error) {
 	if object.Key == FormatKey(r.config.Member.ID) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -89,7 +89,10 @@ func (r *Registry) loadRecord(ctx context.Context, object objectstore.ObjectInfo
 		return cached, nil
 	}
 	now := r.config.Store.EstimateTime()
-	record, err := readRecordAt(ctx, r.store, object.Key)
+	record, err := Record{}, retry.ErrUnreadable
+	if !isUnreadable {
+		record, err = readRecordAt(ctx, r.store, object.Key)
+	}
 	if errors.Is(err, retry.ErrUnreadable) {
 		return cachedRecord{Record: cached.Record, object: object, readAt: r.config.Scheduler.Now(), isUnreadable: true}, nil
 	}
