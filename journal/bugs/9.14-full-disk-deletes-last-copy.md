@@ -1,6 +1,6 @@
 # 9.14 A full disk deletes a database that may be the only copy
 
-Status: partly fixed; open if the bucket or the data directory has no checksum of a lost entry, as after a truncation by release 0.2 or earlier
+Status: partly fixed; open if the bucket or the data directory has no checksum of a lost entry, as after a truncation by release 0.2 or earlier. A member cannot detect that rollback; keeping every such database is possible, at a cost in availability, and was not tried
 
 ## Found by
 
@@ -33,10 +33,22 @@ The database still counts as unconfirmed, and a disk that is short of space dele
 
 - Release 0.2 or earlier wrote the marker, or overwrote it during an upgrade.
 - A collector crashed between the markers of one step, which takes a segment size of at most 500, or the marker is damaged or unreadable.
-- Three GETs of each such trailer failed, or took over 1 s. More would let unreadable entries block the truncation.
+- Ten GETs in a row of each such trailer failed while `cluster.json` could be read. Waiting would let unreadable entries block the truncation.
+- The reads of the marker failed in that way when a collector wrote it again, which leaves it empty.
 - The data directory is of release 0.1, or a power loss took the end of `applied-entries`.
 
-Without the checksums the two runs are the same to the member, and keeping the database would keep a member on a small disk down after every long pause.
+Without the checksums the two runs are the same to the member, so no fix can detect the rollback. One that keeps the database whenever checksums are missing is possible, and was not tried.
+It would keep a member on a small disk down after an ordinary long pause in each of these cases, including an upgrade from release 0.2.
+
+## Independent check
+
+An independent tester (a model) of the fix found two gaps on real processes, and suspected a regression. All three are fixed, and each of the two cases passed 3 of 3 runs afterwards.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Half a second of status 503 left markers without checksums, and a short disk deleted the only copy | The three reads of a trailer had no backoff, and an outage counted as an unreadable entry | The collector waits for the end of an outage. It gives up after ten failures of any kind, each followed by a successful read of `cluster.json`. | `TestOutageLeavesNoMarkerWithoutChecksums`, `TestConcurrentTombstoneDelaysNoCollection` |
+| A killed member did not report a rollback of its last writes | The comparison ended at the database's flushed position | It also compares the last retired position in `applied-entries` | `TestMemberReportsRollbackOfUnflushedWrites` |
+| In a simulation, a marker whose GET got status 403 or hung stalled the sweep | The collector reads a marker before it writes it again, and only status 500 ended that read | The same limit as for a trailer | `TestUnreadableEntryAndMarkerBlockNoCollection` |
 
 ## Cost
 
@@ -47,6 +59,8 @@ Markers have a new format, whose content earlier releases do not read. `retired/
 A truncation takes one more LIST for each step. If the collector does not remember the entries, it takes another, and a GET of 4 bytes for each entry: by arithmetic, $51 a month at that rate.
 In a simulation with 80 ms for each request and 1% of them lost, it then removed 250 entries a second instead of 482. The log grows by at most 125.
 Those GETs take up to 128 of the 256 file descriptors that a member reserves for the store, listeners and outgoing links.
+An unreadable trailer or marker delays a step of the collector by about 9 s, or by up to two minutes if its GETs hang (by arithmetic). Each failed read of a trailer takes up to two more GETs.
+A killed member's database counts as diverged even if the kill took the lost writes from it.
 A trailer that was damaged in the bucket makes a right database at exactly that position count as diverged.
 
 ## Test

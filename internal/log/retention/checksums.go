@@ -6,7 +6,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
-	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
@@ -18,12 +17,8 @@ import (
 // CRC-32 of both. Releases up to 0.2 write empty markers. Only a marker's existence retires a segment.
 const markerFormatVersion = 1
 
-const (
-	// trailerConcurrency lets a collector that reads every trailer run at about twice the log's highest rate.
-	trailerConcurrency = 128
-	trailerTimeout     = time.Second
-	maxTrailerAttempts = 3
-)
+// trailerConcurrency lets a collector that reads every trailer run at about twice the log's highest rate.
+const trailerConcurrency = 128
 
 func encodeMarker(checksums []uint32) []byte {
 	body := []byte{markerFormatVersion}
@@ -83,18 +78,31 @@ func (c *Collector) collectChecksums(ctx context.Context, start, end uint64) ([]
 	})
 }
 
-// readTrailer returns the checksum of an entry. It returns 0 after maxTrailerAttempts, so that an unreadable entry can be retired.
+// getChecksumStore returns a store whose reads wait for the end of an outage, but give up on
+// a single object, whatever its error, so that it cannot block the truncation.
+func (c *Collector) getChecksumStore() retry.Store {
+	store := c.putStore
+	store.CountsAnyFailure = true
+	return store
+}
+
+// readTrailer returns the checksum of an entry, or 0 if the entry is unreadable or has been removed.
 func (c *Collector) readTrailer(ctx context.Context, object objectstore.ObjectInfo) uint32 {
-	for range maxTrailerAttempts {
-		trailer := make([]byte, crc32.Size)
-		readCtx, cancel := c.config.Scheduler.WithTimeout(ctx, trailerTimeout)
-		err := c.config.Store.GetRange(readCtx, object.Key, object.Size-crc32.Size, trailer)
-		cancel()
-		if err == nil {
-			return log.ReadChecksum(trailer)
+	var trailer []byte
+	if err := c.getChecksumStore().DoRead(ctx, object.Key, func(ctx context.Context) error {
+		trailer = make([]byte, crc32.Size)
+		err := c.config.Store.GetRange(ctx, object.Key, object.Size-crc32.Size, trailer)
+		if err != nil && ctx.Err() == nil && !errors.Is(err, objectstore.ErrNotFound) {
+			// Another collector may have written a tombstone since the listing.
+			if prefix, err := c.config.Store.GetPrefix(ctx, object.Key, 1); err == nil && len(prefix) == 0 {
+				return objectstore.ErrNotFound
+			}
 		}
+		return err
+	}); err != nil {
+		return 0
 	}
-	return 0
+	return log.ReadChecksum(trailer)
 }
 
 // putMarker retires a segment. It keeps the body of an existing marker, because the entries
@@ -102,7 +110,7 @@ func (c *Collector) readTrailer(ctx context.Context, object objectstore.ObjectIn
 func (c *Collector) putMarker(ctx context.Context, current segmentObjects) error {
 	key, body := formatRetiredKey(current.segment), current.markerBody
 	if c.config.GetEntryChecksum != nil && !current.isUnmarked {
-		if existingBody, err := c.putStore.ReadObject(ctx, key); err == nil || errors.Is(err, retry.ErrUnreadable) {
+		if existingBody, err := c.getChecksumStore().ReadObject(ctx, key); err == nil || errors.Is(err, retry.ErrUnreadable) {
 			body = existingBody
 		} else if !errors.Is(err, objectstore.ErrNotFound) {
 			return err

@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
 func formatEntryObject(position uint64) []byte { return fmt.Appendf(nil, "entry %d", position) }
@@ -19,6 +22,7 @@ func (f fixture) newChecksumCollector(ctx context.Context, lastPosition uint64) 
 	for position := uint64(1); position <= lastPosition; position++ {
 		f.bucket.Set(log.FormatKey(position), formatEntryObject(position))
 	}
+	f.bucket.Set("cluster.json", nil)
 	f.sleepFor(ctx, 2*testRetention)
 	collector := f.newCollector()
 	collector.config.GetEntryChecksum = func(uint64) (uint32, bool) { return 0, false }
@@ -53,5 +57,71 @@ func TestCollectorThatReadsChecksumsOutpacesLog(t *testing.T) {
 		f.collectAll(ctx, collector, positionCount)
 		assert.Len(t, f.bucket.ListKeys(log.KeyPrefix), 1)
 		assert.Less(t, f.simulation.Now()-startTime, positionCount/maxLogRate*time.Second*2/3, "simulated time")
+	})
+}
+
+func TestOutageLeavesNoMarkerWithoutChecksums(t *testing.T) {
+	for _, duration := range []time.Duration{500 * time.Millisecond, time.Minute} {
+		runFixture(t, 1, func(ctx context.Context, f fixture) {
+			collector := f.newChecksumCollector(ctx, 20)
+			var endTime time.Duration
+			collector.config.Store.(*simstore.Client).Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+				if endTime == 0 && operation == simstore.OperationGet && strings.HasPrefix(key, log.KeyPrefix) {
+					endTime = f.simulation.Now() + duration
+				}
+				if f.simulation.Now() >= endTime {
+					return nil
+				}
+				return &simstore.Outcome{DropRequest: true, Err: objectstore.ErrThrottled}
+			}
+			f.collectAll(ctx, collector, 12)
+			checksums, err := ReadRetiredChecksums(ctx, collector.store, 1, testSegmentSize)
+			require.NoError(t, err)
+			require.Len(t, checksums, testSegmentSize)
+			assert.NotContains(t, checksums, uint32(0), "outage of %v", duration)
+		})
+	}
+}
+
+var readFaults = map[string]simstore.Outcome{
+	"denied":    {Err: objectstore.ErrAccessDenied},
+	"throttled": {Err: objectstore.ErrThrottled},
+	"timeout":   {DropResponse: true},
+}
+
+func TestUnreadableEntryAndMarkerBlockNoCollection(t *testing.T) {
+	for name, fault := range readFaults {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, 1, func(ctx context.Context, f fixture) {
+				collector := f.newChecksumCollector(ctx, 20)
+				endTime := f.simulation.Now() + 10*time.Minute
+				collector.config.Store.(*simstore.Client).Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+					if f.simulation.Now() < endTime && operation == simstore.OperationGet && (key == log.FormatKey(2) || key == formatRetiredKey(1)) {
+						return &fault
+					}
+					return nil
+				}
+				f.collectAll(ctx, collector, 12)
+				f.bucket.Set(log.FormatKey(testSegmentSize), []byte("late PUT"))
+				f.runSweep(ctx, collector, 12)
+				assert.Equal(t, log.FormatKey(12), f.bucket.ListKeys(log.KeyPrefix)[0])
+				assert.Less(t, f.simulation.Now(), endTime)
+			})
+		})
+	}
+}
+
+func TestConcurrentTombstoneDelaysNoCollection(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		collector, readCount := f.newChecksumCollector(ctx, 20), 0
+		collector.config.Store.(*simstore.Client).Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+			if operation == simstore.OperationGet && key == log.FormatKey(2) {
+				f.bucket.Set(key, nil)
+				readCount++
+			}
+			return nil
+		}
+		f.collectAll(ctx, collector, 12)
+		assert.Equal(t, 2, readCount)
 	})
 }

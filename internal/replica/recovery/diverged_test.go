@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -111,6 +112,32 @@ func TestRestoreWithoutRoomKeepsLastCopyAfterRollback(t *testing.T) {
 				f.startMember(member)
 				f.requireWrites(member)
 				assert.False(f.t, member.replica.FreeUnconfirmedState())
+				assert.True(f.t, member.hasFile("diverged"))
+			})
+		})
+	}
+}
+
+func TestMemberReportsRollbackOfUnflushedWrites(t *testing.T) {
+	for name, keptCount := range map[string]int64{"same segment": 0, "later segment": 20} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutCheckpoints(t, 1, func(f *fixture) {
+				member, flushedFS := f.members[0], vfs.NewMem()
+				member.stop()
+				_, err := vfs.Clone(member.fs, flushedFS, "data/state", "state")
+				require.NoError(f.t, err)
+				f.startMember(member)
+				f.requireWrites(member)
+				f.writeKeys(member, keptCount)
+				f.rewriteAndTruncate(member, 1, false)
+				// A kill leaves the database at its last flush, and applied-entries ahead of it.
+				require.NoError(f.t, member.fs.RemoveAll("data/state"))
+				isCloned, err := vfs.Clone(flushedFS, member.fs, "state", "data/state")
+				require.NoError(f.t, err)
+				require.True(f.t, isCloned)
+				f.startMember(member)
+				f.requireWrites(member)
+				assert.Equal(f.t, 1, member.log.countMessages("the truncated log had other entries"))
 				assert.True(f.t, member.hasFile("diverged"))
 			})
 		})

@@ -61,12 +61,12 @@ func CheckCheckpointEntry(ctx context.Context, store retry.Store, identity clust
 
 // isRewrittenAndRetired reports whether the retirement marker of position records other entries than this member
 // applied, as after a rollback of the bucket. The last checksum up to position that both know decides.
-func (m *Manager) isRewrittenAndRetired(ctx context.Context, position uint64) (bool, error) {
+func (m *Manager) isRewrittenAndRetired(ctx context.Context, store retry.Store, position uint64) (bool, error) {
 	if position == 0 {
 		return false, nil
 	}
 	size := m.config.Identity.SegmentSize
-	checksums, err := retention.ReadRetiredChecksums(ctx, m.store, position/size, size)
+	checksums, err := retention.ReadRetiredChecksums(ctx, store, position/size, size)
 	for offset, retiredChecksum := range slices.Backward(checksums) {
 		comparedPosition := position/size*size + uint64(offset)
 		appliedChecksum, isKnown := m.applied.getChecksum(comparedPosition)
@@ -77,10 +77,28 @@ func (m *Manager) isRewrittenAndRetired(ctx context.Context, position uint64) (b
 			return false, nil
 		}
 		// A stray marker from a copy of the prefix leaves the entry in place.
-		entry, isFound, err := readEntry(ctx, m.store, m.config.Identity.ClusterID, comparedPosition)
+		entry, isFound, err := readEntry(ctx, store, m.config.Identity.ClusterID, comparedPosition)
 		return !isFound || entry.Checksum != appliedChecksum, ignoreUnreadable(err)
 	}
 	return false, ignoreUnreadable(err)
+}
+
+// hasAppliedRewrittenEntry is isRewrittenAndRetired for the state's position, and for the last retired
+// one that this member applied. That is higher if a kill took the unflushed end of the state.
+func (m *Manager) hasAppliedRewrittenEntry(ctx context.Context) (bool, error) {
+	position, lastPosition := m.machine.Position(), m.applied.getLastPosition()
+	if isRewritten, err := m.isRewrittenAndRetired(ctx, m.store, position); err != nil || isRewritten || lastPosition <= position {
+		return isRewritten, err
+	}
+	retiredCount, err := retention.CountRetired(ctx, m.store)
+	retiredEnd := retiredCount * m.config.Identity.SegmentSize
+	if err != nil || retiredEnd <= position+1 {
+		return false, err
+	}
+	// The state lacks these entries, so their marker must not block the restore.
+	store := m.store
+	store.CountsAnyFailure = true
+	return m.isRewrittenAndRetired(ctx, store, min(lastPosition, retiredEnd-1))
 }
 
 // getManifestChecksum implements checkpoint.Config.GetEntryChecksum.

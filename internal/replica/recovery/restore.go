@@ -153,15 +153,18 @@ func (m *Manager) attemptRestore(ctx context.Context) error {
 	}
 	// A later checkpoint does not depend on an unreadable marker.
 	if isTruncated || err != nil {
-		if isRewritten, err := m.isRewrittenAndRetired(ctx, position); err != nil {
+		switch isRewritten, err := m.hasAppliedRewrittenEntry(ctx); {
+		case err != nil:
 			return err
-		} else if isRewritten {
+		case isRewritten && position == 0:
+			m.config.Logger.Error("the truncated log had other entries than this member applied, so the bucket may have lost acknowledged writes; the database is empty")
+		case isRewritten:
 			m.config.Logger.Error("the truncated log had other entries than this member applied, so the bucket may have lost acknowledged writes; the database is kept after the restore",
 				"position", position, "directory", m.directory.getPath(divergedName))
 			m.hasDiverged = true
 			m.directory.markDiverged()
 			m.closeState() // Without room for the restore, the operator moves the database.
-		} else if position > 0 {
+		case position > 0:
 			// A full disk has no room to keep the database anyway.
 			if err := m.directory.markUnconfirmed(); err != nil && !isDiskFull(err) {
 				return err
