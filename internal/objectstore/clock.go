@@ -30,6 +30,8 @@ type Clock struct {
 	// stepStartTime is when an unconfirmed step was first seen, if hasStep.
 	hasStep       bool
 	stepStartTime time.Duration
+	// unconfirmedStep is the median of origins minus origin.
+	unconfirmedStep time.Duration
 	// jumpOrigin is the sample that jumpCount counted last, at jumpTime.
 	jumpOrigin time.Time
 	jumpTime   time.Duration
@@ -70,6 +72,14 @@ func (c *Clock) Observe(date, localTime time.Time, now time.Duration) {
 	if c.hasStep = median.Sub(c.origin).Abs() > MaxClockStep && !isConfirmed; !c.hasStep {
 		c.origin = median
 	}
+	c.unconfirmedStep = median.Sub(c.origin)
+}
+
+// GetUnconfirmedStep returns the step of the store's date that the estimate ignores, or 0. A backward step is negative.
+func (c *Clock) GetUnconfirmedStep() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unconfirmedStep
 }
 
 // GetLead returns how far the estimate is ahead of the local wall clock. It is negative if the estimate is behind.

@@ -67,6 +67,9 @@ func (s *S3) EstimateTime() time.Time { return s.transport.estimateTime() }
 // GetDateLead implements Store.
 func (s *S3) GetDateLead() time.Duration { return s.transport.clock.GetLead() }
 
+// GetUnconfirmedDateStep implements Store.
+func (s *S3) GetUnconfirmedDateStep() time.Duration { return s.transport.clock.GetUnconfirmedStep() }
+
 // CountDateJumps implements Store.
 func (s *S3) CountDateJumps() uint64 { return s.transport.clock.CountJumps() }
 

@@ -62,6 +62,8 @@ type Store interface {
 	EstimateTime() time.Time
 	// GetDateLead returns how far EstimateTime is ahead of the host's clock. It is negative if EstimateTime is behind.
 	GetDateLead() time.Duration
+	// GetUnconfirmedDateStep returns the step of the store's date that EstimateTime ignores, or 0. A backward step is negative.
+	GetUnconfirmedDateStep() time.Duration
 	// CountDateJumps counts the responses whose date was far ahead of the earlier ones.
 	// It rises before the method that received such a response returns.
 	CountDateJumps() uint64

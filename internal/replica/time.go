@@ -51,7 +51,9 @@ func (r *Replica) runTimeCorrections(ctx context.Context) error {
 		}
 		storeTime := r.config.Store.EstimateTime().UnixMilli()
 		lead := time.Duration(r.machine.Date()-storeTime) * time.Millisecond
-		if lead <= maxDateLead || !r.isReady.Load() || !r.IsStoreReachable() {
+		// A member that has started during a forward step has its date, so its next entry would undo a correction.
+		forwardStep := max(r.config.Store.GetUnconfirmedDateStep(), 0)
+		if lead-forwardStep <= maxDateLead || !r.isReady.Load() || !r.IsStoreReachable() {
 			checkCount = 0
 			clear(dates)
 			continue
@@ -64,7 +66,8 @@ func (r *Replica) runTimeCorrections(ctx context.Context) error {
 			continue
 		}
 		if checkCount++; checkCount == 1 {
-			aheadSince = storeTime
+			// If the store's date is the wrong one, it is no bound for the request IDs that were evicted untracked.
+			aheadSince = max(storeTime, hostTime.UnixMilli())
 		}
 		switch {
 		case checkCount < dateCheckCount:

@@ -19,10 +19,19 @@ The other members ignore the step for 5 minutes. The restarted one corrected the
 A member postpones the correction while another member's record has a date that is ahead of the store's and agrees with this host's clock. It does not if the log's date is ahead of that clock too.
 Records of stopped members and those older than 2 minutes do not count, so the correction still follows a restart of all members. Apply is unchanged, so the fix holds from feature version 3.
 
+A second independent tester (a model) found the same after a forward step of 2 minutes: the restarted member had the new date, and the others corrected it again and again. A revision was compacted at an age of 52 s.
+A member now subtracts a forward step that it ignores from the lead of the log's date.
+
 ## The rest
 
 - A step that lasts more than 5 minutes is corrected once. When the date is right again, history ages by the step, as in any forward jump.
 - A member of release 0.2, or one whose host's clock is wrong, still repeats the corrections.
+
+The second tester showed three more cases, which have no tests of their own:
+
+- All members restart during a step of only 30 s. They follow it at once, so this is the first case.
+- The only member with the old date is paused for 130 s. Its record expires, and after it resumes the corrections repeat (5 in all).
+- History that is written while log time stands still ages by that time at the next entry with the old date. With a retention of 1 minute, it was compacted at an age of 1 s.
 
 No fix was attempted, for lack of time. Apply would have to shift the history marks at a correction, but only if the log's date had been right, and a correction does not record that.
 
@@ -31,9 +40,11 @@ No fix was attempted, for lack of time. Apply would have to shift the history ma
 While the correction waits, only entries of the members with the old date advance log time. If they write nothing, it stands still for about 5 minutes, or for 2 after they are killed.
 No batch expires meanwhile, and below feature version 4 `rotate-keys` waits longer or fails. Their next entry can time out the writes in flight at the restarted member, once (4.22).
 
+During a forward step of more than 10 minutes in which a member has started, UUIDv7s are refused from its first entry on, no longer only in part for the first 5 minutes.
+
 ## Test
 
-In `internal/replica/recovery`: `TestBackwardDateStepKeepsHistory`, and `TestDateIsCorrectedOnceMembersWithOldDateAreGone` for the end of the wait.
+In `internal/replica/recovery`: `TestBackwardDateStepKeepsHistory`, `TestForwardDateStepAgesHistoryOnlyOnce`, and `TestDateIsCorrectedOnceMembersWithOldDateAreGone` for the end of the wait.
 `TestEndOfLastingDateStepKeepsHistoryAndResponses` is expected to fail.
 
 The original case on real processes kept the revision for all of its 70 s (one run).

@@ -132,6 +132,9 @@ func (c *Client) EstimateTime() time.Time { return c.clock.Estimate(c.scheduler.
 // GetDateLead implements objectstore.Store.
 func (c *Client) GetDateLead() time.Duration { return c.clock.GetLead() }
 
+// GetUnconfirmedDateStep implements objectstore.Store.
+func (c *Client) GetUnconfirmedDateStep() time.Duration { return c.clock.GetUnconfirmedStep() }
+
 // CountDateJumps implements objectstore.Store.
 func (c *Client) CountDateJumps() uint64 { return c.clock.CountJumps() }
 
