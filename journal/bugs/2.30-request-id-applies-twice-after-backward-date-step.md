@@ -28,3 +28,5 @@ If the log's date jumped ahead below feature version 3, and the correcting host'
 ## Test
 
 `TestBackwardDateStepKeepsUntrackedRequestIDRefused` in `internal/replica/recovery`. `TestCorrectionWithoutHostClockKeepsUntrackedRequestIDRefused` is an expected failure.
+
+The original case on real processes left the key at version 1 (one run).

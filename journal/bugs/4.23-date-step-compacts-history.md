@@ -49,3 +49,4 @@ In `internal/replica/recovery`: `TestBackwardDateStepKeepsHistory`, `TestForward
 
 The original case on real processes kept the revision for all of its 70 s (one run).
 With a step of 5 minutes and 350 s of load, log time advanced by 361 s, and none of 83,612 writes failed. Before the fix it advanced by 19,885 s in about 80 s.
+The case of the forward step kept the revision too (one run).
