@@ -79,7 +79,7 @@ func (m *member) startLagMonitor(ctx context.Context, g *generation) (stop func(
 	return func() {
 		cancel()
 		tasks.Wait()
-		m.registry.SetLagging(false, false)
+		m.registry.SetLagging(false)
 		m.listener.SetStopReason(nil)
 	}
 }
@@ -88,7 +88,6 @@ func (m *member) runLagSamples(ctx context.Context, g *generation) {
 	var applyMonitor, fetchMonitor admission.ApplyMonitor
 	var laggedAt, delayedAt time.Time
 	var clock sampleClock
-	var severity lagSeverity
 	var delayedCount int64
 	recoveryPeriod, hasLeft := minRecoveryPeriod, false
 	for sleep(ctx, lagSampleInterval) {
@@ -122,21 +121,9 @@ func (m *member) runLagSamples(ctx context.Context, g *generation) {
 				recoveryPeriod, hasLeft = min(2*recoveryPeriod, maxRecoveryPeriod), false
 			}
 			g.lag.isLagging.Store(!isLagging)
-			isLagging = !isLagging
+			m.registry.SetLagging(!isLagging)
 		}
-		isMinor := severity.observeLag(now, lag, time.Duration(g.lag.applyLag.Load()))
-		m.registry.SetLagging(isLagging, isLagging && isMinor)
 	}
-}
-
-// lagSeverity tells the lag that a slow store causes without peer links from one that may stop lease renewals.
-type lagSeverity struct{ majorAt time.Time }
-
-func (s *lagSeverity) observeLag(now time.Time, lag, applyLag time.Duration) (isMinor bool) {
-	if lag >= maxLag || applyLag >= reportedLag {
-		s.majorAt = now
-	}
-	return now.Sub(s.majorAt) >= minRecoveryPeriod
 }
 
 // sampleClock omits the time in which the process was paused, which says nothing about the speed of apply.

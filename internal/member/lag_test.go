@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestCensusCountsOnlyMembersThatAreKnownToKeepUp(t *testing.T) {
@@ -81,20 +83,16 @@ func TestLogIsStalledOnlyIfNoMemberHasALaterEntry(t *testing.T) {
 	require.False(t, isLogStalled(records, 239, 239))
 }
 
-func TestOnlyAShortFetchLagIsMinor(t *testing.T) {
-	var severity lagSeverity
+// The three healthy members delay no expiry, so the pair must leave service.
+func TestLinkedLaggingPairCountsAnUnlinkedHealthyMajority(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.3", knownbug.Always)
 	now := time.Now()
-	for index, sample := range []struct {
-		lag, applyLag time.Duration
-		isMinor       bool
-	}{
-		{2 * time.Second, 0, true},
-		{time.Second, time.Second, false},
-		{time.Second, 0, false},
-		{time.Second, 0, true},
-		{3 * time.Second, 0, false},
-	} {
-		now = now.Add(time.Second)
-		require.Equal(t, sample.isMinor, severity.observeLag(now, sample.lag, sample.applyLag), "sample %d", index)
+	ahead, lagging := registry.Progress{IsReady: true, AppliedPosition: 200}, registry.Progress{IsReady: true, IsLagging: true, AppliedPosition: 100}
+	var records []registry.Record
+	for index, progress := range []registry.Progress{lagging, lagging, ahead, ahead, ahead} {
+		records = append(records, registry.Record{Member: registry.Member{ID: uint64(index + 1)}, Progress: progress, WrittenAt: now})
 	}
+	census := takeCensus(records, 1, now, lagging.AppliedPosition, 2)
+	require.Equal(t, 2, census.laggingCount)
+	assert.GreaterOrEqual(expected, census.healthyCount, census.laggingCount)
 }

@@ -40,13 +40,13 @@ func isBehindHealthyMember(records []registry.Record, ownID uint64, now time.Tim
 // maxHealthyRecordAge is the age up to which a lagging member without peer links takes a record for that of a running member.
 const maxHealthyRecordAge = 15 * time.Second
 
-// isMajorityLagging reports whether the lagging members stay in service, and one of them has more than a minor lag.
+// isMajorityLagging reports whether the lagging members may stay in service: they are most, or two or more and half.
 // The record of a crashed member stays live, so as in their census, a healthy member must recently have been ahead.
 func isMajorityLagging(records []registry.Record, ownID uint64, now time.Time) bool {
-	hasMajorLag, laggingPosition, healthyCount := false, uint64(0), 0
+	laggingPosition, healthyCount := uint64(0), 0
 	for _, record := range records {
-		if record.IsLive(now) && record.IsReady && record.IsLagging && !record.IsLagMinor {
-			hasMajorLag, laggingPosition = true, max(laggingPosition, record.AppliedPosition)
+		if record.IsLive(now) && record.IsReady && record.IsLagging {
+			laggingPosition = max(laggingPosition, record.AppliedPosition)
 		}
 	}
 	for _, record := range records {
@@ -55,7 +55,9 @@ func isMajorityLagging(records []registry.Record, ownID uint64, now time.Time) b
 			healthyCount++
 		}
 	}
-	return hasMajorLag && countLaggingMembers(records, now) > healthyCount
+	// Lagging members that are linked only to each other count no healthy one, so they also stay in service at a tie.
+	laggingCount := countLaggingMembers(records, now)
+	return laggingCount > healthyCount || laggingCount == healthyCount && laggingCount > 1
 }
 
 func countLaggingMembers(records []registry.Record, now time.Time) (count int) {

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestOnlyLiveReadyMembersCountAsLagging(t *testing.T) {
@@ -20,24 +22,24 @@ func TestOnlyLiveReadyMembersCountAsLagging(t *testing.T) {
 	}, now))
 }
 
-func TestLaggingMajorityIgnoresMinorLagsAndCrashedMembers(t *testing.T) {
+func TestLaggingMajorityIgnoresCrashedMembers(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
 	newRecord := func(position uint64, age time.Duration) registry.Record {
 		return registry.Record{Progress: registry.Progress{IsReady: true, AppliedPosition: position}, WrittenAt: now.Add(-age)}
 	}
-	own, healthy, major, minor := newRecord(90, 20*time.Second), newRecord(200, 0), newRecord(100, 0), newRecord(199, 0)
-	own.ID, major.IsLagging, minor.IsLagging, minor.IsLagMinor = 1, true, true, true
+	own, healthy, lagging := newRecord(90, 20*time.Second), newRecord(200, 0), newRecord(100, 0)
+	own.ID, lagging.IsLagging = 1, true
 	for name, test := range map[string]struct {
 		others   []registry.Record
 		expected bool
 	}{
-		"two of three lag":              {[]registry.Record{major, major}, true},
-		"two minor lags":                {[]registry.Record{minor, minor}, false},
-		"a major and a minor lag":       {[]registry.Record{major, minor}, true},
-		"one of two lags":               {[]registry.Record{major}, false},
-		"two of four lag":               {[]registry.Record{major, major, healthy}, false},
-		"the fourth crashed beforehand": {[]registry.Record{major, major, newRecord(100, time.Second)}, true},
-		"the fourth crashed in the lag": {[]registry.Record{major, major, newRecord(200, 15*time.Second)}, true},
+		"two of three lag":             {[]registry.Record{lagging, lagging}, true},
+		"none lags":                    {[]registry.Record{healthy, healthy}, false},
+		"two of five lag":              {[]registry.Record{lagging, lagging, healthy, healthy}, false},
+		"one of two lags":              {[]registry.Record{lagging}, false},
+		"two of four lag":              {[]registry.Record{lagging, lagging, healthy}, true},
+		"the fifth crashed beforehand": {[]registry.Record{lagging, lagging, healthy, newRecord(100, time.Second)}, true},
+		"the fifth crashed in the lag": {[]registry.Record{lagging, lagging, healthy, newRecord(200, 15*time.Second)}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.Equal(t, test.expected, isMajorityLagging(append(test.others, own), own.ID, now))
@@ -55,4 +57,16 @@ func TestOnlyALaggingMemberIsBehindAHealthyOne(t *testing.T) {
 	require.False(t, isBehind(lagging, registry.Progress{AppliedPosition: 100}), "the other member has crashed")
 	require.False(t, isBehind(lagging, registry.Progress{IsLagging: true, AppliedPosition: 200}))
 	require.False(t, isBehind(registry.Progress{AppliedPosition: 100}, registry.Progress{AppliedPosition: 200}))
+}
+
+// Without peer links, a slow store marks all members, although each commits and none trails the others.
+func TestSlowStoreAloneDelaysNoExpiry(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.3", knownbug.Always)
+	now := time.Unix(1_800_000_000, 0)
+	var records []registry.Record
+	for id := range uint64(3) {
+		progress := registry.Progress{IsReady: true, IsLagging: true, AppliedPosition: 100 + id}
+		records = append(records, registry.Record{Member: registry.Member{ID: id + 1}, Progress: progress, WrittenAt: now})
+	}
+	assert.False(expected, isMajorityLagging(records, 1, now))
 }

@@ -1,6 +1,6 @@
 # 3.19 Clients reconnected too late to renew after a downtime of all members
 
-Status: partly fixed; open below feature version 3, beside members before 0.3, and for some clock errors at a restart or an upgrade of all members
+Status: partly fixed; open below feature version 3, beside members before 0.3, for a renewal beyond an unwritten position, and for some clock errors at a restart or an upgrade of all members
 
 ## Found by
 
@@ -80,6 +80,16 @@ Release 0.2 refutes no query, and each upgraded member has periods of its own.
 
 This is open (`TestRollingUpgradeWithAClockOffsetAddsNoReconnectPeriod` is an expected failure), and no fix was built. A member could take a peer's record of 0.2 as a refutation.
 But such a record is stale when all members are stopped, upgraded and started, which would then expire leases early.
+
+## A renewal beyond an unwritten position
+
+An independent tester (a model) of the repairs held the PUTs of one log position, and killed all three members after later positions were written.
+After 24 s of downtime, 5 and 3 of 200 leases of 5 s expired (two runs). After 30 s, 8-16 expired with a backward step of the date, and none without one. No run without such a position lost a lease.
+
+The restart fills the position, so the old renewals commit after a vacancy that follows the start, and `measureDowntime` returns 0. A vacancy proves when a renewal committed, but not when its client sent it.
+
+This is open (`TestRenewalBeyondAnUnwrittenPositionKeepsTheReconnectPeriod` is an expected failure), and no fix was built for lack of time.
+A renewal within the claim window of the tail at the start could keep the previous downtime. But new renewals fall in that window too, and members that start later see another tail, so the bound on abandoned leases would need a new check.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 3.3 Leases that were renewed through lagging members expired
 
-Status: partly fixed; open without peer links for clients that call `KeepAlive` once (no fix is possible if entries arrive late), and for lags that outlast a lease by over a minute
+Status: partly fixed; open without peer links for clients that call `KeepAlive` once (no fix is possible if entries arrive late), for lags that outlast a lease by over a minute, and in the [cases below](#check-of-the-repairs)
 
 ## Found by
 
@@ -80,17 +80,36 @@ An independent tester (a model) of the delay found three faults on member proces
 
 | How it showed | Cause | Fix | Afterwards |
 |---|---|---|---|
-| Without peer links, a store at 150-400 ms delayed abandoned leases of 20 s and 30 s to 82 s and 92 s. At 300-700 ms, one of 10 s lasted 99 s | The mark includes a fetch lag of 1 s, and stays until that is below 0.5 s | A record also says whether the lag is minor: under 1 s in apply and under 3 s in all, for 2 s. One lag must be major | 29 s and 40 s (one run); 14 s and 25 s (two runs), against 18 s before the delay existed |
-| One of four or two of five members were killed, and two had frozen disks: 80 of 80 renewed leases expired | A crashed member counted for 90 s, although the lagging members did not count it and stayed in service | Healthy members are counted as in that census | None expired (one run each) |
+| Without peer links, a store at 150-400 ms delayed abandoned leases of 20 s and 30 s to 82 s and 92 s. At 300-700 ms, one of 10 s lasted 99 s | The mark includes a fetch lag of 1 s, and stays until that is below 0.5 s | A record also says whether the lag is minor: under 1 s in apply and under 3 s in all, for 2 s. One lag must be major. [Undone](#check-of-the-repairs) | 29 s and 40 s (one run); 14 s and 25 s (two runs), against 18 s before the delay existed |
+| One of four or two of five members were killed, and two had frozen disks: 80 of 80 renewed leases expired | A crashed member counted for 90 s, although the lagging members did not count it and stayed in service | Healthy members are counted as in the census of a member without links | None expired (one run each) |
 | Two lagging members that were linked only to each other expired overdue leases 2 s after the thaw, not 14 s | Their group was a majority | A member that trails a healthy one, and lacks a link, checks the records too | 12 s and 14 s |
 
 The first attempt wrote no record when only the new field changed, so a lag stayed minor and all 80 leases expired again.
 
-Cost: the member record has the optional field `lag_minor`, which 0.2 ignores and omits, so any mark of 0.2 counts as major. A fetch lag under 3 s no longer delays expiries.
-A slow store still delays them by about 10 s if a lag reaches 3 s. A healthy member whose record is over 15 s old is not counted, which can delay expiries within the same bound.
+Cost: a healthy member whose record is over 15 s old is not counted, which can delay expiries within the same bound.
 
-Tests: `TestLaggingMajorityIgnoresMinorLagsAndCrashedMembers` and `TestOnlyALaggingMemberIsBehindAHealthyOne` in `internal/replica`, `TestOnlyAShortFetchLagIsMinor` in `internal/member`,
+Tests: `TestLaggingMajorityIgnoresCrashedMembers` and `TestOnlyALaggingMemberIsBehindAHealthyOne` in `internal/replica`,
 and `TestEachChangeOfTheLagMarksIsWrittenAtOnce` in `internal/replica/registry`.
+
+## Check of the repairs
+
+An independent tester (a model) of those repairs found two faults on member processes.
+
+**Minor lags expired renewed leases, which was a regression.** Two of three unlinked members had a store latency of 500-600 ms. Leases of 2-5 s expired in 6 of 6 runs, some while both passed `/readyz`.
+Their lag of 1.9 s counted as minor, although renewals took longer than those leases had left. The distinction and its record field `lag_minor` are removed, because an early expiry is worse than a late one.
+Four runs then lost 0, 0, 0 and 60 of 60 leases, the 60 about 14 s after both members first failed `/readyz`.
+
+**A linked lagging half stayed in service, and no expiry was delayed.** Two of four members were linked only to each other, and had frozen disks. 80 of 80 leases expired in two runs.
+Their census counts no healthy member outside their group, while the others required a lagging majority. Two or more lagging members now delay expiries at a tie too.
+Two runs then lost none. The cost is the same delay of up to a minute: abandoned leases ended 15 s after the thaw. The case "two of four lag" of `TestLaggingMajorityIgnoresCrashedMembers` expected the wrong result, and now expects a delay.
+
+These cases are open:
+
+| Case | Why it is open | Expected failure |
+|---|---|---|
+| Without peer links, a slow store alone delays abandoned leases by up to a minute of serving time | Its fix caused the regression | `TestSlowStoreAloneDelaysNoExpiry` in `internal/replica` |
+| A lagging minority that is linked only within itself stays in service, and its leases expire (read, not run) | Not tried. Counting records outside the group would take a crashed member for a healthy one, so the last serving members could leave | `TestLinkedLaggingPairCountsAnUnlinkedHealthyMajority` in `internal/member` |
+| Slow unlinked members whose writes stall show no lag. They fail `/readyz`, lose their marks and delay nothing, as in the run that lost 60. The tester saw such losses before the repairs too | Not tried | None |
 
 ## Tests without the fix
 

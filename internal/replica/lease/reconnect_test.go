@@ -269,3 +269,35 @@ func TestRollingUpgradeWithAClockOffsetAddsNoReconnectPeriod(t *testing.T) {
 		assert.Zero(expected, c.machine.LeaseCount())
 	})
 }
+
+// A renewal that was written beyond an unwritten position commits only when the restart fills that position.
+func TestRenewalBeyondAnUnwrittenPositionKeepsTheReconnectPeriod(t *testing.T) {
+	const downtime = 24 * time.Second
+	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Always)
+	for hasGap, target := range map[bool]assert.TestingT{false: t, true: expected} {
+		runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+			config, snapshot := c.members[0].config, c.machine.SnapshotLeases()
+			c.grantLeases(1, 5)
+			c.commit()
+			gapPosition := c.machine.Position()
+			c.renewFor(time.Second, time.Second)
+			c.killMembers(downtime)
+			var vacancy Vacancy
+			getLogStatus := config.GetLogStatus
+			config.Scheduler, config.GetLogStatus = c.sim.NewProcess("member"), func() LogStatus {
+				status := getLogStatus()
+				status.Vacancy = vacancy
+				return status
+			}
+			expirer := NewExpirer(config, snapshot)
+			c.sleep(time.Second)
+			if hasGap {
+				vacancy = Vacancy{Position: gapPosition, At: config.Scheduler.Now()}
+			}
+			for _, changes := range c.log {
+				expirer.Observe(changes)
+			}
+			assert.GreaterOrEqual(target, expirer.timers.timers[1].getReconnectPeriod(), downtime-5*time.Second)
+		})
+	}
+}

@@ -8,11 +8,11 @@ const (
 	CallLatencyStatistic = "call_latency_seconds"
 )
 
-// SetLagging sets Progress.IsLagging and Progress.IsLagMinor, which SetProgress leaves unchanged.
-func (r *Registry) SetLagging(isLagging, isLagMinor bool) {
+// SetLagging sets Progress.IsLagging, which SetProgress leaves unchanged.
+func (r *Registry) SetLagging(isLagging bool) {
 	r.mutex.Lock()
-	hasChanged := r.progress.IsLagging != isLagging || r.progress.IsLagMinor != isLagMinor
-	r.progress.IsLagging, r.progress.IsLagMinor = isLagging, isLagMinor
+	hasChanged := r.progress.IsLagging != isLagging
+	r.progress.IsLagging = isLagging
 	r.mutex.Unlock()
 	if hasChanged {
 		r.heartbeatRequested.Notify()

@@ -11,8 +11,8 @@ import (
 func TestEachChangeOfTheLagMarksIsWrittenAtOnce(t *testing.T) {
 	runFixture(t, func(ctx context.Context, f fixture) {
 		member := f.startMember(ctx, "member")
-		for _, expected := range []Progress{{IsLagging: true, IsLagMinor: true}, {IsLagging: true}, {IsLagging: true, IsLagMinor: true}, {}} {
-			member.SetLagging(expected.IsLagging, expected.IsLagMinor)
+		for _, expected := range []Progress{{IsLagging: true}, {}, {IsLagging: true}, {}} {
+			member.SetLagging(expected.IsLagging)
 			member.SetProgress(Progress{})
 			require.NoError(t, f.Sleep(ctx, time.Second))
 			require.NoError(t, member.Refresh(ctx))

@@ -93,8 +93,6 @@ type Progress struct {
 	IsDiskShort bool `json:"disk_short,omitempty"`
 	// IsLagging is set while the member does not keep up with the log.
 	IsLagging bool `json:"lagging,omitempty"`
-	// IsLagMinor qualifies IsLagging: entries only arrive slightly late, as from a slow store. Releases up to 0.2 omit it.
-	IsLagMinor bool `json:"lag_minor,omitempty"`
 	// DamagedCheckpointIDs are the last checkpoints that the member could not restore.
 	DamagedCheckpointIDs [2]uint64 `json:"damaged_checkpoint_ids,omitzero"`
 	// DamagedPosition is a log position that the member cannot read, or 0.
@@ -103,8 +101,7 @@ type Progress struct {
 
 func (p Progress) hasOtherPhase(other Progress) bool {
 	return p.IsReady != other.IsReady || p.IsDiskShort != other.IsDiskShort || p.IsHashConfirmed != other.IsHashConfirmed || p.DamagedPosition != other.DamagedPosition ||
-		p.IsLagging != other.IsLagging || p.IsLagMinor != other.IsLagMinor ||
-		p.RestoringCheckpointID != other.RestoringCheckpointID || p.DamagedCheckpointIDs != other.DamagedCheckpointIDs
+		p.IsLagging != other.IsLagging || p.RestoringCheckpointID != other.RestoringCheckpointID || p.DamagedCheckpointIDs != other.DamagedCheckpointIDs
 }
 
 // Record is a member's object in the bucket. Its times are the store's.

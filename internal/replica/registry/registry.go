@@ -109,7 +109,7 @@ func New(config Config) *Registry {
 func (r *Registry) SetProgress(progress Progress) {
 	r.mutex.Lock()
 	previous := r.progress
-	progress.IsDiskShort, progress.IsLagging, progress.IsLagMinor = previous.IsDiskShort, previous.IsLagging, previous.IsLagMinor
+	progress.IsDiskShort, progress.IsLagging = previous.IsDiskShort, previous.IsLagging
 	r.progress = progress
 	r.mutex.Unlock()
 	if progress.hasOtherPhase(previous) {
