@@ -48,7 +48,7 @@ An independent tester (a model) of the fix found two gaps on real processes, and
 |---|---|---|---|
 | Half a second of status 503 left markers without checksums, and a short disk deleted the only copy | The three reads of a trailer had no backoff, and an outage counted as an unreadable entry | The collector waits for the end of an outage. It gives up after ten failures of any kind, each followed by a successful read of `cluster.json`. | `TestOutageLeavesNoMarkerWithoutChecksums`, `TestConcurrentTombstoneDelaysNoCollection` |
 | A killed member did not report a rollback of its last writes | The comparison ended at the database's flushed position | It also compares the last retired position in `applied-entries` | `TestMemberReportsRollbackOfUnflushedWrites` |
-| In a simulation, a marker whose GET got status 403 or hung stalled the sweep | The collector reads a marker before it writes it again, and only status 500 ended that read | The same limit as for a trailer | `TestUnreadableEntryAndMarkerBlockNoCollection` |
+| In a simulation, a marker whose GET got status 403 or hung stalled the sweep | The collector reads a marker before it writes it again, and only status 500 ended that read | The same limit as for a trailer. A denied PUT still stalls it ([1.43](1.43-denied-marker.md)) | `TestUnreadableEntryAndMarkerBlockNoCollection` |
 
 ## Cost
 

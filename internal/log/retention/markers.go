@@ -32,9 +32,13 @@ func formatKeyBefore(segment uint64) string {
 // and may have gaps. Without a pin, false may be out of date at once.
 func IsRetired(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
 	var isListed, isMarked bool
+	ctx, cancel := store.Scheduler.WithCancel(ctx)
+	defer cancel()
 	group, ctx := scheduler.NewGroup(ctx, store.Scheduler)
 	group.Go(func() (err error) {
-		isListed, err = isMarkerListed(ctx, store, segment)
+		if isListed, err = isMarkerListed(ctx, store, segment); isListed {
+			cancel() // The GET cannot change the result, and the store may keep denying it.
+		}
 		return err
 	})
 	// A listing can be empty because of a fault in the store.
@@ -42,8 +46,10 @@ func IsRetired(ctx context.Context, store retry.Store, segment uint64) (bool, er
 		isMarked, err = hasMarker(ctx, store, segment)
 		return err
 	})
-	err := group.Wait()
-	return isListed || isMarked, err
+	if err := group.Wait(); !isListed {
+		return isMarked, err
+	}
+	return true, nil
 }
 
 // isMarkerListed is IsRetired for a caller to which a false negative only costs work.

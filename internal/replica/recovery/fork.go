@@ -87,7 +87,10 @@ func (m *Manager) isRewrittenAndRetired(ctx context.Context, store retry.Store, 
 // one that this member applied. That is higher if a kill took the unflushed end of the state.
 func (m *Manager) hasAppliedRewrittenEntry(ctx context.Context) (bool, error) {
 	position, lastPosition := m.machine.Position(), m.applied.getLastPosition()
-	if isRewritten, err := m.isRewrittenAndRetired(ctx, m.store, position); err != nil || isRewritten || lastPosition <= position {
+	// One marker must not block the restore, which keeps the state as unconfirmed.
+	store := m.store
+	store.CountsAnyFailure = true
+	if isRewritten, err := m.isRewrittenAndRetired(ctx, store, position); err != nil || isRewritten || lastPosition <= position {
 		return isRewritten, err
 	}
 	retiredCount, err := retention.CountRetired(ctx, m.store)
@@ -95,9 +98,6 @@ func (m *Manager) hasAppliedRewrittenEntry(ctx context.Context) (bool, error) {
 	if err != nil || retiredEnd <= position+1 {
 		return false, err
 	}
-	// The state lacks these entries, so their marker must not block the restore.
-	store := m.store
-	store.CountsAnyFailure = true
 	return m.isRewrittenAndRetired(ctx, store, min(lastPosition, retiredEnd-1))
 }
 
