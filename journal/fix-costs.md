@@ -35,6 +35,9 @@ sudo go run ./internal/dev/testbed --duration 20s --data-size 200MB
 |---|---|---|---|---|---|
 | 0.2 (`04ffa0f`) | 46.6-47.1 / 77-81 | 34.8-35.3 / 54-56 | 1.16-1.34 | 3.0-3.4 | 841 |
 | `f4809d3` | 47.6-48.6 / 80-81 | 35.3-35.8 / 55-59 | 1.24-1.45 | 4.0-4.3 | 867-868 |
+| `7861c28` | Not recorded | Not recorded | 1.23-1.40 | 3.8-4.2 | 865-868 |
+
+The host delayed the runs of the last row; 0.2 beside them took 1.21-1.63 cores and 3.1-3.9 GB.
 
 **The test bed understates the latency of 0.3**: its six log-only members claim without the check of 1.5. It does show the cost of the other fixes on the
 measured member. The cause of the higher resident memory was not examined; with `--memory-mib 2048` above, both versions had 0.9 GB.

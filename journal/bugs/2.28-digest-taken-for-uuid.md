@@ -22,10 +22,12 @@ The first fix did so at every version. An independent tester (a model) found tha
 By calculation, one digest in 11,000 still has a timestamp in those years. It is the same text as a UUIDv7 that a member of any release has applied and forgotten, or will accept on its date. To accept it as another ID could apply a write twice.
 For a future timestamp, apply could record the ID permanently and look there first. That is left to try.
 
+A second tester found that a member that has not yet applied the raise to 4 proposes the ID unescaped, and so refuses the retry of a write that applied elsewhere. Nothing applied twice. A barrier before the member reads the version is left to try.
+
 ## Cost
 
 `tailrace log` shows the zero byte.
 
 ## Test
 
-`TestDigestWithTheBitsOfUUIDv7IsARequestID` in `internal/api`. Its last assertion is an expected failure.
+`TestDigestWithTheBitsOfUUIDv7IsARequestID` in `internal/api`. Its last assertion is an expected failure, and so is `TestDigestIsRetriedOnMemberThatLagsBehindTheRaise`.
