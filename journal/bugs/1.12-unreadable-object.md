@@ -86,3 +86,5 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - The original cases pass. Status 500 for each of six directories in turn, and for half of all requests, stopped no member and lost no write; bits were also flipped in MinIO's metadata of markers, pins, records, manifests and entries. That showed an ignored record and a blocked collector, whose cases now pass, except for another member's unlisted record.
 - With 85% of bulk DELETEs failing and some tombstones late, the log was still truncated and no key was lost. The original cases of an undeletable entry and of unlisted records pass on MinIO.
+- On MinIO, a dead member's record with a flipped bit, no content or a failing read delayed puts by at most 0.6 s after an outage. A record that MinIO answers with 403 blocked both survivors for the 130 s of each of three runs, which it did not before the survey read unlisted records.
+- The original case with status 403 passes on MinIO, as do a denied directory, a live member's denied record and a GET that hangs (first put after 6 s); the truncation continued, and the new tests fail without the fix. A marker that gets status 403 still blocks the start of a member whose last entry is in that segment, unlike in release 0.2.

@@ -43,3 +43,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - Repeated truncations on a small disk deleted the newest kept database with the old ones, and briefly raised the alarm on a lone member.
 - The newest database was kept through repeated truncations on disks of 110 and 140 MiB. The disk alarm of 0.1 s remains (3 of 8 rounds).
+- The test fails without the alarm's new condition, and passed 3 of 3 runs with it. No other case was run.

@@ -27,3 +27,9 @@ A right database is still restored if all batches of its last entry with a paylo
 ## Test
 
 `TestUpgradeAfterCorrectedDateKeepsDatabase` and `TestDirectoryOfForkAfterCorrectedDateIsRestored` in `tests/recovery`, with the binary of release 0.1.2.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- After date jumps of 25 s and 1 h, none of 9 upgraded members restored or lacked a key; 3 of 3 restored before the fix.

@@ -49,3 +49,4 @@ Tests: `TestLinkedMemberChecksIdentityForUnknownBatch`, `relayidentity_test.go` 
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - Nine deletions of the prefix under four or nine linked members, six with interrupted links: no later put was acknowledged, and every member stopped. The journal's remainder (a relay after a link returns) was not forced.
+- On real processes, a relayed entry acknowledged a write into a deleted prefix in 3 of 3 runs before the fix, and in 0 of 3 after it. The relay still works on an intact prefix, and the tests fail without the fix.

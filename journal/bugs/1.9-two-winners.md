@@ -53,3 +53,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - The partition of 2 + 2 members had one winner in 4 of 4 runs, and the three original cases still fail. With store responses of 700 ms, an unlinked member again overwrote an acknowledged entry after one missed check, and stopped (6 of 6; none before the change for 1.30).
 - After 66fd585, an unlinked member on a store of 700 ms overwrote nothing in 3 of 3 runs.
+- The case of a new, unlinked member lost nothing in 2 runs, and the test fails without the fix. On a store with 2-12 ms latency, an isolated put took 21 ms instead of 16, with no more PUTs.

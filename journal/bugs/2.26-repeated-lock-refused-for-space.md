@@ -45,3 +45,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - At ddd313e the original case returned the key, and about 34,000 overlapping attempts beside changing NOSPACE alarms showed no second holder and no lost key. Four got `Unknown` with a live lease; the two whose text was printed had `session is expired`.
 - About 35,000 overlapping Lock and Campaign attempts beside NOSPACE, prefix quotas and pauses, at feature versions 2 to 4 and below 4 with a member of 0.2, gave no second holder. A member that paused across a raise from version 2 did give two holders (4 of 4 runs, a regression), and a released Lock that is repeated under NOSPACE gets `ResourceExhausted`.
+- About 82,000 Lock and Campaign attempts beside NOSPACE, prefix quotas, pauses, outages and date steps, at feature versions 2 to 4 and beside a member of 0.2 that got no such calls, gave no second holder and no refusal of an owner. Repetitions of a released call got `AlreadyExists` 15,566 times and never `ResourceExhausted`, which 178 of 610 got before the fix.

@@ -31,3 +31,10 @@ A second tester found that a member that has not yet applied the raise to 4 prop
 ## Test
 
 `TestDigestWithTheBitsOfUUIDv7IsARequestID` in `internal/api`. Its last assertion is an expected failure, and so is `TestDigestIsRetriedOnMemberThatLagsBehindTheRaise`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- On real processes, 94 affected digests applied once across members and the proxy, stayed used after a restore, and the test fails without the fix; but a retry of an applied write through a member of 0.2 is now refused as if it had no effect. The argument for the rest holds only for past timestamps, about 4% of it today: at a new feature version, apply could record an ID without hyphens and with a future timestamp permanently, and look there first (not tried).
+- Beside a member of 0.2, all members refuse the 94 digests alike, without effect. A member that was paused during the raise to version 4 refused 15 and 30 of 30 retries of applied writes, which the first fix did not; nothing applied twice.

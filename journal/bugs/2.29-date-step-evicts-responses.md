@@ -1,6 +1,6 @@
 # 2.29 A retry gets AlreadyExists after a backward step of the store's date
 
-Status: partly fixed
+Status: partly fixed; no fix was tried for the rest
 
 ## Found by
 
@@ -32,3 +32,9 @@ As for 4.23. A response that is stored while log time stands still loses that ti
 `TestBackwardDateStepKeepsResponses` in `internal/replica/recovery`. `TestEndOfLastingDateStepKeepsHistoryAndResponses` is expected to fail.
 
 The original case on real processes, with a step of 60 minutes: all of 173 Locks and 173 puts succeeded when repeated (one run).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- All of 171 Locks and 171 puts succeeded when repeated after a backward step of an hour, as did 148 of each after a forward step of 15 minutes.

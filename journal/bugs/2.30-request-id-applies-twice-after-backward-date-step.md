@@ -1,6 +1,6 @@
 # 2.30 A request ID applies twice after a raise from feature version 2 and a backward date step
 
-Status: partly fixed
+Status: partly fixed; no fix was tried for the rest
 
 ## Found by
 

@@ -121,3 +121,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - Read only. The argument holds for a member that has not received the entries; the journal itself names an unbuilt fix for the other part, so "no fix is possible for the rest" is too strong.
 - With two of three disks frozen for about 45-50 s, clients that call KeepAlive again lost none of 80 leases in eight runs, and in a longer freeze an abandoned lease of 5 s ended after 66 s. All 80 expired when other members had just crashed (one of four, two of five), and without peer links a store at 150-400 ms alone delayed abandoned leases by a minute.
+- With two frozen disks, none of 80 leases expired after a crash of one of four members, or on a linked pair of three, but all did on a linked pair of four, which stayed in service. Without peer links, 500-600 ms more store latency on two of three members counted as minor, and 2-47 of 60 renewed leases of 2-5 s expired while both were ready (four runs), against none before the repair.

@@ -54,3 +54,10 @@ Such a write takes a further round trip. Since the fix of 4.23, the corrections 
 `expiry_test.go` in `internal/replica` and in `internal/api` covers the regression.
 
 The original case, with a step of 5 minutes on real processes: none of 37,445 puts failed in two runs of 330 s, and none applied twice. Release 0.2 failed 192 of 3,960 in 100 s.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With a step of 5 minutes and no other fault, none of about 108,000 writes failed, and about 214,000 in all, also beside pauses, outages, kills and a member of 0.2, showed no loss or duplicate; a first jump still timed out 4 puts in 1 of 3 runs with idle members, and the changed setup of the simulated test is justified. At feature version 3, puts with an old token are now proposed again and commit after `rotate-keys` has answered (12 of 14 rotations, none of 8 before the fix, a regression).
+- After the repair, no put with an old token committed after `rotate-keys` had answered, in 7 rotations at feature version 3 with a paused member and date steps in both directions. The changed setups of the two date-step tests are justified: their assertions are the same, and both fail if expired writes are not proposed again.

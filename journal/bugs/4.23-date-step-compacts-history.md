@@ -1,6 +1,6 @@
 # 4.23 A backward step of the store's date compacts history early
 
-Status: partly fixed
+Status: partly fixed; no fix was tried for the rest
 
 ## Found by
 
@@ -50,3 +50,9 @@ In `internal/replica/recovery`: `TestBackwardDateStepKeepsHistory`, `TestForward
 The original case on real processes kept the revision for all of its 70 s (one run).
 With a step of 5 minutes and 350 s of load, log time advanced by 361 s, and none of 83,612 writes failed. Before the fix it advanced by 19,885 s in about 80 s.
 The case of the forward step kept the revision too (one run).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case kept its history with steps of 2 minutes and 24 hours. History was still compacted early after a forward step of 2 minutes and a restart, after a pause of 130 s of the last member with the old date, after a step of 30 s in which all members restarted, and when it was written while log time stood still.

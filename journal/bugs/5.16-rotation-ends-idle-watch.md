@@ -27,3 +27,9 @@ None.
 ## Test
 
 `TestRotationAfterCompactionEndsNoIdleWatch` in `internal/api` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Reproduced for `clientv3`, directly and through the proxy. The argument shows a cost, not that no fix is possible: a progress notification at a revision before the rotation would disclose only what the token could read, and would move the point of resumption, but callers would get an empty response that they did not request (not tried).

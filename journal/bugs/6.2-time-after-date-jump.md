@@ -67,3 +67,6 @@ every time would cost up to two hours for each day of the window, also with righ
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - The original case passes. After outages, pauses, kills and a date 2 s behind, `restore --at` and `history --since` matched the clients' record within 3.5 s at 23 times, and `--until` and `revert` refused none, at feature version 4 and at 3 beside a member of 0.2.
+- On real processes, with a date that was 20 s ahead or behind for 70 s, the paths that replay refused each time in that period, and five tools refused none of 21 times with right dates, idle periods, an outage and a pause. Through the members, `revert --at` still selected a later state and `history --since` omitted changes, with status 0, in the last 20 s of a period that was behind if an entry without a revision followed it; the new test fails without the fix, and no existing test changed.
+- After 1ea3d44, the case through the members is refused on real processes, and three sweeps of five tools found no wrong state, and no refusal with right dates. The changed tests only gain an argument.
+- After 1ea3d44, on real processes, `revert --at` refuses the original case, `history --since` omits nothing, and the control reverts; with right dates, many entries without changes and running truncation, 30 of 30 calls through a member were right. The new test fails without the fix, and the changed tests only gain an argument.

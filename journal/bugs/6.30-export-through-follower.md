@@ -70,3 +70,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - 4,000 leases of 10 s export through a follower in 4 s, and through three endpoints with a password in 3 s.
 - Three exports of 4,000 leases with 1 ms between etcd's members passed, one through a follower with a password and a TTL of 5 s.
+- On real processes, 4,000 leases of 5 s through a follower at 15 ms with a password succeeded in 2 of 3 runs (the failure was on an overloaded machine), but two cases that pass on the parent commit and release 0.2 now fail: if etcd's token expires during the download, 1,024 grants log in at once and time out (3 of 3), and with `--max-concurrent-streams=64` the export hangs (2 of 2). Both changed tests fail without the fix; one replaces its bound of 16 streams with a count of logins against an etcd with authentication off, so it checks neither the number of streams nor their token.

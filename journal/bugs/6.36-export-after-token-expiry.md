@@ -27,3 +27,10 @@ None.
 ## Test
 
 `TestLeasesAreGrantedAndRenewedAcrossTokenExpiries` in `internal/ops/migrate`. Without the fix it counts 501 logins, and no renewal for 60 s.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- On real processes, the export after an expired token now succeeds with 2 logins. It still fails with `invalid auth token` if a JWT expires during the final renewals (5 of 6 runs with TTLs of 2-5 s; release 0.2, 0 of 3).
+- On real processes, the original export succeeds with 2 logins, and 4 of 4 exports with JWTs of 2-5 s succeed. The test fails without the last two commits of the renewals.

@@ -26,3 +26,10 @@ A call, and with a password a login, for each endpoint. With an endpoint that is
 ## Test
 
 `TestToolsRefuseEndpointsOfTwoClusters` in `tests/undo`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- On real processes, 16 of 16 reverts and 8 of 8 rotations with an endpoint of another cluster were refused, and changed nothing. Beside a paused or killed member, `revert`, `settings` and `rotate-keys` succeed 2 s later than before.
+- On real processes, 8 of 8 reverts and 8 of 8 rotations with an endpoint of another cluster were refused and changed nothing. The test fails without the guard.

@@ -25,3 +25,9 @@ Up to ten new streams a second for each of the 64 renewers.
 ## Test
 
 `TestLeasesAreGrantedAndRenewedUnderLowStreamLimit` in `internal/ops/migrate`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- On real processes, 4,000 leases of 5 s export under limits of 64 and 16 streams. Under a limit of 2 the export exits with `requested lease not found`, as release 0.2 does, and does not hang.

@@ -26,3 +26,9 @@ One read for each endpoint.
 ## Test
 
 `TestRevertAvoidsMemberWithoutTheStore` in `tests/undo`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- On real processes, 20 of 20 previews succeed beside a member without the store; `settings`, `rotate-keys` and a revert of 20,000 keys by a user without the root role succeed with tokens of 2 s, also beside a paused or cut-off member. The test fails without the fix.

@@ -1,6 +1,6 @@
 # 6.40 After a step of the store's date, a raise misses a running member
 
-Status: partly fixed
+Status: partly fixed; no fix was tried for the rest
 
 ## Found by
 
@@ -33,3 +33,9 @@ A killed member can block a raise once more: for 90 s after a member first reads
 ## Test
 
 `TestRaiseAfterDateStepNeedsRunningMember` and `TestRaiseAfterDateStepNeedsRestartedMember` in `tests/identity`. `TestRaiseAfterDateCorrectionNeedsRunningMember` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Without peer links, a raise was refused for 400 s beside a member of 0.2 (steps of 48 hours either way) or 0.1.2 (5 minutes), and succeeded once that member had stopped. Both tests fail without the fix.

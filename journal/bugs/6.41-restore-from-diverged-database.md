@@ -25,3 +25,9 @@ None.
 ## Test
 
 `TestStoppedStateSkipsReplacedDatabaseThatDiverged` in `internal/replica/recovery`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- In the original case, the restore named and skipped the diverged database, and had no foreign key.

@@ -28,3 +28,9 @@ None.
 ## Test
 
 `TestLeaderCallsWithExpiredTokenLeaveMemberWithoutStore` in `tests/proxy`, on real processes. All three calls of the Go client end without the fix.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With tokens of 2 s and a paused store, all 24 `hasleader` watches and Lock calls still ended with `no leader` within about 3 s, directly and through proxies. The original case was not rerun.

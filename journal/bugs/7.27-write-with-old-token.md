@@ -26,3 +26,9 @@ One login and one of `MaxAttempts` for each such write. The refusal of a hedged 
 ## Test
 
 `TestWriteFailsOverWithTokenThatOnlyItsMemberAccepts` and `TestWriteAppliesOnceAcrossLogin` in `tests/proxy`, on real processes.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With tokens of 2 s, member faults and a slow store, none of 3,307 puts of the Go client failed or applied twice, directly or through two proxies, also beside members of 0.2.

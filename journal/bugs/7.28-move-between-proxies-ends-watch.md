@@ -31,3 +31,9 @@ At most one more response, of up to 16 KiB of events, for each such watch of a G
 
 `TestIdleWatchOfGoClientMovesBetweenProxiesAfterCompaction` in `tests/proxy`, on real processes, fails without the fix.
 `TestGoClientHidesEventsBeforeItsWatchThroughProxy` and `internal/proxy/positions_test.go` check the new responses.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- No event was lost or repeated in 52,976 watches through two proxies under faults, also with members of 0.2 or 0.1.2, and a Go client or proxy of 0.2. With compactions and proxy faults, 0 of 5,416 watches ended without a missed event, against 1,397 of 5,496 with the earlier proxy; with member faults too, 4 of 4,984 did.

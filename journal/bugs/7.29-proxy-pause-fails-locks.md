@@ -28,3 +28,9 @@ A Lock on a proxy, or a member of 0.1, that stays silent fails after about 32 s 
 ## Test
 
 `TestLockOfGoClientSurvivesPauseOfProxy` in `tests/proxy`, on real processes, and `TestLockOnEndpointWithoutProbeEndsOnlyAfterLongPause` in `client`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With one of two proxies paused or cut off for 36 to 40 s, Lock calls on it failed after 32 to 33 s. Repeated with the same lease, none of 144 locks had two holders, a lost key or a leftover key, also with members of 0.2.

@@ -28,3 +28,9 @@ One more metadata key between the Go client and the proxy. Both need the fix.
 ## Test
 
 `TestProxyOfOtherClusterThatRefusesTokenGetsNoCall` in `tests/proxy`, on real processes.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With `tailrace-ignore-token`, a proxy with root's certificate refused all eight gRPC methods tried, with members of 0.3, 0.2 and 0.1.2. The JSON gateway drops the key, so a caller keeps only its own token's access; the case with a second cluster was not rerun.

@@ -29,3 +29,10 @@ The wait takes up to one attempt timeout. If a later attempt has timed out too, 
 ## Test
 
 `client/slowrefusal_test.go`. In the tester's case on real processes, 0 of 11 puts fail: one run of the Go client, and three through the proxy.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With a paused member, a killed member or a slow store, no put of the Go client failed, nor one through the proxy with a slow store (one run each). The fix's own test was not run.
+- With tokens of 2 s, member faults and store requests of 0.7 to 1.5 s, 0 of 932 puts of a stock client through the proxy failed, and 3 of 719 timed out beside members of 0.2. None applied twice.

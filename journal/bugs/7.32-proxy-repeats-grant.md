@@ -25,3 +25,10 @@ Such a call ends after 30 s in an outage. `clientv3` used to repeat it.
 ## Test
 
 `TestDefaultTimeoutOfRepeatableWriteIsFinal`. In the tester's case on real processes, both calls time out and one lease exists (one run).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case now gives one lease, and a timeout for both calls (one run). The fix's own test was not run.
+- In the original case both calls time out and one lease exists (one run).

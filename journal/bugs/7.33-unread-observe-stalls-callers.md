@@ -25,3 +25,10 @@ A caller that far behind must observe again. An unread `RangeStream` or `Snapsho
 ## Test
 
 `TestUnreadObserveReleasesItsMemberStream` and `TestObserveOfSlowCallerGetsEveryValue`. In the tester's case on real processes, the slowest event and read take 0.65 s (one run).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- In the original case, the other caller's slowest event took 0.6 s instead of 30 s (one run). The fix's own test was not run.
+- In the original case another caller's slowest event and read took 0.39 s (one run).

@@ -1,6 +1,6 @@
 # 7.34 The Go client's waiting Lock calls fail with their proxy
 
-Status: open
+Status: open; no fix was tried
 
 ## Found by
 

@@ -27,3 +27,10 @@ Up to two probes of each other member, once for each silence of a member with st
 ## Test
 
 `TestStreamOfIdleClientSkipsOtherSilentMembers`. In the tester's case on real processes, none of 300 leases expired in each of four runs: a pause, a partition, a pause with `Zone`, and that with passwords too.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- None of 300 leases was lost with a paused zone (with Zone, or with passwords) or a partitioned one (one run each). The fix was not read, and its own test was not run.
+- With the client's `Zone` paused, none of 90 renewed leases expired (one run).

@@ -25,3 +25,9 @@ One read and its probes for each other member, instead of three, for each such s
 ## Test
 
 `TestLeaderWatchResumesIfOneOfManyMembersHasStore`. In the tester's case on real processes, no watch ends with seven or ten members (one run each).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With five of seven members cut off, none of 1,200 watches ended (one run). In an outage of the store they still end.

@@ -25,3 +25,9 @@ None.
 ## Test
 
 That test, with `-race`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The changed test is as strict: its assertions are the same, it passed 500 runs with `-race`, and it failed 20 of 20 once the check for a prefetched batch was removed.

@@ -50,3 +50,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 - The test of the clones' budget fails without the fix. No real clones were run.
 - Three processes with one name sent 151 claims a second (250 before), and five sent 303-472 (457-484 before), with a budget of 250. No answer was wrong.
 - Two clones under load sent 89 claims/s with and without the fix, so that run does not show its effect. Five clones sent 299 claims/s in their first 12 s, against a budget of 250. No answer was wrong.
+- In one run, five clones sent 113-138 claims a second, and lost none of 1,664 acknowledged keys.
