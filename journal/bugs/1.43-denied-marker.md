@@ -25,3 +25,9 @@ A database that such a marker contradicts counts as unconfirmed, not as diverged
 ## Test
 
 `TestListedMarkerNeedsNoRead` in `internal/log/retention`, and `TestDeniedMarkersBlockNoRestore` in `internal/replica/recovery`. The original case starts in 9.5 s. `TestDeniedMarkerBlocksNoSweep` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- On MinIO the member started in 10 s after SIGTERM and after SIGKILL, and kept its database as unconfirmed. Each half of the fix has a test that fails without it.

@@ -30,3 +30,9 @@ If the log's date jumped ahead below feature version 3, and the correcting host'
 `TestBackwardDateStepKeepsUntrackedRequestIDRefused` in `internal/replica/recovery`. `TestCorrectionWithoutHostClockKeepsUntrackedRequestIDRefused` is an expected failure.
 
 The original case on real processes left the key at version 1 (one run).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case left the key at version 1 on real processes, and the test fails without the fix. Reading found no further case.

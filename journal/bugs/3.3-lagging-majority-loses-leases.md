@@ -115,6 +115,10 @@ These cases are open:
 
 Each test under Test and Independent check fails with its part of the fix removed: the hedges, either branch of `canRenewLeases`, the reads of the records as evidence of the store, and the use of `GetApplyLag`.
 
+## The simulation
+
+The simulation's bound for each lease allows no delay for a lag. Seed 83006580, without peer links, exceeds it, and passes without the delay. `TestSeedsOfKnownBugs` has it as an expected failure.
+
 ## Testers' runs
 
 Each line is from one independent tester (a model), in order, and describes the code that it had.
@@ -122,3 +126,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 - Read only. The argument holds for a member that has not received the entries; the journal itself names an unbuilt fix for the other part, so "no fix is possible for the rest" is too strong.
 - With two of three disks frozen for about 45-50 s, clients that call KeepAlive again lost none of 80 leases in eight runs, and in a longer freeze an abandoned lease of 5 s ended after 66 s. All 80 expired when other members had just crashed (one of four, two of five), and without peer links a store at 150-400 ms alone delayed abandoned leases by a minute.
 - With two frozen disks, none of 80 leases expired after a crash of one of four members, or on a linked pair of three, but all did on a linked pair of four, which stayed in service. Without peer links, 500-600 ms more store latency on two of three members counted as minor, and 2-47 of 60 renewed leases of 2-5 s expired while both were ready (four runs), against none before the repair.
+- The linked lagging pair of four lost no lease; a slow majority lost 0, 0, 0 and 60 of 60, the last in the open case of stalled writes. The changed tests are justified and as strict (10 of 10 mutations fail them), but a tie also delays abandoned leases by a minute after both lagging members have left service.
