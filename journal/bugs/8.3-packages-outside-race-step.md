@@ -1,6 +1,6 @@
 # 8.3 Two packages were outside the race step
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -16,7 +16,7 @@ They were left out for their run time.
 
 ## Fix
 
-CI now runs the tests of `internal/state` that share scan slots between goroutines. The log's tests run one task at a time on a simulated scheduler. One run of both whole packages on the final code of the release is still due.
+CI now runs the tests of `internal/state` that share scan slots between goroutines. The log's tests run one task at a time on a simulated scheduler. Both whole packages passed once under the detector on `1e0494c`, in 16 and 20 minutes. A later change to them needs that run again.
 
 ## Cost
 
