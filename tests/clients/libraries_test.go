@@ -51,14 +51,20 @@ func (s librarySuite) run(t *testing.T) {
 		cluster := startCluster(t, command.DefaultSettings())
 		require.NoError(t, s.runFile(t, s.apiFile, cluster.ClientEndpoints()))
 	})
+	if *testcluster.ThroughProxy && s.needsTLSForTokens {
+		t.Run("TLSWithoutAuth", func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, command.DefaultSettings())
+			require.NoError(t, s.runFile(t, s.apiFile, enableTLS(t, cluster).selectEndpoints(cluster, "--share-certificate")))
+		})
+	}
 	t.Run("TLSAndAuth", func(t *testing.T) {
+		if *testcluster.ThroughProxy && s.needsTLSForTokens {
+			t.Skip("the library sends tokens only over TLS, which the proxy does not serve")
+		}
 		t.Parallel()
 		cluster := startCluster(t, command.DefaultSettings())
 		access := enableTLS(t, cluster)
-		if *testcluster.ThroughProxy && s.needsTLSForTokens {
-			require.NoError(t, s.runFile(t, s.apiFile, access.selectEndpoints(cluster, "--share-certificate")))
-			return
-		}
 		enableAuth(t, cluster.NewClient())
 		endpoints := access.selectEndpoints(cluster)
 		for _, file := range []string{s.apiFile, s.securityFile} {

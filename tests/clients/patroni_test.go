@@ -27,8 +27,8 @@ type patroniNode struct {
 	process         *devcluster.Process
 }
 
-// startPatroni logs in as root if it runs through a proxy.
-func startPatroni(t *testing.T, endpoints []string, name string) *patroniNode {
+// startPatroni logs in as root, and does not discover members, if usesAuth is set.
+func startPatroni(t *testing.T, endpoints []string, name string, usesAuth bool) *patroniNode {
 	// The user postgres could not enter the parent directory of t.TempDir.
 	directory, err := os.MkdirTemp("", "tailrace-patroni-")
 	require.NoError(t, err)
@@ -43,7 +43,7 @@ func startPatroni(t *testing.T, endpoints []string, name string) *patroniNode {
 	apiAddress := teststore.ReserveAddress(t)
 	type object = map[string]any
 	etcdConfig := object{"hosts": hosts}
-	if *testcluster.ThroughProxy {
+	if usesAuth {
 		etcdConfig["username"], etcdConfig["password"], etcdConfig["use_proxies"] = "root", password, true
 	}
 	config, err := json.Marshal(object{ // JSON is valid YAML.
@@ -109,17 +109,25 @@ func waitForRoles(t *testing.T, primary, replica *patroniNode) {
 
 func TestPatroniSwitchover(t *testing.T) {
 	t.Parallel()
+	t.Run("Plaintext", func(t *testing.T) { checkSwitchover(t, false) })
+	if *testcluster.ThroughProxy {
+		t.Run("TLSAndAuth", func(t *testing.T) { checkSwitchover(t, true) })
+	}
+}
+
+func checkSwitchover(t *testing.T, usesAuth bool) {
+	t.Parallel()
 	const selectRows = "SELECT string_agg(origin, ' ' ORDER BY origin) FROM writes"
 	cluster := startCluster(t, command.DefaultSettings())
-	selectEndpoints := cluster.Endpoints
-	if *testcluster.ThroughProxy {
+	selectEndpoints := cluster.ClientEndpoints
+	if usesAuth {
 		access := enableTLS(t, cluster)
 		enableAuth(t, cluster.NewClient())
 		selectEndpoints = func() []string { return access.selectEndpoints(cluster) }
 	}
-	first := startPatroni(t, selectEndpoints(), "first")
+	first := startPatroni(t, selectEndpoints(), "first", usesAuth)
 	first.waitForResult("SELECT pg_is_in_recovery()", "f")
-	second := startPatroni(t, selectEndpoints(), "second")
+	second := startPatroni(t, selectEndpoints(), "second", usesAuth)
 	waitForRoles(t, first, second)
 	_, err := first.runQuery("CREATE TABLE writes AS SELECT 'first' AS origin")
 	require.NoError(t, err)
