@@ -59,6 +59,9 @@ func changeAuth[Response response](ctx context.Context, s *authService, request 
 	if err != nil {
 		return none, err
 	}
+	if err := s.awaitFeatureVersion(ctx); err != nil {
+		return none, err
+	}
 	proposal := command.Command{Auth: operation}
 	if proposal.RequestID, err = parseRequestID(ctx, s.state.Settings().FeatureVersion); err != nil {
 		return none, err

@@ -53,6 +53,9 @@ func (s *lockService) Unlock(ctx context.Context, request *concurrencypb.UnlockR
 
 // acquireOwnership adds a candidate and returns its key once it is the owner. See candidacy for a call that fails.
 func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int64, value []byte) (*mvccpb.KeyValue, *pb.ResponseHeader, error) {
+	if err := s.awaitFeatureVersion(ctx); err != nil {
+		return nil, nil, err
+	}
 	attempts, err := parseLockAttempts(ctx, s.state.Settings().FeatureVersion)
 	if err != nil {
 		return nil, nil, err

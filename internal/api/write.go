@@ -33,11 +33,29 @@ type asyncWrite struct {
 }
 
 // startWrite proposes the one command of a call, under the call's request ID.
-func startWrite(call asyncCall, proposal command.Command) (err error) {
+func startWrite(call asyncCall, proposal command.Command) error {
+	if call.server.needsVersionBarrier(call.Context) {
+		go startWriteAfterBarrier(call, proposal)
+		return nil
+	}
+	return startWithRequestID(call, &proposal)
+}
+
+func startWriteAfterBarrier(call asyncCall, proposal command.Command) {
+	err := call.server.awaitFeatureVersion(call.Context)
+	if err == nil {
+		err = startWithRequestID(call, &proposal)
+	}
+	if err != nil {
+		call.finish(nil, err)
+	}
+}
+
+func startWithRequestID(call asyncCall, proposal *command.Command) (err error) {
 	if proposal.RequestID, err = parseRequestID(call.Context, call.server.state.Settings().FeatureVersion); err != nil {
 		return err
 	}
-	return startCommand(call, &proposal)
+	return startCommand(call, proposal)
 }
 
 func startCommand(call asyncCall, proposal *command.Command) error {
@@ -63,6 +81,9 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 
 // proposeRequest is startWrite for a handler that waits.
 func proposeRequest[Response response](ctx context.Context, s *Server, proposal command.Command) (none Response, err error) {
+	if err := s.awaitFeatureVersion(ctx); err != nil {
+		return none, err
+	}
 	if proposal.RequestID, err = parseRequestID(ctx, s.state.Settings().FeatureVersion); err != nil {
 		return none, err
 	}
