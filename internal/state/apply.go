@@ -46,6 +46,7 @@ type applier struct {
 	churn     churnSketch
 	// responseUsage is empty below FeatureStrictApply.
 	responseUsage responseUsage
+	dateReturn    dateReturn
 	// provisionalPosition, unless 0, is the last position that the newest mark covers. It may have committed after the mark's time.
 	provisionalPosition uint64
 	// eventLimit bounds the memory of the events of one call of Apply.
@@ -179,6 +180,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	a.entryResponseBytes, a.hasDeletionStep, a.hasClientCommand = 0, false, false
 	a.resultKeyCount, a.entryResponseKeyCount = 0, 0
 	a.batches.removeExpired(a.logTime)
+	a.discountDateReturn(elapsedMillis)
 	if err := a.evictResponses(); err != nil {
 		return err
 	}

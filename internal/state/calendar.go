@@ -13,6 +13,10 @@ const (
 	maxEvictedSpanCount = 32
 )
 
+// maxUntrackedLeadMillis is how much longer a correction keeps UUIDv7s refused, from FeatureStrictApply on,
+// because its own date may be the wrong one. Without a limit, a jump of years would refuse them for years.
+const maxUntrackedLeadMillis = 3_600_000
+
 // timeSpan is the half-open interval [start, end) of Unix milliseconds.
 type timeSpan struct{ start, end int64 }
 
@@ -94,12 +98,16 @@ func (a *applier) correctTime(correction *command.TimeCorrection) {
 		return
 	}
 	a.calendar.startTracking(a.requestFloor)
+	correctedMillis := correction.Offset - a.calendar.timeOffset
 	a.calendar.timeOffset = correction.Offset
 	// An ID that was accepted before the jump is at most one window ahead of that date.
-	a.calendar.untrackedEnd = min(a.calendar.untrackedEnd, correction.AheadSince+RequestWindow.Milliseconds())
+	if end := correction.AheadSince + RequestWindow.Milliseconds(); !a.isStrict() || a.calendar.untrackedEnd-end > maxUntrackedLeadMillis {
+		a.calendar.untrackedEnd = min(a.calendar.untrackedEnd, end)
+	}
 	a.requestFloor = min(a.requestFloor, a.computeRequestFloor())
 	if a.isStrict() {
 		a.storeAuth(a.auth.SettleDisputedDates(a.getDate()))
+		a.expectDateReturn(correctedMillis)
 	}
 	a.writeHashedRecord([]byte{prefixCalendar}, a.calendar.encode)
 }

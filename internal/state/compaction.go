@@ -82,14 +82,15 @@ func (a *applier) markRecentHistory() (hasNewMark bool) {
 }
 
 // dateNewestMark moves the mark's time on, up to the first entry that was claimed after its history had
-// committed. The time of an earlier entry may precede an outage. pendingCount is Entry.PendingCount.
+// committed. The time of an earlier entry may precede an outage, and stalled log time precedes the history.
+// pendingCount is Entry.PendingCount.
 func (a *applier) dateNewestMark(pendingCount uint64) {
 	if len(a.marks) == 0 {
 		a.provisionalPosition = 0
 		return
 	}
 	newest := &a.marks[len(a.marks)-1]
-	if newest.logTime = a.logTime; a.provisionalPosition+pendingCount < a.position {
+	if newest.logTime = a.logTime; a.provisionalPosition+pendingCount < a.position && !a.isLogTimeStalled() {
 		a.provisionalPosition, a.markedHistoryBytes = 0, newest.totalHistoryBytes
 	}
 }

@@ -162,6 +162,7 @@ func (m *Machine) load(readOnly bool) error {
 		{prefixBatches, a.batches.decode},
 		{prefixCalendar, a.calendar.decode},
 		{prefixMarks, a.decodeMarks},
+		{prefixDateReturn, a.dateReturn.decode},
 		{prefixDebt, a.meter.decodeDebt},
 		{prefixHolds, a.holds.decode},
 		{prefixAlarms, a.decodeAlarms},

@@ -36,6 +36,7 @@ const (
 
 	prefixCompactionRequest = 'O'
 	prefixResponseUsage     = 'E'
+	prefixDateReturn        = 'J'
 )
 
 // progress holds the scalars that nearly every entry changes.

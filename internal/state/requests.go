@@ -144,7 +144,7 @@ func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, 
 			return found, err
 		}
 		id.timestamp = record.date
-	case id.timestamp < a.requestFloor, a.calendar.mayHaveEvicted(id.timestamp):
+	case id.timestamp < a.requestFloor, a.calendar.mayHaveEvicted(id.timestamp), a.getEvictionLag() > 0 && id.timestamp < a.computeRequestFloor():
 		return false, ErrRequestIDTooOld
 	case id.isInFuture(a.getDate()):
 		return false, ErrRequestIDInFuture
@@ -356,7 +356,7 @@ func (a *applier) computeRequestFloor() int64 {
 
 // evictResponses raises the floor and deletes the responses that it passes.
 func (a *applier) evictResponses() error {
-	floor := a.computeRequestFloor()
+	floor := a.computeRequestFloor() - a.getEvictionLag()
 	if floor <= a.requestFloor {
 		return nil
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -137,8 +136,44 @@ func TestEndOfLastingDateStepKeepsHistoryAndResponses(t *testing.T) {
 		require.NoError(t, f.putWithRequestID(started))
 		f.bucket.Faults.DateOffset = 0
 		f.overwriteKeyFor(30*time.Second, started)
-		assert.LessOrEqual(knownbug.ExpectFailure(t, "4.23", knownbug.Always), started.replica.State().Store().Stats().CompactedRevision, int64(0))
-		assert.NoError(knownbug.ExpectFailure(t, "2.29", knownbug.Always), f.putWithRequestID(started))
+		assert.LessOrEqual(t, started.replica.State().Store().Stats().CompactedRevision, int64(0))
+		assert.NoError(t, f.putWithRequestID(started))
+	})
+}
+
+func TestRestartOfAllMembersDuringDateStepKeepsHistoryAndResponses(t *testing.T) {
+	t.Parallel()
+	runSimulation(t, 1, 0, func(f *fixture) {
+		started := f.startDuringDateStep(2 * time.Hour)
+		for _, member := range f.members[:2] {
+			member.stop()
+			f.startMember(member)
+		}
+		f.overwriteKeyFor(130*time.Second, started)
+		f.requireCorrectedDate(started)
+		require.NoError(t, f.putWithRequestID(started))
+		f.bucket.Faults.DateOffset = 0
+		f.overwriteKeyFor(30*time.Second, started)
+		assert.LessOrEqual(t, started.replica.State().Store().Stats().CompactedRevision, int64(0))
+		assert.NoError(t, f.putWithRequestID(started))
+	})
+}
+
+func TestPauseOfMemberWithOldDateKeepsHistoryAndResponses(t *testing.T) {
+	t.Parallel()
+	runSimulation(t, 1, 0, func(f *fixture) {
+		started := f.startDuringDateStep(2 * time.Hour)
+		f.members[0].stop()
+		paused := f.members[1]
+		paused.process.Pause()
+		f.overwriteKeyFor(130*time.Second, started)
+		f.requireCorrectedDate(started)
+		require.NoError(t, f.putWithRequestID(started))
+		paused.process.Resume()
+		f.writeFor(paused, 30*time.Second)
+		require.NoError(t, started.replica.Barrier(f.ctx))
+		assert.LessOrEqual(t, started.replica.State().Store().Stats().CompactedRevision, int64(0))
+		assert.NoError(t, f.putWithRequestID(started))
 	})
 }
 
@@ -200,6 +235,6 @@ func TestCorrectionWithoutHostClockKeepsUntrackedRequestIDRefused(t *testing.T) 
 			correction := command.TimeCorrection{Offset: member.replica.State().LogTime() - date, AheadSince: date}
 			testassert.RequireOK(member.replica.Propose(f.ctx, command.Command{TimeCorrection: &correction}))(t)
 		})
-		assert.ErrorIs(knownbug.ExpectFailure(t, "2.30", knownbug.Always), err, state.ErrRequestIDTooOld)
+		assert.ErrorIs(t, err, state.ErrRequestIDTooOld)
 	})
 }

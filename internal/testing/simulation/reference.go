@@ -114,7 +114,7 @@ func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
 	}
 	if c.TimeCorrection != nil {
 		r.simulatedCluster.recorder.addCount("apply: time correction", 1)
-		r.correctTime(c.TimeCorrection.Offset)
+		r.correctTime(c.TimeCorrection.Offset, r.simulatedCluster.scenario.FeatureVersion >= command.FeatureStrictApply)
 	}
 	name := c.Identity.User
 	if name == "" || r.isOutsideRequestWindow(c.RequestID) {

@@ -13,6 +13,7 @@ import (
 const (
 	requestBucketMillis = 100
 	maxMergedGapMillis  = 60_000
+	dateToleranceMillis = 15_000
 )
 
 // referenceClock restates how log time decides which request IDs are refused.
@@ -20,6 +21,8 @@ type referenceClock struct {
 	// logTime is timeOffset ahead of the date.
 	logTime, timeOffset int64
 	requestFloor        int64
+	// After a jump that undoes correctedMillis, eviction lags by evictionLag until log time reaches evictionLagEnd.
+	correctedMillis, evictionLag, evictionLagEnd int64
 	// These hold the start times of the buckets of request IDs.
 	rememberedBuckets, evictedBuckets []int64
 }
@@ -33,8 +36,14 @@ func (c *referenceClock) computeFloor() int64 {
 }
 
 func (c *referenceClock) advanceTime(timestamp int64) {
-	c.logTime = max(c.logTime, timestamp+c.timeOffset)
-	c.requestFloor = max(c.requestFloor, c.computeFloor())
+	elapsedMillis := max(timestamp+c.timeOffset-c.logTime, 0)
+	c.logTime += elapsedMillis
+	if c.correctedMillis != 0 && elapsedMillis >= c.correctedMillis-dateToleranceMillis {
+		c.correctedMillis, c.evictionLag, c.evictionLagEnd = 0, getBucketStart(elapsedMillis), c.logTime+state.RequestWindow.Milliseconds()
+	} else if c.logTime >= c.evictionLagEnd {
+		c.evictionLag = 0
+	}
+	c.requestFloor = max(c.requestFloor, c.computeFloor()-c.evictionLag)
 	c.rememberedBuckets = slices.DeleteFunc(c.rememberedBuckets, func(start int64) bool {
 		if start < c.requestFloor {
 			c.evictedBuckets = append(c.evictedBuckets, start)
@@ -43,7 +52,10 @@ func (c *referenceClock) advanceTime(timestamp int64) {
 	})
 }
 
-func (c *referenceClock) correctTime(offset int64) {
+func (c *referenceClock) correctTime(offset int64, isStrict bool) {
+	if isStrict && offset-c.timeOffset > 2*dateToleranceMillis {
+		c.correctedMillis, c.evictionLag = offset-c.timeOffset, 0
+	}
 	if offset > c.timeOffset {
 		c.timeOffset = offset
 		c.requestFloor = min(c.requestFloor, c.computeFloor())
@@ -72,5 +84,5 @@ func (c *referenceClock) isOutsideRequestWindow(requestID string) bool {
 	next, isEvicted := slices.BinarySearch(c.evictedBuckets, getBucketStart(timestamp))
 	isInMergedGap := next > 0 && next < len(c.evictedBuckets) &&
 		c.evictedBuckets[next]-c.evictedBuckets[next-1]-requestBucketMillis <= maxMergedGapMillis
-	return isEvicted || isInMergedGap || timestamp < c.requestFloor || timestamp > c.logTime-c.timeOffset+state.RequestWindow.Milliseconds()
+	return isEvicted || isInMergedGap || timestamp < c.computeFloor() || timestamp > c.logTime-c.timeOffset+state.RequestWindow.Milliseconds()
 }

@@ -1,0 +1,186 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+)
+
+// newDateStepHarness keeps history for as long as responses.
+func newDateStepHarness(t *testing.T, featureVersion uint64) *harness {
+	h := newHarnessAtVersion(t, featureVersion)
+	h.updateSettings(func(s *command.Settings) { s.HistoryRetention, s.HistoryBytes = RequestWindow, 1 })
+	return h
+}
+
+func (h *harness) putWithTextID(requestID string) error {
+	return h.applyCommand(command.Command{RequestID: requestID, Put: newPut("key", "value", 0)}).Err
+}
+
+// writeHistory overwrites a key, first under requestID, and applies the entry that marks that history.
+func (h *harness) writeHistory(requestID string) {
+	h.requireApplied(command.Command{RequestID: requestID, Put: newPut("key", "value", 0)}, newPutCommand("key", "value", 0))
+	h.advanceTime(time.Second)
+}
+
+func (h *harness) followBackwardStep(step time.Duration) {
+	h.now -= step.Milliseconds()
+	h.correctTime()
+}
+
+func (h *harness) expectEarlyAging(t *testing.T, requestID string) {
+	assert.LessOrEqual(knownbug.ExpectFailure(t, "4.23", knownbug.Always), h.store.CompactedRevision(), int64(0))
+	assert.NoError(knownbug.ExpectFailure(t, "2.29", knownbug.Always), h.putWithTextID(requestID))
+}
+
+func TestUndoneCorrectionsAgeNeitherHistoryNorResponses(t *testing.T) {
+	for _, step := range []time.Duration{2 * time.Minute, dateJump} {
+		h := newDateStepHarness(t, command.FeatureStrictApply)
+		h.writeHistory("before")
+		for range 10 {
+			h.followBackwardStep(step)
+			h.followBackwardStep(time.Second) // A second member corrects the same lead.
+			require.NoError(t, h.putWithTextID("during"))
+			h.restart()
+			h.advanceTime(step)
+			h.restart()
+		}
+		h.advanceTime(RequestWindow - 5*time.Second)
+		assert.LessOrEqual(t, h.store.CompactedRevision(), int64(0))
+		assert.NoError(t, h.putWithTextID("before"))
+		assert.NoError(t, h.putWithTextID("during"))
+		assert.Equal(t, ErrRequestIDTooOld, h.putWithIDAt(h.now-(RequestWindow+time.Second).Milliseconds()))
+
+		h.advanceTime(20 * time.Second)
+		assert.Positive(t, h.store.CompactedRevision())
+		assert.Zero(t, h.applier.chunkCount)
+	}
+}
+
+func TestCorrectionDiscountsOnlyOneIdlePeriod(t *testing.T) {
+	h := newDateStepHarness(t, command.FeatureStrictApply)
+	h.followBackwardStep(2 * time.Minute)
+	h.writeHistory("job")
+	h.advanceTime(RequestWindow)
+	h.advanceTime(RequestWindow)
+	assert.Positive(t, h.store.CompactedRevision())
+	assert.Zero(t, h.applier.chunkCount)
+}
+
+func TestStalledLogTimeAgesNeitherHistoryNorResponses(t *testing.T) {
+	h := newDateStepHarness(t, command.FeatureStrictApply)
+	h.now += (4*time.Minute - dateJump).Milliseconds()
+	h.writeHistory("job")
+	h.restart()
+	h.advanceTime(dateJump)
+	h.advanceTime(RequestWindow - 5*time.Second)
+	assert.LessOrEqual(t, h.store.CompactedRevision(), int64(0))
+	assert.NoError(knownbug.ExpectFailure(t, "2.29", knownbug.Always), h.putWithTextID("job"))
+	h.advanceTime(10 * time.Second)
+	assert.Positive(t, h.store.CompactedRevision())
+}
+
+func TestHistoryAndResponsesAgeBesideMemberWithLaggingDate(t *testing.T) {
+	const lag, interval = 40 * time.Second, 10 * time.Second
+	h := newDateStepHarness(t, command.FeatureStrictApply)
+	h.writeHistory("job")
+	for range RequestWindow/interval + 1 {
+		h.advanceTime(-lag)
+		h.advanceTime(lag + interval)
+	}
+	assert.Positive(t, h.store.CompactedRevision())
+	assert.Zero(t, h.applier.chunkCount)
+}
+
+func TestForwardDateStepKeepsHistoryAndResponses(t *testing.T) {
+	h := newDateStepHarness(t, command.FeatureStrictApply)
+	h.writeHistory("job")
+	h.jumpDate(dateJump)
+	h.expectEarlyAging(t, "job")
+}
+
+func TestDateReturnInTwoStepsKeepsHistoryAndResponses(t *testing.T) {
+	h := newDateStepHarness(t, command.FeatureStrictApply)
+	h.followBackwardStep(dateJump)
+	h.writeHistory("job")
+	h.advanceTime(dateJump / 2)
+	h.advanceTime(dateJump / 2)
+	h.expectEarlyAging(t, "job")
+}
+
+func TestDateReturnAfterIdlePeriodKeepsHistoryAndResponses(t *testing.T) {
+	h := newDateStepHarness(t, command.FeatureStrictApply)
+	h.followBackwardStep(dateJump)
+	h.advanceTime(dateJump)
+	h.writeHistory("job")
+	h.jumpDate(dateJump)
+	h.expectEarlyAging(t, "job")
+}
+
+func TestUndoneCorrectionsBelowFeatureVersion4KeepHistoryAndResponses(t *testing.T) {
+	for step, correctionCount := range map[time.Duration]int{dateJump: 1, 2 * time.Minute: 10} {
+		t.Run(step.String(), func(t *testing.T) {
+			h := newDateStepHarness(t, command.FeatureBoundedApply)
+			h.followBackwardStep(step)
+			h.writeHistory("job")
+			for range correctionCount - 1 {
+				h.jumpDate(step)
+				h.correctTime()
+			}
+			h.advanceTime(step)
+			assert.LessOrEqual(knownbug.ExpectFailure(t, "4.23", knownbug.Always), h.store.CompactedRevision(), int64(0))
+			h.advanceTime(RequestWindow - time.Minute)
+			assert.NoError(knownbug.ExpectFailure(t, "2.29", knownbug.Always), h.putWithTextID("job"))
+		})
+	}
+}
+
+func TestCorrectionToWrongDateKeepsUntrackedIDRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		featureVersion uint64
+		step           time.Duration
+		isKnownBug     bool
+	}{
+		"step of an hour":   {command.FeatureStrictApply, time.Hour, false},
+		"step of hours":     {command.FeatureStrictApply, dateJump, true},
+		"feature version 3": {command.FeatureBoundedApply, time.Hour, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			timestamp := h.now
+			require.NoError(t, h.putWithIDAt(timestamp))
+			h.advanceTime(RequestWindow + time.Minute)
+			h.updateSettings(func(s *command.Settings) { s.FeatureVersion = test.featureVersion })
+			h.followBackwardStep(test.step)
+			h.restart()
+			h.now = timestamp
+			var expected assert.TestingT = t
+			if test.isKnownBug {
+				expected = knownbug.ExpectFailure(t, "2.30", knownbug.Always)
+			}
+			assert.Equal(expected, ErrRequestIDTooOld, h.putWithIDAt(timestamp))
+		})
+	}
+}
+
+func TestCorrectionOfUntrackedJumpRefusesNewIDsForBoundedTime(t *testing.T) {
+	for jump, refusalDuration := range map[time.Duration]time.Duration{80 * time.Minute: 70 * time.Minute, 365 * 24 * time.Hour: RequestWindow} {
+		h := newHarness(t)
+		h.jumpDate(jump)
+		h.updateSettings(func(s *command.Settings) { s.FeatureVersion = command.FeatureStrictApply })
+		h.correctTime()
+		h.advanceTime(refusalDuration)
+		assert.NoError(t, h.putWithIDAt(h.now), "jump %v", jump)
+	}
+}
+
+func TestUnknownDateReturnVersionIsRefused(t *testing.T) {
+	err := decodeRecord([]byte{prefixDateReturn}, []byte{dateReturnVersion + 1, 0, 0, 0}, new(dateReturn).decode)
+	require.ErrorIs(t, err, mvcc.ErrUnknownFormat)
+}
