@@ -1,6 +1,6 @@
 # 2.28 A request ID of 32 hexadecimal digits was sometimes refused
 
-Status: partly fixed; no fix is possible for past timestamps, and none was tried for future ones
+Status: fixed from feature version 4 for timestamps outside 2025 to 2074, also on a lagging member; an attempt for future timestamps in those years failed; no fix is possible for past ones; an attempt below version 4 failed
 
 ## Found by
 
@@ -20,17 +20,23 @@ From feature version 4, the API appends a zero byte to such an ID unless its tim
 The first fix did so at every version. An independent tester (a model) found that a member of 0.2 then refused the retry of a write that had applied.
 
 By calculation, one digest in 11,000 still has a timestamp in those years. It is the same text as a UUIDv7 that a member of any release has applied and forgotten, or will accept on its date. To accept it as another ID could apply a write twice.
-For a future timestamp, apply could record the ID permanently and look there first. That is left to try.
 
-A second tester found that a member that has not yet applied the raise to 4 proposes the ID unescaped, and so refuses the retry of a write that applied elsewhere. Nothing applied twice. A barrier before the member reads the version is left to try.
+For a future timestamp, an attempt recorded the ID permanently at apply and looked there first. The digest then applied once, but two other writes applied twice, which apply once without it:
+a UUIDv7 that was 11 minutes ahead and was retried with hyphens 2 minutes later, and one without hyphens that had applied during a date jump below feature version 3 and was retried right after the correction.
+A lookup for every UUIDv7 would prevent the first. The second leaves the same state as an unused digest. The attempt was undone.
+
+A second tester found that a member that has not yet applied the raise to 4 proposed the ID unescaped, and so refused the retry of a write that applied elsewhere. Nothing applied twice. Below version 4, a member now takes a barrier for such an ID before it reads the version.
 
 ## Cost
 
-`tailrace log` shows the zero byte.
+`tailrace log` shows the zero byte. Below feature version 4, the refusal of one digest in 64 takes a barrier longer.
 
 ## Test
 
-`TestDigestWithTheBitsOfUUIDv7IsARequestID` in `internal/api`. Its last assertion is an expected failure, and so is `TestDigestIsRetriedOnMemberThatLagsBehindTheRaise`.
+`TestDigestWithTheBitsOfUUIDv7IsARequestID` in `internal/api`. Its last assertion is an expected failure, and so is `TestDigestWithFutureTimestampIsARequestID`.
+`TestDigestIsRetriedOnMemberThatLagsBehindTheRaise` covers a put, a grant, a Lock and a change of roles.
+
+On real processes, a member that was paused during the raise repeated 30 of 30 responses (two runs), and 29 before the fix (one run).
 
 ## Testers' runs
 

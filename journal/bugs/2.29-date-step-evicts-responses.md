@@ -1,6 +1,6 @@
 # 2.29 A retry gets AlreadyExists after a backward step of the store's date
 
-Status: partly fixed; no fix was tried for the rest
+Status: fixed for the original case, and from feature version 4 for a jump that undoes a correction; attempts failed for other forward jumps and for stalled log time; no fix of apply is possible below version 4
 
 ## Found by
 
@@ -18,18 +18,23 @@ Such an ID takes the log's date as its timestamp. The repeated corrections of 4.
 ## Fix
 
 That of 4.23: the correction waits until the members' dates agree.
+From feature version 4, eviction lags for 10 minutes by a jump that undoes a correction. UUIDv7s are still refused by the log's date.
 
 ## The rest
 
-The cases that 4.23 leaves open also evict responses early. No fix was attempted, for lack of time: responses are stored and evicted by date, so they would need another measure of age.
+The cases that 4.23 leaves open also evict responses early, and its failed attempt covered responses too.
+
+A response that is stored while log time stands still loses that time, about 5 of its 10 minutes at most. An attempt discounted every advance that follows an entry with a lagging date.
+The response was kept, but beside a member whose date lags by 40 s, which is never corrected, history no longer aged: `TestHistoryAndResponsesAgeBesideMemberWithLaggingDate` failed. The attempt was undone.
 
 ## Cost
 
-As for 4.23. A response that is stored while log time stands still loses that time, about 5 of its 10 minutes at most.
+As for 4.23. While corrections repeat, responses that were stored at the leading date are kept longer by up to the step.
 
 ## Test
 
-`TestBackwardDateStepKeepsResponses` in `internal/replica/recovery`. `TestEndOfLastingDateStepKeepsHistoryAndResponses` is expected to fail.
+`TestBackwardDateStepKeepsResponses` in `internal/replica/recovery`, and the tests and expected failures of 4.23 that name responses.
+`TestStalledLogTimeAgesNeitherHistoryNorResponses` in `internal/state` has the expected failure for stalled log time.
 
 The original case on real processes, with a step of 60 minutes: all of 173 Locks and 173 puts succeeded when repeated (one run).
 

@@ -1,6 +1,6 @@
 # 2.30 A request ID applies twice after a raise from feature version 2 and a backward date step
 
-Status: partly fixed; no fix was tried for the rest
+Status: fixed for a correcting member with a right clock, and from feature version 4 for any member and steps of up to 80 minutes; an attempt for larger steps failed; no fix is possible at feature version 3
 
 ## Found by
 
@@ -16,20 +16,25 @@ Evictions are not tracked below feature version 3. A correction lowers the bound
 
 ## Fix
 
-`AheadSince` is the later of the store's date and the host's clock. Apply is unchanged.
+`AheadSince` is the later of the store's date and the host's clock. That does not help a member of release 0.2, or one whose host's clock is behind too.
+From feature version 4, apply therefore keeps the bound unless the correction would lower it by more than an hour. That covers a date of up to 80 minutes before the raise from version 2.
 
-The rest is a correction by a member of release 0.2, or by one whose host's clock is behind too. The latter sees the same as at the end of a forward jump,
-where keeping the bound would refuse every UUIDv7 for as long as the date jumped (2.17).
+## The rest
+
+- A larger step, corrected by a member whose clock is behind too. An attempt kept the bound for every step. The retry was refused, but after a forward jump of a year so were new UUIDv7s, which would last for that year: `TestCorrectionOfUntrackedJumpRefusesNewIDsForBoundedTime` failed. Both cases give the member and apply the same input (2.17). The attempt was undone.
+- Any step at feature version 3, corrected by such a member or by one of 0.2. Members of 0.2 apply that correction and the retry, and all others must reach the same state.
 
 ## Cost
 
 If the log's date jumped ahead below feature version 3, and the correcting host's clock is still ahead, UUIDv7s stay refused for longer by that lead, at most by the jump. Setting the clock afterwards does not shorten this.
+At feature version 4, such a jump of 20 to 80 minutes keeps them refused for 10 to 70 minutes after the correction, instead of 10.
 
 ## Test
 
-`TestBackwardDateStepKeepsUntrackedRequestIDRefused` in `internal/replica/recovery`. `TestCorrectionWithoutHostClockKeepsUntrackedRequestIDRefused` is an expected failure.
+`TestBackwardDateStepKeepsUntrackedRequestIDRefused` and `TestCorrectionWithoutHostClockKeepsUntrackedRequestIDRefused` in `internal/replica/recovery`.
+`TestCorrectionToWrongDateKeepsUntrackedIDRefused` in `internal/state` has an expected failure for each open case.
 
-The original case on real processes left the key at version 1 (one run).
+The original case on real processes left the key at version 1 (one run). A host's clock that is behind was only simulated.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 4.23 A backward step of the store's date compacts history early
 
-Status: partly fixed; no fix was tried for the rest
+Status: fixed for the original case, and from feature version 4 for the end of a backward step, repeated corrections and stalled log time; an attempt for other forward jumps failed; no fix of apply is possible below version 4
 
 ## Found by
 
@@ -22,18 +22,16 @@ Records of stopped members and those older than 2 minutes do not count, so the c
 A second independent tester (a model) found the same after a forward step of 2 minutes: the restarted member had the new date, and the others corrected it again and again. A revision was compacted at an age of 52 s.
 A member now subtracts a forward step that it ignores from the lead of the log's date.
 
+History still aged by the step when the date was right again after the members had followed it, which takes 5 minutes or a restart of all.
+Corrections also still repeated after a pause of the last member with the old date, with a wrong host's clock, and when only one node of the store stepped.
+In each case a jump undoes a correction. From feature version 4, apply records the distance of a correction, and moves the history marks along with the first advance of log time that is about as large or larger.
+
+History that was written while log time stood still aged by that time at the next entry with the old date. From version 4, the newest mark stays provisional while entries are more than 15 s behind the log's date.
 ## The rest
 
-- A step that lasts more than 5 minutes is corrected once. When the date is right again, history ages by the step, as in any forward jump.
-- A member of release 0.2, or one whose host's clock is wrong, still repeats the corrections.
-
-The second tester showed three more cases, which have no tests of their own:
-
-- All members restart during a step of only 30 s. They follow it at once, so this is the first case.
-- The only member with the old date is paused for 130 s. Its record expires, and after it resumes the corrections repeat (5 in all).
-- History that is written while log time stands still ages by that time at the next entry with the old date. With a retention of 1 minute, it was compacted at an age of 1 s.
-
-No fix was attempted, for lack of time. Apply would have to shift the history marks at a correction, but only if the log's date had been right, and a correction does not record that.
+- A forward jump that undoes no correction ages history once. So does a date that returns in several steps, or after an idle period as long as the step. Apply sees the same entries as after an idle period.
+  An attempt let each entry age history and responses by at most a minute. That kept them in all three cases, but seven existing tests failed, such as `TestFullPrefixQuotaCompactsOldHistoryAtOnce`: after an idle period, expired history and responses kept their space, and writes were refused. It was undone.
+- Below feature version 4, and so beside a member of 0.2, the cases that need that version remain. Members of 0.2 compact by the earlier rule, and all others must reach the same state.
 
 ## Cost
 
@@ -42,14 +40,21 @@ No batch expires meanwhile, and below feature version 4 `rotate-keys` waits long
 
 During a forward step of more than 10 minutes in which a member has started, UUIDv7s are refused from its first entry on, no longer only in part for the first 5 minutes.
 
+The database has a new record. After each correction, one idle period of its length may not count, which keeps history for up to one more retention.
+While corrections repeat, the time between each and the next jump does not count either, so history that is written only every few seconds may not age until the dates agree.
 ## Test
 
 In `internal/replica/recovery`: `TestBackwardDateStepKeepsHistory`, `TestForwardDateStepAgesHistoryOnlyOnce`, and `TestDateIsCorrectedOnceMembersWithOldDateAreGone` for the end of the wait.
-`TestEndOfLastingDateStepKeepsHistoryAndResponses` is expected to fail.
+For feature version 4: `TestEndOfLastingDateStepKeepsHistoryAndResponses`, `TestRestartOfAllMembersDuringDateStepKeepsHistoryAndResponses` and `TestPauseOfMemberWithOldDateKeepsHistoryAndResponses`.
+
+In `internal/state`: `TestUndoneCorrectionsAgeNeitherHistoryNorResponses`, `TestStalledLogTimeAgesNeitherHistoryNorResponses` and `TestCorrectionDiscountsOnlyOneIdlePeriod`. These are expected to fail:
+`TestForwardDateStepKeepsHistoryAndResponses`, `TestDateReturnInTwoStepsKeepsHistoryAndResponses`, `TestDateReturnAfterIdlePeriodKeepsHistoryAndResponses` and `TestUndoneCorrectionsBelowFeatureVersion4KeepHistoryAndResponses`.
 
 The original case on real processes kept the revision for all of its 70 s (one run).
 With a step of 5 minutes and 350 s of load, log time advanced by 361 s, and none of 83,612 writes failed. Before the fix it advanced by 19,885 s in about 80 s.
 The case of the forward step kept the revision too (one run).
+So did the restart of all members (two runs), the pause with 9 corrections (one) and stalled log time (one). Without the rules of version 4, they lost it at ages of 39 and 79 s, 147 s and 1 s.
+A wrong host's clock and a step of one node were not run on real processes.
 
 ## Testers' runs
 
