@@ -30,7 +30,7 @@ History that was written while log time stood still aged by that time at the nex
 ## The rest
 
 - A forward jump that undoes no correction ages history once. So does a date that returns in several steps, or after an idle period as long as the step. Apply sees the same entries as after an idle period.
-  An attempt let each entry age history and responses by at most a minute. That kept them in all three cases, but seven existing tests failed, such as `TestFullPrefixQuotaCompactsOldHistoryAtOnce`: after an idle period, expired history and responses kept their space, and writes were refused. It was undone.
+  An attempt let each entry age history and responses by at most a minute. That kept history in all three cases and responses in two, but seven existing tests failed, such as `TestFullPrefixQuotaCompactsOldHistoryAtOnce`: after an idle period, a full quota no longer freed expired history. It was undone.
 - Below feature version 4, and so beside a member of 0.2, the cases that need that version remain. Members of 0.2 compact by the earlier rule, and all others must reach the same state.
 
 ## Cost
