@@ -1,6 +1,6 @@
 # 9.14 A full disk deletes a database that may be the only copy
 
-Status: partly fixed; open if the bucket or the data directory has no checksum of a lost entry, as after a truncation by release 0.2 or earlier. A member cannot detect that rollback; keeping every such database is possible, at a cost in availability, and was not tried
+Status: fixed for markers with checksums and for empty ones, as after a truncation by release 0.2 or earlier. Open if a marker that is not empty gives no checksum to compare: an attempt stopped ordinary members and was undone
 
 ## Found by
 
@@ -29,16 +29,20 @@ It therefore reads the trailers of the entries that it does not remember.
 
 Two cheaper kinds of evidence were rejected without a trial: the member's record lags by up to 30 s and is deleted when the member stays silent, and a checkpoint forgets a batch when it expires.
 
-The database still counts as unconfirmed, and a disk that is short of space deletes it, if one side has no checksum of a lost entry in the segment of its position:
+If the marker of the database's position is empty, the member logs a warning and keeps the database as a diverged one, unless the applied entry is still in the log.
+Release 0.2 and earlier write such markers. So does a sweep of a segment whose marker is missing or unreadable. The error of a restore without room names the free space that it needs.
 
-- Release 0.2 or earlier wrote the marker, or overwrote it during an upgrade.
+The database still counts as unconfirmed, and a disk that is short of space deletes it, if the marker is not empty and one side has no checksum of a lost entry in the segment of its position:
+
 - A collector crashed between the markers of one step, which takes a segment size of at most 500, or the marker is damaged or unreadable.
 - Ten GETs in a row of each such trailer failed while `cluster.json` could be read. Waiting would let unreadable entries block the truncation.
-- The reads of the marker failed in that way when a collector wrote it again, which leaves it empty.
 - The data directory is of release 0.1, or a power loss took the end of `applied-entries`.
 
-Without the checksums the two runs are the same to the member, so no fix can detect the rollback. One that keeps the database whenever checksums are missing is possible, and was not tried.
-It would keep a member on a small disk down after an ordinary long pause in each of these cases, including an upgrade from release 0.2.
+Without the checksums the two runs are the same to the member, so no fix can detect the rollback.
+
+A failed attempt kept the database unless a checksum confirmed it, which covers all of these cases. Without any rollback, a member on a small disk then never served behind damaged markers:
+`TestRestoreWithoutRoomSucceedsAfterOrdinaryTruncation` failed with 3 of 3 seeds. It was undone, because a disk for one database is the documented size, and these faults come without an operator.
+Empty markers have the same cost, but nearly always during an upgrade.
 
 ## Independent check
 
@@ -53,6 +57,7 @@ An independent tester (a model) of the fix found two gaps on real processes, and
 ## Cost
 
 After a hash mismatch, or with a database that the log contradicts, a member without room for two databases stays down until an operator acts. Each further mismatch takes the space of another database.
+The same holds without any rollback for a member that returns behind an empty marker. It continues without a restart once `state/` is moved or deleted. With room it serves, and `diverged/` stays until an operator deletes it.
 A restore without room reads the checkpoint once more if `unconfirmed/` exists.
 
 Markers have a new format, whose content earlier releases do not read. `retired/` grows by 4 bytes for each entry, which is 6 GB a year at 49 entries a second.
@@ -68,7 +73,8 @@ A trailer that was damaged in the bucket makes a right database at exactly that 
 In `internal/replica/recovery`: `TestFullDiskKeepsDivergedDatabase`, `TestRestoreWithoutRoomKeepsMismatchedDatabase`, `TestLaterMismatchKeepsDivergedDatabase` and `TestRestartAfterRestoreKeepsDivergedDatabase`.
 For the order of deletions: `TestDamagedCheckpointDeletesNoUnconfirmedDatabase` and `TestFullDiskAfterDownloadKeepsReplacedDatabase`.
 For the markers: `TestRestoreWithoutRoomKeepsLastCopyAfterRollback`, `TestRestoreWithoutRoomSucceedsAfterOrdinaryTruncation`, and on real processes `TestSmallDiskKeepsLastCopyAfterRollback` in `tests/resources`.
-The expected failure is `TestRestoreWithoutRoomKeepsLastCopyBehindEmptyMarkers`.
+For empty markers: `TestRestoreWithoutRoomKeepsLastCopyBehindEmptyMarkers`, `TestRestoreBehindEmptyMarkersContinuesAfterStateIsDeleted`, and on real processes `TestSmallDiskKeepsLastCopyBehindEmptyMarkers`.
+The expected failure is `TestRestoreWithoutRoomKeepsLastCopyBehindDamagedMarkers`.
 
 ## Testers' runs
 

@@ -13,7 +13,11 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
-func TestSmallDiskKeepsLastCopyAfterRollback(t *testing.T) {
+func TestSmallDiskKeepsLastCopyAfterRollback(t *testing.T) { runRollbackOnSmallDisk(t, false) }
+
+func TestSmallDiskKeepsLastCopyBehindEmptyMarkers(t *testing.T) { runRollbackOnSmallDisk(t, true) }
+
+func runRollbackOnSmallDisk(t *testing.T, hasEmptyMarkers bool) {
 	const segmentSize = 32
 	cluster := startOnSmallDisks(t, testcluster.Options{MemberCount: 1, SegmentSize: segmentSize})
 	member, bucket := cluster.Members[0], cluster.Store.Open(t, devcluster.StoreURL)
@@ -49,6 +53,12 @@ func TestSmallDiskKeepsLastCopyAfterRollback(t *testing.T) {
 		waitForPut(t, client)
 		return len(listKeys("retired/")) > lastSegment+1
 	})
+	if hasEmptyMarkers {
+		writer.Stop()
+		for _, key := range listKeys("retired/") {
+			require.NoError(t, bucket.Put(t.Context(), key, nil))
+		}
+	}
 
 	removeFiller := fillDisk(t, member, 7<<20)
 	member.Start()

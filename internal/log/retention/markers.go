@@ -115,3 +115,9 @@ func ListMarkersFrom(ctx context.Context, store retry.Store, segment uint64) (ma
 	}
 	return keys, err
 }
+
+// HasEmptyMarker reports whether segment is listed with an empty marker, as releases up to 0.2 write it.
+func HasEmptyMarker(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
+	markers, err := store.ListAfter(ctx, markerPrefix, formatKeyBefore(segment), 1)
+	return len(markers) > 0 && markers[0].Key == formatRetiredKey(segment) && markers[0].Size == 0, err
+}

@@ -93,6 +93,12 @@ func (f *fixture) emptyMarkers() {
 	}
 }
 
+func (f *fixture) damageMarkers() {
+	for _, key := range f.bucket.ListKeys("retired/") {
+		f.bucket.Set(key, []byte("damaged"))
+	}
+}
+
 func TestRestoreWithoutRoomKeepsLastCopyAfterRollback(t *testing.T) {
 	for name, test := range map[string]struct {
 		lostCount      int64
@@ -147,8 +153,44 @@ func TestMemberReportsRollbackOfUnflushedWrites(t *testing.T) {
 func TestRestoreWithoutRoomKeepsLastCopyBehindEmptyMarkers(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		member := f.members[0]
-		f.rewriteAndTruncate(member, 20, false)
+		storedCount := f.rewriteAndTruncate(member, 20, false)
 		f.emptyMarkers()
+		member.hasRoomForOneDatabase = true
+		f.startMember(member)
+		f.waitUntil(time.Minute, "restores fail", func() bool { return member.log.countMessages("may be the only copy") > 2 })
+		member.stop()
+		f.requireStoredKeys(member, storedCount)
+
+		member.hasRoomForOneDatabase = false
+		f.startMember(member)
+		f.requireWrites(member)
+		assert.False(f.t, member.replica.FreeUnconfirmedState())
+		assert.True(f.t, member.hasFile("diverged"))
+	})
+}
+
+func TestRestoreBehindEmptyMarkersContinuesAfterStateIsDeleted(t *testing.T) {
+	runFixture(t, 2, func(f *fixture) {
+		writer, behind := f.members[0], f.members[1]
+		f.writeKeys(writer, 20)
+		behind.stop()
+		f.writeUntilTruncated(writer)
+		f.writeUntilTruncated(writer)
+		f.emptyMarkers()
+		behind.hasRoomForOneDatabase = true
+		f.startMember(behind)
+		f.waitUntil(time.Minute, "a restore fails", func() bool { return behind.log.countMessages("may be the only copy") > 0 })
+		assert.Zero(f.t, behind.log.countMessages("the truncated log had other entries"))
+		require.NoError(f.t, behind.fs.RemoveAll(dataDirectory+"/state"))
+		f.requireWrites(behind)
+	})
+}
+
+func TestRestoreWithoutRoomKeepsLastCopyBehindDamagedMarkers(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		member := f.members[0]
+		f.rewriteAndTruncate(member, 20, false)
+		f.damageMarkers()
 		member.hasRoomForOneDatabase = true
 		f.startMember(member)
 		f.requireWrites(member)

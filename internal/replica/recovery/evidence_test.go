@@ -163,6 +163,11 @@ func TestResumedMemberHeedsRecordFromItsPause(t *testing.T) {
 }
 
 func TestRestoreKeepsDatabaseThatTruncatedLogCannotConfirm(t *testing.T) {
+	t.Run("empty markers", func(t *testing.T) { runRestoreAfterRollback(t, (*fixture).emptyMarkers, "diverged") })
+	t.Run("damaged markers", func(t *testing.T) { runRestoreAfterRollback(t, (*fixture).damageMarkers, "unconfirmed") })
+}
+
+func runRestoreAfterRollback(t *testing.T, removeChecksums func(*fixture), keptName string) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		member, rollBack, previousCount := f.members[0], f.copyBucket(), f.writeCount
 		f.writeKeys(member, 20)
@@ -171,10 +176,10 @@ func TestRestoreKeepsDatabaseThatTruncatedLogCannotConfirm(t *testing.T) {
 		rollBack()
 		f.writeCount, f.checkpointInterval, f.logRetention = previousCount, 2*time.Second, logRetention
 		f.writeUntil(f.addMember(), "the positions are truncated", func() bool { return f.countRetiredPositions() > 130 })
-		f.emptyMarkers()
+		removeChecksums(f)
 		f.startMember(member)
 		f.requireWrites(member)
-		kept, err := state.OpenReadOnly(state.Options{Directory: dataDirectory + "/unconfirmed", FS: member.fs, Deterministic: true, Logger: f.newLogger(member)})
+		kept, err := state.OpenReadOnly(state.Options{Directory: dataDirectory + "/" + keptName, FS: member.fs, Deterministic: true, Logger: f.newLogger(member)})
 		require.NoError(f.t, err)
 		assert.Equal(f.t, storedCount, kept.Store().Stats().KeyCount)
 		require.NoError(f.t, kept.Close())

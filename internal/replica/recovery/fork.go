@@ -101,6 +101,19 @@ func (m *Manager) hasAppliedRewrittenEntry(ctx context.Context) (bool, error) {
 	return m.isRewrittenAndRetired(ctx, store, min(lastPosition, retiredEnd-1))
 }
 
+// isRetiredWithoutChecksums reports whether position has an empty retirement marker and no entry
+// that matches the applied one. A rollback of the bucket then cannot be told from an ordinary truncation.
+func (m *Manager) isRetiredWithoutChecksums(ctx context.Context, position uint64) (bool, error) {
+	if isEmpty, err := retention.HasEmptyMarker(ctx, m.store, position/m.config.Identity.SegmentSize); err != nil || !isEmpty {
+		return false, err
+	}
+	store := m.store
+	store.CountsAnyFailure = true
+	// A stray marker from a copy of the prefix leaves the entry in place.
+	entry, isFound, err := readEntry(ctx, store, m.config.Identity.ClusterID, position)
+	return !isFound || m.applied.isReplacedBy(entry), ignoreUnreadable(err)
+}
+
 // getManifestChecksum implements checkpoint.Config.GetEntryChecksum.
 func (m *Manager) getManifestChecksum(position uint64) uint32 {
 	checksum, isKnown := m.applied.getChecksum(position)

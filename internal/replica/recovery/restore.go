@@ -161,15 +161,11 @@ func (m *Manager) attemptRestore(ctx context.Context) error {
 		case isRewritten:
 			m.config.Logger.Error("the truncated log had other entries than this member applied, so the bucket may have lost acknowledged writes; the database is kept after the restore",
 				"position", position, "directory", m.directory.getPath(divergedName))
-			m.hasDiverged = true
-			m.directory.markDiverged()
-			m.closeState() // Without room for the restore, the operator moves the database.
+			m.keepAsDiverged()
 		case position > 0:
-			// A full disk has no room to keep the database anyway.
-			if err := m.directory.markUnconfirmed(); err != nil && !isDiskFull(err) {
+			if err := m.keepUnconfirmedState(ctx, position); err != nil {
 				return err
 			}
-			m.config.Logger.Info("the truncated log cannot confirm the database, which is kept after the restore while the disk has room", "directory", m.directory.getPath(unconfirmedName))
 		}
 		if restoreErr := m.restoreNewest(ctx, position+1); restoreErr != nil {
 			return cmp.Or(err, restoreErr)
@@ -184,6 +180,32 @@ func (m *Manager) attemptRestore(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+func (m *Manager) keepAsDiverged() {
+	m.hasDiverged = true
+	m.directory.markDiverged()
+	m.closeState() // Without room for the restore, the operator moves the database.
+}
+
+// keepUnconfirmedState marks a state behind the truncation that no retirement marker contradicts.
+func (m *Manager) keepUnconfirmedState(ctx context.Context, position uint64) error {
+	lacksChecksums, err := m.isRetiredWithoutChecksums(ctx, position)
+	if err != nil {
+		return err
+	}
+	if lacksChecksums {
+		m.config.Logger.Warn("the log was truncated without checksums, as by release 0.2, so the database is kept even on a full disk (delete it unless the bucket was rolled back)",
+			"position", position, "directory", m.directory.getPath(stateName), "directory_after_restore", m.directory.getPath(divergedName))
+		m.keepAsDiverged()
+		return nil
+	}
+	// A full disk has no room to keep the database anyway.
+	if err := m.directory.markUnconfirmed(); err != nil && !isDiskFull(err) {
+		return err
+	}
+	m.config.Logger.Info("the truncated log cannot confirm the database, which is kept after the restore while the disk has room", "directory", m.directory.getPath(unconfirmedName))
+	return nil
 }
 
 // isRestoreFaster reports whether a restore is faster than a replay from position, which an unreadable entry blocks.
@@ -334,8 +356,8 @@ func (m *Manager) downloadIncoming(ctx context.Context, manifest checkpoint.Mani
 // deleteReplaceableStates is for a disk without room for two databases.
 func (m *Manager) deleteReplaceableStates(ctx context.Context, manifest checkpoint.Manifest) error {
 	if name, isFound := m.findDivergedState(); isFound {
-		return fmt.Errorf("the disk has no room for checkpoint %d beside %s, which differs from the log and may be the only copy of acknowledged writes "+
-			"(enlarge the disk, or move that directory to another one)", manifest.ID, m.directory.getPath(name))
+		return fmt.Errorf("the disk has no room for checkpoint %d beside %s, which the log does not confirm and which may be the only copy of acknowledged writes "+
+			"(enlarge the disk until more than %d MiB are free, or move that directory to another one)", manifest.ID, m.directory.getPath(name), manifest.GetSize()>>20+1)
 	}
 	if err := m.verifyReplacement(ctx, manifest); err != nil {
 		return err
