@@ -1,6 +1,6 @@
 # 1.43 A denied retirement marker blocked a start and the truncation
 
-Status: partly fixed; no fix was tried for the rest
+Status: fixed for a start, for a sweep, and for a new marker from feature version 3. For a new marker of a segment written before that version, skipping is impossible, because release 0.1.2 relies on markers without gaps
 
 ## Found by
 
@@ -16,15 +16,25 @@ The reads and the PUT of a marker repeat a 403 without end. `IsRetired` waited f
 
 ## Fix
 
-A listed marker cancels that GET, and the comparison of checksums gives up as it does after status 500. The sweep could skip the segment; that is left to try.
+A listed marker cancels that GET, and the comparison of checksums gives up as it does after status 500.
+
+After ten PUTs of a marker with status 403 or 500, the collector leaves that segment out of its step. It removes no object of it, so no object is removed before its segment's own marker is stored.
+Each sweep tries again. If the marker is new, the next step also takes the following segment, whose marker retires both. The gap is one that a crashed collector can leave too.
+The collector never advances beyond its last stored marker, so a store that denies all markers makes it skip nothing. Two adjacent new markers that are denied can therefore still stall it.
+
+A new marker is not skipped in the part of the log that release 0.1.2 may be able to apply. Its collector takes a marker for proof of all lower ones, and would delete a segment whose pins still count as valid.
 
 ## Cost
 
 A database that such a marker contradicts counts as unconfirmed, not as diverged.
+The skipped segment stays in the bucket, and delays each sweep by about 18 s. If a sweep stores its marker later, that marker has no checksums ([9.14](9.14-full-disk-deletes-last-copy.md)).
 
 ## Test
 
-`TestListedMarkerNeedsNoRead` in `internal/log/retention`, and `TestDeniedMarkersBlockNoRestore` in `internal/replica/recovery`. The original case starts in 9.5 s. `TestDeniedMarkerBlocksNoSweep` is expected to fail.
+`TestListedMarkerNeedsNoRead` in `internal/log/retention`, and `TestDeniedMarkersBlockNoRestore` in `internal/replica/recovery`. The original case starts in 9.5 s.
+
+For the PUT: `TestDeniedMarkerBlocksNoSweep`, `TestDeniedMarkerBlocksNoCollection` and `TestDenialOfAllMarkersSkipsNoSegment`. On MinIO, with a marker's file without permissions, 42 segments were retired in 90 s instead of 1, and `verify` passed.
+`TestDeniedMarkerLeavesNoGapBelowFeatureVersion3` has the expected failure.
 
 ## Testers' runs
 

@@ -106,15 +106,29 @@ func (c *Collector) readTrailer(ctx context.Context, object objectstore.ObjectIn
 }
 
 // putMarker retires a segment. It keeps the body of an existing marker, because the entries
-// that a later collector finds may be incomplete, or be from late PUTs.
-func (c *Collector) putMarker(ctx context.Context, current segmentObjects) error {
+// that a later collector finds may be incomplete, or be from late PUTs. isStored is false
+// if the store keeps rejecting the PUT and the segment may be skipped.
+func (c *Collector) putMarker(ctx context.Context, current segmentObjects) (isStored bool, err error) {
 	key, body := formatRetiredKey(current.segment), current.markerBody
 	if c.config.GetEntryChecksum != nil && !current.isUnmarked {
 		if existingBody, err := c.getChecksumStore().ReadObject(ctx, key); err == nil || errors.Is(err, retry.ErrUnreadable) {
 			body = existingBody
 		} else if !errors.Is(err, objectstore.ErrNotFound) {
-			return err
+			return false, err
 		}
 	}
-	return c.putStore.Put(ctx, key, body)
+	// Below firstConcurrentSegment the markers must not get a new gap.
+	isSkippable, failureCount := current.segment >= c.firstConcurrentSegment || current.segment < c.nextSegment, 0
+	err = c.putStore.Do(ctx, key, func(ctx context.Context) error {
+		err := c.config.Store.Put(ctx, key, body)
+		isStored = err == nil
+		if isSkippable && (errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrInternal)) {
+			if failureCount++; failureCount == maxMarkerFailures {
+				c.config.Logger.Warn("keeping the entries of a segment, because the store rejects its retirement marker", "key", key, "error", err)
+				return nil
+			}
+		}
+		return err
+	})
+	return isStored, err
 }

@@ -30,6 +30,9 @@ const (
 	pageSize             = 1000
 	maxTombstonesPerStep = 2048
 	maxDeleteFailures    = 5
+	// maxMarkerFailures rejected PUTs of a marker take about 9 s.
+	maxMarkerFailures = 10
+	markerRetryDelay  = 30 * time.Second
 )
 
 // CollectorConfig configures a Collector.
@@ -58,7 +61,9 @@ type Collector struct {
 	store, putStore retry.Store
 	// nextSegment bounds the segments that are known to be retired.
 	nextSegment uint64
-	// dueTime is when the retention of nextSegment ends, if known.
+	// isNextMarkerRejected is set if the last step could not store the marker of its last segment.
+	isNextMarkerRejected bool
+	// dueTime is when the retention of nextSegment ends, if known, or when its rejected marker is tried again.
 	dueTime time.Duration
 	// The segments below observedEnd were complete at observedTime. That bounds
 	// their age if the store's clock was ahead when they were written.
@@ -132,11 +137,16 @@ func (c *Collector) Collect(ctx context.Context, floor uint64) error {
 			segments[index].markerBody, segments[index].isUnmarked = encodeMarker(checksums[uint64(index)*size:][:size]), !isListed
 		}
 	}
-	if err := c.clearSegments(ctx, segments); err != nil {
+	if segments, err = c.clearSegments(ctx, segments); err != nil {
 		return err
 	}
-	c.config.Logger.Debug("retired segments", "first_segment", c.nextSegment, "segment_count", len(segments))
-	c.nextSegment = end
+	if len(segments) > 0 {
+		c.config.Logger.Debug("retired segments", "first_segment", c.nextSegment, "segment_count", len(segments))
+		c.nextSegment = segments[len(segments)-1].segment + 1
+	}
+	if c.isNextMarkerRejected = c.nextSegment < end; c.isNextMarkerRejected {
+		c.dueTime = c.config.Scheduler.Now() + min(markerRetryDelay, c.config.LogRetention)
+	}
 	return c.writeTombstones(ctx)
 }
 
@@ -166,6 +176,10 @@ func (c *Collector) findExpiredEnd(ctx context.Context, floorSegment uint64) (ui
 		c.observedEnd, c.observedTime = floorSegment, c.config.Scheduler.Now()
 	}
 	end := min(floorSegment, c.nextSegment+max(pageSize/size, 1))
+	if c.isNextMarkerRejected {
+		// The marker of the following segment retires this one too.
+		end = max(end, min(floorSegment, c.nextSegment+2))
+	}
 	// The listing runs from the last entry of the first segment to that of the last.
 	objects, err := c.store.ListAfter(ctx, log.KeyPrefix, log.FormatKey((c.nextSegment+1)*size-2), int((end-c.nextSegment-1)*size+1))
 	if err != nil {
@@ -206,23 +220,31 @@ func (c *Collector) formatSegmentKeys(segment uint64) []string {
 
 // clearSegments retires segments, which are in ascending order. It then deletes
 // the objects of those without a pin, and queues tombstones for the others.
-func (c *Collector) clearSegments(ctx context.Context, segments []segmentObjects) error {
+// It returns the segments whose markers were stored. The rest keep their objects until a sweep stores theirs.
+func (c *Collector) clearSegments(ctx context.Context, segments []segmentObjects) (retired []segmentObjects, err error) {
 	concurrency := putConcurrency
 	if segments[0].segment < c.firstConcurrentSegment {
 		concurrency = 1
 	}
-	err := scheduler.ForEach(ctx, c.config.Scheduler, len(segments), concurrency, func(ctx context.Context, index int) error {
-		return c.putMarker(ctx, segments[index])
+	isStored := make([]bool, len(segments))
+	err = scheduler.ForEach(ctx, c.config.Scheduler, len(segments), concurrency, func(ctx context.Context, index int) (err error) {
+		isStored[index], err = c.putMarker(ctx, segments[index])
+		return err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	pinKeys, err := c.findPins(ctx, segments)
+	for index, current := range segments {
+		if isStored[index] {
+			retired = append(retired, current)
+		}
+	}
+	pinKeys, err := c.findPins(ctx, retired)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var unpinnedKeys []string
-	for _, current := range segments {
+	for _, current := range retired {
 		if pinKey, isPinned := pinKeys[current.segment]; !isPinned {
 			unpinnedKeys = append(unpinnedKeys, current.keys...)
 		} else if len(current.entryKeys) > 0 {
@@ -230,7 +252,7 @@ func (c *Collector) clearSegments(ctx context.Context, segments []segmentObjects
 			c.tombstoneKeys = append(c.tombstoneKeys, current.entryKeys...)
 		}
 	}
-	return c.deleteRetiredKeys(ctx, unpinnedKeys)
+	return retired, c.deleteRetiredKeys(ctx, unpinnedKeys)
 }
 
 // deleteRetiredKeys overwrites keys with tombstones if their DELETE keeps failing, and then deletes those.

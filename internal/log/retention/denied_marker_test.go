@@ -2,6 +2,8 @@ package retention
 
 import (
 	"context"
+	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,7 +44,64 @@ func TestDeniedMarkerBlocksNoSweep(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		collector, endTime := f.denyMarker(ctx)
 		f.bucket.Set(log.FormatKey(testSegmentSize), []byte("late PUT"))
+		f.bucket.Set(log.FormatKey(2*testSegmentSize), []byte("late PUT"))
 		f.runSweep(ctx, collector, 12)
-		assert.Less(knownbug.ExpectFailure(t, "1.43", knownbug.Always), f.simulation.Now(), endTime)
+		assert.Less(t, f.simulation.Now(), endTime)
+		assert.NotEmpty(t, f.bucket.ListKeys(log.FormatKey(testSegmentSize)))
+		assert.Empty(t, f.bucket.ListKeys(log.FormatKey(2*testSegmentSize)))
+	})
+}
+
+// collectBesideDeniedMarkers collects three segments of pageSize positions for 5 minutes, during
+// which the store denies the PUTs under deniedPrefix.
+func (f fixture) collectBesideDeniedMarkers(ctx context.Context, deniedPrefix string, allowsGaps bool) *Collector {
+	collector := f.newChecksumCollector(ctx, 3*pageSize)
+	if collector.config.SegmentSize = pageSize; !allowsGaps {
+		collector.firstConcurrentSegment = math.MaxUint64
+	}
+	client := collector.config.Store.(*simstore.Client)
+	client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+		if operation == simstore.OperationPut && strings.HasPrefix(key, deniedPrefix) {
+			return &simstore.Outcome{DropRequest: true, Err: objectstore.ErrAccessDenied}
+		}
+		return nil
+	}
+	ctx, cancel := f.simulation.WithTimeout(ctx, 5*time.Minute)
+	defer cancel()
+	for f.simulation.Sleep(ctx, time.Second) == nil {
+		if collector.IsDue(3 * pageSize) {
+			_ = collector.Collect(ctx, 3*pageSize) // It fails only when ctx ends.
+		}
+	}
+	client.Intercept = nil
+	return collector
+}
+
+func TestDeniedMarkerBlocksNoCollection(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		collector := f.collectBesideDeniedMarkers(ctx, formatRetiredKey(1), true)
+		require.Equal(t, []string{formatRetiredKey(0), formatRetiredKey(2)}, f.bucket.ListKeys(retiredPrefix))
+		require.Equal(t, append(collector.formatSegmentKeys(1), log.FormatKey(3*pageSize)), f.bucket.ListKeys(log.KeyPrefix))
+		f.runSweep(ctx, collector, 3*pageSize)
+		assert.Len(t, f.bucket.ListKeys(log.KeyPrefix), 1)
+	})
+}
+
+func TestDenialOfAllMarkersSkipsNoSegment(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		collector := f.collectBesideDeniedMarkers(ctx, retiredPrefix, true)
+		require.Len(t, f.bucket.ListKeys(log.KeyPrefix), 3*pageSize)
+		f.sleepFor(ctx, time.Minute)
+		f.collectAll(ctx, collector, 3*pageSize)
+		assert.Len(t, f.bucket.ListKeys(retiredPrefix), 3)
+		assert.Len(t, f.bucket.ListKeys(log.KeyPrefix), 1)
+	})
+}
+
+func TestDeniedMarkerLeavesNoGapBelowFeatureVersion3(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		collector := f.collectBesideDeniedMarkers(ctx, formatRetiredKey(1), false)
+		assert.Equal(t, []string{formatRetiredKey(0)}, f.bucket.ListKeys(retiredPrefix))
+		assert.EqualValues(knownbug.ExpectFailure(t, "1.43", knownbug.Always), 3, collector.nextSegment)
 	})
 }

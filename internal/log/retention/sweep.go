@@ -112,7 +112,7 @@ func (c *Collector) sweepPage(ctx context.Context) (hasReachedEnd bool, err erro
 		return hasReachedEnd, nil
 	}
 	// A collector that crashed may have left one of the segments without a marker.
-	if err := c.clearSegments(ctx, segments); err != nil {
+	if _, err := c.clearSegments(ctx, segments); err != nil {
 		return false, err
 	}
 	return hasReachedEnd, c.writeTombstones(ctx)
