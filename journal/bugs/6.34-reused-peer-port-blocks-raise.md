@@ -26,7 +26,7 @@ With a paused member, the refusal takes 2 s.
 
 ## Test
 
-`TestOtherServerOnPeerPortDoesNotBlockRaise` in `tests/identity`. Its case of a silent listener is an expected failure.
+`TestOtherServerOnPeerPortDoesNotBlockRaise` in `tests/identity`. `TestSilentServerOnPeerPortDoesNotBlockRaise` is an expected failure.
 
 ## Testers' runs
 

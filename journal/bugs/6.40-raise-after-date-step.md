@@ -1,6 +1,6 @@
 # 6.40 After a step of the store's date, a raise misses a running member
 
-Status: partly fixed; no fix was tried for the rest
+Status: fixed for a record that is in the bucket. Open if a member of an old release has deleted the record: an attempt refused ordinary raises and was undone
 
 ## Found by
 
@@ -20,19 +20,26 @@ The check of [6.26](6.26-raise-stops-serving-member.md) needs a reachable peer p
 
 A record blocks a raise, and is not deleted for its age, if it is live by the host's clock, or if a refresh has found it newly written within 90 s of monotonic time.
 
-A record that is wrong by both clocks is still missed until the checking member has seen it change, which takes up to 30 s after its start or after the step.
-That happens when a wrong date is corrected, and needs an unreachable peer port or a step of over an hour.
-Counting every record until it has been seen unchanged for 90 s would close this. That was not tried.
+After a wrong date is corrected, a record is wrong by both clocks. Every record of a lower feature version therefore counts until the checking member has seen it unchanged for 90 s of monotonic time.
 
-`MemberList` and the dialing of peers still go by the member's estimate of the store's time alone.
+`MemberList` omitted running members for the same reason. It now includes a member whose misdated record a refresh has found newly written within 90 s.
+A member that starts during the disagreement omits the others until it has read their next heartbeat, for about a minute. The dialing of peers still goes by the estimate of the store's time alone.
+
+A member of an old release that starts after a step of over an hour deletes the records of the others. If it is upgraded and the version is raised before their next heartbeat, within 30 s, the raise misses them.
+A failed attempt refused every raise for 35 s after the checking member's start. That also refused the raise at the end of an ordinary upgrade: `TestRollingUpgrade` and `TestFeatureVersionNeedsEveryLiveMember` failed. It was undone.
 
 ## Cost
 
-A killed member can block a raise once more: for 90 s after a member first reads its outdated record in a later refresh, or for up to 150 s while a wrong host clock passes its date.
+A killed member of an old release blocks a raise for 90 s after the checking member first reads its last record: up to 150 s after the kill, and again after each start of the checking member while the record exists.
+It also does for up to 150 s while a wrong host clock passes its date.
 
 ## Test
 
-`TestRaiseAfterDateStepNeedsRunningMember` and `TestRaiseAfterDateStepNeedsRestartedMember` in `tests/identity`. `TestRaiseAfterDateCorrectionNeedsRunningMember` is expected to fail.
+`TestRaiseAfterDateStepNeedsRunningMember` and `TestRaiseAfterDateStepNeedsRestartedMember` in `tests/identity`.
+For a correction: `TestRaiseAfterDateCorrectionNeedsRunningMember`, and `TestRecordOfEarlierReleaseCountsUntilSeenUnchanged` in `internal/replica/registry`. For `MemberList`: `TestDateStepDoesNotShrinkAdvertisedMembers`.
+`TestRaiseNeedsMemberWhoseRecordWasDeleted` is expected to fail.
+
+The tests of 6.26 and 6.34 backdated a record in place of waiting for its expiry, and now wait 90 s as well.
 
 ## Testers' runs
 

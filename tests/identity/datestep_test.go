@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
@@ -45,9 +46,22 @@ func TestRaiseAfterDateStepNeedsRestartedMember(t *testing.T) {
 
 func TestRaiseAfterDateCorrectionNeedsRunningMember(t *testing.T) {
 	t.Parallel()
-	output := raiseAfterDateStep(t, -5*time.Minute, 0, false)
-	// The old member's next heartbeat ends the fault.
-	assert.Contains(knownbug.ExpectFailure(t, "6.40", knownbug.Intermittent), output, oldMemberRefusal)
+	for offset, hasPeerLinks := range map[time.Duration]bool{-5 * time.Minute: false, -48 * time.Hour: true} {
+		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
+			assert.Contains(t, raiseAfterDateStep(t, offset, 0, hasPeerLinks), oldMemberRefusal)
+		})
+	}
+}
+
+func TestRaiseNeedsMemberWhoseRecordWasDeleted(t *testing.T) {
+	t.Parallel()
+	c := startOldPair(t, -48*time.Hour, false)
+	c.Store.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = 0 })
+	c.Members[0].Restart()
+	time.Sleep(time.Second) // The old release deletes the record of member-1, whose next heartbeat ends the fault.
+	c.Members[0].Upgrade()
+	assert.Contains(knownbug.ExpectFailure(t, "6.40", knownbug.Intermittent), attemptRaise(t, c.Members[0]), oldMemberRefusal)
 }
 
 // raiseAfterDateStep changes the offset of the store's date under two members of feature version 3,
@@ -78,4 +92,10 @@ func startOldPair(t *testing.T, dateOffset time.Duration, hasPeerLinks bool) *te
 func attemptRaise(t *testing.T, upgraded *testcluster.Member) string {
 	output, _ := testcluster.NewCommand(t, requestTimeout, "settings", "--endpoints", upgraded.Endpoint(), "--feature-version", "4").CombinedOutput()
 	return string(output)
+}
+
+// waitForRecordExpiry returns once upgraded has seen the record of member-1 unchanged for 90 s.
+func waitForRecordExpiry(t *testing.T, upgraded *testcluster.Member) {
+	require.Contains(t, attemptRaise(t, upgraded), oldMemberRefusal)
+	time.Sleep(90 * time.Second)
 }

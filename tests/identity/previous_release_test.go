@@ -35,6 +35,7 @@ func TestFeatureVersionNeedsRunningMemberWithoutLiveRecord(t *testing.T) {
 		require.NoError(t, store.Put(t.Context(), object.Key, testassert.RequireOK(json.Marshal(record))(t)))
 	}
 	upgraded.Restart()
+	waitForRecordExpiry(t, upgraded)
 	arguments := []string{"settings", "--endpoints", upgraded.Endpoint(), "--feature-version", "4"}
 	output, err := testcluster.NewCommand(t, requestTimeout, arguments...).CombinedOutput()
 	require.Error(t, err)

@@ -27,6 +27,10 @@ func TestOtherServerOnPeerPortDoesNotBlockRaise(t *testing.T) {
 		peerURLs = append(peerURLs, "https://"+server.Listener.Addr().String())
 	}
 	assert.NoError(t, raiseBesideKilledMember(t, peerURLs...))
+}
+
+func TestSilentServerOnPeerPortDoesNotBlockRaise(t *testing.T) {
+	t.Parallel()
 	silent := testassert.RequireOK(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer silent.Close()
 	assert.NoError(knownbug.ExpectFailure(t, "6.34", knownbug.Always), raiseBesideKilledMember(t, "https://"+silent.Addr().String()))
@@ -47,6 +51,7 @@ func raiseBesideKilledMember(t *testing.T, peerURLs ...string) error {
 		require.NoError(t, store.Put(t.Context(), object.Key, testassert.RequireOK(json.Marshal(record))(t)))
 	}
 	upgraded.Restart()
+	waitForRecordExpiry(t, upgraded)
 	output, err := testcluster.NewCommand(t, requestTimeout, "settings", "--endpoints", upgraded.Endpoint(), "--feature-version", "4").CombinedOutput()
 	if err != nil {
 		require.Contains(t, string(output), "unknown to these live members: member-1 ")

@@ -26,20 +26,19 @@ func (r *Registry) observeStoredRecord() {
 func (r *Registry) updateAdvertisedMembers() {
 	previous, now := r.advertisedMembers, r.config.Scheduler.Now()
 	r.advertisedMembers = slices.Clone(r.liveMembers)
-	if now-r.heartbeats.lastAt <= maxHeartbeatGap && now-r.heartbeats.firstAt >= livenessTimeout {
-		return
-	}
+	hasRecentGap := now-r.heartbeats.lastAt > maxHeartbeatGap || now-r.heartbeats.firstAt < livenessTimeout
 	for _, record := range r.records {
 		hasID := func(member Member) bool { return member.ID == record.ID }
-		if !record.IsStopped && slices.ContainsFunc(previous, hasID) && !slices.ContainsFunc(r.liveMembers, hasID) {
+		mayBeRunning := hasRecentGap && !record.IsStopped && slices.ContainsFunc(previous, hasID) || r.isRecentlySeen(record, r.misdatedWriteSeenAt)
+		if mayBeRunning && !slices.ContainsFunc(r.liveMembers, hasID) {
 			r.advertisedMembers = append(r.advertisedMembers, record.Member)
 		}
 	}
 	slices.SortFunc(r.advertisedMembers, func(left, right Member) int { return cmp.Compare(left.ID, right.ID) })
 }
 
-// GetAdvertisedMembers returns the list for clients: the live members, and those whose records have expired
-// while this member could not write its own either. The caller must not modify the result.
+// GetAdvertisedMembers returns the list for clients: the live members, those that write misdated records, and those
+// whose records have expired while this member could not write its own either. The caller must not modify the result.
 func (r *Registry) GetAdvertisedMembers() []Member {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

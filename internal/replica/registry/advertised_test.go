@@ -28,3 +28,19 @@ func TestOutageDoesNotShrinkAdvertisedMembers(t *testing.T) {
 		assert.Len(t, first.GetAdvertisedMembers(), 1)
 	})
 }
+
+func TestDateStepDoesNotShrinkAdvertisedMembers(t *testing.T) {
+	runFixture(t, func(ctx context.Context, f fixture) {
+		first, second := f.startMember(ctx, "first"), f.startMember(ctx, "second")
+		require.NoError(t, f.Sleep(ctx, 10*time.Minute))
+		f.bucket.Faults.DateOffset = 48 * time.Hour
+		second.process.Kill()
+		second = f.startMember(ctx, "second")
+		require.NoError(t, f.Sleep(ctx, 70*time.Second))
+		for range 40 {
+			require.Len(t, first.GetAdvertisedMembers(), 2)
+			require.Len(t, second.GetAdvertisedMembers(), 2)
+			require.NoError(t, f.Sleep(ctx, 10*time.Second))
+		}
+	})
+}

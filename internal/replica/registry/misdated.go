@@ -23,12 +23,35 @@ func (r *Registry) observeMisdatedWrites(loaded []cachedRecord, storeTime time.T
 	r.misdatedWriteSeenAt = seenAt
 }
 
-// MayBeMisdated reports whether a record that is not live may be recent: it is live
-// by the host's clock, or a refresh within livenessTimeout has found it newly written.
+// observeEarlierReleases records when the current record of each member with a lower feature version was first read.
+func (r *Registry) observeEarlierReleases(loaded []cachedRecord) {
+	seenAt := map[uint64]time.Duration{}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, current := range loaded {
+		if !current.belongsTo(r.config.ClusterID) || current.HasFeatureVersion(r.config.Member.FeatureVersion) {
+			continue
+		}
+		firstSeenAt, isKnown := r.earlierReleaseSeenAt[current.ID]
+		if !isKnown || !r.cachedRecords[current.object.Key].WrittenAt.Equal(current.WrittenAt) {
+			firstSeenAt = r.config.Scheduler.Now()
+		}
+		seenAt[current.ID] = firstSeenAt
+	}
+	r.earlierReleaseSeenAt = seenAt
+}
+
+// isRecentlySeen needs r.mutex.
+func (r *Registry) isRecentlySeen(record Record, seenAtByID map[uint64]time.Duration) bool {
+	seenAt, isKnown := seenAtByID[record.ID]
+	return isKnown && !record.IsStopped && r.config.Scheduler.Now()-seenAt < livenessTimeout
+}
+
+// MayBeMisdated reports whether a record that is not live may be recent: it is live by the host's clock, a refresh within
+// livenessTimeout has found it newly written, or it has a lower feature version and has not been seen unchanged for that long.
 func (r *Registry) MayBeMisdated(record Record) bool {
 	hostTime := r.config.Store.EstimateTime().Add(-r.config.Store.GetDateLead())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	seenAt, isKnown := r.misdatedWriteSeenAt[record.ID]
-	return record.IsLive(hostTime) || isKnown && !record.IsStopped && r.config.Scheduler.Now()-seenAt < livenessTimeout
+	return record.IsLive(hostTime) || r.isRecentlySeen(record, r.misdatedWriteSeenAt) || r.isRecentlySeen(record, r.earlierReleaseSeenAt)
 }

@@ -125,6 +125,7 @@ func (r *Registry) publishRecords(loaded []cachedRecord) {
 		}
 	}
 	r.observeMisdatedWrites(loaded, now)
+	r.observeEarlierReleases(loaded)
 	r.cachedRecords = cachedRecords
 	slices.SortFunc(records, func(left, right Record) int { return cmp.Compare(left.ID, right.ID) })
 	slices.SortFunc(liveMembers, func(left, right Member) int { return cmp.Compare(left.ID, right.ID) })

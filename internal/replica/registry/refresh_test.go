@@ -105,7 +105,7 @@ func TestCommittedPositionSurvivesWipeAndExpiry(t *testing.T) {
 func TestRecordFromTheFutureIsNeitherLiveNorKept(t *testing.T) {
 	runFixture(t, func(ctx context.Context, f fixture) {
 		future := f.bucket.Now().AddDate(1, 0, 0)
-		record := Record{WrittenAt: future, ProgressedAt: future}
+		record := Record{Member: Member{FeatureVersion: unstatedFeatureVersion + 1}, WrittenAt: future, ProgressedAt: future}
 		assert.False(t, record.IsLive(f.bucket.Now()))
 		assert.False(t, record.IsProgressing(f.bucket.Now(), 10*time.Minute))
 		f.storeRecord(t, "dead", record)
@@ -113,4 +113,22 @@ func TestRecordFromTheFutureIsNeitherLiveNorKept(t *testing.T) {
 		require.NoError(t, f.Sleep(ctx, time.Minute))
 		assert.Len(t, f.bucket.ListKeys(keyPrefix), 1)
 	})
+}
+
+func TestRecordOfEarlierReleaseCountsUntilSeenUnchanged(t *testing.T) {
+	for _, offset := range []time.Duration{-48 * time.Hour, 365 * 24 * time.Hour} {
+		runFixture(t, func(ctx context.Context, f fixture) {
+			f.storeRecord(t, "old", Record{WrittenAt: f.bucket.Now().Add(offset)})
+			member := f.startMember(ctx, "member")
+			require.NoError(t, f.Sleep(ctx, livenessTimeout-time.Second))
+			require.Len(t, f.bucket.ListKeys(keyPrefix), 2)
+			record, err := ReadRecord(ctx, member.store, DeriveMemberID("old"))
+			require.NoError(t, err)
+			assert.True(t, member.MayBeMisdated(record))
+			require.NoError(t, f.Sleep(ctx, 2*time.Second))
+			assert.False(t, member.MayBeMisdated(record))
+			require.NoError(t, f.Sleep(ctx, idleRefreshInterval))
+			assert.Len(t, f.bucket.ListKeys(keyPrefix), 1)
+		})
+	}
 }

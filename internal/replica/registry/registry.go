@@ -77,6 +77,8 @@ type Registry struct {
 	runningIDs map[uint64]bool
 	// misdatedWriteSeenAt is the result of observeMisdatedWrites, by member ID.
 	misdatedWriteSeenAt map[uint64]time.Duration
+	// earlierReleaseSeenAt is the result of observeEarlierReleases, by member ID.
+	earlierReleaseSeenAt map[uint64]time.Duration
 	// lastRecord is changed only by the heartbeat task, which reads it without mutex.
 	lastRecord Record
 
