@@ -22,7 +22,7 @@ const (
 // metadataKeys are all that the services read. The transports drop the others.
 var metadataKeys = []string{
 	requestIDKey, minRevisionKey, lockAttemptsKey, lockRepeatableKey, callerKey, requireAuthKey, watchPositionsKey,
-	adminpb.TokenExtensionKey, rpctypes.MetadataClientAPIVersionKey,
+	adminpb.TokenExtensionKey, rpctypes.MetadataClientAPIVersionKey, watchCompactionKey,
 	rpctypes.MetadataRequireLeaderKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
 }
 

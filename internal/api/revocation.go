@@ -71,7 +71,7 @@ func (s *Server) needsNewStreamForLogin(ctx context.Context) bool {
 	token, authState := getToken(ctx), s.state.Auth()
 	remote, _ := peer.FromContext(ctx)
 	return getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != "" &&
-		(authState.IsUnexpiredTokenOfOtherKey(token, now) || s.tokens.recordExpiry(expiredToken{token, remote.String()}, authState, time.Now()))
+		(authState.IsUnexpiredTokenOfOtherKey(token, now) || s.tokens.recordExpiry(expiredToken{token: token, remoteAddress: remote.String()}, authState, time.Now()))
 }
 
 func (g *guardedStream) recheckAccess(current *auth.State) {
@@ -84,9 +84,29 @@ func (g *guardedStream) recheckAccess(current *auth.State) {
 	g.checked = current
 }
 
+// CheckTokenKey implements watch.AccessChecker.
+func (g *guardedStream) CheckTokenKey() error {
+	current := g.server.state.Auth()
+	if keyID := g.identity.Conditions.TokenKeyID; keyID != 0 && keyID != current.GetTokenKeyID() {
+		g.recheckAccess(current)
+	}
+	return g.err
+}
+
+// MayResume implements watch.AccessChecker. It ignores the token's key, because the caller logs in again.
+func (g *guardedStream) MayResume(cause error, key, rangeEnd []byte) bool {
+	identity := g.identity
+	identity.Conditions.TokenKeyID = 0
+	return (errors.Is(cause, errAccessReduced) || errors.Is(cause, adminpb.ErrTokenKeyReplaced)) &&
+		g.server.state.Auth().CheckRead(identity, key, rangeEnd) == nil
+}
+
 func (g *guardedStream) Context() context.Context { return g.ctx }
 
 func (g *guardedStream) SendMsg(message any) error {
+	if sent, isWatch := message.(*watchMessage); isWatch && sent.response.IsFinalProgress {
+		return g.ServerStream.SendMsg(message)
+	}
 	if g.recheckAccess(g.server.state.Auth()); g.err != nil {
 		return g.err
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/sha256"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ type tokenCache struct {
 	entries           sync.Map // token to *cachedToken
 	// expiredTokens maps an expiredToken to the time of its first recordExpiry.
 	expiredTokens sync.Map
+	// unverifiedCount is the number of expiredTokens with isUnverified.
+	unverifiedCount atomic.Int64
 }
 
 type cachedToken struct {
@@ -89,14 +92,28 @@ func (c *tokenCache) verifyToken(token string, authState *auth.State, now time.T
 // expiredTokenRetryPeriod covers all of a proxy's callers with one token: a user's logins within one second get the same one.
 const expiredTokenRetryPeriod = 3 * time.Second
 
-type expiredToken struct{ token, remoteAddress string }
+// maxUnverifiedTokenCount bounds the records of expired tokens of another key, because anyone can forge those.
+const maxUnverifiedTokenCount = 4096
 
-// recordExpiry takes a refused token. If only its expiry is the cause, it returns true for expiredTokenRetryPeriod.
+type expiredToken struct {
+	token, remoteAddress string
+	// isUnverified means that token is the digest of a token of another key.
+	isUnverified bool
+}
+
+// recordExpiry takes a refused token. If it has another key, or only its expiry is the cause, it returns true for expiredTokenRetryPeriod.
 func (c *tokenCache) recordExpiry(refused expiredToken, authState *auth.State, now time.Time) (isRetryable bool) {
 	if _, err := authState.ReadClaims(refused.token); err != nil {
-		return false
+		if !authState.IsUnexpiredTokenOfOtherKey(refused.token, time.Time{}) || c.unverifiedCount.Load() >= maxUnverifiedTokenCount {
+			return false
+		}
+		digest := sha256.Sum256([]byte(refused.token))
+		refused.token, refused.isUnverified = string(digest[:]), true
 	}
-	recordedAt, _ := c.expiredTokens.LoadOrStore(refused, now)
+	recordedAt, exists := c.expiredTokens.LoadOrStore(refused, now)
+	if !exists && refused.isUnverified {
+		c.unverifiedCount.Add(1)
+	}
 	return now.Sub(recordedAt.(time.Time)) < expiredTokenRetryPeriod
 }
 
@@ -105,6 +122,9 @@ func (c *tokenCache) runEviction(ctx context.Context) {
 		for token, recordedAt := range c.expiredTokens.Range {
 			if now.Sub(recordedAt.(time.Time)) >= expiredTokenRetryPeriod+c.ttl {
 				c.expiredTokens.Delete(token)
+				if token.(expiredToken).isUnverified {
+					c.unverifiedCount.Add(-1)
+				}
 			}
 		}
 		for token, entry := range c.entries.Range {

@@ -50,7 +50,8 @@ func TestWatchWithInvalidFixedTokenIsRefused(t *testing.T) {
 	f.rotateTokenKey()
 	revoked := f.issueToken(t, "root")
 	f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.UserChangePassword, User: "root"}})
-	for token, clientVersion := range map[string]string{replaced: "", expired: "3.7", revoked: "3.7", "malformed": "3.7"} {
+	// TestEachConnectionWithExpiredTokenMayLogInForItsWatch covers the refusal of an expired token for clientv3.
+	for token, clientVersion := range map[string]string{replaced: "", expired: "", revoked: "3.7", "malformed": "3.7"} {
 		ctx, response := withMetadata(t, "token", token, rpctypes.MetadataClientAPIVersionKey, clientVersion), new(pb.WatchResponse)
 		require.NoError(t, startCall(ctx, t, f.dial(), pb.Watch_Watch_FullMethodName, createWatchRequest).RecvMsg(response))
 		require.Contains(t, response.CancelReason, "invalid auth token")

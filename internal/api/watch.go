@@ -4,6 +4,7 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
@@ -12,6 +13,9 @@ import (
 
 // watchPositionsKey requests watch.Connection.TracksPositions, and confirms it in the response.
 const watchPositionsKey = "tailrace-watch-positions"
+
+// watchCompactionKey requests watch.Connection.ReportsCompaction.
+const watchCompactionKey = "tailrace-watch-compaction"
 
 // watchService connects gRPC streams to the watch hub.
 type watchService struct {
@@ -32,6 +36,7 @@ func (m *watchMessage) GetMessageLength() int { return m.response.GetMessageLeng
 func (m *watchMessage) IsLastPart() bool { return m.response.IsLastPart() }
 
 func newWatchService(server *Server) pb.WatchServer {
+	server.hub.TrackTokenKey(func() uint32 { return server.state.Auth().GetTokenKeyID() })
 	return &watchService{server: server}
 }
 
@@ -43,6 +48,11 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 		if err := stream.SetHeader(metadata.Pairs(watchPositionsKey, "true")); err != nil {
 			return err
 		}
+	}
+	var access watch.AccessChecker
+	// clientv3 resumes after its last response. Package client has its own positions.
+	if !tracksPositions && getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != "" {
+		access, _ = ctx.Value(guardKey{}).(watch.AccessChecker)
 	}
 	message := new(watchMessage) // SendMsg does not retain it.
 	meter := s.server.admission.NewMeter(s.server.getCaller(ctx))
@@ -57,10 +67,12 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 			s.server.completeHeader(&message.header)
 			return stream.SendMsg(message)
 		},
-		Authorize:        func(key, rangeEnd []byte) error { return s.server.authorizeRead(ctx, key, rangeEnd) },
-		ProgressInterval: s.server.config.WatchProgressNotifyInterval,
-		FragmentBytes:    maxMessageBytes,
-		TracksPositions:  tracksPositions,
+		Authorize:         func(key, rangeEnd []byte) error { return s.server.authorizeRead(ctx, key, rangeEnd) },
+		ProgressInterval:  s.server.config.WatchProgressNotifyInterval,
+		FragmentBytes:     maxMessageBytes,
+		TracksPositions:   tracksPositions,
+		ReportsCompaction: getMetadata(ctx, watchCompactionKey) != "",
+		Access:            access,
 	})
 }
 

@@ -2,8 +2,11 @@ package api
 
 import (
 	"context"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -14,6 +17,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -63,7 +69,11 @@ func TestRotationAfterCompactionEndsNoIdleWatch(t *testing.T) {
 	f.rotateTokenKey()
 	testassert.RequireOK(client.Put(t.Context(), "key", "second"))(t)
 	response := <-responses
-	assert.NoError(knownbug.ExpectFailure(t, "5.16", knownbug.Always), response.Err())
+	require.NoError(t, response.Err())
+	require.True(t, response.IsProgressNotify())
+	response = <-responses
+	require.Len(t, response.Events, 1)
+	require.Equal(t, "second", string(response.Events[0].Kv.Value))
 }
 
 func TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch(t *testing.T) {
@@ -95,5 +105,88 @@ func TestEachConnectionWithExpiredTokenMayLogInForItsWatch(t *testing.T) {
 	time.Sleep(expiredTokenRetryPeriod)
 	require.ErrorIs(t, createWatch(), adminpb.ErrTokenKeyReplaced)
 	f.rotateTokenKey()
-	assert.ErrorIs(knownbug.ExpectFailure(t, "5.15", knownbug.Always), createWatch(), adminpb.ErrTokenKeyReplaced)
+	conn, response := f.dial(), new(pb.WatchResponse)
+	ctx := withMetadata(t, "token", expired, rpctypes.MetadataClientAPIVersionKey, "3.7")
+	require.ErrorIs(t, startCall(ctx, t, conn, pb.Watch_Watch_FullMethodName, createWatchRequest).RecvMsg(response), adminpb.ErrTokenKeyReplaced)
+	time.Sleep(expiredTokenRetryPeriod)
+	require.NoError(t, startCall(ctx, t, conn, pb.Watch_Watch_FullMethodName, createWatchRequest).RecvMsg(response))
+	require.Contains(t, response.CancelReason, "invalid auth token")
+}
+
+func TestRecordsOfUnverifiedTokensAreBounded(t *testing.T) {
+	f := startFixture(t)
+	f.enableAuth(t)
+	replaced := f.issueToken(t, "alice")
+	f.rotateTokenKey()
+	current, authState := f.issueToken(t, "alice"), f.backend.machine.Auth()
+	synctest.Test(t, func(t *testing.T) {
+		cache := &tokenCache{ttl: time.Minute}
+		go cache.runEviction(t.Context())
+		for index := range maxUnverifiedTokenCount {
+			require.True(t, cache.recordExpiry(expiredToken{token: replaced, remoteAddress: strconv.Itoa(index)}, authState, time.Now()))
+		}
+		require.False(t, cache.recordExpiry(expiredToken{token: replaced}, authState, time.Now()))
+		require.True(t, cache.recordExpiry(expiredToken{token: current}, authState, time.Now()))
+		time.Sleep(3 * cache.ttl)
+		require.Zero(t, cache.unverifiedCount.Load())
+	})
+}
+
+func TestFinalProgressOfWatchStream(t *testing.T) {
+	otherRange := auth.Permission{Range: keyrange.Range{Key: []byte("other")}}
+	watchedRange := auth.Permission{Range: keyrange.Range{Key: []byte("alice/"), End: []byte("alice0")}}
+	// The watch is created at revision 1. An expectedRevision of 0 means no notification.
+	for name, test := range map[string]struct {
+		steps, clientVersion string
+		expectedRevision     int64
+	}{
+		"rotation before an event":       {"put put compact rotate event", "3.7", 3},
+		"rotation before other writes":   {"put put compact rotate put put", "3.7", 3},
+		"loss of another range":          {"put revoke-other put put compact event put", "3.7", 4},
+		"loss of the watched range":      {"put put compact revoke-watched event", "3.7", 0},
+		"password change":                {"put put compact change-password event", "3.7", 0},
+		"no compaction":                  {"put put rotate event", "3.7", 0},
+		"client without a version field": {"put put compact rotate event", "", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.enableAuth(t)
+			f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.RoleGrantPermission, Role: "alice", Permission: otherRange}})
+			stream := f.openWatch(withMetadata(t, "token", f.issueToken(t, "alice"), rpctypes.MetadataClientAPIVersionKey, test.clientVersion))
+			commands := map[string]command.Command{
+				"put":             newPutCommand("other", ""),
+				"event":           newPutCommand("alice/key", ""),
+				"rotate":          {Auth: auth.NewTokenKeyReplacement()},
+				"revoke-other":    {Auth: &auth.Operation{Kind: auth.RoleRevokePermission, Role: "alice", Permission: otherRange}},
+				"revoke-watched":  {Auth: &auth.Operation{Kind: auth.RoleRevokePermission, Role: "alice", Permission: watchedRange}},
+				"change-password": {Auth: &auth.Operation{Kind: auth.UserChangePassword, User: "alice"}},
+			}
+			for step := range strings.FieldsSeq(test.steps) {
+				if step != "compact" {
+					f.applyAsRoot(commands[step])
+					continue
+				}
+				request := &pb.CompactionRequest{Revision: f.backend.machine.Store().Revision()}
+				testassert.RequireOK(pb.NewKVClient(f.dial()).Compact(withMetadata(t, "token", f.issueToken(t, "root")), request))(t)
+			}
+			if test.expectedRevision != 0 {
+				response := testassert.RequireOK(stream.Recv())(t)
+				require.Empty(t, response.Events)
+				require.Equal(t, test.expectedRevision, response.Header.Revision)
+			}
+			require.ErrorIs(t, getError(stream.Recv()), errAccessReduced)
+		})
+	}
+}
+
+func TestProgressReportsCompactionOnlyOnRequest(t *testing.T) {
+	f := startFixture(t)
+	kv := pb.NewKVClient(f.dial())
+	revision := testassert.RequireOK(kv.Put(t.Context(), &pb.PutRequest{Key: []byte("other")}))(t).Header.Revision
+	testassert.RequireOK(kv.Compact(t.Context(), &pb.CompactionRequest{Revision: revision}))(t)
+	for value, expected := range map[string]int64{"": 0, "true": revision} {
+		stream := f.openWatch(withMetadata(t, watchCompactionKey, value))
+		require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
+		require.Equal(t, expected, testassert.RequireOK(stream.Recv())(t).CompactRevision)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -49,6 +50,8 @@ type watcher struct {
 	// nextRevision is the first revision that the caller lacks.
 	nextRevision      int64
 	lastEventRevision int64
+	// callerRevision is where clientv3 would resume, if it has had no progress notification.
+	callerRevision int64
 	// creationRevision is that of the create response, until the caller has its events (watchPositionsKey). It is otherwise 0.
 	creationRevision int64
 	// resumesWithOverlap makes a resumed watch start one revision early, because
@@ -86,6 +89,8 @@ type watchStream struct {
 	pending                []pendingRequest
 	// header is that of the latest response.
 	header *pb.ResponseHeader
+	// compactedRevision is the highest that a member has reported (watchCompactionKey).
+	compactedRevision int64
 	// progressCount of the caller's progress requests wait for a response at minProgressRevision or later.
 	progressCount       int
 	minProgressRevision int64
@@ -107,7 +112,7 @@ type watchStream struct {
 	fragments []*pb.WatchResponse
 }
 
-func (p *proxy) serveWatch(call forwardedCall, stream grpc.ServerStream) error {
+func (p *proxy) serveWatch(call forwardedCall, stream grpc.ServerStream) (err error) {
 	s := &watchStream{
 		proxy: p, call: call, origin: startDownstream[pb.WatchRequest](call.ctx, stream),
 		byID: map[int64]*watcher{}, byUpstreamID: map[int64]*watcher{}, progressTimer: time.NewTimer(progressInterval),
@@ -116,6 +121,10 @@ func (p *proxy) serveWatch(call forwardedCall, stream grpc.ServerStream) error {
 	defer s.progressTimer.Stop()
 	if err := s.confirmPositions(); err != nil {
 		return err
+	}
+	if s.needsFinalProgress() {
+		s.call.ctx = metadata.AppendToOutgoingContext(s.call.ctx, watchCompactionKey, "true")
+		defer func() { s.sendFinalProgress(err) }()
 	}
 	p.watchStreams.Store(s, nil)
 	defer p.watchStreams.Delete(s)
@@ -381,6 +390,7 @@ func (s *watchStream) finishCreation(response *pb.WatchResponse) error {
 		if revision := response.Header.GetRevision(); w.nextRevision > revision+1 {
 			w.earlyRevision, s.futureWatches = revision, append(s.futureWatches, w)
 		}
+		w.callerRevision = cmp.Or(w.request.StartRevision, response.Header.GetRevision())
 		s.byID[w.id], s.byUpstreamID[w.upstreamID], response.WatchId = w, w, w.id
 	}
 	if err := s.sendResponse(response); err != nil {
@@ -466,6 +476,7 @@ func (s *watchStream) deliverEvents(w *watcher, last *pb.WatchResponse) error {
 		if len(response.Events) == 0 {
 			continue
 		}
+		w.callerRevision = lastRevision + 1
 		if err := s.sendResponse(response); err != nil {
 			return err
 		}
@@ -476,6 +487,8 @@ func (s *watchStream) deliverEvents(w *watcher, last *pb.WatchResponse) error {
 }
 
 func (s *watchStream) handleProgress(response *pb.WatchResponse) error {
+	// clientv3 would end its watches as compacted if the field reached it.
+	s.compactedRevision, response.CompactRevision = max(s.compactedRevision, response.CompactRevision), 0
 	// The response says nothing about a watch that is being created again.
 	if s.resumingCount > 0 || len(s.suspendedWatches) > 0 {
 		s.progressTimer.Reset(progressRetryDelay)

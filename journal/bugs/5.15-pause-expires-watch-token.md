@@ -1,6 +1,6 @@
 # 5.15 A member's long pause ended watches with `invalid auth token`
 
-Status: partly fixed; no fix was tried for the rest
+Status: fixed, for an expired token and for one whose key was also replaced
 
 ## Found by
 
@@ -20,7 +20,8 @@ For a token whose only fault is its expiry, a member ends the streams of `client
 The first fix ended only one stream for each token. The tester still lost 3-5 of 20 watches, because a user's logins within one second share a token.
 Another lost watches of clients that reached the member 5 s apart, so each connection now has its own 3 s.
 
-If `rotate-keys` also runs during the pause, the watch still ends. The member cannot tell such a token from a forged one, so recording it would need a bound.
+If `rotate-keys` also runs during the pause, the member cannot tell the token from a forged one. It treats it in the same way, which grants nothing, but records only a digest, for at most 4,096 pairs of token and connection. Beyond that it refuses the watch at once.
+On real processes, with a rotation during the pause, none of 20 watches then ended, against 7 before (one run each).
 
 ## Cost
 
@@ -28,7 +29,10 @@ A fixed token that has expired gets its refusal 3 s later. A member keeps such t
 
 ## Test
 
-`TestTokenExpiryBetweenLoginAndWatchCreationEndsNoWatch` and `TestEachConnectionWithExpiredTokenMayLogInForItsWatch` in `internal/api`. The last assertion of the second is an expected failure.
+`TestTokenExpiryBetweenLoginAndWatchCreationEndsNoWatch` and `TestEachConnectionWithExpiredTokenMayLogInForItsWatch` in `internal/api`.
+`TestRecordsOfUnverifiedTokensAreBounded` checks the bound.
+
+`TestWatchWithInvalidFixedTokenIsRefused` demanded an immediate refusal of the very request that the second test must see retried. It now demands that for other clients, and the second test demands the refusal for `clientv3` after 3 s.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 5.16 A rotation ends idle watches as compacted
 
-Status: open; no fix was tried
+Status: fixed on direct connections; fixed through the proxy, except for a compaction that bypassed it in the last 5 s (an attempt failed, see 7.37)
 
 ## Found by
 
@@ -16,17 +16,27 @@ A rotation, like a loss of read access, must end the stream before its next mess
 
 ## Fix
 
-None. Only a message moves the revision at which `clientv3` resumes. One after the rotation would rely on the revoked token, and one before it would be a progress notification that the watch did not ask for.
-The new stream's request is the same as that of a new watch at a compacted revision, which must be canceled.
-An independent tester (a model) objects that a notification at a revision before the rotation discloses nothing. That is left to try; its cost is a response that the caller did not request.
+Only a message moves the revision at which `clientv3` resumes, so the member sends a progress notification before it ends the stream (`internal/api/watch/finalprogress.go`).
+
+- It goes only to `clientv3`, and only to a watch that would otherwise resume at a compacted revision.
+- The user must be permitted to read the watch's keys in the current state.
+- Its revision precedes the watch's first unsent event, and any write after the rotation. None is sent within a fragmented response.
+
+A later compaction could pass that revision, so such a stream now ends at the first write after a rotation, and not only before its next response.
+The proxy passes on its own positions ([7.37](7.37-downtime-ends-idle-proxy-watch.md)).
+
+A compaction that passes the notification before the client has resumed still ends the watch, as after any reconnection.
+
+On real processes, all four watches of the original case then got their event (one run). Its checker now skips one progress notification.
 
 ## Cost
 
-None.
+The caller gets a response without events that it did not request, in place of the error. Idle streams of `clientv3` log in together after a rotation.
+Each batch of events hashes the token key once, and each watcher has 8 more bytes. The speed was not measured.
 
 ## Test
 
-`TestRotationAfterCompactionEndsNoIdleWatch` in `internal/api` is expected to fail.
+`TestRotationAfterCompactionEndsNoIdleWatch` and `TestFinalProgressOfWatchStream` in `internal/api`, and `TestFinalProgressCoversNoUnsentEvent` in `internal/api/watch`.
 
 ## Testers' runs
 

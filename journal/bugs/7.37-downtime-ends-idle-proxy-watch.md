@@ -1,6 +1,6 @@
 # 7.37 A downtime ends the proxy's idle watches as compacted
 
-Status: open; no fix was tried
+Status: fixed, except for a compaction that bypassed the proxy in the last 5 s or on members before 0.3 (an attempt failed)
 
 ## Found by
 
@@ -16,12 +16,24 @@ The proxy now ends a stream that has had no member for 5 s, which Patroni needs.
 
 ## Fix
 
-None. The progress notification of [5.16](5.16-rotation-ends-idle-watch.md) is left to try.
+Before the proxy ends a stream of `clientv3` with `Unavailable`, it sends its position to each watch that would otherwise resume at a compacted revision (`internal/proxy/finalprogress.go`), as a member does for [5.16](5.16-rotation-ends-idle-watch.md).
+Other watches get nothing, because a caller that expects an event in each response would then fail in any downtime.
+
+The proxy knows the compactions that it forwards. For the others, the metadata `tailrace-watch-compaction` makes a member set `compact_revision` in the progress responses that the proxy requests every 5 s.
+The proxy clears that field before a caller sees it. Earlier members ignore the metadata.
+
+On real processes, the original case then passed (one run). Its checker now skips one progress notification.
+
+## Failed attempt
+
+To cover the compactions that the proxy does not know, a variant notified every watch whose position was ahead of its caller's.
+On real processes, a downtime without any compaction then gave the caller a response without events, on which code that reads `Events[0]` panics.
+The merged form sends none in that case. That is worse than the rest of this bug, so the variant was not kept.
 
 ## Cost
 
-None.
+The caller gets a response without events that it did not request, in place of the error. The protocol has one more metadata key.
 
 ## Test
 
-`TestIdleWatchSurvivesDowntimeAfterCompaction` in `tests/proxy` is expected to fail.
+`TestIdleWatchSurvivesDowntimeAfterCompaction` in `tests/proxy`, `TestFinalProgressNeedsClientv3AndACompaction` in `internal/proxy`, and `TestProgressReportsCompactionOnlyOnRequest` in `internal/api`.

@@ -5,11 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -32,8 +30,13 @@ func TestIdleWatchSurvivesDowntimeAfterCompaction(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	member.Start()
 	member.WaitReady()
-	putKey("key")
+	revision := putKey("key")
 	response := <-responses
+	if response.IsProgressNotify() {
+		response = <-responses
+	}
 	require.NoError(t, ctx.Err())
-	assert.NoError(knownbug.ExpectFailure(t, "7.37", knownbug.Intermittent), response.Err())
+	require.NoError(t, response.Err())
+	require.Len(t, response.Events, 1)
+	require.Equal(t, revision, response.Events[0].Kv.ModRevision)
 }

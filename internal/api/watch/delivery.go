@@ -63,12 +63,13 @@ func (s *stream) deliverRound(ctx context.Context) error {
 	revision := s.hub.window.Load().revision
 	s.takeDeliveries(revision)
 	isComplete := true
-	for _, d := range s.deliveries {
+	for index, d := range s.deliveries {
 		if d.watcher.isStopped {
 			continue
 		}
 		rest, err := s.deliver(ctx, d.watcher, d.span)
 		if err != nil {
+			s.deliveries = s.deliveries[index:] // sendFinalProgress must not cover these.
 			return err
 		}
 		if !rest.isEmpty() {
@@ -120,8 +121,13 @@ func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (re
 		return span, nil
 	}
 	err = s.sendEvents(w, c.events, c.span.last, false)
+	if err == nil && len(c.events) > 0 {
+		w.minResumeRevision = max(span.first, c.lastEventRevision) + 1
+	}
 	if release(); err == nil && c.isBeforeLargeRevision {
-		err = s.deliverLargeRevision(ctx, w, rest.first)
+		if err = s.deliverLargeRevision(ctx, w, rest.first); err == nil {
+			w.minResumeRevision = rest.first
+		}
 		if rest.first++; w.isStopped {
 			rest = revisionSpan{}
 		}

@@ -57,6 +57,9 @@ type Hub struct {
 	index      index
 	window     atomic.Pointer[window]
 
+	// keyPeriod is nil before TrackTokenKey.
+	keyPeriod atomic.Pointer[tokenKeyPeriod]
+
 	historyReadSlots chan struct{}
 	history          historyCache
 
@@ -113,6 +116,7 @@ func (h *Hub) Publish(events []mvcc.Event) {
 	if len(events) == 0 {
 		return
 	}
+	h.advanceKeyPeriod(events[len(events)-1].Kv.ModRevision)
 	size := estimateSize(events)
 	h.backlogMutex.Lock()
 	if h.backlogBytes > h.options.WindowBytes {

@@ -59,8 +59,12 @@ func (s *stream) answerProgressRequests(revision int64) error {
 			}
 		}
 	}
+	response := Response{Revision: revision, watchID: invalidWatchID}
+	if s.connection.ReportsCompaction {
+		response.compactRevision = s.hub.store.CompactedRevision()
+	}
 	for range requestCount {
-		if err := s.send(Response{Revision: revision, watchID: invalidWatchID}); err != nil {
+		if err := s.send(response); err != nil {
 			return err
 		}
 	}

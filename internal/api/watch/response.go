@@ -20,6 +20,8 @@ type Response struct {
 	// Revision belongs in the header. In a response with events, the watcher has received every
 	// event through Revision, so a client may resume at Revision+1.
 	Revision int64
+	// IsFinalProgress marks a notification that AccessChecker.MayResume has permitted.
+	IsFinalProgress bool
 
 	watchID         int64
 	created         bool

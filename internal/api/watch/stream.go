@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -46,6 +47,10 @@ type Connection struct {
 	// suppress progress. One without a start revision first gets the events of the revision of its create
 	// response or, if those are compacted or exceed maxCreationEventBytes, an empty response with revision 0.
 	TracksPositions bool
+	// ReportsCompaction is for the proxy. It sets compact_revision in the answers to progress requests.
+	ReportsCompaction bool
+	// Access, unless nil, enables progress notifications before a loss of access ends the stream.
+	Access AccessChecker
 	// refusesLargeRevisions ends the stream with a LargeRevisionError, before it reads such a revision.
 	refusesLargeRevisions bool
 }
@@ -68,6 +73,12 @@ type stream struct {
 	watchers map[int64]*watcher
 	nextID   int64
 	progress progressState
+	// keyPeriod began before any replacement of the key of the stream's token. It is nil without Connection.Access.
+	keyPeriod     *tokenKeyPeriod
+	stopKeyWakeup func() bool
+	// sentRevision is the highest Revision of a sent response with events.
+	sentRevision          int64
+	hasIncompleteResponse bool
 	// The remaining fields are buffers that each round of delivery reuses.
 	deliveries []delivery
 	collector  collector
@@ -92,12 +103,17 @@ func (h *Hub) Serve(ctx context.Context, connection Connection) error {
 	}
 	h.streamCount.Add(1)
 	defer s.close()
-	return s.run(ctx)
+	err := s.run(ctx)
+	s.sendFinalProgress(err)
+	return err
 }
 
 func (s *stream) run(ctx context.Context) error {
 	for {
-		var err error
+		err := s.followKeyPeriod()
+		if err != nil {
+			return err
+		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -121,6 +137,9 @@ func (s *stream) run(ctx context.Context) error {
 }
 
 func (s *stream) close() {
+	if s.stopKeyWakeup != nil {
+		s.stopKeyWakeup()
+	}
 	for _, w := range s.watchers {
 		s.stopWatcher(w)
 		s.client.Streams.Release(int64(w.chargedBytes))
@@ -180,6 +199,7 @@ func (s *stream) createWatcher(request *pb.WatchCreateRequest) error {
 	if w.chargedBytes = int32(watcherBytes + len(keys.start) + len(keys.end)); !s.client.Streams.TryCharge(int64(w.chargedBytes)) {
 		return errNoMemory
 	}
+	w.minResumeRevision = cmp.Or(request.StartRevision, revision)
 	s.watchers[id] = w
 	s.hub.addWatcher(w, keys)
 	s.progress.minRevision = revision
@@ -246,5 +266,8 @@ func (s *stream) send(response Response) error {
 	s.response = response
 	err := s.connection.Send(&s.response)
 	s.response = Response{}
+	if err == nil && len(response.events) > 0 {
+		s.sentRevision, s.hasIncompleteResponse = max(s.sentRevision, response.Revision), response.fragment || response.part.hasNext
+	}
 	return err
 }

@@ -23,6 +23,8 @@ type watcher struct {
 	indexInGroup  int          // guarded by Hub.indexMutex
 	pending       revisionSpan // guarded by stream.mutex
 	options       watcherOptions
+	// minResumeRevision is at most the revision at which clientv3 would resume. It belongs to the stream's goroutine.
+	minResumeRevision int64
 	// isStopped and hasSentEvents belong to the stream's goroutine.
 	isStopped bool
 	// hasSentEvents suppresses the next periodic progress response.
