@@ -4,12 +4,14 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -47,4 +49,21 @@ func TestFinalProgressNeedsClientv3AndACompaction(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFinalProgressFollowsUnreportedCompaction(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		member, dial := startProxy(t)
+		conn, ctx := dial(), metadata.AppendToOutgoingContext(t.Context(), rpctypes.MetadataClientAPIVersionKey, "3.7")
+		caller := testassert.RequireOK(pb.NewWatchClient(conn).Watch(ctx))(t)
+		f := &watchFixture{member, conn, caller, <-member.streams}
+		f.startWatch()
+		f.receiveUpstream(func(request *pb.WatchRequest) bool { return request.GetProgressRequest() != nil })
+		// The member compacts at this revision after its last progress response.
+		f.respond(2*startRevision, &pb.WatchResponse{WatchId: streamWatchID})
+		f.errs <- adminpb.ErrTokenKeyReplaced
+		_, err = caller.Recv()
+	})
+	assert.NoError(knownbug.ExpectFailure(t, "7.37", knownbug.Always), err)
 }

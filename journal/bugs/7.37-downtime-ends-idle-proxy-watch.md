@@ -37,3 +37,4 @@ The caller gets a response without events that it did not request, in place of t
 ## Test
 
 `TestIdleWatchSurvivesDowntimeAfterCompaction` in `tests/proxy`, `TestFinalProgressNeedsClientv3AndACompaction` in `internal/proxy`, and `TestProgressReportsCompactionOnlyOnRequest` in `internal/api`.
+`TestFinalProgressFollowsUnreportedCompaction` in `internal/proxy` is expected to fail.
