@@ -84,6 +84,8 @@ type Manager struct {
 	pins       *retention.Pins
 	machine    *state.Machine
 	history    *checkpoint.History
+	// stop is the result of classifyContradiction, if any.
+	stop *StopError
 	// restoredFiles are the files of the checkpoint that Open restored, if any.
 	restoredFiles []checkpoint.File
 	// isDatabaseNew is set if Open restored the database or found it empty.
@@ -387,13 +389,15 @@ func (m *Manager) Close() error {
 
 // closeState only logs a failure, because the next Open copes with any local state.
 func (m *Manager) closeState() {
-	if m.machine == nil {
-		return
+	if m.machine != nil {
+		if err := m.machine.Close(); err != nil {
+			m.config.Logger.Warn("cannot close the local state", "error", err)
+		}
+		m.machine = nil
 	}
-	if err := m.machine.Close(); err != nil {
-		m.config.Logger.Warn("cannot close the local state", "error", err)
+	if m.stop != nil {
+		m.stop.position = m.directory.readStoredPosition()
 	}
-	m.machine = nil
 }
 
 // catalogLog implements checkpoint.Log.

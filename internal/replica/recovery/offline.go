@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/state"
 )
@@ -83,6 +86,31 @@ func (d *dataDirectory) openMostAdvanced(options state.Options) (*state.Machine,
 			"stored_position", machine.Position())
 	}
 	return machine, nil
+}
+
+// readStoredPosition returns the position that OpenStoppedState would find, or 0. After a crash, it is below
+// the last applied one. The directory must be locked, and its databases closed.
+func (d *dataDirectory) readStoredPosition() uint64 {
+	const cacheSize = 1 << 20
+	machine, err := d.openMostAdvanced(state.Options{FS: d.fs, CacheSize: cacheSize, Deterministic: true, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return 0
+	}
+	defer machine.Close()
+	return machine.Position()
+}
+
+// lockAndReadStoredPosition is readStoredPosition for a directory that this process has not locked.
+func lockAndReadStoredPosition(fs vfs.FS, path string) uint64 {
+	if !(&dataDirectory{fs: fs, path: path}).contains(lockName) {
+		return 0
+	}
+	directory, err := lockDataDirectory(fs, path)
+	if err != nil {
+		return 0
+	}
+	defer directory.lock.Close()
+	return directory.readStoredPosition()
 }
 
 // Close closes the database and unlocks the data directory.

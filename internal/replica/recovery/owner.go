@@ -38,21 +38,15 @@ func (d *dataDirectory) checkOwner(identity cluster.Identity) error {
 	if err != nil || owner.ClusterID == 0 || owner.ClusterID == identity.ClusterID || !d.contains(stateName) && !d.contains(replacedName) {
 		return err
 	}
-	position := d.readLastPosition()
 	// Unlike the record, the applied entries have checksums, which include the cluster ID.
-	if position == 0 && d.readLastPositionOf(identity.ClusterID) != 0 {
+	if d.readLastPositionOf(owner.ClusterID) == 0 && d.readLastPositionOf(identity.ClusterID) != 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: it has cluster ID %x, and %s has %x. If the old cluster's prefix is lost, %s",
-		state.ErrWrongCluster, owner.ClusterID, cluster.IdentityKey, identity.ClusterID, formatRebuildAdvice(d.path, position))
+		state.ErrWrongCluster, owner.ClusterID, cluster.IdentityKey, identity.ClusterID, formatRebuildAdvice(d.path, d.readStoredPosition()))
 }
 
-// readLastPosition returns the last position that the directory has applied, or 0 if its files do not tell.
-func (d *dataDirectory) readLastPosition() uint64 {
-	owner, _ := d.loadOwner() // No entry matches the ID of an unreadable record.
-	return d.readLastPositionOf(owner.ClusterID)
-}
-
+// readLastPositionOf returns the last position that the directory has applied, or 0 if its files do not tell.
 func (d *dataDirectory) readLastPositionOf(clusterID uint64) uint64 {
 	applied, _ := loadAppliedEntries(d.fs, d.getPath(appliedName), clusterID) // An unreadable file counts as empty.
 	return applied.getLastPosition()

@@ -35,7 +35,7 @@ type StopError struct {
 	Cause     *objectstore.ContradictionError
 	directory string
 	kind      stopKind
-	// position is the last one that the member has applied, or 0 if that is unknown.
+	// position is that of a restore from directory, or 0 if that is unknown. Manager.closeState corrects it.
 	position uint64
 }
 
@@ -83,7 +83,7 @@ func (d *dataDirectory) newStop(kind stopKind, key, evidence string) *StopError 
 // classifyContradiction returns the stop that cause requires, or nil.
 func (m *Manager) classifyContradiction(cause error) *StopError {
 	if stop, isStop := errors.AsType[*StopError](cause); isStop {
-		stop.position = m.getLastPosition()
+		stop.position, m.stop = m.getLastPosition(), stop
 		return stop
 	}
 	contradiction, isContradiction := errors.AsType[*objectstore.ContradictionError](cause)
@@ -97,6 +97,7 @@ func (m *Manager) classifyContradiction(cause error) *StopError {
 	case isEntry && m.machine != nil && position > m.machine.Position():
 		stop.kind = stopForGap
 	}
+	m.stop = stop
 	return stop
 }
 
@@ -147,7 +148,7 @@ func ReadStop(fs vfs.FS, path string) error {
 	directory := &dataDirectory{fs: fs, path: path}
 	stop, err := directory.loadStop()
 	if stop != nil {
-		stop.position = directory.readLastPosition()
+		stop.position = lockAndReadStoredPosition(fs, path)
 		return stop
 	}
 	return err
@@ -156,7 +157,7 @@ func ReadStop(fs vfs.FS, path string) error {
 // DescribeLostPrefix is for a prefix without a cluster. It returns the advice for the
 // data directory at path, or nil if that has no data.
 func DescribeLostPrefix(fs vfs.FS, path string) error {
-	position := (&dataDirectory{fs: fs, path: path}).readLastPosition()
+	position := lockAndReadStoredPosition(fs, path)
 	if position == 0 {
 		return nil
 	}
