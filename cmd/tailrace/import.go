@@ -98,6 +98,11 @@ func (i importer) importRunningEtcd(ctx context.Context) error {
 			if err := etcd.CompareKeys(ctx, loaded, revision); err != nil {
 				return err
 			}
+			if !*i.ignoresLaterWrites {
+				if err := etcd.CheckUnreportedAuth(ctx, snapshot.GetSummary().Auth, i.options.Directory); err != nil {
+					return fmt.Errorf("confirm that etcd has not changed: %w", err)
+				}
+			}
 			return checkRevision()
 		}
 		return i.loadContents(ctx, snapshot)

@@ -57,6 +57,11 @@ func (f *follower) stageQuietState(ctx context.Context) (sourceStatus, error) {
 	if err := errors.Join(f.stageCheckpoint(ctx), scheduler.System{}.Sleep(ctx, time.Until(quietUntil))); err != nil {
 		return before, err
 	}
+	if !before.auth.hasRevision {
+		if err := f.Source.CheckUnreportedAuth(ctx, f.permissions, f.Directory); err != nil {
+			return before, fmt.Errorf("%w: %w", errSourceUnsettled, err)
+		}
+	}
 	after, err := f.Source.readStatus(ctx)
 	if err != nil {
 		return before, fmt.Errorf("%w: %w", errSourceUnsettled, err)

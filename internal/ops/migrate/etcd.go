@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,7 +15,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nilvane/tailrace/internal/ops/etcdsnapshot"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
 // comparisonPageBytes is the approximate size of one Range response from etcd.
@@ -97,6 +100,29 @@ func (e Etcd) CheckUnchanged(ctx context.Context, copied state.Summary) error {
 		}
 	}
 	return e.CheckRevision(ctx, copied.Revision)
+}
+
+// CheckUnreportedAuth fails if the users or roles of an etcd without the AuthStatus call,
+// which CheckUnchanged cannot compare, differ from copied. That check downloads a snapshot to directory.
+func (e Etcd) CheckUnreportedAuth(ctx context.Context, copied *auth.State, directory string) error {
+	member, err := e.dialCurrentMember(ctx, withoutLeases)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	if status, err := member.readAuthStatus(ctx); err != nil || status.hasRevision || status.isEmpty {
+		return err
+	}
+	path := filepath.Join(directory, "etcd-auth.db")
+	defer os.Remove(path)
+	if err := e.SaveSnapshot(ctx, path); err != nil {
+		return err
+	}
+	current, err := etcdsnapshot.ReadAuth(path)
+	if err == nil && (current.IsEnabled() != copied.IsEnabled() || current.Revision() != copied.Revision()) {
+		return errAuthDiffers
+	}
+	return err
 }
 
 // CompareKeys compares loaded with what etcd's API returns at revision. The
