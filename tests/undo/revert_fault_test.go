@@ -98,3 +98,17 @@ func TestRevertPreviewProposesNothing(t *testing.T) {
 	assert.Contains(t, testassert.RequireOK(f.runRevert("--revision", fmt.Sprint(revision)))(t), "not atomic")
 	assert.NotRegexp(t, "Txn|Settings", f.requireOutput("log", "--since", "1h"))
 }
+
+func TestRevertSkipsValueAboveTheTransportLimit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Options{MemberCount: 1})
+	f.putKey("/routes/large", strings.Repeat("x", 1<<20))
+	revision := f.putKey("/routes/small", "value")
+	testassert.RequireOK(f.client.Delete(t.Context(), "/routes/", clientv3.WithPrefix()))(t)
+	f.requireOutput("settings", f.formatEndpointsFlag(), "--max-request-bytes", "128KiB")
+
+	output, err := f.runRevert("--revision", fmt.Sprint(revision), "--yes")
+	require.ErrorContains(t, err, "raise --max-request-bytes")
+	assert.Contains(t, output, `skip-too-large "/routes/large"`)
+	assert.Equal(t, map[string]string{"/routes/small": "value"}, f.readValues("/routes/"))
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
@@ -137,7 +138,7 @@ func (w *writer) writeSteps(ctx context.Context, steps []Step) error {
 		operations[index] = newOperation(step)
 	}
 	responses, err := w.commitOperations(ctx, operations)
-	if len(steps) == 1 && errors.Is(err, rpctypes.ErrRequestTooLarge) {
+	if len(steps) == 1 && isTooLarge(err) {
 		responses, err = w.commitLargeStep(ctx, steps[0])
 	}
 	if err != nil {
@@ -190,7 +191,7 @@ func (w *writer) commitOperations(ctx context.Context, operations []clientv3.Op)
 func (w *writer) commitLargeStep(ctx context.Context, step Step) ([]*pb.TxnResponse, error) {
 	compares, writes, _ := newOperation(step).Txn()
 	response, err := w.commitWithRetry(ctx, clientv3.OpTxn(compares, writes, nil))
-	if response.GetSucceeded() || err != nil && !errors.Is(err, rpctypes.ErrRequestTooLarge) {
+	if response.GetSucceeded() || err != nil && !isTooLarge(err) {
 		return []*pb.TxnResponse{response}, err
 	}
 	current, err := w.options.Client.Get(ctx, string(step.Key))
@@ -216,6 +217,11 @@ func (w *writer) commitWithRetry(ctx context.Context, transaction clientv3.Op) (
 			return nil, err
 		}
 	}
+}
+
+// isTooLarge includes gRPC's refusal of a request far above the limit, which only its text identifies.
+func isTooLarge(err error) bool {
+	return errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "message larger than max")
 }
 
 func isTransient(err error) bool {
