@@ -45,7 +45,9 @@ func (p *protocol) updatePlan() {
 		HasForeignSchedule: p.schedule.HasFollowers(), IsRacingObstructed: p.health.losses.IsObstructed(),
 		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay,
 	}
-	_, snapshot.HasClone = p.contention.seenAt[p.group.self.ID]
+	if _, snapshot.HasClone = p.contention.seenAt[p.group.self.ID]; snapshot.HasClone {
+		snapshot.CloneCount = max(len(p.contention.cloneIncarnations), 1)
+	}
 	if !p.role.isFollower {
 		snapshot.FollowerCount = max(p.countGroupMembers()-len(p.members), 0)
 	}

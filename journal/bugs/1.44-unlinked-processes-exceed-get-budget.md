@@ -1,6 +1,6 @@
 # 1.44 Processes without peer links exceeded the GET budget
 
-Status: open; no fix was tried
+Status: fixed
 
 ## Found by
 
@@ -12,16 +12,18 @@ Four processes without peer links, two under each name, sent over 3,064 GETs in 
 
 ## Cause
 
-Not established. Each process polls a position every 5 ms while another's claim is in flight, on a store of 70 ms. The seed passes on `e79f79a`, where its schedule may differ.
+A schedule divides the polls between groups, and counts processes with one member ID as one group. Each of the four spent a whole group's share, 180 polls a second.
+Their claims were already reduced for that reason, but their polls were not.
 
 ## Fix
 
-None.
+A process without peers divides its group's polls by the number of processes that it has seen under its ID. The minimum of 2.5 polls for each foreign position remains.
+The seed passes. The case was not run on real processes.
 
 ## Cost
 
-None.
+Such a process polls half as often or less, so it finds foreign entries a little later. Clusters with distinct member names are not affected.
 
 ## Test
 
-`TestSeedsOfKnownBugs` in `internal/testing/simulation` has the seed as an expected failure.
+`TestScheduledClonesSharePollBudget` in `internal/log/pacing`, and `TestUnlinkedClonesKeepGetBudget` in `internal/testing/simulation`.

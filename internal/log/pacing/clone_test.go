@@ -12,3 +12,14 @@ func TestScheduledCloneSendsOneClaim(t *testing.T) {
 	snapshot.HasClone = true
 	require.Equal(t, 1, snapshot.ComputePlan().RacerCount)
 }
+
+func TestScheduledClonesSharePollBudget(t *testing.T) {
+	const putBudget, groupCount = 100, 2
+	for cloneCount := range 4 {
+		plan := Snapshot{
+			Members: []Member{{ID: 1, CanClaim: true, Slowdown: 1}}, PutBudget: putBudget,
+			ForeignCount: 1 + cloneCount, GroupCount: groupCount, HasClone: cloneCount > 0, CloneCount: cloneCount,
+		}.ComputePlan()
+		require.InDelta(t, pollFactor*putBudget, float64(groupCount*(1+cloneCount))/plan.PollSpacing.Seconds(), 1, "%d clones", cloneCount)
+	}
+}

@@ -67,8 +67,10 @@ type Snapshot struct {
 	// HasForeignSchedule is from Schedule.HasFollowers.
 	HasForeignSchedule bool
 	// HasClone means that another process with this member's ID has recently won a position.
-	HasClone  bool
-	PutBudget int
+	HasClone bool
+	// CloneCount is how many such processes are known.
+	CloneCount int
+	PutBudget  int
 	// PutLatency is that of a slow PUT, or 0 if unknown. PutSpread is the difference from a fast one.
 	PutLatency, PutSpread time.Duration
 	// IsRacingObstructed is from LossMeter.IsObstructed.
@@ -180,14 +182,15 @@ func (s Snapshot) ComputePlan() Plan {
 		if s.IsRacingObstructed {
 			plan.RacerCount = racerCount
 		}
+		pollerCount := groupCount
 		if s.HasClone && len(s.Members) == 1 {
-			// The schedule counts both processes as one group, so both claim each of its positions.
-			plan.RacerCount = 1
+			// The schedule counts these processes as one group, so all claim each of its positions, and share its polls.
+			plan.RacerCount, pollerCount = 1, groupCount*(1+s.CloneCount)
 		}
 		plan.RetrySpacing = computeSpacing(budget * (faultShare - openingShare) / claimantCount)
 		// Every poll that is in flight when an entry appears downloads it.
 		downloadRate := maxUploadRate / (s.GrowthRate*plan.ScheduleInterval.Seconds() + 1)
-		groupRate := max(min(pollRate, downloadRate)/float64(groupCount), minPollCount*float64(s.GroupCount-1)/plan.OpeningSpacing.Seconds())
+		groupRate := max(min(pollRate, downloadRate)/float64(pollerCount), minPollCount*float64(s.GroupCount-1)/plan.OpeningSpacing.Seconds())
 		plan.PollSpacing = computeSpacing(groupRate / float64(len(s.Members)))
 	}
 	plan.OpeningSpacing -= plan.OpeningSpacing / openingToleranceDivisor
