@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/balancer/pickfirst"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/serviceconfig"
 	"google.golang.org/grpc/status"
 )
@@ -143,6 +144,7 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 func (c *failoverConn) publishPicker() {
 	c.selectCluster()
 	picker, state := &failoverPicker{conn: c, zone: c.config.Load().Zone, clusterID: c.getClusterID()}, c.state
+	picker.hasSeveralEndpoints = len(c.configuredAddresses) > 1
 	picker.nextIndex.Store(rand.Uint32())
 	var foreign []*memberHealth
 	for _, m := range c.monitors {
@@ -183,6 +185,8 @@ type failoverPicker struct {
 	clusterID uint64
 	members   []readyMember
 	nextIndex atomic.Uint32
+	// hasSeveralEndpoints also counts those that are not connected.
+	hasSeveralEndpoints bool
 }
 
 func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
@@ -195,7 +199,7 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	if selected.placement != nil {
 		member, selected.mayMove = selected.placement.placeStream(p, member), p.conn.newWatchMoveCondition()
 	}
-	if selected.needsDescription && !member.health.isDescribed() {
+	if selected.needsDescription && !member.health.isDescribed() && !member.health.getStatus(time.Time{}).offersSingleAttempt {
 		return balancer.PickResult{}, errNoLockFailover
 	}
 	if tracker, isStaleRead := info.Ctx.Value(trackerKey{}).(*RevisionTracker); isStaleRead {
@@ -207,7 +211,11 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	if selected.picked != nil {
 		selected.picked(member.health)
 	}
-	return balancer.PickResult{SubConn: member.conn}, nil
+	result := balancer.PickResult{SubConn: member.conn}
+	if selected.isLockAttempt && p.hasSeveralEndpoints && member.health.getStatus(time.Time{}).offersSingleAttempt {
+		result.Metadata = metadata.Pairs(LockSingleAttemptKey, "true")
+	}
+	return result, nil
 }
 
 // rankMembers returns the status of each member. If most are slow, skipping them would overload
@@ -258,7 +266,7 @@ func (p *failoverPicker) selectMember(selected *selection) readyMember {
 			zoneRank = 1
 		}
 		switch {
-		case selected.needsDescription && status.memberID == 0:
+		case selected.needsDescription && status.memberID == 0 && !status.offersSingleAttempt:
 			continue
 		// Two endpoints can lead to one member.
 		case member.health == selected.avoided, avoided.memberID != 0 && status.memberID == avoided.memberID:
@@ -284,6 +292,7 @@ type selection struct {
 	allowsTrial bool
 	// needsDescription excludes the members that have not answered a probe, such as those of release 0.1.
 	needsDescription bool
+	isLockAttempt    bool
 	// placement is set for a watch stream.
 	placement *watchPlacement
 	mayMove   moveCondition

@@ -88,7 +88,7 @@ func TestCallsPreferOwnZoneAndHedgesAnother(t *testing.T) {
 		picker := newPicker(5, 0)
 		picker.zone = "a"
 		for index, zone := range []string{"a", "b", "c", "a", "b"} {
-			picker.members[index].health.observeProbe(time.Now(), description{uint64(index + 1), zone}, true)
+			picker.members[index].health.observeProbe(time.Now(), description{memberID: uint64(index + 1), zone: zone}, true)
 		}
 		assert.Equal(t, []int{50, 0, 0, 50, 0}, picker.countCalls(100, 0))
 		for range 10 {

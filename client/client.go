@@ -30,6 +30,9 @@ const (
 	LockRepeatableKey = "tailrace-lock-repeatable"
 	// LockQueuedKey is the response metadata that a member sends once such a call has its key in the queue.
 	LockQueuedKey = "tailrace-lock-queued"
+	// LockSingleAttemptKey asks a proxy to make only the caller's attempt, so that the caller knows all IDs and can fail over.
+	// The proxy confirms that in the response metadata, and offers it in the trailer of a refused probe.
+	LockSingleAttemptKey = "tailrace-lock-single-attempt"
 )
 
 // The values that replace zero fields of Options.

@@ -38,18 +38,27 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 	// The proxy continues the list of its caller, whose last ID is for the first attempt only:
 	// if two attempts shared a put, the withdrawal of one would delete the key that the other has returned.
 	attempts, nextID := getInheritedAttempts(ctx)
-	mayHaveApplied := false
-	for selected, failureCount := new(selection), 1; ; failureCount, nextID = failureCount+1, "" {
+	outgoing, _ := metadata.FromOutgoingContext(ctx)
+	mayHaveApplied, isSingleAttempt := false, nextID != "" && len(outgoing[LockSingleAttemptKey]) > 0
+	for selected, failureCount := (&selection{needsDescription: isSingleAttempt && len(attempts) > 0}), 1; ; failureCount++ {
 		id, err := uuid.NewV7()
 		if err != nil {
 			return fmt.Errorf("generate attempt ID: %w", err)
 		}
 		attempt := lockAttempt{cmp.Or(nextID, id.String()), time.Now()}
+		if !isSingleAttempt {
+			nextID = ""
+		}
 		attempts = slices.DeleteFunc(attempts, func(earlier lockAttempt) bool { return time.Since(earlier.startTime) > lockAttemptLifetime })
 		attemptCtx := setMetadata(ctx, LockAttemptsKey, joinAttemptIDs(append(attempts, attempt)))
-		selected.mayMove = newLockMoveCondition(len(attempts))
+		selected.mayMove, selected.isLockAttempt = newLockMoveCondition(len(attempts)), true
 		var header metadata.MD
-		member, err := invokeMovable(attemptCtx, selected, response, func(ctx context.Context, _ proto.Message) error { return send(ctx, &header) })
+		member, err := invokeMovable(attemptCtx, selected, response, func(ctx context.Context, _ proto.Message) error {
+			if isSingleAttempt {
+				confirmSingleAttempt(ctx, selected, len(outgoing[LockRepeatableKey]) > 0)
+			}
+			return send(ctx, &header)
+		})
 		outcome := classifyWriteOutcome(err)
 		if outcome == finalOutcome || outcome == unknownOutcome && hasEnded(ctx) {
 			return err
@@ -63,14 +72,23 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 		if outcome == permanentRefusal && !hasNewToken || hasEnded(ctx) {
 			return err
 		}
+		// A proxy has already asked its other members.
+		isConfirmed := len(header[LockSingleAttemptKey]) > 0
+		if isConfirmed && errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			return err
+		}
 		// In an outage, the next attempt could reach a paused member, and would find no healthy one to move to.
 		if errors.Is(err, rpctypes.ErrGRPCNoLeader) && hasLeaderRequirement(ctx) && !(movableStream{selected: selected}).hasOtherMemberWithStore(ctx) {
 			return err
 		}
 		if member != nil {
 			// A member of release 0.1 ignores the ID, so nothing could keep its put from applying after Unlock.
-			if !member.isDescribed() {
+			// A proxy without the confirmation may have made attempts whose IDs are unknown here.
+			if !member.isDescribed() && !isConfirmed {
 				return err
+			}
+			if isSingleAttempt {
+				return finishSingleAttempt(member, err)
 			}
 			attempts, selected = append(attempts, attempt), &selection{avoided: member, needsDescription: true}
 		}
@@ -91,6 +109,33 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 			return err
 		}
 	}
+}
+
+// confirmSingleAttempt tells the proxy's caller that it may fail over, once the attempt has a member that uses its ID.
+func confirmSingleAttempt(ctx context.Context, selected *selection, isRepeatable bool) {
+	picked := selected.picked
+	selected.picked = func(member *memberHealth) {
+		if picked(member); !member.isDescribed() {
+			return
+		}
+		selected.needsDescription = true // gRPC may pick again.
+		sendHeader := grpc.SendHeader
+		if isRepeatable {
+			sendHeader = grpc.SetHeader // A call has one header, which must also hold LockQueuedKey.
+		}
+		_ = sendHeader(ctx, metadata.Pairs(LockSingleAttemptKey, "true")) // Without it, the caller does not fail over.
+	}
+}
+
+// finishSingleAttempt returns an error after which the proxy's caller makes the next attempt. That one should avoid member.
+func finishSingleAttempt(member *memberHealth, err error) error {
+	if errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		return errMemberUnhealthy
+	}
+	if classifyOutcome(err) == unknownOutcome {
+		member.observeFailure(time.Now())
+	}
+	return err
 }
 
 func hasLeaderRequirement(ctx context.Context) bool {

@@ -38,6 +38,8 @@ const (
 type description struct {
 	memberID uint64
 	zone     string
+	// offersSingleAttempt is set for a proxy that supports LockSingleAttemptKey.
+	offersSingleAttempt bool
 }
 
 type probeResult struct {
@@ -71,6 +73,7 @@ func (m readyMember) sendProbe(ctx context.Context, timeout time.Duration) probe
 	if err != nil {
 		code, hasAnswered := status.Code(err), classifyOutcome(err) != unknownOutcome
 		return probeResult{
+			description: description{offersSingleAttempt: len(stream.Trailer()[LockSingleAttemptKey]) > 0},
 			hasAnswered: hasAnswered, isReady: code == codes.Unimplemented || code == codes.ResourceExhausted, lacksProbe: hasAnswered && code != codes.ResourceExhausted,
 		}
 	}
@@ -184,7 +187,7 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 	if own.hasAnswered {
 		m.hasSuspectedOthers = false
 		described := own.description
-		if described.memberID == 0 {
+		if described.memberID == 0 && !described.offersSingleAttempt {
 			described = health.getStatus(startTime).description
 		}
 		health.observeProbe(time.Now(), described, isHealthy)

@@ -8,8 +8,8 @@ const (
 	maxWatchMoveDelay   = 5 * time.Minute
 	// promptLockMoveCount moves of a Lock or Campaign call have no delay.
 	promptLockMoveCount = 3
-	// lockFailureDelay is the length of a fault that ends a Lock or Campaign call on an endpoint without
-	// the probe, such as a proxy. The call cannot fail over from there, so it outlasts shorter faults.
+	// lockFailureDelay is the length of a fault that ends a Lock or Campaign attempt on an endpoint without
+	// the probe, such as a proxy. The call may be unable to fail over from there, so it outlasts shorter faults.
 	lockFailureDelay = 30 * time.Second
 )
 

@@ -26,7 +26,7 @@ const (
 )
 
 var (
-	forwardedKeys = []string{client.RequestIDKey, client.MinRevisionKey, client.LockAttemptsKey, client.LockRepeatableKey, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataClientAPIVersionKey}
+	forwardedKeys = []string{client.RequestIDKey, client.MinRevisionKey, client.LockAttemptsKey, client.LockRepeatableKey, client.LockSingleAttemptKey, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataClientAPIVersionKey}
 	acceptedKeys  = append([]string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger}, forwardedKeys...)
 
 	errProxyLoop = status.Error(codes.FailedPrecondition, "tailrace: --endpoints of a proxy must name members, not another proxy")

@@ -140,6 +140,7 @@ func (p *proxy) serveCallers(ctx context.Context) {
 		grpc.ReadBufferSize(callerReadBufferBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
+	grpcServer.RegisterService(&probeService, nil)
 	jsonGateway := gateway.New(encoding.GetCodecV2(protocodec.Name), maxJSONMessageBytes, acceptedKeys)
 	for _, service := range services {
 		forwarding := p.newForwardingService(service)

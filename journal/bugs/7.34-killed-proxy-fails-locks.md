@@ -1,6 +1,6 @@
 # 7.34 The Go client's waiting Lock calls fail with their proxy
 
-Status: open; no fix was tried
+Status: fixed
 
 ## Found by
 
@@ -12,17 +12,20 @@ A Go client had two proxies as endpoints. When one was killed, its waiting Lock 
 
 ## Cause
 
-A proxy makes attempts whose IDs its caller does not know. Another proxy could not revoke those, so a late one could delete the key of a holder, or create it again after Unlock. The client therefore does not fail over.
+A proxy made attempts whose IDs its caller did not know. Another proxy could not revoke those, so a late one could create the key again after Unlock. The client therefore did not fail over.
 
 ## Fix
 
-None was implemented. The proxy could make one attempt for each of its caller's, and confirm that, but every failover between members would then depend on the caller.
-That changes the protocol on which mutual exclusion rests. It would seldom keep the caller's turn, because the member withdraws the key when the proxy's connection closes.
+A proxy offers `tailrace-lock-single-attempt` in the trailer of the probe that it refuses. A Go client with several endpoints then sends that key with each attempt.
+The proxy makes only that attempt, and confirms it in the response header once it has selected a member that uses attempt IDs. The client fails over only after that confirmation, and only to a member or to a proxy with the offer.
+Its list is thus complete, as in a direct call. Members are unchanged, and so are stock clients and a Go client with one endpoint.
 
 ## Cost
 
-The caller must call Lock again.
+Such a client also makes the failovers between members. If it selects a proxy that has not yet noticed a paused member, the call waits for that proxy's probe too.
+The caller usually loses its turn when a proxy is killed, because the member withdraws the key. A call still fails if its proxy ends before the confirmation, or is of release 0.2.
 
 ## Test
 
-`TestLockOfGoClientFailsOverBetweenProxies` in `tests/proxy` is expected to fail.
+`TestLockOfGoClientFailsOverBetweenProxies` and `TestLockOfGoClientFailsOverBetweenMembersAndThenProxies` in `tests/proxy`, on real processes, and those of `client/lockproxy_test.go`.
+The first now calls with `WaitForReady`, as `clientv3` does, because its second proxy has only just started and may not be connected yet.

@@ -6,13 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -56,14 +55,14 @@ func TestLockOfGoClientFailsOverBetweenProxies(t *testing.T) {
 	testassert.RequireOK(admin.Put(ctx, "lock/owner", ""))(t)
 	candidates, result := admin.Watch(ctx, "lock/", clientv3.WithPrefix()), make(chan error, 1)
 	go func() {
-		_, err := concurrencypb.NewLockClient(etcd.ActiveConnection()).Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock")})
+		_, err := concurrencypb.NewLockClient(etcd.ActiveConnection()).Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock")}, grpc.WaitForReady(true))
 		result <- err
 	}()
 	require.NotEmpty(t, (<-candidates).Events)
 	standby.Start()
 	active.Kill()
 	testassert.RequireOK(admin.Delete(ctx, "lock/owner"))(t)
-	assert.NoError(knownbug.ExpectFailure(t, "7.34", knownbug.Always), <-result)
+	require.NoError(t, <-result)
 }
 
 func TestIdleWatchOfGoClientMovesBetweenProxiesAfterCompaction(t *testing.T) {

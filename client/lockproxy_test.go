@@ -1,0 +1,98 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/nilvane/tailrace/client"
+)
+
+// startProxies starts two endpoints without the probe. The first offeringCount offer client.LockSingleAttemptKey.
+func startProxies(t *testing.T, offeringCount int) (*grpc.ClientConn, chan heldCall) {
+	calls := make(chan heldCall, 16)
+	var servers []*grpc.Server
+	for index := range 2 {
+		proxy := &probedMember{calls: calls}
+		servers = append(servers, grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+			if index < offeringCount {
+				stream.SetTrailer(metadata.Pairs(client.LockSingleAttemptKey, "true"))
+			}
+			return proxy.serveCall(nil, stream)
+		})))
+	}
+	conn := connectInMemory(t, client.Options{}, servers).ActiveConnection()
+	time.Sleep(5 * time.Second)
+	return conn, calls
+}
+
+func confirmAttempt(t *testing.T, call heldCall) {
+	require.Contains(t, call.metadata, client.LockSingleAttemptKey)
+	require.NoError(t, call.stream.SendHeader(metadata.Pairs(client.LockSingleAttemptKey, "true")))
+}
+
+func TestLockLeavesSilentProxyAndListsItsAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, calls := startProxies(t, 2)
+		startLock(t.Context(), conn)
+		first := <-calls
+		confirmAttempt(t, first)
+		first.member.pausedUntil.Store(time.Now().Add(time.Hour).UnixNano())
+		time.Sleep(36 * time.Second)
+		require.Len(t, calls, 1)
+		second := <-calls
+		require.NotSame(t, first.member, second.member)
+		require.Equal(t, first.metadata[client.RequestIDKey], second.metadata[client.RequestIDKey])
+		ids := strings.Split(second.metadata[client.LockAttemptsKey][0], ",")
+		require.Len(t, ids, 2)
+		require.Equal(t, first.metadata[client.LockAttemptsKey], ids[:1])
+	})
+}
+
+func TestLockEndsOnProxyWithoutConfirmationOrInOutage(t *testing.T) {
+	for isConfirmed, expected := range map[bool]error{false: rpctypes.ErrGRPCStopped, true: rpctypes.ErrGRPCNoLeader} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, calls := startProxies(t, 2)
+			result := startLock(t.Context(), conn)
+			first := <-calls
+			if isConfirmed {
+				confirmAttempt(t, first)
+			}
+			first.result <- expected
+			require.ErrorIs(t, <-result, expected)
+			require.Empty(t, calls)
+		})
+	}
+}
+
+func TestLockDoesNotMoveToOldProxy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, calls := startProxies(t, 1)
+		var first heldCall
+		for len(first.metadata[client.LockSingleAttemptKey]) == 0 {
+			startLock(t.Context(), conn)
+			first = <-calls
+		}
+		confirmAttempt(t, first)
+		first.result <- rpctypes.ErrGRPCStopped
+		require.Same(t, first.member, (<-calls).member)
+	})
+}
+
+func TestProxyAddsNoAttemptToSingleAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedCluster(t, true)
+		result := startLock(metadata.AppendToOutgoingContext(t.Context(), client.LockAttemptsKey, "first,second", client.LockSingleAttemptKey, "true"), conn)
+		call := <-calls
+		require.Equal(t, []string{"first,second"}, call.metadata[client.LockAttemptsKey])
+		call.result <- rpctypes.ErrGRPCStopped
+		require.ErrorIs(t, <-result, rpctypes.ErrGRPCStopped)
+		require.Empty(t, calls)
+	})
+}
