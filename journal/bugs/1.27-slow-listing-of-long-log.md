@@ -1,6 +1,6 @@
 # 1.27 With a long log, a short pause of versitygw stops the cluster for minutes
 
-Status: partly fixed; one attempt at the rest failed, one helped in simulation but was not kept, and a survey that peers share was not tried
+Status: partly fixed; the concurrent listings of a running core after an outage are fixed; the wait for one listing cannot be removed in this log format; no fix was tried for followers, or for members that start together
 
 ## Found by
 
@@ -24,19 +24,29 @@ The files were not entries, so the measured build added their number to its posi
 
 Each member still lists the log twice. A narrower `prefix` saves nothing, because versitygw reads the directory first.
 An earlier attempt that let every retry run got no put within 150 s. GETs cannot replace the listing, because a deleted range can have any length.
-The rest needs subdirectories in the log, which is another format, or a survey that peers share, which was not tried. MinIO was not measured again.
+So one listing remains, and only subdirectories in the log could shorten it, which is another format. MinIO was not measured again.
 
 A further attempt delayed the survey of all members but the group's lowest ID by 5 s, so that they were served through that member's claims. Seven simulated members, a store with two threads and listings of 2.3 s, three seeds:
 reads after an outage of 4 s took 2.5-2.7 s instead of 14 s. If that member stayed cut off from the store, they took 17 s instead of 12 s. It was not kept: the delay can only follow the log position,
 so an old cluster on a store with fast listings would pay it too. It was not run on versitygw.
 
+From position 250,000, the running members of a core now survey one after another. A member waits 0.5 s for each peer with a lower ID that cannot claim, and while a peer's `surveyNotice` says that it surveys, for at most a minute.
+The first member's claims serve the others meanwhile. Their waiting reads open positions, because without writes a first version answered the last member only after seven listings.
+No member accepts a peer's survey as its own, so the conditions for a claim and for a read's proof are unchanged.
+
+In the measurement above, with LISTs of 3.4 and 3.6 s, all seven members answered a put 3.3 s after the pause instead of 20.8 s, and a default read after 2.7 s instead of 17-19 s. Each figure is one run, of a build with the threshold at 0.
+Seven members that started together on those files were not ready after three minutes, on an overloaded machine. Starting members and followers still list concurrently.
+
+With the threshold at 0, the simulation passed 1,499 of 1,500 seeds, and 150 with followers. In seed 2441 a lease expired late, on processes that had neither delayed a survey nor sent a notice.
+
 ## Cost
 
 If both listings of a long log are lost while GETs succeed, the survey takes 30 s.
+If that happens to the first member, its peers wait 10 s for it. If it stays cut off from the store, they wait 0.5 s. On a store with fast listings, the last of seven members verifies its tail about 2 s later, and reads cost PUTs until then.
 
 ## Test
 
-`TestSlowListingVerifiesTailAtItsFirstAnswer` and `TestSurveyRepeatsListingOnlyIfItMayBeLost` in `internal/log`. `TestCallsAfterOutageNeedNoListing` is expected to fail.
+`TestFirstSurveyAfterOutageServesAllMembers`, `TestSlowListingVerifiesTailAtItsFirstAnswer` and `TestSurveyRepeatsListingOnlyIfItMayBeLost` in `internal/log`. `TestCallsAfterOutageNeedNoListing` is expected to fail.
 
 ## Testers' runs
 
