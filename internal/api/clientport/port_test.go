@@ -139,3 +139,30 @@ func TestInvalidFilesAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestTruncatedBundleDoesNotReplaceWholeOne(t *testing.T) {
+	authority := testcert.NewAuthority(t)
+	server := authority.Issue(t, "server")
+	options := TLSOptions{CertificateFile: server.CertificateFile, KeyFile: server.KeyFile, TrustedCAFile: testcert.NewAuthority(t).CertificateFile}
+	second, err := os.ReadFile(authority.CertificateFile)
+	require.NoError(t, err)
+	for _, path := range []string{options.CertificateFile, options.TrustedCAFile} {
+		first, err := os.ReadFile(path)
+		require.NoError(t, err)
+		writeBundle := func(suffix []byte) {
+			require.NoError(t, os.WriteFile(path, append(bytes.Clone(first), suffix...), 0o600))
+		}
+		writeBundle(second[:100])
+		certificates, err := LoadCertificates(options, discardLogger)
+		require.NoError(t, err, "earlier releases start with such a file")
+		writeBundle(second)
+		whole := certificates.getParsedFiles()
+		for length := 1; length < len(second)-1; length++ {
+			writeBundle(second[:length])
+			require.Same(t, whole, certificates.getParsedFiles(), "length %d", length)
+			require.Contains(t, certificates.lastError, path)
+		}
+		writeBundle([]byte("\nsubject=removed\n# -----BEGIN CERTIFICATE-----\n"))
+		require.NotSame(t, whole, certificates.getParsedFiles(), "text outside the blocks is valid")
+	}
+}

@@ -113,6 +113,12 @@ func (c *Certificates) reloadFiles() error {
 	if slices.EqualFunc(contents, c.contents, bytes.Equal) {
 		return nil
 	}
+	// A damaged chain or CA bundle must not replace a whole one. The first load accepts it, so that an upgraded member starts.
+	for _, index := range []int{0, 2} {
+		if c.parsed != nil && hasIncompletePEMBlock(contents[index]) && !hasIncompletePEMBlock(c.contents[index]) {
+			return fmt.Errorf("%q has an incomplete or damaged PEM block", paths[index])
+		}
+	}
 	revoked, err := c.loadRevocations(contents[3])
 	if err != nil {
 		return err
@@ -151,6 +157,17 @@ func decodePEM(content []byte) (blocks [][]byte) {
 		blocks = append(blocks, block.Bytes)
 	}
 	return blocks
+}
+
+// hasIncompletePEMBlock reports a block that pem.Decode skips, or a last line that ends within a begin marker.
+func hasIncompletePEMBlock(content []byte) bool {
+	beginMarker, beginCount := []byte("-----BEGIN "), 0
+	for line := range bytes.Lines(content) {
+		if bytes.HasPrefix(line, beginMarker) || bytes.HasPrefix(beginMarker, line) {
+			beginCount++
+		}
+	}
+	return beginCount > len(decodePEM(content))
 }
 
 // findFirstExpiry skips what is no certificate, as the pool of CAs does.
