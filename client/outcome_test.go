@@ -2,11 +2,14 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
@@ -15,6 +18,7 @@ import (
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 // unrecordedRefusals precede the lookup of the request ID, so they say nothing about other attempts.
@@ -122,4 +126,21 @@ func TestEmptyRequestIDIsReplaced(t *testing.T) {
 		require.NoError(t, err)
 		require.NotEmpty(t, cluster.getCalls()[0].metadata[client.RequestIDKey][0])
 	})
+}
+
+func TestRetryReportsMissingUser(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		var attemptCount atomic.Int64
+		server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+			if method, _ := grpc.Method(stream.Context()); method != pb.Auth_UserDelete_FullMethodName {
+				return status.Error(codes.Unimplemented, "unknown method")
+			} else if attemptCount.Add(1) == 1 {
+				return rpctypes.ErrGRPCStopped
+			}
+			return rpctypes.ErrGRPCUserNotFound
+		}))
+		_, err = connectInMemory(t, withoutTimeout, []*grpc.Server{server}).UserDelete(t.Context(), "absent")
+	})
+	assert.ErrorIs(knownbug.ExpectFailure(t, "7.41", knownbug.Always), err, rpctypes.ErrUserNotFound)
 }
