@@ -88,6 +88,7 @@ func DialOptions(options Options) []grpc.DialOption {
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: connectTimeout}),
 		grpc.WithChainUnaryInterceptor(interceptLogin, retries.interceptUnary, revisions.interceptUnary),
 		grpc.WithChainStreamInterceptor(revisions.interceptStream, interceptMovableStream),
+		grpc.WithStatsHandler(headerObserver{}),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		// clientv3's resolver would otherwise select plain round robin.

@@ -76,6 +76,9 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 		}
 	}()
 	kind := classifyCall(request, policy.isWrite)
+	if policy.strategy == hedge {
+		send = (&responseGate{kind: kind, send: send}).sendCopy
+	}
 	// unknownCount attempts of a write may have applied, late included.
 	timeout, unknownCount := max(p.attemptTimeout, 2*p.hedger.getLastLatency(kind)), 0
 	for attempt := 1; ; attempt++ {

@@ -1,0 +1,29 @@
+# 7.38 Hedges and retries made a large read time out
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of the clients.
+
+## How it showed
+
+A range of 30 MB with a deadline of 5 s, over a client link of 100 Mbit/s, took 2.7 to 3.2 s with a stock client. It timed out 5 of 5 times with the Go client, and through the proxy. The proxy of 0.2 does the same.
+
+## Cause
+
+Neither the hedge nor the attempt timeout knew that the response was arriving, so up to four copies shared the link.
+
+## Fix
+
+Once one copy has its response header, the call's further copies wait, and one whose header arrives later is canceled. They run once the first one fails, its member is unhealthy, or it has used two thirds of its remaining time. The same holds for writes with a large response.
+
+## Cost
+
+A member that pauses within a response delays that call by about two probe intervals (2 s), unless other calls find it silent first, instead of by the hedge delay. One that sends slowly but passes probes leaves another member only the last third of the deadline.
+Each hedged call has one more timer, and the connection has a gRPC stats handler (not timed).
+Without a deadline, the Go client still cancels an attempt at its timeout, which doubles until the response fits.
+
+## Test
+
+`TestLargeResponseArrivesByDeadline`, `TestLargeResponseOfWriteArrivesByDeadline`, `TestWriteHasUnknownOutcomeIfItsSuspendedCopyIsRefused`. In the tester's case on real processes, 10 of 10 reads succeed, and each transfers the response about once.
