@@ -93,9 +93,14 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 	if err := decode(request); err != nil {
 		return nil, err
 	}
-	invoke := func(call forwardedCall) error { return p.conn.Invoke(call.ctx, target.name, request, response) }
+	invoke := func(call forwardedCall) error {
+		if err := p.waitForLeader(call); err != nil {
+			return err
+		}
+		return p.conn.Invoke(call.ctx, target.name, request, response)
+	}
 	if target.name == concurrencypb.Lock_Lock_FullMethodName || target.name == concurrencypb.Election_Campaign_FullMethodName {
-		return response, p.runLongCall(ctx, invoke)
+		return response, p.runLongCall(ctx, func(call forwardedCall) error { return p.invokeCandidacy(call, invoke) })
 	}
 	callCtx := ctx
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
@@ -182,14 +187,20 @@ func isRepeatedByCaller(callerCtx context.Context, target method) bool {
 }
 
 // forwardServerStream does not resume a stream: its caller gets the error of a member that fails.
-func (p *proxy) forwardServerStream(call forwardedCall, target method, downstream grpc.ServerStream) error {
+func (p *proxy) forwardServerStream(call forwardedCall, target method, downstream grpc.ServerStream) (err error) {
 	request := target.requestType.New().Interface()
 	if err := downstream.RecvMsg(request); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(call.ctx)
-	defer cancel()
-	stream, err := p.conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, target.name)
+	ctx, cancelWithCause := context.WithCancelCause(call.ctx)
+	cancel := func() { cancelWithCause(nil) }
+	defer func() {
+		if cancel(); err != nil && errors.Is(context.Cause(ctx), errRangeStalled) {
+			err = errRangeStalled
+		}
+	}()
+	call.ctx = ctx
+	stream, err := p.openServerStream(call, cancel, target.name)
 	if err != nil {
 		return err
 	}
@@ -199,6 +210,12 @@ func (p *proxy) forwardServerStream(call forwardedCall, target method, downstrea
 	if target.name == concurrencypb.Election_Observe_FullMethodName {
 		return forwardObservations(ctx, cancel, stream, downstream)
 	}
+	progress := &serverStream{callerNumber: getCaller(ctx).number, cancel: cancelWithCause}
+	if target.name == pb.KV_RangeStream_FullMethodName {
+		p.rangeStreams.Store(progress, nil)
+		defer p.rangeStreams.Delete(progress)
+	}
+	go p.rangeStreams.evictWhileWaiting(ctx, progress)
 	for isFirst := true; ; isFirst = false {
 		response := target.responseType.New().Interface()
 		if err := stream.RecvMsg(response); errors.Is(err, io.EOF) {
@@ -207,13 +224,16 @@ func (p *proxy) forwardServerStream(call forwardedCall, target method, downstrea
 			return err
 		}
 		if isFirst {
+			progress.hasResponse.Store(true)
 			fields, _ := stream.Header() // The response has followed the header.
 			if err := downstream.SetHeader(metadata.MD{rangeHeaderKey: fields[rangeHeaderKey]}); err != nil {
 				return err
 			}
 		}
+		progress.sendStartTime.Store(new(time.Now()))
 		if err := downstream.SendMsg(response); err != nil {
 			return err
 		}
+		progress.sendStartTime.Store(nil)
 	}
 }

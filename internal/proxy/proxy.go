@@ -71,6 +71,7 @@ type proxy struct {
 	overdueCalls, overdueStaleReads overdueCalls
 	// watchStreams has each open *watchStream as a key.
 	watchStreams sync.Map
+	rangeStreams rangeStreams
 	// lastCompaction is nil until a compaction through this proxy has succeeded.
 	lastCompaction atomic.Pointer[compaction]
 }

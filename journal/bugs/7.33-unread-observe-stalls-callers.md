@@ -20,7 +20,7 @@ The proxy buffers up to 1 MiB for an `Observe` stream. If the caller then reads 
 
 ## Cost
 
-A caller that far behind must observe again. An unread `RangeStream` or `Snapshot` still keeps its memory; 200 unread `RangeStream` calls caused no stall for the tester.
+A caller that far behind must observe again. Unread `RangeStream` calls are [7.39](7.39-unread-range-streams-stall-proxy.md).
 
 ## Test
 

@@ -1,0 +1,27 @@
+# 7.39 One caller's unread RangeStream calls stalled the streamed reads of a proxy's other callers
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of the clients.
+
+## How it showed
+
+One caller stopped reading 30 `RangeStream` calls of 30 MB, on three members with `--memory-mib 1024`. Another caller's `RangeStream` of one key missed its deadline of 5 s five times, and its `Snapshot` three times. 0.2 has no such stall.
+
+## Cause
+
+Each stream kept its part of the member's memory for streamed reads until the member reset it after 30 s, and all callers of a proxy have one share. [7.33](7.33-unread-observe-stalls-callers.md) had covered only `Observe`.
+
+## Fix
+
+Once a `RangeStream` or `Snapshot` has waited 1 s for its first response, the proxy ends the `RangeStream` calls of other connections that have been unread for 1 s, if there are at least two, and those connections' queued ones. They get `Unavailable`.
+
+## Cost
+
+Such a caller must read again, also if the other one waited only for a slow store. A `Snapshot`, which needs the root role and may be a backup, is never ended: many unread ones still hold the share until the member resets them.
+
+## Test
+
+`TestUnreadRangeStreamsDoNotStallOtherCaller`, `TestUnreadRangeStreamsLastWhileNoOtherCallerWaits`. In the tester's case on real processes no call of the other caller fails (one run).
