@@ -27,6 +27,8 @@ const (
 	maxRecoveryPeriod = 2 * time.Minute
 	// recoveryMemory is the time without a lag after which the period is the minimum again.
 	recoveryMemory = 10 * time.Minute
+	// reportedStall is the write stall from which a member marks its record, if others commit meanwhile.
+	reportedStall = 2500 * time.Millisecond
 	// censusInterval is how often a lagging member reads the others' records.
 	censusInterval = time.Second
 	censusTimeout  = 5 * time.Second
@@ -88,6 +90,7 @@ func (m *member) runLagSamples(ctx context.Context, g *generation) {
 	var applyMonitor, fetchMonitor admission.ApplyMonitor
 	var laggedAt, delayedAt time.Time
 	var clock sampleClock
+	var mark lagMark
 	var delayedCount int64
 	recoveryPeriod, hasLeft := minRecoveryPeriod, false
 	for sleep(ctx, lagSampleInterval) {
@@ -121,9 +124,25 @@ func (m *member) runLagSamples(ctx context.Context, g *generation) {
 				recoveryPeriod, hasLeft = min(2*recoveryPeriod, maxRecoveryPeriod), false
 			}
 			g.lag.isLagging.Store(!isLagging)
-			m.registry.SetLagging(!isLagging)
 		}
+		m.registry.SetLagging(mark.observeSample(now, g.lag.isLagging.Load(), g.Leases().IsBypassed(), g.GetWriteStall()))
 	}
+}
+
+// lagMark is the mark in the member's record. It also covers a member that loses every race for a log position.
+// That member measures no lag, but commits no renewal either, so the others must count it when they delay expiries.
+type lagMark struct {
+	isSet     bool
+	stalledAt time.Time
+}
+
+// observeSample returns the new mark. A stall below reportedStall is common without peer links, so it only keeps a mark.
+func (m *lagMark) observeSample(now time.Time, isLagging, isBypassed bool, writeStall time.Duration) bool {
+	if isBypassed && (m.isSet || writeStall >= reportedStall) {
+		m.stalledAt = now
+	}
+	m.isSet = isLagging || now.Sub(m.stalledAt) < minRecoveryPeriod
+	return m.isSet
 }
 
 // sampleClock omits the time in which the process was paused, which says nothing about the speed of apply.
@@ -290,6 +309,10 @@ func takeCensus(records []registry.Record, ownID uint64, now time.Time, ownPosit
 	}
 	if census.healthyCount = aheadCount; groupSize > 1 {
 		census.healthyCount = max(min(readyCount, groupSize-census.laggingCount-unreadyCount), 0)
+	}
+	// A healthy majority delays no expiry, so it counts even if it is outside the group.
+	if aheadCount > census.laggingCount {
+		census.healthyCount = max(census.healthyCount, aheadCount)
 	}
 	return census
 }

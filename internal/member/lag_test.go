@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/replica/registry"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestCensusCountsOnlyMembersThatAreKnownToKeepUp(t *testing.T) {
@@ -85,7 +84,6 @@ func TestLogIsStalledOnlyIfNoMemberHasALaterEntry(t *testing.T) {
 
 // The three healthy members delay no expiry, so the pair must leave service.
 func TestLinkedLaggingPairCountsAnUnlinkedHealthyMajority(t *testing.T) {
-	expected := knownbug.ExpectFailure(t, "3.3", knownbug.Always)
 	now := time.Now()
 	ahead, lagging := registry.Progress{IsReady: true, AppliedPosition: 200}, registry.Progress{IsReady: true, IsLagging: true, AppliedPosition: 100}
 	var records []registry.Record
@@ -94,5 +92,22 @@ func TestLinkedLaggingPairCountsAnUnlinkedHealthyMajority(t *testing.T) {
 	}
 	census := takeCensus(records, 1, now, lagging.AppliedPosition, 2)
 	require.Equal(t, 2, census.laggingCount)
-	assert.GreaterOrEqual(expected, census.healthyCount, census.laggingCount)
+	assert.GreaterOrEqual(t, census.healthyCount, census.laggingCount)
+	assert.Zero(t, takeCensus(records, 1, now.Add(recentRecordAge), lagging.AppliedPosition, 2).healthyCount, "the majority has crashed")
+}
+
+func TestStalledWritesSetAndKeepTheLagMark(t *testing.T) {
+	var mark lagMark
+	now := time.Now()
+	observeSample := func(isLagging, isBypassed bool, writeStall time.Duration) bool {
+		now = now.Add(minRecoveryPeriod / 2)
+		return mark.observeSample(now, isLagging, isBypassed, writeStall)
+	}
+	require.False(t, observeSample(false, false, time.Minute), "no member commits")
+	require.False(t, observeSample(false, true, time.Second), "a short stall sets no mark")
+	require.True(t, observeSample(true, false, 0))
+	require.True(t, observeSample(false, true, time.Second), "a short stall keeps the mark")
+	require.True(t, observeSample(false, false, 0), "one commit does not clear the mark")
+	require.False(t, observeSample(false, false, 0))
+	require.True(t, observeSample(false, true, reportedStall))
 }

@@ -70,3 +70,15 @@ func TestSlowStoreAloneDelaysNoExpiry(t *testing.T) {
 	}
 	assert.False(expected, isMajorityLagging(records, 1, now))
 }
+
+// Two unlinked members of four leave service, but their records are the same as those of a linked pair that stays.
+func TestLaggingHalfOutOfServiceDelaysNoExpiry(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.3", knownbug.Always)
+	now := time.Unix(1_800_000_000, 0)
+	healthy, lagging := registry.Progress{IsReady: true, AppliedPosition: 200}, registry.Progress{IsReady: true, IsLagging: true, AppliedPosition: 100}
+	var records []registry.Record
+	for index, progress := range []registry.Progress{healthy, healthy, lagging, lagging} {
+		records = append(records, registry.Record{Member: registry.Member{ID: uint64(index + 1)}, Progress: progress, WrittenAt: now})
+	}
+	assert.False(expected, isMajorityLagging(records, 1, now))
+}

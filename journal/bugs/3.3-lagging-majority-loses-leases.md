@@ -1,6 +1,6 @@
 # 3.3 Leases that were renewed through lagging members expired
 
-Status: partly fixed; open without peer links for clients that call `KeepAlive` once (no fix is possible if entries arrive late), for lags that outlast a lease by over a minute, and in the [cases below](#check-of-the-repairs)
+Status: partly fixed. Fixed: stalled writes, and a linked lagging minority. Open after [failed attempts](#late-expiries): late expiry on a slow store (two) and at a tie (one). Also open without peer links: for clients that call `KeepAlive` once (no fix is possible if entries arrive late), for lags that outlast a lease by over a minute, and beside members before 0.3
 
 ## Found by
 
@@ -73,6 +73,7 @@ Cost: abandoned leases then expire up to a minute late, also if the lagging memb
 
 `TestLeaseOutlastsALaggingMajorityWithoutPeerLinks` in `tests/overload` freezes the disks of two of three member processes until 20 s after a backlog is full. Its lease of 10 s survived 3 of 3 runs, and expired in one run with a delay of 0.
 `TestLaggingMajorityDelaysExpiryWithinABound`, `TestGracePeriodFollowsALaggingMajority` and `TestRepeatedLagsDelayExpiryOnce` in `internal/replica/lease` check the bound.
+`TestLeaseOutlastsALagOfOverAMinute` there, and `TestLeaseOutlastsStalledWritesBesideThePreviousRelease` in `tests/overload`, are expected failures.
 
 ## Repairs of the delay
 
@@ -103,21 +104,41 @@ Four runs then lost 0, 0, 0 and 60 of 60 leases, the 60 about 14 s after both me
 Their census counts no healthy member outside their group, while the others required a lagging majority. Two or more lagging members now delay expiries at a tie too.
 Two runs then lost none. The cost is the same delay of up to a minute: abandoned leases ended 15 s after the thaw. The case "two of four lag" of `TestLaggingMajorityIgnoresCrashedMembers` expected the wrong result, and now expects a delay.
 
-These cases are open:
+## Stalled writes
 
-| Case | Why it is open | Expected failure |
-|---|---|---|
-| Without peer links, a slow store alone delays abandoned leases by up to a minute of serving time | Its fix caused the regression | `TestSlowStoreAloneDelaysNoExpiry` in `internal/replica` |
-| A lagging minority that is linked only within itself stays in service, and its leases expire (read, not run) | Not tried. Counting records outside the group would take a crashed member for a healthy one, so the last serving members could leave | `TestLinkedLaggingPairCountsAnUnlinkedHealthyMajority` in `internal/member` |
-| Slow unlinked members whose writes stall show no lag. They fail `/readyz`, lose their marks and delay nothing, as in the run that lost 60. The tester saw such losses before the repairs too | Not tried | None |
+A slow member without peer links can lose every race for a log position. It then takes the store for unreachable and measures no lag, so its mark ended and no expiry was delayed.
+
+A member now also marks its record once its writes have stalled for 2.5 s while others commit, and such a stall of 1 s keeps a mark (`lagMark` in `internal/member/lag.go`).
+With 800 ms more store latency on two of three members, 60 of 60 leases of 2-5 s expired before the fix, and none after it, nor at 600 ms (one run each).
+
+Cost: such members count as lagging in `tailrace status` and in the others' census, and can delay abandoned leases within the same bound. Without peer links, at 20-80 ms and 60-160 ms, those expired as before (one run each).
+Tests: `TestLeaseOutlastsStalledWritesOfAMajorityWithoutPeerLinks` in `tests/overload`, which fails without the fix, and `TestStalledWritesSetAndKeepTheLagMark` in `internal/member`.
+
+## A linked lagging minority
+
+Two of five members that were linked only to each other counted no healthy member, and stayed in service with frozen disks. The other three delayed nothing, and clients with all endpoints lost 5 of 80 leases.
+
+The census now counts the records that are ahead and under 15 s old if they outnumber the lagging members. The pair then left service, and no lease expired (one run each).
+
+Cost: if that majority crashes, the pair can stay out of service for up to 15 s, as a single member already could. Test: `TestLinkedLaggingPairCountsAnUnlinkedHealthyMajority` in `internal/member`.
+
+## Late expiries
+
+Both cases are open. Each attempt ran on member processes, and was undone because an early expiry is worse than a late one.
+
+| Case | Attempt | Result | Expected failure in `internal/replica` |
+|---|---|---|---|
+| Without peer links, a slow store alone delays abandoned leases by up to a minute of serving time | After the minor lags above: no delay if every member is marked | At 150-400 ms, a lease of 10 s ended after 15 s, not 79 s. An equally slow store for all lost no lease. But at 400-900 ms, with 900 ms more on two members, 60 of 60 renewed leases expired, against none | `TestSlowStoreAloneDelaysNoExpiry` |
+| A lagging half delays them even after it has left service | A linked half leaves service too, and a tie delays nothing | Clients with only those two endpoints lost 80 of 80 leases, against none | `TestLaggingHalfOutOfServiceDelaysNoExpiry` |
 
 ## Tests without the fix
 
 Each test under Test and Independent check fails with its part of the fix removed: the hedges, either branch of `canRenewLeases`, the reads of the records as evidence of the store, and the use of `GetApplyLag`.
+`TestOnlyALaggingMemberIsBehindAHealthyOne` fails if `isBehindHealthyMember` always returns false, but passes without its call in `hasLaggingMajority`. It covers only the predicate; the run on member processes showed the repair itself.
 
 ## The simulation
 
-The simulation's bound for each lease allows no delay for a lag. Seed 83006580, without peer links, exceeds it, and passes without the delay. `TestSeedsOfKnownBugs` has it as an expected failure.
+Seed 83006580 was attributed to the delay, but simulated members never mark their records, and its trace shows no delay. Bug 3.9 has [its cause](3.9-late-expiry.md#seed-83006580).
 
 ## Testers' runs
 

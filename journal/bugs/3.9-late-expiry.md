@@ -1,6 +1,6 @@
 # 3.9 Abandoned leases expired late or never
 
-Status: partly fixed; open for frequent restarts (two failed attempts) and for about a million keys (one failed attempt)
+Status: partly fixed; open for frequent restarts (two failed attempts), for about a million keys (one failed attempt) and for seed 83006580 (one failed attempt)
 
 ## Found by
 
@@ -46,6 +46,13 @@ At most one more command every 5 s while leases above 50 s are renewed. A start 
 ## Test
 
 `TestCrashesWithinTheTickIntervalDoNotPreventExpiry`, `TestRollingRestartDelaysExpiryByLessThanAGracePeriod`, `TestRepeatedRestartsDoNotPreventExpiry` and `TestLeasesWithManyKeysExpireTogether` in `internal/replica/lease`, and `TestRepeatedGrantRenewsItsLeaseOnlyForAWaitingClient` in `internal/api`. `TestDebtDoesNotDeferTheFirstLeaseOfAnExpiry` in `internal/state`. `TestRepeatedRestartsDoNotPreventExpiryOfShortLeases` requires an expiry within 24 s, and its bound of 22 s is an expected failure.
+
+## Seed 83006580
+
+In this seed of the simulation, a lease expires 0.27 s after the simulation's bound of 7.1 s. Two members have restarted, and give it a reconnect period.
+The third has no peer links, and several of its writes take 0.8 s. Those count as interruptions, which the manual's bound allows for and the simulation's does not.
+
+An attempt excluded overdue leases from such an interruption directly after the write, not at the next poll. The seed still failed, so it was undone. `TestSeedsOfKnownBugs` has the seed as an expected failure.
 
 ## Testers' runs
 

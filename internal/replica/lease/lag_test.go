@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestLaggingMajorityDelaysExpiryWithinABound(t *testing.T) {
@@ -37,5 +40,15 @@ func TestRepeatedLagsDelayExpiryOnce(t *testing.T) {
 			c.sleep(maxLagDelay / 15)
 		}
 		c.requireExpiryBetween(5*time.Second, 6*time.Second)
+	})
+}
+
+func TestLeaseOutlastsALagOfOverAMinute(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.3", knownbug.Always)
+	runCluster(t, 1, func(c *cluster) {
+		c.grantLeases(1, 5)
+		c.hasLaggingMajority = true
+		c.sleep(2 * time.Minute)
+		assert.Positive(expected, c.machine.LeaseCount())
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 // Any change of the code can give a seed another schedule, so these may pass without a fix.
 func TestSeedsOfKnownBugs(t *testing.T) {
-	for id, seed := range map[string]uint64{"3.3": 83006580, "1.44": 83009343} {
+	for id, seed := range map[string]uint64{"3.9": 83006580} {
 		t.Run(id, func(t *testing.T) {
 			assert.NoError(knownbug.ExpectFailure(t, id, knownbug.Intermittent), simulation.RunSeed(seed, nil).Err)
 		})
