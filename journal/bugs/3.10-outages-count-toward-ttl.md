@@ -27,3 +27,11 @@ One or two barriers for each tick. On an idle log, each outage may delay an expi
 ## Test
 
 `TestUnnoticedStartsOfOutagesDoNotCountTowardTheTTL` in `internal/replica/lease`.
+
+## A fault of the test fixture
+
+The fixture dated each vacancy on the simulation's clock, while a member's clock has a random origin. Members therefore ignored the vacancies.
+With that repaired, the test above failed. Its members notice an outage after 3 s, but the serving clock went back by at most 2.7 s, so each such outage took 0.3 s from the TTL.
+A real member counts its 2.5 s from the arrival of the last answer, which can follow the start of the outage.
+
+The clock now goes back by up to 3.2 s, and still no further than the last answer. The test is unchanged. The case was not run on member processes.

@@ -1,6 +1,6 @@
 # 3.19 Clients reconnected too late to renew after a downtime of all members
 
-Status: partly fixed; open below feature version 3, beside members before 0.3, for a renewal beyond an unwritten position, and for some clock errors at a restart or an upgrade of all members
+Status: partly fixed. Fixed: a renewal beyond an unwritten position, except after a second restart at feature version 3, whose stored date is frozen. Open after one failed attempt each: late expiry with a constant offset of the date, and after a rolling upgrade. Also open: below feature version 3, beside members before 0.3, and for a forward step or a corrected date
 
 ## Found by
 
@@ -32,7 +32,7 @@ Neither bound notices a missing refutation after a date fault.
 
 ## Test
 
-`TestLeaseOutlastsTheReconnectBackoffAfterDowntime`, `TestLaterMembersNeitherShortenNorRepeatTheReconnectPeriod` and `TestCrashLoopLeavesTimeToReconnect` in `internal/replica/lease`. `TestLeaseWithoutADateOutlastsTheReconnectBackoff` is an expected failure.
+`TestLeaseOutlastsTheReconnectBackoffAfterDowntime`, `TestLaterMembersNeitherShortenNorRepeatTheReconnectPeriod` and `TestCrashLoopLeavesTimeToReconnect` in `internal/replica/lease`. `TestLeaseWithoutADateOutlastsTheReconnectBackoff` is an expected failure, and so is `TestLeaseOutlastsTheReconnectBackoffBesideThePreviousRelease` in `tests/leases`.
 
 ## Steps of the store's date
 
@@ -65,6 +65,10 @@ Three cases stay open when all members were down at once, each with an expected 
 - A forward step lengthens it (`TestForwardDateStepAddsNoReconnectPeriod`).
 - A date that is always over 10 s behind the host's clock looks like a backward step, and lengthens it (`TestConstantClockOffsetAddsNoReconnectPeriod`). This change caused that. It stays, because an early expiry is worse than a late one.
 
+A prototype for the last case subtracted the offset that members had last seen before the downtime. On simulated time, that test and the one of the rolling upgrade then passed.
+But if the date stepped back by 45 s between a renewal and a downtime of 50 s, the lease lasted 7.6 s after the restart, not over 48 s. The prototype was undone.
+A safe fix needs the offset at each renewal, which no entry or lease record holds.
+
 ## A step just above the downtime
 
 An independent tester (a model) of that change lost up to 36 of 90 leases after a downtime of 50 s with a backward step of 53 s or 54 s.
@@ -78,8 +82,8 @@ While the date is over 10 s behind the host's clock, only a vacancy of the log n
 The same tester upgraded three members of 0.2 within one TTL. With a date always 90 s behind, an abandoned lease of 60 s outlasted 104 s, and after a forward step 150 s.
 Release 0.2 refutes no query, and each upgraded member has periods of its own.
 
-This is open (`TestRollingUpgradeWithAClockOffsetAddsNoReconnectPeriod` is an expected failure), and no fix was built. A member could take a peer's record of 0.2 as a refutation.
-But such a record is stale when all members are stopped, upgraded and started, which would then expire leases early.
+This is open (`TestRollingUpgradeWithAClockOffsetAddsNoReconnectPeriod` is an expected failure). A prototype took a serving member of 0.2 as a refutation, and that test then passed on simulated time.
+But such a member does not report that it was itself interrupted. With one in `TestInterruptedMemberDoesNotRefuteTheDowntime`, the lease expired early, so the prototype was undone.
 
 ## A renewal beyond an unwritten position
 
@@ -88,8 +92,17 @@ After 24 s of downtime, 5 and 3 of 200 leases of 5 s expired (two runs). After 3
 
 The restart fills the position, so the old renewals commit after a vacancy that follows the start, and `measureDowntime` returns 0. A vacancy proves when a renewal committed, but not when its client sent it.
 
-This is open (`TestRenewalBeyondAnUnwrittenPositionKeepsTheReconnectPeriod` is an expected failure), and no fix was built for lack of time.
-A renewal within the claim window of the tail at the start could keep the previous downtime. But new renewals fall in that window too, and members that start later see another tail, so the bound on abandoned leases would need a new check.
+A renewal now keeps as much of its lease's downtime as followed the timestamp of its entry (`computeRetainedDowntime`). That applies only if the entry's writer had not seen this member's first vacant position commit,
+so later renewals end the period even with a wrong date. The change can only lengthen a lease, and no format changed.
+
+The case then lost none of 200 leases in two runs, against 4 in one run without the fix. It also lost none after 30 s with a backward step of 300 s (one run).
+Tests: `TestRenewalBeyondAnUnwrittenPositionKeepsTheReconnectPeriod`, which now runs three members up to the expiry, and `TestRenewalAfterTheRestartEndsTheReconnectPeriod`.
+
+The simulation's bound for each lease had the same mistake: it dated a renewal by its commit, so seeds 84001422 and 84001454 required the early expiry.
+It now uses the entry's timestamp if that precedes the start of every running member and the commit follows the first of those starts. Its other bounds are unchanged.
+
+One case stays open. Feature version 3 stores the log time as the renewal's date, and the entry that fills the position has advanced it. A member that starts from that state, as in a second restart, finds no downtime.
+That version's results are frozen, and feature version 4 stores the entry's own timestamp. `TestRenewalBeyondAnUnwrittenPositionOutlastsASecondRestart` is an expected failure at version 3, and passes at 4.
 
 ## Testers' runs
 

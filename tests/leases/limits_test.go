@@ -53,3 +53,22 @@ func TestKeepAliveSurvivesAnOutageJustShorterThanTheTTL(t *testing.T) {
 	cluster.HealStore()
 	assert.Zero(expected, held.countClosed())
 }
+
+func TestLeaseOutlastsTheReconnectBackoffBesideThePreviousRelease(t *testing.T) {
+	const ttl, downtime = 5 * time.Second, 15 * time.Second
+	ctx := startTest(t)
+	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Intermittent)
+	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true})
+	upgraded := cluster.Members[1]
+	upgraded.Upgrade()
+	testassert.RequireOK(grantWithKey(ctx, upgraded.NewClient(), ttl))(t)
+	for _, member := range cluster.Members {
+		member.Kill()
+	}
+	time.Sleep(downtime)
+	for _, member := range cluster.Members {
+		member.Restart()
+	}
+	time.Sleep(downtime - ttl)
+	assert.Equal(expected, 1, countKeys(ctx, t, upgraded.NewClient()))
+}

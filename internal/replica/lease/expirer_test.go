@@ -85,6 +85,7 @@ func (c *cluster) replaceMember(rank int) {
 	m := &member{process: c.sim.NewProcess("member"), observedCount: len(c.log)}
 	catchUp := func() {
 		for ; m.observedCount < len(c.log); m.observedCount++ {
+			m.ObserveTimestamps(c.entries[m.observedCount:][:1])
 			m.Observe(c.log[m.observedCount])
 			m.ObserveSuspensions(c.entries[m.observedCount:][:1])
 		}
@@ -114,7 +115,7 @@ func (c *cluster) replaceMember(rank int) {
 			return c.allowsReads || c.sim.Now() < c.outageStart+detectionDelay || c.sim.Now() >= c.outageEnd
 		},
 		GetRank:      func() int { return rank },
-		GetLogStatus: c.getLogStatus, HasLaggingMajority: func() bool { return c.hasLaggingMajority },
+		GetLogStatus: func() LogStatus { return c.getLogStatus(m.process) }, HasLaggingMajority: func() bool { return c.hasLaggingMajority },
 	}, c.machine.SnapshotLeases())
 	m.process.Go(func() { _ = m.Run(c.ctx) })
 	m.process.Go(func() {
@@ -125,18 +126,27 @@ func (c *cluster) replaceMember(rank int) {
 	c.members[rank] = m
 }
 
-func (c *cluster) getLogStatus() LogStatus {
-	status := LogStatus{StoreTime: startTime + (c.sim.Now() + c.dateOffset).Milliseconds(), DateLead: c.dateOffset}
+func (c *cluster) getStoreTime() int64 {
+	return startTime + (c.sim.Now() + c.dateOffset).Milliseconds()
+}
+
+// getLogStatus returns the time of a vacancy on the clock of process, whose origin is random.
+func (c *cluster) getLogStatus(process *simscheduler.Process) LogStatus {
+	status := LogStatus{StoreTime: c.getStoreTime(), DateLead: c.dateOffset}
 	if readAt := c.sim.Now().Truncate(time.Second); c.readsTail && (readAt <= c.outageStart || readAt >= c.outageEnd) {
-		status.Vacancy = Vacancy{Position: c.machine.Position() + 1, At: readAt}
+		status.Vacancy = Vacancy{Position: c.machine.Position() + 1, At: process.Now() - (c.sim.Now() - readAt)}
 	}
 	return status
 }
 
 func (c *cluster) commit(commands ...command.Command) {
+	c.commitEntry(c.getStoreTime(), 0, commands...)
+}
+
+func (c *cluster) commitEntry(timestamp int64, pendingCount uint64, commands ...command.Command) {
 	position := c.machine.Position() + 1
 	c.entries = append(c.entries, state.Entry{
-		Position: position, Timestamp: c.getLogStatus().StoreTime,
+		Position: position, Timestamp: timestamp, PendingCount: pendingCount,
 		Batches: []state.Batch{{Sequence: position, ExpiresAt: math.MaxInt64, Commands: commands}},
 	})
 	applied, err := c.machine.Apply(c.entries[len(c.entries)-1:])

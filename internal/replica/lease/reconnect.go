@@ -41,6 +41,38 @@ func (s *timerSet) measureDowntime(t *timer, boundCommitTime func(state.Lease) t
 	return max(age-countedAge, 0)
 }
 
+// ObserveTimestamps precedes the Observe of entries. It keeps the timestamps of those that may have been written
+// before this member started, because their writers had not seen its first vacant position commit.
+func (e *Expirer) ObserveTimestamps(entries []state.Entry) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.timers.earlyTimestamps = nil
+	for _, entry := range entries {
+		if first := e.bounds.firstPosition; first != 0 && entry.Position > first+entry.PendingCount {
+			continue
+		}
+		if e.timers.earlyTimestamps == nil {
+			e.timers.earlyTimestamps = map[uint64]int64{}
+		}
+		e.timers.earlyTimestamps[entry.Position] = entry.Timestamp
+	}
+}
+
+// computeRetainedDowntime returns how much of t.downtime, which is that of the previous renewal, followed the entry of the new one.
+// A crash can leave that entry beyond an unwritten position. It then commits after the restart, without its client having reconnected.
+func (s *timerSet) computeRetainedDowntime(t *timer) time.Duration {
+	timestamp := s.earlyTimestamps[t.RenewedPosition]
+	if timestamp <= 0 || s.storeTime <= 0 {
+		return 0
+	}
+	age := time.UnixMilli(s.storeTime).Add(s.dateLag).Sub(time.UnixMilli(timestamp))
+	if age < -maxDateError {
+		return t.downtime // Both clocks are before the entry, so any downtime is possible.
+	}
+	uptime, countedAge := s.serving.advancedAt-s.startedAt, t.getTTL()-(t.end-s.serving.now)
+	return min(max(age-uptime-countedAge, 0), t.downtime)
+}
+
 // getReconnectPeriod returns how long t outlasts its TTL, so that its client's backoff ends first.
 func (t *timer) getReconnectPeriod() time.Duration {
 	// A renewed lease has this much left at a start. It also exceeds the

@@ -1,11 +1,13 @@
 package lease
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
@@ -270,34 +272,74 @@ func TestRollingUpgradeWithAClockOffsetAddsNoReconnectPeriod(t *testing.T) {
 	})
 }
 
-// A renewal that was written beyond an unwritten position commits only when the restart fills that position.
+// restartWithPendingRenewal crashes all members while a renewal of a lease of 5 s lies beyond an unwritten position.
+// The store's date steps by step during the downtime. The members then see that position vacant, and fill it.
+func (c *cluster) restartWithPendingRenewal(downtime, step time.Duration) {
+	c.readsTail = true
+	c.grantLeases(1, 5)
+	c.sleep(time.Second)
+	writtenAt := c.getStoreTime()
+	c.killMembers(downtime)
+	c.dateOffset += step
+	// Their own proposals follow the renewal.
+	c.allowsReads, c.outageStart, c.outageEnd = true, c.sim.Now()+time.Second, c.sim.Now()+1500*time.Millisecond
+	for rank := range c.members {
+		c.replaceMember(rank)
+	}
+	c.sleep(1500 * time.Millisecond)
+	c.commit()
+	c.commitEntry(writtenAt, 1, command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: 1}})
+}
+
+func newSettings(featureVersion uint64) command.Settings {
+	settings := command.DefaultSettings()
+	settings.FeatureVersion = featureVersion
+	return settings
+}
+
 func TestRenewalBeyondAnUnwrittenPositionKeepsTheReconnectPeriod(t *testing.T) {
 	const downtime = 24 * time.Second
+	for _, version := range []uint64{command.FeatureBoundedApply, command.FeatureStrictApply} {
+		for _, step := range []time.Duration{0, -downtime, -5 * time.Minute} {
+			t.Run(fmt.Sprintf("feature version %d, step of %v", version, step), func(t *testing.T) {
+				runClusterWithSettings(t, newSettings(version), 3, func(c *cluster) {
+					c.restartWithPendingRenewal(downtime, step)
+					c.requireExpiryBetween(downtime, downtime+3*time.Second)
+				})
+			})
+		}
+	}
+}
+
+// Feature version 3 stores the log time as the date of the renewal, and the entry that fills the position has advanced it.
+func TestRenewalBeyondAnUnwrittenPositionOutlastsASecondRestart(t *testing.T) {
 	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Always)
-	for hasGap, target := range map[bool]assert.TestingT{false: t, true: expected} {
-		runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
-			config, snapshot := c.members[0].config, c.machine.SnapshotLeases()
-			c.grantLeases(1, 5)
-			c.commit()
-			gapPosition := c.machine.Position()
-			c.renewFor(time.Second, time.Second)
-			c.killMembers(downtime)
-			var vacancy Vacancy
-			getLogStatus := config.GetLogStatus
-			config.Scheduler, config.GetLogStatus = c.sim.NewProcess("member"), func() LogStatus {
-				status := getLogStatus()
-				status.Vacancy = vacancy
-				return status
-			}
-			expirer := NewExpirer(config, snapshot)
+	for version, target := range map[uint64]assert.TestingT{command.FeatureBoundedApply: expected, command.FeatureStrictApply: t} {
+		runClusterWithSettings(t, newSettings(version), 1, func(c *cluster) {
+			c.restartWithPendingRenewal(24*time.Second, 0)
 			c.sleep(time.Second)
-			if hasGap {
-				vacancy = Vacancy{Position: gapPosition, At: config.Scheduler.Now()}
-			}
-			for _, changes := range c.log {
-				expirer.Observe(changes)
-			}
-			assert.GreaterOrEqual(target, expirer.timers.timers[1].getReconnectPeriod(), downtime-5*time.Second)
+			c.replaceMember(0)
+			c.sleep(20 * time.Second)
+			assert.Positive(target, c.machine.LeaseCount())
+		})
+	}
+}
+
+func TestRenewalAfterTheRestartEndsTheReconnectPeriod(t *testing.T) {
+	for name, test := range map[string]struct {
+		step         time.Duration
+		pendingCount uint64
+	}{
+		"its date follows the start":         {0, 63},
+		"its writer saw the position filled": {-time.Hour, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterWithSettings(t, command.DefaultSettings(), 3, func(c *cluster) {
+				c.restartWithPendingRenewal(24*time.Second, test.step)
+				pendingCount := min(test.pendingCount, c.machine.Position())
+				c.commitEntry(c.getStoreTime(), pendingCount, command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: 1}})
+				c.requireExpiryBetween(5*time.Second, 7*time.Second)
+			})
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -31,10 +32,13 @@ type Vacancy struct {
 type commitBounds struct {
 	// reached holds for every entry that is yet to be observed, and ahead from its Position.
 	reached, ahead Vacancy
+	// firstPosition is that of the first vacancy since the start, or 0.
+	firstPosition uint64
 }
 
 // observeVacancy takes a vacancy while the timers are at position.
 func (b *commitBounds) observeVacancy(vacancy Vacancy, position uint64) {
+	b.firstPosition = cmp.Or(b.firstPosition, vacancy.Position)
 	for _, candidate := range [...]Vacancy{b.ahead, vacancy} {
 		if candidate.Position != 0 && candidate.Position <= position+1 && candidate.At > b.reached.At {
 			b.reached = candidate

@@ -10,6 +10,8 @@ const (
 	minStallLimit = time.Second
 	// unnoticedOutage is how long an outage lasts before Config.IsStoreReachable reports it.
 	unnoticedOutage = 2500 * time.Millisecond
+	// lastAnswerDelay allows for an answer that arrives after the outage has begun, which delays that report.
+	lastAnswerDelay = 500 * time.Millisecond
 	// minGracePeriod and maxGracePeriod bound the time that clients get to renew
 	// after an interruption. No lease gets more than its TTL.
 	minGracePeriod = time.Second
@@ -71,7 +73,7 @@ func (c *servingClock) advance(now time.Duration) {
 // interrupt stops the clock, and takes back the time in which the outage may have been unnoticed.
 // That time still counts toward grace periods, because its errors would add up to more than they allow.
 func (c *servingClock) interrupt() {
-	unconfirmed := min(max(c.advancedAt-c.confirmedAt, 0), unnoticedOutage+pollInterval)
+	unconfirmed := min(max(c.advancedAt-c.confirmedAt, 0), unnoticedOutage+lastAnswerDelay+pollInterval)
 	c.isServing, c.now, c.rewound = false, c.now-unconfirmed, c.rewound+unconfirmed
 	for index := range c.gracePeriods {
 		c.gracePeriods[index].start -= unconfirmed

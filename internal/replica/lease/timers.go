@@ -70,6 +70,8 @@ type timerSet struct {
 	// storeTime is that of LogStatus. dateLag is how far it is behind this host's clock, or 0 up to maxDateError.
 	storeTime int64
 	dateLag   time.Duration
+	// earlyTimestamps is the result of the last ObserveTimestamps, by position.
+	earlyTimestamps map[uint64]int64
 
 	position uint64
 	logTime  int64
@@ -132,7 +134,7 @@ func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state
 		t.LeaseChange, t.committedAfter = change, boundCommitTime(change.Lease)
 		t.end = min(now+t.getTTL(), s.computeEndByClock(t))
 		s.needsFirstTick = s.needsFirstTick || t.TTL > maxGraceSeconds && t.getClockStart() == state.ClockNotStarted
-		t.downtime = s.measureDowntime(t, boundCommitTime)
+		t.downtime = max(s.measureDowntime(t, boundCommitTime), s.computeRetainedDowntime(t))
 		s.isClockBehind = s.isClockBehind || t.downtime > maxFirstTickDelay+computeTickInterval(t.TTL)
 		s.countTimer(t, 1)
 		s.getQueue(t).insert(t)

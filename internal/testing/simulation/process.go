@@ -62,6 +62,7 @@ type generation struct {
 	*replica.Replica
 	process  *process
 	isReady  bool
+	openedAt time.Duration
 	readyAt  time.Duration
 	handlers *scheduler.Group
 	// minimumRevision is the lowest revision that the replica may still show.
@@ -219,7 +220,7 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	if !p.isCrashed.Load() {
 		w.checker.checkOpenedState(g)
 	}
-	p.generation = g
+	p.generation, g.openedAt = g, w.Now()
 	p.updatePeers()
 	g.handlers, _ = scheduler.NewGroup(context.Background(), p)
 	g.handlers.Go(func() error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
 // recoveryTimeout bounds each step of the recovery after the faults have ended.
@@ -99,13 +100,18 @@ func (w *simulatedCluster) waitForEachExpiry(ctx context.Context) {
 // serve: the TTL, one grace period, and the reconnect period of the member that started first.
 func (w *simulatedCluster) computeExpiryTimeout(id int64) time.Duration {
 	const maxDowntime, maxRankDelay = 144 * time.Second, 1600 * time.Millisecond
-	readyAt := w.Now()
+	position := w.oracle.reference.leases[id]
+	renewedAt, openedAt, readyAt := w.checker.leases.commitTimes[position], w.Now(), w.Now()
 	for _, m := range w.members {
 		if g := m.process.generation; g != nil && g.isReady {
-			readyAt = min(readyAt, g.readyAt)
+			openedAt, readyAt = min(openedAt, g.openedAt), min(readyAt, g.readyAt)
 		}
 	}
-	downtime := min(readyAt-w.checker.leases.commitTimes[w.oracle.reference.leases[id]], maxDowntime)
+	// An entry from before the start of every member may have committed only after it, beyond an unwritten position.
+	if writtenAt := time.UnixMilli(w.oracle.entries[position].Timestamp).Sub(simstore.StartTime); writtenAt < openedAt && openedAt < renewedAt {
+		renewedAt = writtenAt
+	}
+	downtime := min(readyAt-renewedAt, maxDowntime)
 	if downtime > 0 && (w.scenario.StoreFaults.WrongDate > 0 || w.recorder.copyCounts()["fault: store date jump"] > 0) {
 		downtime = maxDowntime
 	}
