@@ -1,6 +1,6 @@
 # 3.19 Clients reconnected too late to renew after a downtime of all members
 
-Status: partly fixed. Fixed: a renewal beyond an unwritten position, except after a second restart at feature version 3, whose stored date is frozen. Open after one failed attempt each: late expiry with a constant offset of the date, and after a rolling upgrade. Also open: below feature version 3, beside members before 0.3, and for a forward step or a corrected date
+Status: partly fixed. Fixed: a long replay, and a renewal beyond an unwritten position, except after a second restart at feature version 3, whose stored date is frozen. Open after one failed attempt each: late expiry with a constant offset of the date, and after a rolling upgrade. Also open: below feature version 3, beside members before 0.3, and for a forward step or a corrected date
 
 ## Found by
 
@@ -103,6 +103,17 @@ It now uses the entry's timestamp if that precedes the start of every running me
 
 One case stays open. Feature version 3 stores the log time as the renewal's date, and the entry that fills the position has advanced it. A member that starts from that state, as in a second restart, finds no downtime.
 That version's results are frozen, and feature version 4 stores the entry's own timestamp. `TestRenewalBeyondAnUnwrittenPositionOutlastsASecondRestart` is an expected failure at version 3, and passes at 4.
+
+## A long replay
+
+An independent tester (a model) of the core wiped the only member, whose replay then took 25-57 s on a slow link. Stock clients lost 10-35 of 40 leases of 5-15 s.
+The downtime ended when the replica opened, but the member refuses connections until it has replayed the log.
+
+A member now adds the time until it first accepts renewals, if that is 1 s or more (`addStartToDowntimes`). Time that other members logged meanwhile does not count.
+After 61 s without service, none of 40 leases of 10 s expired, against 14 without the fix. After 29 s, none of 5 s expired (one run each).
+
+Cost: abandoned leases also last longer by the replay, within the same 144 s. Such a start visits every timer once more, which was not measured.
+Tests: `TestReplayCountsTowardTheReconnectPeriod` and `TestCrashDuringAnotherMembersReplayLeavesAReconnectPeriod` fail without the fix. `TestReplayBesideAServingMemberAddsNoReconnectPeriod` checks the bound.
 
 ## Testers' runs
 

@@ -54,6 +54,9 @@ The third has no peer links, and several of its writes take 0.8 s. Those count a
 
 An attempt excluded overdue leases from such an interruption directly after the write, not at the next poll. The seed still failed, so it was undone. `TestSeedsOfKnownBugs` has the seed as an expected failure.
 
+It also has seed 84001787, which exceeds the simulation's bound with and without the last fixes of bug 3.19. Members there date a lease by an entry that committed seconds after its timestamp,
+while the bound counts from the commit. No fix was tried.
+
 ## Testers' runs
 
 Each line is from one independent tester (a model), in order, and describes the code that it had.

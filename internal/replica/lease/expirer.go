@@ -185,10 +185,12 @@ const (
 func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.timers.adoptLeaseClock(func() {
+	yield := func() {
 		e.mutex.Unlock()
 		e.mutex.Lock() // Observe runs in between, so that apply does not wait for all timers.
-	})
+	}
+	e.timers.addStartToDowntimes(e.config.Scheduler.Now(), yield)
+	e.timers.adoptLeaseClock(yield)
 	now := e.config.Scheduler.Now()
 	e.timers.serving.advance(now)
 	e.bounds.observeVacancy(e.config.GetLogStatus().Vacancy, e.timers.position)

@@ -41,6 +41,35 @@ func (s *timerSet) measureDowntime(t *timer, boundCommitTime func(state.Lease) t
 	return max(age-countedAge, 0)
 }
 
+// addStartToDowntimes extends the downtimes to the time at which this member first accepts renewals, because the
+// backoffs of clients also grow during its replay. adoptLeaseClock subtracts the time that other members have logged meanwhile.
+func (s *timerSet) addStartToDowntimes(now time.Duration, yield func()) {
+	if s.hasAcceptedRenewals || s.serving.refusesRenewals {
+		return
+	}
+	if s.hasAcceptedRenewals, s.startDuration = true, now-s.startedAt; s.startDuration < minStallLimit || s.activation.IsPending {
+		return
+	}
+	visitedCount := 0
+	for _, t := range s.timers {
+		if t.queueIndex != notQueued && (t.committedAfter != unknownTime || t.RenewedDate != 0) {
+			extension := s.startDuration
+			if t.downtime == 0 { // The renewal may have followed the start.
+				countedAge := t.getTTL() - (t.end - s.serving.now)
+				extension = min(max(now-max(t.committedAfter, s.activatedAfter)-countedAge, 0), extension)
+			}
+			s.getQueue(t).remove(t)
+			s.countTimer(t, -1)
+			t.downtime += extension
+			s.countTimer(t, 1)
+			s.getQueue(t).insert(t)
+		}
+		if visitedCount++; visitedCount%timersPerYield == 0 {
+			yield()
+		}
+	}
+}
+
 // ObserveTimestamps precedes the Observe of entries. It keeps the timestamps of those that may have been written
 // before this member started, because their writers had not seen its first vacant position commit.
 func (e *Expirer) ObserveTimestamps(entries []state.Entry) {
@@ -69,7 +98,7 @@ func (s *timerSet) computeRetainedDowntime(t *timer) time.Duration {
 	if age < -maxDateError {
 		return t.downtime // Both clocks are before the entry, so any downtime is possible.
 	}
-	uptime, countedAge := s.serving.advancedAt-s.startedAt, t.getTTL()-(t.end-s.serving.now)
+	uptime, countedAge := s.serving.advancedAt-s.startedAt-s.startDuration, t.getTTL()-(t.end-s.serving.now)
 	return min(max(age-uptime-countedAge, 0), t.downtime)
 }
 

@@ -343,3 +343,46 @@ func TestRenewalAfterTheRestartEndsTheReconnectPeriod(t *testing.T) {
 		})
 	}
 }
+
+// replaceMemberWithReplay returns once the new member accepts renewals, which it does after replayDuration.
+func (c *cluster) replaceMemberWithReplay(rank int, replayDuration time.Duration) {
+	c.replaceMember(rank)
+	c.members[rank].SetAcceptsRenewals(false)
+	c.sleep(replayDuration)
+	c.members[rank].SetAcceptsRenewals(true)
+}
+
+func TestReplayCountsTowardTheReconnectPeriod(t *testing.T) {
+	const downtime = 50 * time.Second
+	for _, replayDuration := range []time.Duration{20 * time.Second, downtime} {
+		runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+			c.grantLeases(1, 10)
+			c.killMembers(downtime - replayDuration)
+			c.replaceMemberWithReplay(0, replayDuration)
+			c.requireExpiryBetween(downtime, downtime+3*time.Second)
+		})
+	}
+}
+
+func TestReplayBesideAServingMemberAddsNoReconnectPeriod(t *testing.T) {
+	runClusterWithSettings(t, command.DefaultSettings(), 2, func(c *cluster) {
+		c.grantLeases(1, 60)
+		c.replaceMemberWithReplay(1, 50*time.Second)
+		c.members[0].process.Kill() // It refutes no query.
+		c.requireExpiryBetween(10*time.Second, 12*time.Second+maxGracePeriod)
+	})
+}
+
+func TestCrashDuringAnotherMembersReplayLeavesAReconnectPeriod(t *testing.T) {
+	const downtime = 30 * time.Second
+	runClusterWithSettings(t, command.DefaultSettings(), 2, func(c *cluster) {
+		c.readsTail = true
+		c.members[1].SetAcceptsRenewals(false)
+		c.grantLeases(1, 5)
+		c.renewFor(time.Minute, time.Second)
+		c.members[0].process.Kill()
+		c.sleep(downtime)
+		c.members[1].SetAcceptsRenewals(true)
+		c.requireExpiryBetween(downtime, downtime+3*time.Second)
+	})
+}

@@ -26,6 +26,8 @@ const (
 	// maxTickedSeconds is the TTL from which the tick interval is maxTickInterval.
 	maxTickedSeconds = int64(ticksPerTTL * maxTickInterval / time.Second)
 
+	timersPerYield = 1000
+
 	never = time.Duration(math.MaxInt64)
 )
 
@@ -49,15 +51,19 @@ func (t *timer) getClockStart() int64 {
 	return t.ClockStart
 }
 
-// timerSet holds the lease timers of one member. Only adoptLeaseClock visits them all.
+// timerSet holds the lease timers of one member. Only adoptLeaseClock and addStartToDowntimes visit them all.
 //
 // No lease expires early. The member applies a renewal only after it committed,
 // serving time never runs faster than real time, and neither does the lease clock.
 type timerSet struct {
 	// startedAt is the scheduler time at which this member started.
 	startedAt time.Duration
-	serving   servingClock
-	timers    map[int64]*timer
+	// startDuration is the time from then until it first accepted renewals, if hasAcceptedRenewals.
+	startDuration       time.Duration
+	hasAcceptedRenewals bool
+
+	serving servingClock
+	timers  map[int64]*timer
 	// queues has one heap for each longest grace period, in seconds. Within
 	// one, the order of the extended ends is also the order of the deadlines.
 	queues [maxGraceSeconds + 1]timerQueue
@@ -153,7 +159,6 @@ func (s *timerSet) computeEndByClock(t *timer) time.Duration {
 // adoptLeaseClock shortens the timers of leases that are older than this member
 // knew. The set may change during yield, which it calls between timers.
 func (s *timerSet) adoptLeaseClock(yield func()) {
-	const timersPerYield = 1000
 	isDowntimeRefuted := s.isDowntimeRefuted
 	if s.clockLead <= maxClockLead && !isDowntimeRefuted {
 		return

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,8 +12,8 @@ import (
 
 // Any change of the code can give a seed another schedule, so these may pass without a fix.
 func TestSeedsOfKnownBugs(t *testing.T) {
-	for id, seed := range map[string]uint64{"3.9": 83006580} {
-		t.Run(id, func(t *testing.T) {
+	for seed, id := range map[uint64]string{83006580: "3.9", 84001787: "3.9"} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			assert.NoError(knownbug.ExpectFailure(t, id, knownbug.Intermittent), simulation.RunSeed(seed, nil).Err)
 		})
 	}
