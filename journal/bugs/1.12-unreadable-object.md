@@ -61,7 +61,7 @@ The survivors get the same responses whether or not that record showed lost entr
 Another independent tester (a model) of the fix found the same regression with status 403, which MinIO returns for a record whose file it may not open: no put succeeded in 130 s.
 Only status 500 counted as unreadable. For another member's unlisted record, a survey now counts every error and timeout, and passes it after two in a row while `cluster.json` can be read.
 A refresh of the registry had the same mistake, and now counts such a record as unreadable. The first put takes 0.1 s (3 runs). A GET that hangs delays each survey and refresh by two timeouts, of 2 s each.
-A survey still waits for a listed record, or the member's own, that gets status 403 or hangs.
+Bug 1.45 is the same fault for a listed record.
 The tester also suspected, rightly, that 64 silent records displaced an unlisted one from the survey. That limit now applies only to listed records.
 Tests: `TestNoReadFaultOfUnlistedRecordBlocksSurvivors`, `TestNoReadFaultOfUnlistedRecordBlocksRefresh` and `TestSilentRecordsDisplaceNoUnlistedRecord`.
 

@@ -198,7 +198,7 @@ func ReadRecord(ctx context.Context, store retry.Store, memberID uint64) (Record
 
 // readRecordAt skips a record that it cannot decode, which its owner's next heartbeat replaces.
 func readRecordAt(ctx context.Context, store retry.Store, key string) (Record, error) {
-	store.UnreadableFailureCount = cmp.Or(store.UnreadableFailureCount, unreadableFailureCount)
+	store.CountsAnyFailure, store.UnreadableFailureCount = true, cmp.Or(store.UnreadableFailureCount, unreadableFailureCount)
 	body, err := store.ReadObject(ctx, key)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return Record{}, nil
