@@ -30,6 +30,7 @@ const (
 	compactionInterval = time.Second
 	minReclaimInterval = 2 * time.Second
 	idleEntryInterval  = 2 * time.Second
+	emptyEntryTimeout  = 7 * time.Second
 )
 
 // startDiskAlarm takes this member's part in the cluster's response to full
@@ -43,7 +44,7 @@ func (m *member) startDiskAlarm(ctx context.Context, g *generation) (stop func()
 	tasks.Go(func() { m.runAlarmUpdates(ctx, g) })
 	tasks.Go(func() { m.runSpaceMonitor(ctx, g) })
 	tasks.Go(func() { m.runAlarmCompactions(ctx, g) })
-	tasks.Go(func() { m.runReclaims(ctx, g.State()) })
+	tasks.Go(func() { m.runReclaims(ctx, g) })
 	return func() {
 		cancel()
 		tasks.Wait()
@@ -58,6 +59,13 @@ func (g *generation) proposeAsRoot(ctx context.Context, proposal command.Command
 	proposal.Identity = auth.Identity{User: auth.RootName}
 	result, err := g.Replica.Propose(ctx, proposal)
 	return cmp.Or(err, result.Err)
+}
+
+func (g *generation) commitEmptyEntry(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, emptyEntryTimeout)
+	defer cancel()
+	_, err := g.Replica.Propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{}})
+	return err
 }
 
 // runAlarmUpdates keeps the alarm active exactly while every serving member is short.
@@ -130,27 +138,30 @@ func (m *member) runAlarmCompactions(ctx context.Context, g *generation) {
 func (g *generation) runIdleEntries(ctx context.Context) {
 	for position := g.State().Position(); sleep(ctx, idleEntryInterval); position = g.State().Position() {
 		if g.State().IsWaitingForLogTime() && g.GetCommittedPosition() <= position {
-			_, _ = g.Replica.Propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{}}) // The next iteration retries.
+			_ = g.commitEmptyEntry(ctx) // The next iteration retries.
 		}
 	}
 }
 
 // runReclaims frees the space of compacted history and evicted responses on a short disk. Pebble
 // would otherwise wait for more writes, which the alarm refuses.
-func (m *member) runReclaims(ctx context.Context, machine *state.Machine) {
+func (m *member) runReclaims(ctx context.Context, g *generation) {
+	machine := g.State()
 	store, reclaimedRevision := machine.Store(), int64(-1)
 	var peakChunkCount int64
 	for delay := minReclaimInterval; sleep(ctx, delay); {
-		revision, startedAt := store.GetCollectedRevision(), time.Now()
-		chunkCount := machine.CountResponseChunks()
+		revision, chunkCount := store.GetCollectedRevision(), machine.CountResponseChunks()
 		peakChunkCount = max(peakChunkCount, chunkCount)
 		if !m.disk.isShort.Load() || revision <= reclaimedRevision && chunkCount == peakChunkCount {
 			delay = diskSampleInterval
 			continue
 		}
-		if err := store.ReclaimSpace(ctx); err == nil {
+		// The snapshot of the last entry retains the rows that the collector has removed since.
+		commitErr := g.commitEmptyEntry(ctx)
+		startedAt := time.Now()
+		if err := store.ReclaimSpace(ctx); err == nil && commitErr == nil {
 			reclaimedRevision, peakChunkCount = revision, chunkCount
-		} else if ctx.Err() == nil {
+		} else if err != nil && ctx.Err() == nil {
 			m.logger.Warn("cannot reclaim disk space", "error", err)
 		}
 		delay = max(minReclaimInterval, 4*time.Since(startedAt)) // It rewrites the whole index.

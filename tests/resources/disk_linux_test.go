@@ -150,3 +150,19 @@ func TestOneShortMemberGoesUnreadyAlone(t *testing.T) {
 	require.Len(t, testassert.RequireOK(short.NewClient().Get(t.Context(), "data/", clientv3.WithPrefix(), clientv3.WithKeysOnly()))(t).Kvs, 80)
 	requireDatabaseKept(t, cluster.Members...)
 }
+
+func TestAlarmFreesDiskSpaceOnAnIdleLog(t *testing.T) {
+	cluster := startOnSmallDisks(t, testcluster.Options{MemberCount: 1})
+	member, client := cluster.Members[0], cluster.NewClient()
+	for range 300 {
+		testassert.RequireOK(client.Put(t.Context(), "key", newValue(256<<10)))(t)
+	}
+	member.Stop()
+	member.Restart()
+	fillDisk(t, member, 70*mebibyte)
+	testassert.WaitUntil(t, "the history is compacted", func() bool {
+		_, err := client.Get(t.Context(), "key", clientv3.WithRev(2))
+		return errors.Is(err, rpctypes.ErrCompacted)
+	})
+	testassert.WaitUntil(t, "the member has space", func() bool { return readMetric(t, member, "disk_short")+readMetric(t, member, "alarms") == 0 })
+}
