@@ -75,6 +75,8 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 	recentPosition, sampledAt := g.State().Position(), time.Now()
 	var recordInterval time.Duration
 	var readAt time.Time
+	var peers peerSpaceTracker
+	commitEmptyEntry := func() error { return g.commitEmptyEntry(ctx) }
 	for sleep(ctx, diskSampleInterval) {
 		if time.Since(sampledAt) >= absenceTimeout {
 			pastPosition, recentPosition, sampledAt = recentPosition, g.State().Position(), time.Now()
@@ -82,13 +84,13 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 		isAssessed := g.isDiskAssessed.Load() // runDiskMonitor stores it after isShort.
 		needsAlarm := m.disk.isShort.Load()
 		if !needsAlarm {
-			recordInterval = 0
+			recordInterval, peers = 0, peerSpaceTracker{}
 		} else {
 			if time.Since(readAt) < recordInterval || m.registry.Refresh(ctx) != nil {
 				continue
 			}
 			readAt, recordInterval = time.Now(), min(max(recordInterval*5/4, minRecordInterval), maxRecordInterval)
-			needsAlarm = !hasPeerWithSpace(m.registry.GetRecords(), m.id, m.store.EstimateTime(), pastPosition)
+			needsAlarm = !peers.mayHaveSpace(m.registry.GetRecords(), m.id, m.store.EstimateTime(), pastPosition, commitEmptyEntry)
 		}
 		if needsAlarm == g.State().HasDiskAlarm() || needsAlarm && !isAssessed {
 			continue
@@ -118,10 +120,14 @@ func hasPeerWithSpace(records []registry.Record, ownID uint64, now time.Time, pa
 	})
 }
 
-// runAlarmCompactions discards history under the alarm, whatever the retention.
+// runAlarmCompactions discards history under the alarm, whatever the retention. It waits
+// for one compactionInterval, in which a member with space lifts a wrong alarm.
 func (m *member) runAlarmCompactions(ctx context.Context, g *generation) {
+	hasAlarm := false
 	for revision := int64(0); sleep(ctx, compactionInterval); revision = g.State().Revision() {
-		if !g.State().HasDiskAlarm() || !g.State().Settings().AutoCompaction || revision <= max(g.State().Store().CompactedRevision(), 0) {
+		hadAlarm := hasAlarm
+		hasAlarm = g.State().HasDiskAlarm() && m.disk.isShort.Load()
+		if !hadAlarm || !hasAlarm || !g.State().Settings().AutoCompaction || revision <= max(g.State().Store().CompactedRevision(), 0) {
 			continue
 		}
 		switch err := g.proposeAsRoot(ctx, command.Command{Compact: &pb.CompactionRequest{Revision: revision}}); {
