@@ -108,7 +108,7 @@ func (s *S3) Get(ctx context.Context, key string) (body []byte, err error) {
 		// net/http fails a body that ends before its Content-Length.
 		buffer := bytes.NewBuffer(make([]byte, 0, max(aws.ToInt64(response.ContentLength), 0)+bytes.MinRead))
 		if _, err := buffer.ReadFrom(response.Body); err != nil {
-			return err
+			return classifyBodyError(err, buffer.Len())
 		}
 		body = buffer.Bytes()
 		return nil
@@ -131,8 +131,8 @@ func (s *S3) GetRange(ctx context.Context, key string, offset int64, buffer []by
 		if actual := aws.ToString(response.ContentRange); !strings.HasPrefix(actual, "bytes "+byteRange+"/") {
 			return fmt.Errorf("requested bytes %s, received Content-Range %q", byteRange, actual)
 		}
-		_, err = io.ReadFull(response.Body, buffer)
-		return err
+		receivedBytes, err := io.ReadFull(response.Body, buffer)
+		return classifyBodyError(err, receivedBytes)
 	})
 }
 
@@ -148,9 +148,16 @@ func (s *S3) GetPrefix(ctx context.Context, key string, maxBytes int) (prefix []
 		}
 		defer response.Body.Close()
 		prefix, err = io.ReadAll(io.LimitReader(response.Body, int64(maxBytes)))
-		return err
+		return classifyBodyError(err, len(prefix))
 	})
 	return prefix, err
+}
+
+func classifyBodyError(err error, receivedBytes int) error {
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return TruncatedResponseError{ReceivedBytes: receivedBytes}
+	}
+	return err
 }
 
 // Put implements Store.

@@ -89,6 +89,7 @@ func TestGetRefusesTruncatedBody(t *testing.T) {
 	store, _ := openScriptedStore(t, response{status: http.StatusOK, contentLength: "100", body: "short"})
 	_, err := store.Get(t.Context(), "key")
 	assert.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	assert.ErrorIs(t, err, objectstore.TruncatedResponseError{ReceivedBytes: len("short")})
 }
 
 func TestGetRangeRefusesIgnoredRange(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 )
 
@@ -24,6 +25,21 @@ var (
 	// ErrTooManyRequests matches both ErrThrottled and ErrConflict: only the caller knows whether another write of the key was under way.
 	ErrTooManyRequests = fmt.Errorf("%w, or %w", ErrThrottled, ErrConflict)
 )
+
+// TruncatedResponseError reports a body that ended before its Content-Length. The link may have failed,
+// but MinIO and SeaweedFS also end a response at data that fails their own checksum.
+type TruncatedResponseError struct{ ReceivedBytes int }
+
+func (e TruncatedResponseError) Error() string {
+	return fmt.Sprintf("%v after %d bytes", io.ErrUnexpectedEOF, e.ReceivedBytes)
+}
+
+func (TruncatedResponseError) Unwrap() error { return io.ErrUnexpectedEOF }
+
+// MayBeUnreadable reports whether a store fails the read of an unreadable object with an error like err.
+func MayBeUnreadable(err error) bool {
+	return errors.Is(err, ErrInternal) || err != nil && errors.As(err, new(TruncatedResponseError))
+}
 
 // ObjectInfo describes one listed object.
 type ObjectInfo struct {

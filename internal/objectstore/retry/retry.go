@@ -42,7 +42,7 @@ type Store struct {
 	Timeout time.Duration
 	// UnreadableFailureCount, unless 0, replaces the default number of failures at which DoRead returns ErrUnreadable.
 	UnreadableFailureCount int
-	// CountsAnyFailure makes DoRead count every error and timeout, not only objectstore.ErrInternal. An outage still does not count.
+	// CountsAnyFailure makes DoRead count every error and timeout, not only those of objectstore.MayBeUnreadable. An outage still does not count.
 	CountsAnyFailure bool
 }
 

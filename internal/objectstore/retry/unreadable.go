@@ -23,6 +23,7 @@ var ErrUnreadable = errors.New("store cannot read the object at present")
 // DoRead is Do for a read whose caller has a fallback. It may also return ErrUnreadable.
 func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
 	var unreadable error
+	var previousTruncation objectstore.TruncatedResponseError
 	failureCount := 0
 	err := s.Do(ctx, key, func(attemptCtx context.Context) error {
 		err := attempt(attemptCtx)
@@ -31,6 +32,10 @@ func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.
 			var cancel context.CancelFunc
 			attemptCtx, cancel = s.Scheduler.WithTimeout(ctx, probeTimeout)
 			defer cancel()
+		}
+		// A bad link truncates responses at varying offsets, and a later attempt can succeed.
+		if truncation, isTruncated := errors.AsType[objectstore.TruncatedResponseError](err); isTruncated && truncation != previousTruncation && !s.CountsAnyFailure {
+			previousTruncation, failureCount = truncation, 0
 		}
 		if !s.isFailureOfObject(attemptCtx, err) {
 			failureCount = 0
@@ -43,9 +48,9 @@ func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.
 	return cmp.Or(err, unreadable)
 }
 
-// isFailureOfObject is false for an outage and a wrong configuration, and without CountsAnyFailure for a fault of the link and throttling.
+// isFailureOfObject is false for an outage and a wrong configuration, and without CountsAnyFailure for a request without a response and throttling.
 func (s Store) isFailureOfObject(ctx context.Context, err error) bool {
-	if err == nil || errors.Is(err, objectstore.ErrNotFound) || !s.CountsAnyFailure && !errors.Is(err, objectstore.ErrInternal) {
+	if err == nil || errors.Is(err, objectstore.ErrNotFound) || !s.CountsAnyFailure && !objectstore.MayBeUnreadable(err) {
 		return false
 	}
 	_, err = s.Store.Get(ctx, referenceKey)

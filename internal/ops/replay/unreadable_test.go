@@ -62,7 +62,7 @@ func TestFailedReadsOfEntryAreNoGap(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, command.DefaultSettings())
 	f.appendPuts(12)
-	for _, failure := range []error{io.ErrUnexpectedEOF, objectstore.ErrThrottled, objectstore.ErrInternal} {
+	for _, failure := range []error{io.ErrUnexpectedEOF, objectstore.TruncatedResponseError{ReceivedBytes: 100}, objectstore.ErrThrottled, objectstore.ErrInternal} {
 		f.failReads(log.FormatKey(5), failure)
 		f.requireRevision(f.reference.Revision(), replay.Point{})
 	}

@@ -173,7 +173,7 @@ func (g *identityGuard) Delete(ctx context.Context, keys ...string) error {
 // after a recent check. Peers pass on only entries that they have confirmed in this way.
 type logStore struct {
 	*identityGuard
-	// hasReadFailed is set by each GET that returns objectstore.ErrInternal.
+	// hasReadFailed is set by each GET whose error satisfies objectstore.MayBeUnreadable.
 	hasReadFailed *atomic.Bool
 }
 
@@ -213,7 +213,7 @@ func (s logStore) GetPrefix(ctx context.Context, key string, maxBytes int) ([]by
 }
 
 func (s logStore) noteReadResult(err error) {
-	if errors.Is(err, objectstore.ErrInternal) {
+	if objectstore.MayBeUnreadable(err) {
 		s.hasReadFailed.Store(true)
 	}
 }

@@ -90,7 +90,7 @@ func TestOutageOfAllReadsIsNoDamage(t *testing.T) {
 }
 
 func TestFailedReadsOfCheckpointsAreNoDamage(t *testing.T) {
-	for _, failure := range []error{io.ErrUnexpectedEOF, objectstore.ErrThrottled, objectstore.ErrInternal} {
+	for _, failure := range []error{io.ErrUnexpectedEOF, errTruncatedResponse, objectstore.ErrThrottled, objectstore.ErrInternal} {
 		for _, prefix := range []string{"checkpoints/data/", "checkpoints/"} {
 			t.Run(prefix+failure.Error(), func(t *testing.T) {
 				runFixture(t, 1, func(f *fixture) {
@@ -109,7 +109,7 @@ func TestFailedReadsOfCheckpointsAreNoDamage(t *testing.T) {
 }
 
 func TestFailedReadsOfAppliedEntriesAreNoDamage(t *testing.T) {
-	for _, failure := range []error{objectstore.ErrThrottled, objectstore.ErrInternal} {
+	for _, failure := range []error{errTruncatedResponse, objectstore.ErrThrottled, objectstore.ErrInternal} {
 		t.Run(failure.Error(), func(t *testing.T) {
 			runWithoutCheckpoints(t, 1, func(f *fixture) {
 				member := f.members[0]
