@@ -32,6 +32,8 @@ type clientFlags struct {
 	guard  clusterGuard
 	// requiresCurrentMember makes connectToResponding omit an endpoint until it answers a linearizable read.
 	requiresCurrentMember bool
+	// hasNoCallTimeout is for a command that must outlast any outage of its endpoints.
+	hasNoCallTimeout bool
 	// endpointsMutex serializes the additions to a client's endpoints.
 	endpointsMutex sync.Mutex
 }
@@ -69,7 +71,18 @@ func (f *clientFlags) connectTo(ctx context.Context, endpoints []string) (client
 	config.Context, config.Username, config.Endpoints = ctx, f.user, endpoints
 	config.MaxCallSendMsgSize = math.MaxInt32 // The server's limit applies, which can exceed the client's default of 2 MiB.
 	config.DialOptions = append(slices.Clip(config.DialOptions),
-		migrate.WithSharedLogins(), grpc.WithChainUnaryInterceptor(f.guard.interceptCall), grpc.WithChainStreamInterceptor(f.guard.interceptStream))
+		migrate.WithSharedLogins(), grpc.WithChainUnaryInterceptor(f.guard.interceptCall), grpc.WithChainStreamInterceptor(f.guard.interceptStream),
+		withTokenlessLoginRetry(func() clientv3.Config {
+			current := config
+			current.DialOptions = f.config.DialOptions
+			if client != nil {
+				current.Endpoints = client.Endpoints()
+			}
+			return current
+		}))
+	if !f.hasNoCallTimeout {
+		config.DialOptions = append(config.DialOptions, grpc.WithChainUnaryInterceptor(limitCallDuration))
+	}
 	if config.Password == "" {
 		config.Username, config.Password, _ = strings.Cut(f.user, ":")
 	}

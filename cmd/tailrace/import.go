@@ -112,6 +112,7 @@ func (i importer) importRunningEtcd(ctx context.Context) error {
 func (i importer) followRunningEtcd() error {
 	cutOverRequests := make(chan os.Signal, 1)
 	signal.Notify(cutOverRequests, syscall.SIGUSR1)
+	i.connection.hasNoCallTimeout = true
 	return i.run(func(ctx context.Context) error {
 		etcd, err := i.connection.connectEtcd(ctx)
 		if err != nil {

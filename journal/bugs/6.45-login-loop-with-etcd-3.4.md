@@ -1,0 +1,27 @@
+# 6.45 The tools never log in to etcd 3.4 again after their token ends
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of the operator's tools.
+
+## How it showed
+
+With etcd 3.4.16 and a password, `import --follow` never cut over, and `export` hung, once the token had expired or etcd had restarted. Release 0.2 has it too.
+
+## Cause
+
+`clientv3` sends its old token with each login. etcd 3.4.16 refuses the login for that token, and `clientv3` answers the refusal with another login.
+
+## Fix
+
+A login that gets `invalid auth token` is repeated on a new connection without credentials, to the same endpoints.
+
+## Cost
+
+One more connection for each such login.
+
+## Test
+
+`TestToolLogsInWithoutExpiredToken` in `cmd/tailrace`.
