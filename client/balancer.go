@@ -198,6 +198,8 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	member := p.selectMember(selected)
 	if selected.placement != nil {
 		member, selected.mayMove = selected.placement.placeStream(p, member), p.conn.newWatchMoveCondition()
+	} else if selected.isServerStream {
+		selected.mayMove = p.conn.newServerStreamMoveCondition(member)
 	}
 	if selected.needsDescription && !member.health.isDescribed() && !member.health.getStatus(time.Time{}).offersSingleAttempt {
 		return balancer.PickResult{}, errNoLockFailover
@@ -293,6 +295,8 @@ type selection struct {
 	// needsDescription excludes the members that have not answered a probe, such as those of release 0.1.
 	needsDescription bool
 	isLockAttempt    bool
+	// isServerStream is set for RangeStream and Observe.
+	isServerStream bool
 	// placement is set for a watch stream.
 	placement *watchPlacement
 	mayMove   moveCondition

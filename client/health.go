@@ -46,6 +46,9 @@ type memberHealth struct {
 	isSuspected bool
 	// faultTime is when the member last became silent or unready, having been neither.
 	faultTime time.Time
+	// hasSlowProbe is set while a probe with slowProbeTimeout runs. missedSlowProbeTime is the start of the last unanswered one.
+	hasSlowProbe        bool
+	missedSlowProbeTime time.Time
 	// silenced is closed while isSilent is set. needsProbe asks the monitor to check at once.
 	silenced   chan struct{}
 	needsProbe bool

@@ -11,6 +11,8 @@ const (
 	// lockFailureDelay is the length of a fault that ends a Lock or Campaign attempt on an endpoint without
 	// the probe, such as a proxy. The call may be unable to fail over from there, so it outlasts shorter faults.
 	lockFailureDelay = 30 * time.Second
+	// slowProbeTimeout lets a probe wait behind a full connection window at 10 Mbit/s.
+	slowProbeTimeout = 5 * time.Second
 )
 
 // moveCondition decides whether a stream or long call leaves a member that has been unhealthy since faultTime.
@@ -60,5 +62,29 @@ func (c *failoverConn) newWatchMoveCondition() moveCondition {
 			c.lastWatchMove.Store(&watchMove{time.Now(), next})
 		}
 		return true
+	}
+}
+
+// newServerStreamMoveCondition is for RangeStream and Observe, which cannot resume. On a slow link
+// probes wait behind responses, so a member counts as silent only once it has missed one of slowProbeTimeout.
+func (c *failoverConn) newServerStreamMoveCondition(member readyMember) moveCondition {
+	health := member.health
+	// endStreams holds health.mutex.
+	return func(faultTime time.Time, _ bool) bool {
+		if health.isUnready || !health.missedSlowProbeTime.Before(faultTime) {
+			return true
+		}
+		if startTime := time.Now(); !health.hasSlowProbe {
+			health.hasSlowProbe = true
+			go func() {
+				result := member.sendProbe(c.ctx, slowProbeTimeout)
+				health.mutex.Lock()
+				defer health.mutex.Unlock()
+				if health.hasSlowProbe = false; !result.hasAnswered {
+					health.missedSlowProbeTime = startTime
+				}
+			}()
+		}
+		return false
 	}
 }

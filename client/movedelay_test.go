@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
+	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -58,4 +61,37 @@ func TestWatchStreamOutlastsResponseThatDelaysMostProbes(t *testing.T) {
 		}
 		t.Fatal("no stream stayed until its response had arrived")
 	})
+}
+
+// These streams cannot resume, so each new one would meet the same congestion.
+func TestServerStreamOutlastsLateProbesButNotSilence(t *testing.T) {
+	for _, streamMethod := range []string{pb.KV_RangeStream_FullMethodName, "/v3electionpb.Election/Observe"} {
+		synctest.Test(t, func(t *testing.T) {
+			var servers []*grpc.Server
+			selected := make(chan *atomic.Int64, 1)
+			for index := range uint64(3) {
+				probeLatency := new(atomic.Int64)
+				servers = append(servers, grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+					if method, _ := grpc.Method(stream.Context()); method == streamMethod {
+						selected <- probeLatency
+						<-stream.Context().Done()
+					}
+					waitForDuration(stream.Context(), time.Duration(probeLatency.Load()))
+					if err := stream.Context().Err(); err != nil {
+						return err
+					}
+					return stream.SendMsg(&pb.ResponseHeader{ClusterId: 1, MemberId: index + 1})
+				})))
+			}
+			conn := connectInMemory(t, client.Options{ProbeInterval: 200 * time.Millisecond}, servers).ActiveConnection()
+			stream := testassert.RequireOK(conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, streamMethod))(t)
+			probeLatency := <-selected
+			probeLatency.Store(int64(4 * time.Second))
+			time.Sleep(time.Minute)
+			require.NoError(t, stream.Context().Err(), streamMethod)
+			probeLatency.Store(int64(time.Hour))
+			time.Sleep(11 * time.Second)
+			require.Error(t, stream.Context().Err(), streamMethod)
+		})
+	}
 }

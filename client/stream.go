@@ -63,6 +63,7 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 	}
 	openMovable := func(ctx context.Context) (movableStream, error) {
 		s := movableStream{callerCtx: ctx, selected: new(selection), isKeepAlive: method == pb.Lease_LeaseKeepAlive_FullMethodName}
+		s.selected.isServerStream = method == pb.KV_RangeStream_FullMethodName || method == observeMethod
 		if method == pb.Watch_Watch_FullMethodName {
 			s.selected.placement, ctx = new(watchPlacement), setMetadata(ctx, watchPositionsKey, "true")
 		}

@@ -1,0 +1,27 @@
+# 7.42 On a slow link, the proxy ended RangeStream and Observe calls of healthy members
+
+Status: fixed
+
+## Found by
+
+An independent tester (a model) of the clients.
+
+## How it showed
+
+Over a client link of 10 or 20 Mbit/s, 0 of 27 `RangeStream` calls of 10 MB completed through the proxy, and all did directly. Beside large reads at 100 Mbit/s, three `Observe` callers were ended 7 times in 50 s. 0.2 fails the first case too.
+
+## Cause
+
+The proxy's probe of 200 ms waited behind the responses, so the member counted as silent. [7.8](7.8-proxy-slow-link-and-caller.md) had covered only watches.
+
+## Fix
+
+These streams cannot resume, so silence ends them only once the member has also missed a probe of 5 s. A member that is unready or lags ends them as before.
+
+## Cost
+
+On a paused or cut-off member they end about 5 s later. A link that delays probes by over 5 s still ends them.
+
+## Test
+
+`TestServerStreamOutlastsLateProbesButNotSilence`. In the tester's cases on real processes (one run each), 29 of 29 `RangeStream` calls through the proxy complete, and no `Observe` ends before its deadline.
