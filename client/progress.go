@@ -63,6 +63,8 @@ type watchPosition struct {
 	hiddenRevision int64
 	// startEvents are those of startRevision, and the one exception to emptyRevision. The stream repeats them if it raises the start.
 	startEvents []*mvccpb.Event
+	// hasProgressNotify is set if the caller has requested progress notifications for the watch.
+	hasProgressNotify bool
 }
 
 func (p *watchPosition) getResumeRevision() int64 {
@@ -178,6 +180,7 @@ func (s *progressStream) observeRequest(request *pb.WatchRequest) *pb.WatchReque
 		create = request.GetCreateRequest()
 		create.StartRevision, create.Filters = position.getResumeRevision(), append(create.Filters, ResumedWatchFilter)
 	}
+	position.hasProgressNotify = create.ProgressNotify
 	s.pending = append(s.pending, position)
 	return request
 }
@@ -255,6 +258,9 @@ func (s *progressStream) observeResponse(response *pb.WatchResponse) bool {
 		position.startEvents = response.Events
 		position.clusterID, position.emptyRevision = response.Header.GetClusterId(), max(position.emptyRevision, position.hiddenRevision)
 		return s.showsCreationEvents
+	case len(response.Events) == 0 && s.tracksPositions && !position.hasProgressNotify: // The server is about to end the stream.
+		position.clusterID, position.emptyRevision = response.Header.GetClusterId(), max(position.emptyRevision, revision)
+		return false
 	default:
 		if count := len(response.Events); count > 0 {
 			revision = response.Events[count-1].Kv.GetModRevision()

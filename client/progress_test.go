@@ -456,3 +456,18 @@ func TestWatchWithEventsOfItsCreationResumesAfterThem(t *testing.T) {
 		require.EqualValues(t, 10, (<-c.received).Events[0].Kv.ModRevision)
 	})
 }
+
+func TestFinalProgressIsHiddenAndAdvancesOnlyItsWatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.confirmsPositions.Store(true)
+		c.openStream()
+		c.startWatch("notified", 10)
+		c.startWatch("other", 10)
+		c.revision.Store(50)
+		c.responses <- &pb.WatchResponse{WatchId: 0}
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		require.EqualValues(t, 50, c.startWatch("notified", 10))
+		require.EqualValues(t, 10, c.startWatch("other", 10))
+	})
+}

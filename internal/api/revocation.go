@@ -93,6 +93,11 @@ func (g *guardedStream) CheckTokenKey() error {
 	return g.err
 }
 
+// GetRotationRevision implements watch.AccessChecker.
+func (g *guardedStream) GetRotationRevision() int64 {
+	return g.server.state.GetRotationRevision(g.identity.Conditions.TokenKeyID)
+}
+
 // MayResume implements watch.AccessChecker. It ignores the token's key, because the caller logs in again.
 func (g *guardedStream) MayResume(cause error, key, rangeEnd []byte) bool {
 	identity := g.identity

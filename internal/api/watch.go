@@ -50,8 +50,8 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 		}
 	}
 	var access watch.AccessChecker
-	// clientv3 resumes after its last response. Package client has its own positions.
-	if !tracksPositions && getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != "" {
+	// clientv3 resumes after its last response. Package client hides the notification from it.
+	if getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != "" {
 		access, _ = ctx.Value(guardKey{}).(watch.AccessChecker)
 	}
 	message := new(watchMessage) // SendMsg does not retain it.

@@ -190,3 +190,56 @@ func TestProgressReportsCompactionOnlyOnRequest(t *testing.T) {
 		require.Equal(t, expected, testassert.RequireOK(stream.Recv())(t).CompactRevision)
 	}
 }
+
+func TestFinalProgressOfLaggingMemberEndsAtRotation(t *testing.T) {
+	put, rotate := newPutCommand("other", ""), command.Command{Auth: auth.NewTokenKeyReplacement()}
+	compact := command.Command{Compact: &pb.CompactionRequest{Revision: 3}}
+	receiveAfter := func(t *testing.T, tracksPositions string, batch ...command.Command) (*pb.WatchResponse, error) {
+		f := startFixture(t)
+		f.enableAuth(t)
+		stream := f.openWatch(withMetadata(t, "token", f.issueToken(t, "alice"), rpctypes.MetadataClientAPIVersionKey, "3.7", watchPositionsKey, tracksPositions))
+		batch = append(batch, put, newPutCommand("alice/key", ""))
+		for index := range batch {
+			batch[index].Identity.User = "root"
+		}
+		testassert.RequireOK(f.backend.applyCommands(batch...))(t)
+		return stream.Recv()
+	}
+	for name, tracksPositions := range map[string]string{"clientv3": "", "Go client": "true"} {
+		t.Run(name, func(t *testing.T) {
+			response := testassert.RequireOK(receiveAfter(t, tracksPositions, put, put, compact, rotate))(t)
+			require.Empty(t, response.Events)
+			require.EqualValues(t, 3, response.Header.Revision)
+			require.ErrorIs(t, getError(receiveAfter(t, tracksPositions, newPutCommand("alice/key", ""), put, compact, rotate)), errAccessReduced)
+			require.ErrorIs(t, getError(receiveAfter(t, tracksPositions, rotate, put, put, compact)), errAccessReduced)
+		})
+	}
+}
+
+func TestIdleWatchSurvivesCompactionWithoutPermittedProgress(t *testing.T) {
+	put, compact := newPutCommand("other", ""), command.Command{Compact: &pb.CompactionRequest{Revision: 3}}
+	for name, batch := range map[string][]command.Command{
+		"rotation first": {{Auth: auth.NewTokenKeyReplacement()}, put, put, compact},
+		"auth enable":    {put, put, compact},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			if name != "auth enable" {
+				f.enableAuth(t)
+			}
+			client := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}, Username: "alice", Password: testPassword})
+			responses := client.Watch(t.Context(), "alice/key")
+			for index := range batch {
+				batch[index].Identity.User = "root"
+			}
+			require.NoError(t, testassert.RequireOK(f.backend.applyCommands(batch...))(t).Err)
+			if name == "auth enable" {
+				f.enableAuth(t)
+			}
+			f.applyAsRoot(newPutCommand("alice/key", ""))
+			response := <-responses
+			require.False(t, response.IsProgressNotify(), "the stream has no access to the compacted revisions")
+			assert.NoError(knownbug.ExpectFailure(t, "5.16", knownbug.Always), response.Err())
+		})
+	}
+}

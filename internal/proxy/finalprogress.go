@@ -12,9 +12,9 @@ import (
 // watchCompactionKey asks a member to put its compacted revision in each progress response for the whole stream.
 const watchCompactionKey = "tailrace-watch-compaction"
 
-// needsFinalProgress recognizes clientv3, which resumes after its last response. Package client has its own positions.
+// needsFinalProgress recognizes clientv3, which resumes after its last response. Package client hides the notification from it.
 func (s *watchStream) needsFinalProgress() bool {
-	return !s.tracksPositions && getMetadata(s.call.ctx, rpctypes.MetadataClientAPIVersionKey) != ""
+	return getMetadata(s.call.ctx, rpctypes.MetadataClientAPIVersionKey) != ""
 }
 
 // sendFinalProgress notifies only the watches that would otherwise resume at a compacted revision, because they have not requested it.
@@ -27,7 +27,7 @@ func (s *watchStream) sendFinalProgress(cause error) {
 		compactedRevision = max(compactedRevision, last.revision)
 	}
 	for _, w := range s.byID {
-		if w.isCompacted || w.callerRevision >= compactedRevision || w.nextRevision < compactedRevision {
+		if w.isCompacted || w.creationRevision != 0 || w.callerRevision >= compactedRevision || w.nextRevision < compactedRevision {
 			continue
 		}
 		if s.origin.sendResponse(&pb.WatchResponse{Header: s.newHeader(w.nextRevision - 1), WatchId: w.id}) != nil {

@@ -67,3 +67,20 @@ func TestFinalProgressFollowsUnreportedCompaction(t *testing.T) {
 	})
 	assert.NoError(knownbug.ExpectFailure(t, "7.37", knownbug.Always), err)
 }
+
+func TestGoClientGetsFinalProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member, dial := startProxy(t)
+		conn, ctx := dial(), metadata.AppendToOutgoingContext(t.Context(), rpctypes.MetadataClientAPIVersionKey, "3.7", watchPositionsKey, "true")
+		caller := testassert.RequireOK(pb.NewWatchClient(conn).Watch(ctx))(t)
+		f := &watchFixture{member, conn, caller, <-member.streams}
+		f.requestWatch(&pb.WatchCreateRequest{StartRevision: startRevision})
+		f.acceptWatch(startRevision)
+		require.True(t, f.receiveResponse().Created)
+		f.receiveUpstream(func(request *pb.WatchRequest) bool { return request.GetProgressRequest() != nil })
+		synctest.Wait()
+		f.respond(2*startRevision, &pb.WatchResponse{WatchId: streamWatchID, CompactRevision: 2 * startRevision})
+		f.errs <- adminpb.ErrTokenKeyReplaced
+		require.EqualValues(t, 2*startRevision, f.receiveResponse().Header.Revision)
+	})
+}

@@ -25,7 +25,7 @@ func (a *applier) updateAuth(operation *auth.Operation, hostDate int64) error {
 		if err != nil {
 			return err
 		}
-		a.auth = next
+		a.setAuth(next)
 		a.writeHashedRecord([]byte{prefixAuth}, next.Encode)
 		return nil
 	}
@@ -57,11 +57,18 @@ func (a *applier) selectCredentialDates(hostDate int64) (date, disputedDate int6
 	return date, 0
 }
 
+func (a *applier) setAuth(next *auth.State) {
+	if keyID := a.auth.GetTokenKeyID(); keyID != next.GetTokenKeyID() {
+		a.lastRotation = tokenKeyRotation{replacedKeyID: keyID, revision: a.batch.Stats().Revision}
+	}
+	a.auth = next
+}
+
 func (a *applier) storeAuth(next *auth.State, records []auth.Record) {
 	if next.HasRecords() != a.auth.HasRecords() {
 		a.batch.DeleteMetadata([]byte{prefixAuth})
 	}
-	a.auth = next
+	a.setAuth(next)
 	for _, record := range records {
 		key := append([]byte{prefixAuthRecord}, record.Key...)
 		a.meter.add(work{keys: writeCost, bytes: int64(len(key) + len(record.Value))})

@@ -55,6 +55,14 @@ type snapshot struct {
 	responseBytes int64
 	// markedHistoryBytes is the totalHistoryBytes of the newest mark. Apply does not read it.
 	markedHistoryBytes int64
+	// lastRotation is not stored, and Apply does not read it.
+	lastRotation tokenKeyRotation
+}
+
+// tokenKeyRotation has the store's revision at the replacement of a token key.
+type tokenKeyRotation struct {
+	replacedKeyID uint32
+	revision      int64
 }
 
 // Machine is the state of one member. Apply and SnapshotLeases belong to one
@@ -252,6 +260,14 @@ func (m *Machine) Settings() command.Settings { return m.committed.Load().settin
 
 // Auth returns the auth state. The pointer changes whenever the state does.
 func (m *Machine) Auth() *auth.State { return m.committed.Load().auth }
+
+// GetRotationRevision returns the last revision under the token key keyID, or 0 unless it is the last key replaced since Open.
+func (m *Machine) GetRotationRevision(keyID uint32) int64 {
+	if rotation := m.committed.Load().lastRotation; rotation.replacedKeyID == keyID {
+		return rotation.revision
+	}
+	return 0
+}
 
 // Catalog returns the checkpoint catalog.
 func (m *Machine) Catalog() catalog.Catalog { return m.committed.Load().catalog }

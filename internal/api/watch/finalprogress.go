@@ -3,14 +3,20 @@ package watch
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
+
+// finalDispatchTimeout bounds the wait of an ending stream for the events that precede a rotation.
+const finalDispatchTimeout = time.Second
 
 // AccessChecker belongs to a Connection whose Send fails once its caller has lost access.
 type AccessChecker interface {
 	// CheckTokenKey returns the error that ends the stream if the key of its token was replaced.
 	CheckTokenKey() error
+	// GetRotationRevision returns the last revision before the key of its token was replaced, or 0 if none is known.
+	GetRotationRevision() int64
 	// MayResume reports whether cause is a loss of access after which the caller may still watch [key, rangeEnd).
 	MayResume(cause error, key, rangeEnd []byte) bool
 }
@@ -55,6 +61,9 @@ func (s *stream) followKeyPeriod() error {
 		return nil
 	}
 	if err := s.connection.Access.CheckTokenKey(); err != nil {
+		if s.connection.TracksPositions {
+			return nil // Its next progress request ends the stream, and resumedFilter passes a later compaction.
+		}
 		return err
 	}
 	s.keyPeriod, s.stopKeyWakeup = period, context.AfterFunc(period.ctx, func() { wakeup.Notify(s.wakeup) })
@@ -63,12 +72,16 @@ func (s *stream) followKeyPeriod() error {
 
 // sendFinalProgress notifies only the watchers that would otherwise resume at a compacted revision, because they have
 // not requested it. It covers no revision after the replacement of the token's key, and no key that the caller may no longer read.
-func (s *stream) sendFinalProgress(cause error) {
+func (s *stream) sendFinalProgress(ctx context.Context, cause error) {
 	// clientv3 would take the notification for the last fragment of an incomplete response.
 	if s.keyPeriod == nil || s.hasIncompleteResponse {
 		return
 	}
-	revision, compactedRevision := min(s.hub.window.Load().revision, s.keyPeriod.lastRevision.Load()), s.hub.store.CompactedRevision()
+	// A member that catches up publishes the writes before and after a rotation in one batch, which keyPeriod excludes.
+	rotationRevision := s.connection.Access.GetRotationRevision()
+	s.hub.waitForWindow(ctx, rotationRevision)
+	permittedRevision := max(s.keyPeriod.lastRevision.Load(), rotationRevision)
+	revision, compactedRevision := min(s.hub.window.Load().revision, permittedRevision), s.hub.store.CompactedRevision()
 	if revision < s.sentRevision {
 		return // The client would get events twice.
 	}
@@ -84,6 +97,19 @@ func (s *stream) sendFinalProgress(cause error) {
 			continue
 		}
 		if s.send(Response{Revision: progress, IsFinalProgress: true, watchID: w.id}) != nil {
+			return
+		}
+	}
+}
+
+// waitForWindow waits up to finalDispatchTimeout until the window includes revision.
+func (h *Hub) waitForWindow(ctx context.Context, revision int64) {
+	ctx, cancel := context.WithTimeout(ctx, finalDispatchTimeout)
+	defer cancel()
+	for current := h.window.Load(); current.revision < revision; current = h.window.Load() {
+		select {
+		case <-current.superseded:
+		case <-ctx.Done():
 			return
 		}
 	}

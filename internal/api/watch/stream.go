@@ -104,7 +104,7 @@ func (h *Hub) Serve(ctx context.Context, connection Connection) error {
 	h.streamCount.Add(1)
 	defer s.close()
 	err := s.run(ctx)
-	s.sendFinalProgress(err)
+	s.sendFinalProgress(ctx, err)
 	return err
 }
 
