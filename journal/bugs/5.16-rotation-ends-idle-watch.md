@@ -1,6 +1,6 @@
 # 5.16 A rotation ends idle watches as compacted
 
-Status: fixed on direct connections; fixed through the proxy, except for a compaction that bypassed it in the last 5 s (an attempt failed, see 7.37)
+Status: partly fixed; attempts failed for a compaction after the rotation, for `auth enable`, and for a compaction that bypassed the proxy in the last 5 s (see 7.37)
 
 ## Found by
 
@@ -18,7 +18,7 @@ A rotation, like a loss of read access, must end the stream before its next mess
 
 Only a message moves the revision at which `clientv3` resumes, so the member sends a progress notification before it ends the stream (`internal/api/watch/finalprogress.go`).
 
-- It goes only to `clientv3`, and only to a watch that would otherwise resume at a compacted revision.
+- It goes only to `clientv3` and the Go client, which hides it from its caller, and only to a watch that would otherwise resume at a compacted revision.
 - The user must be permitted to read the watch's keys in the current state.
 - Its revision precedes the watch's first unsent event, and any write after the rotation. None is sent within a fragmented response.
 
@@ -29,14 +29,31 @@ A compaction that passes the notification before the client has resumed still en
 
 On real processes, all four watches of the original case then got their event (one run). Its checker now skips one progress notification.
 
+An independent tester (a model) of the fix found more cases. Two are fixed, and each then passed on real processes (one run, direct connections):
+
+| Case | Cause | Fix |
+|---|---|---|
+| A lagging member applies writes, a compaction and then a rotation in one batch | The notification covered only whole batches before the rotation | The state keeps the revision of the last rotation in memory |
+| The Go client's stream ends within 5 s of a compaction | It got no notification, and its own position was the revision at the member's start, which is not in the window | It gets the notification |
+
+## Failed attempt
+
+Two cases remain: a lagging member applies a rotation and then writes and their compaction in one batch, or `auth enable` ends a stream after a compaction.
+A variant sent the member's current revision, also to a stream without a user. On real processes, the direct watches of both cases then got their event.
+But it told a replaced token, and a caller without any, that the watched keys had no write after the end of their access. `TestFinalProgressOfWatchStream` failed, and the variant was undone.
+
+After a rotation, only such a revision passes the compaction. After `auth enable`, the stream has no user, so a notification at any revision would rely on the old access.
+
 ## Cost
 
 The caller gets a response without events that it did not request, in place of the error. Idle streams of `clientv3` log in together after a rotation.
-Each batch of events hashes the token key once, and each watcher has 8 more bytes. The speed was not measured.
+Each batch of events hashes the token key once, and each watcher has 8 more bytes. A stream that ends after a rotation waits up to 1 s for the dispatcher. The speed was not measured.
 
 ## Test
 
 `TestRotationAfterCompactionEndsNoIdleWatch` and `TestFinalProgressOfWatchStream` in `internal/api`, and `TestFinalProgressCoversNoUnsentEvent` in `internal/api/watch`.
+`TestFinalProgressOfLaggingMemberEndsAtRotation` in `internal/api`, and `TestFinalProgressIsHiddenAndAdvancesOnlyItsWatch` in `client`.
+`TestIdleWatchSurvivesCompactionWithoutPermittedProgress` in `internal/api` is expected to fail.
 
 ## Testers' runs
 

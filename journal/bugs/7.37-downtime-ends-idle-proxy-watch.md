@@ -24,6 +24,9 @@ The proxy clears that field before a caller sees it. Earlier members ignore the 
 
 On real processes, the original case then passed (one run). Its checker now skips one progress notification.
 
+An independent tester (a model) of the fix found that the Go client's watch still ended after a compaction that the proxy had forwarded: it got no notification, and its own positions are up to 5 s old.
+It now gets one, and hides it from its caller. On real processes, its watch then survived a rotation and a downtime (one run each).
+
 ## Failed attempt
 
 To cover the compactions that the proxy does not know, a variant notified every watch whose position was ahead of its caller's.
@@ -36,5 +39,5 @@ The caller gets a response without events that it did not request, in place of t
 
 ## Test
 
-`TestIdleWatchSurvivesDowntimeAfterCompaction` in `tests/proxy`, `TestFinalProgressNeedsClientv3AndACompaction` in `internal/proxy`, and `TestProgressReportsCompactionOnlyOnRequest` in `internal/api`.
+`TestIdleWatchSurvivesDowntimeAfterCompaction` in `tests/proxy`, `TestFinalProgressNeedsClientv3AndACompaction` and `TestGoClientGetsFinalProgress` in `internal/proxy`, and `TestProgressReportsCompactionOnlyOnRequest` in `internal/api`.
 `TestFinalProgressFollowsUnreportedCompaction` in `internal/proxy` is expected to fail.
