@@ -36,6 +36,9 @@ An independent tester (a model) of the fix found more cases. Two are fixed, and 
 | A lagging member applies writes, a compaction and then a rotation in one batch | The notification covered only whole batches before the rotation | The state keeps the revision of the last rotation in memory |
 | The Go client's stream ends within 5 s of a compaction | It got no notification, and its own position was the revision at the member's start, which is not in the window | It gets the notification |
 
+Six runs of the tester's stress case with these fixes missed and repeated no event. With a compaction every second, 32 to 77 of 114 direct watches of `clientv3` still ended as compacted in four runs, against 33 to 74 in three without the fixes.
+One of the four, on a loaded machine, also ended 42 watches of the Go client; the cause was not traced.
+
 ## Failed attempt
 
 Two cases remain: a lagging member applies a rotation and then writes and their compaction in one batch, or `auth enable` ends a stream after a compaction.
