@@ -1,6 +1,6 @@
 # 3.9 Abandoned leases expired late or never
 
-Status: partly fixed; open for frequent restarts (two failed attempts), for about a million keys (one failed attempt) and for seed 83006580 (one failed attempt)
+Status: partly fixed; open for frequent restarts (two failed attempts), for about a million keys (one failed attempt) and for seeds 83006580, 85002647 and 85006335 (one failed attempt each)
 
 ## Found by
 
@@ -55,7 +55,19 @@ The third has no peer links, and several of its writes take 0.8 s. Those count a
 An attempt excluded overdue leases from such an interruption directly after the write, not at the next poll. The seed still failed, so it was undone. `TestSeedsOfKnownBugs` has the seed as an expected failure.
 
 It also has seed 84001787, which exceeds the simulation's bound with and without the last fixes of bug 3.19. Members there date a lease by an entry that committed seconds after its timestamp,
-while the bound counts from the commit. No fix was tried.
+while the bound counts from the commit. Both seeds pass on the final code without a fix of their causes, so they keep the marker.
+
+## Seeds 85002647 and 85006335
+
+In both, a renewal commits 8-11 s after the timestamp of its entry, and all members restart. Members count the downtime from the timestamp, and the simulation's bound from the commit, as in seed 84001787.
+The reconnect period is therefore longer by that delay. The bound is unchanged, and `TestSeedsOfKnownBugs` has both as expected failures.
+
+| Seed | Cause | Failed attempt |
+|---|---|---|
+| 85002647 | The renewal is written during one member's start of 15 s, beyond a position that this member then fills. The fixes of bug 3.19 for such a position and for a long replay give it a period, and the seed passes without them. | Leaving the replay out of that renewal's downtime passed the seed. But after a replay of 24 s, a lease expired early (`TestReplayCountsTowardTheReconnectPeriodOfARenewalBeyondAnUnwrittenPosition`). |
+| 85006335 | The renewal commits 8 s late, and 23 s before the restart. A lease record holds no commit time. The seed also fails without those two fixes. | Counting the downtime from the last entry at the earliest passed the seed. But seven lease tests failed, six with early expiries, among them `TestCrashLoopLeavesTimeToReconnect`. |
+
+Both attempts were undone, because an early expiry is worse than a late one. Neither case was run on member processes.
 
 ## Testers' runs
 

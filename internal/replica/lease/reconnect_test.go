@@ -386,3 +386,20 @@ func TestCrashDuringAnotherMembersReplayLeavesAReconnectPeriod(t *testing.T) {
 		c.requireExpiryBetween(downtime, downtime+3*time.Second)
 	})
 }
+
+func TestReplayCountsTowardTheReconnectPeriodOfARenewalBeyondAnUnwrittenPosition(t *testing.T) {
+	const replayDuration = 24 * time.Second
+	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+		c.readsTail = true
+		c.grantLeases(1, 5)
+		c.sleep(time.Second)
+		writtenAt := c.getStoreTime()
+		c.replaceMemberWithReplay(0, replayDuration)
+		// The member's own proposals follow the renewal.
+		c.allowsReads, c.outageStart, c.outageEnd = true, c.sim.Now(), c.sim.Now()+500*time.Millisecond
+		c.sleep(500 * time.Millisecond)
+		c.commit()
+		c.commitEntry(writtenAt, 1, command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: 1}})
+		c.requireExpiryBetween(replayDuration, replayDuration+3*time.Second)
+	})
+}
