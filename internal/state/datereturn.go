@@ -18,14 +18,16 @@ const (
 type dateReturn struct {
 	// correctedMillis, unless 0, is the distance of the last correction, which no jump has undone.
 	correctedMillis int64
-	// jumpMillis is the distance of the jump that has undone it. Eviction lags by it until log time reaches evictionLagEnd.
+	// jumpMillis is the distance of the jumps that have undone corrections, less later corrections.
+	// Eviction lags by it until log time reaches evictionLagEnd.
 	jumpMillis, evictionLagEnd int64
 }
 
 func (a *applier) expectDateReturn(correctedMillis int64) {
 	// A concurrent correction of another member adds only the difference of the estimates.
 	if correctedMillis > 2*dateToleranceMillis {
-		a.setDateReturn(dateReturn{correctedMillis: correctedMillis})
+		remainingJump := max(a.dateReturn.getActiveJump(a.logTime)-correctedMillis, 0)
+		a.setDateReturn(dateReturn{correctedMillis: correctedMillis, jumpMillis: remainingJump, evictionLagEnd: a.dateReturn.evictionLagEnd})
 	}
 }
 
@@ -34,18 +36,25 @@ func (a *applier) discountDateReturn(elapsedMillis int64) {
 	if corrected := a.dateReturn.correctedMillis; corrected == 0 || elapsedMillis < corrected-dateToleranceMillis {
 		return
 	}
-	a.setDateReturn(dateReturn{jumpMillis: elapsedMillis, evictionLagEnd: a.logTime + RequestWindow.Milliseconds()})
+	remainingJump := a.dateReturn.getActiveJump(a.logTime - elapsedMillis)
+	a.setDateReturn(dateReturn{jumpMillis: remainingJump + elapsedMillis, evictionLagEnd: a.logTime + RequestWindow.Milliseconds()})
 	for index := range a.marks {
 		a.marks[index].logTime += elapsedMillis
 	}
 	a.writeHashedRecord([]byte{prefixMarks}, a.encodeMarks)
 }
 
-func (a *applier) getEvictionLag() int64 {
-	if a.logTime >= a.dateReturn.evictionLagEnd {
+func (a *applier) getEvictionLag() int64 { return a.dateReturn.getEvictionLag(a.logTime) }
+
+func (d *dateReturn) getEvictionLag(logTime int64) int64 {
+	return d.getActiveJump(logTime) / bucketMillis * bucketMillis
+}
+
+func (d *dateReturn) getActiveJump(logTime int64) int64 {
+	if logTime >= d.evictionLagEnd {
 		return 0
 	}
-	return a.dateReturn.jumpMillis / bucketMillis * bucketMillis
+	return d.jumpMillis
 }
 
 // isLogTimeStalled reports whether this entry's timestamp is so far behind the date that log time may stand still.

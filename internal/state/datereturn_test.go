@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
@@ -182,5 +183,53 @@ func TestCorrectionOfUntrackedJumpRefusesNewIDsForBoundedTime(t *testing.T) {
 
 func TestUnknownDateReturnVersionIsRefused(t *testing.T) {
 	err := decodeRecord([]byte{prefixDateReturn}, []byte{dateReturnVersion + 1, 0, 0, 0}, new(dateReturn).decode)
+	require.ErrorIs(t, err, mvcc.ErrUnknownFormat)
+}
+
+func TestSmallerCorrectionKeepsTheRestOfTheEvictionLag(t *testing.T) {
+	const secondStep = 2 * time.Minute
+	for _, secondReturn := range []time.Duration{0, secondStep} {
+		h := newDateStepHarness(t, command.FeatureStrictApply)
+		h.followBackwardStep(dateJump)
+		h.writeHistory("job")
+		h.advanceTime(dateJump)
+		h.followBackwardStep(secondStep)
+		h.restart()
+		h.advanceTime(secondReturn)
+		h.advanceTime(time.Minute)
+		assert.NoError(t, h.putWithTextID("job"), secondReturn)
+		for range RequestWindow / time.Minute {
+			h.advanceTime(time.Minute)
+		}
+		assert.Zero(t, h.applier.chunkCount, secondReturn)
+	}
+}
+
+func TestLateDateReturnKeepsResponses(t *testing.T) {
+	h := newDateStepHarness(t, command.FeatureStrictApply)
+	h.followBackwardStep(time.Hour)
+	for range 100 {
+		h.advanceTime(30 * time.Minute)
+	}
+	h.writeHistory("job")
+	h.advanceTime(time.Hour)
+	assert.NoError(t, h.putWithTextID("job"))
+}
+
+func TestLookupAgreesWithApplyDuringTheEvictionLag(t *testing.T) {
+	h := newDateStepHarness(t, command.FeatureStrictApply)
+	h.followBackwardStep(dateJump)
+	h.advanceTime(dateJump)
+	for age, expected := range map[time.Duration]error{RequestWindow + time.Second: ErrRequestIDTooOld, RequestWindow - time.Second: nil} {
+		requestID := commandtest.FormatUUIDv7(h.now-age.Milliseconds(), 1)
+		isUsed, err := h.IsRequestIDUsed(requestID)
+		require.NoError(t, err)
+		assert.Equal(t, expected != nil, isUsed, age)
+		assert.Equal(t, expected, h.putWithTextID(requestID), age)
+	}
+}
+
+func TestUnknownBackupFloorVersionIsRefused(t *testing.T) {
+	err := decodeRecord([]byte{prefixBackupFloor}, []byte{backupFloorVersion + 1, 0}, new(backupFloor).decode)
 	require.ErrorIs(t, err, mvcc.ErrUnknownFormat)
 }

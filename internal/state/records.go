@@ -37,6 +37,7 @@ const (
 	prefixCompactionRequest = 'O'
 	prefixResponseUsage     = 'E'
 	prefixDateReturn        = 'J'
+	prefixBackupFloor       = 'F'
 )
 
 // progress holds the scalars that nearly every entry changes.

@@ -63,7 +63,15 @@ func (m *Machine) checkRequestAge(reader mvcc.Reader, timestamp int64) error {
 	if timestamp < stored.requestFloor || dates.mayHaveEvicted(timestamp) {
 		return ErrRequestIDTooOld
 	}
-	return nil
+	if timestamp >= (stored.logTime-dates.timeOffset-RequestWindow.Milliseconds())/bucketMillis*bucketMillis {
+		return nil
+	}
+	// While eviction lags, requestFloor is below the window, and apply refuses the IDs in between too.
+	var lastReturn dateReturn
+	if _, err := readRecord(reader, []byte{prefixDateReturn}, lastReturn.decode); err != nil || lastReturn.getEvictionLag(stored.logTime) == 0 {
+		return err
+	}
+	return ErrRequestIDTooOld
 }
 
 // readResponseRecord returns a copy of the record of id, or nil.

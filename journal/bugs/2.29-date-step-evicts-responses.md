@@ -20,12 +20,20 @@ Such an ID takes the log's date as its timestamp. The repeated corrections of 4.
 That of 4.23: the correction waits until the members' dates agree.
 From feature version 4, eviction lags for 10 minutes by a jump that undoes a correction. UUIDv7s are still refused by the log's date.
 
+An independent tester (a model) of that lag found that a second, smaller correction ended it: a retry got `AlreadyExists` after 19 s.
+A correction now reduces the lag only by its own distance, and the next jump adds to the remainder. The tester's case then passed on real processes (one run).
+
+The same tester read that lookups outside apply took a UUIDv7 for unused during the lag, although apply refuses it as too old. They now agree with apply.
+
 ## The rest
 
 The cases that 4.23 leaves open also evict responses early, and its failed attempt covered responses too.
 
 A response that is stored while log time stands still loses that time, about 5 of its 10 minutes at most. An attempt discounted every advance that follows an entry with a lagging date.
 The response was kept, but beside a member whose date lags by 40 s, which is never corrected, history no longer aged: `TestHistoryAndResponsesAgeBesideMemberWithLaggingDate` failed. The attempt was undone.
+
+The expected return of a correction has no time limit, so one much later idle period can be discounted. That only keeps history and responses for longer.
+Apply gets the same entries for a late return, so a limit would evict responses early (`TestLateDateReturnKeepsResponses`).
 
 ## Cost
 
@@ -35,6 +43,7 @@ As for 4.23. While corrections repeat, responses that were stored at the leading
 
 `TestBackwardDateStepKeepsResponses` in `internal/replica/recovery`, and the tests and expected failures of 4.23 that name responses.
 `TestStalledLogTimeAgesNeitherHistoryNorResponses` in `internal/state` has the expected failure for stalled log time.
+`TestSmallerCorrectionKeepsTheRestOfTheEvictionLag` and `TestLookupAgreesWithApplyDuringTheEvictionLag` there fail without their fixes.
 
 The original case on real processes, with a step of 60 minutes: all of 173 Locks and 173 puts succeeded when repeated (one run).
 

@@ -19,6 +19,15 @@ Evictions are not tracked below feature version 3. A correction lowers the bound
 `AheadSince` is the later of the store's date and the host's clock. That does not help a member of release 0.2, or one whose host's clock is behind too.
 From feature version 4, apply therefore keeps the bound unless the correction would lower it by more than an hour. That covers a date of up to 80 minutes before the raise from version 2.
 
+## A regression after a restore
+
+An independent tester (a model) of that rule restored a backup while the store's date was an hour ahead. A restore raises the bound to its own date, and the correction kept it, so UUIDv7s stayed refused beyond 10 minutes.
+
+A restore at feature version 4 now stores the backup's floor, which is above every ID that took effect in it, in a new record of version 1. A correction keeps the bound only up to that floor.
+In the tester's case on real processes, an ID 595 s ahead was then accepted 2 s after the correction (one run). A state that was restored below version 4 and then raised has no such record, and has the cost below.
+
+Tests: `TestRestoreWithDateAheadRefusesNewIDsForOneWindow`, which fails without the fix, and `TestCorrectionToWrongDateKeepsRestoredIDsRefused` in `internal/state/backup`.
+
 ## The rest
 
 - A larger step, corrected by a member whose clock is behind too. An attempt kept the bound for every step. The retry was refused, but after a forward jump of a year so were new UUIDv7s, which would last for that year: `TestCorrectionOfUntrackedJumpRefusesNewIDsForBoundedTime` failed. Both cases give the member and apply the same input (2.17). The attempt was undone.
@@ -27,7 +36,7 @@ From feature version 4, apply therefore keeps the bound unless the correction wo
 ## Cost
 
 If the log's date jumped ahead below feature version 3, and the correcting host's clock is still ahead, UUIDv7s stay refused for longer by that lead, at most by the jump. Setting the clock afterwards does not shorten this.
-At feature version 4, such a jump of 20 to 80 minutes keeps them refused for 10 to 70 minutes after the correction, instead of 10.
+At feature version 4, such a jump of 20 to 80 minutes keeps them refused for 10 to 70 minutes after the correction, instead of 10. So does a date that was that far ahead at both a backup and its restore.
 
 ## Test
 

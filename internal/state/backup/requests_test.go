@@ -115,3 +115,30 @@ func TestRestoreAcceptsRequestIDOfClockThatIsBehind(t *testing.T) {
 	restored := openRequestFixture(t, command.DefaultSettings(), nil).restoreBackup()
 	assert.NoError(knownbug.ExpectFailure(t, "6.9", knownbug.Always), restored.applyCommands(2*time.Second, newPutWithID(-2*time.Minute, 1)))
 }
+
+// correctDate follows a step of the date from the time of the restore back to now.
+func (f requestFixture) correctDate(now time.Duration) {
+	correction := command.TimeCorrection{Offset: f.LogTime() - toUnixMillis(now), AheadSince: toUnixMillis(now)}
+	require.NoError(f.t, f.applyCommands(now, command.Command{TimeCorrection: &correction}))
+}
+
+func TestRestoreWithDateAheadRefusesNewIDsForOneWindow(t *testing.T) {
+	source := openRequestFixture(t, command.DefaultSettings(), nil)
+	require.NoError(t, source.applyCommands(-time.Hour, newPutWithID(-time.Hour, 1)))
+	restored := source.restoreBackup()
+	restored.correctDate(-time.Hour)
+	assert.ErrorIs(t, restored.applyCommands(-time.Hour, newPutWithID(-time.Hour, 1)), state.ErrRequestIDTooOld)
+	const now = state.RequestWindow - time.Hour
+	assert.NoError(t, restored.applyCommands(now, newPutWithID(now, 1)))
+}
+
+func TestCorrectionToWrongDateKeepsRestoredIDsRefused(t *testing.T) {
+	const backupTime = -20 * time.Minute
+	for _, timestamp := range []time.Duration{backupTime, backupTime + 9*time.Minute} {
+		source := openRequestFixture(t, command.DefaultSettings(), nil)
+		require.NoError(t, source.applyCommands(backupTime, newPutWithID(timestamp, 1)))
+		restored := source.restoreBackup()
+		restored.correctDate(-time.Hour)
+		assert.ErrorIs(t, restored.applyCommands(backupTime, newPutWithID(timestamp, 1)), state.ErrRequestIDTooOld, timestamp)
+	}
+}

@@ -39,11 +39,11 @@ func (c *referenceClock) advanceTime(timestamp int64) {
 	elapsedMillis := max(timestamp+c.timeOffset-c.logTime, 0)
 	c.logTime += elapsedMillis
 	if c.correctedMillis != 0 && elapsedMillis >= c.correctedMillis-dateToleranceMillis {
-		c.correctedMillis, c.evictionLag, c.evictionLagEnd = 0, getBucketStart(elapsedMillis), c.logTime+state.RequestWindow.Milliseconds()
+		c.correctedMillis, c.evictionLag, c.evictionLagEnd = 0, c.evictionLag+elapsedMillis, c.logTime+state.RequestWindow.Milliseconds()
 	} else if c.logTime >= c.evictionLagEnd {
 		c.evictionLag = 0
 	}
-	c.requestFloor = max(c.requestFloor, c.computeFloor()-c.evictionLag)
+	c.requestFloor = max(c.requestFloor, c.computeFloor()-getBucketStart(c.evictionLag))
 	c.rememberedBuckets = slices.DeleteFunc(c.rememberedBuckets, func(start int64) bool {
 		if start < c.requestFloor {
 			c.evictedBuckets = append(c.evictedBuckets, start)
@@ -54,7 +54,7 @@ func (c *referenceClock) advanceTime(timestamp int64) {
 
 func (c *referenceClock) correctTime(offset int64, isStrict bool) {
 	if isStrict && offset-c.timeOffset > 2*dateToleranceMillis {
-		c.correctedMillis, c.evictionLag = offset-c.timeOffset, 0
+		c.correctedMillis, c.evictionLag = offset-c.timeOffset, max(c.evictionLag-(offset-c.timeOffset), 0)
 	}
 	if offset > c.timeOffset {
 		c.timeOffset = offset
