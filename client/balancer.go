@@ -199,7 +199,7 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	if selected.placement != nil {
 		member, selected.mayMove = selected.placement.placeStream(p, member), p.conn.newWatchMoveCondition()
 	} else if selected.isServerStream {
-		selected.mayMove = p.conn.newServerStreamMoveCondition(member)
+		selected.mayMove = p.conn.newServerStreamMoveCondition(info.Ctx, member, selected)
 	}
 	if selected.needsDescription && !member.health.isDescribed() && !member.health.getStatus(time.Time{}).offersSingleAttempt {
 		return balancer.PickResult{}, errNoLockFailover
@@ -270,6 +270,8 @@ func (p *failoverPicker) selectMember(selected *selection) readyMember {
 		switch {
 		case selected.needsDescription && status.memberID == 0 && !status.offersSingleAttempt:
 			continue
+		case member.health == selected.preferred:
+			return member
 		// Two endpoints can lead to one member.
 		case member.health == selected.avoided, avoided.memberID != 0 && status.memberID == avoided.memberID:
 			status.rank = avoidedRank
@@ -290,6 +292,8 @@ type selectionKey struct{}
 type selection struct {
 	// avoided is the member that has the first copy of a hedged call, or had the previous attempt.
 	avoided *memberHealth
+	// preferred gets the call at any rank while it is connected.
+	preferred *memberHealth
 	// allowsTrial is set for a call whose latency is measured, and which can be hedged.
 	allowsTrial bool
 	// needsDescription excludes the members that have not answered a probe, such as those of release 0.1.
@@ -297,6 +301,8 @@ type selection struct {
 	isLockAttempt    bool
 	// isServerStream is set for RangeStream and Observe.
 	isServerStream bool
+	// hasResponse is set once a stream has received a message.
+	hasResponse atomic.Bool
 	// placement is set for a watch stream.
 	placement *watchPlacement
 	mayMove   moveCondition

@@ -32,6 +32,7 @@ const (
 	LockQueuedKey = "tailrace-lock-queued"
 	// LockSingleAttemptKey asks a proxy to make only the caller's attempt, so that the caller knows all IDs and can fail over.
 	// The proxy confirms that in the response metadata, and offers it in the trailer of a refused probe.
+	// In the trailer of a failed attempt, it says that the member has failed and not the proxy.
 	LockSingleAttemptKey = "tailrace-lock-single-attempt"
 )
 

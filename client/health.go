@@ -46,9 +46,11 @@ type memberHealth struct {
 	isSuspected bool
 	// faultTime is when the member last became silent or unready, having been neither.
 	faultTime time.Time
-	// hasSlowProbe is set while a probe with slowProbeTimeout runs. missedSlowProbeTime is the start of the last unanswered one.
+	// hasSlowProbe is set while a probe with slowProbeTimeout runs. missedSlowProbeTime is the start of the last failed one.
 	hasSlowProbe        bool
 	missedSlowProbeTime time.Time
+	// required is a copy of monitor.required, for such a probe.
+	required probeResult
 	// silenced is closed while isSilent is set. needsProbe asks the monitor to check at once.
 	silenced   chan struct{}
 	needsProbe bool
@@ -224,6 +226,12 @@ func (h *memberHealth) observeProbe(now time.Time, described description, isHeal
 	if isHealthy && described.memberID != 0 && now.Sub(h.failedAt) >= minExclusionPeriod {
 		h.failedAt = time.Time{}
 	}
+}
+
+func (h *memberHealth) setRequiredResult(required probeResult) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.required = required
 }
 
 // observeUnhealthy records that the member has failed a probe that another one has passed.

@@ -34,7 +34,7 @@ type lockAttempt struct {
 // invokeCandidacy runs a Lock or Campaign call. The request ID covers the grant of a lease.
 // Each attempt puts the candidate under an ID of its own, and lists those of the earlier
 // attempts. Before its member returns the key, it revokes their puts, applied or not (journal/lock-service.md).
-func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn, response proto.Message, send func(ctx context.Context, header *metadata.MD) error) error {
+func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn, response proto.Message, send func(ctx context.Context, header, trailer *metadata.MD) error) error {
 	// The proxy continues the list of its caller, whose last ID is for the first attempt only:
 	// if two attempts shared a put, the withdrawal of one would delete the key that the other has returned.
 	attempts, nextID := getInheritedAttempts(ctx)
@@ -52,12 +52,12 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 		attempts = slices.DeleteFunc(attempts, func(earlier lockAttempt) bool { return time.Since(earlier.startTime) > lockAttemptLifetime })
 		attemptCtx := setMetadata(ctx, LockAttemptsKey, joinAttemptIDs(append(attempts, attempt)))
 		selected.mayMove, selected.isLockAttempt = newLockMoveCondition(len(attempts)), true
-		var header metadata.MD
+		var header, trailer metadata.MD
 		member, err := invokeMovable(attemptCtx, selected, response, func(ctx context.Context, _ proto.Message) error {
 			if isSingleAttempt {
 				confirmSingleAttempt(ctx, selected, len(outgoing[LockRepeatableKey]) > 0)
 			}
-			return send(ctx, &header)
+			return send(ctx, &header, &trailer)
 		})
 		outcome := classifyWriteOutcome(err)
 		if outcome == finalOutcome || outcome == unknownOutcome && hasEnded(ctx) {
@@ -88,9 +88,13 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 				return err
 			}
 			if isSingleAttempt {
-				return finishSingleAttempt(member, err)
+				return finishSingleAttempt(ctx, member, err)
 			}
 			attempts, selected = append(attempts, attempt), &selection{avoided: member, needsDescription: true}
+			// Only the proxy's member has failed. Another proxy may be silent too, and would never confirm the attempt.
+			if len(trailer[LockSingleAttemptKey]) > 0 {
+				selected.preferred = member
+			}
 		}
 		if hasNewToken {
 			selected.avoided = nil
@@ -128,7 +132,8 @@ func confirmSingleAttempt(ctx context.Context, selected *selection, isRepeatable
 }
 
 // finishSingleAttempt returns an error after which the proxy's caller makes the next attempt. That one should avoid member.
-func finishSingleAttempt(member *memberHealth, err error) error {
+func finishSingleAttempt(ctx context.Context, member *memberHealth, err error) error {
+	_ = grpc.SetTrailer(ctx, metadata.Pairs(LockSingleAttemptKey, "true")) // Without it, the caller avoids this proxy.
 	if errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 		return errMemberUnhealthy
 	}

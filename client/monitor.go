@@ -52,6 +52,11 @@ type probeResult struct {
 	lacksProbe bool
 }
 
+// isHealthy reports whether the member is ready and has reached required, an earlier result of another member.
+func (r probeResult) isHealthy(required probeResult) bool {
+	return r.isReady && (r.clusterID != required.clusterID || r.revision >= required.revision)
+}
+
 // connectionProducer exposes one connection, so that a probe passes no picker or interceptor.
 type connectionProducer struct{}
 
@@ -181,9 +186,10 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 	m.checkedCallCount = m.conn.callCount.Load()
 	if renewsReference {
 		m.required, m.referenceAt = m.reference, startTime
+		health.setRequiredResult(m.required)
 	}
 	own := m.probeOwnMember(ctx, timeout)
-	isHealthy := own.isReady && (own.clusterID != m.required.clusterID || own.revision >= m.required.revision)
+	isHealthy := own.isHealthy(m.required)
 	if own.hasAnswered {
 		m.hasSuspectedOthers = false
 		described := own.description

@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 const (
 	// repeatedFaultWindow is how soon after a move a fault counts as a repetition of the previous one.
@@ -67,20 +70,26 @@ func (c *failoverConn) newWatchMoveCondition() moveCondition {
 
 // newServerStreamMoveCondition is for RangeStream and Observe, which cannot resume. On a slow link
 // probes wait behind responses, so a member counts as silent only once it has missed one of slowProbeTimeout.
-func (c *failoverConn) newServerStreamMoveCondition(member readyMember) moveCondition {
-	health := member.health
+// That probe may be the only one that it answers, so it also checks readiness and lag.
+func (c *failoverConn) newServerStreamMoveCondition(ctx context.Context, member readyMember, selected *selection) moveCondition {
+	health, openTime := member.health, time.Now()
+	deadline, hasDeadline := ctx.Deadline()
 	// endStreams holds health.mutex.
 	return func(faultTime time.Time, _ bool) bool {
 		if health.isUnready || !health.missedSlowProbeTime.Before(faultTime) {
 			return true
 		}
-		if startTime := time.Now(); !health.hasSlowProbe {
+		// A stream without a response loses nothing, and its caller needs the time to ask another member.
+		if hasDeadline && !selected.hasResponse.Load() && time.Since(openTime) >= deadline.Sub(openTime)/3 {
+			return true
+		}
+		if startTime, required := time.Now(), health.required; !health.hasSlowProbe {
 			health.hasSlowProbe = true
 			go func() {
 				result := member.sendProbe(c.ctx, slowProbeTimeout)
 				health.mutex.Lock()
 				defer health.mutex.Unlock()
-				if health.hasSlowProbe = false; !result.hasAnswered {
+				if health.hasSlowProbe = false; !result.isHealthy(required) {
 					health.missedSlowProbeTime = startTime
 				}
 			}()

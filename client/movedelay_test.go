@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -92,6 +94,62 @@ func TestServerStreamOutlastsLateProbesButNotSilence(t *testing.T) {
 			probeLatency.Store(int64(time.Hour))
 			time.Sleep(11 * time.Second)
 			require.Error(t, stream.Context().Err(), streamMethod)
+		})
+	}
+}
+
+func TestServerStreamLeavesUnhealthyMemberWithLateProbes(t *testing.T) {
+	for _, fault := range []string{"none", "unready", "lag"} {
+		synctest.Test(t, func(t *testing.T) {
+			var servers []*grpc.Server
+			var selectedID atomic.Uint64
+			startTime := time.Now()
+			for index := range uint64(3) {
+				servers = append(servers, grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+					if method, _ := grpc.Method(stream.Context()); method == pb.KV_RangeStream_FullMethodName {
+						selectedID.Store(index + 1)
+						<-stream.Context().Done()
+					}
+					header := &pb.ResponseHeader{ClusterId: 1, MemberId: index + 1, Revision: time.Since(startTime).Milliseconds()}
+					if selectedID.Load() != header.MemberId {
+						return stream.SendMsg(header)
+					}
+					waitForDuration(stream.Context(), 2*time.Second)
+					if err := stream.Context().Err(); err != nil {
+						return err
+					}
+					switch fault {
+					case "unready":
+						_ = stream.SetHeader(metadata.Pairs("tailrace-unready", "true"))
+					case "lag":
+						header.Revision = 0
+					}
+					return stream.SendMsg(header)
+				})))
+			}
+			conn := connectInMemory(t, client.Options{ProbeInterval: 200 * time.Millisecond}, servers).ActiveConnection()
+			stream := testassert.RequireOK(conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, pb.KV_RangeStream_FullMethodName))(t)
+			time.Sleep(10 * time.Second)
+			require.Equal(t, fault == "none", stream.Context().Err() == nil, fault)
+		})
+	}
+}
+
+func TestUnansweredRangeStreamLeavesPausedMemberBeforeDeadline(t *testing.T) {
+	for _, hasResponse := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, _, calls := startProbedCluster(t, true)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			stream := testassert.RequireOK(pb.NewKVClient(conn).RangeStream(ctx, new(pb.RangeRequest)))(t)
+			call := <-calls
+			if hasResponse {
+				require.NoError(t, call.stream.SendMsg(new(pb.RangeStreamResponse)))
+				testassert.RequireOK(stream.Recv())(t)
+			}
+			call.member.pausedUntil.Store(time.Now().Add(time.Hour).UnixNano())
+			time.Sleep(4 * time.Second)
+			require.Equal(t, hasResponse, stream.Context().Err() == nil)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
@@ -8,16 +9,20 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -30,6 +35,10 @@ type sharedLink struct {
 	latency, firstMemberDelay time.Duration
 	// refusal, unless nil, is the result of the third and later calls.
 	refusal error
+	// probeLatency delays the probes of the member with the first call, as its response does in a queue of the link.
+	probeInterval, probeLatency time.Duration
+	// hasSeparateLinks gives each member 1 MB/s of its own.
+	hasSeparateLinks bool
 
 	ctx         context.Context
 	semaphore   chan struct{}
@@ -56,6 +65,13 @@ func (m *linkedMember) readValue(ctx context.Context) (*mvccpb.KeyValue, error) 
 	return &mvccpb.KeyValue{Value: make([]byte, largeValueBytes)}, ctx.Err()
 }
 
+func (m *linkedMember) refuseProbe(_ any, stream grpc.ServerStream) error {
+	if m.link.firstMember.Load() == m {
+		waitForDuration(stream.Context(), m.link.probeLatency)
+	}
+	return cmp.Or(stream.Context().Err(), status.Error(codes.Unimplemented, "unknown method"))
+}
+
 func (m *linkedMember) Range(ctx context.Context, _ *pb.RangeRequest) (*pb.RangeResponse, error) {
 	value, err := m.readValue(ctx)
 	return &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{value}}, err
@@ -73,9 +89,13 @@ type linkedConn struct {
 
 func (c linkedConn) Write(data []byte) (int, error) {
 	link := c.member.link
-	link.semaphore <- struct{}{}
+	semaphore := link.semaphore
+	if link.hasSeparateLinks {
+		semaphore = make(chan struct{}, 1)
+	}
+	semaphore <- struct{}{}
 	waitForDuration(link.ctx, time.Duration(len(data))*time.Microsecond)
-	<-link.semaphore
+	<-semaphore
 	if len(data) > 1000 && link.firstMember.Load() == c.member {
 		defer waitForDuration(link.ctx, link.firstMemberDelay)
 	}
@@ -95,11 +115,11 @@ func connectOverLink(t *testing.T, link *sharedLink, timeout time.Duration) (con
 	var servers []*grpc.Server
 	for range 3 {
 		member := &linkedMember{TransportCredentials: insecure.NewCredentials(), link: link}
-		server := grpc.NewServer(grpc.Creds(member))
+		server := grpc.NewServer(grpc.Creds(member), grpc.UnknownServiceHandler(member.refuseProbe))
 		pb.RegisterKVServer(server, member)
 		servers = append(servers, server)
 	}
-	etcd := connectInMemory(t, client.Options{}, servers)
+	etcd := connectInMemory(t, client.Options{ProbeInterval: link.probeInterval}, servers)
 	time.Sleep(time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
@@ -140,5 +160,22 @@ func TestWriteHasUnknownOutcomeIfItsSuspendedCopyIsRefused(t *testing.T) {
 		ctx, etcd := connectOverLink(t, &sharedLink{latency: 400 * time.Millisecond, firstMemberDelay: time.Hour, refusal: rpctypes.ErrGRPCNoSpace}, time.Minute)
 		_, err := etcd.Put(ctx, "key", "value")
 		require.ErrorIs(t, err, rpctypes.ErrTimeout)
+	})
+}
+
+// The proxy has this probe interval.
+func TestLargeResponseArrivesByDeadlineWhileItDelaysProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, etcd := connectOverLink(t, &sharedLink{probeInterval: 200 * time.Millisecond, probeLatency: 500 * time.Millisecond}, 5*time.Second)
+		_, err := etcd.Get(ctx, "key")
+		assert.NoError(knownbug.ExpectFailure(t, "7.38", knownbug.Always), err)
+	})
+}
+
+func TestLargeResponseArrivesByDeadlineDespiteSlowMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, etcd := connectOverLink(t, &sharedLink{hasSeparateLinks: true, firstMemberDelay: 100 * time.Millisecond}, 5*time.Second)
+		_, err := etcd.Get(ctx, "key")
+		assert.NoError(knownbug.ExpectFailure(t, "7.44", knownbug.Always), err)
 	})
 }

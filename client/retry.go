@@ -54,8 +54,8 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 		}
 	}
 	if policy.strategy == failOverCandidate {
-		return p.invokeCandidacy(ctx, conn, response.(proto.Message), func(ctx context.Context, header *metadata.MD) error {
-			return invoke(ctx, method, request, response, conn, append(slices.Clip(options), grpc.Header(header))...)
+		return p.invokeCandidacy(ctx, conn, response.(proto.Message), func(ctx context.Context, header, trailer *metadata.MD) error {
+			return invoke(ctx, method, request, response, conn, append(slices.Clip(options), grpc.Header(header), grpc.Trailer(trailer))...)
 		})
 	}
 	send := func(ctx context.Context, copyResponse proto.Message) error {

@@ -110,6 +110,7 @@ func (s movableStream) RecvMsg(response any) error {
 		}
 		return err
 	}
+	s.selected.hasResponse.Store(true)
 	if health := s.selected.health.Load(); health != nil {
 		health.observeMessage(time.Now())
 	}

@@ -82,3 +82,25 @@ func TestUnreadRangeStreamsLastWhileNoOtherCallerWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestUnreadRangeStreamsLastWhileOtherCallerWaitsForAnotherMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, members := startNetwork(t, true)
+		conn := network.connectThroughProxy(DefaultConfig(), "a")
+		var unread []pb.KV_RangeStreamClient
+		for _, stream := range openRangeStreams(t, conn, 9, time.Hour) {
+			if testassert.RequireOK(stream.Recv())(t).RangeResponse.Header.MemberId != members[0].header.MemberId {
+				unread = append(unread, stream)
+			}
+		}
+		require.GreaterOrEqual(t, len(unread), minStalledRangeCount)
+		members[0].pauseCalls(3 * stallTimeout)
+		other, startTime := pb.NewKVClient(network.dialProxy()), time.Now()
+		for time.Since(startTime) < stallTimeout {
+			require.ErrorIs(t, drainRangeStream(testassert.RequireOK(other.RangeStream(t.Context(), new(pb.RangeRequest)))(t)), io.EOF)
+		}
+		for _, stream := range unread {
+			require.ErrorIs(t, drainRangeStream(stream), io.EOF)
+		}
+	})
+}

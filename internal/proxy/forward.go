@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -211,6 +212,9 @@ func (p *proxy) forwardServerStream(call forwardedCall, target method, downstrea
 		return forwardObservations(ctx, cancel, stream, downstream)
 	}
 	progress := &serverStream{callerNumber: getCaller(ctx).number, cancel: cancelWithCause}
+	if member, hasPeer := peer.FromContext(stream.Context()); hasPeer {
+		progress.memberAddress = member.Addr.String()
+	}
 	if target.name == pb.KV_RangeStream_FullMethodName {
 		p.rangeStreams.Store(progress, nil)
 		defer p.rangeStreams.Delete(progress)

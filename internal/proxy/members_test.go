@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -33,7 +34,17 @@ type fakeNetwork struct {
 	hasProbe    bool
 	members     sync.Map
 	listedHosts atomic.Pointer[[]string]
+	// dialProxy opens another connection to the proxy that was started last.
+	dialProxy func() *grpc.ClientConn
 }
+
+// addressedConn tells members apart, because all connections of bufconn have the same address.
+type addressedConn struct {
+	net.Conn
+	address string
+}
+
+func (c addressedConn) RemoteAddr() net.Addr { return &net.UnixAddr{Name: c.address} }
 
 type listedMember struct {
 	*grpc.Server
@@ -84,6 +95,14 @@ func (m *listedMember) serveCall(_ any, stream grpc.ServerStream) error {
 	case pb.KV_Put_FullMethodName:
 		m.putCount.Add(1)
 		return stream.SendMsg(&pb.PutResponse{Header: m.header})
+	case pb.KV_RangeStream_FullMethodName:
+		chunk := &pb.RangeResponse{Header: m.header, Kvs: []*mvccpb.KeyValue{{Value: make([]byte, 512<<10)}}}
+		for range rangeChunkCount {
+			if err := stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: chunk}); err != nil {
+				return err
+			}
+		}
+		return nil
 	case pb.Cluster_MemberList_FullMethodName:
 		response := &pb.MemberListResponse{Header: m.header}
 		for _, host := range *m.network.listedHosts.Load() {
@@ -107,7 +126,8 @@ func (n *fakeNetwork) startProxy(config Config, hosts ...string) *grpc.ClientCon
 	callerListener, result := bufconn.Listen(1<<20), make(chan error)
 	dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		if member, exists := n.members.Load(address); exists {
-			return member.(*listedMember).listener.DialContext(ctx)
+			conn, err := member.(*listedMember).listener.DialContext(ctx)
+			return addressedConn{conn, address}, err
 		}
 		return nil, errors.New("unknown address")
 	})
@@ -115,9 +135,12 @@ func (n *fakeNetwork) startProxy(config Config, hosts ...string) *grpc.ClientCon
 		result <- runOnNetwork(n.t.Context(), config, func(url string) (port, error) { return port{callerListener, url}, nil }, dialer)
 	}()
 	n.t.Cleanup(func() { require.NoError(n.t, <-result) })
-	conn := testassert.RequireOK(grpc.NewClient("passthrough:///proxy", newDialer(callerListener), grpc.WithTransportCredentials(insecure.NewCredentials())))(n.t)
-	n.t.Cleanup(func() { conn.Close() })
-	return conn
+	n.dialProxy = func() *grpc.ClientConn {
+		conn := testassert.RequireOK(grpc.NewClient("passthrough:///proxy", newDialer(callerListener), grpc.WithTransportCredentials(insecure.NewCredentials())))(n.t)
+		n.t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	return n.dialProxy()
 }
 
 // sendPuts writes for settleTime.

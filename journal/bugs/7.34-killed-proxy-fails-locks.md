@@ -20,12 +20,17 @@ A proxy offers `tailrace-lock-single-attempt` in the trailer of the probe that i
 The proxy makes only that attempt, and confirms it in the response header once it has selected a member that uses attempt IDs. The client fails over only after that confirmation, and only to a member or to a proxy with the offer.
 Its list is thus complete, as in a direct call. Members are unchanged, and so are stock clients and a Go client with one endpoint.
 
+The first version caused a regression, which an independent tester (a model) of the fix found. After a member's failure the client avoided its healthy proxy. If the other proxy was silent, as after the loss of a host, 4 of 12 calls failed after 32 s.
+The proxy now repeats the key in the trailer when its member has failed, and the client then stays with that proxy.
+
 ## Cost
 
-Such a client also makes the failovers between members. If it selects a proxy that has not yet noticed a paused member, the call waits for that proxy's probe too.
+Such a client also makes the failovers between members. If it moves to a proxy that has not yet noticed a paused member, the call waits for that proxy's probe too.
 The caller usually loses its turn when a proxy is killed, because the member withdraws the key. A call still fails if its proxy ends before the confirmation, or is of release 0.2.
+A call whose proxy runs but has lost every member waits there, as in 0.2.
 
 ## Test
 
 `TestLockOfGoClientFailsOverBetweenProxies` and `TestLockOfGoClientFailsOverBetweenMembersAndThenProxies` in `tests/proxy`, on real processes, and those of `client/lockproxy_test.go`.
 The first now calls with `WaitForReady`, as `clientv3` does, because its second proxy has only just started and may not be connected yet.
+`TestLockOfGoClientStaysWithProxyWhoseMemberFails` covers the regression. In the tester's case no call fails (two runs).

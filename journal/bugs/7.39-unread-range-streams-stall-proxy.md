@@ -18,10 +18,14 @@ Each stream kept its part of the member's memory for streamed reads until the me
 
 Once a `RangeStream` or `Snapshot` has waited 1 s for its first response, the proxy ends the `RangeStream` calls of other connections that have been unread for 1 s, if there are at least two, and those connections' queued ones. They get `Unavailable`.
 
+The first version ended streams on every member, so a wait for a paused member ended those of healthy ones. An independent tester (a model) of the fix found that. Only streams on the member of the waiting call count now.
+
 ## Cost
 
 Such a caller must read again, also if the other one waited only for a slow store. A `Snapshot`, which needs the root role and may be a backup, is never ended: many unread ones still hold the share until the member resets them.
+A steady reader that takes over 1 s for a chunk counts as one that does not read.
 
 ## Test
 
 `TestUnreadRangeStreamsDoNotStallOtherCaller`, `TestUnreadRangeStreamsLastWhileNoOtherCallerWaits`. In the tester's case on real processes no call of the other caller fails (one run).
+`TestUnreadRangeStreamsLastWhileOtherCallerWaitsForAnotherMember` covers the regression. In that case, 8 of 8 streams of healthy members complete (two runs).

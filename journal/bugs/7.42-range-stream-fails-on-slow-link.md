@@ -16,12 +16,19 @@ The proxy's probe of 200 ms waited behind the responses, so the member counted a
 
 ## Fix
 
-These streams cannot resume, so silence ends them only once the member has also missed a probe of 5 s. A member that is unready or lags ends them as before.
+These streams cannot resume, so silence ends them only once the member has also missed a probe of 5 s. A member that is unready or lags still ends them.
+
+An independent tester (a model) of the fix found two regressions in the first version:
+
+- It ignored the content of that probe's response. An `Observe` therefore stayed open and silent on an unready member whose responses took 300 ms. That probe now also checks readiness and lag.
+- A new `RangeStream` on a paused member missed its deadline of 5 s. A stream without a response now ends on a silent member after a third of its timeout.
 
 ## Cost
 
 On a paused or cut-off member they end about 5 s later. A link that delays probes by over 5 s still ends them.
+In the second case the caller gets `Unavailable` after 2 s instead of 0.4 s. A slow link can still end a stream whose first response takes over a third of its timeout.
 
 ## Test
 
 `TestServerStreamOutlastsLateProbesButNotSilence`. In the tester's cases on real processes (one run each), 29 of 29 `RangeStream` calls through the proxy complete, and no `Observe` ends before its deadline.
+`TestServerStreamLeavesUnhealthyMemberWithLateProbes` and `TestUnansweredRangeStreamLeavesPausedMemberBeforeDeadline` cover the regressions. The tester's `Observe` ends after 3 s through the proxy, and after 6 s with the Go client and a delay of 1.3 s (one run each).

@@ -2,10 +2,13 @@ package proxy_test
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/client"
@@ -59,4 +62,28 @@ func TestLockOfGoClientFailsOverBetweenMembersAndThenProxies(t *testing.T) {
 			require.Len(t, testassert.RequireOK(admin.Get(ctx, key))(t).Kvs, 1)
 		})
 	}
+}
+
+func TestLockOfGoClientStaysWithProxyWhoseMemberFails(t *testing.T) {
+	ctx := startTest(t)
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 2})
+	first, second, admin := c.Members[0], c.Members[1], c.Members[0].NewClient()
+	revision := testassert.RequireOK(admin.Put(ctx, "lock/owner", ""))(t).Header.Revision
+	second.Pause()
+	etcd, _, standby := connectToTwoProxies(t, c)
+	candidates, result := admin.Watch(ctx, "lock/", clientv3.WithPrefix(), clientv3.WithRev(revision+1)), make(chan error, 1)
+	go func() {
+		_, err := concurrencypb.NewLockClient(etcd.ActiveConnection()).Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock")}, grpc.WaitForReady(true))
+		result <- err
+	}()
+	require.NotEmpty(t, (<-candidates).Events)
+	second.Resume()
+	standby.Start()
+	time.Sleep(3 * time.Second) // The client reconnects every 2 s.
+	require.NoError(t, syscall.Kill(standby.PID(), syscall.SIGSTOP))
+	defer standby.Kill()
+	first.Pause()
+	defer first.Resume()
+	testassert.RequireOK(second.NewClient().Delete(ctx, "lock/owner"))(t)
+	require.NoError(t, <-result)
 }
