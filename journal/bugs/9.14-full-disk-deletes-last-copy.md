@@ -57,7 +57,9 @@ An independent tester (a model) of the fix found two gaps on real processes, and
 ## Cost
 
 After a hash mismatch, or with a database that the log contradicts, a member without room for two databases stays down until an operator acts. Each further mismatch takes the space of another database.
-The same holds without any rollback for a member that returns behind an empty marker. It continues without a restart once `state/` is moved or deleted. With room it serves, and `diverged/` stays until an operator deletes it.
+The same holds without any rollback for a member that returns behind an empty marker. It continues without a restart once `state/` is moved or deleted. `diverged/` stays until an operator deletes it.
+An independent tester (a model) of the fix showed that this cost reaches disks with room for two databases but not for the reserve (100 MiB on 250 MiB): the member fails `/readyz`, and the disk alarm follows if no other member serves.
+The fix was kept, because a deleted last copy cannot be recovered and this state can. The upgrade steps say how to avoid it.
 A restore without room reads the checkpoint once more if `unconfirmed/` exists.
 
 Markers have a new format, whose content earlier releases do not read. `retired/` grows by 4 bytes for each entry, which is 6 GB a year at 49 entries a second.
