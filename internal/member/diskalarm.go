@@ -86,6 +86,7 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 		if !needsAlarm {
 			recordInterval, peers = 0, peerSpaceTracker{}
 		} else {
+			peers.observeAlarm(g.State().HasDiskAlarm())
 			if time.Since(readAt) < recordInterval || m.registry.Refresh(ctx) != nil {
 				continue
 			}
@@ -104,6 +105,7 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 			m.logger.Warn("cannot update the disk alarm", "action", request.Action, "error", err)
 			sleep(ctx, minRecordInterval)
 		case needsAlarm:
+			peers.observeAlarm(true) // It may have been lifted already.
 			m.logger.Error("every serving member is short of disk space: puts and lease grants are refused until one has space again",
 				"auto_compaction", g.State().Settings().AutoCompaction)
 		default:

@@ -1,6 +1,6 @@
 # 4.24 One short disk and a write outage raise NOSPACE and compact all history
 
-Status: fixed
+Status: partly fixed: no wrong alarm compacts. One that lasts a moment remains; the records cannot tell its cause from a crash
 
 ## Found by
 
@@ -18,7 +18,14 @@ The other members could not write their records, so the short one took them for 
 
 A peer that had space and falls silent counts until the short member has committed empty entries for 5 s. Only a member that is itself short compacts, and only after it has seen the alarm at two ticks a second apart.
 
-A member whose shortage begins late in such an outage can still raise the alarm for a moment, which the second rule keeps from compacting.
+An independent tester (a model) of the fix found the same bug where the members with space have lost only the store, and serve through the short one. Its commits succeed, so it raised the alarm again after each lift,
+and two separate alarms passed the second rule: 15 shortages gave 134 alarms and 4 compactions. A lift by another member now counts as a silent peer's space for 35 s.
+
+## What remains
+
+In that case, and if the shortage begins late in an outage, the alarm is still raised until a member with space lifts it, at most once in 35 s of one shortage. Puts are refused meanwhile.
+Counting every linked peer as one with space was rejected without a trial: such a peer cannot report its own shortage either, so all disks could fill without an alarm. A report over the peer links is untried.
+`TestPeerWithSpaceButNoStorePreventsTheAlarm` in `tests/resources` is expected to fail.
 
 ## Cost
 
@@ -26,4 +33,4 @@ The alarm follows the crash of the last member with space 5-15 s later. Its firs
 
 ## Test
 
-`TestSilentPeerHasSpaceUntilTheStoreAcceptsWrites` in `internal/member`, and `TestMemberWithSpaceLiftsAlarmWithoutCompaction` in `tests/resources`.
+`peerspace_test.go` in `internal/member`, and `TestMemberWithSpaceLiftsAlarmWithoutCompaction` in `tests/resources`.
