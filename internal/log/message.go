@@ -215,8 +215,6 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = proofRequest{r.ReadUint()}
 	case kindProofResponse:
 		decoded = proofResponse{r.ReadUint(), r.ReadUint()}
-	case kindSurveyNotice:
-		decoded = surveyNotice{}
 	case kindLinkReport, kindForwardRequest, kindForwarded, kindBatchRequest, kindBatchResponse:
 		decoded = readLinkMessage(r, kind)
 	case kindFollowerReport, kindParentReport, kindSubmission, kindOpening, kindUpdate:

@@ -210,7 +210,7 @@ func (p *protocol) step() effects {
 	if hasDemand := hasRecords || p.needsWriteProbe() || p.downstream.hasDemand(); p.role.isFollower {
 		p.submitBatches(hasDemand)
 	} else {
-		p.openPosition(hasDemand || p.needsReadPosition(requestedEpoch), requestedEpoch)
+		p.openPosition(hasDemand, requestedEpoch)
 	}
 	p.resolvePositions()
 	if p.schedule.IsActive() {

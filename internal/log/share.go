@@ -85,7 +85,6 @@ func (p *protocol) updateCore() {
 	report := p.updateRoutes()
 	receivers := slices.Concat(p.group.mesh, p.group.listBeaconReceivers(len(p.members) >= p.tuning.CoreSize))
 	p.effects.multicasts = append(p.effects.multicasts, multicast{receivers, report}, multicast{receivers, p.describeSelf()})
-	p.sendSurveyNotice()
 	p.lastHeartbeatAt, p.nextHeartbeatAt = p.now, p.now+heartbeatInterval
 	p.scheduleStep(p.nextHeartbeatAt)
 }
@@ -173,8 +172,6 @@ func (p *protocol) handleCoreMessage(sender *peerState, received message) {
 	switch m := received.(type) {
 	case heartbeat:
 		p.handleHeartbeat(sender, m)
-	case surveyNotice:
-		p.tail.order.noticeAt = p.now
 	case roundTripReport:
 		sender.roundTrip, sender.roundTripExpiresAt = m.mean, p.now+silenceTimeout
 	case proposal:

@@ -60,7 +60,6 @@ type tailCheck struct {
 	isRecordMissed bool
 
 	isSurveying bool
-	order       surveyOrder
 	// surveyAt is when the next survey is due, and pacedUntil the earliest time at which it starts.
 	surveyAt, pacedUntil time.Duration
 	// A survey verifies the tail only if it started at or after expiredAt.
@@ -79,7 +78,7 @@ type tailCheck struct {
 func newTailCheck() tailCheck {
 	return tailCheck{
 		surveyAt: distantPast, pacedUntil: distantPast, expiredAt: distantPast + 1, surveyedAt: distantPast, gapDeadline: distantFuture,
-		watchedAt: distantPast, fastPollUntil: distantPast, delaySampledAt: distantPast, order: surveyOrder{noticeAt: distantPast},
+		watchedAt: distantPast, fastPollUntil: distantPast, delaySampledAt: distantPast,
 	}
 }
 
@@ -148,7 +147,7 @@ func (p *protocol) checkTail() {
 	// A survey that starts during an outage would be too old at its end, and delay the next one.
 	isStoreSilent := p.health.isFailing(p.now) || p.health.unansweredCount > 0 && p.now-p.health.unansweredSince > idlePollInterval
 	// Far below the proof, a survey would tell nothing new.
-	if p.mayStartSurvey(!t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !isStoreSilent && p.isDue(max(t.surveyAt, t.pacedUntil))) {
+	if !t.isSurveying && t.proof.Position <= p.committed+fetchWindow && !isStoreSilent && p.isDue(max(t.surveyAt, t.pacedUntil)) {
 		t.isSurveying, t.surveyAt = true, distantFuture
 		p.effects.survey = &surveyRequest{committed: p.committed, startedAt: p.now}
 	}

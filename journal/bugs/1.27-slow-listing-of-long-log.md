@@ -1,6 +1,6 @@
 # 1.27 With a long log, a short pause of versitygw stops the cluster for minutes
 
-Status: partly fixed; the concurrent listings of a running core after an outage are fixed; the wait for one listing cannot be removed in this log format; no fix was tried for followers, or for members that start together
+Status: partly fixed; three attempts to end the concurrent listings failed, and the wait for one listing cannot be removed in this log format
 
 ## Found by
 
@@ -30,23 +30,18 @@ A further attempt delayed the survey of all members but the group's lowest ID by
 reads after an outage of 4 s took 2.5-2.7 s instead of 14 s. If that member stayed cut off from the store, they took 17 s instead of 12 s. It was not kept: the delay can only follow the log position,
 so an old cluster on a store with fast listings would pay it too. It was not run on versitygw.
 
-From position 250,000, the running members of a core now survey one after another. A member waits 0.5 s for each peer with a lower ID that cannot claim, and while a peer's `surveyNotice` says that it surveys, for at most a minute.
-The first member's claims serve the others meanwhile. Their waiting reads open positions, because without writes a first version answered the last member only after seven listings.
-No member accepts a peer's survey as its own, so the conditions for a claim and for a read's proof are unchanged.
-
-In the measurement above, with LISTs of 3.4 and 3.6 s, all seven members answered a put 3.3 s after the pause instead of 20.8 s, and a default read after 2.7 s instead of 17-19 s. Each figure is one run, of a build with the threshold at 0.
-Seven members that started together on those files were not ready after three minutes, on an overloaded machine. Starting members and followers still list concurrently.
-
-With the threshold at 0, the simulation passed 1,499 of 1,500 seeds, and 150 with followers. In seed 2441 a lease expired late, on processes that had neither delayed a survey nor sent a notice.
+A third attempt let the running members of a core survey one after another from position 250,000. Each waited for lower IDs, and while a peer announced its survey; the first one's claims served the others.
+On versitygw, all seven members then answered a put 3.3 s after the pause instead of 20.8 s (one run, with the threshold at 0).
+An independent tester (a model) of the fix grew a real log to position 251,750 on a store with fast listings. If members with low IDs stayed cut off, slow or without listings after an outage, every healthy member served nothing for 4-23 s, against 0.4-0.7 s before.
+It was undone, because it made every old cluster depend on its worst member, for the sake of two stores that have a workaround.
 
 ## Cost
 
 If both listings of a long log are lost while GETs succeed, the survey takes 30 s.
-If that happens to the first member, its peers wait 10 s for it. If it stays cut off from the store, they wait 0.5 s. On a store with fast listings, the last of seven members verifies its tail about 2 s later, and reads cost PUTs until then.
 
 ## Test
 
-`TestFirstSurveyAfterOutageServesAllMembers`, `TestSlowListingVerifiesTailAtItsFirstAnswer` and `TestSurveyRepeatsListingOnlyIfItMayBeLost` in `internal/log`. `TestCallsAfterOutageNeedNoListing` is expected to fail.
+`TestSlowListingVerifiesTailAtItsFirstAnswer` and `TestSurveyRepeatsListingOnlyIfItMayBeLost` in `internal/log`. `TestCallsAfterOutageNeedNoListing` is expected to fail.
 
 ## Testers' runs
 
