@@ -110,6 +110,9 @@ func (s *S3) Get(ctx context.Context, key string) (body []byte, err error) {
 		if _, err := buffer.ReadFrom(response.Body); err != nil {
 			return classifyBodyError(err, buffer.Len())
 		}
+		if err := s.confirmBodyEnd(ctx, key, response, buffer.Len()); err != nil {
+			return err
+		}
 		body = buffer.Bytes()
 		return nil
 	})
@@ -148,6 +151,9 @@ func (s *S3) GetPrefix(ctx context.Context, key string, maxBytes int) (prefix []
 		}
 		defer response.Body.Close()
 		prefix, err = io.ReadAll(io.LimitReader(response.Body, int64(maxBytes)))
+		if err == nil && len(prefix) < maxBytes {
+			return s.confirmBodyEnd(ctx, key, response, len(prefix))
+		}
 		return classifyBodyError(err, len(prefix))
 	})
 	return prefix, err
