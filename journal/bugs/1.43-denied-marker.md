@@ -41,3 +41,4 @@ For the PUT: `TestDeniedMarkerBlocksNoSweep`, `TestDeniedMarkerBlocksNoCollectio
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - On MinIO the member started in 10 s after SIGTERM and after SIGKILL, and kept its database as unconfirmed. Each half of the fix has a test that fails without it.
+- Three runs of random faults with rejected markers, one beside members of 0.2, had no violation in 29,410 writes. Behind a gap in the markers, stopped, killed, paused and new members of 0.3 and of 0.2 served all keys, and `verify`, `status`, `log`, `history`, the preview of `revert` and `restore --from` succeeded. A write timed out when the GET of the marker of a segment that the log had not reached was denied too (one run; not compared with an earlier build).

@@ -25,3 +25,9 @@ One GET of `cluster.json` after each failed read of a record. A GET that hangs s
 ## Test
 
 `listedwitness_test.go` in `internal/replica/recovery`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- In the original case, the first put took 1 s with status 403 and 17 s with a hanging GET, and a restarted member served. A run of random faults with 60% of the reads of records throttled had no violation.

@@ -27,3 +27,9 @@ One GET of `cluster.json` after each truncated response. A proxy that truncates 
 ## Test
 
 `truncatedresponse_test.go` in `internal/replica/recovery`, and `TestOnlyTruncationsAtOneOffsetMakeObjectUnreadable` in `internal/objectstore/retry`. The tests of 1.12 that failed reads are no damage include this error.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The four original cases on MinIO and SeaweedFS pass, and the three new tests fail without the fix. Cut responses with Content-Length or chunked encoding caused no damage verdict, deletion or short restore; cut responses with neither still count as damage, as in release 0.2.

@@ -34,3 +34,9 @@ The alarm follows the crash of the last member with space 5-15 s later. Its firs
 ## Test
 
 `peerspace_test.go` in `internal/member`, and `TestMemberWithSpaceLiftsAlarmWithoutCompaction` in `tests/resources`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case raised no alarm in three outages. If the members with space lose only the store and serve through the short one, the alarm is still raised repeatedly (3 of 3), and shortages that began during that fault compacted the history (2 of 2 runs, 6 compactions in 30 shortages).

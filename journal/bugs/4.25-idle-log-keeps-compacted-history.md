@@ -25,3 +25,9 @@ One empty entry for each reclaim of a short member.
 ## Test
 
 `TestAlarmFreesDiskSpaceOnAnIdleLog` in `tests/resources`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- With two short members on an idle log, the alarm ended after about 2 s, while the previous build kept it for the 60 s observed. One short member added no entry in 100 idle seconds.

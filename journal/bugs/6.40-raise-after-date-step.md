@@ -46,3 +46,4 @@ The tests of 6.26 and 6.34 backdated a record in place of waiting for its expiry
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - Without peer links, a raise was refused for 400 s beside a member of 0.2 (steps of 48 hours either way) or 0.1.2 (5 minutes), and succeeded once that member had stopped. Both tests fail without the fix.
+- After a correction of the store's date by 48 hours, a raise was refused while members of 0.2 ran, and passed 92 s after the last was killed. Both changed tests of `tests/identity` still fail if the probe of the peer port is inverted.

@@ -25,3 +25,9 @@ A read-only open of the database when a member stops.
 ## Test
 
 `TestExitMessageAfterCrashNamesPositionOfDatabase` in `internal/replica/recovery`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case names positions 100 and 5, which match the restores. A killed member whose database is empty now prints only the message of a prefix that is not initialised.

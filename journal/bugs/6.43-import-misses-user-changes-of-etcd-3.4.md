@@ -25,3 +25,9 @@ One more download from an etcd 3.4 with users or roles. With `--follow`, it fall
 ## Test
 
 `TestImportsNoticeNewUsersWithoutAuthStatus` in `tests/etcd`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case exits with 1. From three members of etcd 3.4.16, after restarts, six imports succeeded, and three cut-overs each included a user that was added just before.

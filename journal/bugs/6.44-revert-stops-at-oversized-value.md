@@ -25,3 +25,9 @@ None.
 ## Test
 
 `TestRevertSkipsValueAboveTheTransportLimit` in `tests/undo`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case reverts 3,000 of 3,001 keys and reports the other.

@@ -25,3 +25,9 @@ One more connection for each such login.
 ## Test
 
 `TestToolLogsInWithoutExpiredToken` in `cmd/tailrace`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The three original triggers pass, as do `import`, `import --follow` and `export` with expiring tokens over TLS and mutual TLS, and the tools' logins to Tailrace. The test fails without the fix.

@@ -25,3 +25,9 @@ These tools no longer survive an outage of their endpoints of over 10 minutes, a
 ## Test
 
 `TestCallEndsAfterLossOfEndpoints` in `cmd/tailrace`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- In the original case `import` and `revert` end after 10 minutes with the new message, and `export` ends with a connection error. Downloads of over 10 minutes still succeed, `import --follow` survives an outage of 630 s, and the test fails without the fix.

@@ -85,3 +85,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 - On a tmpfs that was full at the start and again later, a fork's database was kept in diverged/ in two runs. The check at the start found it; a hash mismatch between running members was not run.
 - Members of 0.1.2 and 0.2 worked beside the new markers, and neither nine unreadable entries on MinIO nor a limit of 1,024 descriptors stalled a truncation. Half a second of status 503 left markers without checksums, so that a short disk deleted the only copy, and a killed member did not report a rollback of its last writes.
 - Outages of 0.5 s and 15 s left the markers complete, a killed member reported a rollback and none without one, and the new tests fail without the fix. On MinIO a marker that gets status 403 still stalls the sweep and the truncation, as in release 0.2, because its PUT is denied too.
+- An upgrade without any rollback can now keep a member out of service, if it returns behind a truncation by 0.2. With room for two databases, but not for the reserve too, it failed `/readyz` until `diverged/` was deleted (3 of 3), and the upgrade of the other member then raised the disk alarm and compacted the history (2 of 2); the previous build did neither. A prompt restart as 0.3 was not affected.
