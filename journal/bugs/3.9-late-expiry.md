@@ -1,6 +1,6 @@
 # 3.9 Abandoned leases expired late or never
 
-Status: partly fixed; open for frequent restarts (two failed attempts), for about a million keys (one failed attempt) and for seeds 83006580, 85002647 and 85006335 (one failed attempt each)
+Status: partly fixed; open for frequent restarts (two failed attempts), for about a million keys (one failed attempt) and for seeds 83006580, 84002058, 85002647 and 85006335 (one failed attempt each)
 
 ## Found by
 
@@ -56,6 +56,13 @@ An attempt excluded overdue leases from such an interruption directly after the 
 
 It also has seed 84001787, which exceeds the simulation's bound with and without the last fixes of bug 3.19. Members there date a lease by an entry that committed seconds after its timestamp,
 while the bound counts from the commit. Both seeds pass on the final code without a fix of their causes, so they keep the marker.
+
+## Seed 84002058
+
+As in seed 83006580, two restarted members give the lease a reconnect period, here of 144 s because the log's date is 5 minutes ahead. The third has no peer links, and two gaps of about 3 s between its polls count as interruptions.
+
+An attempt counted no interruption while that member applied entries. The seed and the existing lease tests passed, but a lease expired early when a member's own calls stalled
+(`TestStalledStoreCallsInterruptTimersWhileEntriesCommit`). The attempt was undone, and `TestSeedsOfKnownBugs` has the seed as an expected failure.
 
 ## Seeds 85002647 and 85006335
 
