@@ -86,7 +86,6 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 		if !needsAlarm {
 			recordInterval, peers = 0, peerSpaceTracker{}
 		} else {
-			peers.observeAlarm(g.State().HasDiskAlarm())
 			if time.Since(readAt) < recordInterval || m.registry.Refresh(ctx) != nil {
 				continue
 			}
@@ -105,7 +104,6 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 			m.logger.Warn("cannot update the disk alarm", "action", request.Action, "error", err)
 			sleep(ctx, minRecordInterval)
 		case needsAlarm:
-			peers.observeAlarm(true) // It may have been lifted already.
 			m.logger.Error("every serving member is short of disk space: puts and lease grants are refused until one has space again",
 				"auto_compaction", g.State().Settings().AutoCompaction)
 		default:
@@ -122,14 +120,12 @@ func hasPeerWithSpace(records []registry.Record, ownID uint64, now time.Time, pa
 	})
 }
 
-// runAlarmCompactions discards history under the alarm, whatever the retention. It waits
-// for one compactionInterval, in which a member with space lifts a wrong alarm.
+// runAlarmCompactions discards history under the alarm, whatever the retention.
 func (m *member) runAlarmCompactions(ctx context.Context, g *generation) {
-	hasAlarm := false
-	for revision := int64(0); sleep(ctx, compactionInterval); revision = g.State().Revision() {
-		hadAlarm := hasAlarm
-		hasAlarm = g.State().HasDiskAlarm() && m.disk.isShort.Load()
-		if !hadAlarm || !hasAlarm || !g.State().Settings().AutoCompaction || revision <= max(g.State().Store().CompactedRevision(), 0) {
+	hasAlarm := func() bool { return g.State().HasDiskAlarm() && m.disk.isShort.Load() && g.Replica.IsStoreReachable() }
+	var timer alarmTimer
+	for revision := int64(0); timer.sampleFor(ctx, compactionInterval, hasAlarm); revision = g.State().Revision() {
+		if !timer.isConfirmed(m.registry.GetRecords(), m.id) || !g.State().Settings().AutoCompaction || revision <= max(g.State().Store().CompactedRevision(), 0) {
 			continue
 		}
 		switch err := g.proposeAsRoot(ctx, command.Command{Compact: &pb.CompactionRequest{Revision: revision}}); {

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -17,31 +16,12 @@ type peerSpaceTracker struct {
 	pastPosition uint64
 	// writableSince is the start of the current series of prompt commits, or zero.
 	writableSince time.Time
-	hadAlarm      bool
-	// liftedAt is when another member last lifted the alarm, which shows that it had space.
-	liftedAt time.Time
 }
 
-// observeAlarm records the state of the alarm while this member is short.
-func (p *peerSpaceTracker) observeAlarm(hasAlarm bool) {
-	if p.hadAlarm && !hasAlarm {
-		p.liftedAt = time.Now()
-	}
-	p.hadAlarm = hasAlarm
-}
-
-// mayHaveSpace is hasPeerWithSpace, but a peer that falls silent counts until calls of commit have succeeded for recordRetryTimeout,
-// and for absenceTimeout after each lift of the alarm.
+// mayHaveSpace is hasPeerWithSpace, but a peer that falls silent counts until calls of commit have succeeded for recordRetryTimeout.
 func (p *peerSpaceTracker) mayHaveSpace(records []registry.Record, ownID uint64, storeTime time.Time, pastPosition uint64, commit func() error) bool {
 	if hasPeerWithSpace(records, ownID, storeTime, pastPosition) {
 		*p = peerSpaceTracker{storeTime: storeTime, pastPosition: pastPosition}
-		return true
-	}
-	// A peer that serves through its links cannot write its record, however promptly this member commits.
-	hadSpace := func(record registry.Record) bool {
-		return hasPeerWithSpace([]registry.Record{record}, ownID, record.WrittenAt, 0)
-	}
-	if !p.hadAlarm && time.Since(p.liftedAt) < absenceTimeout && slices.ContainsFunc(records, hadSpace) {
 		return true
 	}
 	if p.storeTime.IsZero() || !hasPeerWithSpace(records, ownID, p.storeTime, p.pastPosition) {

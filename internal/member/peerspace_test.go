@@ -37,29 +37,3 @@ func TestSilentPeerHasSpaceUntilTheStoreAcceptsWrites(t *testing.T) {
 		require.False(t, checkAfter(0, 0, nil), "a peer that reports its shortage causes no delay")
 	})
 }
-
-// newSilentPeerCheck returns mayHaveSpace for one peer that had space an hour ago.
-func newSilentPeerCheck(tracker *peerSpaceTracker) func() bool {
-	var peer registry.Record
-	peer.ID, peer.IsReady, peer.WrittenAt = 2, true, time.Now().Add(-time.Hour)
-	return func() bool {
-		return tracker.mayHaveSpace([]registry.Record{peer}, 1, time.Now(), 0, func() error { return nil })
-	}
-}
-
-func TestSilentPeerHasSpaceAfterItLiftsTheAlarm(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var tracker peerSpaceTracker
-		mayHaveSpace := newSilentPeerCheck(&tracker)
-		tracker.observeAlarm(true)
-		require.False(t, mayHaveSpace())
-		tracker.observeAlarm(false)
-		require.True(t, mayHaveSpace())
-		require.False(t, tracker.mayHaveSpace(nil, 1, time.Now(), 0, nil), "without such a peer, an operator has lifted it")
-		tracker.observeAlarm(true)
-		require.False(t, mayHaveSpace(), "another member's alarm stays")
-		tracker.observeAlarm(false)
-		time.Sleep(absenceTimeout)
-		require.False(t, mayHaveSpace(), "the peer may have crashed since")
-	})
-}

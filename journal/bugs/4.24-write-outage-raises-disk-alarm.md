@@ -1,6 +1,6 @@
 # 4.24 One short disk and a write outage raise NOSPACE and compact all history
 
-Status: partly fixed: no wrong alarm compacts. One that lasts a moment remains; the records cannot tell its cause from a crash
+Status: the compaction is fixed. Brief wrong alarms remain; an attempt failed and was undone
 
 ## Found by
 
@@ -16,20 +16,21 @@ The other members could not write their records, so the short one took them for 
 
 ## Fix
 
-A peer that had space and falls silent counts until the short member has committed empty entries for 5 s. Only a member that is itself short compacts, and only after it has seen the alarm at two ticks a second apart.
+A peer that had space and falls silent counts until the short member has committed empty entries for 5 s. Only a member that is itself short compacts, and only after it has seen the alarm at every sample for a second, or for 10 s if any peer's last record showed space.
 
 An independent tester (a model) of the fix found the same bug where the members with space have lost only the store, and serve through the short one. Its commits succeed, so it raised the alarm again after each lift,
-and two separate alarms passed the second rule: 15 shortages gave 134 alarms and 4 compactions. A lift by another member now counts as a silent peer's space for 35 s.
+and two separate alarms passed a first version of the second rule, which sampled twice: 15 shortages gave 134 alarms and 4 compactions.
 
 ## What remains
 
-In that case, and if the shortage begins late in an outage, the alarm is still raised until a member with space lifts it, at most once in 35 s of one shortage. Puts are refused meanwhile.
+In that case, and if the shortage begins late in an outage, the alarm is still raised until a member with space lifts it, repeatedly in the first case. Puts are refused meanwhile.
+An attempt counted a lift as a silent peer's space for 35 s. Another independent tester (a model) showed that it missed lifts, and that beside a killed member's record, `alarm disarm` removed a needed alarm for 38 s. It was undone.
 Counting every linked peer as one with space was rejected without a trial: such a peer cannot report its own shortage either, so all disks could fill without an alarm. A report over the peer links is untried.
 `TestPeerWithSpaceButNoStorePreventsTheAlarm` in `tests/resources` is expected to fail.
 
 ## Cost
 
-The alarm follows the crash of the last member with space 5-15 s later. Its first compaction is a second later.
+The alarm follows the crash of the last member with space 5-15 s later. Its first compaction is a second later, or 10 s later beside the record of a crashed member.
 
 ## Test
 
