@@ -108,7 +108,7 @@ func (w *simulatedCluster) computeExpiryTimeout(id int64) time.Duration {
 		}
 	}
 	// An entry from before the start of every member may have committed only after it, beyond an unwritten position.
-	if writtenAt := time.UnixMilli(w.oracle.entries[position].Timestamp).Sub(simstore.StartTime); writtenAt < openedAt && openedAt < renewedAt {
+	if writtenAt := time.UnixMilli(w.oracle.entries[position].Timestamp).Sub(simstore.StartTime); w.oracle.entries[position].PendingCount > 0 && writtenAt < openedAt && openedAt < renewedAt {
 		renewedAt = writtenAt
 	}
 	downtime := min(readyAt-renewedAt, maxDowntime)
