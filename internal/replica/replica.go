@@ -77,6 +77,8 @@ type Replica struct {
 	log      *log.Log
 	expirer  *lease.Expirer
 	decoder  *batchDecoder
+	// lagHistory belongs to hasLaggingMajority, which only the task of expirer calls.
+	lagHistory lagHistory
 
 	// Callers wait by batch sequence, barrier epoch and revision.
 	writes, reads, revisions *waitQueue

@@ -198,7 +198,7 @@ func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 	e.timers.rewindOverdueTimers()
 	_, remaining := e.timers.findEarliest()
 	if remaining <= probeWindow {
-		e.checkLag(now)
+		e.checkLag(now, remaining)
 	}
 	// A tick follows a barrier. Otherwise it could log the unnoticed start of an outage as serving time.
 	isNearTick := e.getTimeSinceTick()+pollInterval-rank*rankDelay >= e.timers.getTickInterval()

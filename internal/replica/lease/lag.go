@@ -8,11 +8,15 @@ const (
 	maxLagDelay = time.Minute
 	// lagCheckInterval leaves time in the probeWindow for a check that has the records that an earlier one requested.
 	lagCheckInterval = time.Second
+	// finalCheckWindow is how long before a deadline each poll checks. The mark of a
+	// stall that began with a renewal precedes the deadline of a lease of 5 s by less than a lagCheckInterval.
+	finalCheckWindow = time.Second
 )
 
-// checkLag calls Config.HasLaggingMajority if that is due. The caller holds the mutex.
-func (e *Expirer) checkLag(now time.Duration) {
-	if e.config.HasLaggingMajority == nil || now < e.nextLagCheckAt {
+// checkLag calls Config.HasLaggingMajority if that is due. remaining is the time until the first deadline. The caller holds the mutex.
+func (e *Expirer) checkLag(now, remaining time.Duration) {
+	isUrgent := remaining <= finalCheckWindow && e.getLagDelay() == 0
+	if e.config.HasLaggingMajority == nil || now < e.nextLagCheckAt && !isUrgent {
 		return
 	}
 	if e.nextLagCheckAt = now + lagCheckInterval; e.config.HasLaggingMajority() {

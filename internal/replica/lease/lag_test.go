@@ -52,3 +52,21 @@ func TestLeaseOutlastsALagOfOverAMinute(t *testing.T) {
 		assert.Positive(expected, c.machine.LeaseCount())
 	})
 }
+
+func TestLagMarkShortlyBeforeTheDeadlineDelaysExpiry(t *testing.T) {
+	for markedAt := 4 * time.Second; markedAt <= 5200*time.Millisecond; markedAt += 200 * time.Millisecond {
+		runCluster(t, 1, func(c *cluster) {
+			// As in a replica, each check has the records that the previous one requested.
+			var isMarkCached bool
+			c.members[0].config.HasLaggingMajority = func() (isLagging bool) {
+				isLagging, isMarkCached = isMarkCached, c.hasLaggingMajority
+				return isLagging
+			}
+			c.grantLeases(1, 5)
+			c.sleep(markedAt)
+			c.hasLaggingMajority = true
+			c.sleep(10 * time.Second)
+			assert.Positive(t, c.machine.LeaseCount(), "marked after %v", markedAt)
+		})
+	}
+}
