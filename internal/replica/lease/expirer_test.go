@@ -272,9 +272,9 @@ func TestRestartOfAllMembersLeavesTimeToRenew(t *testing.T) {
 		c.members[0].process.Kill()
 		c.sleep(time.Minute)
 		c.replaceMember(0)
-		earliest := maxGracePeriod
+		earliest := 40 * time.Second // This includes the reconnect period.
 		if c.machine.Settings().FeatureVersion >= command.FeatureBoundedApply {
-			earliest = 50 * time.Second // The renewal has a date, so the lease has a reconnect period.
+			earliest = 50 * time.Second // The renewal has a date, so the time that no tick logged counts as downtime too.
 		}
 		c.requireExpiryBetween(earliest, earliest+5*time.Second)
 	})

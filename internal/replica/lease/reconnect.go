@@ -24,8 +24,12 @@ func (s *timerSet) observeDates(status LogStatus) {
 // It follows the later of the store's date and this host's clock, because the store's may have stepped back.
 func (s *timerSet) measureDowntime(t *timer, boundCommitTime func(state.Lease) time.Duration) time.Duration {
 	age := s.startedAt - max(t.committedAfter, s.activatedAfter)
-	if age+s.dateLag <= 0 || s.activation.IsPending || t.committedAfter == unknownTime && (t.RenewedDate == 0 || s.storeTime <= 0) {
+	if age+s.dateLag <= 0 || s.activation.IsPending || t.committedAfter == unknownTime && (t.RenewedDate == 0 && s.logTime <= 0 || s.storeTime <= 0) {
 		return 0
+	}
+	// Below FeatureBoundedApply a stored renewal has no date, but the lease clock has counted nothing since the last entry.
+	if t.committedAfter == unknownTime && t.RenewedDate == 0 {
+		return max(time.UnixMilli(s.storeTime).Sub(time.UnixMilli(s.logTime))+s.dateLag, 0)
 	}
 	// Only a vacancy proves that the renewal followed the start. A date that has stepped back may suggest it too.
 	if age <= 0 && boundCommitTime(state.Lease{RenewedPosition: t.RenewedPosition}) != unknownTime {
@@ -52,7 +56,7 @@ func (s *timerSet) addStartToDowntimes(now time.Duration, yield func()) {
 	}
 	visitedCount := 0
 	for _, t := range s.timers {
-		if t.queueIndex != notQueued && (t.committedAfter != unknownTime || t.RenewedDate != 0) {
+		if t.queueIndex != notQueued && (t.committedAfter != unknownTime || t.RenewedDate != 0 || t.downtime > 0) {
 			extension := s.startDuration
 			if t.downtime == 0 { // The renewal may have followed the start.
 				countedAge := t.getTTL() - (t.end - s.serving.now)

@@ -37,14 +37,12 @@ func TestLeaseOutlastsTheReconnectBackoffAfterDowntime(t *testing.T) {
 }
 
 func TestLeaseWithoutADateOutlastsTheReconnectBackoff(t *testing.T) {
-	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Always)
 	runClusterWithSettings(t, command.FallbackSettings(), 1, func(c *cluster) {
 		c.grantLeases(1, 5)
 		c.commit() // The last entry has a date at every feature version.
 		c.killMembers(50 * time.Second)
 		c.replaceMember(0)
-		c.sleep(30 * time.Second)
-		assert.Positive(expected, c.machine.LeaseCount())
+		c.requireExpiryBetween(48*time.Second, 55*time.Second)
 	})
 }
 
