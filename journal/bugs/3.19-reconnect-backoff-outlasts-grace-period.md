@@ -1,6 +1,6 @@
 # 3.19 Clients reconnected too late to renew after a downtime of all members
 
-Status: partly fixed. Fixed: a long replay, and a renewal beyond an unwritten position, except after a second restart at feature version 3, whose stored date is frozen. Open after one failed attempt each: late expiry with a constant offset of the date, and after a rolling upgrade. Also open: below feature version 3, beside members before 0.3, and for a forward step or a corrected date
+Status: partly fixed. Fixed: a long replay, a renewal beyond an unwritten position, and a downtime below feature version 3. Open after one failed attempt each: late expiry with a constant offset of the date and after a rolling upgrade, and [lost leases](#remaining-losses) after a corrected date or a second restart below feature version 4. No complete fix is possible beside members before 0.3. Also open: late expiry after a forward step
 
 ## Found by
 
@@ -18,7 +18,7 @@ gRPC's reconnect backoff grows with the downtime, up to 144 s with its jitter. A
 
 A member that starts extends each lease by the time since its renewal that the lease clock has not counted, up to 144 s, less what a renewed lease has left anyway (`internal/replica/lease/reconnect.go`). Ticks log that period, so a member that starts later neither shortens nor repeats it. Both cases then lost no lease, in one run each.
 
-Below feature version 3 a renewal has no date, so there is no such period. Members before 0.3 ignore it.
+Members before 0.3 ignore the period.
 
 ## Cost
 
@@ -32,7 +32,7 @@ Neither bound notices a missing refutation after a date fault.
 
 ## Test
 
-`TestLeaseOutlastsTheReconnectBackoffAfterDowntime`, `TestLaterMembersNeitherShortenNorRepeatTheReconnectPeriod` and `TestCrashLoopLeavesTimeToReconnect` in `internal/replica/lease`. `TestLeaseWithoutADateOutlastsTheReconnectBackoff` is an expected failure, and so is `TestLeaseOutlastsTheReconnectBackoffBesideThePreviousRelease` in `tests/leases`.
+`TestLeaseOutlastsTheReconnectBackoffAfterDowntime`, `TestLaterMembersNeitherShortenNorRepeatTheReconnectPeriod` and `TestCrashLoopLeavesTimeToReconnect` in `internal/replica/lease`. `TestLeaseOutlastsTheReconnectBackoffBesideThePreviousRelease` in `tests/leases` is an expected failure.
 
 ## Steps of the store's date
 
@@ -114,6 +114,23 @@ After 61 s without service, none of 40 leases of 10 s expired, against 14 withou
 
 Cost: abandoned leases also last longer by the replay, within the same 144 s. Such a start visits every timer once more, which was not measured.
 Tests: `TestReplayCountsTowardTheReconnectPeriod` and `TestCrashDuringAnotherMembersReplayLeavesAReconnectPeriod` fail without the fix. `TestReplayBesideAServingMemberAddsNoReconnectPeriod` checks the bound.
+
+## Below feature version 3
+
+A stored renewal has no date there, so only replayed ones had a period. The downtime of the others now counts from the last entry of the member's state.
+In a cluster that 0.1.2 had initialized, three members were stopped for 50 s: none of 90 leases expired, against 78 without the fix. In a rolling upgrade from 0.1.2, an abandoned lease of 60 s ended after 62 s (one run each).
+
+Cost: abandoned leases last longer by the downtime there too. `TestRestartOfAllMembersLeavesTimeToRenew` required the early expiry, and now expects 40-45 s there, not 10-15 s.
+Test: `TestLeaseWithoutADateOutlastsTheReconnectBackoff`, which fails without the fix.
+
+## Remaining losses
+
+After a corrected date, and at a second restart below feature version 4, the member's state shows too little downtime.
+A prototype trusted no date: each start assumed 144 s until a serving member refuted it. On simulated time, the tests of both cases then passed.
+But a restart without any downtime kept abandoned leases for that period, and 15 other tests failed, such as `TestRestartWithoutDowntimeAddsNoReconnectPeriod`. It was undone.
+
+No fix is possible for a member before 0.3 that starts first: it commits the expiry before any newer code runs.
+A newer member that starts in time could only renew the leases in their clients' place. That partial measure was not tried.
 
 ## Testers' runs
 

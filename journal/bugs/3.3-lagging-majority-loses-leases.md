@@ -1,6 +1,6 @@
 # 3.3 Leases that were renewed through lagging members expired
 
-Status: partly fixed. Fixed: stalled writes, and a linked lagging minority. Open after [failed attempts](#late-expiries): late expiry on a slow store (two) and at a tie (one). Also open without peer links: for clients that call `KeepAlive` once (no fix is possible if entries arrive late), for lags that outlast a lease by over a minute, and beside members before 0.3
+Status: partly fixed. Fixed: stalled writes, a linked lagging minority, and the delay by a stalled minority of a busy cluster. Open after [failed attempts](#late-expiries): late expiry on a slow store (two), at a tie (one) and beside a stalled minority of an idle cluster (one). [Lost leases](#remaining-losses) without peer links: open after one failed attempt each for clients that call `KeepAlive` once (no fix is possible if entries arrive late), for lags that outlast a lease by over a minute, and for a lease that ends before the mark is written. No fix is possible beside members before 0.3
 
 ## Found by
 
@@ -122,14 +122,41 @@ The census now counts the records that are ahead and under 15 s old if they outn
 
 Cost: if that majority crashes, the pair can stay out of service for up to 15 s, as a single member already could. Test: `TestLinkedLaggingPairCountsAnUnlinkedHealthyMajority` in `internal/member`.
 
+## A stalled minority, and a sudden stall
+
+An independent tester (a model) of the marks for stalled writes found two faults on member processes without peer links.
+
+**Two stalled members of five delayed every expiry by 61 s, which was a regression.** They read the log without a lag, so each of their heartbeats overtook the healthy records, which then counted as crashed.
+A record under 8 s old now also counts if it is ahead of where the marked ones were at a check of the last 15 s (`lagHistory`). Abandoned leases were then 1 s late (one run).
+Cost: the first check has no history, and can still start a delay of about 15 s. A member that crashes during a stall counts as healthy for 8 s after its last record.
+Tests: `TestStalledMinorityDelaysExpiryOnlyUntilTheNextHeartbeats`, which fails without the fix, and `TestStalledPairBesideCrashedMembersDelaysExpiry`.
+
+**A sudden stall of two of three expired 1-2 of 15 leases of 5 s.** The mark was in the bucket, but reading it took two checks, 1 s apart.
+In the last second before a deadline, each poll now checks unless expiries are already delayed. No such lease then expired, with log PUTs 3 s late (two runs) or all requests 800 ms late (one run).
+The second setting has no margin, so it can still lose one. Cost: a member that lacks links reads the records up to four times in that second.
+Test: `TestLagMarkShortlyBeforeTheDeadlineDelaysExpiry`, which fails without the fix.
+
+## Remaining losses
+
+Both attempts were undone.
+
+| Case | Attempt | Result | Expected failure |
+|---|---|---|---|
+| A lease ends before the mark is written. With log PUTs 3 s late, 8 of 15 leases of 3 s expired | Mark a stall after 1 s, not 2.5 s. It ran on member processes | That case lost none. But with all requests 800 ms late, 11 of 15 leases of 2 s expired in one of two runs, and at 3 s, 13 of 15 of 5 s. Without any fault, a store at 100-250 ms delayed abandoned leases by 16 s more (one run each) | `TestStallIsMarkedBeforeAShortLeaseExpires` |
+| The lag outlasts a lease by over a minute | A delay of up to 24 hours. It ran on simulated time | The lease survived, but so did abandoned ones, and both tests of the bound failed. A slow store alone would then keep a dead holder's lock | `TestLeaseOutlastsALagOfOverAMinute` |
+
+No fix is possible if the member that keeps up runs a release before 0.3. It reads no mark, and the stalled members can reach it neither through the log nor by a link.
+It commits the expiry, and every member must apply that as it does.
+
 ## Late expiries
 
-Both cases are open. Each attempt ran on member processes, and was undone because an early expiry is worse than a late one.
+These cases are open. The first two attempts ran on member processes, and the third in unit tests. Each was undone because an early expiry is worse than a late one.
 
 | Case | Attempt | Result | Expected failure in `internal/replica` |
 |---|---|---|---|
 | Without peer links, a slow store alone delays abandoned leases by up to a minute of serving time | After the minor lags above: no delay if every member is marked | At 150-400 ms, a lease of 10 s ended after 15 s, not 79 s. An equally slow store for all lost no lease. But at 400-900 ms, with 900 ms more on two members, 60 of 60 renewed leases expired, against none | `TestSlowStoreAloneDelaysNoExpiry` |
 | A lagging half delays them even after it has left service | A linked half leaves service too, and a tie delays nothing | Clients with only those two endpoints lost 80 of 80 leases, against none | `TestLaggingHalfOutOfServiceDelaysNoExpiry` |
+| With few writes, heartbeats are 30 s apart, so two stalled members of five still delay them | A healthy record counts for 33 s, not 8 s | Crashed members counted for as long, so the stalled majority of the running ones got no delay | `TestStalledMinorityOfAnIdleClusterDelaysNoExpiry` |
 
 ## Tests without the fix
 
@@ -148,3 +175,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 - With two of three disks frozen for about 45-50 s, clients that call KeepAlive again lost none of 80 leases in eight runs, and in a longer freeze an abandoned lease of 5 s ended after 66 s. All 80 expired when other members had just crashed (one of four, two of five), and without peer links a store at 150-400 ms alone delayed abandoned leases by a minute.
 - With two frozen disks, none of 80 leases expired after a crash of one of four members, or on a linked pair of three, but all did on a linked pair of four, which stayed in service. Without peer links, 500-600 ms more store latency on two of three members counted as minor, and 2-47 of 60 renewed leases of 2-5 s expired while both were ready (four runs), against none before the repair.
 - The linked lagging pair of four lost no lease; a slow majority lost 0, 0, 0 and 60 of 60, the last in the open case of stalled writes. The changed tests are justified and as strict (10 of 10 mutations fail them), but a tie also delays abandoned leases by a minute after both lagging members have left service.
+- The original cases lost no lease, but a sudden stall of two of three unlinked members expired 1-2 of 15 leases of 5 s (two runs). Two stalled members of five or seven delayed every expiry by 61 s, against 1-2 s before with five.
