@@ -301,8 +301,8 @@ type selection struct {
 	isLockAttempt    bool
 	// isServerStream is set for RangeStream and Observe.
 	isServerStream bool
-	// hasResponse is set once a stream has received a message.
-	hasResponse atomic.Bool
+	// awaitsFirstChunk is set for a RangeStream until it has received a message.
+	awaitsFirstChunk atomic.Bool
 	// placement is set for a watch stream.
 	placement *watchPlacement
 	mayMove   moveCondition

@@ -79,8 +79,8 @@ func (c *failoverConn) newServerStreamMoveCondition(ctx context.Context, member 
 		if health.isUnready || !health.missedSlowProbeTime.Before(faultTime) {
 			return true
 		}
-		// A stream without a response loses nothing, and its caller needs the time to ask another member.
-		if hasDeadline && !selected.hasResponse.Load() && time.Since(openTime) >= deadline.Sub(openTime)/3 {
+		// A RangeStream without a response loses nothing, and its caller needs the time to ask another member.
+		if hasDeadline && selected.awaitsFirstChunk.Load() && time.Since(openTime) >= deadline.Sub(openTime)/3 {
 			return true
 		}
 		if startTime, required := time.Now(), health.required; !health.hasSlowProbe {

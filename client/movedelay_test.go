@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -152,4 +153,17 @@ func TestUnansweredRangeStreamLeavesPausedMemberBeforeDeadline(t *testing.T) {
 			require.Equal(t, hasResponse, stream.Context().Err() == nil)
 		})
 	}
+}
+
+// An election without a leader has no first response.
+func TestUnansweredObserveOutlastsShortPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedCluster(t, true)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		stream := testassert.RequireOK(concurrencypb.NewElectionClient(conn).Observe(ctx, new(concurrencypb.LeaderRequest)))(t)
+		(<-calls).member.pausedUntil.Store(time.Now().Add(4 * time.Second).UnixNano())
+		time.Sleep(4 * time.Second)
+		require.NoError(t, stream.Context().Err())
+	})
 }

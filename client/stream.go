@@ -64,6 +64,7 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 	openMovable := func(ctx context.Context) (movableStream, error) {
 		s := movableStream{callerCtx: ctx, selected: new(selection), isKeepAlive: method == pb.Lease_LeaseKeepAlive_FullMethodName}
 		s.selected.isServerStream = method == pb.KV_RangeStream_FullMethodName || method == observeMethod
+		s.selected.awaitsFirstChunk.Store(method == pb.KV_RangeStream_FullMethodName)
 		if method == pb.Watch_Watch_FullMethodName {
 			s.selected.placement, ctx = new(watchPlacement), setMetadata(ctx, watchPositionsKey, "true")
 		}
@@ -110,7 +111,7 @@ func (s movableStream) RecvMsg(response any) error {
 		}
 		return err
 	}
-	s.selected.hasResponse.Store(true)
+	s.selected.awaitsFirstChunk.Store(false)
 	if health := s.selected.health.Load(); health != nil {
 		health.observeMessage(time.Now())
 	}

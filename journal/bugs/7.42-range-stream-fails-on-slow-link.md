@@ -21,12 +21,12 @@ These streams cannot resume, so silence ends them only once the member has also 
 An independent tester (a model) of the fix found two regressions in the first version:
 
 - It ignored the content of that probe's response. An `Observe` therefore stayed open and silent on an unready member whose responses took 300 ms. That probe now also checks readiness and lag.
-- A new `RangeStream` on a paused member missed its deadline of 5 s. A stream without a response now ends on a silent member after a third of its timeout.
+- A new `RangeStream` on a paused member missed its deadline of 5 s. One without a response now ends on a silent member after a third of its timeout. That rule at first covered `Observe` too, and ended one of an election without a leader.
 
 ## Cost
 
 On a paused or cut-off member they end about 5 s later. A link that delays probes by over 5 s still ends them.
-In the second case the caller gets `Unavailable` after 2 s instead of 0.4 s. A slow link can still end a stream whose first response takes over a third of its timeout.
+In the second case the caller gets `Unavailable` after 2 s instead of 0.4 s. A slow link can still end a `RangeStream` whose first response takes over a third of its timeout.
 
 ## Test
 
