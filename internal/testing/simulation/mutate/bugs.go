@@ -245,7 +245,7 @@ var bugs = []bug{
 	{"renewal-keeps-old-timer", "lease safety", []substitution{{"replica/lease/timers.go",
 		"t.RenewedPosition == change.RenewedPosition && ", ""}}},
 	{"outage-counts-toward-ttl", "lease safety", []substitution{{"replica/lease/serving.go",
-		"c.isServing = c.isServing && !c.isSuspended(now)", "c.isServing = c.advancedAt != 0"}, {"replica/lease/serving.go", "unnoticedOutage+pollInterval)", "0)"}}},
+		"c.isServing = c.isServing && !c.isSuspended(now)", "c.isServing = c.advancedAt != 0"}, {"replica/lease/serving.go", "unnoticedOutage+lastAnswerDelay+pollInterval)", "0)"}}},
 	{"report-full-ttl-after-slow-renewal", "lease safety", []substitution{{"replica/lease/remaining.go",
 		"ttl-int64(lostSeconds)", "ttl-0*int64(lostSeconds)"}}},
 	{"count-reported-ttl-from-apply", "lease safety", []substitution{{"replica/lease/timers.go",
