@@ -49,3 +49,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - After a stall, one lost request of a survey stopped a member for 6-11 s; with 206eef3 it takes 2 s, as in 0.2. The original case on versitygw was not run.
 - With seven members on versitygw, the first put after a pause took 2 s with 300,000 files (3.5-5 s before), and 16-44 s with 900,000 (30-46 s before). The files were not entries, so the delay that grows with the log's length was not exercised.
+- On unchanged binaries at position 251,750, outages with killed, paused or cut-off peers lost no lease and gave no wrong answer, and links to members of 0.2 and 0.1.2 stayed up. The fix has a regression: if members with low IDs stay slow or cut off from the store, the healthy ones serve nothing for up to 23 s, against at most 1.6 s for reads before; versitygw was not run.

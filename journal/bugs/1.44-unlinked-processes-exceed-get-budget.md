@@ -27,3 +27,9 @@ Such a process polls half as often or less, so it finds foreign entries a little
 ## Test
 
 `TestScheduledClonesSharePollBudget` in `internal/log/pacing`, and `TestUnlinkedClonesKeepGetBudget` in `internal/testing/simulation`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Four real processes under two names sent at most 2,111 GETs in 5 s, against 3,055 before, with correct histories and 18% fewer writes (one run each, on a busy machine). `TestScheduledClonesSharePollBudget` fails without the fix, but `TestUnlinkedClonesKeepGetBudget` passes without it at 6a06d44.

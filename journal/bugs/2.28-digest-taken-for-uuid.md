@@ -44,3 +44,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - On real processes, 94 affected digests applied once across members and the proxy, stayed used after a restore, and the test fails without the fix; but a retry of an applied write through a member of 0.2 is now refused as if it had no effect. The argument for the rest holds only for past timestamps, about 4% of it today: at a new feature version, apply could record an ID without hyphens and with a future timestamp permanently, and look there first (not tried).
 - Beside a member of 0.2, all members refuse the 94 digests alike, without effect. A member that was paused during the raise to version 4 refused 15 and 30 of 30 retries of applied writes, which the first fix did not; nothing applied twice.
+- A member that was paused during the raise repeated 30 of 30 responses. Under load across a raise, 2,007 digests applied once and no retry of an acknowledged write was refused; in a store outage the barrier timed out after 7 s.

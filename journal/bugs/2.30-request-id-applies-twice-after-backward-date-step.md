@@ -50,3 +50,4 @@ The original case on real processes left the key at version 1 (one run). A host'
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - The original case left the key at version 1 on real processes, and the test fails without the fix. Reading found no further case.
+- A host's clock that is behind was not run. The cost also follows a restore while the store's date is an hour ahead: after the correction, even an ID that was 595 s ahead stayed refused (two runs), which the earlier code accepted after 2 s.

@@ -35,3 +35,9 @@ With that repaired, the test above failed. Its members notice an outage after 3 
 A real member counts its 2.5 s from the arrival of the last answer, which can follow the start of the outage.
 
 The clock now goes back by up to 3.2 s, and still no further than the last answer. The test is unchanged. The case was not run on member processes.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The test fails without the fix. Through seven store outages of 4 s, an abandoned lease of 30 s lasted 40 s outside them with and without the fix, so member processes showed neither the bug nor a cost.

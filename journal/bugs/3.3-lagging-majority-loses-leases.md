@@ -176,3 +176,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 - With two frozen disks, none of 80 leases expired after a crash of one of four members, or on a linked pair of three, but all did on a linked pair of four, which stayed in service. Without peer links, 500-600 ms more store latency on two of three members counted as minor, and 2-47 of 60 renewed leases of 2-5 s expired while both were ready (four runs), against none before the repair.
 - The linked lagging pair of four lost no lease; a slow majority lost 0, 0, 0 and 60 of 60, the last in the open case of stalled writes. The changed tests are justified and as strict (10 of 10 mutations fail them), but a tie also delays abandoned leases by a minute after both lagging members have left service.
 - The original cases lost no lease, but a sudden stall of two of three unlinked members expired 1-2 of 15 leases of 5 s (two runs). Two stalled members of five or seven delayed every expiry by 61 s, against 1-2 s before with five.
+- The original cases (a ramp to 800 ms, and a linked frozen pair of five) lost no lease, but a sudden stall of two of three unlinked members expired 1-2 of 15 leases of 5 s (two runs). The fix lets two stalled members of five or seven without peer links delay every expiry by 61 s, against 1-2 s before with five.

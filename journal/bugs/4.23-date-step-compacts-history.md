@@ -62,3 +62,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - The original case kept its history with steps of 2 minutes and 24 hours. History was still compacted early after a forward step of 2 minutes and a restart, after a pause of 130 s of the last member with the old date, after a step of 30 s in which all members restarted, and when it was written while log time stood still.
 - Forward steps of 120 and 300 s kept the history, and the test fails without the fix. Corrections still repeat if only one store node's clock steps ahead and its member restarts, or beside a member of 0.2: an hour of history was compacted at 32-39 s (two runs each).
+- Over three backward steps of 2 hours with restarts, kills and wipes, history was kept at feature version 4 and still aged with a retention of 10 s. The members' hashes agreed, also at version 3 beside a member of 0.2.

@@ -41,3 +41,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 - Incomplete. With one user for all clients, 3 to 5 of 20 watches still end, because logins in one second share a token and only its first stream is retried. With distinct users none ends.
 - On real processes, the original case passes, as do 64 watches of four kinds of client beside a paused member or proxy, and the test fails without the last commit. Still, 3-5 of 16 stock watches end with `invalid auth token` if clients that share a token regain the member 5 s apart, or if `rotate-keys` runs during the pause.
 - The case of clients that reach a member 5 s apart lost no watch, in one run.
+- With a rotation during the pause, none of 20 watches ended in two runs, against 7 and 5 before, and the test fails without the fix. The two changed tests are justified: `clientv3` must still be refused, 3 s later, and other clients at once.

@@ -63,3 +63,4 @@ Each batch of events hashes the token key once, and each watcher has 8 more byte
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - Reproduced for `clientv3`, directly and through the proxy. The argument shows a cost, not that no fix is possible: a progress notification at a revision before the rotation would disclose only what the token could read, and would move the point of resumption, but callers would get an empty response that they did not request (not tried).
+- The original case passes, and four random runs with 58 rotations and 49 revocations skipped or repeated none of 166,622 events. Incomplete: an idle direct watch still ends as compacted if its member is paused during the compaction and the rotation, after `auth enable`, or with the Go client just after a compaction.

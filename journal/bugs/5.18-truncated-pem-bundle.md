@@ -25,3 +25,9 @@ None. A start still accepts such a file, so that an upgrade cannot stop a member
 ## Test
 
 `TestTruncatedBundleDoesNotReplaceWholeOne` cuts the second block at every byte. The tester's case passes on real processes (one run).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes, and the test fails without the fix. 16 layouts of valid PEM files reload, as chain and as CA bundle; only a CRLF file that ends in a bare CR is refused.

@@ -34,3 +34,9 @@ A call whose proxy runs but has lost every member waits there, as in 0.2.
 `TestLockOfGoClientFailsOverBetweenProxies` and `TestLockOfGoClientFailsOverBetweenMembersAndThenProxies` in `tests/proxy`, on real processes, and those of `client/lockproxy_test.go`.
 The first now calls with `WaitForReady`, as `clientv3` does, because its second proxy has only just started and may not be connected yet.
 `TestLockOfGoClientStaysWithProxyWhoseMemberFails` covers the regression. In the tester's case no call fails (two runs).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- 1,594 acquisitions under 247 faults, with several proxies, mixed endpoints and a proxy of 0.2, showed no second holder and no key after Unlock; both tests in `tests/proxy` fail without the proxy's offer, also with `WaitForReady`. The fix has a regression: if a member and the client's other proxy are both paused, that member's waiting calls leave the healthy proxy, fail after 30 s and leave their keys.

@@ -41,3 +41,9 @@ The caller gets a response without events that it did not request, in place of t
 
 `TestIdleWatchSurvivesDowntimeAfterCompaction` in `tests/proxy`, `TestFinalProgressNeedsClientv3AndACompaction` and `TestGoClientGetsFinalProgress` in `internal/proxy`, and `TestProgressReportsCompactionOnlyOnRequest` in `internal/api`.
 `TestFinalProgressFollowsUnreportedCompaction` in `internal/proxy` is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- A `clientv3` watch survives a downtime of 9 s, also on members of 0.2 if the proxy forwarded the compaction, and the tests fail without the fix. The Go client through the proxy still ends as compacted if the downtime or a rotation directly follows a compaction, even one that the proxy forwarded.

@@ -29,3 +29,9 @@ A steady reader that takes over 1 s for a chunk counts as one that does not read
 
 `TestUnreadRangeStreamsDoNotStallOtherCaller`, `TestUnreadRangeStreamsLastWhileNoOtherCallerWaits`. In the tester's case on real processes no call of the other caller fails (one run).
 `TestUnreadRangeStreamsLastWhileOtherCallerWaitsForAnotherMember` covers the regression. In that case, 8 of 8 streams of healthy members complete (two runs).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes (the other caller waits at most 1.04 s), and its stall test fails without the fix. Together with 7.42, one paused member now makes the proxy end steadily read streams of healthy members (7 of 8; none of 5 before).

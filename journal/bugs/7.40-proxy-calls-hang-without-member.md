@@ -25,3 +25,9 @@ A call with `hasleader` no longer outlasts an absence of all members of over 5 s
 ## Test
 
 `TestCallsEndWithoutMember`, `TestWaitingCampaignEndsWithoutMember`. The tester's case passes on real processes (one run).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original case passes on real processes (5 s with `hasleader`, 30 s otherwise), and both tests fail without the fix. A Lock or Campaign that is already waiting was not run on real processes.

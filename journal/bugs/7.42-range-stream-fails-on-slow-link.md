@@ -32,3 +32,9 @@ In the second case the caller gets `Unavailable` after 2 s instead of 0.4 s. A s
 
 `TestServerStreamOutlastsLateProbesButNotSilence`. In the tester's cases on real processes (one run each), 29 of 29 `RangeStream` calls through the proxy complete, and no `Observe` ends before its deadline.
 `TestServerStreamLeavesUnhealthyMemberWithLateProbes` and `TestUnansweredRangeStreamLeavesPausedMemberBeforeDeadline` cover the regressions. The tester's `Observe` ends after 3 s through the proxy, and after 6 s with the Go client and a delay of 1.3 s (one run each).
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The original RangeStream case passes, the test fails without the fix, and Observe on a paused member ends after 5.6 s. Regression: on an unready member whose responses are 300 ms late, Observe through the proxy is still open and silent after 60 s (2 of 2 runs; 0.4 s before).

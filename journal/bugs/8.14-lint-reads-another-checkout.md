@@ -26,3 +26,9 @@ None without that setting.
 ## Test
 
 With `-trimpath`, the step ran in one clone, which was then deleted. In a second clone, the old script failed and the new one passed. The step also passes with empty module, build and lint caches.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. No check became weaker.

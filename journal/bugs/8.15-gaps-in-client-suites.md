@@ -27,3 +27,9 @@ One more Patroni cluster in `scripts/test-clients`.
 ## Test
 
 Those tests.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. Cases were only added or renamed, and `set -e` now catches a failure of `go list`.
