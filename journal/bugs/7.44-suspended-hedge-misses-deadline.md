@@ -1,6 +1,6 @@
 # 7.44 A large read misses its deadline if its member slows or pauses within the response
 
-Status: open; no fix was tried
+Status: fixed
 
 ## Found by
 
@@ -17,13 +17,17 @@ While a response arrives, the hedge waits until the member fails a probe, or for
 
 ## Fix
 
-None. The client cannot tell a member's slow link from its own, and gRPC reports no progress within a message.
-The fix for 7.38 stays, because that bug is worse: it needs no fault, and fails every such read.
+gRPC reports no progress within a message, so the client reads the response's size and progress from the HTTP/2 frames of the connection.
+It measures the rate over a fifth of the time until the deadline, within 0.1 to 1 s. The other copies run once the response would miss the deadline at that rate.
 
 ## Cost
 
-The caller must read again, or allow over three times the transfer time.
+The hedge starts up to two such intervals after the fault, so a deadline without room for them and for another copy is still missed.
+The measurement is per connection, so it is inexact while several large responses share one. A caller that dials with a `credentials.Bundle` has none, and keeps the earlier behavior.
+Each read of a connection takes one more mutex and scans the frame headers (not timed).
 
 ## Test
 
-`TestLargeResponseArrivesByDeadlineDespiteSlowMember` is expected to fail. Its read succeeds without the fix for 7.38.
+`TestLargeResponseArrivesByDeadlineDespiteSlowMember`, `TestLargeResponseArrivesByDeadlineDespitePausedMember`, `TestResponseMeterFollowsFramesAcrossReads`.
+In the tester's cases on real processes, 6 of 6 calls succeed with the pause, and 15 of 16 with the slow link, in 3.2 to 4.1 s.
+The one miss was through the proxy on an overloaded machine. Another member had sent the whole response by the deadline; the cause of the delay was not established.
