@@ -365,7 +365,7 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 	case command.KindDeletionStep:
 		a.hasDeletionStep = true
 	case command.KindTimeCorrection:
-		return nil, a.correctTime(c.TimeCorrection)
+		a.correctTime(c.TimeCorrection)
 	case command.KindWithdrawal:
 		return nil, a.withdrawCandidate(c.Withdrawal)
 	case command.KindInvalid:

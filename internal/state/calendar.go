@@ -1,8 +1,6 @@
 package state
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
@@ -95,34 +93,23 @@ func (c *calendar) addEvictedSpan(added timeSpan) {
 	c.evictedSpans = merged
 }
 
-func (a *applier) correctTime(correction *command.TimeCorrection) error {
+func (a *applier) correctTime(correction *command.TimeCorrection) {
 	if a.settings.FeatureVersion < command.FeatureBoundedApply || correction.Offset <= a.calendar.timeOffset {
-		return nil
-	}
-	var backup backupFloor
-	if a.isStrict() {
-		if _, err := readRecord(a.batch, []byte{prefixBackupFloor}, backup.decode); err != nil {
-			return err
-		}
+		return
 	}
 	a.calendar.startTracking(a.requestFloor)
 	correctedMillis := correction.Offset - a.calendar.timeOffset
 	a.calendar.timeOffset = correction.Offset
 	// An ID that was accepted before the jump is at most one window ahead of that date.
-	end := correction.AheadSince + RequestWindow.Milliseconds()
-	// A restore raises untrackedEnd to its own date, but no ID above the floor of its backup has taken effect.
-	appliedEnd := min(a.calendar.untrackedEnd, cmp.Or(backup.timestamp, math.MaxInt64))
-	if a.isStrict() && appliedEnd-end <= maxUntrackedLeadMillis {
-		end = max(end, appliedEnd)
+	if end := correction.AheadSince + RequestWindow.Milliseconds(); !a.isStrict() || a.calendar.untrackedEnd-end > maxUntrackedLeadMillis {
+		a.calendar.untrackedEnd = min(a.calendar.untrackedEnd, end)
 	}
-	a.calendar.untrackedEnd = min(a.calendar.untrackedEnd, end)
 	a.requestFloor = min(a.requestFloor, a.computeRequestFloor())
 	if a.isStrict() {
 		a.storeAuth(a.auth.SettleDisputedDates(a.getDate()))
 		a.expectDateReturn(correctedMillis)
 	}
 	a.writeHashedRecord([]byte{prefixCalendar}, a.calendar.encode)
-	return nil
 }
 
 func (c *calendar) encode(w *codec.Writer) {

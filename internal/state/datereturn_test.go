@@ -228,8 +228,3 @@ func TestLookupAgreesWithApplyDuringTheEvictionLag(t *testing.T) {
 		assert.Equal(t, expected, h.putWithTextID(requestID), age)
 	}
 }
-
-func TestUnknownBackupFloorVersionIsRefused(t *testing.T) {
-	err := decodeRecord([]byte{prefixBackupFloor}, []byte{backupFloorVersion + 1, 0}, new(backupFloor).decode)
-	require.ErrorIs(t, err, mvcc.ErrUnknownFormat)
-}

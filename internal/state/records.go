@@ -37,7 +37,6 @@ const (
 	prefixCompactionRequest = 'O'
 	prefixResponseUsage     = 'E'
 	prefixDateReturn        = 'J'
-	prefixBackupFloor       = 'F'
 )
 
 // progress holds the scalars that nearly every entry changes.

@@ -37,9 +37,6 @@ func Create(options Options, seed Seed, contents Contents) error {
 		if err := loadRequestFloor(loader, summary, &start); err != nil {
 			return err
 		}
-		if err := loadBackupFloor(loader, summary, options.InitialSettings); err != nil {
-			return err
-		}
 		if err := contents.ScanRequestIDs(func(id, record []byte) error {
 			start.requestIDCount++
 			key := append([]byte{prefixRequestID}, id...)

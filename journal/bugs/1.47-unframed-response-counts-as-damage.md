@@ -25,3 +25,9 @@ A second GET for each read of a whole object, only behind such a proxy.
 ## Test
 
 `s3_unframed_test.go` in `internal/objectstore`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Both original cases lost no key and deleted no checkpoint. Behind such a proxy, MinIO and SeaweedFS served members, and `verify` and `restore` passed without cuts and with 40% of responses cut.

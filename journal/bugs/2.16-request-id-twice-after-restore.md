@@ -1,6 +1,6 @@
 # 2.16 A request ID applies twice after a date jump and a restore
 
-Status: fixed
+Status: partly fixed; no fix is possible for a backup file of release 0.2
 
 ## Found by
 
@@ -16,7 +16,7 @@ The jump evicted the ID. The source refused it through its evicted spans, which 
 
 ## Fix
 
-The floor covers the spans. Where [the IDs ahead of the date](6.9-restore-refuses-request-ids.md) are carried, so are the spans. Backups of earlier releases lack the information.
+The floor covers the spans. Where [the IDs ahead of the date](6.9-restore-refuses-request-ids.md) are carried, so are the spans. Backups of earlier releases lack the information: an independent tester (a model) showed the second apply with a file of 0.2. Such an ID looks like a new one, whatever its timestamp.
 
 ## Cost
 
@@ -24,4 +24,4 @@ Below feature version 4, the restore of such a backup file refuses UUIDv7s for u
 
 ## Test
 
-`TestRestoreRefusesRequestIDThatADateJumpEvicted` in `internal/state/backup`.
+`TestRestoreRefusesRequestIDThatADateJumpEvicted` in `internal/state/backup`. `TestRestoreFromRelease02RefusesRequestIDThatADateJumpEvicted` imitates the floor of 0.2, and is expected to fail.

@@ -53,3 +53,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - All of 171 Locks and 171 puts succeeded when repeated after a backward step of an hour, as did 148 of each after a forward step of 15 minutes.
 - Over three backward steps of 2 hours with restarts, kills and wipes, none of 668 answered retries lost its response at feature version 4, and 66 of 675 did at version 3. A second, smaller correction within 10 minutes of the return ends the lag of eviction, so a retry got `AlreadyExists` after 19 s (two runs).
+- The second, smaller correction now keeps the response, and the code before it still fails. Over two series of nested steps with kills and wipes, all 81 retries got their responses, hashes agreed and `verify` passed.

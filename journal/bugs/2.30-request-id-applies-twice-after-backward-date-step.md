@@ -23,20 +23,20 @@ From feature version 4, apply therefore keeps the bound unless the correction wo
 
 An independent tester (a model) of that rule restored a backup while the store's date was an hour ahead. A restore raises the bound to its own date, and the correction kept it, so UUIDv7s stayed refused beyond 10 minutes.
 
-A restore at feature version 4 now stores the backup's floor, which is above every ID that took effect in it, in a new record of version 1. A correction keeps the bound only up to that floor.
-In the tester's case on real processes, an ID 595 s ahead was then accepted 2 s after the correction (one run). A state that was restored below version 4 and then raised has no such record, and has the cost below.
-
-Tests: `TestRestoreWithDateAheadRefusesNewIDsForOneWindow`, which fails without the fix, and `TestCorrectionToWrongDateKeepsRestoredIDsRefused` in `internal/state/backup`.
+An attempt stored the backup's floor in a new record, and kept the bound only up to it. New IDs were then accepted 2 s after the correction.
+Another independent tester (a model) showed two retries that this let apply again: one under an ID that a backup of 0.2 omits, and one of a write that the source applied after the backup.
+A bounded refusal is the lesser fault, so the attempt was undone. The refusal is listed under 6.9, and `TestRestoreWithDateAheadRefusesNewIDsForOneWindow` in `internal/state/backup` is expected to fail.
 
 ## The rest
 
 - A larger step, corrected by a member whose clock is behind too. An attempt kept the bound for every step. The retry was refused, but after a forward jump of a year so were new UUIDv7s, which would last for that year: `TestCorrectionOfUntrackedJumpRefusesNewIDsForBoundedTime` failed. Both cases give the member and apply the same input (2.17). The attempt was undone.
+  The IDs in a restored backup are untracked too, so such a step after a restore has the same effect (`TestLargeCorrectionKeepsRestoredIDsRefused`).
 - Any step at feature version 3, corrected by such a member or by one of 0.2. Members of 0.2 apply that correction and the retry, and all others must reach the same state.
 
 ## Cost
 
 If the log's date jumped ahead below feature version 3, and the correcting host's clock is still ahead, UUIDv7s stay refused for longer by that lead, at most by the jump. Setting the clock afterwards does not shorten this.
-At feature version 4, such a jump of 20 to 80 minutes keeps them refused for 10 to 70 minutes after the correction, instead of 10. So does a date that was that far ahead at both a backup and its restore.
+At feature version 4, such a jump of 20 to 80 minutes keeps them refused for 10 to 70 minutes after the correction, instead of 10. So does a date that was that far ahead at a restore.
 
 ## Test
 
@@ -51,3 +51,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - The original case left the key at version 1 on real processes, and the test fails without the fix. Reading found no further case.
 - A host's clock that is behind was not run. The cost also follows a restore while the store's date is an hour ahead: after the correction, even an ID that was 595 s ahead stayed refused (two runs), which the earlier code accepted after 2 s.
+- The restore case passes, and no ID applied twice in 653 retries over seven restores (two chains of three, two sources of 0.2). A restored ID still applies twice after a correction of over 70 minutes, or if 0.2 evicted it at a leading date before writing the backup; one that the source applied after the backup is accepted after a correction by a member whose clock is behind too.

@@ -82,3 +82,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - The five original cases passed once (one accepts 31 s against its stated 25 s), and 84 expiries of leases with up to 2,500 keys, beside costly transactions, kills and wipes, came within 1.3 s of the TTL with complete watch events and equal hashes. In crash loops, 11-26 of 360 leases of stock clients in their reconnect backoff now expire during the loop, against none before; the totals after it are close.
 - Of the 24 cases of group 3, 23 passed, and that of bug 3.7 still fails. In a graceful rolling restart, abandoned leases of 5-60 s expired within 0.4 s of the previous code's times; the crash loop with a lease of 300 s was not run.
+- The commits that record seeds 84002058, 85002647 and 85006335 change no product code and no bound. Read only.

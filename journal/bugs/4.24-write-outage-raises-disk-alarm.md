@@ -41,3 +41,4 @@ The alarm follows the crash of the last member with space 5-15 s later. Its firs
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - The original case raised no alarm in three outages. If the members with space lose only the store and serve through the short one, the alarm is still raised repeatedly (3 of 3), and shortages that began during that fault compacted the history (2 of 2 runs, 6 compactions in 30 shortages).
+- The first attempt still compacted in 2 of 5 runs, and let `alarm disarm` remove a needed alarm for 38 s. After the rework, wrong alarms compacted nothing in 9 runs, a disarmed alarm returned in 2 s, and a needed alarm compacted after 1.9 s, or 10.3 s beside a killed member.

@@ -64,3 +64,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - Reproduced for `clientv3`, directly and through the proxy. The argument shows a cost, not that no fix is possible: a progress notification at a revision before the rotation would disclose only what the token could read, and would move the point of resumption, but callers would get an empty response that they did not request (not tried).
 - The original case passes, and four random runs with 58 rotations and 49 revocations skipped or repeated none of 166,622 events. Incomplete: an idle direct watch still ends as compacted if its member is paused during the compaction and the rotation, after `auth enable`, or with the Go client just after a compaction.
+- No stress run missed or repeated an event, also with the Go client, proxy or members of 0.2, and a lagging member sent nothing after a revocation or password change. The 42 ended watches are no regression: with frequent rotations on a new cluster, direct Go client watches ended in 10 of 10 runs without the fix and 3 of 10 with it, and in none of 6 after one earlier put (7.14).

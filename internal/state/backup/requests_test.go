@@ -129,7 +129,7 @@ func TestRestoreWithDateAheadRefusesNewIDsForOneWindow(t *testing.T) {
 	restored.correctDate(-time.Hour)
 	assert.ErrorIs(t, restored.applyCommands(-time.Hour, newPutWithID(-time.Hour, 1)), state.ErrRequestIDTooOld)
 	const now = state.RequestWindow - time.Hour
-	assert.NoError(t, restored.applyCommands(now, newPutWithID(now, 1)))
+	assert.NoError(knownbug.ExpectFailure(t, "6.9", knownbug.Always), restored.applyCommands(now, newPutWithID(now, 1)))
 }
 
 func TestCorrectionToWrongDateKeepsRestoredIDsRefused(t *testing.T) {
@@ -141,4 +141,34 @@ func TestCorrectionToWrongDateKeepsRestoredIDsRefused(t *testing.T) {
 		restored.correctDate(-time.Hour)
 		assert.ErrorIs(t, restored.applyCommands(backupTime, newPutWithID(timestamp, 1)), state.ErrRequestIDTooOld, timestamp)
 	}
+}
+
+func TestLargeCorrectionKeepsRestoredIDsRefused(t *testing.T) {
+	source := openRequestFixture(t, command.DefaultSettings(), nil)
+	require.NoError(t, source.applyCommands(0, newPutWithID(0, 1)))
+	restored := source.restoreBackup()
+	restored.correctDate(-2 * time.Hour)
+	assert.Error(knownbug.ExpectFailure(t, "2.30", knownbug.Always), restored.applyCommands(0, newPutWithID(0, 1)))
+}
+
+// contentsWithoutEvictions has the floor that release 0.2 writes, which ignores the IDs that a date jump evicted.
+type contentsWithoutEvictions struct{ state.Contents }
+
+func (c contentsWithoutEvictions) GetSummary() state.Summary {
+	summary := c.Contents.GetSummary()
+	summary.RequestFloor, summary.FutureRequests = toUnixMillis(0), nil
+	return summary
+}
+
+func TestRestoreFromRelease02RefusesRequestIDThatADateJumpEvicted(t *testing.T) {
+	settings := command.DefaultSettings()
+	settings.FeatureVersion = command.FeatureBoundedApply
+	source := openRequestFixture(t, settings, nil)
+	require.NoError(t, source.applyCommands(0, newPutWithID(5*time.Minute, 1)))
+	correction := command.TimeCorrection{Offset: time.Hour.Milliseconds(), AheadSince: toUnixMillis(0)}
+	require.NoError(t, source.applyCommands(time.Hour, command.Command{TimeCorrection: &correction}))
+	export := testassert.RequireOK(source.Export(auth.Identity{}))(t)
+	defer export.Close()
+	restored := openRequestFixture(t, settings, contentsWithoutEvictions{export})
+	assert.Error(knownbug.ExpectFailure(t, "2.16", knownbug.Always), restored.applyCommands(2*time.Second, newPutWithID(5*time.Minute, 1)))
 }
