@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/status"
 )
 
 // expiryGrace is how long after their deadline leases may take to expire before they count as timeouts.
@@ -29,6 +30,10 @@ func (r *run) expireLeases(ctx context.Context) {
 		recorder.recordResult(0, err)
 		return
 	}
+
+	// Deletions are timed on arrival, because a slow grant would otherwise hide the early expiry of the other leases.
+	deletions := make(chan keyDeletion, len(leases))
+	go r.receiveDeletions(ctx, stream, deletions)
 
 	var grants sync.WaitGroup
 	for index := range leases {
@@ -55,22 +60,51 @@ func (r *run) expireLeases(ctx context.Context) {
 	}
 
 	for len(pending) > 0 {
-		response, err := stream.Recv()
-		if err != nil {
+		deletion, isOpen := <-deletions
+		if !isOpen {
+			deletion.err = status.FromContextError(ctx.Err()).Err()
+		}
+		if deletion.err != nil {
 			for range pending {
-				recorder.recordResult(0, err)
+				recorder.recordResult(0, deletion.err)
 			}
 			return
 		}
-		for _, event := range response.Events {
-			key := string(event.Kv.GetKey())
-			if l := pending[key]; l != nil {
-				delete(pending, key)
-				if l.isValid(l.id.Load(), r.clock.getTime()) {
-					r.checker.reportViolation(violationLeaseLost, "key %q was deleted within the TTL of its lease", key)
-				}
-				recorder.recordResult(time.Duration(l.validUntil.Load()), nil)
+		if l := pending[deletion.key]; l != nil {
+			delete(pending, deletion.key)
+			if l.isValid(l.id.Load(), deletion.arrivalTime) {
+				r.checker.reportViolation(violationLeaseLost, "key %q was deleted within the TTL of its lease", deletion.key)
 			}
+			recorder.recordResult(time.Duration(l.validUntil.Load()), nil)
+		}
+	}
+}
+
+// keyDeletion is a watch event, or the error that ended the watch.
+type keyDeletion struct {
+	key         string
+	arrivalTime time.Duration
+	err         error
+}
+
+// receiveDeletions closes deletions after it has sent an error, or when ctx ends.
+func (r *run) receiveDeletions(ctx context.Context, stream pb.Watch_WatchClient, deletions chan<- keyDeletion) {
+	defer close(deletions)
+	sendDeletion := func(deletion keyDeletion) {
+		select {
+		case deletions <- deletion:
+		case <-ctx.Done():
+		}
+	}
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			sendDeletion(keyDeletion{err: err})
+			return
+		}
+		arrivalTime := r.clock.getTime()
+		for _, event := range response.Events {
+			sendDeletion(keyDeletion{key: string(event.Kv.GetKey()), arrivalTime: arrivalTime})
 		}
 	}
 }

@@ -2,13 +2,16 @@ package workload
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -168,6 +171,21 @@ func TestExpiryScenario(t *testing.T) {
 			assert.Equal(t, defect != "", summary.Violations.Counts[violationLeaseLost] > 0)
 		})
 	}
+}
+
+func TestSlowRequestDoesNotHideEarlyExpiry(t *testing.T) {
+	t.Parallel()
+	var putCount atomic.Int64
+	_, addresses := startFakeCluster(t, 1, defectEarlyExpiry, grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		if put, isPut := request.(*pb.PutRequest); isPut && put.Lease != 0 && putCount.Add(1) == 5 {
+			time.Sleep(10 * time.Second)
+		}
+		return handler(ctx, request)
+	}))
+	config := newTestConfig(addresses)
+	config.Scale, config.ExpiringLeaseCount = 0, 5
+	config.LeaseTTL, config.ExpireAt, config.Duration = 10*time.Second, 10*time.Second, 11*time.Second
+	assert.Positive(t, runWorkload(t, config).Violations.Counts[violationLeaseLost])
 }
 
 func TestClosedLoopScenarios(t *testing.T) {
