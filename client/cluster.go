@@ -233,7 +233,12 @@ func (m *monitor) observeClusterID(clusterID uint64, revision int64) {
 func (m *monitor) identifyMember(ctx context.Context) {
 	for timeout := m.interval; ctx.Err() == nil && m.needsIdentification(); timeout = max(min(2*timeout, exclusionPeriod), m.interval) {
 		next := time.After(m.interval)
-		switch result := m.member.sendProbe(ctx, timeout); {
+		result := m.member.sendProbe(ctx, timeout)
+		// The member gets calls once it is identified, and a Lock call can fail over only with the description.
+		if health := m.member.health; result.description != (description{}) && health.getStatus(time.Time{}).description == (description{}) {
+			health.observeProbe(time.Now(), result.description, false)
+		}
+		switch {
 		case result.memberID != 0, result.lacksProbe && m.isOnlyEndpoint():
 			m.observeClusterID(result.clusterID, result.revision)
 			return

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,6 +53,27 @@ func TestLockLeavesSilentProxyAndListsItsAttempt(t *testing.T) {
 		ids := strings.Split(second.metadata[client.LockAttemptsKey][0], ",")
 		require.Len(t, ids, 2)
 		require.Equal(t, first.metadata[client.LockAttemptsKey], ids[:1])
+	})
+}
+
+func TestLockCanFailOverAfterTimeoutOfFirstProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		calls := make(chan heldCall, 16)
+		var servers []*grpc.Server
+		for range 2 {
+			proxy := &probedMember{calls: calls}
+			var wasProbed atomic.Bool
+			servers = append(servers, grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+				if method, _ := grpc.MethodFromServerStream(stream); strings.HasSuffix(method, "/Probe") && !wasProbed.Swap(true) {
+					<-stream.Context().Done()
+					return stream.Context().Err()
+				}
+				stream.SetTrailer(metadata.Pairs(client.LockSingleAttemptKey, "true"))
+				return proxy.serveCall(nil, stream)
+			})))
+		}
+		startLock(t.Context(), connectInMemory(t, client.Options{}, servers).ActiveConnection())
+		require.Contains(t, (<-calls).metadata, client.LockSingleAttemptKey)
 	})
 }
 

@@ -1,6 +1,7 @@
 package proxy_test
 
 import (
+	"context"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
@@ -23,11 +25,24 @@ func connectToTwoProxies(t *testing.T, c *testcluster.Cluster) (etcd *clientv3.C
 	return testcluster.NewClient(t, clientv3.Config{Endpoints: []string{active.Endpoint(), standby.Endpoint()}, DialOptions: client.DialOptions(client.Options{})}), active, standby
 }
 
+// waitForLockConfirmation waits until the client has probed the proxy, and the proxy its member.
+// Calls are sent without that if the probes time out, but they cannot fail over.
+func waitForLockConfirmation(ctx context.Context, t *testing.T, etcd *clientv3.Client) {
+	locks := concurrencypb.NewLockClient(etcd.ActiveConnection())
+	testassert.WaitUntil(t, "the proxy confirms an attempt", func() bool {
+		var header metadata.MD
+		held := testassert.RequireOK(locks.Lock(ctx, &concurrencypb.LockRequest{Name: []byte("confirmation")}, grpc.WaitForReady(true), grpc.Header(&header)))(t)
+		testassert.RequireOK(etcd.Delete(ctx, string(held.Key)))(t)
+		return len(header[client.LockSingleAttemptKey]) > 0
+	})
+}
+
 func TestLockOfGoClientSurvivesPauseOfProxy(t *testing.T) {
 	ctx := startTest(t)
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 	admin := c.NewClient()
 	etcd, active, standby := connectToTwoProxies(t, c)
+	waitForLockConfirmation(ctx, t, etcd)
 	testassert.RequireOK(admin.Put(ctx, "lock/owner", ""))(t)
 	candidates, result := admin.Watch(ctx, "lock/", clientv3.WithPrefix()), make(chan error, 1)
 	go func() {
@@ -52,6 +67,7 @@ func TestLockOfGoClientFailsOverBetweenProxies(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 	admin := c.NewClient()
 	etcd, active, standby := connectToTwoProxies(t, c)
+	waitForLockConfirmation(ctx, t, etcd)
 	testassert.RequireOK(admin.Put(ctx, "lock/owner", ""))(t)
 	candidates, result := admin.Watch(ctx, "lock/", clientv3.WithPrefix()), make(chan error, 1)
 	go func() {
