@@ -92,15 +92,7 @@ func (v *verifier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stops, err := v.findStops(ctx)
-	if err != nil {
-		return err
-	}
-	windowProblems, err := v.findWindowProblems(ctx, v.inventory)
-	if err != nil {
-		return err
-	}
-	v.Problems = append(v.Problems, slices.Concat(gaps, stops, windowProblems)...)
+	v.Problems = append(v.Problems, gaps...)
 	if err := v.verifyEntries(ctx, objects); err != nil {
 		return err
 	}
@@ -110,6 +102,16 @@ func (v *verifier) run(ctx context.Context) error {
 	if err := v.findUnlistedCheckpoints(ctx); err != nil {
 		return err
 	}
+	// Truncation voids an attempt until the replay has ended, so the checks that the replay does not need follow it.
+	stops, err := v.findStops(ctx)
+	if err != nil {
+		return err
+	}
+	windowProblems, err := v.findWindowProblems(ctx, v.inventory)
+	if err != nil {
+		return err
+	}
+	v.Problems = slices.Concat(v.Problems, stops, windowProblems)
 	if err := v.verifyWindowEntries(ctx); err != nil {
 		return err
 	}

@@ -1,0 +1,27 @@
+# 8.19 `verify` gave up when each attempt outlasted the log retention
+
+Status: mitigated
+
+## Found by
+
+CI, on an overloaded machine.
+
+## How it showed
+
+In `TestVerifyFindsNoProblemDuringWritesAndTruncation`, ten attempts of about 6 s each lost to a retention of 5 s. `verify` ended with the error that names `--log-retention`, and gave no wrong verdict.
+
+## Cause
+
+`verify` holds no pin, so truncation voids an attempt until its replay has ended. The listings of the recovery window and the stop reports were read within that time, although the replay needs neither.
+
+## Fix
+
+They now follow the replay. This shortens the race and does not remove it. The gain was not measured.
+
+## Cost
+
+None.
+
+## Test
+
+The same test, unchanged. No test fails reliably without the change.
