@@ -48,6 +48,7 @@ func Initialize(ctx context.Context, store Store) error {
 	if err != nil {
 		return err
 	}
+	defer bucket.CloseConnections()
 	if err := bucket.CheckForNewCluster(ctx); err != nil {
 		return err
 	}

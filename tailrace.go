@@ -39,6 +39,7 @@ func runMember(ctx context.Context, config Config, onServing func(clientURLs []s
 	if err != nil {
 		return err
 	}
+	defer store.CloseConnections()
 	if config.DataDirectory != "" { // member.Run refuses an empty one.
 		releaseDirectory, err := reserveDirectory(config.DataDirectory)
 		if err != nil {

@@ -159,3 +159,14 @@ func BenchmarkStartTestCluster(b *testing.B) {
 		})
 	}
 }
+
+func TestStopClosesStoreConnections(t *testing.T) {
+	countConnections := func() int {
+		stacks := make([]byte, 8<<20)
+		return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "net/http.(*persistConn).writeLoop(")
+	}
+	cluster := tailrace.StartTestCluster(t, tailrace.TestClusterOptions{})
+	require.Positive(t, countConnections())
+	require.NoError(t, cluster.Members[0].Stop())
+	require.Eventually(t, func() bool { return countConnections() == 0 }, 10*time.Second, 50*time.Millisecond)
+}

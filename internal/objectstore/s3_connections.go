@@ -25,6 +25,7 @@ type connectionTracker struct {
 
 	mutex       sync.Mutex
 	connections map[*trackedConnection]struct{}
+	isClosed    bool
 }
 
 type trackedConnection struct {
@@ -47,6 +48,10 @@ func newConnectionTracker(client *awshttp.BuildableClient) *connectionTracker {
 			connection := &trackedConnection{bufferedConnection: bufferedConnection{Conn: dialed}, tracker: tracker, lastUseTime: time.Now()}
 			tracker.mutex.Lock()
 			defer tracker.mutex.Unlock()
+			if tracker.isClosed { // net/http continues a dial after its request is canceled.
+				_ = dialed.Close()
+				return nil, net.ErrClosed
+			}
 			tracker.connections[connection] = struct{}{}
 			return connection, nil
 		}
@@ -87,6 +92,17 @@ func (t *connectionTracker) closeIdleConnections(cutoff time.Time) {
 		if connection.requestCount == 0 && connection.lastUseTime.Before(cutoff) {
 			_ = connection.Conn.Close() // The pending read of net/http fails, which removes it from both pools.
 		}
+	}
+}
+
+// CloseConnections closes all connections to the store. Later requests fail.
+func (s *S3) CloseConnections() {
+	tracker := s.transport.client.(*connectionTracker)
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	tracker.isClosed = true
+	for connection := range tracker.connections {
+		_ = connection.Conn.Close()
 	}
 }
 

@@ -84,3 +84,20 @@ func TestGoClientGetsFinalProgress(t *testing.T) {
 		require.EqualValues(t, 2*startRevision, f.receiveResponse().Header.Revision)
 	})
 }
+
+func TestCompactedWatchOfClientv3LeavesItsStreamOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member, dial := startProxy(t)
+		conn, ctx := dial(), metadata.AppendToOutgoingContext(t.Context(), rpctypes.MetadataClientAPIVersionKey, "3.7")
+		caller := testassert.RequireOK(pb.NewWatchClient(conn).Watch(ctx))(t)
+		f := &watchFixture{member, conn, caller, <-member.streams}
+		f.startWatch()
+		f.failMember()
+		f.respond(0, &pb.WatchResponse{WatchId: f.acceptWatch(60).WatchId, Canceled: true, CompactRevision: 52})
+		f.upstream = <-f.streams
+		f.respond(0, &pb.WatchResponse{WatchId: f.acceptWatch(60).WatchId, Canceled: true, CompactRevision: 52})
+		require.EqualValues(t, 52, f.receiveResponse().CompactRevision)
+		f.sendEvents(f.startWatch(), false, 61)
+		require.Equal(t, []int64{61}, f.receiveRevisions())
+	})
+}

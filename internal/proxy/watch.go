@@ -328,7 +328,8 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse) error {
 		}
 		// The watch may have missed nothing. Clients handle the end of a stream with its member, but
 		// not all of them expect a watch that was up to date to be canceled: Patroni 3.0 would wait for good.
-		if w.isResuming && response.CompactRevision != 0 {
+		// clientv3 does, and would resume the other watches of an ended stream without the positions that the proxy has.
+		if w.isResuming && response.CompactRevision != 0 && !s.needsFinalProgress() {
 			return finalError{status.Errorf(codes.Unavailable,
 				"tailrace: a watch could not resume at revision %d on another member, because the history is compacted at %d", w.nextRevision, response.CompactRevision)}
 		}

@@ -22,13 +22,15 @@ The Go client and the proxy cannot hide it either. Take a run in which everyone 
 
 Renewing on the client's behalf, between its requests or after its channel has closed, would keep an abandoned lease beyond its TTL. An unrequested response also postpones the next request of `clientv3`, which is the only sign that the program still holds the lease.
 
+Another independent tester (a model) found a wider trigger: `clientv3` waits only 5 s for the first response, whatever the TTL. The same argument applies.
+
 ## Cost
 
 None.
 
 ## Test
 
-`TestKeepAliveSurvivesAnOutageJustShorterThanTheTTL` in `tests/leases`, an expected failure.
+`TestKeepAliveSurvivesAnOutageJustShorterThanTheTTL` and `TestKeepAliveSurvivesAnOutageBeforeTheFirstRenewal` in `tests/leases`, both expected failures.
 
 ## Testers' runs
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
@@ -71,4 +72,20 @@ func TestLeaseOutlastsTheReconnectBackoffBesideThePreviousRelease(t *testing.T) 
 	}
 	time.Sleep(downtime - ttl)
 	assert.Equal(expected, 1, countKeys(ctx, t, upgraded.NewClient()))
+}
+
+func TestKeepAliveSurvivesAnOutageBeforeTheFirstRenewal(t *testing.T) {
+	ctx := startTest(t)
+	expected := knownbug.ExpectFailure(t, "3.12", knownbug.Intermittent)
+	cluster := startCluster(t, testcluster.Options{MemberCount: 1})
+	client := cluster.Members[0].NewClient()
+	// 5 s is the timeout of clientv3 for a first response if DialTimeout is not set.
+	leases := clientv3.NewLeaseFromLeaseClient(clientv3.RetryLeaseClient(client), client, 5*time.Second)
+	defer leases.Close()
+	id := testassert.RequireOK(grantWithKey(ctx, client, time.Minute))(t)
+	cluster.CutFromStore(devstore.FailureError)
+	held := keepAlives{testassert.RequireOK(leases.KeepAlive(ctx, id))(t)}
+	time.Sleep(7 * time.Second)
+	cluster.HealStore()
+	assert.Zero(expected, held.countClosed())
 }
