@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +26,7 @@ func (r *Replica) hasLaggingMajority() bool {
 		return false
 	}
 	r.config.Registry.RequestRefresh()
-	return r.lagHistory.isMajorityLagging(records, r.config.MemberID, now)
+	return isMajorityLagging(records, r.config.MemberID, now)
 }
 
 // isBehindHealthyMember reports whether the record of ownID is marked as lagging, and an unmarked one is ahead of it.
@@ -41,47 +40,23 @@ func isBehindHealthyMember(records []registry.Record, ownID uint64, now time.Tim
 // maxHealthyRecordAge is the age up to which a lagging member without peer links takes a record for that of a running member.
 const maxHealthyRecordAge = 15 * time.Second
 
-// maxOvertakenRecordAge covers one heartbeat of a member whose log is busy, and the time until this member has read it.
-const maxOvertakenRecordAge = 8 * time.Second
-
-// lagHistory holds the checks of the last maxHealthyRecordAge. A member with stalled writes still reads
-// the log, so each of its heartbeats overtakes the healthy records, and only an earlier check shows that those advance.
-type lagHistory struct{ samples []lagSample }
-
-// lagSample has the number of marked records, and their highest position.
-type lagSample struct {
-	checkedAt    time.Time
-	laggingCount int
-	position     uint64
-}
-
-// observeSample returns the lowest recent position since the number of marked records last changed.
-func (h *lagHistory) observeSample(latest lagSample) (minPosition uint64) {
-	h.samples = append(slices.DeleteFunc(h.samples, func(sample lagSample) bool {
-		return sample.laggingCount != latest.laggingCount || latest.checkedAt.Sub(sample.checkedAt).Abs() >= maxHealthyRecordAge
-	}), latest)
-	return slices.MinFunc(h.samples, func(a, b lagSample) int { return cmp.Compare(a.position, b.position) }).position
-}
-
 // isMajorityLagging reports whether the lagging members may stay in service: they are most, or two or more and half.
 // The record of a crashed member stays live, so as in their census, a healthy member must recently have been ahead.
-func (h *lagHistory) isMajorityLagging(records []registry.Record, ownID uint64, now time.Time) bool {
+func isMajorityLagging(records []registry.Record, ownID uint64, now time.Time) bool {
 	laggingPosition, healthyCount := uint64(0), 0
 	for _, record := range records {
 		if record.IsLive(now) && record.IsReady && record.IsLagging {
 			laggingPosition = max(laggingPosition, record.AppliedPosition)
 		}
 	}
-	laggingCount := countLaggingMembers(records, now)
-	earlierPosition := h.observeSample(lagSample{checkedAt: now, laggingCount: laggingCount, position: laggingPosition})
 	for _, record := range records {
-		age := now.Sub(record.WrittenAt)
-		isAhead := record.AppliedPosition > laggingPosition && age < maxHealthyRecordAge || record.AppliedPosition > earlierPosition && age < maxOvertakenRecordAge
-		if !record.IsLagging && (record.IsLive(now) && record.IsReady && isAhead || record.ID == ownID) {
+		isAhead := record.IsLive(now) && record.IsReady && record.AppliedPosition > laggingPosition && now.Sub(record.WrittenAt) < maxHealthyRecordAge
+		if !record.IsLagging && (isAhead || record.ID == ownID) {
 			healthyCount++
 		}
 	}
 	// Lagging members that are linked only to each other count no healthy one, so they also stay in service at a tie.
+	laggingCount := countLaggingMembers(records, now)
 	return laggingCount > healthyCount || laggingCount == healthyCount && laggingCount > 1
 }
 

@@ -77,8 +77,6 @@ type Replica struct {
 	log      *log.Log
 	expirer  *lease.Expirer
 	decoder  *batchDecoder
-	// lagHistory belongs to hasLaggingMajority, which only the task of expirer calls.
-	lagHistory lagHistory
 
 	// Callers wait by batch sequence, barrier epoch and revision.
 	writes, reads, revisions *waitQueue

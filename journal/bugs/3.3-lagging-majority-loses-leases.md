@@ -1,6 +1,6 @@
 # 3.3 Leases that were renewed through lagging members expired
 
-Status: partly fixed. Fixed: stalled writes, a linked lagging minority, and the delay by a stalled minority of a busy cluster. Open after [failed attempts](#late-expiries): late expiry on a slow store (two), at a tie (one) and beside a stalled minority of an idle cluster (one). [Lost leases](#remaining-losses) without peer links: open after one failed attempt each for clients that call `KeepAlive` once (no fix is possible if entries arrive late), for lags that outlast a lease by over a minute, and for a lease that ends before the mark is written. No fix is possible beside members before 0.3
+Status: partly fixed. Fixed: stalled writes, and a linked lagging minority. Open after [failed attempts](#late-expiries): late expiry on a slow store (two), at a tie (one) and beside a stalled minority (two). [Lost leases](#remaining-losses) without peer links: open after one failed attempt each for clients that call `KeepAlive` once (no fix is possible if entries arrive late), for lags that outlast a lease by over a minute, and for a lease that ends before the mark is written. No fix is possible beside members before 0.3
 
 ## Found by
 
@@ -127,9 +127,9 @@ Cost: if that majority crashes, the pair can stay out of service for up to 15 s,
 An independent tester (a model) of the marks for stalled writes found two faults on member processes without peer links.
 
 **Two stalled members of five delayed every expiry by 61 s, which was a regression.** They read the log without a lag, so each of their heartbeats overtook the healthy records, which then counted as crashed.
-A record under 8 s old now also counts if it is ahead of where the marked ones were at a check of the last 15 s (`lagHistory`). Abandoned leases were then 1 s late (one run).
-Cost: the first check has no history, and can still start a delay of about 15 s. A member that crashes during a stall counts as healthy for 8 s after its last record.
-Tests: `TestStalledMinorityDelaysExpiryOnlyUntilTheNextHeartbeats`, which fails without the fix, and `TestStalledPairBesideCrashedMembersDelaysExpiry`.
+An attempt also counted a record under 8 s old that was ahead of where the marked ones had been within 15 s. Abandoned leases were then 1 s late.
+But another independent tester (a model) showed that clients with only the stalled members as endpoints then lost 60 of 60 leases, against 0-6 before. An early expiry is worse, so it was undone.
+`TestStalledMinorityDelaysExpiryOnlyUntilTheNextHeartbeats` is expected to fail.
 
 **A sudden stall of two of three expired 1-2 of 15 leases of 5 s.** The mark was in the bucket, but reading it took two checks, 1 s apart.
 In the last second before a deadline, each poll now checks unless expiries are already delayed. No such lease then expired, with log PUTs 3 s late (two runs) or all requests 800 ms late (one run).
