@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/balancer/pickfirst"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/serviceconfig"
 	"google.golang.org/grpc/status"
@@ -54,7 +53,7 @@ func (failoverBuilder) ParseConfig(text json.RawMessage) (serviceconfig.LoadBala
 }
 
 func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
-	wrapped := &failoverConn{ClientConn: conn, dialCredentials: options.DialCreds, watchTargets: make(chan *memberHealth, maxMovingWatchCount)}
+	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount)}
 	wrapped.configuredClusterIDs, wrapped.isUnrelatedCluster, wrapped.highestRevisions = map[string]uint64{}, map[uint64]bool{}, map[uint64]int64{}
 	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
 	return failoverBalancer{endpointsharding.NewBalancer(wrapped, options, balancer.Get(pickfirst.Name).Build, endpointsharding.Options{}), wrapped}
@@ -90,10 +89,6 @@ type failoverConn struct {
 	watchTargets  chan *memberHealth
 	lastWatchMove atomic.Pointer[watchMove]
 
-	dialCredentials credentials.TransportCredentials
-	// meters has the *responseMeter of each ready balancer.SubConn.
-	meters sync.Map
-
 	mutex sync.Mutex
 	// state is the last one of endpointsharding.
 	state    balancer.State
@@ -126,11 +121,7 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 		}
 		current := c.monitors[picked.SubConn]
 		if current == nil {
-			health := newMemberHealth()
-			if meter, isMetered := c.meters.Load(picked.SubConn); isMetered {
-				health.meter = meter.(*responseMeter)
-			}
-			current = c.startMonitor(readyMember{picked.SubConn, address, health}, endpoint)
+			current = c.startMonitor(readyMember{picked.SubConn, address, newMemberHealth()}, endpoint)
 		}
 		delete(c.monitors, picked.SubConn)
 		monitors[picked.SubConn] = current

@@ -31,8 +31,6 @@ const (
 type memberHealth struct {
 	// wakeup tells the monitor that the member has failed, is slow or silent, or has a new stream.
 	wakeup chan struct{}
-	// meter may be nil.
-	meter *responseMeter
 
 	mutex       sync.Mutex
 	description description

@@ -13,12 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// The rate of a response is measured over a fifth of the time that it had at its header, within these limits.
-const (
-	minRateInterval = 100 * time.Millisecond
-	maxRateInterval = time.Second
-)
-
 var errDuplicateResponse = errors.New("another copy of the call is receiving its response")
 
 // responseGate suspends the other copies of a hedged call while one receives its response.
@@ -35,9 +29,6 @@ type responseGate struct {
 type responseTransfer struct {
 	selected *selection
 	deadline time.Time
-	// startBytes is the receivedBytes of the connection at startTime.
-	startTime  time.Time
-	startBytes int64
 	// ctx ends once the other copies may run. Its end does not cancel the transfer.
 	ctx     context.Context
 	release context.CancelFunc
@@ -66,8 +57,7 @@ func (g *responseGate) sendCopy(ctx context.Context, response proto.Message) err
 	}
 }
 
-// waitForTransfer also returns once the member of the transfer is unhealthy and sends nothing,
-// the transfer is too slow for its deadline, or ctx has ended.
+// waitForTransfer also returns once the member of the transfer is unhealthy, or ctx has ended.
 func (g *responseGate) waitForTransfer(ctx context.Context) {
 	g.mutex.Lock()
 	transfer := g.transfer
@@ -75,29 +65,12 @@ func (g *responseGate) waitForTransfer(ctx context.Context) {
 	if transfer == nil || transfer.ctx.Err() != nil {
 		return
 	}
-	health := transfer.selected.health.Load()
-	if health == nil {
-		return
-	}
-	// A probe can fail only because it waits behind the response.
-	health.addStream(transfer.ctx, func(error) { transfer.release() }, func(time.Time, bool) bool {
-		return time.Since(health.meter.getProgress().frameTime) >= streamSilenceTimeout
-	})
-	interval := min(max(transfer.deadline.Sub(transfer.startTime)/5, minRateInterval), maxRateInterval)
-	for sampleTime, sampleBytes := transfer.startTime, transfer.startBytes; ; {
+	if health := transfer.selected.health.Load(); health != nil {
+		health.addStream(transfer.ctx, func(error) { transfer.release() }, nil)
 		select {
 		case <-ctx.Done():
-			return
 		case <-transfer.ctx.Done():
-			return
-		case <-time.After(interval - time.Since(sampleTime)):
 		}
-		now, progress := time.Now(), health.meter.getProgress()
-		bytesPerSecond := float64(progress.receivedBytes-sampleBytes) / now.Sub(sampleTime).Seconds()
-		if bytesPerSecond*transfer.deadline.Sub(now).Seconds() < float64(progress.remainingBytes) {
-			transfer.release()
-		}
-		sampleTime, sampleBytes = now, progress.receivedBytes
 	}
 }
 
@@ -116,10 +89,7 @@ func (c *gatedCopy) observeHeader() {
 	// An attempt with an earlier deadline may time out within its response, so it does not displace this copy.
 	if deadline, _ := c.ctx.Deadline(); g.transfer == nil || g.transfer.ctx.Err() != nil || deadline.After(g.transfer.deadline) {
 		// The slow link may be the member's own, so the last third of the time is left to another member.
-		g.transfer = &responseTransfer{selected: selected, deadline: deadline, startTime: time.Now()}
-		if health := selected.health.Load(); health != nil {
-			g.transfer.startBytes = health.meter.getProgress().receivedBytes
-		}
+		g.transfer = &responseTransfer{selected: selected, deadline: deadline}
 		g.transfer.ctx, g.transfer.release = context.WithTimeout(c.ctx, time.Until(deadline)/3*2)
 	} else if g.transfer.selected != selected {
 		c.cancel(errDuplicateResponse)

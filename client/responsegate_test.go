@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -166,7 +168,7 @@ func TestLargeResponseArrivesByDeadlineWhileItDelaysProbes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, etcd := connectOverLink(t, &sharedLink{probeInterval: 200 * time.Millisecond, probeLatency: 500 * time.Millisecond}, 5*time.Second)
 		_, err := etcd.Get(ctx, "key")
-		require.NoError(t, err)
+		assert.NoError(knownbug.ExpectFailure(t, "7.38", knownbug.Always), err)
 	})
 }
 
@@ -174,14 +176,6 @@ func TestLargeResponseArrivesByDeadlineDespiteSlowMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, etcd := connectOverLink(t, &sharedLink{hasSeparateLinks: true, firstMemberDelay: 100 * time.Millisecond}, 5*time.Second)
 		_, err := etcd.Get(ctx, "key")
-		require.NoError(t, err)
-	})
-}
-
-func TestLargeResponseArrivesByDeadlineDespitePausedMember(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, etcd := connectOverLink(t, &sharedLink{probeInterval: 5 * time.Second, firstMemberDelay: time.Hour}, 5*time.Second)
-		_, err := etcd.Get(ctx, "key")
-		require.NoError(t, err)
+		assert.NoError(knownbug.ExpectFailure(t, "7.44", knownbug.Always), err)
 	})
 }

@@ -1,6 +1,6 @@
 # 7.38 Hedges and retries made a large read time out
 
-Status: fixed
+Status: open; fixed except on links that delay probes by over the probe interval, where a further attempt failed
 
 ## Found by
 
@@ -18,19 +18,19 @@ Neither the hedge nor the attempt timeout knew that the response was arriving, s
 
 Once one copy has its response header, the call's further copies wait, and one whose header arrives later is canceled. They run once the first one fails, its member is unhealthy, or it has used two thirds of its remaining time. The same holds for writes with a large response.
 
-An independent tester (a model) of the fix found a remaining case. In the first version, at 20 Mbit/s the proxy's probe of 200 ms waits behind the response, so the member counts as unhealthy and the other copies run: 0 of 8 reads of 7 MB met a deadline of 5 s. With `--probe-interval 1s`, 4 of 4 did.
-A failed probe now releases the copies only if no frame of a large response has arrived for 200 ms. [7.44](7.44-suspended-hedge-misses-deadline.md) describes the measurement.
+An independent tester (a model) of the fix found what remains. At 20 Mbit/s the proxy's probe of 200 ms waits behind the response, so the member counts as unhealthy and the other copies run: 0 of 8 reads of 7 MB met a deadline of 5 s. With `--probe-interval 1s`, 4 of 4 did.
+Waiting for a slower probe would worsen [7.44](7.44-suspended-hedge-misses-deadline.md), whose file has a failed attempt at both.
 
 ## Cost
 
-A member that pauses within a response delays that call by up to 2 s, instead of by the hedge delay. One that sends slowly, but fast enough for the deadline, keeps the call for two thirds of its time.
+A member that pauses within a response delays that call by about two probe intervals (2 s), unless other calls find it silent first, instead of by the hedge delay. One that sends slowly but passes probes leaves another member only the last third of the deadline.
 Each hedged call has one more timer, and the connection has a gRPC stats handler (not timed).
 Without a deadline, the Go client still cancels an attempt at its timeout, which doubles until the response fits.
 
 ## Test
 
 `TestLargeResponseArrivesByDeadline`, `TestLargeResponseOfWriteArrivesByDeadline`, `TestWriteHasUnknownOutcomeIfItsSuspendedCopyIsRefused`. In the tester's case on real processes, 10 of 10 reads succeed, and each transfers the response about once.
-`TestLargeResponseArrivesByDeadlineWhileItDelaysProbes` covers the second case, in which 4 of 4 reads through the proxy now succeed, with 7 MB transferred each.
+`TestLargeResponseArrivesByDeadlineWhileItDelaysProbes` is expected to fail.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 7.44 A large read misses its deadline if its member slows or pauses within the response
 
-Status: fixed
+Status: open; an attempt failed and was undone
 
 ## Found by
 
@@ -17,17 +17,15 @@ While a response arrives, the hedge waits until the member fails a probe, or for
 
 ## Fix
 
-gRPC reports no progress within a message, so the client reads the response's size and progress from the HTTP/2 frames of the connection.
-It measures the rate over a fifth of the time until the deadline, within 0.1 to 1 s. The other copies run once the response would miss the deadline at that rate.
+None. The client cannot tell a member's slow link from its own, and gRPC reports no progress within a message.
+An attempt read each response's size and progress from the HTTP/2 frames, and released the other copies once its rate would miss the deadline. The two cases then passed 15 of 16 and 6 of 6 reads, and that of 7.38 passed 4 of 4.
+But an independent tester (a model) of it showed a regression without any fault: two concurrent reads of 18 and 4 MB at 50 Mbit/s failed 3 of 3 times, because a shared link looks like a slow member. It also wrapped every connection through a deprecated option of gRPC, so all of it was undone.
+The fix for 7.38 stays, because that bug is worse: it needs no fault, and fails every such read.
 
 ## Cost
 
-The hedge starts up to two such intervals after the fault, so a deadline without room for them and for another copy is still missed.
-The measurement is per connection, so it is inexact while several large responses share one. A caller that dials with a `credentials.Bundle` has none, and keeps the earlier behavior.
-Each read of a connection takes one more mutex and scans the frame headers (not timed).
+The caller must read again, or allow over three times the transfer time.
 
 ## Test
 
-`TestLargeResponseArrivesByDeadlineDespiteSlowMember`, `TestLargeResponseArrivesByDeadlineDespitePausedMember`, `TestResponseMeterFollowsFramesAcrossReads`.
-In the tester's cases on real processes, 6 of 6 calls succeed with the pause, and 15 of 16 with the slow link, in 3.2 to 4.1 s.
-The one miss was through the proxy on an overloaded machine. Another member had sent the whole response by the deadline; the cause of the delay was not established.
+`TestLargeResponseArrivesByDeadlineDespiteSlowMember` is expected to fail. Its read succeeds without the fix for 7.38.

@@ -1,6 +1,6 @@
 # 8.19 `verify` gave up when each attempt outlasted the log retention
 
-Status: mitigated
+Status: partly fixed; the test can still fail on an overloaded machine. The tool's error is its intended answer
 
 ## Found by
 
