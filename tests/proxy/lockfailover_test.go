@@ -28,6 +28,7 @@ func TestLockOfGoClientFailsOverBetweenMembersAndThenProxies(t *testing.T) {
 			testassert.RequireOK(admin.Put(ctx, "lock/owner", ""))(t)
 			second.Pause()
 			etcd, active, standby := connectToTwoProxies(t, c)
+			waitForLockConfirmation(ctx, t, etcd)
 			callCtx, version := ctx, int64(0)
 			if isRepeatable {
 				callCtx, version = client.WithRequestID(ctx, uuid.Must(uuid.NewV7()).String()), 1
