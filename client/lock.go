@@ -133,7 +133,10 @@ func confirmSingleAttempt(ctx context.Context, selected *selection, isRepeatable
 
 // finishSingleAttempt returns an error after which the proxy's caller makes the next attempt. That one should avoid member.
 func finishSingleAttempt(ctx context.Context, member *memberHealth, err error) error {
-	_ = grpc.SetTrailer(ctx, metadata.Pairs(LockSingleAttemptKey, "true")) // Without it, the caller avoids this proxy.
+	// Only this error shows that the proxy still reaches another member.
+	if errors.Is(err, errMemberUnhealthy) {
+		_ = grpc.SetTrailer(ctx, metadata.Pairs(LockSingleAttemptKey, "true")) // Without it, the caller avoids this proxy.
+	}
 	if errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 		return errMemberUnhealthy
 	}

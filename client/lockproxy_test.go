@@ -118,3 +118,28 @@ func TestProxyAddsNoAttemptToSingleAttempt(t *testing.T) {
 		require.Empty(t, calls)
 	})
 }
+
+// trailerRecorder is the server stream of a proxy's caller.
+type trailerRecorder struct {
+	grpc.ServerTransportStream
+	trailer metadata.MD
+}
+
+func (*trailerRecorder) SendHeader(metadata.MD) error { return nil }
+
+func (r *trailerRecorder) SetTrailer(trailer metadata.MD) error {
+	r.trailer = trailer
+	return nil
+}
+
+func TestProxyKeepsNoCallerWithoutAnotherHealthyMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedCluster(t, true)
+		var caller trailerRecorder
+		ctx := grpc.NewContextWithServerTransportStream(t.Context(), &caller)
+		result := startLock(metadata.AppendToOutgoingContext(ctx, client.LockAttemptsKey, "first", client.LockSingleAttemptKey, "true"), conn)
+		(<-calls).result <- rpctypes.ErrGRPCStopped
+		require.ErrorIs(t, <-result, rpctypes.ErrGRPCStopped)
+		require.NotContains(t, caller.trailer, client.LockSingleAttemptKey)
+	})
+}

@@ -21,13 +21,14 @@ The proxy makes only that attempt, and confirms it in the response header once i
 Its list is thus complete, as in a direct call. Members are unchanged, and so are stock clients and a Go client with one endpoint.
 
 The first version caused a regression, which an independent tester (a model) of the fix found. After a member's failure the client avoided its healthy proxy. If the other proxy was silent, as after the loss of a host, 4 of 12 calls failed after 32 s.
-The proxy now repeats the key in the trailer when its member has failed, and the client then stays with that proxy.
+The proxy now repeats the key in the trailer when its member is unhealthy while another passes a probe, and the client then stays with that proxy.
+A version that did so after any failure kept waiting calls on a proxy that had lost every member, as another independent tester (a model) showed (`TestProxyKeepsNoCallerWithoutAnotherHealthyMember`).
 
 ## Cost
 
 Such a client also makes the failovers between members. If it moves to a proxy that has not yet noticed a paused member, the call waits for that proxy's probe too.
 The caller usually loses its turn when a proxy is killed, because the member withdraws the key. A call still fails if its proxy ends before the confirmation, or is of release 0.2.
-A call whose proxy runs but has lost every member waits there, as in 0.2.
+By the code, a call whose member is killed while the other proxy is silent still moves to that proxy, and fails after 32 s. That was not run.
 
 ## Test
 
