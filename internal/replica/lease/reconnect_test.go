@@ -401,3 +401,27 @@ func TestReplayCountsTowardTheReconnectPeriodOfARenewalBeyondAnUnwrittenPosition
 		c.requireExpiryBetween(replayDuration, replayDuration+3*time.Second)
 	})
 }
+
+func TestBackwardDateStepKeepsTheReconnectPeriodOfALeaseWithoutADate(t *testing.T) {
+	for _, step := range []time.Duration{-40 * time.Second, -5 * time.Minute} {
+		runClusterWithSettings(t, command.FallbackSettings(), 1, func(c *cluster) {
+			c.grantLeases(1, 5)
+			c.commit() // The last entry has a date at every feature version.
+			c.killMembers(50 * time.Second)
+			c.dateOffset = step
+			c.replaceMember(0)
+			c.requireExpiryBetween(48*time.Second, 55*time.Second)
+		})
+	}
+}
+
+func TestReplayCountsTowardTheReconnectPeriodOfALeaseWithoutADate(t *testing.T) {
+	const downtime, replayDuration = 50 * time.Second, 20 * time.Second
+	runClusterWithSettings(t, command.FallbackSettings(), 1, func(c *cluster) {
+		c.grantLeases(1, 10)
+		c.commit() // The last entry has a date at every feature version.
+		c.killMembers(downtime - replayDuration)
+		c.replaceMemberWithReplay(0, replayDuration)
+		c.requireExpiryBetween(downtime, downtime+3*time.Second)
+	})
+}
