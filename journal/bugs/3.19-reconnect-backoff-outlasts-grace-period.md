@@ -1,6 +1,6 @@
 # 3.19 Clients reconnected too late to renew after a downtime of all members
 
-Status: partly fixed. Fixed: a long replay, a renewal beyond an unwritten position, and a downtime below feature version 3. Open after one failed attempt each: late expiry with a constant offset of the date and after a rolling upgrade, and [lost leases](#remaining-losses) after a corrected date or a second restart below feature version 4. No complete fix is possible beside members before 0.3. Also open: late expiry after a forward step
+Status: partly fixed. Fixed: a long replay, a renewal beyond an unwritten position, and a downtime below feature version 3, also while the log time is over 10 s ahead. Open after one failed attempt each: late expiry with a constant offset of the date and after a rolling upgrade, and [lost leases](#remaining-losses) after a corrected date or a second restart below feature version 4. No complete fix is possible beside members before 0.3. Also open: late expiry after a forward step
 
 ## Found by
 
@@ -122,6 +122,20 @@ In a cluster that 0.1.2 had initialized, three members were stopped for 50 s: no
 
 Cost: abandoned leases last longer by the downtime there too. `TestRestartOfAllMembersLeavesTimeToRenew` required the early expiry, and now expects 40-45 s there, not 10-15 s.
 Test: `TestLeaseWithoutADateOutlastsTheReconnectBackoff`, which fails without the fix.
+`TestBackwardDateStepKeepsTheReconnectPeriodOfALeaseWithoutADate` and `TestReplayCountsTowardTheReconnectPeriodOfALeaseWithoutADate` each fail without one part of it.
+
+## An earlier date that was ahead
+
+An independent tester (a model) of that fix logged an entry with a date 600 s ahead, corrected the date, and later stopped the only member for 35 s. Below feature version 3, 7 of 40 and 11 of 37 renewed leases expired.
+The log time is the greatest date ever logged, so `measureDowntime` returned 0 until the date passed it.
+
+If both clocks are over 10 s before the log time, it now assumes 144 s, as it does for a renewal with a date. None of 40 leases then expired in two runs, against 8 in one run without the fix.
+
+Cost: while the log time is that far ahead, a restart of all members gives the whole period, whatever the downtime. An abandoned lease of 8 s ended 145 s after the restart. In a rolling restart, one of 30 s ended after 35 s, with and without the fix (one run each).
+Tests: `TestFutureLogTimeKeepsTheReconnectPeriodOfALeaseWithoutADate` fails without the fix. `TestRollingRestartWithAFutureLogTimeAddsNoReconnectPeriod` checks the bound.
+
+The period is still too short if the date comes within 10 s of that log time during the downtime (`TestLogTimeThatPassesInTheDowntimeKeepsTheReconnectPeriod` is an expected failure).
+The state then equals that of a short downtime, as after a [corrected date](#remaining-losses).
 
 ## Remaining losses
 

@@ -29,7 +29,11 @@ func (s *timerSet) measureDowntime(t *timer, boundCommitTime func(state.Lease) t
 	}
 	// Below FeatureBoundedApply a stored renewal has no date, but the lease clock has counted nothing since the last entry.
 	if t.committedAfter == unknownTime && t.RenewedDate == 0 {
-		return max(time.UnixMilli(s.storeTime).Sub(time.UnixMilli(s.logTime))+s.dateLag, 0)
+		entryAge := time.UnixMilli(s.storeTime).Sub(time.UnixMilli(s.logTime)) + s.dateLag
+		if entryAge < -maxDateError {
+			return maxReconnectBackoff // logTime keeps an earlier date that was ahead, so any downtime is possible.
+		}
+		return max(entryAge, 0)
 	}
 	// Only a vacancy proves that the renewal followed the start. A date that has stepped back may suggest it too.
 	if age <= 0 && boundCommitTime(state.Lease{RenewedPosition: t.RenewedPosition}) != unknownTime {

@@ -425,3 +425,49 @@ func TestReplayCountsTowardTheReconnectPeriodOfALeaseWithoutADate(t *testing.T) 
 		c.requireExpiryBetween(downtime, downtime+3*time.Second)
 	})
 }
+
+// advanceLogTime commits one entry whose date is ahead by offset.
+func (c *cluster) advanceLogTime(offset time.Duration) {
+	c.commitEntry(c.getStoreTime()+offset.Milliseconds(), 0)
+}
+
+func TestFutureLogTimeKeepsTheReconnectPeriodOfALeaseWithoutADate(t *testing.T) {
+	runClusterWithSettings(t, command.FallbackSettings(), 1, func(c *cluster) {
+		c.advanceLogTime(10 * time.Minute)
+		c.grantLeases(1, 5)
+		c.renewFor(15*time.Second, time.Second)
+		c.killMembers(50 * time.Second)
+		for range 3 { // Further starts do not repeat the period.
+			c.replaceMember(0)
+			c.sleep(20 * time.Second)
+		}
+		c.requireExpiryBetween(maxReconnectBackoff-time.Minute, maxReconnectBackoff-time.Minute+maxGracePeriod)
+	})
+}
+
+func TestRollingRestartWithAFutureLogTimeAddsNoReconnectPeriod(t *testing.T) {
+	runClusterWithSettings(t, command.FallbackSettings(), 3, func(c *cluster) {
+		c.readsTail = true
+		c.advanceLogTime(10 * time.Minute)
+		c.sleep(time.Second)
+		c.grantLeases(1, 60)
+		for rank := range c.members {
+			c.sleep(time.Second)
+			c.replaceMember(rank)
+		}
+		c.requireExpiryBetween(57*time.Second, 57*time.Second+maxGracePeriod)
+	})
+}
+
+func TestLogTimeThatPassesInTheDowntimeKeepsTheReconnectPeriod(t *testing.T) {
+	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Always)
+	runClusterWithSettings(t, command.FallbackSettings(), 1, func(c *cluster) {
+		c.advanceLogTime(45 * time.Second)
+		c.grantLeases(1, 5)
+		c.commit() // The last entry has a date at every feature version.
+		c.killMembers(50 * time.Second)
+		c.replaceMember(0)
+		c.sleep(30 * time.Second)
+		assert.Positive(expected, c.machine.LeaseCount())
+	})
+}
