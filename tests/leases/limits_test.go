@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
@@ -88,4 +89,29 @@ func TestKeepAliveSurvivesAnOutageBeforeTheFirstRenewal(t *testing.T) {
 	time.Sleep(7 * time.Second)
 	cluster.HealStore()
 	assert.Zero(expected, held.countClosed())
+}
+
+// gRPC has one backoff per endpoint. By default it reconnects about 26 s and 43 s after a disconnection.
+func TestLeaseOutlastsTheReconnectBackoffToARestartedMember(t *testing.T) {
+	const leaseCount, ttl, downtime = 10, 5 * time.Second, 28 * time.Second
+	ctx := startTest(t)
+	expected := knownbug.ExpectFailure(t, "3.20", knownbug.Intermittent)
+	cluster := startCluster(t, testcluster.Options{MemberCount: 2})
+	restarted, other := cluster.Members[0], cluster.Members[1]
+	for range leaseCount {
+		client := testassert.RequireOK(clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints(), Logger: zap.NewNop()}))(t)
+		defer client.Close()
+		id := testassert.RequireOK(client.Grant(ctx, int64(ttl.Seconds())))(t).ID
+		go func() {
+			for ; client.Ctx().Err() == nil; time.Sleep(ttl / 10) {
+				_, _ = client.KeepAliveOnce(client.Ctx(), id)
+			}
+		}()
+	}
+	restarted.Stop()
+	time.Sleep(downtime)
+	restarted.Restart()
+	other.Stop()
+	time.Sleep(3 * ttl)
+	assert.Len(expected, testassert.RequireOK(restarted.NewClient().Leases(ctx))(t).Leases, leaseCount)
 }
