@@ -25,3 +25,9 @@ None.
 ## Test
 
 `TestStopClosesStoreConnections`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Over 30 rounds of Start and Stop, every sample had 12 descriptors and 8 goroutines. The test fails without the fix.

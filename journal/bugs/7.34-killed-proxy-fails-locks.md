@@ -1,6 +1,6 @@
 # 7.34 The Go client's waiting Lock calls fail with their proxy
 
-Status: fixed
+Status: partly fixed. The failure of a proxy is fixed; that of a member beside a silent proxy is a regression, and the attempt at it caused a worse one
 
 ## Found by
 
@@ -28,7 +28,8 @@ A version that did so after any failure kept waiting calls on a proxy that had l
 
 Such a client also makes the failovers between members. If it moves to a proxy that has not yet noticed a paused member, the call waits for that proxy's probe too.
 The caller usually loses its turn when a proxy is killed, because the member withdraws the key. A call still fails if its proxy ends before the confirmation, or is of release 0.2.
-By the code, a call whose member is killed while the other proxy is silent still moves to that proxy, and fails after 32 s. That was not run.
+A call whose member is killed while the other proxy is silent moves to that proxy, and fails after 32 s; with proxies of 0.2 it succeeds. `TestLockOfGoClientStaysWithProxyWhoseMemberIsKilled` is expected to fail.
+The fix stays, because the old bug takes one fault and this takes two.
 
 ## Test
 
@@ -41,3 +42,4 @@ The first now calls with `WaitForReady`, as `clientv3` does, because its second 
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - 1,594 acquisitions under 247 faults, with several proxies, mixed endpoints and a proxy of 0.2, showed no second holder and no key after Unlock; both tests in `tests/proxy` fail without the proxy's offer, also with `WaitForReady`. The fix has a regression: if a member and the client's other proxy are both paused, that member's waiting calls leave the healthy proxy, fail after 30 s and leave their keys.
+- The first repair kept waiting calls on a proxy without members until their deadline; with the second, that case and the original one pass (12 of 12 calls each). If the member is killed while the other proxy is paused, 4 of 12 calls fail after 32 s (two runs), and none with proxies of 0.2.

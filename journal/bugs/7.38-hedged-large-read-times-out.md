@@ -37,3 +37,4 @@ Without a deadline, the Go client still cancels an attempt at its timeout, which
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - The original case passes (10 of 10), as do 24 calls of 8 MB whose member was paused, cut off, killed or slowed within the response, with each write applied once; the two deadline tests fail without the fix. The timeout remains through the proxy at 20 Mbit/s (0 of 8), and with one slow member 9 of 12 reads of 22 MB now miss a deadline that all met before.
+- Through the proxy, the largest of two or three concurrent reads (20 to 22 MB in all, 50 Mbit/s) missed its deadline of 5 s in 5 of 6 rounds. The stock client missed none.

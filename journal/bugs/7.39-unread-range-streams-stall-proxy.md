@@ -35,3 +35,4 @@ A steady reader that takes over 1 s for a chunk counts as one that does not read
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - The original case passes (the other caller waits at most 1.04 s), and its stall test fails without the fix. Together with 7.42, one paused member now makes the proxy end steadily read streams of healthy members (7 of 8; none of 5 before).
+- With one member paused, 5 of 5 streams of healthy members completed. The test fails without the repair.

@@ -38,3 +38,4 @@ In the second case the caller gets `Unavailable` after 2 s instead of 0.4 s. A s
 Each line is from one independent tester (a model), in order, and describes the code that it had.
 
 - The original RangeStream case passes, the test fails without the fix, and Observe on a paused member ends after 5.6 s. Regression: on an unready member whose responses are 300 ms late, Observe through the proxy is still open and silent after 60 s (2 of 2 runs; 0.4 s before).
+- An Observe on an unready member with late probes ended after 3 s through the proxy and 6 s with the Go client, and a new RangeStream on a paused member after 2 s. The tests fail when the repairs are disabled.

@@ -25,3 +25,9 @@ None.
 ## Test
 
 `TestCompactedWatchOfClientv3LeavesItsStreamOpen` in `internal/proxy`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The idle watch survived in 4 of 4 rounds through the proxy. In 8 moves with 20 idle and 20 compacted watches, every watch got the expected cancellation, or progress and event; the test fails without the fix.

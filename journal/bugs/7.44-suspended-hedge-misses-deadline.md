@@ -29,3 +29,9 @@ The caller must read again, or allow over three times the transfer time.
 ## Test
 
 `TestLargeResponseArrivesByDeadlineDespiteSlowMember` is expected to fail. Its read succeeds without the fix for 7.38.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The undone fix passed both original cases (12 of 12), but made the Go client miss 5 of 6 large reads beside concurrent ones, against none before.

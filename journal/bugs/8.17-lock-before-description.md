@@ -26,3 +26,9 @@ None. A call that is sent before its endpoint has answered any probe still canno
 ## Test
 
 `TestLockCanFailOverAfterTimeoutOfFirstProbe` in `client`, which fails without the fix.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The test fails without the fix; not run on real processes. The three tests that now wait for the proxy's confirmation keep their assertions.

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -66,12 +68,25 @@ func TestLockOfGoClientFailsOverBetweenMembersAndThenProxies(t *testing.T) {
 }
 
 func TestLockOfGoClientStaysWithProxyWhoseMemberFails(t *testing.T) {
+	require.NoError(t, lockBesideSilentProxy(t, func(member *testcluster.Member) {
+		member.Pause()
+		t.Cleanup(member.Resume)
+	}))
+}
+
+func TestLockOfGoClientStaysWithProxyWhoseMemberIsKilled(t *testing.T) {
+	assert.NoError(knownbug.ExpectFailure(t, "7.34", knownbug.Intermittent), lockBesideSilentProxy(t, (*testcluster.Member).Kill))
+}
+
+// lockBesideSilentProxy returns the error of a waiting Lock after failMember has run on its member.
+func lockBesideSilentProxy(t *testing.T, failMember func(*testcluster.Member)) error {
 	ctx := startTest(t)
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 2})
 	first, second, admin := c.Members[0], c.Members[1], c.Members[0].NewClient()
 	revision := testassert.RequireOK(admin.Put(ctx, "lock/owner", ""))(t).Header.Revision
 	second.Pause()
 	etcd, _, standby := connectToTwoProxies(t, c)
+	waitForLockConfirmation(ctx, t, etcd)
 	candidates, result := admin.Watch(ctx, "lock/", clientv3.WithPrefix(), clientv3.WithRev(revision+1)), make(chan error, 1)
 	go func() {
 		_, err := concurrencypb.NewLockClient(etcd.ActiveConnection()).Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock")}, grpc.WaitForReady(true))
@@ -83,8 +98,7 @@ func TestLockOfGoClientStaysWithProxyWhoseMemberFails(t *testing.T) {
 	time.Sleep(3 * time.Second) // The client reconnects every 2 s.
 	require.NoError(t, syscall.Kill(standby.PID(), syscall.SIGSTOP))
 	defer standby.Kill()
-	first.Pause()
-	defer first.Resume()
+	failMember(first)
 	testassert.RequireOK(second.NewClient().Delete(ctx, "lock/owner"))(t)
-	require.NoError(t, <-result)
+	return <-result
 }
