@@ -39,6 +39,9 @@ A developer (a model) tried two changes for frequent restarts:
 Another tried 512 commands instead of 64 for the remainder of an expiry. On three member processes and an overloaded machine, 1,000 leases of 15 s with 1,000 keys each
 ended after 24.1 s, against 22.1 s, and the slowest put took 1.1 s, against 0.7 s (one run each). The allowance of an entry is an apply rule, and no change to it was tried.
 
+On `80fbe41`, seeds 86000317, 86003577, 86005061 and 86006619 expired a lease late, of about the first 7,000 from 86000000. They were not traced.
+On `1e0494c`, one of 20,000 did, so the later fixes of early expiries (3.10, 3.19) have probably made late ones more frequent.
+
 ## Cost
 
 At most one more command every 5 s while leases above 50 s are renewed. A start adds up to 10 ticks, until the short leases are renewed. At feature version 2, each tick scans all leases: 29-42 ms for 400,000 on an overloaded machine, and 63-150 ms with 20,000 renewed ones to rewrite. These ticks also used up the grace period of clients in a reconnect backoff, which the fix of bug 3.19 prevents from feature version 3. A stop takes up to 0.5 s longer. A repeated grant takes a second round trip.

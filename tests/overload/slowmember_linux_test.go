@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -57,7 +58,16 @@ func startSmallCluster(t *testing.T) *testcluster.Cluster {
 }
 
 // writeUntilLagging writes through writer until members, whose disks are stalled, have stopped applying.
+// A lag from a lack of CPU time ends without further writes, so each lag must outlast them.
 func writeUntilLagging(t *testing.T, writer *testcluster.Member, members ...*testcluster.Member) {
+	testassert.WaitUntil(t, "the lag outlasts the writes", func() bool {
+		writeUntilFirstLag(t, writer, members)
+		time.Sleep(2 * time.Second)
+		return !slices.ContainsFunc(members, func(member *testcluster.Member) bool { return readMetric(t, member, "log_lag_seconds") < 2.5 })
+	})
+}
+
+func writeUntilFirstLag(t *testing.T, writer *testcluster.Member, members []*testcluster.Member) {
 	client, value := writer.NewClient(), make([]byte, 512<<10)
 	rand.Read(value)
 	defer startLoops(t, 2, func(ctx context.Context, index int) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -167,7 +168,9 @@ func TestRollbackStopsMemberAndKeepsItsState(t *testing.T) {
 			if !isRunning {
 				member.Stop()
 			}
-			f.deleteObjects(append(f.listObjects(log.KeyPrefix)[50:], f.listObjects("members/")...))
+			lost := f.listObjects(log.KeyPrefix)[50:]
+			slices.Reverse(lost) // A running member must find a shorter log at every step, and never a gap.
+			f.deleteObjects(append(lost, f.listObjects("members/")...))
 			if !isRunning {
 				member.Start()
 			}
