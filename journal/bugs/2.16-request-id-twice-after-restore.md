@@ -25,3 +25,9 @@ Below feature version 4, the restore of such a backup file refuses UUIDv7s for u
 ## Test
 
 `TestRestoreRefusesRequestIDThatADateJumpEvicted` in `internal/state/backup`. `TestRestoreFromRelease02RefusesRequestIDThatADateJumpEvicted` imitates the floor of 0.2, and is expected to fail.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- After the undo, the retry is refused again when the restore's date was ahead too; the build before it applies the retry. A backup file of 0.2 that is restored at the right date still lets it apply twice, as listed (one run each).

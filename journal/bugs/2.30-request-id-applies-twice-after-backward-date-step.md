@@ -52,3 +52,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 - The original case left the key at version 1 on real processes, and the test fails without the fix. Reading found no further case.
 - A host's clock that is behind was not run. The cost also follows a restore while the store's date is an hour ahead: after the correction, even an ID that was 595 s ahead stayed refused (two runs), which the earlier code accepted after 2 s.
 - The restore case passes, and no ID applied twice in 653 retries over seven restores (two chains of three, two sources of 0.2). A restored ID still applies twice after a correction of over 70 minutes, or if 0.2 evicted it at a leading date before writing the backup; one that the source applied after the backup is accepted after a correction by a member whose clock is behind too.
+- After the undo, an ID that the source applied after the backup stays refused after a correction; the build before it applies the retry (one run each).

@@ -155,3 +155,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 - After 50 s without a member and a backward step of 53 s, none of 90 leases was lost. When all members were killed while one log position was unwritten, 3-5 of 200 leases expired after 24 s down with a correct date, and 8-16 after 30 s with backward steps of 8-300 s.
 - After a replay of about 30 s, none of 200 leases expired, against 152 before the fix, and none in six runs with an unwritten position. Rolling replacements with slow replays, also from 0.2, lost none and delayed no expiry beyond 1.8 s; both changed tests are justified.
 - Below feature version 3, downtimes of 35-40 s, staggered starts and upgrades from 0.1.2 lost no lease unless an earlier entry had a date that was still ahead, and the changed test is justified and as strict. When the others stopped just after one member had returned from 25-30 s of downtime, 13-15 of 40 leases expired, also at the default feature version, against 11 before the fix and 19 on 0.2.
+- With a log time 600 s ahead, none of 40 renewed leases expired after a downtime of 35 s (six runs: stop, kill and wipe), against 7 without the fix. Further restarts did not repeat the period, and a rolling replacement of three members added none. An abandoned lease of 8 s ended 145 s after the restart.

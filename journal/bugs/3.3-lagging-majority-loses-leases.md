@@ -178,3 +178,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 - The original cases lost no lease, but a sudden stall of two of three unlinked members expired 1-2 of 15 leases of 5 s (two runs). Two stalled members of five or seven delayed every expiry by 61 s, against 1-2 s before with five.
 - The original cases (a ramp to 800 ms, and a linked frozen pair of five) lost no lease, but a sudden stall of two of three unlinked members expired 1-2 of 15 leases of 5 s (two runs). The fix lets two stalled members of five or seven without peer links delay every expiry by 61 s, against 1-2 s before with five.
 - Stalls of two of three, two of four and three of five unlinked members lost no lease, and beside two stalled members of five, abandoned leases were at most 8 s late. Clients with only those two endpoints lost 60 of 60 leases (three runs), as on 0.2, against 0-6 in 45 s before the fix; clients with all endpoints lost none.
+- After the undo, clients of only a stalled minority lost none of 60 leases in 45 s (three runs), against all 60 with the build before it.

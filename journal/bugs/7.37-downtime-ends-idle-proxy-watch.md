@@ -48,3 +48,4 @@ Each line is from one independent tester (a model), in order, and describes the 
 
 - A `clientv3` watch survives a downtime of 9 s, also on members of 0.2 if the proxy forwarded the compaction, and the tests fail without the fix. The Go client through the proxy still ends as compacted if the downtime or a rotation directly follows a compaction, even one that the proxy forwarded.
 - The Go client's watch survived a forwarded compaction and a rotation. With compactions that bypass the proxy on a new cluster, its watches ended in 8 of 10 stress runs both with the fix (437 watches) and without it (333).
+- An idle watch of `clientv3` still ends if a compaction, even a forwarded one, commits after the stream has ended and before the watch has resumed (three runs). The Go client's survived.

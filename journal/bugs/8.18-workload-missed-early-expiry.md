@@ -25,3 +25,9 @@ None. A deletion that itself arrives after the TTL cannot show an early expiry.
 ## Test
 
 `TestSlowRequestDoesNotHideEarlyExpiry` in `internal/dev/workload`.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- The new test fails without the fix. Against a real member, `bench` reported no violation for 200 expiring leases, and reported one that was revoked early.

@@ -25,3 +25,9 @@ None.
 ## Test
 
 The same test, unchanged. No test fails reliably without the change.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- `verify` still names a stop report, missing and damaged entries of the window and a missing chunk, with the output and exit status of the build before. 27 runs beside writes and truncation named no problem.

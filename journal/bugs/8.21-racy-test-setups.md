@@ -26,3 +26,9 @@ Three tests take up to 2 s longer.
 ## Test
 
 Those tests.
+
+## Testers' runs
+
+Each line is from one independent tester (a model), in order, and describes the code that it had.
+
+- Read only. No assertion changed: the first setup requires a longer lag, and the second deletes the same objects in reverse order.
