@@ -39,7 +39,7 @@ A developer (a model) tried two changes for frequent restarts:
 Another tried 512 commands instead of 64 for the remainder of an expiry. On three member processes and an overloaded machine, 1,000 leases of 15 s with 1,000 keys each
 ended after 24.1 s, against 22.1 s, and the slowest put took 1.1 s, against 0.7 s (one run each). The allowance of an entry is an apply rule, and no change to it was tried.
 
-On `80fbe41`, seeds 86000317, 86003577, 86005061 and 86006619 expired a lease late, of about the first 7,000 from 86000000. They were not traced.
+On `80fbe41`, seeds 86000317, 86003577, 86005061, 86006619, 86015232, 86018587 and 86019404 expired a lease late, of 20,000 from 86000000. They were not traced.
 On `1e0494c`, one of 20,000 did, so the later fixes of early expiries (3.10, 3.19) have probably made late ones more frequent.
 
 ## Cost

@@ -12,12 +12,12 @@ A run of `.ci/run`.
 
 ## Cause
 
-Both causes are inferred from the logs of one failure each. The first test stopped writing at a lag of 1 s, which a lack of CPU time caused before the stalled disk had any effect.
-The second deleted the oldest entries first, so the member saw a gap before the rollback was complete.
+The first cause is inferred from the logs of one failure. The first test stopped writing at a lag of 1 s, which a lack of CPU time caused before the stalled disk had any effect.
+The second demanded the last entry's key. A running member also audits the entry that was last an interval ago, which is an earlier one if the setup's puts were slow.
 
 ## Fix
 
-The first writes again until the lag outlasts the writes. The second deletes the newest entries first. No assertion changed.
+The first writes again until the lag outlasts the writes. The second accepts any lost entry from a running member, and demands the same one at each restart. Deleting the newest entries first was a wrong guess: the test failed again.
 
 ## Cost
 

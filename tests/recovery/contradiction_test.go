@@ -178,11 +178,19 @@ func TestRollbackStopsMemberAndKeepsItsState(t *testing.T) {
 				member.Stop()
 			}
 			lost := f.listObjects(log.KeyPrefix)[50:]
-			slices.Reverse(lost) // A running member must find a shorter log at every step, and never a gap.
 			f.deleteObjects(append(lost, f.listObjects("members/")...))
-			if !isRunning {
-				member.Start()
+			if isRunning {
+				// Its audits read both the last entry and the one that was last an interval ago.
+				require.Error(t, member.WaitExit())
+				output := member.ReadLog()
+				index := slices.IndexFunc(lost, func(object objectstore.ObjectInfo) bool {
+					return strings.Contains(output, object.Key+" is missing with all later entries")
+				})
+				require.GreaterOrEqual(t, index, 0, output)
+				lastKey = lost[index].Key
+				assert.Contains(t, output, "tailrace restore --from-data-dir "+member.DataDirectory)
 			}
+			member.Start()
 			f.requireStop(member, lastKey)
 			f.requireRebuild(member)
 		})
