@@ -1,0 +1,35 @@
+package main
+
+var readBugs = []bug{
+	// Reads.
+	{"reuse-probe-sent-before-read", "promise [35]", []substitution{{"log/fetch.go",
+		"addProof(result.barrierEpoch,", "addProof(p.sealEpoch(),"}}},
+	{"reuse-token-cut-before-read", "promise [35]", []substitution{{"log/protocol.go",
+		"addProof(pooled.barrierEpoch,", "addProof(p.sealEpoch(),"}}},
+	{"read-before-barrier-is-applied", "promise 3", []substitution{{"log/barrier.go",
+		"proof.position <= p.committed && ", ""}}},
+	{"failed-probe-counts-as-404", "promise [35]", []substitution{{"log/fetch.go",
+		"errors.Is(result.err, objectstore.ErrNotFound)", "errors.Is(result.err, objectstore.ErrNotFound) || result.err != nil"}}},
+	{"read-locally-during-outage", "promise 5", []substitution{{"replica/request.go",
+		"func (r *Replica) Barrier(ctx context.Context) error {",
+		"func (r *Replica) Barrier(ctx context.Context) error {\n\tif r.isReady.Load() && !r.IsStoreReachable() {\n\t\treturn nil\n\t}"}}},
+	{"serve-before-catching-up", "promise 2", []substitution{{"replica/request.go",
+		"for !r.isReady.Load() {", "for !r.isReady.Load() && false {"}}},
+
+	// Shared probes.
+	{"shared-proof-from-earlier-probe", "promise [35]", []substitution{{"log/prober.go",
+		"reader.epoch > proof.epoch || ", ""}}},
+	{"shared-proof-covers-later-reads", "promise [35]", []substitution{{"log/proberequest.go",
+		"addProof(request.epoch,", "addProof(p.sealEpoch(),"}}},
+	// The next two also drop the requester's own check of the position, which hides most cases.
+	// Epochs as request IDs, where a later one covers an earlier one, are correct within one process.
+	{"shared-proof-for-other-incarnation", "promise [35]", []substitution{
+		{"log/proberequest.go", "id: p.random.Uint64()", "id: b.sealedEpoch"},
+		{"log/proberequest.go", "request.id == m.requestID", "request.id <= m.requestID"},
+		{"log/proberequest.go", " || m.position < request.occupiedThrough", ""},
+	}},
+	{"shared-proof-without-pin", "promise [35]", []substitution{
+		{"log/fetch.go", "if !p.pins.isPinned(result.position) {", "if !p.pins.isPinned(result.position) {\n\t\tif errors.Is(result.err, objectstore.ErrNotFound) {\n\t\t\tp.forwardProof(proof{epoch: result.barrierEpoch, position: result.position - 1})\n\t\t}"},
+		{"log/proberequest.go", " || m.position < request.occupiedThrough", ""},
+	}},
+}
