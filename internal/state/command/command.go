@@ -98,7 +98,7 @@ const (
 	// that members of 0.2 would not agree with, and the formats that they cannot read.
 	FeatureStrictApply = 4
 	// FeatureVersion is the newest version of the apply rules that this build has.
-	FeatureVersion = 4
+	FeatureVersion = 5
 )
 
 // Settings holds every parameter that affects apply. As a command it replaces them all.
