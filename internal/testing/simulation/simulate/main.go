@@ -28,6 +28,7 @@ type summary struct {
 	seedCount, failureCount int
 	simulatedTime           time.Duration
 	mistakeFilter           string
+	printsDigests           bool
 	counts, seedCounts      map[string]int
 }
 
@@ -39,6 +40,7 @@ func main() {
 	isTracing := flag.Bool("trace", false, "run only the first seed, and print every event")
 	isReplaying := flag.Bool("check-replay", false, "run each seed twice, and require the same events")
 	mistakeFilter := flag.String("mistake", "", "skip the seeds without an operator's mistake whose name contains this text")
+	printsDigests := flag.Bool("digests", false, "print each seed's digest of all log objects and answers, to compare two commits")
 	flag.Parse()
 	if flag.NArg() > 0 || *workerCount < 1 || *maxFailures < 1 || *seedCount < 1 {
 		fmt.Fprintln(os.Stderr, "simulate takes only flags, and -seeds, -workers and -max-failures must be positive")
@@ -49,13 +51,13 @@ func main() {
 	if *isReplaying {
 		runSeed = simulation.RunSeedTwice
 	}
-	total := &summary{mistakeFilter: *mistakeFilter, counts: map[string]int{}, seedCounts: map[string]int{}}
+	total := &summary{mistakeFilter: *mistakeFilter, printsDigests: *printsDigests, counts: map[string]int{}, seedCounts: map[string]int{}}
 	startTime := time.Now()
 	if *isTracing {
 		trace := bufio.NewWriter(os.Stdout)
 		result := simulation.RunSeed(*firstSeed, trace)
 		_ = trace.Flush() // A closed pipe ends the program by itself.
-		total.addResult(result)
+		total.addResult(*firstSeed, result)
 	} else {
 		total.runSeeds(runSeed, *firstSeed, *seedCount, *workerCount, *maxFailures)
 	}
@@ -78,7 +80,7 @@ func (s *summary) runSeeds(runSeed func(uint64) simulation.Result, firstSeed, se
 				if !strings.Contains(simulation.GetMistakeName(firstSeed+index), s.mistakeFilter) {
 					continue
 				}
-				if s.addResult(runSeed(firstSeed+index)) >= maxFailures {
+				if s.addResult(firstSeed+index, runSeed(firstSeed+index)) >= maxFailures {
 					return
 				}
 			}
@@ -88,7 +90,7 @@ func (s *summary) runSeeds(runSeed func(uint64) simulation.Result, firstSeed, se
 }
 
 // addResult prints a failure, and returns the number of failures so far.
-func (s *summary) addResult(result simulation.Result) int {
+func (s *summary) addResult(seed uint64, result simulation.Result) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.seedCount++
@@ -96,6 +98,9 @@ func (s *summary) addResult(result simulation.Result) int {
 	for name, count := range result.Counts {
 		s.counts[name] += count
 		s.seedCounts[name]++
+	}
+	if s.printsDigests {
+		fmt.Printf("seed %d has digest %016x\n", seed, result.Digest)
 	}
 	if result.Err != nil {
 		s.failureCount++
