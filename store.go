@@ -27,7 +27,7 @@ type Store struct {
 	Credentials aws.CredentialsProvider
 }
 
-func (s Store) open(ctx context.Context, logger *slog.Logger) (*objectstore.S3, error) {
+func (s Store) open(ctx context.Context, logger *slog.Logger) (objectstore.Backend, error) {
 	return objectstore.OpenS3(ctx, objectstore.S3Options{
 		URL: s.URL, Endpoint: s.Endpoint, Encryption: s.Encryption, KMSKeyID: s.KMSKeyID, Credentials: s.Credentials, Logger: logger,
 	})

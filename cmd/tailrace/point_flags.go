@@ -65,7 +65,7 @@ func addPointFlags(flags *pflag.FlagSet) *pointFlags {
 func (f *pointFlags) isSet() bool { return f.flags.Changed("at") || f.flags.Changed("revision") }
 
 func (f *pointFlags) buildPoint(source *replay.Source) (replay.Point, error) {
-	now := source.Store.Store.EstimateTime()
+	now := source.Store.Clock.EstimateTime()
 	point := replay.Point{Revision: f.revision, Time: f.at.resolve(now)}
 	switch {
 	case f.flags.Changed("at") && f.flags.Changed("revision"):
@@ -116,7 +116,7 @@ func addShowValuesFlag(flags *pflag.FlagSet) *bool {
 
 // buildFilter takes KEY from arguments, if they have one.
 func (f *filterFlags) buildFilter(source *replay.Source, arguments []string) (filter replay.Filter, err error) {
-	now := source.Store.Store.EstimateTime()
+	now := source.Store.Clock.EstimateTime()
 	filter = replay.Filter{Since: f.since.resolve(now), Until: f.until.resolve(now), User: f.user}
 	end := now.Add(maxClockLead)
 	if !filter.Until.IsZero() {

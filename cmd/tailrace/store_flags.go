@@ -25,7 +25,7 @@ func addStoreFlags(command *cobra.Command) *storeFlags {
 	return flags
 }
 
-func (f *storeFlags) openStore(ctx context.Context) (*objectstore.S3, error) {
+func (f *storeFlags) openStore(ctx context.Context) (objectstore.Backend, error) {
 	return objectstore.OpenS3(ctx, f.options)
 }
 
@@ -34,7 +34,7 @@ func (f *storeFlags) openSource(ctx context.Context) (*replay.Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	source, err := replay.OpenSource(ctx, store, slog.Default())
+	source, err := replay.OpenSource(ctx, store, store, slog.Default())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", store.Location(), err)
 	}

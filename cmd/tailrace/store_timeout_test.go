@@ -17,7 +17,7 @@ import (
 )
 
 type storeInOutage struct {
-	objectstore.Store
+	objectstore.Backend
 	endTime time.Time
 }
 
@@ -33,7 +33,7 @@ func (s storeInOutage) Get(context.Context, string) ([]byte, error) {
 func TestToolEndsOnlyInLongOutage(t *testing.T) {
 	for outageDuration, expected := range map[time.Duration]error{9 * time.Minute: nil, 11 * time.Minute: objectstore.ErrUnavailable} {
 		synctest.Test(t, func(t *testing.T) {
-			store := retry.Store{Scheduler: scheduler.System{}, Store: storeInOutage{endTime: time.Now().Add(outageDuration)}, Logger: slog.New(slog.DiscardHandler), Timeout: time.Second}
+			store := retry.Store{Scheduler: scheduler.System{}, Store: storeInOutage{endTime: time.Now().Add(outageDuration)}, Clock: storeInOutage{}, Logger: slog.New(slog.DiscardHandler), Timeout: time.Second}
 			command := limitStoreRetries(&cobra.Command{RunE: func(command *cobra.Command, _ []string) error {
 				_, err := store.Get(command.Context(), "key")
 				return err

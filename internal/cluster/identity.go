@@ -102,7 +102,7 @@ func (i Identity) validate() error {
 
 // Initialize writes identity to an empty prefix. Of several concurrent calls
 // exactly one succeeds.
-func Initialize(ctx context.Context, store objectstore.Store, identity Identity) error {
+func Initialize(ctx context.Context, store objectstore.Backend, identity Identity) error {
 	if err := CheckVacant(ctx, store); err != nil {
 		return err
 	}
@@ -140,11 +140,9 @@ func createExclusive(ctx context.Context, store objectstore.Store, key string, b
 
 // CheckVacant returns nil if the prefix can take a new cluster. Any foreign
 // object disqualifies it, because members delete objects under their prefix.
-func CheckVacant(ctx context.Context, store objectstore.Store) error {
-	if bucket, isS3 := store.(*objectstore.S3); isS3 {
-		if err := checkNotNested(ctx, bucket); err != nil {
-			return err
-		}
+func CheckVacant(ctx context.Context, store objectstore.Backend) error {
+	if err := checkNotNested(ctx, store); err != nil {
+		return err
 	}
 	key, err := findForeignKey(ctx, store)
 	if err != nil || key == "" {
@@ -190,8 +188,7 @@ func findForeignKey(ctx context.Context, store objectstore.Store) (string, error
 }
 
 // Load reads the identity, retrying transient errors for a few seconds before
-// it returns objectstore.ErrUnavailable. After it succeeds, store.EstimateTime
-// is valid.
+// it returns objectstore.ErrUnavailable.
 func Load(ctx context.Context, store objectstore.Store) (Identity, error) {
 	body, err := objectstore.GetWithRetry(ctx, store, IdentityKey)
 	if errors.Is(err, objectstore.ErrNotFound) {
@@ -206,9 +203,6 @@ func Load(ctx context.Context, store objectstore.Store) (Identity, error) {
 	}
 	if err != nil {
 		return Identity{}, err
-	}
-	if store.EstimateTime().IsZero() {
-		return Identity{}, errors.New("object store sends no Date header, from which log time is derived")
 	}
 	identity, err := decodeIdentity(body)
 	if err != nil {

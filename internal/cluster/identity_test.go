@@ -24,11 +24,11 @@ func generateIdentity(t *testing.T) cluster.Identity {
 	return identity
 }
 
-func openStore(t *testing.T) objectstore.Store {
+func openStore(t *testing.T) objectstore.Backend {
 	return teststore.Start(t, teststore.Devstore).Open(t, devcluster.StoreURL)
 }
 
-func requireIdentity(t *testing.T, store objectstore.Store, expected cluster.Identity) {
+func requireIdentity(t *testing.T, store objectstore.Backend, expected cluster.Identity) {
 	loaded, err := cluster.Load(t.Context(), store)
 	require.NoError(t, err)
 	require.Equal(t, expected, loaded)
@@ -64,10 +64,10 @@ func TestInitializeRecognisesItsOwnObjectAfterLostResponse(t *testing.T) {
 }
 
 // lostResponseStore fails every Create that succeeded.
-type lostResponseStore struct{ objectstore.Store }
+type lostResponseStore struct{ objectstore.Backend }
 
 func (s lostResponseStore) Create(ctx context.Context, key string, body []byte) error {
-	return cmp.Or(s.Store.Create(ctx, key, body), io.ErrUnexpectedEOF)
+	return cmp.Or(s.Backend.Create(ctx, key, body), io.ErrUnexpectedEOF)
 }
 
 func TestInitializeRefusesForeignObjects(t *testing.T) {

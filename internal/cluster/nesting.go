@@ -16,7 +16,7 @@ var ErrNestedPrefix = errors.New("store prefix is inside a directory of another 
 var clusterDirectories = []string{"checkpoints", "log", "members", "pins", "proofs", "retired", "selftest", "stops"}
 
 // checkNotNested returns ErrNestedPrefix if store is below one of the clusterDirectories of a cluster that it can read.
-func checkNotNested(ctx context.Context, store *objectstore.S3) error {
+func checkNotNested(ctx context.Context, store objectstore.Backend) error {
 	for parent, name := store.OpenParent(); parent != nil; parent, name = parent.OpenParent() {
 		if !slices.Contains(clusterDirectories, name) {
 			continue

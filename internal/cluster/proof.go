@@ -29,7 +29,7 @@ func DeleteAbandonedProofs(ctx context.Context, store retry.Store) error {
 	}
 	var keys []string
 	for _, object := range objects {
-		if store.Store.EstimateTime().Sub(object.LastModified) > abandonedProofAge {
+		if store.Clock.EstimateTime().Sub(object.LastModified) > abandonedProofAge {
 			keys = append(keys, object.Key)
 		}
 	}

@@ -20,7 +20,8 @@ func TestOnlyAbandonedProofsAreDeleted(t *testing.T) {
 	defer simulation.Close()
 	simulation.TimeLimit = 24 * time.Hour
 	bucket := simstore.NewBucket(simulation)
-	store := retry.Store{Scheduler: simulation, Store: bucket.NewClient(simulation), Logger: slog.New(slog.DiscardHandler), Timeout: time.Second}
+	client := bucket.NewClient(simulation)
+	store := retry.Store{Scheduler: simulation, Store: client, Clock: client, Logger: slog.New(slog.DiscardHandler), Timeout: time.Second}
 	require.NoError(t, simulation.Run(func(ctx context.Context) {
 		bucket.Set(cluster.FormatProofKey(1), nil)
 		require.NoError(t, simulation.Sleep(ctx, 2*time.Hour))

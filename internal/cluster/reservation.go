@@ -50,7 +50,7 @@ type Reservation struct {
 }
 
 // ReservePrefix reserves an empty prefix for cluster clusterID. Of several concurrent calls at most one succeeds.
-func ReservePrefix(ctx context.Context, store objectstore.Store, clusterID uint64, policy StartPolicy) (Reservation, error) {
+func ReservePrefix(ctx context.Context, store objectstore.Backend, clusterID uint64, policy StartPolicy) (Reservation, error) {
 	if err := CheckVacant(ctx, store); err != nil {
 		return Reservation{}, err
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // ReplacePeerCA stores the identity of clusterID with a new CA. Of concurrent calls the last one wins.
-func ReplacePeerCA(ctx context.Context, store *objectstore.S3, clusterID uint64) error {
+func ReplacePeerCA(ctx context.Context, store objectstore.Backend, clusterID uint64) error {
 	authority, err := newAuthority()
 	if err != nil {
 		return err

@@ -25,7 +25,7 @@ var rotationStoreKind = flag.String("rotation-store", string(teststore.Devstore)
 type rotationFixture struct {
 	t        *testing.T
 	server   *teststore.Server
-	bucket   *objectstore.S3
+	bucket   objectstore.Backend
 	identity cluster.Identity
 }
 

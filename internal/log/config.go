@@ -71,6 +71,7 @@ type Delivery struct {
 type Config struct {
 	Scheduler scheduler.Scheduler
 	Store     objectstore.Store
+	Clock     objectstore.Clock
 	Pins      Pins
 	// Transport may be nil, for a member that coordinates through the store alone.
 	Transport Transport

@@ -90,7 +90,7 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 		}
 		endpoint := c.network.Attach(process, uint64(index+1))
 		config := Config{
-			Scheduler: process, Store: member.store, Pins: member, Transport: endpoint, Logger: slog.New(slog.DiscardHandler),
+			Scheduler: process, Store: member.store, Clock: member.store, Pins: member, Transport: endpoint, Logger: slog.New(slog.DiscardHandler),
 			ClusterID: testClusterID, SegmentSize: 1024, MemberID: uint64(index + 1), Zone: fmt.Sprint(index % 3),
 			Tuning: c.tuning, Apply: member.apply,
 			ListWitnesses: func(context.Context) ([]Witness, error) { return c.witnesses, nil },

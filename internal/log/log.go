@@ -125,7 +125,7 @@ func (l *Log) enqueueInput(input func(*protocol)) {
 func (l *Log) Run(ctx context.Context) error {
 	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
 	p := newProtocol(l.config, l.config.Scheduler, &l.intake, l.config.Scheduler.Uint64())
-	p.pins.dateJumpCount = l.config.Store.CountDateJumps()
+	p.pins.dateJumpCount = l.config.Clock.CountDateJumps()
 	group.Go(func() error { return l.runProtocol(ctx, group, p) })
 	group.Go(func() error { return l.runDeliveries(ctx) })
 	err := group.Wait()
@@ -149,14 +149,14 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 
 		p.environment = environment{
 			now:               l.config.Scheduler.Now(),
-			storeTime:         max(l.config.Store.EstimateTime().UnixMilli(), 0),
+			storeTime:         max(l.config.Clock.EstimateTime().UnixMilli(), 0),
 			isConsumerFull:    l.deliveries.isFull(l.config.Tuning.BufferBytes),
 			namesPredecessors: l.namesPredecessors.Load(),
 		}
 		if l.config.GetLogTime != nil {
 			p.consumerTime = l.config.GetLogTime(p.storeTime)
 		}
-		p.observeDateJumps(l.config.Store.CountDateJumps())
+		p.observeDateJumps(l.config.Clock.CountDateJumps())
 		p.expireTailCheck()
 		for _, input := range inputs {
 			input(p)

@@ -17,7 +17,7 @@ import (
 
 // readWitnessesFromStore gives ListWitnesses the two round trips that it has in a replica.
 func (c *testCluster) readWitnessesFromStore(config *Config) {
-	store := retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: checkTimeout}
+	store := retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: checkTimeout}
 	config.ListWitnesses = func(ctx context.Context) ([]Witness, error) {
 		_, _ = store.List(ctx, "members/", 0)
 		witnesses := c.witnesses

@@ -39,7 +39,7 @@ type surveyResult struct {
 }
 
 func (l *Log) newRetryingStore() retry.Store {
-	return retry.Store{Scheduler: l.config.Scheduler, Store: l.config.Store, Logger: l.config.Logger, Timeout: checkTimeout}
+	return retry.Store{Scheduler: l.config.Scheduler, Store: l.config.Store, Clock: l.config.Clock, Logger: l.config.Logger, Timeout: checkTimeout}
 }
 
 // runSurvey needs no pin, because what a witness says stays true after truncation.

@@ -20,21 +20,21 @@ const retirementReadTimeout = 2 * time.Second
 // RunLogOnly runs a member that registers, links to its peers and follows the log
 // from its first position, but has no state and serves no client. It passes the
 // log to use, and returns when either fails. Only the test bed calls it.
-func RunLogOnly(ctx context.Context, config Config, store *objectstore.S3, logger *slog.Logger, use func(context.Context, *log.Log) error) error {
+func RunLogOnly(ctx context.Context, config Config, store objectstore.Backend, logger *slog.Logger, use func(context.Context, *log.Log) error) error {
 	m := &member{config: config, logger: logger, store: store}
 	if err := m.divideResources(); err != nil {
 		return err
 	}
 	m.followLog = func(ctx context.Context) error {
-		pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, Logger: logger})
+		pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, Clock: store, Logger: logger})
 		log := log.New(log.Config{
-			Scheduler: scheduler.System{}, Store: store, Pins: pins, Transport: m.peers.transport, Logger: logger,
+			Scheduler: scheduler.System{}, Store: store, Clock: store, Pins: pins, Transport: m.peers.transport, Logger: logger,
 			ClusterID: m.identity.ClusterID, SegmentSize: m.identity.SegmentSize, MemberID: m.id, Zone: config.Zone, Tuning: m.config.Tuning,
 			// The member reports neither readiness nor progress. Otherwise its peers would leave
 			// checkpoints to it, and truncate nothing until it reported a matching hash.
 			Apply: func(context.Context, log.Delivery) error { return nil },
 			IsRetired: func(ctx context.Context, segment uint64) (bool, error) {
-				return retention.IsRetired(ctx, retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: logger, Timeout: retirementReadTimeout}, segment)
+				return retention.IsRetired(ctx, retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: store, Logger: logger, Timeout: retirementReadTimeout}, segment)
 			},
 		})
 		// Without a state, it cannot follow a later change of the feature version.

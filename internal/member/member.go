@@ -38,7 +38,7 @@ type member struct {
 	resources
 	config   Config
 	logger   *slog.Logger
-	store    *objectstore.S3
+	store    objectstore.Backend
 	identity cluster.Identity
 	id       uint64
 	listener *api.Listener
@@ -57,7 +57,7 @@ type member struct {
 }
 
 // Run serves clients until ctx ends, and then stops gracefully and returns nil.
-func Run(ctx context.Context, config Config, store *objectstore.S3, logger *slog.Logger) error {
+func Run(ctx context.Context, config Config, store objectstore.Backend, logger *slog.Logger) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
@@ -134,6 +134,9 @@ func (m *member) waitForStore(ctx context.Context) error {
 	for isAwaitingCutOver := false; ; {
 		var err error
 		if m.identity, err = cluster.Load(ctx, m.store); err == nil {
+			err = objectstore.CheckClock(m.store)
+		}
+		if err == nil {
 			err = objectstore.RunSelfTest(ctx, m.store)
 		}
 		if err == nil {

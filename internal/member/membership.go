@@ -51,7 +51,7 @@ func (m *member) runMemberships(ctx context.Context, peerListener net.Listener, 
 
 // checkIDIsFree returns errDuplicateID if the process in the record of m.id answers.
 func (m *member) checkIDIsFree(ctx context.Context, ownPeerURL string) error {
-	store := retry.Store{Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger, Timeout: recordReadTimeout}
+	store := retry.Store{Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, Logger: m.logger, Timeout: recordReadTimeout}
 	record, err := registry.ReadRecord(ctx, store, m.id)
 	if errors.Is(err, retry.ErrUnreadable) {
 		return nil // The registry finds a duplicate by its later heartbeats.
@@ -72,7 +72,7 @@ func (m *member) runMembership(ctx context.Context, peerListener net.Listener, p
 	membershipCtx, endMembership := context.WithCancelCause(ctx)
 	defer endMembership(nil)
 	m.registry = registry.New(registry.Config{
-		Scheduler: scheduler.System{}, Store: m.store, Logger: m.logger, ClusterID: m.identity.ClusterID,
+		Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, Logger: m.logger, ClusterID: m.identity.ClusterID,
 		Member: registry.Member{
 			ID: m.id, Name: m.config.Name, Zone: m.config.Zone, Version: m.config.Version, FeatureVersion: command.FeatureVersion,
 			ClientURLs: m.listener.AdvertisedURLs(), PeerURLs: []string{peerURL}, PublicKey: m.listener.GetTagKey().GetPublicKey(),

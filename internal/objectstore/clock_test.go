@@ -10,14 +10,14 @@ import (
 var clockOrigin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 func TestClockAdvancesWithMonotonicTime(t *testing.T) {
-	var clock Clock
+	var clock DateEstimator
 	assert.True(t, clock.Estimate(time.Hour).IsZero())
 	clock.Observe(clockOrigin, clockOrigin, time.Minute)
 	assert.Equal(t, clockOrigin.Add(time.Hour+time.Second/2), clock.Estimate(time.Hour+time.Minute))
 }
 
 func TestClockIgnoresMinorityOfWrongDates(t *testing.T) {
-	var clock Clock
+	var clock DateEstimator
 	for index := range 10 * clockSampleCount {
 		now := time.Duration(index) * 370 * time.Millisecond
 		date := clockOrigin.Add(now).Truncate(time.Second)
@@ -30,7 +30,7 @@ func TestClockIgnoresMinorityOfWrongDates(t *testing.T) {
 }
 
 // observeDates fills the clock's samples.
-func observeDates(clock *Clock, date, localTime time.Time, now time.Duration) {
+func observeDates(clock *DateEstimator, date, localTime time.Time, now time.Duration) {
 	for range clockSampleCount {
 		clock.Observe(date, localTime, now)
 	}
@@ -38,7 +38,7 @@ func observeDates(clock *Clock, date, localTime time.Time, now time.Duration) {
 
 func TestClockFollowsUnconfirmedStepOnlyIfItLasts(t *testing.T) {
 	for _, step := range []time.Duration{8 * time.Hour, -8 * time.Hour, 2 * MaxClockStep} {
-		var clock Clock
+		var clock DateEstimator
 		observeDates(&clock, clockOrigin, clockOrigin, 0)
 		for now := time.Minute; now <= time.Minute+clockStepTimeout; now += time.Second {
 			assert.WithinDuration(t, clockOrigin.Add(now), clock.Estimate(now), time.Second)
@@ -50,7 +50,7 @@ func TestClockFollowsUnconfirmedStepOnlyIfItLasts(t *testing.T) {
 
 func TestClockFollowsStepThatTheLocalClockConfirms(t *testing.T) {
 	const week = 7 * 24 * time.Hour
-	var clock Clock
+	var clock DateEstimator
 	observeDates(&clock, clockOrigin.Add(week), clockOrigin, 0)
 	observeDates(&clock, clockOrigin, clockOrigin, 0)
 	assert.WithinDuration(t, clockOrigin, clock.Estimate(0), time.Second, "after a start during a jump")

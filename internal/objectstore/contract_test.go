@@ -28,7 +28,7 @@ import (
 type contract struct {
 	server   *teststore.Server
 	storeURL string
-	store    *objectstore.S3
+	store    objectstore.Backend
 }
 
 func TestContract(t *testing.T) {

@@ -3,7 +3,7 @@ package objectstore
 import "time"
 
 // ObserveLatency records an answer that arrived at monotonic time now, to a request that was sent at sentAt.
-func (c *Clock) ObserveLatency(sentAt, now time.Duration) {
+func (c *DateEstimator) ObserveLatency(sentAt, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if sentAt >= c.latencySampledAt {
@@ -11,12 +11,12 @@ func (c *Clock) ObserveLatency(sentAt, now time.Duration) {
 	}
 }
 
-// GetLatency implements Store.GetLatency.
-func (c *Clock) GetLatency() time.Duration {
+// GetLatency implements Clock.GetLatency.
+func (c *DateEstimator) GetLatency() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.latency
 }
 
-// GetLatency implements Store.
+// GetLatency implements Clock.
 func (s *S3) GetLatency() time.Duration { return s.transport.clock.GetLatency() }

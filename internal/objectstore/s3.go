@@ -61,16 +61,16 @@ func (s *S3) CountRequests() RequestCounts {
 	return RequestCounts{s.putCount.Load(), s.getCount.Load()}
 }
 
-// EstimateTime implements Store.
+// EstimateTime implements Clock.
 func (s *S3) EstimateTime() time.Time { return s.transport.estimateTime() }
 
-// GetDateLead implements Store.
+// GetDateLead implements Clock.
 func (s *S3) GetDateLead() time.Duration { return s.transport.clock.GetLead() }
 
-// GetUnconfirmedDateStep implements Store.
+// GetUnconfirmedDateStep implements Clock.
 func (s *S3) GetUnconfirmedDateStep() time.Duration { return s.transport.clock.GetUnconfirmedStep() }
 
-// CountDateJumps implements Store.
+// CountDateJumps implements Clock.
 func (s *S3) CountDateJumps() uint64 { return s.transport.clock.CountJumps() }
 
 // observe runs one request, records it and classifies its error.

@@ -130,12 +130,12 @@ func (s *S3) selectEncryption(encryption types.ServerSideEncryption, kmsKeyID st
 	return nil
 }
 
-// datedClient feeds the Date header of the store's answers into a Clock. Other
+// datedClient feeds the Date header of the store's answers into a DateEstimator. Other
 // errors may come from a proxy with another clock, and a wrong date disturbs the log.
 type datedClient struct {
 	client aws.HTTPClient
 	start  time.Time
-	clock  Clock
+	clock  DateEstimator
 }
 
 func (c *datedClient) Do(request *http.Request) (*http.Response, error) {

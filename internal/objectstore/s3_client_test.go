@@ -22,7 +22,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
-func openStoreWithHandler(t testing.TB, handler http.HandlerFunc) *objectstore.S3 {
+func openStoreWithHandler(t testing.TB, handler http.HandlerFunc) objectstore.Backend {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return (&teststore.Server{Endpoint: server.URL}).Open(t, devcluster.StoreURL)

@@ -41,7 +41,7 @@ func TestStatus200WithoutETagNeedsTheObject(t *testing.T) {
 		writer.Header().Set("ETag", `"65a1b2c3-0"`)
 	})
 	for _, body := range []string{"", "body"} {
-		for _, store := range []*objectstore.S3{droppingAll, droppingPuts, servingPage, servingEmptyPage} {
+		for _, store := range []objectstore.Backend{droppingAll, droppingPuts, servingPage, servingEmptyPage} {
 			for _, key := range []string{"vacant", "occupied"} {
 				err := store.Create(t.Context(), key, []byte(body))
 				require.Error(t, err, "key %q, body %q", key, body)

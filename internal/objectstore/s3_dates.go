@@ -11,7 +11,7 @@ import (
 type datedPut struct {
 	key       string
 	startDate time.Time
-	// sentAt is on the Clock's monotonic time.
+	// sentAt is on the DateEstimator's monotonic time.
 	sentAt time.Duration
 	// createdSize is the length of the body if the key was new and the PUT took less than MaxClockStep/2, or else -1.
 	createdSize int64
@@ -41,7 +41,7 @@ func (r *recentPuts) getPuts() []datedPut {
 }
 
 // observeListing takes the objects of a listing that began after puts had ended.
-func (c *Clock) observeListing(puts []datedPut, objects []ObjectInfo) {
+func (c *DateEstimator) observeListing(puts []datedPut, objects []ObjectInfo) {
 	for _, put := range slices.Backward(puts) {
 		if index, isListed := slices.BinarySearchFunc(objects, put.key, func(object ObjectInfo, key string) int { return strings.Compare(object.Key, key) }); isListed {
 			c.observeModification(put, objects[index])
@@ -52,7 +52,7 @@ func (c *Clock) observeListing(puts []datedPut, objects []ObjectInfo) {
 
 // observeModification corrects the Date headers if both the store's time for
 // the object of put and the local clock say that they are wrong.
-func (c *Clock) observeModification(put datedPut, object ObjectInfo) {
+func (c *DateEstimator) observeModification(put datedPut, object ObjectInfo) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	headerOrigin, storeOrigin := put.startDate.Add(-put.sentAt), object.LastModified.Add(-put.sentAt)
@@ -73,11 +73,11 @@ func (c *Clock) observeModification(put datedPut, object ObjectInfo) {
 	}
 }
 
-func (c *Clock) isFromWrongClock(origin time.Time) bool {
+func (c *DateEstimator) isFromWrongClock(origin time.Time) bool {
 	return origin.Sub(c.wrongOrigin).Abs() < min(MaxClockStep, c.headerLead.Abs()/2)
 }
 
-func (c *Clock) correctOrigin(origin time.Time) time.Time {
+func (c *DateEstimator) correctOrigin(origin time.Time) time.Time {
 	if c.isFromWrongClock(origin) {
 		return origin.Add(-c.headerLead)
 	}

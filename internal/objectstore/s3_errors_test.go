@@ -87,7 +87,7 @@ func TestEncryptionHeadersAreSentAndSigned(t *testing.T) {
 		setETag(writer)
 	}))
 	defer server.Close()
-	open := func(encryption, keyID string) (*objectstore.S3, error) {
+	open := func(encryption, keyID string) (objectstore.Backend, error) {
 		return objectstore.OpenS3(t.Context(), objectstore.S3Options{
 			URL: "s3://bucket", Endpoint: server.URL, Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""), Encryption: encryption, KMSKeyID: keyID,
 		})

@@ -6,7 +6,7 @@ import (
 )
 
 // OpenParent returns the store one path segment above s, and that segment. At the root of the bucket, parent is nil.
-func (s *S3) OpenParent() (parent *S3, segment string) {
+func (s *S3) OpenParent() (parent Backend, segment string) {
 	if s.location.Prefix == "" {
 		return nil, ""
 	}

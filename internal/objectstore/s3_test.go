@@ -23,7 +23,7 @@ type response struct {
 	body          string
 }
 
-func openScriptedStore(t *testing.T, scripted response) (*objectstore.S3, *atomic.Int32) {
+func openScriptedStore(t *testing.T, scripted response) (objectstore.Backend, *atomic.Int32) {
 	var requestCount atomic.Int32
 	store := openStoreWithHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
 		requestCount.Add(1)

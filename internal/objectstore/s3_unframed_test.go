@@ -13,7 +13,7 @@ import (
 )
 
 // openUnframedStore serves content like a proxy that ends each body by closing the connection, after at most maxBytes.
-func openUnframedStore(t *testing.T, content string, maxBytes int) *objectstore.S3 {
+func openUnframedStore(t *testing.T, content string, maxBytes int) objectstore.Backend {
 	return openStoreWithHandler(t, func(writer http.ResponseWriter, request *http.Request) {
 		upstream := httptest.NewRecorder()
 		http.ServeContent(upstream, request, "", time.Time{}, strings.NewReader(content))

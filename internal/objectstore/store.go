@@ -73,16 +73,4 @@ type Store interface {
 	ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]ObjectInfo, error)
 	// Delete removes the keys. A vacant key is not an error.
 	Delete(ctx context.Context, keys ...string) error
-	// EstimateTime returns the store's wall-clock time, derived from response
-	// dates and monotonic elapsed time. It is the zero time before the first response.
-	EstimateTime() time.Time
-	// GetDateLead returns how far EstimateTime is ahead of the host's clock. It is negative if EstimateTime is behind.
-	GetDateLead() time.Duration
-	// GetUnconfirmedDateStep returns the step of the store's date that EstimateTime ignores, or 0. A backward step is negative.
-	GetUnconfirmedDateStep() time.Duration
-	// CountDateJumps counts the responses whose date was far ahead of the earlier ones.
-	// It rises before the method that received such a response returns.
-	CountDateJumps() uint64
-	// GetLatency returns how long the most recently sent of the answered requests took, or 0 before the first.
-	GetLatency() time.Duration
 }

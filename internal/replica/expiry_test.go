@@ -40,9 +40,9 @@ func runExpiryTest(t *testing.T, name string, test func(f expiryFixture)) {
 			bucket.Set(cluster.IdentityKey, []byte(`{"cluster_id":"1"}`))
 			store := bucket.NewClient(process)
 			opened := testassert.RequireOK(Open(ctx, Config{
-				Scheduler: process, Store: store, FS: vfs.NewMem(), Directory: "data", Logger: logger, Deterministic: true,
+				Scheduler: process, Store: store, Clock: store, FS: vfs.NewMem(), Directory: "data", Logger: logger, Deterministic: true,
 				Identity: cluster.Identity{ClusterID: 1, SegmentSize: 8, InitialSettings: command.DefaultSettings()}, MemberID: 1,
-				Registry: registry.New(registry.Config{Scheduler: process, Store: store, Logger: logger, ClusterID: 1, Member: registry.Member{ID: 1}}),
+				Registry: registry.New(registry.Config{Scheduler: process, Store: store, Clock: store, Logger: logger, ClusterID: 1, Member: registry.Member{ID: 1}}),
 			}))(t)
 			f := expiryFixture{simulation, t, ctx, opened}
 			f.applyEntry(0)

@@ -29,7 +29,7 @@ func (r *Replica) selectEntryFormat() {
 }
 
 func (r *Replica) isRetired(ctx context.Context, segment uint64) (bool, error) {
-	store := retry.Store{Scheduler: r.config.Scheduler, Store: r.config.Store, Logger: r.config.Logger, Timeout: retirementReadTimeout}
+	store := retry.Store{Scheduler: r.config.Scheduler, Store: r.config.Store, Clock: r.config.Clock, Logger: r.config.Logger, Timeout: retirementReadTimeout}
 	return retention.IsRetired(ctx, store, segment)
 }
 
@@ -43,7 +43,7 @@ func (r *Replica) runWitnessReports(ctx context.Context) error {
 		}
 		if status := r.log.Status(); status.VacantPosition != 0 && status.VacantAt != vacantAt {
 			vacantAt = status.VacantAt
-			r.config.Registry.SetTailSeenAt(r.config.Store.EstimateTime().Add(vacantAt - r.config.Scheduler.Now()))
+			r.config.Registry.SetTailSeenAt(r.config.Clock.EstimateTime().Add(vacantAt - r.config.Scheduler.Now()))
 		}
 		// The sum changes with any record that is ahead, so one wrong record neither hides the others nor repeats the check.
 		committed, highestPosition, positionSum := r.GetCommittedPosition(), uint64(0), uint64(0)

@@ -12,8 +12,8 @@ func (r *Replica) getLeaseLogStatus() lease.LogStatus {
 	status := r.log.Status()
 	return lease.LogStatus{
 		Vacancy:   lease.Vacancy{Position: status.VacantPosition, At: status.VacantAt},
-		StoreTime: r.config.Store.EstimateTime().UnixMilli(), WriteStall: status.GetWriteStall(r.config.Scheduler.Now()),
-		IsPutFailing: status.IsPutFailing, DateLead: r.config.Store.GetDateLead(),
+		StoreTime: r.config.Clock.EstimateTime().UnixMilli(), WriteStall: status.GetWriteStall(r.config.Scheduler.Now()),
+		IsPutFailing: status.IsPutFailing, DateLead: r.config.Clock.GetDateLead(),
 	}
 }
 
@@ -21,7 +21,7 @@ func (r *Replica) getLeaseLogStatus() lease.LogStatus {
 // It is false while this member hears most others, because those can hedge their renewals, unless it trails one that it may not hear.
 func (r *Replica) hasLaggingMajority() bool {
 	memberCount, groupSize := len(r.config.Registry.GetLiveMembers()), r.log.Status().GroupSize
-	records, now := r.config.Registry.GetRecords(), r.config.Store.EstimateTime()
+	records, now := r.config.Registry.GetRecords(), r.config.Clock.EstimateTime()
 	if groupSize >= memberCount || 2*groupSize > memberCount && !isBehindHealthyMember(records, r.config.MemberID, now) {
 		return false
 	}

@@ -38,6 +38,7 @@ var ErrRestoreRequired = recovery.ErrRestoreRequired
 type Config struct {
 	Scheduler scheduler.Scheduler
 	Store     objectstore.Store
+	Clock     objectstore.Clock
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
@@ -99,7 +100,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	}
 	var err error
 	r.recovery, err = recovery.Open(ctx, recovery.Config{
-		Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger,
+		Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger,
 		Identity: config.Identity, MemberID: config.MemberID, Registry: config.Registry, IsOnOtherPrefix: config.IsOnOtherPrefix,
 		State:       state.Options{Directory: config.Directory, FS: config.FS, CacheSize: config.CacheSize, Deterministic: config.Deterministic, MaxLeaseCount: config.MaxLeaseCount},
 		Checkpoints: config.Checkpoints, LogRetention: config.LogRetention, DecodeEntry: DecodeEntry,
@@ -115,7 +116,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	r.machine.SetEventLimit(memoryBytes / eventMemoryDivisor)
 	r.decoder = newBatchDecoder(config.Scheduler, r.machine, memoryBytes/prefetchMemoryDivisor)
 	r.log = log.New(log.Config{
-		Scheduler: config.Scheduler, Store: r.recovery.Store(), Pins: r.recovery.Pins(), Transport: config.Transport, Logger: config.Logger,
+		Scheduler: config.Scheduler, Store: r.recovery.Store(), Clock: config.Clock, Pins: r.recovery.Pins(), Transport: config.Transport, Logger: config.Logger,
 		ClusterID: config.Identity.ClusterID, SegmentSize: config.Identity.SegmentSize,
 		MemberID: config.MemberID, Zone: config.Zone, Tuning: config.Tuning,
 		Position: r.machine.Position(), GetLogTime: r.machine.GetLogTime,

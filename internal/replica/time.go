@@ -49,17 +49,17 @@ func (r *Replica) runTimeCorrections(ctx context.Context) error {
 		if err := r.config.Scheduler.Sleep(ctx, dateCheckInterval); err != nil {
 			return err
 		}
-		storeTime := r.config.Store.EstimateTime().UnixMilli()
+		storeTime := r.config.Clock.EstimateTime().UnixMilli()
 		lead := time.Duration(r.machine.Date()-storeTime) * time.Millisecond
 		// A member that has started during a forward step has its date, so its next entry would undo a correction.
-		forwardStep := max(r.config.Store.GetUnconfirmedDateStep(), 0)
+		forwardStep := max(r.config.Clock.GetUnconfirmedDateStep(), 0)
 		if lead-forwardStep <= maxDateLead || !r.isReady.Load() || !r.IsStoreReachable() {
 			checkCount = 0
 			clear(dates)
 			continue
 		}
 		// While a member ignores a backward step, its next entry would undo a correction and add the step to log time.
-		hostTime := time.UnixMilli(storeTime).Add(-r.config.Store.GetDateLead())
+		hostTime := time.UnixMilli(storeTime).Add(-r.config.Clock.GetDateLead())
 		dates.observeRecords(r.config.Registry.GetRecords())
 		if time.UnixMilli(r.machine.Date()).Sub(hostTime) <= maxDateLead && dates.hasMemberIgnoringStep(time.UnixMilli(storeTime), hostTime) {
 			checkCount = 0

@@ -104,7 +104,7 @@ func requireEqualHashes(t *testing.T, c *testcluster.Cluster, minPosition uint64
 		require.NotContains(t, member.ReadLog(), "state hash")
 	}
 	reader := newBucketReader(t, c.Store)
-	store := retry.Store{Scheduler: scheduler.System{}, Store: reader.store, Logger: slog.New(slog.DiscardHandler), Timeout: time.Minute}
+	store := retry.Store{Scheduler: scheduler.System{}, Store: reader.store, Clock: reader.store, Logger: slog.New(slog.DiscardHandler), Timeout: time.Minute}
 	records := testassert.RequireOK(registry.ReadRecords(t.Context(), store))(t)
 	require.Len(t, records, 2)
 	hashes := reader.replayHashes(max(records[0].AppliedPosition, records[1].AppliedPosition))

@@ -30,14 +30,14 @@ import (
 type bucketReader struct {
 	*checkpoint.Repository
 	t        *testing.T
-	store    objectstore.Store
+	store    objectstore.Backend
 	identity cluster.Identity
 }
 
 func newBucketReader(t *testing.T, server *teststore.Server) bucketReader {
 	store := server.Open(t, devcluster.StoreURL)
 	identity := testassert.RequireOK(cluster.Load(t.Context(), store))(t)
-	repository := checkpoint.NewRepository(scheduler.System{}, store, identity.ClusterID, slog.New(slog.DiscardHandler))
+	repository := checkpoint.NewRepository(scheduler.System{}, store, store, identity.ClusterID, slog.New(slog.DiscardHandler))
 	return bucketReader{Repository: repository, t: t, store: store, identity: identity}
 }
 

@@ -24,13 +24,13 @@ func TestCollectorFindsPinsOnRealStores(t *testing.T) {
 			t.Parallel()
 			store, logger := teststore.Start(t, kind).Open(t, devcluster.StoreURL), slog.New(slog.DiscardHandler)
 			require.NoError(t, objectstore.RunSelfTest(t.Context(), store))
-			pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, Logger: logger})
+			pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, Clock: store, Logger: logger})
 			for _, segment := range []uint64{0, 2, 4} {
 				_, err := pins.Acquire(t.Context(), segment)
 				require.NoError(t, err)
 			}
 			collector := retention.NewCollector(retention.CollectorConfig{
-				Scheduler: scheduler.System{}, Store: store, Logger: logger, SegmentSize: size, GetOwnPinKey: pins.GetLastKey,
+				Scheduler: scheduler.System{}, Store: store, Clock: store, Logger: logger, SegmentSize: size, GetOwnPinKey: pins.GetLastKey,
 			})
 			for segment := range uint64(4) {
 				require.NoError(t, collector.Collect(t.Context(), (segment+1)*size))

@@ -22,7 +22,7 @@ import (
 )
 
 // openWithBodyFilter returns a client of server whose request bodies are replaced by the result of filterBody.
-func openWithBodyFilter(t *testing.T, server *teststore.Server, filterBody func(body []byte) io.Reader) *objectstore.S3 {
+func openWithBodyFilter(t *testing.T, server *teststore.Server, filterBody func(body []byte) io.Reader) objectstore.Backend {
 	target := testassert.RequireOK(url.Parse(server.Endpoint))(t)
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		request.SetURL(target)

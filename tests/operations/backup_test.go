@@ -200,7 +200,7 @@ func TestRestoreRefusesBadInputWithoutWriting(t *testing.T) {
 
 // interruptedStore ends the context instead of sending a create-only PUT once none remain. The reservation does not count.
 type interruptedStore struct {
-	objectstore.Store
+	objectstore.Backend
 	remainingPuts atomic.Int64
 	cancel        context.CancelFunc
 }
@@ -210,7 +210,7 @@ func (s *interruptedStore) Create(ctx context.Context, key string, body []byte) 
 		s.cancel()
 		return context.Canceled
 	}
-	return s.Store.Create(ctx, key, body)
+	return s.Backend.Create(ctx, key, body)
 }
 
 func TestInterruptedLoadLeavesPrefixThatServeRefuses(t *testing.T) {
@@ -219,7 +219,7 @@ func TestInterruptedLoadLeavesPrefixThatServeRefuses(t *testing.T) {
 	for putCount := int64(0); ; putCount++ {
 		storeURL := fmt.Sprintf("s3://%s/attempt-%d", devcluster.Bucket, putCount)
 		ctx, cancel := context.WithCancel(t.Context())
-		store := &interruptedStore{Store: server.Open(t, storeURL), cancel: cancel}
+		store := &interruptedStore{Backend: server.Open(t, storeURL), cancel: cancel}
 		store.remainingPuts.Store(putCount)
 		require.NoError(t, cluster.CheckVacant(ctx, store))
 		_, err := migrate.Load(ctx, migrate.Options{

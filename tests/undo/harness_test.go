@@ -30,7 +30,7 @@ type fixture struct {
 	*testcluster.Cluster
 	t      *testing.T
 	client *clientv3.Client
-	bucket objectstore.Store
+	bucket objectstore.Backend
 }
 
 func startFixture(t *testing.T, memberCount int, window time.Duration) *fixture {

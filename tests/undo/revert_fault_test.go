@@ -24,7 +24,7 @@ import (
 )
 
 func (f *fixture) openSource() *replay.Source {
-	return testassert.RequireOK(replay.OpenSource(f.t.Context(), f.bucket, slog.New(slog.DiscardHandler)))(f.t)
+	return testassert.RequireOK(replay.OpenSource(f.t.Context(), f.bucket, f.bucket, slog.New(slog.DiscardHandler)))(f.t)
 }
 
 func TestDelayedAttemptOfRevertHasNoEffect(t *testing.T) {

@@ -63,7 +63,7 @@ func (l Layout) NewMemberSpec(index int, clientAddress string, extraFlags []stri
 }
 
 // OpenStore returns a client of a local store.
-func OpenStore(ctx context.Context, endpoint, storeURL, accessKey string) (*objectstore.S3, error) {
+func OpenStore(ctx context.Context, endpoint, storeURL, accessKey string) (objectstore.Backend, error) {
 	return objectstore.OpenS3(ctx, objectstore.S3Options{
 		URL: storeURL, Endpoint: endpoint, Credentials: credentials.NewStaticCredentialsProvider(accessKey, SecretKey, ""),
 	})

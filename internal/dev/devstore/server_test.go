@@ -27,7 +27,7 @@ const (
 	pollInterval = 5 * time.Millisecond
 )
 
-func startWithFaults(t *testing.T, faults devstore.Faults) (*devstore.Server, *objectstore.S3) {
+func startWithFaults(t *testing.T, faults devstore.Faults) (*devstore.Server, objectstore.Backend) {
 	server := teststore.Start(t, teststore.Devstore)
 	require.NoError(t, devstore.ControlClient{Endpoint: server.Endpoint}.SetFaults(t.Context(), faults))
 	return server.Devstore, server.Open(t, devcluster.StoreURL)

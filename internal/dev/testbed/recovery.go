@@ -132,7 +132,7 @@ func (b *bed) timeRawDownload(ctx context.Context, checkpointID uint64, r *recov
 	if err != nil {
 		return err
 	}
-	manifest, err := checkpoint.NewRepository(scheduler.System{}, store, identity.ClusterID, slog.Default()).ReadManifest(ctx, checkpointID)
+	manifest, err := checkpoint.NewRepository(scheduler.System{}, store, store, identity.ClusterID, slog.Default()).ReadManifest(ctx, checkpointID)
 	if err != nil {
 		return err
 	}

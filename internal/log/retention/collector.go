@@ -39,6 +39,7 @@ const (
 type CollectorConfig struct {
 	Scheduler   scheduler.Scheduler
 	Store       objectstore.Store
+	Clock       objectstore.Clock
 	Logger      *slog.Logger
 	SegmentSize uint64
 	// LogRetention is the least age of an entry that is removed.
@@ -88,7 +89,7 @@ type segmentObjects struct {
 
 // NewCollector returns a collector that knows nothing about the bucket yet.
 func NewCollector(config CollectorConfig) *Collector {
-	store := retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: pageTimeout}
+	store := retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: pageTimeout}
 	putStore := store
 	putStore.Timeout = emptyPutTimeout
 	return &Collector{config: config, store: store, putStore: putStore, firstConcurrentSegment: math.MaxUint64, dueTime: config.Scheduler.Now()}
@@ -185,7 +186,7 @@ func (c *Collector) findExpiredEnd(ctx context.Context, floorSegment uint64) (ui
 	if err != nil {
 		return 0, err
 	}
-	now, storeTime := c.config.Scheduler.Now(), c.config.Store.EstimateTime()
+	now, storeTime := c.config.Scheduler.Now(), c.config.Clock.EstimateTime()
 	for _, object := range objects {
 		position, isEntry := log.ParseKey(object.Key)
 		segment := position / size

@@ -156,10 +156,10 @@ func TestStepIsBoundedInLargePinnedSegment(t *testing.T) {
 }
 
 // futureStore lists every object as modified a year from now.
-type futureStore struct{ objectstore.Store }
+type futureStore struct{ *simstore.Client }
 
 func (s futureStore) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
-	objects, err := s.Store.ListAfter(ctx, prefix, afterKey, limit)
+	objects, err := s.Client.ListAfter(ctx, prefix, afterKey, limit)
 	for index := range objects {
 		objects[index].LastModified = s.EstimateTime().AddDate(1, 0, 0)
 	}

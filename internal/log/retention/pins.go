@@ -33,6 +33,7 @@ func formatPinPrefix(segment uint64) string { return fmt.Sprintf("%s%020d/", pin
 type PinsConfig struct {
 	Scheduler scheduler.Scheduler
 	Store     objectstore.Store
+	Clock     objectstore.Clock
 	Logger    *slog.Logger
 }
 
@@ -66,7 +67,7 @@ type Pins struct {
 func NewPins(config PinsConfig) *Pins {
 	return &Pins{
 		config:       config,
-		store:        retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: pinTimeout},
+		store:        retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: pinTimeout},
 		released:     config.Scheduler.NewSignal(),
 		heldKeys:     map[uint64][]string{},
 		validKeys:    map[uint64]string{},

@@ -49,7 +49,7 @@ func (f fixture) sleepFor(ctx context.Context, duration time.Duration) {
 }
 
 func (f fixture) newPins() *Pins {
-	return NewPins(PinsConfig{Scheduler: f.simulation, Store: f.client, Logger: slog.New(slog.DiscardHandler)})
+	return NewPins(PinsConfig{Scheduler: f.simulation, Store: f.client, Clock: f.client, Logger: slog.New(slog.DiscardHandler)})
 }
 
 // runSweep runs one whole sweep.
@@ -69,7 +69,7 @@ func (f fixture) acquirePin(ctx context.Context, pins *Pins, segment uint64) boo
 
 func (f fixture) newCollector() *Collector {
 	return NewCollector(CollectorConfig{
-		Scheduler: f.simulation, Store: f.client, Logger: slog.New(slog.DiscardHandler), SegmentSize: testSegmentSize, LogRetention: testRetention,
+		Scheduler: f.simulation, Store: f.client, Clock: f.client, Logger: slog.New(slog.DiscardHandler), SegmentSize: testSegmentSize, LogRetention: testRetention,
 	})
 }
 

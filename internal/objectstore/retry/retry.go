@@ -35,6 +35,7 @@ const (
 type Store struct {
 	Scheduler scheduler.Scheduler
 	Store     objectstore.Store
+	Clock     objectstore.Clock
 	Logger    *slog.Logger
 	// Timeout limits the first attempt, and doubles whenever it expires while the
 	// store answers other requests. If it grew during an outage too, an attempt
@@ -86,7 +87,7 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 
 // limitAttempt extends the timeout of a first attempt only while the store stays slow. After a stall, it seems so for a moment.
 func (s Store) limitAttempt(ctx context.Context, timeout time.Duration, isFirst bool) (context.Context, context.CancelFunc) {
-	getExtendedTimeout := func() time.Duration { return latencyFactor * min(s.Store.GetLatency(), probeTimeout) }
+	getExtendedTimeout := func() time.Duration { return latencyFactor * min(s.Clock.GetLatency(), probeTimeout) }
 	extendedTimeout := getExtendedTimeout()
 	if !isFirst || extendedTimeout <= timeout {
 		return s.Scheduler.WithTimeout(ctx, timeout)

@@ -21,7 +21,7 @@ func runWithStore(t *testing.T, test func(ctx context.Context, store retry.Store
 	defer simulation.Close()
 	client := simstore.NewBucket(simulation).NewClient(simulation.Process)
 	require.NoError(t, simulation.Run(func(ctx context.Context) {
-		test(ctx, retry.Store{Scheduler: simulation.Process, Store: client, Logger: slog.New(slog.DiscardHandler), Timeout: timeout}, client)
+		test(ctx, retry.Store{Scheduler: simulation.Process, Store: client, Clock: client, Logger: slog.New(slog.DiscardHandler), Timeout: timeout}, client)
 	}))
 }
 

@@ -144,7 +144,7 @@ func (b *Bucket) findFirstAfter(ctx context.Context, first, last uint64, instant
 	if readErr != nil {
 		return 0, readErr
 	}
-	date := b.Store.Store.EstimateTime().UnixMilli()
+	date := b.Store.Clock.EstimateTime().UnixMilli()
 	if entry, isValid, err := b.ReadEntry(ctx, found); err != nil {
 		return 0, err
 	} else if isValid {

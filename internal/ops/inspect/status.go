@@ -90,7 +90,7 @@ func (b *Bucket) ReadStatus(ctx context.Context, prices Prices) (Status, error) 
 
 func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Status, err error) {
 	status = Status{
-		ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Time: b.Store.Store.EstimateTime(),
+		ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Time: b.Store.Clock.EstimateTime(),
 		Members: []MemberStatus{}, ServingByZone: map[string]int{},
 	}
 	var records []registry.Record

@@ -17,7 +17,7 @@ import (
 )
 
 type fixedDateStore struct {
-	objectstore.Store
+	objectstore.Backend
 	date time.Time
 }
 

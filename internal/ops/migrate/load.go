@@ -32,7 +32,7 @@ const (
 // Options configures Load.
 type Options struct {
 	// Store has answered a request, so that its time is known.
-	Store objectstore.Store
+	Store objectstore.Backend
 	// Identity is that of the new cluster.
 	Identity cluster.Identity
 	// Directory is empty, and has room for the data.
@@ -148,7 +148,7 @@ func (o Options) hasStrictApply() bool {
 }
 
 func (o Options) newRetryingStore(store objectstore.Store) retry.Store {
-	return retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: o.Logger, Timeout: requestTimeout}
+	return retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: o.Store, Logger: o.Logger, Timeout: requestTimeout}
 }
 
 // seedUpload stores a local state as the first checkpoint of a reserved prefix.
@@ -164,7 +164,7 @@ func newSeedUpload(options Options, reserved *reservedStore, machine *state.Mach
 	store := &uploadTracker{Store: reserved, progress: newProgress(options.Logger, "uploading the checkpoint", "bytes", machine.Store().DiskBytes())}
 	upload := &seedUpload{store: options.newRetryingStore(reserved), progress: store.progress, checkpoint: checkpoint.NewSeedUpload(checkpoint.Config{
 		Scheduler: scheduler.System{}, Logger: options.Logger, FS: vfs.Default, Directory: filepath.Join(options.Directory, "checkpoint"),
-		Repository:    checkpoint.NewRepository(scheduler.System{}, store, options.Identity.ClusterID, options.Logger),
+		Repository:    checkpoint.NewRepository(scheduler.System{}, store, options.Store, options.Identity.ClusterID, options.Logger),
 		WriteSnapshot: machine.Checkpoint, GetRevisionAndDate: machine.GetManifestBounds,
 		ValidateFile: func(path string) error { return mvcc.ValidateFile(vfs.Default, path) },
 	})}

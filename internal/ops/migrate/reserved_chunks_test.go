@@ -30,7 +30,7 @@ func TestDelayedRequestsForChunksDoNotAffectNextLoad(t *testing.T) {
 				assert.NoError(t, bucket.Create(ctx, chunk.Key, make([]byte, chunk.Size)))
 			}
 		})
-		require.NoError(t, loadKey(t, &delayingStore{Store: bucket, delay: func(key string) {
+		require.NoError(t, loadKey(t, &delayingStore{Backend: bucket, delay: func(key string) {
 			if key != cluster.ReservationKey {
 				deliverPuts()
 			}

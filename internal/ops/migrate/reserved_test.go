@@ -39,7 +39,7 @@ func (k singleKey) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
 
 func (singleKey) ScanRequestIDs(func(id, record []byte) error) error { return nil }
 
-func loadKey(t *testing.T, store objectstore.Store, key singleKey, featureVersion uint64) error {
+func loadKey(t *testing.T, store objectstore.Backend, key singleKey, featureVersion uint64) error {
 	identity := testassert.RequireOK(cluster.NewIdentity(8))(t)
 	identity.InitialSettings.FeatureVersion = featureVersion
 	assert.NoError(t, cluster.CheckVacant(t.Context(), store))
@@ -51,7 +51,7 @@ func loadKey(t *testing.T, store objectstore.Store, key singleKey, featureVersio
 
 // delayingStore runs one mutation at a time, and calls delay when that has already left the loader.
 type delayingStore struct {
-	objectstore.Store
+	objectstore.Backend
 	mutex sync.Mutex
 	delay func(key string)
 }
@@ -64,14 +64,14 @@ func (s *delayingStore) runMutation(key string, mutate func(context.Context) err
 }
 
 func (s *delayingStore) Put(_ context.Context, key string, body []byte) error {
-	return s.runMutation(key, func(ctx context.Context) error { return s.Store.Put(ctx, key, body) })
+	return s.runMutation(key, func(ctx context.Context) error { return s.Backend.Put(ctx, key, body) })
 }
 
 func (s *delayingStore) Create(_ context.Context, key string, body []byte) error {
-	return s.runMutation(key, func(ctx context.Context) error { return s.Store.Create(ctx, key, body) })
+	return s.runMutation(key, func(ctx context.Context) error { return s.Backend.Create(ctx, key, body) })
 }
 
-func readObjects(t *testing.T, store objectstore.Store) map[string]string {
+func readObjects(t *testing.T, store objectstore.Backend) map[string]string {
 	bodies := map[string]string{}
 	for _, object := range testassert.RequireOK(store.List(t.Context(), "", 0))(t) {
 		bodies[object.Key] = string(testassert.RequireOK(store.Get(t.Context(), object.Key))(t))
@@ -79,7 +79,7 @@ func readObjects(t *testing.T, store objectstore.Store) map[string]string {
 	return bodies
 }
 
-func deleteObjects(t *testing.T, store objectstore.Store) {
+func deleteObjects(t *testing.T, store objectstore.Backend) {
 	for key := range readObjects(t, store) {
 		assert.NoError(t, store.Delete(t.Context(), key))
 	}
@@ -91,7 +91,7 @@ func TestDelayedPutOfLoadChangesNoObjectOfNextCluster(t *testing.T) {
 	for delayedIndex := 0; ; delayedIndex++ {
 		bucket, putCount := server.Open(t, fmt.Sprint("s3://tailrace/", delayedIndex)), 0
 		var expected map[string]string
-		err := loadKey(t, &delayingStore{Store: bucket, delay: func(string) {
+		err := loadKey(t, &delayingStore{Backend: bucket, delay: func(string) {
 			if putCount++; putCount == delayedIndex+1 {
 				deleteObjects(t, bucket)
 				assert.NoError(t, loadKey(t, bucket, "second", command.FeatureBoundedApply))
@@ -119,7 +119,7 @@ func checkLoadRetiresNothing(t *testing.T, target assert.TestingT, delayedPrefix
 		deleteObjects(t, bucket)
 		assert.NoError(t, cluster.Initialize(t.Context(), bucket, identity))
 	})
-	require.ErrorContains(t, loadKey(t, &delayingStore{Store: bucket, delay: func(key string) {
+	require.ErrorContains(t, loadKey(t, &delayingStore{Backend: bucket, delay: func(key string) {
 		if strings.HasPrefix(key, delayedPrefix) || key == cluster.IdentityKey {
 			initialize()
 		}
@@ -139,11 +139,11 @@ func TestDelayedMarkerOfLoadDoesNotRetireInitializedCluster(t *testing.T) {
 	checkLoadRetiresNothing(t, knownbug.ExpectFailure(t, "6.1", knownbug.Always), "retired/", command.FeatureBoundedApply)
 }
 
-func openSource(t *testing.T, bucket objectstore.Store) *replay.Source {
-	return testassert.RequireOK(replay.OpenSource(t.Context(), bucket, slog.New(slog.DiscardHandler)))(t)
+func openSource(t *testing.T, bucket objectstore.Backend) *replay.Source {
+	return testassert.RequireOK(replay.OpenSource(t.Context(), bucket, bucket, slog.New(slog.DiscardHandler)))(t)
 }
 
-func openState(t *testing.T, bucket objectstore.Store) (*replay.State, error) {
+func openState(t *testing.T, bucket objectstore.Backend) (*replay.State, error) {
 	opened, err := openSource(t, bucket).Open(t.Context(), t.TempDir(), replay.Point{})
 	if opened != nil {
 		t.Cleanup(func() { assert.NoError(t, opened.Close()) })
@@ -154,7 +154,7 @@ func openState(t *testing.T, bucket objectstore.Store) (*replay.State, error) {
 func TestDelayedActivationCreatesNoEmptyCluster(t *testing.T) {
 	t.Parallel()
 	bucket := teststore.Start(t, teststore.Devstore).Open(t, "s3://tailrace/prefix")
-	require.ErrorIs(t, loadKey(t, &delayingStore{Store: bucket, delay: func(key string) {
+	require.ErrorIs(t, loadKey(t, &delayingStore{Backend: bucket, delay: func(key string) {
 		if key == cluster.IdentityKey {
 			deleteObjects(t, bucket)
 		}
@@ -171,7 +171,7 @@ func TestDelayedActivationDoesNotFailNextLoad(t *testing.T) {
 	identity := testassert.RequireOK(bucket.Get(t.Context(), cluster.IdentityKey))(t)
 	deleteObjects(t, bucket)
 	deliverActivation := sync.OnceFunc(func() { assert.NoError(t, bucket.Create(t.Context(), cluster.IdentityKey, identity)) })
-	assert.NoError(knownbug.ExpectFailure(t, "6.1", knownbug.Always), loadKey(t, &delayingStore{Store: bucket, delay: func(key string) {
+	assert.NoError(knownbug.ExpectFailure(t, "6.1", knownbug.Always), loadKey(t, &delayingStore{Backend: bucket, delay: func(key string) {
 		if key != cluster.ReservationKey {
 			deliverActivation()
 		}
@@ -179,7 +179,7 @@ func TestDelayedActivationDoesNotFailNextLoad(t *testing.T) {
 }
 
 // laggingStore estimates a time that is behind the host's.
-type laggingStore struct{ objectstore.Store }
+type laggingStore struct{ objectstore.Backend }
 
 func (laggingStore) EstimateTime() time.Time { return time.Now().Add(-900 * time.Millisecond) }
 

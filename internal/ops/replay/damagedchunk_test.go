@@ -27,7 +27,7 @@ func TestChunkDamagedInTransitIsReadAgain(t *testing.T) {
 	f := newFixture(t, command.DefaultSettings())
 	f.appendPuts(12)
 	f.uploadCheckpoint()
-	f.Repository = checkpoint.NewRepository(f.Store.Scheduler, corruptingStore{f.bucket}, f.Identity.ClusterID, logger)
+	f.Repository = checkpoint.NewRepository(f.Store.Scheduler, corruptingStore{f.bucket}, f.bucket, f.Identity.ClusterID, logger)
 	assert.Empty(t, f.verifyBucket().Problems)
 }
 

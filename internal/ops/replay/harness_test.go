@@ -41,7 +41,7 @@ type fixture struct {
 	*replay.Source
 	t         *testing.T
 	server    *teststore.Server
-	bucket    objectstore.Store
+	bucket    objectstore.Backend
 	reference *state.Machine
 	// now is the timestamp of the last entry.
 	now          time.Time
@@ -57,7 +57,7 @@ func newFixture(t *testing.T, settings command.Settings) *fixture {
 	identity := testassert.RequireOK(cluster.NewIdentity(segmentSize))(t)
 	identity.InitialSettings = settings
 	require.NoError(t, cluster.Initialize(t.Context(), f.bucket, identity))
-	f.Source = testassert.RequireOK(replay.OpenSource(t.Context(), f.bucket, logger))(t)
+	f.Source = testassert.RequireOK(replay.OpenSource(t.Context(), f.bucket, f.bucket, logger))(t)
 	f.reference = testassert.RequireOK(state.Open(state.Options{
 		ClusterID: identity.ClusterID, InitialSettings: settings, Directory: t.TempDir(), CacheSize: 16 << 20,
 	}))(t)

@@ -164,7 +164,7 @@ func TestRestoreAtRevisionEqualsReadAtRevision(t *testing.T) {
 			identity := testassert.RequireOK(cluster.NewIdentity(segmentSize))(t)
 			testassert.RequireOK(migrate.Load(t.Context(), migrate.Options{Store: target, Identity: identity, Directory: t.TempDir(), Logger: logger}, contents))(t)
 		})
-		requireContents(t, testassert.RequireOK(replay.OpenSource(t.Context(), target, logger))(t), replay.Point{}, h.reads[revision], nil)
+		requireContents(t, testassert.RequireOK(replay.OpenSource(t.Context(), target, target, logger))(t), replay.Point{}, h.reads[revision], nil)
 	})
 }
 

@@ -35,14 +35,17 @@ type Source struct {
 }
 
 // OpenSource reads the cluster's identity.
-func OpenSource(ctx context.Context, store objectstore.Store, logger *slog.Logger) (*Source, error) {
+func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.Clock, logger *slog.Logger) (*Source, error) {
 	identity, err := cluster.Load(ctx, store)
+	if err == nil {
+		err = objectstore.CheckClock(clock)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &Source{
-		Identity: identity, Repository: checkpoint.NewRepository(scheduler.System{}, store, identity.ClusterID, logger),
-		Store: retry.Store{Scheduler: scheduler.System{}, Store: store, Logger: logger, Timeout: requestTimeout},
+		Identity: identity, Repository: checkpoint.NewRepository(scheduler.System{}, store, clock, identity.ClusterID, logger),
+		Store: retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: clock, Logger: logger, Timeout: requestTimeout},
 	}, nil
 }
 
@@ -93,7 +96,7 @@ func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, recor
 		}
 	}
 	var readErr error
-	record := recovery.FindRecordWitness(records, s.Identity.ClusterID, s.Store.Store.EstimateTime(), func(position uint64) bool {
+	record := recovery.FindRecordWitness(records, s.Identity.ClusterID, s.Store.Clock.EstimateTime(), func(position uint64) bool {
 		_, isValid, err := s.ReadEntry(ctx, position)
 		readErr = cmp.Or(readErr, err)
 		return isValid

@@ -136,7 +136,7 @@ func TestEmptyListingsOfTruncatedLogAreNotItsEnd(t *testing.T) {
 	replayed := testassert.RequireOK(f.Open(ctx, t.TempDir(), replay.Point{}))(t)
 	defer replayed.Close()
 	f.appendPuts(3)
-	*f.Source = *testassert.RequireOK(replay.OpenSource(ctx, unlistedStore{f.bucket}, logger))(t)
+	*f.Source = *testassert.RequireOK(replay.OpenSource(ctx, unlistedStore{f.bucket}, f.bucket, logger))(t)
 	assert.ErrorContains(t, replayed.Advance(ctx, replay.Point{}, nil), "omit "+log.FormatKey(segmentSize+3))
 	_, err := f.replayTo(replay.Point{})
 	assert.Error(t, err, "restore")

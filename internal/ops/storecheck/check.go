@@ -40,7 +40,7 @@ type Report struct {
 
 // Run writes only below a random name among the self-test's keys, which a cluster
 // under the same prefix ignores, and deletes them. An error means that it has no verdict.
-func Run(ctx context.Context, store *objectstore.S3, options Options) (report Report, err error) {
+func Run(ctx context.Context, store objectstore.Backend, options Options) (report Report, err error) {
 	report = Report{Problems: []string{}, Notes: []string{}}
 	options.Logger.Info("testing create-only PUTs and consistency")
 	if err = objectstore.RunSelfTest(ctx, store); err == nil {
@@ -85,7 +85,7 @@ func (r *Report) measureStore(ctx context.Context, store objectstore.Store, opti
 	return s.checkListing(ctx)
 }
 
-func (r *Report) addBucketSettings(ctx context.Context, store *objectstore.S3) {
+func (r *Report) addBucketSettings(ctx context.Context, store objectstore.Backend) {
 	if err := store.CheckLifecycle(ctx); errors.Is(err, objectstore.ErrUnsafeLifecycle) {
 		r.Problems = append(r.Problems, err.Error())
 	} else if err != nil {

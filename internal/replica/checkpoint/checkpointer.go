@@ -156,7 +156,7 @@ func (c *Checkpointer) getSilenceTimeout(pending catalog.Checkpoint) time.Durati
 // measureAge counts from the last change of the pending checkpoint if a wrong date of
 // the store has put the start in the future.
 func (c *Checkpointer) measureAge(checkpoint catalog.Checkpoint) time.Duration {
-	if age := c.config.Repository.store.Store.EstimateTime().Sub(time.UnixMilli(checkpoint.StartedAt)); age >= -objectstore.MaxClockStep {
+	if age := c.config.Repository.store.Clock.EstimateTime().Sub(time.UnixMilli(checkpoint.StartedAt)); age >= -objectstore.MaxClockStep {
 		return max(0, age)
 	}
 	return c.config.Scheduler.Now() - c.pendingTime

@@ -81,7 +81,7 @@ func runCluster(t *testing.T, seed uint64, memberCount int, test func(ctx contex
 }
 
 func newRepository(process *simscheduler.Process, client *simstore.Client) *Repository {
-	return NewRepository(process, client, 1, slog.New(slog.DiscardHandler))
+	return NewRepository(process, client, client, 1, slog.New(slog.DiscardHandler))
 }
 
 func (c *testCluster) startMember(ctx context.Context, member *testMember) {

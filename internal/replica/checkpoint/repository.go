@@ -64,9 +64,9 @@ type Repository struct {
 }
 
 // NewRepository returns the repository of cluster clusterID.
-func NewRepository(scheduler scheduler.Scheduler, store objectstore.Store, clusterID uint64, logger *slog.Logger) *Repository {
+func NewRepository(scheduler scheduler.Scheduler, store objectstore.Store, clock objectstore.Clock, clusterID uint64, logger *slog.Logger) *Repository {
 	return &Repository{
-		store:     retry.Store{Scheduler: scheduler, Store: store, Logger: logger, Timeout: requestTimeout},
+		store:     retry.Store{Scheduler: scheduler, Store: store, Clock: clock, Logger: logger, Timeout: requestTimeout},
 		clusterID: clusterID,
 		buffers:   sync.Pool{New: func() any { return new([]byte) }},
 	}

@@ -35,7 +35,7 @@ func (c *Checkpointer) measureLogAge(ctx context.Context) time.Duration {
 	if len(objects) == 0 {
 		return 0
 	}
-	return min(max(c.config.Repository.store.Store.EstimateTime().Sub(objects[0].LastModified), 0), c.config.Interval)
+	return min(max(c.config.Repository.store.Clock.EstimateTime().Sub(objects[0].LastModified), 0), c.config.Interval)
 }
 
 // saveEarlyProgress saves the progress of a process that may not live until its first report.

@@ -98,8 +98,8 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 	}
 	if u.config.GetRevisionAndDate != nil {
 		manifest.MaxRevision, manifest.MaxDate = u.config.GetRevisionAndDate()
-		store := u.config.Repository.store.Store
-		if hostTime := store.EstimateTime().Add(-store.GetDateLead()); hostTime.Sub(time.UnixMilli(manifest.MaxDate)) > objectstore.MaxClockStep {
+		clock := u.config.Repository.store.Clock
+		if hostTime := clock.EstimateTime().Add(-clock.GetDateLead()); hostTime.Sub(time.UnixMilli(manifest.MaxDate)) > objectstore.MaxClockStep {
 			manifest.HostDate = hostTime.UnixMilli()
 		}
 	}

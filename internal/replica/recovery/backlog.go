@@ -20,7 +20,7 @@ var errFarBehind = errors.New("this member is so far behind that a restore is fa
 func (m *Manager) runBacklogChecks(ctx context.Context) error {
 	for m.config.Scheduler.Sleep(ctx, backlogCheckInterval) == nil {
 		position := m.machine.Position()
-		if m.config.Store.EstimateTime().Sub(time.UnixMilli(m.machine.Date())) < m.config.LogRetention {
+		if m.config.Clock.EstimateTime().Sub(time.UnixMilli(m.machine.Date())) < m.config.LogRetention {
 			continue
 		}
 		// An idle cluster's state is old too. A record only prompts the look at the checkpoints.

@@ -47,7 +47,7 @@ type collection struct {
 
 func newCollection(m *Manager, log catalogLog) *collection {
 	collector := retention.NewCollector(retention.CollectorConfig{
-		Scheduler: m.config.Scheduler, Store: m.config.Store, Logger: m.config.Logger,
+		Scheduler: m.config.Scheduler, Store: m.config.Store, Clock: m.config.Clock, Logger: m.config.Logger,
 		SegmentSize: m.config.Identity.SegmentSize, LogRetention: m.config.LogRetention, GetOwnPinKey: m.pins.GetLastKey,
 		GetEntryChecksum: m.applied.getChecksum,
 	})
@@ -171,7 +171,7 @@ func (m *Manager) isProgressing(record registry.Record) bool {
 	if record.RestoringCheckpointID != 0 {
 		timeout += restoreReportDelay
 	}
-	return record.IsProgressing(m.config.Store.EstimateTime(), timeout)
+	return record.IsProgressing(m.config.Clock.EstimateTime(), timeout)
 }
 
 // findDrops lists the newest first, so that no checkpoint between the old replay base

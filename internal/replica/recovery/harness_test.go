@@ -157,7 +157,7 @@ func (f *fixture) startMember(member *testMember) {
 	member.process, member.stopError = f.NewProcess(member.name), nil
 	member.client = f.bucket.NewClient(member.process)
 	config := replica.Config{
-		Scheduler: member.process, Store: member.client, Directory: dataDirectory, Logger: f.newLogger(member),
+		Scheduler: member.process, Store: member.client, Clock: member.client, Directory: dataDirectory, Logger: f.newLogger(member),
 		Identity: identity, MemberID: registry.DeriveMemberID(member.name), Deterministic: true,
 		Checkpoints: checkpoint.Policy{Interval: f.checkpointInterval, ChunkSize: 256, UploadRate: member.uploadRate}, LogRetention: f.logRetention,
 		FS: errorfs.Wrap(member.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -174,7 +174,7 @@ func (f *fixture) startMember(member *testMember) {
 	}
 	config.Identity.InitialSettings = f.initialSettings
 	config.Registry = registry.New(registry.Config{
-		Scheduler: member.process, Store: member.client, Logger: config.Logger,
+		Scheduler: member.process, Store: member.client, Clock: member.client, Logger: config.Logger,
 		ClusterID: identity.ClusterID, Member: registry.Member{ID: config.MemberID, Name: member.name}, LogRetention: f.logRetention,
 	})
 	ctx, cancel := member.process.WithCancel(f.ctx)

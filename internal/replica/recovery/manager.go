@@ -50,6 +50,7 @@ var errWrongState = errors.New("local state differs from the log's")
 type Config struct {
 	Scheduler scheduler.Scheduler
 	Store     objectstore.Store
+	Clock     objectstore.Clock
 	Logger    *slog.Logger
 	Identity  cluster.Identity
 	MemberID  uint64
@@ -128,8 +129,8 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 		guard:              guard,
 		entryApplied:       config.Scheduler.NewSignal(),
 		auditRequested:     config.Scheduler.NewSignal(),
-		store:              retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: requestTimeout},
-		repository:         checkpoint.NewRepository(config.Scheduler, config.Store, config.Identity.ClusterID, config.Logger),
+		store:              retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: requestTimeout},
+		repository:         checkpoint.NewRepository(config.Scheduler, config.Store, config.Clock, config.Identity.ClusterID, config.Logger),
 		directory:          directory,
 		storageFailed:      config.Scheduler.NewSignal(),
 		checkpointerWakeup: config.Scheduler.NewSignal(),
@@ -138,7 +139,7 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	if m.applied, err = loadAppliedEntries(directory.fs, directory.getPath(appliedName), config.Identity.ClusterID); err != nil {
 		config.Logger.Warn("cannot read the checksums of applied entries", "error", err)
 	}
-	m.pins = retention.NewPins(retention.PinsConfig{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger})
+	m.pins = retention.NewPins(retention.PinsConfig{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger})
 	if err := m.openState(ctx); err != nil {
 		if stop := m.classifyContradiction(err); stop != nil && stop.kind != stopForGap && stop.kind != stopForReport {
 			err = errors.Join(stop, m.recordStop(stop))
@@ -151,7 +152,7 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	if err := directory.saveOwner(config.Identity); err != nil {
 		config.Logger.Warn("cannot record the cluster in the data directory", "error", err)
 	}
-	m.openedAt = config.Store.EstimateTime()
+	m.openedAt = config.Clock.EstimateTime()
 	position, hash := m.machine.Position(), m.machine.Hash()
 	m.history = checkpoint.NewHistory(position, hash)
 	m.updateProgress(func(progress *registry.Progress) {
@@ -308,7 +309,7 @@ func (m *Manager) isOfOtherLog(record registry.Record) bool {
 
 // getServingPeers returns the records of the other members that appear to serve.
 func (m *Manager) getServingPeers() (peers []registry.Record) {
-	now := m.config.Store.EstimateTime()
+	now := m.config.Clock.EstimateTime()
 	for _, record := range m.config.Registry.GetRecords() {
 		if record.ID != m.config.MemberID && record.IsReady && record.IsLive(now) {
 			peers = append(peers, record)

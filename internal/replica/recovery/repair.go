@@ -67,7 +67,7 @@ func (m *Manager) runSurveys(ctx context.Context, log checkpoint.Log, isResponsi
 	nextSurveyTime, reportTimes := m.config.Scheduler.Now()+interval, map[uint64]time.Time{}
 	for m.config.Scheduler.Sleep(ctx, reportPollInterval) == nil {
 		var reportedPositions []uint64
-		now := m.config.Store.EstimateTime()
+		now := m.config.Clock.EstimateTime()
 		for _, record := range m.config.Registry.GetRecords() {
 			if record.ID == m.config.MemberID {
 				continue
@@ -219,7 +219,7 @@ func (m *Manager) waitForRepair(ctx context.Context, stop *StopError) error {
 }
 
 func (m *Manager) canRepair(record registry.Record) bool {
-	return record.ID != m.config.MemberID && record.DamagedPosition == 0 && record.IsLive(m.config.Store.EstimateTime())
+	return record.ID != m.config.MemberID && record.DamagedPosition == 0 && record.IsLive(m.config.Clock.EstimateTime())
 }
 
 // repairsOnReport is false for a member of release 0.1, whose record has no cluster ID.

@@ -78,7 +78,7 @@ func (m *Manager) getAgreedPosition(current catalog.Catalog, record registry.Rec
 	switch {
 	case record.RestoringCheckpointID != 0 && isProgressing:
 		return current.Find(record.RestoringCheckpointID).Position
-	case record.ID == m.config.MemberID || !record.IsLive(m.config.Store.EstimateTime()):
+	case record.ID == m.config.MemberID || !record.IsLive(m.config.Clock.EstimateTime()):
 		return math.MaxUint64
 	case record.IsReady && isKnown && hash != record.Hash:
 		return 0 // Even an idle member keeps reporting its mismatch.

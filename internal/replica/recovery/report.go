@@ -123,7 +123,7 @@ func findUnlistedReports(ctx context.Context, store retry.Store, ids []uint64) (
 	err := scheduler.ForEach(ctx, store.Scheduler, len(ids), replayWindow, func(ctx context.Context, index int) error {
 		key := formatReportKey(ids[index])
 		if _, err := store.ReadObject(ctx, key); !errors.Is(err, objectstore.ErrNotFound) {
-			objects[index] = objectstore.ObjectInfo{Key: key, LastModified: store.Store.EstimateTime()}
+			objects[index] = objectstore.ObjectInfo{Key: key, LastModified: store.Clock.EstimateTime()}
 			return ignoreUnreadable(err)
 		}
 		return nil
@@ -183,7 +183,7 @@ func (m *Manager) checkStopReports(ctx context.Context, position uint64) error {
 			return err
 		}
 		records = slices.DeleteFunc(records, func(record registry.Record) bool {
-			return record.ID == m.config.MemberID || !record.IsReady || !record.IsLive(m.config.Store.EstimateTime())
+			return record.ID == m.config.MemberID || !record.IsReady || !record.IsLive(m.config.Clock.EstimateTime())
 		})
 		if len(records) == 0 {
 			if report := reports[index]; report.isUnlisted && report.unreadableErr != nil {
@@ -212,7 +212,7 @@ func (m *Manager) deleteExpiredReports(ctx context.Context) error {
 		return err
 	}
 	for _, report := range reports {
-		if m.config.Store.EstimateTime().Sub(report.WrittenAt).Abs() > reportLifetime {
+		if m.config.Clock.EstimateTime().Sub(report.WrittenAt).Abs() > reportLifetime {
 			if err := m.deleteReport(ctx, report.Key); err != nil {
 				return err
 			}

@@ -23,7 +23,7 @@ func (m *Manager) runScrubs(ctx context.Context, log checkpoint.Log, isResponsib
 			continue
 		}
 		// The store's time selects the chunks, so the rotation continues across restarts and members.
-		firstIndex := uint64(m.config.Store.EstimateTime().UnixMilli()/scrubInterval.Milliseconds()) * scrubChunkCount
+		firstIndex := uint64(m.config.Clock.EstimateTime().UnixMilli()/scrubInterval.Milliseconds()) * scrubChunkCount
 		current := log.GetCatalog()
 		for _, id := range []uint64{current.GetNewest().ID, current.GetFallback().ID} {
 			if id == 0 {

@@ -98,8 +98,9 @@ func (f *fixture) seedBucket(age bucketAge) {
 	machine, err := state.Open(options)
 	require.NoError(f.t, err)
 	logger := slog.New(slog.DiscardHandler)
+	client := f.bucket.NewClient(f.Process)
 	upload := checkpoint.NewSeedUpload(checkpoint.Config{
-		Scheduler: f.Process, Repository: checkpoint.NewRepository(f.Process, f.bucket.NewClient(f.Process), identity.ClusterID, logger), Logger: logger,
+		Scheduler: f.Process, Repository: checkpoint.NewRepository(f.Process, client, client, identity.ClusterID, logger), Logger: logger,
 		FS: options.FS, Directory: "snapshot", WriteSnapshot: machine.Checkpoint, ValidateFile: func(string) error { return nil },
 	})
 	require.NoError(f.t, upload.Stage(f.ctx))

@@ -31,7 +31,7 @@ func (c *collection) planWindowAssuming(current catalog.Catalog, defaultDate int
 
 // getWindowEnd returns the earlier of the store's time and the host's, because a deletion cannot be undone.
 func (c *collection) getWindowEnd() time.Time {
-	return c.config.Store.EstimateTime().Add(-max(c.config.Store.GetDateLead(), 0))
+	return c.config.Clock.EstimateTime().Add(-max(c.config.Clock.GetDateLead(), 0))
 }
 
 // loadSnapshotDates reads manifests until that of the checkpoint at the start of the window is known.

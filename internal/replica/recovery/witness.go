@@ -165,7 +165,7 @@ func (m *Manager) readRecordWitness(ctx context.Context, latestWriteTimes map[ui
 			return FindRecordWitness(records, m.config.Identity.ClusterID, now, hasEntry)
 		}
 		// No record is live at the zero time.
-		witness := findWitness(m.config.Store.EstimateTime())
+		witness := findWitness(m.config.Clock.EstimateTime())
 		aheadKey := findWitness(time.Time{}).Key
 		if record := m.findUnrefutedRecord(records); record.AppliedPosition > witness.Position {
 			if aheadKey = registry.FormatKey(record.ID); hasEntry(record.AppliedPosition) || !m.isRefutationPending(record, records) {
@@ -205,7 +205,7 @@ func (m *Manager) findUnrefutedRecord(records []registry.Record) (highest regist
 // isRefutationPending reports whether another member may have seen the tail after witness was written, without having reported it yet.
 func (m *Manager) isRefutationPending(witness registry.Record, records []registry.Record) bool {
 	return slices.ContainsFunc(records, func(other registry.Record) bool {
-		return other.ID != witness.ID && other.IsReady && other.IsLive(m.config.Store.EstimateTime()) && other.WrittenAt.Before(witness.WrittenAt.Add(tailReportDelay))
+		return other.ID != witness.ID && other.IsReady && other.IsLive(m.config.Clock.EstimateTime()) && other.WrittenAt.Before(witness.WrittenAt.Add(tailReportDelay))
 	})
 }
 

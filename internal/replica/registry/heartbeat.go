@@ -35,7 +35,7 @@ func (r *Registry) adoptPreviousRecord(ctx context.Context) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.lastRecord.StartedAt = r.config.Store.EstimateTime()
+	r.lastRecord.StartedAt = r.config.Clock.EstimateTime()
 	if previous.belongsTo(r.config.ClusterID) {
 		r.lastRecord.CommittedPosition, r.tailSeenAt = previous.CommittedPosition, cmp.Or(r.tailSeenAt, previous.TailSeenAt)
 		// No member could refute a date in the future.
@@ -80,7 +80,7 @@ func (r *Registry) checkDuplicate(ctx context.Context) error {
 		return nil // The heartbeat replaces it.
 	}
 	isForeign := stored.ID == own.ID && stored.Incarnation != own.Incarnation && stored.belongsTo(own.ClusterID)
-	if err != nil || !isForeign || !stored.WrittenAt.After(own.StartedAt.Add(maxDateError)) || !stored.IsLive(r.config.Store.EstimateTime()) {
+	if err != nil || !isForeign || !stored.WrittenAt.After(own.StartedAt.Add(maxDateError)) || !stored.IsLive(r.config.Clock.EstimateTime()) {
 		return err
 	}
 	previous := r.foreignRecord
@@ -102,7 +102,7 @@ func (r *Registry) writeRecord(ctx context.Context, isStopped bool) error {
 	}
 	key := FormatKey(record.ID)
 	return r.store.Do(ctx, key, func(ctx context.Context) error {
-		record.Progress, record.WrittenAt, record.ProgressedAt = r.getProgress(), r.config.Store.EstimateTime(), r.lastRecord.ProgressedAt
+		record.Progress, record.WrittenAt, record.ProgressedAt = r.getProgress(), r.config.Clock.EstimateTime(), r.lastRecord.ProgressedAt
 		record.CommittedPosition, record.TailSeenAt = max(record.CommittedPosition, record.AppliedPosition), r.GetTailSeenAt()
 		if record.Progress != r.lastRecord.Progress {
 			record.ProgressedAt = record.WrittenAt

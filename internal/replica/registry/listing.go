@@ -26,7 +26,7 @@ func listObjects(ctx context.Context, store retry.Store) ([]objectstore.ObjectIn
 // ListMemberIDs returns the IDs whose records ReadRecords would read.
 func ListMemberIDs(ctx context.Context, store retry.Store) (ids []uint64, err error) {
 	objects, err := listObjects(ctx, store)
-	objects, _ = selectObjects(objects, store.Store.EstimateTime())
+	objects, _ = selectObjects(objects, store.Clock.EstimateTime())
 	for _, object := range objects {
 		if id, err := strconv.ParseUint(strings.TrimPrefix(object.Key, keyPrefix), 16, 64); err == nil {
 			ids = append(ids, id)

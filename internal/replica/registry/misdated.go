@@ -50,7 +50,7 @@ func (r *Registry) isRecentlySeen(record Record, seenAtByID map[uint64]time.Dura
 // MayBeMisdated reports whether a record that is not live may be recent: it is live by the host's clock, a refresh within
 // livenessTimeout has found it newly written, or it has a lower feature version and has not been seen unchanged for that long.
 func (r *Registry) MayBeMisdated(record Record) bool {
-	hostTime := r.config.Store.EstimateTime().Add(-r.config.Store.GetDateLead())
+	hostTime := r.config.Clock.EstimateTime().Add(-r.config.Clock.GetDateLead())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return record.IsLive(hostTime) || r.isRecentlySeen(record, r.misdatedWriteSeenAt) || r.isRecentlySeen(record, r.earlierReleaseSeenAt)

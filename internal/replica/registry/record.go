@@ -228,7 +228,7 @@ func ReadRecords(ctx context.Context, store retry.Store) ([]Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	objects, _ = selectObjects(objects, store.Store.EstimateTime())
+	objects, _ = selectObjects(objects, store.Clock.EstimateTime())
 	return readListedRecords(ctx, store, objects, nil)
 }
 
@@ -240,7 +240,7 @@ func ReadRecordsIncluding(ctx context.Context, store retry.Store, latestWriteTim
 	if err != nil {
 		return nil, err
 	}
-	selected, _ := selectObjects(slices.Clone(objects), store.Store.EstimateTime())
+	selected, _ := selectObjects(slices.Clone(objects), store.Clock.EstimateTime())
 	optionalKeys := map[string]bool{}
 	for _, memberID := range slices.Sorted(maps.Keys(latestWriteTimes)) {
 		if key := FormatKey(memberID); !containsKey(objects, key) {

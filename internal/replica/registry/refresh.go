@@ -44,7 +44,7 @@ func (r *Registry) refreshRecords(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	selected, surplus := selectObjects(objects, r.config.Store.EstimateTime())
+	selected, surplus := selectObjects(objects, r.config.Clock.EstimateTime())
 	loaded, deferredKeys := make([]cachedRecord, len(selected)), r.selectDeferredKeys(selected, requests)
 	err = scheduler.ForEach(ctx, r.config.Scheduler, len(selected), readConcurrency, func(ctx context.Context, index int) (err error) {
 		if object := selected[index]; deferredKeys[object.Key] {
@@ -88,7 +88,7 @@ func (r *Registry) loadRecord(ctx context.Context, object objectstore.ObjectInfo
 	if cached.isReusable && cached.hasVersion(object) {
 		return cached, nil
 	}
-	now := r.config.Store.EstimateTime()
+	now := r.config.Clock.EstimateTime()
 	record, err := Record{}, retry.ErrUnreadable
 	if !isUnreadable {
 		record, err = readRecordAt(ctx, r.store, object.Key)
@@ -101,7 +101,7 @@ func (r *Registry) loadRecord(ctx context.Context, object objectstore.ObjectInfo
 }
 
 func (r *Registry) publishRecords(loaded []cachedRecord) {
-	now, self := r.config.Store.EstimateTime(), r.config.Member
+	now, self := r.config.Clock.EstimateTime(), r.config.Member
 	cachedRecords, runningIDs, liveMembers := map[string]cachedRecord{}, map[uint64]bool{}, []Member{self}
 	var records []Record
 	var unreadableKeys []string
@@ -144,7 +144,7 @@ func (r *Registry) publishRecords(loaded []cachedRecord) {
 // reached, because it may be the only evidence that the log's end is missing.
 // The surplus records are unread, so the newer silent ones stand in for them.
 func (r *Registry) findExpiredKeys(loaded []cachedRecord, surplus []objectstore.ObjectInfo) (keys []string) {
-	now, appliedPosition := r.config.Store.EstimateTime(), r.getProgress().AppliedPosition
+	now, appliedPosition := r.config.Clock.EstimateTime(), r.getProgress().AppliedPosition
 	hasReachedAll := true
 	for _, current := range loaded {
 		switch {

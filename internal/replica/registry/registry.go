@@ -33,6 +33,7 @@ const (
 type Config struct {
 	Scheduler scheduler.Scheduler
 	Store     objectstore.Store
+	Clock     objectstore.Clock
 	Logger    *slog.Logger
 	ClusterID uint64
 	Member    Member
@@ -94,7 +95,7 @@ type Registry struct {
 func New(config Config) *Registry {
 	return &Registry{
 		config:             config,
-		store:              retry.Store{Scheduler: config.Scheduler, Store: config.Store, Logger: config.Logger, Timeout: requestTimeout},
+		store:              retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: requestTimeout},
 		heartbeatRequested: config.Scheduler.NewSignal(),
 		refreshRequested:   config.Scheduler.NewSignal(),
 		liveMembers:        []Member{config.Member},

@@ -38,8 +38,9 @@ func runFixture(t *testing.T, test func(ctx context.Context, f fixture)) {
 
 func (f fixture) startMember(ctx context.Context, name string) *testMember {
 	member := &testMember{process: f.NewProcess(name)}
+	client := f.bucket.NewClient(member.process)
 	member.Registry = New(Config{
-		Scheduler: member.process, Store: f.bucket.NewClient(member.process), Logger: slog.New(slog.DiscardHandler),
+		Scheduler: member.process, Store: client, Clock: client, Logger: slog.New(slog.DiscardHandler),
 		Member: Member{ID: DeriveMemberID(name), Name: name, FeatureVersion: unstatedFeatureVersion + 1}, LogRetention: 10 * time.Minute,
 		ClusterID: testClusterID, OnDuplicate: func(Member) { member.duplicateCount++ },
 		OnChange: func([]Member) { member.changeCount++ },

@@ -52,7 +52,7 @@ func (r Record) isRoutine() bool {
 // selectDeferredKeys returns the keys of the objects that this refresh does not read.
 // objects are in order of age, the newest first.
 func (r *Registry) selectDeferredKeys(objects []objectstore.ObjectInfo, requests rotation) map[string]bool {
-	now, storeTime := r.config.Scheduler.Now(), r.config.Store.EstimateTime()
+	now, storeTime := r.config.Scheduler.Now(), r.config.Clock.EstimateTime()
 	deferredKeys := map[string]bool{}
 	var changed []cachedRecord
 	for _, object := range objects {

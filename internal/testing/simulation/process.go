@@ -96,7 +96,7 @@ func startProcess(m *member) *process {
 		p.replayMessages(m.process)
 	}
 	p.registry = registry.New(registry.Config{
-		Scheduler: p, Store: p.store, Logger: p.logger, Member: m.record, LogRetention: w.scenario.LogRetention,
+		Scheduler: p, Store: p.store, Clock: p.store, Logger: p.logger, Member: m.record, LogRetention: w.scenario.LogRetention,
 		OnChange:    func([]registry.Member) { p.updatePeers() },
 		OnDuplicate: p.checkDuplicate,
 	})
@@ -202,7 +202,7 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	w := p.simulatedCluster
 	g := &generation{process: p, minimumRevision: w.checker.exposedRevision}
 	config := replica.Config{
-		Scheduler: p, Store: p.store, FS: p.wrapDisk(), Directory: "/", Logger: p.logger, Deterministic: true,
+		Scheduler: p, Store: p.store, Clock: p.store, FS: p.wrapDisk(), Directory: "/", Logger: p.logger, Deterministic: true,
 		Identity: w.identity, MemberID: p.member.record.ID, Zone: p.member.record.Zone, Registry: p.registry,
 		Tuning: w.scenario.Tuning, Checkpoints: w.scenario.Checkpoints, LogRetention: w.scenario.LogRetention,
 		OnApplied: func(entries []state.Entry, applied state.Applied) {

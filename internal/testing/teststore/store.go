@@ -55,7 +55,7 @@ func Start(t testing.TB, kind Kind) *Server {
 }
 
 // Open returns a client for storeURL.
-func (s *Server) Open(t testing.TB, storeURL string) *objectstore.S3 {
+func (s *Server) Open(t testing.TB, storeURL string) objectstore.Backend {
 	t.Helper()
 	store, err := devcluster.OpenStore(context.Background(), s.Endpoint, storeURL, devcluster.AccessKey)
 	require.NoError(t, err)

@@ -30,7 +30,7 @@ type Client struct {
 
 	bucket    *Bucket
 	scheduler scheduler.Scheduler
-	clock     objectstore.Clock
+	clock     objectstore.DateEstimator
 }
 
 var _ objectstore.Store = (*Client)(nil)
@@ -126,19 +126,19 @@ func (c *Client) Delete(ctx context.Context, keys ...string) error {
 	})
 }
 
-// EstimateTime implements objectstore.Store.
+// EstimateTime implements objectstore.Clock.
 func (c *Client) EstimateTime() time.Time { return c.clock.Estimate(c.scheduler.Now()) }
 
-// GetDateLead implements objectstore.Store.
+// GetDateLead implements objectstore.Clock.
 func (c *Client) GetDateLead() time.Duration { return c.clock.GetLead() }
 
-// GetUnconfirmedDateStep implements objectstore.Store.
+// GetUnconfirmedDateStep implements objectstore.Clock.
 func (c *Client) GetUnconfirmedDateStep() time.Duration { return c.clock.GetUnconfirmedStep() }
 
-// CountDateJumps implements objectstore.Store.
+// CountDateJumps implements objectstore.Clock.
 func (c *Client) CountDateJumps() uint64 { return c.clock.CountJumps() }
 
-// GetLatency implements objectstore.Store.
+// GetLatency implements objectstore.Clock.
 func (c *Client) GetLatency() time.Duration { return c.clock.GetLatency() }
 
 func (c *Client) getSharedBody(ctx context.Context, key string) ([]byte, error) {
