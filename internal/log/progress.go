@@ -63,18 +63,27 @@ func (w *writeProgress) observeClaimResult(isAnswer bool, err error) {
 	}
 }
 
-// observeCommit ignores the entries of foreign claimants, which say nothing of this member's writes.
+// observeCommit ends the stall if no own batch is left. Otherwise only an entry with an own batch shortens it, to the time
+// by which the oldest remaining one is overdue. The entries of foreign claimants say nothing of this member's writes.
 func (p *protocol) observeCommit(s *slot) {
-	isOwn := func(batch Batch) bool { return batch.ID.Incarnation == p.incarnation }
-	if (!s.isOpen || p.isForeign(s.entry.ClaimantID)) && !slices.ContainsFunc(s.entry.Batches, isOwn) {
+	hasOwnBatch := slices.ContainsFunc(s.entry.Batches, func(batch Batch) bool { return batch.ID.Incarnation == p.incarnation })
+	if (!s.isOpen || p.isForeign(s.entry.ClaimantID)) && !hasOwnBatch {
 		return
 	}
+	oldestCreatedAt := distantFuture
+	for _, batch := range p.pool.ownBatches {
+		if batch.isOwn && len(batch.Payload) > 0 && (batch.isPending(p.now) || batch.isDecided && batch.target > p.committed) {
+			oldestCreatedAt = min(oldestCreatedAt, batch.createdAt)
+		}
+	}
 	w := &p.writes
-	w.committedAt, w.waitingSince = p.now, distantFuture
-	w.hasRecords = slices.ContainsFunc(p.pool.ownBatches, func(batch *pooledBatch) bool {
-		return batch.isOwn && len(batch.Payload) > 0 && (batch.isPending(p.now) || batch.isDecided && batch.target > p.committed)
-	})
-	if w.hasRecords {
+	w.committedAt, w.hasRecords = p.now, oldestCreatedAt != distantFuture
+	switch {
+	case !w.hasRecords:
+		w.waitingSince = distantFuture
+	case hasOwnBatch:
+		w.waitingSince = min(oldestCreatedAt+p.health.putLatency.getHedgeDelay(), p.now)
+	default:
 		w.startWaiting(p.now)
 	}
 }

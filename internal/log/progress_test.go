@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -152,4 +153,33 @@ func TestIdleMemberNoticesRefusedWrites(t *testing.T) {
 		c.sleep(ctx, 2*selfTestInterval)
 		require.Greater(t, c.members[0].getWriteStall(), 10*time.Second)
 	})
+}
+
+func TestWriteStallLastsUntilTheOldestOwnBatchCommits(t *testing.T) {
+	p := newProtocol(Config{SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
+	cutBatch := func(sequence uint64) *pooledBatch {
+		p.trackWrites(true)
+		batch := &pooledBatch{Batch: Batch{ID: BatchID{Incarnation: p.incarnation, Sequence: sequence}, Payload: []byte{1}}, createdAt: p.now, isOwn: true}
+		p.pool.add(batch)
+		return batch
+	}
+	commitBatch := func(batch *pooledBatch) {
+		batch.isDecided = true
+		p.observeCommit(&slot{entry: &Entry{Batches: []Batch{batch.Batch}}})
+	}
+	// The group wins a position each second without this member's batches, the first of which expire.
+	var batches []*pooledBatch
+	for p.now < 2*RetryPeriod {
+		batches = append(batches, cutBatch(uint64(len(batches)+1)))
+		p.now += time.Second
+		p.observeCommit(&slot{isOpen: true, entry: &Entry{}})
+		require.Equal(t, p.now, p.writes.committedAt)
+		require.Zero(t, p.writes.waitingSince)
+	}
+	commitBatch(batches[len(batches)-1])
+	require.Greater(t, p.now-p.writes.waitingSince, RetryPeriod-2*time.Second)
+	for _, batch := range batches {
+		commitBatch(batch)
+	}
+	require.Equal(t, distantFuture, p.writes.waitingSince)
 }

@@ -42,8 +42,8 @@ type Status struct {
 	// WriteCommittedAt is the scheduler time of the last commit of an entry that
 	// holds a batch of this member, or that its group raced for and won.
 	WriteCommittedAt time.Duration
-	// WriteWaitingSince is since when this member has waited for the next such
-	// commit. It lies in the future while the member has nothing to write.
+	// WriteWaitingSince is since when this member has waited for the commit of its own
+	// batches, or for the answer to a claim. It lies in the future while the member has nothing to write.
 	WriteWaitingSince time.Duration
 	// IsPutFailing means that the store does not answer this member's own
 	// claims. Its writes may still commit through its peers.
