@@ -110,6 +110,27 @@ linters:
             - pkg: github.com/nilvane/tailrace/internal/cluster
             - pkg: github.com/nilvane/tailrace/internal/state
             - pkg: github.com/nilvane/tailrace/internal/objectstore
+        back-ends-are-private:
+          files: ["$all", "!**/internal/objectstore/{backends,s3}/**", "!**/internal/dev/devstore/**"]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/objectstore/s3
+              desc: open a store with backends.OpenStore, and use the interfaces of objectstore
+        sdks-stay-in-back-ends:
+          files: ["$all", "!$test", "!**/internal/objectstore/s3/**"]
+          deny:
+            - pkg: github.com/aws/aws-sdk-go-v2/service/
+            - pkg: github.com/aws/smithy-go
+            - pkg: github.com/nilvane/tailrace/internal/objectstore/storehttp
+        back-ends-make-one-attempt:
+          files: ["**/internal/objectstore/**", "!$test", "!**/internal/objectstore/{selftest,storetest}/**"]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/objectstore/retry
+              desc: a hidden retry would report the caller's own PUT as a lost race
+        stores-are-injected:
+          files: ["**/internal/{api,cluster,log,member,ops,proxy,replica,state}/**", "!$test"]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/objectstore/backends
+              desc: only the commands, the library and the development tools open a store
         log-is-opaque:
           files: ["**/internal/log/**"]
           deny:
@@ -132,11 +153,12 @@ linters:
             - pkg: github.com/nilvane/tailrace/
               desc: programs that use the client do not link the server
         product:
-          files: ["**/internal/**", "**/cmd/tailrace*/*.go", "**/client/*.go", "!$test", "!**/internal/{testing,state/command/commandtest}/**"]
+          files: ["**/internal/**", "**/cmd/tailrace*/*.go", "**/client/*.go", "!$test", "!**/internal/{testing,state/command/commandtest,objectstore/storetest}/**"]
           deny:
             - pkg: go.etcd.io/etcd/server/
             - pkg: go.etcd.io/raft/
             - pkg: github.com/nilvane/tailrace/internal/state/command/commandtest
+            - pkg: github.com/nilvane/tailrace/internal/objectstore/storetest
             - pkg: github.com/nilvane/tailrace/internal/testing
             - pkg: github.com/nilvane/tailrace/tests/
             - pkg: github.com/anishathalye/porcupine
@@ -160,7 +182,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(base/(codec|keyrange|localfs)|log/(pacing/|probing/|retention/)?[^/]+$|objectstore/retry/|replica|state|testing/simulation)
+        path-except: ^internal/(base/(codec|keyrange|localfs)|log/(pacing/|probing/|retention/)?[^/]+$|objectstore/(retry|storeclock)/|replica|state|testing/simulation)
       - linters: [forbidigo]
         path: _test\.go$|^internal/testing/simulation/(mutate|simulate)/
 

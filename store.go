@@ -9,6 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/backends"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -28,9 +29,9 @@ type Store struct {
 }
 
 func (s Store) open(ctx context.Context, logger *slog.Logger) (objectstore.Backend, error) {
-	return objectstore.OpenS3(ctx, objectstore.S3Options{
-		URL: s.URL, Endpoint: s.Endpoint, Encryption: s.Encryption, KMSKeyID: s.KMSKeyID, Credentials: s.Credentials, Logger: logger,
-	})
+	return backends.OpenStore(ctx, s.URL, backends.Options{S3: backends.S3Options{
+		Endpoint: s.Endpoint, Encryption: s.Encryption, KMSKeyID: s.KMSKeyID, Credentials: s.Credentials, Logger: logger,
+	}})
 }
 
 // Initialize creates a cluster with the default settings under an empty prefix, as
@@ -49,7 +50,7 @@ func Initialize(ctx context.Context, store Store) error {
 		return err
 	}
 	defer bucket.CloseConnections()
-	if err := bucket.CheckForNewCluster(ctx); err != nil {
+	if err := cluster.CheckStore(ctx, bucket, slog.Default()); err != nil {
 		return err
 	}
 	if err := cluster.Initialize(ctx, bucket, identity); err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +31,7 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := store.CheckForNewCluster(ctx); err != nil {
+		if err := cluster.CheckStore(ctx, store, slog.Default()); err != nil {
 			return err
 		}
 		if err := cluster.Initialize(ctx, store, identity); err != nil {

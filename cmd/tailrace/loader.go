@@ -66,7 +66,7 @@ func (l *loader) run(load func(ctx context.Context) error) (err error) {
 	if err := cluster.CheckVacant(ctx, store); err != nil {
 		return fmt.Errorf("%s: %w", l.location, err)
 	}
-	if err := store.CheckForNewCluster(ctx); err != nil {
+	if err := cluster.CheckStore(ctx, store, slog.Default()); err != nil {
 		return err
 	}
 	if l.options.Directory, err = os.MkdirTemp(*l.workDirectory, "tailrace-load-"); err != nil {

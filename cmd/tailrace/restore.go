@@ -35,7 +35,7 @@ func newRestoreCommand() *cobra.Command {
 	dataDirectory := command.Flags().String("from-data-dir", "", "data `directory` of a stopped member to restore instead of a file; its database is only read")
 	bucket := addBucketSourceFlags(command.Flags())
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		hasBucket := bucket.store.options.URL != ""
+		hasBucket := bucket.store.url != ""
 		switch {
 		case hasBucket && len(arguments) == 0 && *dataDirectory == "":
 			return loader.run(func(ctx context.Context) error { return restoreBucket(ctx, loader, bucket) })

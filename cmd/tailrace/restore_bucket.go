@@ -19,8 +19,8 @@ type bucketSourceFlags struct {
 
 func addBucketSourceFlags(flags *pflag.FlagSet) *bucketSourceFlags {
 	f := &bucketSourceFlags{point: addPointFlags(flags)}
-	options := &f.store.options
-	flags.StringVar(&options.URL, "from", "", "bucket and prefix of the source cluster or of a copy, as `s3://BUCKET/PREFIX`")
+	options := &f.store.options.S3
+	flags.StringVar(&f.store.url, "from", "", "bucket and prefix of the source cluster or of a copy, as `s3://BUCKET/PREFIX`")
 	flags.StringVar(&options.Endpoint, "from-s3-endpoint", "", "`URL` of the server of --from; \"\" selects AWS (default: --s3-endpoint)")
 	flags.StringVar(&options.Region, "from-region", "", "AWS `region` of --from (default: that of --store)")
 	flags.StringVar(&options.Profile, "from-profile", "", "AWS `profile` with the credentials for --from (default: those for --store)")
@@ -30,7 +30,7 @@ func addBucketSourceFlags(flags *pflag.FlagSet) *bucketSourceFlags {
 
 func restoreBucket(ctx context.Context, loader *loader, flags *bucketSourceFlags) error {
 	if !loader.command.Flags().Changed("from-s3-endpoint") {
-		flags.store.options.Endpoint = loader.store.options.Endpoint
+		flags.store.options.S3.Endpoint = loader.store.options.S3.Endpoint
 	}
 	source, err := flags.store.openSource(ctx)
 	if err != nil {

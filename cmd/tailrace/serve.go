@@ -18,7 +18,7 @@ func newServeCommand() *cobra.Command {
 	config.AddFlags(command.Flags())
 	command.SetFlagErrorFunc(explainSettingsFlag)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		config.Store = tailrace.Store{URL: flags.options.URL, Endpoint: flags.options.Endpoint, Encryption: flags.options.Encryption, KMSKeyID: flags.options.KMSKeyID}
+		config.Store = tailrace.Store{URL: flags.url, Endpoint: flags.options.S3.Endpoint, Encryption: flags.options.S3.Encryption, KMSKeyID: flags.options.S3.KMSKeyID}
 		if err := tailrace.TuneRuntime(command.Context(), config); err != nil {
 			return err
 		}

@@ -8,25 +8,29 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/backends"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 )
 
 // storeFlags holds --store and --s3-endpoint.
-type storeFlags struct{ options objectstore.S3Options }
+type storeFlags struct {
+	url     string
+	options backends.Options
+}
 
 func addStoreFlags(command *cobra.Command) *storeFlags {
 	flags := &storeFlags{}
-	command.Flags().StringVar(&flags.options.URL, "store", "", "the cluster's bucket and prefix, as `s3://BUCKET/PREFIX` (required)")
-	command.Flags().StringVar(&flags.options.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server (default: AWS)")
-	command.Flags().StringVar(&flags.options.Encryption, "s3-encryption", "", "server-side `encryption` to request with each PUT: AES256, aws:kms or aws:kms:dsse (default: the bucket's)")
-	command.Flags().StringVar(&flags.options.KMSKeyID, "s3-kms-key-id", "", "KMS `key` to request with each PUT, for a bucket policy that requires one")
+	command.Flags().StringVar(&flags.url, "store", "", "the cluster's bucket and prefix, as `s3://BUCKET/PREFIX` (required)")
+	command.Flags().StringVar(&flags.options.S3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server (default: AWS)")
+	command.Flags().StringVar(&flags.options.S3.Encryption, "s3-encryption", "", "server-side `encryption` to request with each PUT: AES256, aws:kms or aws:kms:dsse (default: the bucket's)")
+	command.Flags().StringVar(&flags.options.S3.KMSKeyID, "s3-kms-key-id", "", "KMS `key` to request with each PUT, for a bucket policy that requires one")
 	cobra.CheckErr(command.MarkFlagRequired("store"))
 	return flags
 }
 
 func (f *storeFlags) openStore(ctx context.Context) (objectstore.Backend, error) {
-	return objectstore.OpenS3(ctx, f.options)
+	return backends.OpenStore(ctx, f.url, f.options)
 }
 
 func (f *storeFlags) openSource(ctx context.Context) (*replay.Source, error) {

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -127,11 +128,11 @@ func (o identityObject) encode() ([]byte, error) {
 
 // createExclusive creates key, or returns errOccupied if it holds another body.
 func createExclusive(ctx context.Context, store objectstore.Store, key string, body []byte, errOccupied error) error {
-	if err := objectstore.CreateWithRetry(ctx, store, key, body); !errors.Is(err, objectstore.ErrExists) {
+	if err := retry.CreateBounded(ctx, store, key, body); !errors.Is(err, objectstore.ErrExists) {
 		return err
 	}
 	// The occupant may be an earlier attempt of this call, whose response was lost.
-	stored, err := objectstore.GetWithRetry(ctx, store, key)
+	stored, err := retry.GetBounded(ctx, store, key)
 	if err == nil && !bytes.Equal(stored, body) {
 		return errOccupied
 	}
@@ -151,7 +152,7 @@ func CheckVacant(ctx context.Context, store objectstore.Backend) error {
 	if err := checkUnreserved(ctx, store); err != nil {
 		return err
 	}
-	switch body, err := objectstore.GetWithRetry(ctx, store, IdentityKey); {
+	switch body, err := retry.GetBounded(ctx, store, IdentityKey); {
 	case err == nil:
 		if _, err := decodeIdentity(body); errors.Is(err, errIncomplete) {
 			return err
@@ -169,7 +170,7 @@ func findForeignKey(ctx context.Context, store objectstore.Store) (string, error
 	const pageLength = 100
 	for afterKey := ""; ; {
 		var objects []objectstore.ObjectInfo
-		if err := objectstore.Retry(ctx, func(ctx context.Context) (err error) {
+		if err := retry.DoBounded(ctx, func(ctx context.Context) (err error) {
 			objects, err = store.ListAfter(ctx, "", afterKey, pageLength)
 			return err
 		}); err != nil {
@@ -190,13 +191,13 @@ func findForeignKey(ctx context.Context, store objectstore.Store) (string, error
 // Load reads the identity, retrying transient errors for a few seconds before
 // it returns objectstore.ErrUnavailable.
 func Load(ctx context.Context, store objectstore.Store) (Identity, error) {
-	body, err := objectstore.GetWithRetry(ctx, store, IdentityKey)
+	body, err := retry.GetBounded(ctx, store, IdentityKey)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		if err := checkUnreserved(ctx, store); err != nil {
 			return Identity{}, err
 		}
 		// An activation may have ended the reservation between the two reads.
-		body, err = objectstore.GetWithRetry(ctx, store, IdentityKey)
+		body, err = retry.GetBounded(ctx, store, IdentityKey)
 	}
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return Identity{}, fmt.Errorf("%w: %w", ErrNotInitialized, err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // ErrNestedPrefix reports a prefix whose objects another cluster would take for its own.
@@ -22,7 +23,7 @@ func checkNotNested(ctx context.Context, store objectstore.Backend) error {
 			continue
 		}
 		for _, key := range []string{ReservationKey, IdentityKey} {
-			switch _, err := objectstore.GetWithRetry(ctx, parent, key); {
+			switch _, err := retry.GetBounded(ctx, parent, key); {
 			case err == nil:
 				return fmt.Errorf("%w: found %s/%s", ErrNestedPrefix, parent.Location(), key)
 			case !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, objectstore.ErrAccessDenied):

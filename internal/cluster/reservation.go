@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // ReservationKey is the key of the object that reserves a prefix while an import or a restore uploads its contents.
@@ -62,7 +63,7 @@ func ReservePrefix(ctx context.Context, store objectstore.Backend, clusterID uin
 		return Reservation{}, err
 	}
 	// A cluster may have been created since CheckVacant.
-	switch _, err := objectstore.GetWithRetry(ctx, store, IdentityKey); {
+	switch _, err := retry.GetBounded(ctx, store, IdentityKey); {
 	case errors.Is(err, objectstore.ErrNotFound):
 		return Reservation{store, body}, nil
 	case err != nil:
@@ -72,7 +73,7 @@ func ReservePrefix(ctx context.Context, store objectstore.Backend, clusterID uin
 }
 
 func deleteReservation(ctx context.Context, store objectstore.Store) error {
-	return objectstore.Retry(ctx, func(ctx context.Context) error { return store.Delete(ctx, ReservationKey) })
+	return retry.DoBounded(ctx, func(ctx context.Context) error { return store.Delete(ctx, ReservationKey) })
 }
 
 // CheckOwnership makes one attempt. It returns ErrReservationLost unless the prefix has this reservation and no identity.
@@ -107,7 +108,7 @@ func (r Reservation) Activate(ctx context.Context, identity Identity) error {
 		return err
 	}
 	// The create-only PUT also succeeds in a prefix that was emptied just before it.
-	if err := r.compareObject(objectstore.GetWithRetry(ctx, r.store, ReservationKey)); err != nil {
+	if err := r.compareObject(retry.GetBounded(ctx, r.store, ReservationKey)); err != nil {
 		return err
 	}
 	_ = deleteReservation(ctx, r.store) // Members ignore a reservation beside an identity.
@@ -123,7 +124,7 @@ type activationStore struct {
 func (s activationStore) Create(ctx context.Context, key string, body []byte) error {
 	switch err := s.reservation.compareObject(s.Get(ctx, ReservationKey)); {
 	case errors.Is(err, ErrReservationLost):
-		return objectstore.MarkPermanent(err)
+		return retry.MarkPermanent(err)
 	case err != nil:
 		return err
 	}
@@ -132,7 +133,7 @@ func (s activationStore) Create(ctx context.Context, key string, body []byte) er
 
 // checkUnreserved returns errIncomplete or ErrAwaitingCutOver if the prefix is reserved.
 func checkUnreserved(ctx context.Context, store objectstore.Store) error {
-	body, err := objectstore.GetWithRetry(ctx, store, ReservationKey)
+	body, err := retry.GetBounded(ctx, store, ReservationKey)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return nil
 	} else if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // ReplacePeerCA stores the identity of clusterID with a new CA. Of concurrent calls the last one wins.
@@ -14,11 +15,11 @@ func ReplacePeerCA(ctx context.Context, store objectstore.Backend, clusterID uin
 		return err
 	}
 	// Each attempt reads the identity again, because the prefix may have been given to another cluster during an outage.
-	return objectstore.Retry(ctx, func(ctx context.Context) error {
+	return retry.DoBounded(ctx, func(ctx context.Context) error {
 		return store.ReplaceObject(ctx, IdentityKey, func(body []byte) ([]byte, error) {
 			body, err := replaceAuthority(body, clusterID, authority)
 			if err != nil {
-				return nil, objectstore.MarkPermanent(err)
+				return nil, retry.MarkPermanent(err)
 			}
 			return body, nil
 		})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 )
 
 const (
@@ -158,7 +159,7 @@ func (p *protocol) handleSelfTestResult(err error) {
 func (l *Log) runSelfTest(ctx context.Context) {
 	key := objectstore.FormatSelfTestKey(fmt.Sprintf("%016x%016x", l.config.Scheduler.Uint64(), l.config.Scheduler.Uint64()))
 	testContext, cancel := l.config.Scheduler.WithTimeout(ctx, 2*checkTimeout)
-	err := objectstore.CheckOverwriteRefused(testContext, l.config.Store, key, l.config.Scheduler.Sleep)
+	err := selftest.CheckOverwriteRefused(testContext, l.config.Store, key, l.config.Scheduler.Sleep)
 	cancel()
 	// The object is deleted even if the log is stopping. One that remains is harmless.
 	deleteContext, cancel := l.config.Scheduler.WithTimeout(context.Background(), checkTimeout/2)

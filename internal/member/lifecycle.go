@@ -7,6 +7,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // lifecycleCheckInterval is well below a day, the shortest expiry of a lifecycle rule.
@@ -16,7 +17,7 @@ const lifecycleCheckInterval = time.Hour
 // keeps serving, because it may be the one that can repair the damage.
 func (m *member) runLifecycleChecks(ctx context.Context) error {
 	for {
-		switch err := m.store.CheckLifecycle(ctx); {
+		switch err := retry.DoBounded(ctx, m.store.CheckLifecycle); {
 		case errors.Is(err, objectstore.ErrUnsafeLifecycle):
 			m.hasUnsafeLifecycle.Store(true)
 			m.logger.Error("a lifecycle rule endangers the cluster's data", "error", err)

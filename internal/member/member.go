@@ -23,6 +23,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
@@ -137,7 +138,7 @@ func (m *member) waitForStore(ctx context.Context) error {
 			err = objectstore.CheckClock(m.store)
 		}
 		if err == nil {
-			err = objectstore.RunSelfTest(ctx, m.store)
+			err = selftest.Run(ctx, m.store)
 		}
 		if err == nil {
 			return m.confirmStoreDate(ctx)

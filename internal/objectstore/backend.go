@@ -6,23 +6,48 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-// Admin holds the operations that only the creation and the administration of a cluster need.
-type Admin interface {
-	Location() Location
-	OpenParent() (parent Backend, segment string)
-	ReplaceObject(ctx context.Context, key string, update func(body []byte) ([]byte, error)) error
-	CheckLifecycle(ctx context.Context) error
-	IsVersioned(ctx context.Context) (bool, error)
-	CheckForNewCluster(ctx context.Context) error
-	CreateBucket(ctx context.Context) error
-}
-
-// Backend is one provider's client for one bucket prefix.
+// Backend is one provider's client for one bucket prefix. It is safe for concurrent use.
+//
+// No method is optional, so a back end that lacks a check does not compile. Only code that
+// opens a store or creates a cluster takes a Backend. Other code takes a Store, a Clock or both.
 type Backend interface {
 	Store
 	Clock
 	Admin
+	// Location returns the bucket and prefix.
+	Location() Location
+	// Capabilities returns the same value at each call, and sends no request.
+	Capabilities() Capabilities
+	// Collector returns the counts and durations of requests, by operation and outcome.
 	Collector() prometheus.Collector
+	// CountRequests returns the requests sent so far.
 	CountRequests() RequestCounts
+	// CloseConnections closes all connections to the store. Later requests fail.
 	CloseConnections()
 }
+
+// Admin holds the operations that create, check and administer a cluster, and that its log never needs.
+// As in Store, a method makes one attempt. A check that fails with another error than the one it names has no result.
+type Admin interface {
+	// OpenParent returns the back end one path segment above this one, and that segment. At the root of the bucket, parent is nil.
+	OpenParent() (parent Backend, segment string)
+	// ReplaceObject replaces the body of an existing object with the result of update, or returns ErrConflict if it has changed meanwhile.
+	ReplaceObject(ctx context.Context, key string, update func(body []byte) ([]byte, error)) error
+	// CheckLifecycle returns ErrUnsafeLifecycle if a rule expires or archives current objects under the prefix.
+	CheckLifecycle(ctx context.Context) error
+	// CheckSettings returns ErrUnsupportedBucket if the bucket's other settings break the contract, and advice if they only cost money or time.
+	CheckSettings(ctx context.Context) (advice []string, err error)
+	// CreateBucket creates the bucket on a local store. It succeeds if the caller already owns the bucket.
+	CreateBucket(ctx context.Context) error
+}
+
+// Capabilities describes what the methods of Store cost on a provider. Their results are the same on all.
+type Capabilities struct {
+	// HasOrderedListing is false if a listing must fetch and sort a whole directory, whatever its limit and afterKey.
+	HasOrderedListing bool
+	// MaxKeysPerPage and MaxKeysPerDelete are the most keys in one request of List and of Delete.
+	MaxKeysPerPage, MaxKeysPerDelete int
+}
+
+// RequestCounts counts requests by price class: a LIST counts as a PUT, and a DELETE is free.
+type RequestCounts struct{ PutCount, GetCount uint64 }

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// MaxClockStep is the largest change of the store's time that needs no confirmation.
+const MaxClockStep = 10 * time.Second
+
 // Clock is what a back end has learned about time from the responses to its requests. No method blocks or sends a request.
 type Clock interface {
 	// EstimateTime returns the store's wall-clock time, derived from response

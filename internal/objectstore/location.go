@@ -2,50 +2,45 @@ package objectstore
 
 import (
 	"fmt"
+	"path"
 	"regexp"
 	"strings"
 )
 
-var (
-	// directoryBucketPattern matches the name of an S3 Express One Zone bucket, or of its access point.
-	directoryBucketPattern = regexp.MustCompile(`--xa?-s3$`)
-	bucketPattern          = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
-	prefixSegmentPattern   = regexp.MustCompile(`^[A-Za-z0-9_.=@+-]+$`)
-)
+var prefixSegmentPattern = regexp.MustCompile(`^[A-Za-z0-9_.=@+-]+$`)
 
-// Location is a bucket and a key prefix.
+// Location is a bucket and a key prefix. Its URL is SCHEME://BUCKET/PREFIX.
 type Location struct {
+	// Scheme selects the back end.
+	Scheme string
+	// Bucket is all that the provider needs to name a bucket, so it may have several path segments.
 	Bucket string
-	Prefix string // Empty, or ends in "/".
+	// Prefix is empty, or ends in "/".
+	Prefix string
 }
 
-// ParseLocation parses s3://BUCKET/PREFIX. The prefix is optional, and limited
-// to path segments that no store or proxy normalises.
-func ParseLocation(storeURL string) (Location, error) {
-	path, hasScheme := strings.CutPrefix(storeURL, "s3://")
-	if !hasScheme {
-		return Location{}, fmt.Errorf("store URL %q must have the form s3://BUCKET/PREFIX", storeURL)
+// ParsePrefix converts the part of a URL after the bucket to a Location.Prefix.
+// It accepts only path segments that no store or proxy normalises.
+func ParsePrefix(text string) (string, error) {
+	if text == "" {
+		return "", nil
 	}
-	bucket, prefix, _ := strings.Cut(path, "/")
-	if !bucketPattern.MatchString(bucket) {
-		return Location{}, fmt.Errorf("store URL %q: bucket name must be 3 to 63 lowercase letters, digits, dots or hyphens", storeURL)
-	}
-	if directoryBucketPattern.MatchString(bucket) {
-		return Location{}, fmt.Errorf("store URL %q: a directory bucket does not list keys in order; use a general purpose bucket", storeURL)
-	}
-	if prefix == "" {
-		return Location{Bucket: bucket}, nil
-	}
-	prefix = strings.TrimSuffix(prefix, "/")
-	for segment := range strings.SplitSeq(prefix, "/") {
+	text = strings.TrimSuffix(text, "/")
+	for segment := range strings.SplitSeq(text, "/") {
 		if !prefixSegmentPattern.MatchString(segment) || segment == "." || segment == ".." {
-			return Location{}, fmt.Errorf("store URL %q: prefix segment %q must be a name of letters, digits and _.=@+-", storeURL, segment)
+			return "", fmt.Errorf("prefix segment %q must be a name of letters, digits and _.=@+-", segment)
 		}
 	}
-	return Location{Bucket: bucket, Prefix: prefix + "/"}, nil
+	return text + "/", nil
 }
 
-// String returns the s3:// URL.
+// SplitLastSegment returns the location one path segment above l, and that segment. At the root of the bucket, segment is empty.
+func (l Location) SplitLastSegment() (parent Location, segment string) {
+	l.Prefix, segment = path.Split(strings.TrimSuffix(l.Prefix, "/"))
+	return l, segment
+}
+
+// String returns the URL.
 func (l Location) String() string {
-	return strings.TrimSuffix("s3://"+l.Bucket+"/"+l.Prefix, "/")
+	return strings.TrimSuffix(l.Scheme+"://"+l.Bucket+"/"+l.Prefix, "/")
 }

@@ -1,45 +1,13 @@
-// Package objectstore is Tailrace's view of a bucket prefix: the Store
-// interface, its S3 implementation and the create-only self-test.
+// Package objectstore is the contract between Tailrace and a bucket prefix. It sends no request itself.
+//
+// Each provider has a package that implements Backend with the code in storehttp, and a row in package backends,
+// whose tests run the checks of storetest on it. All other code uses only the interfaces here.
 package objectstore
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
 	"time"
 )
-
-var (
-	// ErrNotFound reports that the key was vacant at some moment during the request.
-	ErrNotFound = errors.New("object does not exist")
-	// ErrExists reports that Create found the key occupied, possibly by an
-	// earlier attempt of the same caller.
-	ErrExists = errors.New("object already exists")
-	// ErrConflict reports that a Create overlapped another write of its key, which may or may not succeed.
-	ErrConflict = errors.New("a concurrent request is writing the object")
-	// ErrThrottled reports that the store asked for a lower request rate.
-	ErrThrottled = errors.New("object store is throttling requests")
-	// ErrInternal reports that the store received the request and failed to execute it.
-	ErrInternal = errors.New("object store reports an internal error")
-	// ErrTooManyRequests matches both ErrThrottled and ErrConflict: only the caller knows whether another write of the key was under way.
-	ErrTooManyRequests = fmt.Errorf("%w, or %w", ErrThrottled, ErrConflict)
-)
-
-// TruncatedResponseError reports a body that ended before its Content-Length. The link may have failed,
-// but MinIO and SeaweedFS also end a response at data that fails their own checksum.
-type TruncatedResponseError struct{ ReceivedBytes int }
-
-func (e TruncatedResponseError) Error() string {
-	return fmt.Sprintf("%v after %d bytes", io.ErrUnexpectedEOF, e.ReceivedBytes)
-}
-
-func (TruncatedResponseError) Unwrap() error { return io.ErrUnexpectedEOF }
-
-// MayBeUnreadable reports whether a store fails the read of an unreadable object with an error like err.
-func MayBeUnreadable(err error) bool {
-	return errors.Is(err, ErrInternal) || err != nil && errors.As(err, new(TruncatedResponseError))
-}
 
 // ObjectInfo describes one listed object.
 type ObjectInfo struct {
@@ -66,11 +34,11 @@ type Store interface {
 	Put(ctx context.Context, key string, body []byte) error
 	// Create stores the object only if key is vacant, else returns ErrExists.
 	Create(ctx context.Context, key string, body []byte) error
-	// List returns the objects under prefix in key order: the first limit of
-	// them, or all pages if limit is 0.
+	// List returns the objects whose keys start with prefix, in byte order: the first limit of
+	// them, or all if limit is 0. Fewer than limit means that there are no more.
 	List(ctx context.Context, prefix string, limit int) ([]ObjectInfo, error)
 	// ListAfter is List without the keys up to and including afterKey.
 	ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]ObjectInfo, error)
-	// Delete removes the keys. A vacant key is not an error.
+	// Delete removes any number of keys. A vacant key is not an error.
 	Delete(ctx context.Context, keys ...string) error
 }

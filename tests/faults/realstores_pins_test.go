@@ -14,6 +14,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
@@ -23,7 +24,7 @@ func TestCollectorFindsPinsOnRealStores(t *testing.T) {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			store, logger := teststore.Start(t, kind).Open(t, devcluster.StoreURL), slog.New(slog.DiscardHandler)
-			require.NoError(t, objectstore.RunSelfTest(t.Context(), store))
+			require.NoError(t, selftest.Run(t.Context(), store))
 			pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, Clock: store, Logger: logger})
 			for _, segment := range []uint64{0, 2, 4} {
 				_, err := pins.Acquire(t.Context(), segment)

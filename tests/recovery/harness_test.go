@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -133,7 +134,7 @@ func (f *fixture) requireWrites(members ...*testcluster.Member) {
 
 func (f *fixture) listObjects(prefix string) (objects []objectstore.ObjectInfo) {
 	f.t.Helper()
-	require.NoError(f.t, objectstore.Retry(f.t.Context(), func(ctx context.Context) (err error) {
+	require.NoError(f.t, retry.DoBounded(f.t.Context(), func(ctx context.Context) (err error) {
 		objects, err = f.bucket.List(ctx, prefix, 0)
 		return err
 	}))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/backends"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -64,9 +65,9 @@ func (l Layout) NewMemberSpec(index int, clientAddress string, extraFlags []stri
 
 // OpenStore returns a client of a local store.
 func OpenStore(ctx context.Context, endpoint, storeURL, accessKey string) (objectstore.Backend, error) {
-	return objectstore.OpenS3(ctx, objectstore.S3Options{
-		URL: storeURL, Endpoint: endpoint, Credentials: credentials.NewStaticCredentialsProvider(accessKey, SecretKey, ""),
-	})
+	return backends.OpenStore(ctx, storeURL, backends.Options{S3: backends.S3Options{
+		Endpoint: endpoint, Credentials: credentials.NewStaticCredentialsProvider(accessKey, SecretKey, ""),
+	}})
 }
 
 // InitializeStore is `tailrace init` for the store at endpoint.

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/s3"
 )
 
 type s3Error struct {
@@ -110,7 +110,7 @@ func (r s3Request) classify() operation {
 }
 
 func isValidBucketName(name string) bool {
-	location, err := objectstore.ParseLocation("s3://" + name)
+	location, err := s3.ParseLocation("s3://" + name)
 	return err == nil && location.Bucket == name
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 )
 
 // DefaultLogRetention is the default of CollectorConfig.LogRetention.
@@ -323,7 +324,7 @@ func (c *Collector) listPins(ctx context.Context, segment uint64) (pins []object
 		pins, err = c.config.Store.ListAfter(ctx, pinPrefix, afterKey, pageSize)
 		// The pin may have been released meanwhile, in favour of a later one.
 		if err == nil && ownKey != "" && len(pins) < pageSize && (len(pins) == 0 || pins[len(pins)-1].Key < ownKey) {
-			return fmt.Errorf("%w: a LIST ended before %s", objectstore.ErrStaleRead, ownKey)
+			return fmt.Errorf("%w: a LIST ended before %s", selftest.ErrStaleRead, ownKey)
 		}
 		return err
 	})

@@ -1,7 +1,7 @@
-// Package retry repeats the store requests of background work until they succeed.
 package retry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -26,7 +26,7 @@ const (
 	probeTimeout = 4 * time.Second
 	// warningPeriod is the number of failed attempts for each warning.
 	warningPeriod = 10
-	// keysPerRequest is S3's limit for a LIST and a DELETE.
+	// keysPerRequest is the number of keys of a listing or a deletion that share one timeout.
 	keysPerRequest = 1000
 )
 
@@ -50,22 +50,23 @@ type Store struct {
 // Do calls attempt until it returns nil or objectstore.ErrNotFound. The key
 // only labels warnings.
 func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
-	timeout, backoff := s.Timeout, initialBackoff
+	timeout := s.Timeout
 	// Probes run beside the attempts: one that an outage swallows must not delay the next attempt.
 	var isProbeAnswered atomic.Bool
 	ctx, cancelProbes := s.Scheduler.WithCancel(ctx)
 	defer cancelProbes()
 	startTime := s.Scheduler.Now()
-	for attemptCount := 1; ; attemptCount++ {
+	var err error
+	contextErr := backoff{initialBackoff, maximumBackoff}.repeatAttempts(ctx, s.Scheduler, func(attemptCount int) bool {
 		if isProbeAnswered.Swap(false) {
 			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
 		}
 		attemptContext, cancel := s.limitAttempt(ctx, timeout, attemptCount == 1)
-		err := attempt(attemptContext)
+		err = attempt(attemptContext)
 		hasTimedOut := attemptContext.Err() != nil
 		cancel()
 		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
-			return err
+			return true
 		}
 		if hasTimedOut && ctx.Err() == nil {
 			s.Scheduler.Go(func() {
@@ -78,11 +79,9 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 		if attemptCount%warningPeriod == 3 {
 			s.Logger.Warn("retrying a store request", "key", key, "attempt_count", attemptCount, "error", err)
 		}
-		if err := s.Scheduler.Sleep(ctx, backoff); err != nil {
-			return err
-		}
-		backoff = min(2*backoff, maximumBackoff)
-	}
+		return false
+	})
+	return cmp.Or(contextErr, err)
 }
 
 // limitAttempt extends the timeout of a first attempt only while the store stays slow. After a stall, it seems so for a moment.

@@ -9,7 +9,9 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 )
 
@@ -43,10 +45,10 @@ type Report struct {
 func Run(ctx context.Context, store objectstore.Backend, options Options) (report Report, err error) {
 	report = Report{Problems: []string{}, Notes: []string{}}
 	options.Logger.Info("testing create-only PUTs and consistency")
-	if err = objectstore.RunSelfTest(ctx, store); err == nil {
+	if err = selftest.Run(ctx, store); err == nil {
 		err = report.measureStore(ctx, store, options)
 	}
-	if errors.Is(err, objectstore.ErrCreateOnlyViolated) || errors.Is(err, objectstore.ErrStaleRead) || errors.Is(err, objectstore.ErrWrongListing) {
+	if errors.Is(err, selftest.ErrCreateOnlyViolated) || errors.Is(err, selftest.ErrStaleRead) || errors.Is(err, selftest.ErrWrongListing) {
 		report.Problems = append(report.Problems, err.Error())
 	} else if err != nil {
 		return Report{}, err
@@ -86,14 +88,12 @@ func (r *Report) measureStore(ctx context.Context, store objectstore.Store, opti
 }
 
 func (r *Report) addBucketSettings(ctx context.Context, store objectstore.Backend) {
-	if err := store.CheckLifecycle(ctx); errors.Is(err, objectstore.ErrUnsafeLifecycle) {
+	findings := cluster.InspectBucket(ctx, store)
+	for _, err := range findings.Problems {
 		r.Problems = append(r.Problems, err.Error())
-	} else if err != nil {
-		r.Notes = append(r.Notes, "the lifecycle rules cannot be read (s3:GetLifecycleConfiguration): make sure that none expires objects under the prefix")
 	}
-	if isVersioned, err := store.IsVersioned(ctx); isVersioned {
-		r.Notes = append(r.Notes, objectstore.VersioningAdvice)
-	} else if err != nil {
-		r.Notes = append(r.Notes, "the versioning setting cannot be read (s3:GetBucketVersioning): it should be off")
+	for _, err := range findings.CheckErrors {
+		r.Notes = append(r.Notes, err.Error())
 	}
+	r.Notes = append(r.Notes, findings.Advice...)
 }

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 )
 
 const (
@@ -73,7 +75,7 @@ func (s *scratchArea) runRounds(ctx context.Context, racerCount, roundCount int)
 
 // runRound reads the vacant key first, as a member does, so that a cache has a 404 to repeat.
 func (s *scratchArea) runRound(ctx context.Context, key string, racerCount int) (result round, err error) {
-	err = objectstore.Retry(ctx, func(ctx context.Context) error {
+	err = retry.DoBounded(ctx, func(ctx context.Context) error {
 		startTime := time.Now()
 		_, err := s.store.Get(ctx, key)
 		result.getLatency = time.Since(startTime)
@@ -109,7 +111,7 @@ func (s *scratchArea) runAttempt(ctx context.Context, key string, a *attempt) {
 	startTime := time.Now()
 	a.err = s.store.Create(attemptCtx, key, a.body)
 	if a.latency = time.Since(startTime); a.err == nil {
-		a.readBack, a.readErr = objectstore.GetWithRetry(ctx, s.store, key)
+		a.readBack, a.readErr = retry.GetBounded(ctx, s.store, key)
 	}
 }
 
@@ -121,11 +123,11 @@ func checkAttempts(key string, attempts []attempt) error {
 		switch {
 		case a.err != nil:
 		case errors.Is(a.readErr, objectstore.ErrNotFound):
-			return fmt.Errorf("%w: a GET missed %s", objectstore.ErrStaleRead, key)
+			return fmt.Errorf("%w: a GET missed %s", selftest.ErrStaleRead, key)
 		case a.readErr != nil:
 			return a.readErr
 		case winnerCount > 0 || !bytes.Equal(a.readBack, a.body):
-			return fmt.Errorf("%w: two of %d simultaneous PUTs wrote %s", objectstore.ErrCreateOnlyViolated, len(attempts), key)
+			return fmt.Errorf("%w: two of %d simultaneous PUTs wrote %s", selftest.ErrCreateOnlyViolated, len(attempts), key)
 		default:
 			winnerCount++
 		}
@@ -137,7 +139,7 @@ func checkAttempts(key string, attempts []attempt) error {
 // checkListing requires a LIST to have every stored key, in order.
 func (s *scratchArea) checkListing(ctx context.Context) error {
 	var objects []objectstore.ObjectInfo
-	if err := objectstore.Retry(ctx, func(ctx context.Context) (err error) {
+	if err := retry.DoBounded(ctx, func(ctx context.Context) (err error) {
 		objects, err = s.store.List(ctx, s.prefix, 0)
 		return err
 	}); err != nil {
@@ -150,14 +152,14 @@ func (s *scratchArea) checkListing(ctx context.Context) error {
 		}
 	}
 	if len(missingKeys) > 0 {
-		return fmt.Errorf("%w: a LIST lacks %s, or has it out of order", objectstore.ErrStaleRead, missingKeys[0])
+		return fmt.Errorf("%w: a LIST lacks %s, or has it out of order", selftest.ErrStaleRead, missingKeys[0])
 	}
 	return nil
 }
 
 func (s *scratchArea) deleteKeys(ctx context.Context) error {
 	for keys := range slices.Chunk(s.keys, 100) { // Each request then fits in the timeout of Retry.
-		if err := objectstore.Retry(ctx, func(ctx context.Context) error { return s.store.Delete(ctx, keys...) }); err != nil {
+		if err := retry.DoBounded(ctx, func(ctx context.Context) error { return s.store.Delete(ctx, keys...) }); err != nil {
 			return err
 		}
 	}

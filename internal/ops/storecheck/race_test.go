@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
@@ -47,7 +48,7 @@ func (s flawedStore) List(ctx context.Context, prefix string, limit int) ([]obje
 
 func TestRacesFindRareFlaws(t *testing.T) {
 	for flaw, expected := range map[string]error{
-		"none": nil, "overwrite": objectstore.ErrCreateOnlyViolated, "cached 404": objectstore.ErrStaleRead, "unordered list": objectstore.ErrStaleRead,
+		"none": nil, "overwrite": selftest.ErrCreateOnlyViolated, "cached 404": selftest.ErrStaleRead, "unordered list": selftest.ErrStaleRead,
 	} {
 		server := teststore.Start(t, teststore.Devstore)
 		err := new(Report).measureStore(t.Context(), flawedStore{server.Open(t, devcluster.StoreURL), flaw}, Options{RoundCount: 10, Logger: slog.New(slog.DiscardHandler)})

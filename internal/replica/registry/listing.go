@@ -11,6 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 )
 
 // A store can end a listing early without an error, as MinIO does if it cannot open a directory.
@@ -80,7 +81,7 @@ func (r *Registry) listWithLiveMembers(ctx context.Context) (objects []objectsto
 func (r *Registry) checkUnlisted(ctx context.Context, key string) (isUnreadable bool, err error) {
 	switch _, err := limitUnlistedReads(r.store).ReadObject(ctx, key); {
 	case err == nil:
-		return false, fmt.Errorf("%w: a LIST omits %s", objectstore.ErrStaleRead, key)
+		return false, fmt.Errorf("%w: a LIST omits %s", selftest.ErrStaleRead, key)
 	case errors.Is(err, objectstore.ErrNotFound):
 		return false, nil
 	case errors.Is(err, retry.ErrUnreadable):

@@ -8,15 +8,16 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/storeclock"
 )
 
 // Client is one process's connection to a Bucket. A request that was sent takes
 // its course even if the caller's context ends or its process is killed.
 type Client struct {
+	objectstore.Clock
 	// Outage cuts this client off.
 	Outage Outage
 	// Intercept, if set, sees each request before it is sent. A non-nil result
@@ -30,14 +31,15 @@ type Client struct {
 
 	bucket    *Bucket
 	scheduler scheduler.Scheduler
-	clock     objectstore.DateEstimator
+	clock     *storeclock.Clock
 }
 
 var _ objectstore.Store = (*Client)(nil)
 
 // NewClient returns a client for the tasks of process.
 func (b *Bucket) NewClient(process scheduler.Scheduler) *Client {
-	return &Client{bucket: b, scheduler: process}
+	clock := &storeclock.Clock{GetMonotonicTime: process.Now}
+	return &Client{Clock: clock, bucket: b, scheduler: process, clock: clock}
 }
 
 // Get implements objectstore.Store.
@@ -125,21 +127,6 @@ func (c *Client) Delete(ctx context.Context, keys ...string) error {
 		return nil
 	})
 }
-
-// EstimateTime implements objectstore.Clock.
-func (c *Client) EstimateTime() time.Time { return c.clock.Estimate(c.scheduler.Now()) }
-
-// GetDateLead implements objectstore.Clock.
-func (c *Client) GetDateLead() time.Duration { return c.clock.GetLead() }
-
-// GetUnconfirmedDateStep implements objectstore.Clock.
-func (c *Client) GetUnconfirmedDateStep() time.Duration { return c.clock.GetUnconfirmedStep() }
-
-// CountDateJumps implements objectstore.Clock.
-func (c *Client) CountDateJumps() uint64 { return c.clock.CountJumps() }
-
-// GetLatency implements objectstore.Clock.
-func (c *Client) GetLatency() time.Duration { return c.clock.GetLatency() }
 
 func (c *Client) getSharedBody(ctx context.Context, key string) ([]byte, error) {
 	var body []byte

@@ -1,0 +1,77 @@
+package retry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	// BoundedAttemptTimeout limits each attempt of DoBounded.
+	BoundedAttemptTimeout = 3 * time.Second
+	boundedAttemptCount   = 10
+	boundedInitialBackoff = 20 * time.Millisecond
+	boundedMaximumBackoff = time.Second
+)
+
+// DoBounded repeats a small request until the store gives a definite answer, or
+// returns objectstore.ErrUnavailable after a few seconds. It uses the system clock.
+func DoBounded(ctx context.Context, request func(ctx context.Context) error) error {
+	var system scheduler.System
+	var err error
+	contextErr := backoff{boundedInitialBackoff, boundedMaximumBackoff}.repeatAttempts(ctx, system, func(attemptCount int) bool {
+		attemptContext, cancel := system.WithTimeout(ctx, BoundedAttemptTimeout)
+		defer cancel()
+		err = request(attemptContext)
+		return isDefinite(err) || attemptCount == boundedAttemptCount
+	})
+	switch {
+	case contextErr != nil:
+		return errors.Join(contextErr, err)
+	case isDefinite(err), errors.Is(err, objectstore.ErrTokenRejected):
+		return err
+	default:
+		return fmt.Errorf("%w after %d attempts (check the endpoint and the network): %w", objectstore.ErrUnavailable, boundedAttemptCount, err)
+	}
+}
+
+type permanentError struct{ error }
+
+func (e permanentError) Unwrap() error { return e.error }
+
+// MarkPermanent wraps err so that DoBounded returns it without another attempt.
+func MarkPermanent(err error) error { return permanentError{err} }
+
+func isDefinite(err error) bool {
+	if _, isPermanent := errors.AsType[permanentError](err); isPermanent {
+		return true
+	}
+	for _, definite := range []error{
+		objectstore.ErrNotFound, objectstore.ErrExists, objectstore.ErrNoBucket, objectstore.ErrWrongRegion,
+		objectstore.ErrAccessDenied, objectstore.ErrRejected, objectstore.ErrUnsafeLifecycle, objectstore.ErrUnsupportedBucket,
+	} {
+		if errors.Is(err, definite) {
+			return true
+		}
+	}
+	return err == nil
+}
+
+// GetBounded is Store.Get under DoBounded.
+func GetBounded(ctx context.Context, store objectstore.Store, key string) (body []byte, err error) {
+	err = DoBounded(ctx, func(ctx context.Context) (err error) {
+		body, err = store.Get(ctx, key)
+		return err
+	})
+	return body, err
+}
+
+// CreateBounded is Store.Create under DoBounded. ErrExists may refer to the
+// object of an earlier attempt of the same call.
+func CreateBounded(ctx context.Context, store objectstore.Store, key string, body []byte) error {
+	return DoBounded(ctx, func(ctx context.Context) error { return store.Create(ctx, key, body) })
+}

@@ -1,0 +1,61 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/storehttp"
+)
+
+// Delete implements objectstore.Store.
+func (b *backend) Delete(ctx context.Context, keys ...string) error {
+	for chunk := range slices.Chunk(keys, maxKeysPerRequest) {
+		// Unlike S3, some stores answer the DELETE of a vacant key with NoSuchKey.
+		err := b.sendRequest(storehttp.OperationDelete, chunk[0], func() error { return b.deleteObjects(ctx, chunk) })
+		if err != nil && (len(chunk) > 1 || !errors.Is(err, objectstore.ErrNotFound)) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *backend) deleteObjects(ctx context.Context, keys []string) error {
+	if len(keys) == 1 {
+		_, err := b.client.DeleteObject(ctx, &awss3.DeleteObjectInput{Bucket: &b.location.Bucket, Key: b.qualifyKey(keys[0])})
+		return err
+	}
+	objects := make([]types.ObjectIdentifier, len(keys))
+	for index, key := range keys {
+		objects[index].Key = b.qualifyKey(key)
+	}
+	output, err := b.client.DeleteObjects(ctx, &awss3.DeleteObjectsInput{
+		Bucket: &b.location.Bucket, Delete: &types.Delete{Objects: objects, Quiet: aws.Bool(true)},
+	}, awss3.WithAPIOptions(useContentMD5))
+	if err != nil {
+		return err
+	}
+	if len(output.Errors) > 0 {
+		first := output.Errors[0]
+		return fmt.Errorf("%d of %d keys failed, first %q: %w", len(output.Errors), len(keys),
+			aws.ToString(first.Key), &smithy.GenericAPIError{Code: aws.ToString(first.Code), Message: aws.ToString(first.Message)})
+	}
+	return nil
+}
+
+// useContentMD5 replaces the SDK's CRC-32 with the checksum that the API
+// reference requires for DeleteObjects, and the only one that older stores accept.
+func useContentMD5(stack *middleware.Stack) error {
+	_, setupErr := stack.Initialize.Remove("AWSChecksum:SetupInputContext")
+	_, computeErr := stack.Finalize.Remove("AWSChecksum:ComputeInputPayloadChecksum")
+	return errors.Join(setupErr, computeErr, smithyhttp.AddContentChecksumMiddleware(stack))
+}

@@ -1,0 +1,64 @@
+// Package s3 is the back end for AWS S3 general purpose buckets and S3-compatible servers.
+package s3
+
+import (
+	"fmt"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/storeclock"
+	"github.com/nilvane/tailrace/internal/objectstore/storehttp"
+)
+
+// maxKeysPerRequest is S3's limit for a LIST page and for DeleteObjects.
+const maxKeysPerRequest = 1000
+
+// backend implements objectstore.Backend. Its fields never change after Open, and all its requests pass through sendRequest.
+type backend struct {
+	objectstore.Clock
+	*storehttp.Meter
+	client     *awss3.Client
+	location   objectstore.Location
+	encryption types.ServerSideEncryption
+	// kmsKeyID is nil unless a key is selected.
+	kmsKeyID    *string
+	httpClient  *storehttp.Client
+	credentials *reloadingCredentials
+	recentPuts  *storeclock.RecentPuts
+}
+
+// Location implements objectstore.Backend.
+func (b *backend) Location() objectstore.Location { return b.location }
+
+// Capabilities implements objectstore.Backend.
+func (*backend) Capabilities() objectstore.Capabilities {
+	return objectstore.Capabilities{HasOrderedListing: true, MaxKeysPerPage: maxKeysPerRequest, MaxKeysPerDelete: maxKeysPerRequest}
+}
+
+// CloseConnections implements objectstore.Backend.
+func (b *backend) CloseConnections() { b.httpClient.CloseConnections() }
+
+// OpenParent implements objectstore.Admin.
+func (b *backend) OpenParent() (objectstore.Backend, string) {
+	location, segment := b.location.SplitLastSegment()
+	if segment == "" {
+		return nil, ""
+	}
+	parent := *b
+	parent.location, parent.recentPuts = location, storeclock.NewRecentPuts(b.httpClient.Clock())
+	return &parent, segment
+}
+
+// sendRequest runs one request, records it and classifies its error.
+func (b *backend) sendRequest(operation storehttp.Operation, key string, request func() error) error {
+	if err := b.MeasureRequest(operation, func() error { return classifyError(request()) }); err != nil {
+		b.credentials.noteRejection(err)
+		return fmt.Errorf("%s %s/%s: %w", operation, b.location, key, err)
+	}
+	return nil
+}
+
+func (b *backend) qualifyKey(key string) *string { return aws.String(b.location.Prefix + key) }

@@ -1,0 +1,189 @@
+// Package selftest checks, with a few requests, that a running store keeps the parts of the contract on which safety depends.
+package selftest
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+)
+
+const (
+	racedKeyCount = 3
+	racerCount    = 4
+	// keyWriteInterval outlasts R2's limit of one write a second for each key, which precedes its check of the condition.
+	keyWriteInterval = 1200 * time.Millisecond
+)
+
+// ErrCreateOnlyViolated reports a store on which the log would lose writes.
+var ErrCreateOnlyViolated = errors.New("object store does not enforce create-only PUTs (If-None-Match: *); use a store that does")
+
+// ErrStaleRead reports a store on which reads would miss writes and the collector would miss pins.
+var ErrStaleRead = errors.New("object store does not show a new object at once; use a strongly consistent store, with no cache in front of it")
+
+// ErrWrongListing reports a store on which members would misjudge what is pinned or truncated.
+var ErrWrongListing = errors.New("object store does not list exactly the keys after start-after; use a store that does")
+
+// Run checks that the store lets exactly one of several concurrent
+// Create calls win and refuses a later one, that Get, GetPrefix and List see a new object,
+// and that ListAfter starts where it should. It takes four round trips, retries transient errors and deletes its objects.
+func Run(ctx context.Context, store objectstore.Store) error {
+	var keys []string
+	var group errgroup.Group
+	getPrefix := func(ctx context.Context, key string) ([]byte, error) { return store.GetPrefix(ctx, key, 1) }
+	for _, method := range []readMethod{{"GET", store.Get}, {"ranged GET", getPrefix}} {
+		key := objectstore.FormatSelfTestKey(rand.Text())
+		keys = append(keys, key)
+		group.Go(func() error { return checkReadAfterWrite(ctx, store, method, key) })
+	}
+	for range racedKeyCount {
+		key := objectstore.FormatSelfTestKey(rand.Text())
+		keys = append(keys, key)
+		group.Go(func() error { return checkCreateOnly(ctx, store, key) })
+	}
+	listedPrefix := objectstore.FormatSelfTestKey(rand.Text()) + "/"
+	keys = append(keys, formatListedKeys(listedPrefix)...)
+	group.Go(func() error { return checkListAfter(ctx, store, listedPrefix) })
+	err := group.Wait()
+	deleteErr := retry.DoBounded(ctx, func(ctx context.Context) error { return store.Delete(ctx, keys...) })
+	if deleteErr != nil && ctx.Err() != nil {
+		// An interrupted test gets one more attempt.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retry.BoundedAttemptTimeout)
+		defer cancel()
+		_ = store.Delete(ctx, keys...) // The interruption is the result.
+	}
+	if err == nil {
+		err = deleteErr
+	}
+	if err != nil {
+		return fmt.Errorf("create-only self-test: %w", err)
+	}
+	return nil
+}
+
+// readMethod is one of the requests that probe the log's tail.
+type readMethod struct {
+	name string
+	get  func(ctx context.Context, key string) ([]byte, error)
+}
+
+func (m readMethod) probeKey(ctx context.Context, key string) error {
+	return retry.DoBounded(ctx, func(ctx context.Context) error {
+		_, err := m.get(ctx, key)
+		return err
+	})
+}
+
+// checkReadAfterWrite reads key while it is vacant first, as a probe of the
+// log's tail does, so that a cache has a 404 to repeat.
+func checkReadAfterWrite(ctx context.Context, store objectstore.Store, method readMethod, key string) error {
+	switch err := method.probeKey(ctx, key); {
+	case err == nil:
+		return fmt.Errorf("a %s of %s, which was never written, returned an object", method.name, key)
+	case !errors.Is(err, objectstore.ErrNotFound):
+		return err
+	}
+	if err := retry.DoBounded(ctx, func(ctx context.Context) error { return store.Put(ctx, key, []byte(key)) }); err != nil {
+		return err
+	}
+	var readers errgroup.Group
+	readers.Go(func() error {
+		err := method.probeKey(ctx, key)
+		if errors.Is(err, objectstore.ErrNotFound) {
+			return fmt.Errorf("%w: a %s missed %s", ErrStaleRead, method.name, key)
+		}
+		return err
+	})
+	readers.Go(func() error {
+		var objects []objectstore.ObjectInfo
+		err := retry.DoBounded(ctx, func(ctx context.Context) (err error) {
+			objects, err = store.List(ctx, key, 1)
+			return err
+		})
+		if err == nil && (len(objects) == 0 || objects[0].Key != key) {
+			return fmt.Errorf("%w: a LIST missed %s", ErrStaleRead, key)
+		}
+		return err
+	})
+	return readers.Wait()
+}
+
+func checkCreateOnly(ctx context.Context, store objectstore.Store, key string) error {
+	var hasWon [racerCount]bool
+	var racers errgroup.Group
+	for racer := range hasWon {
+		racers.Go(func() error {
+			err := retry.DoBounded(ctx, func(ctx context.Context) error {
+				err := store.Create(ctx, key, []byte(strconv.Itoa(racer)))
+				// One racer persists until the key is occupied. On a store that takes one write a second, all four would need too long.
+				if hasWon[racer] = err == nil; racer > 0 && errors.Is(err, objectstore.ErrConflict) {
+					return objectstore.ErrExists
+				}
+				return err
+			})
+			if errors.Is(err, objectstore.ErrExists) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := racers.Wait(); err != nil {
+		return err
+	}
+
+	switch err := retry.CreateBounded(ctx, store, key, []byte("late")); {
+	case err == nil:
+		return fmt.Errorf("%w: a PUT overwrote %s", ErrCreateOnlyViolated, key)
+	case !errors.Is(err, objectstore.ErrExists):
+		return err
+	}
+
+	body, err := retry.GetBounded(ctx, store, key)
+	if err != nil {
+		return err
+	}
+	// After an unknown outcome the winner too sees ErrExists, so no racer need report a win.
+	storedRacer, err := strconv.Atoi(string(body))
+	if err != nil {
+		return fmt.Errorf("%w: %s holds %q, which no racer wrote", ErrCreateOnlyViolated, key, body)
+	}
+	for racer := range hasWon {
+		if hasWon[racer] && racer != storedRacer {
+			return fmt.Errorf("%w: racer %d won %s, but it holds the body of racer %d", ErrCreateOnlyViolated, racer, key, storedRacer)
+		}
+	}
+	return nil
+}
+
+// CheckOverwriteRefused is the part of the self-test that running members
+// repeat. It sends two create-only PUTs of key, which no other request may ever
+// have used, and returns *ContradictionError if both succeed. Any other error
+// says nothing of the store's safety. The caller deletes key.
+func CheckOverwriteRefused(ctx context.Context, store objectstore.Store, key string, sleep func(context.Context, time.Duration) error) error {
+	if err := store.Create(ctx, key, []byte("first")); err != nil {
+		return err
+	}
+	err := attemptOverwrite(ctx, store, key)
+	if errors.Is(err, objectstore.ErrConflict) && sleep(ctx, keyWriteInterval) == nil {
+		return attemptOverwrite(ctx, store, key)
+	}
+	return err
+}
+
+func attemptOverwrite(ctx context.Context, store objectstore.Store, key string) error {
+	switch err := store.Create(ctx, key, []byte("second")); {
+	case err == nil:
+		return &objectstore.ContradictionError{Key: key, Evidence: "was overwritten by a create-only PUT, so the store no longer enforces If-None-Match (has versioning been enabled?)"}
+	case errors.Is(err, objectstore.ErrExists):
+		return nil
+	default:
+		return err
+	}
+}
