@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -42,7 +43,7 @@ func TestPartitionedGroupDoesNotClaimAcknowledgedPosition(t *testing.T) {
 		}
 		for _, member := range c.members[2:] {
 			member.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-				if operation == simstore.OperationCreate && key == FormatKey(1) {
+				if operation == simstore.OperationCreate && key == logformat.FormatKey(1) {
 					claimCount++
 				}
 				return nil
@@ -76,7 +77,7 @@ func TestEntryOfUnknownMemberIsNotClaimed(t *testing.T) {
 				}
 				c.sleep(ctx, 5500*time.Millisecond)
 				newMember.writeEntries(ctx, 1)
-				acknowledgedKey := FormatKey(c.acknowledgedPosition)
+				acknowledgedKey := logformat.FormatKey(c.acknowledgedPosition)
 				for _, member := range oldMembers {
 					member.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
 						if operation == simstore.OperationCreate && key == acknowledgedKey {
@@ -143,7 +144,7 @@ func TestPollInFlightDoesNotReplaceReadBeforeClaim(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		first, second := c.startUnlinkedPair(ctx)
 		second.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-			if operation == simstore.OperationCreate && key == FormatKey(1) {
+			if operation == simstore.OperationCreate && key == logformat.FormatKey(1) {
 				claimCount++
 			}
 			return &simstore.Outcome{ResponseDelay: 700 * time.Millisecond}

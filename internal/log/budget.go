@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
@@ -133,9 +134,9 @@ type growthMeter struct {
 	largeEntryBytes int
 }
 
-func (g *growthMeter) observeEntry(entry *Entry) {
+func (g *growthMeter) observeEntry(entry *logformat.Entry) {
 	const smoothing = 32
-	byteCount := estimateEncodedBytes(entry.Batches)
+	byteCount := logformat.EstimateEncodedBytes(entry.Batches)
 	g.byteCount += byteCount
 	g.meanEntryBytes += (float64(byteCount) - g.meanEntryBytes) / smoothing
 }

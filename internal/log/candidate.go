@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // maxFingerprintBytes covers an entry's header, batch count and first batch ID.
-const maxFingerprintBytes = maxEntryHeaderBytes + 3*binary.MaxVarintLen64
+const maxFingerprintBytes = logformat.MaxEntryHeaderBytes + 3*binary.MaxVarintLen64
 
 // candidate describes the entry in a PUT that the sender is starting, so that a
 // GET of the object's first bytes, its fingerprint, shows whether that PUT won.
@@ -20,7 +22,7 @@ const maxFingerprintBytes = maxEntryHeaderBytes + 3*binary.MaxVarintLen64
 type candidate announcement
 
 // prepareCandidate gives entry a unique fingerprint, and reports whether it is a candidate.
-func (p *protocol) prepareCandidate(s *slot, entry *Entry) bool {
+func (p *protocol) prepareCandidate(s *slot, entry *logformat.Entry) bool {
 	if s.claims.count > 0 {
 		if entry.Timestamp == s.firstClaimTimestamp {
 			entry.Timestamp++
@@ -28,7 +30,9 @@ func (p *protocol) prepareCandidate(s *slot, entry *Entry) bool {
 		return false
 	}
 	s.firstClaimTimestamp = entry.Timestamp
-	index := slices.IndexFunc(entry.Batches, func(batch Batch) bool { return batch.ID.Incarnation == p.incarnation && len(batch.Payload) == 0 })
+	index := slices.IndexFunc(entry.Batches, func(batch logformat.Batch) bool {
+		return batch.ID.Incarnation == p.incarnation && len(batch.Payload) == 0
+	})
 	if index < 0 {
 		return false
 	}
@@ -58,9 +62,9 @@ func (p *protocol) matchFingerprint(s *slot) {
 		return
 	}
 	for _, c := range s.candidates {
-		fingerprint := appendEntryHeader(nil, announcement(c).buildEntry(nil), p.clusterID)
+		fingerprint := logformat.AppendEntryHeader(nil, announcement(c).buildEntry(nil), p.clusterID)
 		fingerprint.WriteCount(len(c.batchIDs))
-		writeBatchID(&fingerprint, c.batchIDs[0])
+		logformat.WriteBatchID(&fingerprint, c.batchIDs[0])
 		if bytes.HasPrefix(s.objectPrefix, fingerprint) {
 			identitySince := p.now
 			if batches, isComplete := p.pool.lookUp(c.batchIDs); isComplete {

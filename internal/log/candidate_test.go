@@ -8,12 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
 	const memberID, incarnation = 1, 100
-	peerBatch := Batch{ID: BatchID{Incarnation: 200, Sequence: 1}, Payload: []byte("peer")}
+	peerBatch := logformat.Batch{ID: logformat.BatchID{Incarnation: 200, Sequence: 1}, Payload: []byte("peer")}
 	// claimPosition returns a process that has claimed position 1, and the object of that claim.
 	claimPosition := func(incarnation uint64) (*protocol, []byte) {
 		p := newProtocol(Config{ClusterID: testClusterID, SegmentSize: 1024, MemberID: memberID}, rand.NewPCG(1, 1), &intake{}, incarnation)
@@ -35,7 +36,7 @@ func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
 		}, false},
 		"retry at the same time with another second batch": {func(p *protocol) []byte {
 			p.pool.byID[peerBatch.ID].isDecided = true
-			p.addToPool(&pooledBatch{Batch: Batch{ID: BatchID{Incarnation: 300}}, target: 1})
+			p.addToPool(&pooledBatch{Batch: logformat.Batch{ID: logformat.BatchID{Incarnation: 300}}, target: 1})
 			p.claim(p.getSlot(1))
 			return *p.effects.claims[1].object
 		}, false},

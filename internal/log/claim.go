@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
@@ -22,7 +23,7 @@ const fastRoundTrip = 15 * time.Millisecond
 func (p *protocol) resolvePositions() {
 	isFailing := p.health.isFailing(p.now)
 	fetchLimit := p.computeFetchLimit()
-	for position := p.committed + 1; position <= min(p.frontier, max(fetchLimit, p.committed+claimWindow)); position++ {
+	for position := p.committed + 1; position <= min(p.frontier, max(fetchLimit, p.committed+logformat.ClaimWindow)); position++ {
 		s := p.getSlot(position)
 		if s.entry != nil || !p.pins.isPinned(position) || !p.hasRoomFor(position) {
 			continue
@@ -34,7 +35,7 @@ func (p *protocol) resolvePositions() {
 		if position < p.frontier && !s.isPassed {
 			s.isPassed, s.passedAt = true, p.now
 		}
-		if !s.isOccupied && position <= p.committed+claimWindow && !p.role.isFollower && p.tail.isVerified {
+		if !s.isOccupied && position <= p.committed+logformat.ClaimWindow && !p.role.isFollower && p.tail.isVerified {
 			p.claimIfDue(s)
 		}
 		if position <= fetchLimit && (s.isOccupied || !p.reliesOnParent()) && !p.isPolled(s) && !p.isHeldByReplayWindow(s) &&
@@ -118,9 +119,9 @@ func (p *protocol) hasGathered(position uint64) bool {
 // claim sends a create-only PUT with the batches that target s, and carries
 // forward those that missed their own targets.
 func (p *protocol) claim(s *slot) {
-	entry := Entry{Position: s.position, Timestamp: p.storeTime, ClaimantID: p.group.self.ID}
+	entry := logformat.Entry{Position: s.position, Timestamp: p.storeTime, ClaimantID: p.group.self.ID}
 	if p.namesPredecessors {
-		entry.Predecessor = Predecessor{Position: p.committed, Checksum: p.checksums.get(p.committed)}
+		entry.Predecessor = logformat.Predecessor{Position: p.committed, Checksum: p.checksums.get(p.committed)}
 	}
 	byteCount := 0
 	for _, batch := range p.pool.batches {
@@ -134,10 +135,10 @@ func (p *protocol) claim(s *slot) {
 		entry.Batches = append(entry.Batches, p.createMarker())
 	}
 	request := claimRequest{entry: entry, object: objectBuffers.Get().(*[]byte)}
-	*request.object = appendEntry((*request.object)[:0], entry, p.clusterID)
-	request.entry.Checksum = ReadChecksum(*request.object)
+	*request.object = logformat.AppendEntry((*request.object)[:0], entry, p.clusterID)
+	request.entry.Checksum = logformat.ReadChecksum(*request.object)
 	s.ownChecksums = append(s.ownChecksums, request.entry.Checksum)
-	notice := claimNotice{position: s.position, batchIDs: listBatchIDs(entry.Batches)}
+	notice := claimNotice{position: s.position, batchIDs: logformat.ListBatchIDs(entry.Batches)}
 	p.recordClaim(s, notice.batchIDs)
 	p.broadcast(notice)
 	if isCandidate {
@@ -153,7 +154,7 @@ func (p *protocol) claim(s *slot) {
 }
 
 // recordClaim notes a claim of s by any member of the group.
-func (p *protocol) recordClaim(s *slot, ids []BatchID) {
+func (p *protocol) recordClaim(s *slot, ids []logformat.BatchID) {
 	byteCount := 0
 	for _, id := range ids {
 		if batch := p.pool.byID[id]; batch != nil {
@@ -171,7 +172,7 @@ func (p *protocol) recordClaim(s *slot, ids []BatchID) {
 
 // claimRequest is a create-only PUT of an entry, which is encoded as object.
 type claimRequest struct {
-	entry Entry
+	entry logformat.Entry
 	// object returns to objectBuffers after the PUT.
 	object *[]byte
 }
@@ -180,7 +181,7 @@ var objectBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // claimResult is the response to a create-only PUT.
 type claimResult struct {
-	entry   Entry
+	entry   logformat.Entry
 	latency time.Duration
 	err     error
 }

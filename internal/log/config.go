@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -59,9 +60,9 @@ type Tuning struct {
 // Delivery is the next part of the log.
 type Delivery struct {
 	// Entries continue the previous delivery with no gap.
-	Entries []Entry
+	Entries []logformat.Entry
 	// Upcoming holds the first committed entries after Entries. Later deliveries repeat them.
-	Upcoming []Entry
+	Upcoming []logformat.Entry
 	// BarrierEpoch is the highest epoch from RequestBarrier whose reads may be
 	// served once Entries are applied.
 	BarrierEpoch uint64
@@ -108,5 +109,5 @@ type Config struct {
 	Apply func(ctx context.Context, delivery Delivery) error
 	// Prefetch, if set, is told of batches that are likely to be delivered soon.
 	// It does not block.
-	Prefetch func(batch Batch)
+	Prefetch func(batch logformat.Batch)
 }

@@ -1,9 +1,9 @@
 package log
 
 import (
-	"context"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
@@ -67,7 +67,7 @@ func (p *protocol) mayFollowTruncation(s *slot) bool {
 
 // findLastWriteTime returns a time by which the writes of this group in batches had begun, or distantPast if there are none.
 // A deleted prefix accepts every claim, so they may be acknowledged only after a later check of the identity.
-func (p *protocol) findLastWriteTime(batches []Batch) time.Duration {
+func (p *protocol) findLastWriteTime(batches []logformat.Batch) time.Duration {
 	lastTime := distantPast
 	for _, batch := range batches {
 		switch pooled := p.pool.byID[batch.ID]; {
@@ -101,32 +101,4 @@ func (p *protocol) acceptResponse(s *slot, identitySince time.Duration, accept f
 	} else {
 		p.effects.confirmations = append(p.effects.confirmations, request)
 	}
-}
-
-// runConfirmation reads the retirement marker after the responses. No object is removed before its segment has one.
-func (l *Log) runConfirmation(ctx context.Context, request confirmation) {
-	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	var isRetired bool
-	var err error
-	if request.checksRetirement {
-		isRetired, err = l.config.Pins.ConfirmRetirement(ctx, request.segment, l.config.SegmentSize)
-	}
-	if err == nil && request.identitySince != distantPast {
-		err = l.config.WaitForIdentity(ctx, request.identitySince)
-	}
-	if err != nil {
-		return
-	}
-	l.enqueueInput(func(p *protocol) {
-		p.relay.observeIdentityCheck(request.identitySince)
-		if isRetired {
-			p.handlePinResult(request.segment, false)
-		}
-		for _, response := range request.responses {
-			if s := p.slots[response.position]; s != nil && s.entry == nil && p.pins.isPinned(s.position) {
-				response.accept(s)
-			}
-		}
-	})
 }

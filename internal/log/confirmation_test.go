@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -17,7 +18,7 @@ func TestEntryOfLatePutIsNotApplied(t *testing.T) {
 	delayFetches := func(c *testCluster, member *testMember) {
 		arrivalTime := c.simulation.Now() + lagTime + 2*time.Second
 		member.store.Intercept = func(_ simstore.Operation, key string) *simstore.Outcome {
-			if key != FormatKey(lastPosition) {
+			if key != logformat.FormatKey(lastPosition) {
 				return nil
 			}
 			return &simstore.Outcome{CommitDelay: max(arrivalTime-c.simulation.Now(), 0)}
@@ -49,8 +50,8 @@ func TestEntryOfLatePutIsNotApplied(t *testing.T) {
 				c.sleep(ctx, lagTime)
 				c.retiredSegmentCount = 1
 				c.removeEntries(1, lastPosition)
-				lateEntry := Entry{Position: lastPosition, ClaimantID: 9}
-				require.NoError(t, c.bucket.NewClient(c.simulation).Create(ctx, FormatKey(lastPosition), encodeEntry(lateEntry, testClusterID)))
+				lateEntry := logformat.Entry{Position: lastPosition, ClaimantID: 9}
+				require.NoError(t, c.bucket.NewClient(c.simulation).Create(ctx, logformat.FormatKey(lastPosition), logformat.EncodeEntry(lateEntry, testClusterID)))
 				lagging.store.Intercept = nil
 				lagging.process.Resume()
 				c.sleep(ctx, 10*time.Second)
@@ -107,8 +108,8 @@ func TestLinkedMemberChecksIdentityForUnknownBatch(t *testing.T) {
 		}
 		p.step()
 		s := p.getSlot(1)
-		entry := Entry{Position: 1, ClaimantID: 3, Batches: []Batch{{ID: BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
-		p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: encodeEntry(entry, testClusterID), entry: entry})
+		entry := logformat.Entry{Position: 1, ClaimantID: 3, Batches: []logformat.Batch{{ID: logformat.BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
+		p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: logformat.EncodeEntry(entry, testClusterID), entry: entry})
 		require.Equal(t, isLinked, s.entry == nil)
 		if isLinked {
 			require.Equal(t, p.now, p.effects.confirmations[0].identitySince)
@@ -123,8 +124,8 @@ func TestEntryThatWasReadWithoutLinksIsRelayedAfterIdentityCheck(t *testing.T) {
 	p.setPeers([]Peer{{ID: 2}})
 	p.step()
 	p.getSlot(1)
-	entry := Entry{Position: 1, ClaimantID: 2, Batches: []Batch{{ID: BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
-	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: encodeEntry(entry, testClusterID), entry: entry})
+	entry := logformat.Entry{Position: 1, ClaimantID: 2, Batches: []logformat.Batch{{ID: logformat.BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
+	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: logformat.EncodeEntry(entry, testClusterID), entry: entry})
 	p.step()
 	p.receive(2, heartbeat{canClaim: true, heardIDs: []uint64{1}})
 	p.effects.unicasts = nil

@@ -3,14 +3,15 @@ package log
 import (
 	"fmt"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 // checksumHistory holds the checksums of the last entries that this Log committed.
-type checksumHistory [peerWindow]Predecessor
+type checksumHistory [peerWindow]logformat.Predecessor
 
 func (h *checksumHistory) add(position uint64, checksum uint32) {
-	h[position%peerWindow] = Predecessor{Position: position, Checksum: checksum}
+	h[position%peerWindow] = logformat.Predecessor{Position: position, Checksum: checksum}
 }
 
 // get returns 0 for an unknown checksum. An entry whose checksum is 0 is merely never compared.
@@ -45,18 +46,18 @@ func (p *protocol) compareResponse(position uint64, checksum uint32, action stri
 }
 
 // checkPredecessor stops the log, and returns false, if entry continues another history than this member's.
-func (p *protocol) checkPredecessor(entry *Entry) bool {
+func (p *protocol) checkPredecessor(entry *logformat.Entry) bool {
 	named := entry.Predecessor
 	known := p.checksums.get(named.Position)
 	if known == 0 || named.Checksum == 0 || known == named.Checksum {
 		return true
 	}
-	p.failOnConflict(named.Position, fmt.Sprintf("was written twice: this member read checksum %08x, but %s follows checksum %08x", known, FormatKey(entry.Position), named.Checksum))
+	p.failOnConflict(named.Position, fmt.Sprintf("was written twice: this member read checksum %08x, but %s follows checksum %08x", known, logformat.FormatKey(entry.Position), named.Checksum))
 	return false
 }
 
 func (p *protocol) failOnConflict(position uint64, evidence string) {
-	p.failure = &objectstore.ContradictionError{Key: FormatKey(position), Evidence: evidence}
+	p.failure = &objectstore.ContradictionError{Key: logformat.FormatKey(position), Evidence: evidence}
 	p.finalMessages = []message{checkRequest{position: position, isConflict: true}}
 }
 
@@ -75,7 +76,7 @@ func (p *protocol) compareAnnouncement(m announcement) {
 func (p *protocol) suspectConflict(position uint64) {
 	a := &p.auditor
 	if p.now >= a.suspendedAt+suspensionInterval {
-		p.logger.Error("members know different entries at one log position; checking the store", "key", FormatKey(position))
+		p.logger.Error("members know different entries at one log position; checking the store", "key", logformat.FormatKey(position))
 		a.isSuspended, a.suspendedAt = true, p.now
 		p.sendToAll(checkRequest{position: position, isConflict: true})
 	}

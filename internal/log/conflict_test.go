@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -60,7 +61,7 @@ func TestBusyGroupSendsNoRequestForItsChecks(t *testing.T) {
 		c.runLoad(ctx, time.Second, 30, 10)
 		for _, member := range c.members {
 			member.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-				position, _ := ParseKey(key)
+				position, _ := logformat.ParseKey(key)
 				require.Greater(t, position, member.Status().Committed, "%v of %s", operation, key)
 				return nil
 			}
@@ -88,10 +89,10 @@ func TestOwnSuccessAfterAnotherWinnerStopsTheMember(t *testing.T) {
 		c.startMembers(ctx, 1)
 		c.sleep(ctx, time.Second)
 		c.members[0].store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-			if operation != simstore.OperationCreate || key != FormatKey(1) {
+			if operation != simstore.OperationCreate || key != logformat.FormatKey(1) {
 				return nil
 			}
-			c.bucket.Set(key, encodeEntry(Entry{Position: 1, ClaimantID: 99}, testClusterID))
+			c.bucket.Set(key, logformat.EncodeEntry(logformat.Entry{Position: 1, ClaimantID: 99}, testClusterID))
 			c.bucket.IgnoresCreateOnly = true
 			return &simstore.Outcome{CommitDelay: time.Second}
 		}
@@ -104,14 +105,14 @@ func TestOwnSuccessAfterAnotherWinnerStopsTheMember(t *testing.T) {
 func TestReplayStopsAtEntryThatFollowsAnotherHistory(t *testing.T) {
 	c := newTestCluster(t, 4)
 	c.storeLog(10)
-	c.bucket.Set(FormatKey(5), encodeEntry(Entry{Position: 5, ClaimantID: 98}, testClusterID))
+	c.bucket.Set(logformat.FormatKey(5), logformat.EncodeEntry(logformat.Entry{Position: 5, ClaimantID: 98}, testClusterID))
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 1)
 		c.members[0].startRead()
 		c.sleep(ctx, 5*time.Second)
 	})
 	c.members[0].requireStoppedByConflict("was written twice")
-	require.ErrorContains(t, c.members[0].runErr, FormatKey(5))
+	require.ErrorContains(t, c.members[0].runErr, logformat.FormatKey(5))
 	require.Empty(t, c.members[0].readLatencies)
 }
 
@@ -121,7 +122,7 @@ func TestIdleMemberStopsWhenItsLastEntryIsReplaced(t *testing.T) {
 		c.startMembers(ctx, 1)
 		c.members[0].writeEntries(ctx, 1)
 		c.sleep(ctx, 2*auditInterval)
-		c.bucket.Set(FormatKey(1), encodeEntry(Entry{Position: 1, ClaimantID: 99}, testClusterID))
+		c.bucket.Set(logformat.FormatKey(1), logformat.EncodeEntry(logformat.Entry{Position: 1, ClaimantID: 99}, testClusterID))
 		c.sleep(ctx, auditInterval+time.Second)
 	})
 	c.members[0].requireStoppedByConflict("when this member read it")
@@ -134,10 +135,10 @@ func TestConflictingAnnouncementStopsOnlyIfTheStoreConfirmsIt(t *testing.T) {
 			c.startMembers(ctx, 2)
 			c.members[0].writeEntries(ctx, 1)
 			c.sleep(ctx, time.Second)
-			other := Entry{Position: 1, ClaimantID: 2}
-			object := encodeEntry(other, testClusterID)
-			if other.Checksum = ReadChecksum(object); isStored {
-				c.bucket.Set(FormatKey(1), object)
+			other := logformat.Entry{Position: 1, ClaimantID: 2}
+			object := logformat.EncodeEntry(other, testClusterID)
+			if other.Checksum = logformat.ReadChecksum(object); isStored {
+				c.bucket.Set(logformat.FormatKey(1), object)
 			}
 			c.resetMeasurements()
 			c.members[0].Receive(2, encodeMessage(describeEntry(other)))
@@ -185,7 +186,7 @@ func runLatePutAfterMissedPin(t *testing.T, isOverwrite bool) error {
 	c.run(func(ctx context.Context) {
 		paused, writer := c.startUnlinkedPair(ctx)
 		paused.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-			if operation != simstore.OperationCreate || key != FormatKey(1) {
+			if operation != simstore.OperationCreate || key != logformat.FormatKey(1) {
 				return nil
 			}
 			return &simstore.Outcome{CommitDelay: 5 * time.Second}
@@ -198,13 +199,13 @@ func runLatePutAfterMissedPin(t *testing.T, isOverwrite bool) error {
 		writer.writeEntries(ctx, segmentSize)
 		c.retiredSegmentCount = 1
 		c.removeEntries(2, segmentSize-1)
-		winner, _ := c.bucket.Lookup(FormatKey(1))
+		winner, _ := c.bucket.Lookup(logformat.FormatKey(1))
 		if c.bucket.IgnoresCreateOnly = isOverwrite; !isOverwrite {
 			c.removeEntries(1, 1)
 		}
 		for range 500 {
 			c.sleep(ctx, 10*time.Millisecond)
-			if object, _ := c.bucket.Lookup(FormatKey(1)); !bytes.Equal(object, winner) {
+			if object, _ := c.bucket.Lookup(logformat.FormatKey(1)); !bytes.Equal(object, winner) {
 				c.bucket.IgnoresCreateOnly = false
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -143,11 +144,11 @@ func TestBatchWaitsForOutcomeAfterMaxSpeculativeClaims(t *testing.T) {
 	var s *slot
 	for position := uint64(1); position <= maxSpeculativeClaims; position++ {
 		s = p.getSlot(position)
-		p.recordClaim(s, []BatchID{batch.ID})
+		p.recordClaim(s, []logformat.BatchID{batch.ID})
 		p.recordClaim(s, nil)
 		require.Equal(t, position < maxSpeculativeClaims, p.needsReproposal(batch))
 	}
-	p.decide(s, Entry{Position: s.position})
+	p.decide(s, logformat.Entry{Position: s.position})
 	require.True(t, p.needsReproposal(batch))
 }
 
@@ -212,7 +213,7 @@ func measureCongestion(t testing.TB, scenario congestionScenario, isSplit bool, 
 	sums["PUT/s"] += float64(c.bucket.RequestCounts[simstore.OperationCreate]) / seconds
 	sums["GET/s"] += float64(c.bucket.RequestCounts[simstore.OperationGet]) / seconds
 	// The cluster stays reachable until the last seed has run.
-	for _, key := range c.bucket.ListKeys(KeyPrefix) {
+	for _, key := range c.bucket.ListKeys(logformat.KeyPrefix) {
 		c.bucket.Remove(key)
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 const (
 	foreignClaimantTimeout = 3 * time.Second
-	maxClaimOffset         = claimWindow * 3 / 4
+	maxClaimOffset         = logformat.ClaimWindow * 3 / 4
 	// cloneTimeout is long, because one of many clones seldom wins.
 	cloneTimeout = time.Minute
 	// Each of more than crowdedClaimantCount claimants opens positions so seldom that larger
@@ -59,7 +61,7 @@ func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
 }
 
 // observeCloneEntry identifies a clone by the first batch of its entry, which is its own unless it has peers.
-func (c *contention) observeCloneEntry(entry *Entry, now time.Duration) {
+func (c *contention) observeCloneEntry(entry *logformat.Entry, now time.Duration) {
 	c.cloneSeenAt = now
 	if len(entry.Batches) > 0 && !isMarkerID(entry.Batches[0].ID) {
 		c.cloneIncarnations[entry.Batches[0].ID.Incarnation] = now

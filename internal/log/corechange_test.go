@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 func TestOldBatchIsSubmittedAgainAfterChangeOfParent(t *testing.T) {
@@ -14,7 +16,7 @@ func TestOldBatchIsSubmittedAgainAfterChangeOfParent(t *testing.T) {
 		_, _, err := p.intake.addRecord([]byte("record"), p.now)
 		require.NoError(t, err)
 		p.step()
-		p.receive(testParentID, update{batches: []Batch{p.pool.ownBatches[0].Batch}})
+		p.receive(testParentID, update{batches: []logformat.Batch{p.pool.ownBatches[0].Batch}})
 		p.now += age
 		p.setParent(p.upstream.parent)
 		p.submitBatches(false)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/topology"
 )
 
@@ -34,7 +35,7 @@ type downstream struct {
 }
 
 type submittedBatch struct {
-	Batch
+	logformat.Batch
 	receivedAt time.Duration
 }
 
@@ -50,7 +51,7 @@ func (p *protocol) handleFollowerReport(sender *peerState, m followerReport) {
 	case report.isInCore:
 		report.state = getCoreState(slices.Contains(report.view.coreIDs, p.group.self.ID))
 	case u.parent == nil:
-	case u.isLate() || p.frontier >= p.committed+claimWindow:
+	case u.isLate() || p.frontier >= p.committed+logformat.ClaimWindow:
 		report.state = parentDegraded
 	default:
 		report.state = u.parent.parent.report.state
@@ -70,7 +71,7 @@ func (p *protocol) handleFollowerReport(sender *peerState, m followerReport) {
 
 // sendBacklog sends a new follower what it may have missed since its last parent failed.
 func (p *protocol) sendBacklog(followerID, committed uint64) {
-	if committed+claimWindow < p.committed || p.pool.undecidedBytes > maxBacklogBytes || p.relay.hasUncheckedWrites() {
+	if committed+logformat.ClaimWindow < p.committed || p.pool.undecidedBytes > maxBacklogBytes || p.relay.hasUncheckedWrites() {
 		return // It reads those entries from the store.
 	}
 	var backlog update
@@ -84,7 +85,7 @@ func (p *protocol) sendBacklog(followerID, committed uint64) {
 			backlog.batches = append(backlog.batches, batch.Batch)
 		}
 	}
-	for position := p.committed + 1; position <= min(p.frontier, p.committed+claimWindow); position++ {
+	for position := p.committed + 1; position <= min(p.frontier, p.committed+logformat.ClaimWindow); position++ {
 		if s := p.slots[position]; s != nil && s.entry != nil {
 			backlog.announcements = append(backlog.announcements, describeEntry(*s.entry))
 		}
@@ -146,14 +147,14 @@ func (p *protocol) forwardOpening(position uint64) {
 	p.sendToFollowers(opening{position: position, cutDelay: max(cutAt-p.now, 0)})
 }
 
-func (d *downstream) observeBatch(batch Batch) {
+func (d *downstream) observeBatch(batch logformat.Batch) {
 	if len(d.followers) > 0 {
 		d.unsent.batches = append(d.unsent.batches, batch)
 	}
 }
 
 // observeEntry follows the observation of all batches of entry, which this member has decided.
-func (d *downstream) observeEntry(entry Entry) {
+func (d *downstream) observeEntry(entry logformat.Entry) {
 	if len(d.followers) > 0 {
 		d.unsent.announcements = append(d.unsent.announcements, describeEntry(entry))
 	}
@@ -206,10 +207,10 @@ func (d *downstream) takeSubmitted() submittedBatch {
 }
 
 // adoptSubmissions appends the followers' batches to batches, and from then on treats them like this member's own.
-func (p *protocol) adoptSubmissions(batches []Batch, target uint64) []Batch {
+func (p *protocol) adoptSubmissions(batches []logformat.Batch, target uint64) []logformat.Batch {
 	d := &p.downstream
 	d.isOpeningRequested = false
-	for byteCount := estimateEncodedBytes(batches); len(d.submitted) > 0 && byteCount < targetEntryBytes; {
+	for byteCount := logformat.EstimateEncodedBytes(batches); len(d.submitted) > 0 && byteCount < targetEntryBytes; {
 		submitted := d.takeSubmitted()
 		batch := p.pool.byID[submitted.ID]
 		switch {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // executeEffects carries out the effects of one step without blocking.
@@ -53,7 +54,7 @@ func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effect
 		delete(l.pinHolders, segment)
 	}
 	if request := effects.survey; request != nil {
-		group.Go(func() error { return l.runSurvey(ctx, *request) })
+		group.Go(func() error { return l.scanTail(ctx, *request) })
 	}
 	if request := effects.audit; request != nil {
 		group.Go(func() error { return l.runAudit(ctx, *request) })
@@ -75,7 +76,7 @@ func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
 	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	sentAt := l.config.Scheduler.Now()
-	err := l.config.Store.Create(ctx, FormatKey(request.entry.Position), *request.object)
+	err := l.config.Store.Create(ctx, logformat.FormatKey(request.entry.Position), *request.object)
 	result := claimResult{entry: request.entry, latency: l.config.Scheduler.Now() - sentAt, err: err}
 	l.enqueueInput(func(p *protocol) { p.handleClaimResult(result) })
 }
@@ -85,13 +86,13 @@ func (l *Log) sendFetch(ctx context.Context, request fetchRequest) error {
 	defer cancel()
 	result := fetchResult{fetchRequest: request}
 	if request.isPrefixOnly {
-		result.body, result.err = l.config.Store.GetPrefix(requestContext, FormatKey(request.position), maxFingerprintBytes)
+		result.body, result.err = l.config.Store.GetPrefix(requestContext, logformat.FormatKey(request.position), maxFingerprintBytes)
 	} else {
-		result.body, result.err = l.config.Store.Get(requestContext, FormatKey(request.position))
+		result.body, result.err = l.config.Store.Get(requestContext, logformat.FormatKey(request.position))
 	}
 	result.latency = l.config.Scheduler.Now() - request.sentAt
 	if result.err == nil && !request.isPrefixOnly {
-		result.entry, result.decodeError = DecodeEntry(result.body, l.config.ClusterID, request.position)
+		result.entry, result.decodeError = logformat.DecodeEntry(result.body, l.config.ClusterID, request.position)
 	}
 	// The entries of a cluster that has replaced this one look like strays too.
 	if result.entry.IsStray() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -87,7 +88,7 @@ func TestLostRaceForOldEntryDoesNotRenewTailCheck(t *testing.T) {
 	p.now, p.storeTime = time.Minute, time.Minute.Milliseconds()
 	s := p.getSlot(1)
 	p.markOpen(s)
-	p.decide(s, Entry{Position: 1, ClaimantID: 2})
+	p.decide(s, logformat.Entry{Position: 1, ClaimantID: 2})
 	require.Zero(t, p.tail.seenAt)
 }
 
@@ -97,7 +98,7 @@ func TestLostRaceRenewsTailCheckOnlyToEntryTime(t *testing.T) {
 		p.now, p.storeTime, p.tail.isVerified = time.Minute, time.Minute.Milliseconds(), true
 		s := p.getSlot(1)
 		p.markOpen(s)
-		p.decide(s, Entry{Position: 1, ClaimantID: 2, Timestamp: (p.now - entryAge).Milliseconds()})
+		p.decide(s, logformat.Entry{Position: 1, ClaimantID: 2, Timestamp: (p.now - entryAge).Milliseconds()})
 		require.Equal(t, expectedSeenAt, p.tail.seenAt)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
@@ -49,7 +50,7 @@ type fetchResult struct {
 	err     error
 	body    []byte
 	// The body of a whole object decoded to entry or decodeError.
-	entry       Entry
+	entry       logformat.Entry
 	decodeError error
 }
 
@@ -89,7 +90,7 @@ func (p *protocol) getBufferBytes() int {
 // hasRoomFor reports whether this member keeps batches for position. One that has fallen
 // behind its group, as with a stalled disk, fetches the other entries once it reaches them.
 func (p *protocol) hasRoomFor(position uint64) bool {
-	return position <= p.committed+claimWindow || position <= p.committed+peerWindow && p.decidedBytes+p.pool.undecidedBytes < p.getBufferBytes()
+	return position <= p.committed+logformat.ClaimWindow || position <= p.committed+peerWindow && p.decidedBytes+p.pool.undecidedBytes < p.getBufferBytes()
 }
 
 // computeFetchLimit returns the highest position that may be fetched now.
@@ -270,10 +271,10 @@ func (p *protocol) acceptFetchedEntry(s *slot, result fetchResult) {
 }
 
 func describeUndecodableObject(position uint64, cause error) error {
-	if errors.Is(cause, ErrUnknownFormat) {
-		return fmt.Errorf("log object %s is damaged, or needs a newer release: %w", FormatKey(position), cause)
+	if errors.Is(cause, logformat.ErrUnknownFormat) {
+		return fmt.Errorf("log object %s is damaged, or needs a newer release: %w", logformat.FormatKey(position), cause)
 	}
-	return &objectstore.ContradictionError{Key: FormatKey(position), Evidence: "is damaged: " + cause.Error(), IsUnreadable: true}
+	return &objectstore.ContradictionError{Key: logformat.FormatKey(position), Evidence: "is damaged: " + cause.Error(), IsUnreadable: true}
 }
 
 func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {

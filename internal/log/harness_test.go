@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
@@ -193,7 +194,7 @@ func (m *testMember) apply(_ context.Context, delivery Delivery) error {
 		if m.position++; entry.Position != m.position {
 			return fmt.Errorf("position %d is delivered, expected %d", entry.Position, m.position)
 		}
-		if object, _ := m.cluster.bucket.Lookup(FormatKey(entry.Position)); !slices.Equal(object, encodeEntry(entry, testClusterID)) && !m.cluster.isBucketDamaged {
+		if object, _ := m.cluster.bucket.Lookup(logformat.FormatKey(entry.Position)); !slices.Equal(object, logformat.EncodeEntry(entry, testClusterID)) && !m.cluster.isBucketDamaged {
 			return fmt.Errorf("the entry delivered for position %d differs from the stored object", entry.Position)
 		}
 		for _, batch := range entry.Batches {
@@ -211,7 +212,7 @@ func (m *testMember) apply(_ context.Context, delivery Delivery) error {
 	return nil
 }
 
-func (m *testMember) acknowledge(batch Batch) {
+func (m *testMember) acknowledge(batch logformat.Batch) {
 	records, err := batch.DecodeRecords()
 	require.NoError(m.cluster.t, err)
 	for _, record := range records {

@@ -5,7 +5,12 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
+
+// targetBatchBytes is the uncompressed size beyond which a batch takes no further record.
+const targetBatchBytes = 2 << 20
 
 const (
 	// RetryPeriod is how long after its first record a batch is still proposed.
@@ -44,8 +49,8 @@ type intake struct {
 
 // addRecord also reports whether the record is the only one waiting.
 func (in *intake) addRecord(record []byte, now time.Duration) (ticket Ticket, isFirst bool, err error) {
-	if len(record) > maxRecordBytes {
-		return Ticket{}, false, fmt.Errorf("record has %d bytes, above the limit of %d", len(record), maxRecordBytes)
+	if len(record) > logformat.MaxRecordBytes {
+		return Ticket{}, false, fmt.Errorf("record has %d bytes, above the limit of %d", len(record), logformat.MaxRecordBytes)
 	}
 	in.mutex.Lock()
 	defer in.mutex.Unlock()

@@ -1,6 +1,10 @@
 package log
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
+)
 
 // assert stops the log unless isTrue. Only a defect of this package makes it
 // false, so the effects of the current step are dropped.
@@ -23,7 +27,7 @@ func (p *protocol) checkInvariants() {
 	for index := range p.effects.claims {
 		position := p.effects.claims[index].entry.Position
 		// Entry.GetProvenPosition relies on the window.
-		p.assert(position > p.committed && position <= p.committed+claimWindow, "a claim lies within claimWindow of committed", position)
+		p.assert(position > p.committed && position <= p.committed+logformat.ClaimWindow, "a claim lies within claimWindow of committed", position)
 		p.assert(p.pins.isPinned(position), "a claimed position is pinned", position)
 	}
 }

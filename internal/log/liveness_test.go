@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -101,9 +102,9 @@ func TestStalledMemberBoundsBatchesOfItsPeers(t *testing.T) {
 	p.isConsumerFull = true
 	payload := make([]byte, batchBytes)
 	for position := uint64(1); position <= peerWindow; position++ {
-		entry := Entry{Position: position, ClaimantID: 2, Batches: []Batch{{ID: BatchID{Incarnation: 2, Sequence: position}, Payload: payload}}}
-		object := encodeEntry(entry, p.clusterID)
-		entry.Checksum = ReadChecksum(object)
+		entry := logformat.Entry{Position: position, ClaimantID: 2, Batches: []logformat.Batch{{ID: logformat.BatchID{Incarnation: 2, Sequence: position}, Payload: payload}}}
+		object := logformat.EncodeEntry(entry, p.clusterID)
+		entry.Checksum = logformat.ReadChecksum(object)
 		p.receive(2, []message{
 			proposal{target: position, batches: entry.Batches}, update{batches: entry.Batches},
 			batchResponse{position: position, batches: entry.Batches}, entryResponse{position, object},
@@ -111,7 +112,7 @@ func TestStalledMemberBoundsBatchesOfItsPeers(t *testing.T) {
 		p.receive(2, describeEntry(entry))
 		p.commitPrefix()
 	}
-	require.LessOrEqual(t, len(p.pool.batches), claimWindow+1)
+	require.LessOrEqual(t, len(p.pool.batches), logformat.ClaimWindow+1)
 	require.True(t, p.slots[peerWindow].isOccupied)
 }
 
@@ -183,7 +184,7 @@ func TestRestartedClonesAreNotCountedForever(t *testing.T) {
 	c := newContention()
 	for now := time.Duration(0); now < time.Hour; now += time.Second {
 		c.observeForeignEntry(1, now)
-		c.observeCloneEntry(&Entry{Batches: []Batch{{ID: BatchID{Incarnation: uint64(now/restartInterval) + 100, Sequence: 1}}}}, now)
+		c.observeCloneEntry(&logformat.Entry{Batches: []logformat.Batch{{ID: logformat.BatchID{Incarnation: uint64(now/restartInterval) + 100, Sequence: 1}}}}, now)
 		require.LessOrEqual(t, c.countForeignClaimants(now), 3, "claimants after %v", now)
 	}
 	require.Len(t, c.cloneIncarnations, 3)

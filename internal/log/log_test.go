@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/log/probing"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -161,10 +162,10 @@ func TestIdleClusterOnlyPollsTheTailAndChecksTheStore(t *testing.T) {
 		c.startMembers(ctx, 7)
 		c.runLoad(ctx, time.Second, 50, 50)
 		c.sleep(ctx, 10*time.Second)
-		c.bucket.RequestCounts, lastKeys = simstore.RequestCounts{}, c.bucket.ListKeys(KeyPrefix)
+		c.bucket.RequestCounts, lastKeys = simstore.RequestCounts{}, c.bucket.ListKeys(logformat.KeyPrefix)
 		c.sleep(ctx, idleSeconds*time.Second)
 	})
-	require.Equal(t, lastKeys, c.bucket.ListKeys(KeyPrefix))
+	require.Equal(t, lastKeys, c.bucket.ListKeys(logformat.KeyPrefix))
 	require.Empty(t, c.bucket.ListKeys(objectstore.FormatSelfTestKey("")))
 	require.Zero(t, c.bucket.RequestCounts[simstore.OperationList])
 	// The budget is literal, so that a shorter interval fails. The cluster sends two PUTs
@@ -201,7 +202,7 @@ func TestLateMemberReplaysInParallel(t *testing.T) {
 	const positionCount = 5000
 	c := newTestCluster(t, 5)
 	for position := uint64(1); position <= positionCount; position++ {
-		c.bucket.Set(FormatKey(position), encodeEntry(Entry{Position: position, ClaimantID: 99}, testClusterID))
+		c.bucket.Set(logformat.FormatKey(position), logformat.EncodeEntry(logformat.Entry{Position: position, ClaimantID: 99}, testClusterID))
 	}
 	c.acknowledgedPosition = positionCount
 	c.run(func(ctx context.Context) {
@@ -215,7 +216,7 @@ func TestLateMemberReplaysInParallel(t *testing.T) {
 }
 
 func TestRunStopsAtUnusableObject(t *testing.T) {
-	valid := encodeEntry(Entry{Position: 1}, testClusterID)
+	valid := logformat.EncodeEntry(logformat.Entry{Position: 1}, testClusterID)
 	for name, testCase := range map[string]struct {
 		object      []byte
 		isRetired   bool
@@ -227,7 +228,7 @@ func TestRunStopsAtUnusableObject(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 6)
-			c.bucket.Set(FormatKey(1), testCase.object)
+			c.bucket.Set(logformat.FormatKey(1), testCase.object)
 			if testCase.isRetired {
 				c.retiredSegmentCount = 1
 			}
@@ -239,7 +240,7 @@ func TestRunStopsAtUnusableObject(t *testing.T) {
 			})
 			member := c.members[0]
 			require.Equal(t, testCase.isTruncated, errors.Is(member.runErr, ErrTruncated))
-			require.Equal(t, !testCase.isRetired, strings.Contains(member.runErr.Error(), FormatKey(1)))
+			require.Equal(t, !testCase.isRetired, strings.Contains(member.runErr.Error(), logformat.FormatKey(1)))
 			require.Zero(t, member.position)
 			require.Empty(t, member.readLatencies)
 			require.Empty(t, member.pinnedSegments)
@@ -250,7 +251,7 @@ func TestRunStopsAtUnusableObject(t *testing.T) {
 func TestAppendRefusesUnboundedInput(t *testing.T) {
 	c := newTestCluster(t, 7)
 	log := New(Config{Scheduler: c.simulation})
-	_, err := log.Append(make([]byte, maxRecordBytes+1))
+	_, err := log.Append(make([]byte, logformat.MaxRecordBytes+1))
 	require.ErrorContains(t, err, "above the limit")
 	record := make([]byte, 1<<20)
 	for range maxIntakeBytes / len(record) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
@@ -17,18 +18,18 @@ const (
 	markerUnit = 100 * time.Microsecond
 )
 
-func encodeMarker(marker pacing.Marker) Batch {
+func encodeMarker(marker pacing.Marker) logformat.Batch {
 	encode := func(duration time.Duration) uint64 {
 		return uint64(min((duration+markerUnit-1)/markerUnit, math.MaxUint16))
 	}
-	return Batch{ID: BatchID{Incarnation: markerTag<<32 | encode(marker.Interval)<<16 | encode(marker.Lag), Sequence: marker.GroupID}}
+	return logformat.Batch{ID: logformat.BatchID{Incarnation: markerTag<<32 | encode(marker.Interval)<<16 | encode(marker.Lag), Sequence: marker.GroupID}}
 }
 
-func isMarkerID(id BatchID) bool {
+func isMarkerID(id logformat.BatchID) bool {
 	return id.Incarnation>>32 == markerTag
 }
 
-func decodeMarker(entry *Entry) (marker pacing.Marker, hasMarker bool) {
+func decodeMarker(entry *logformat.Entry) (marker pacing.Marker, hasMarker bool) {
 	if len(entry.Batches) == 0 {
 		return marker, false
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 const (
@@ -47,13 +48,13 @@ type heartbeat struct {
 // for any position up to target.
 type proposal struct {
 	target  uint64
-	batches []Batch
+	batches []logformat.Batch
 }
 
 // claimNotice lists the batches in a PUT that the sender is starting.
 type claimNotice struct {
 	position uint64
-	batchIDs []BatchID
+	batchIDs []logformat.BatchID
 }
 
 // announcement describes an entry that the sender knows to occupy position.
@@ -63,9 +64,9 @@ type announcement struct {
 	timestamp  int64
 	claimantID uint64
 	checksum   uint32
-	batchIDs   []BatchID
+	batchIDs   []logformat.BatchID
 	// predecessor, if set, makes the message one of the linked kinds.
-	predecessor Predecessor
+	predecessor logformat.Predecessor
 }
 
 // checkRequest asks peers to compare the store with what they know of position.
@@ -125,13 +126,13 @@ func (m heartbeat) writeTo(w *codec.Writer) {
 func (m proposal) writeTo(w *codec.Writer) {
 	w.WriteUint(kindProposal)
 	w.WriteUint(m.target)
-	codec.WriteList(w, m.batches, writeBatch)
+	codec.WriteList(w, m.batches, logformat.WriteBatch)
 }
 
 func (m claimNotice) writeTo(w *codec.Writer) {
 	w.WriteUint(kindClaimNotice)
 	w.WriteUint(m.position)
-	codec.WriteList(w, m.batchIDs, writeBatchID)
+	codec.WriteList(w, m.batchIDs, logformat.WriteBatchID)
 }
 
 func (m announcement) writeTo(w *codec.Writer) {
@@ -143,9 +144,9 @@ func (m candidate) writeTo(w *codec.Writer) {
 }
 
 func readAnnouncement(r *codec.Reader, isLinked bool) announcement {
-	m := announcement{r.ReadUint(), r.ReadInt(), r.ReadUint(), uint32(r.ReadUint()), readBatchIDs(r), Predecessor{}}
+	m := announcement{r.ReadUint(), r.ReadInt(), r.ReadUint(), uint32(r.ReadUint()), logformat.ReadBatchIDs(r), logformat.Predecessor{}}
 	if isLinked {
-		m.predecessor = readPredecessor(r, m.position)
+		m.predecessor = logformat.ReadPredecessor(r, m.position)
 	}
 	return m
 }
@@ -160,14 +161,14 @@ func (m announcement) writeAs(w *codec.Writer, kind, linkedKind uint64) {
 	w.WriteInt(m.timestamp)
 	w.WriteUint(m.claimantID)
 	w.WriteUint(uint64(m.checksum))
-	codec.WriteList(w, m.batchIDs, writeBatchID)
+	codec.WriteList(w, m.batchIDs, logformat.WriteBatchID)
 	if isLinked {
-		writePredecessor(w, m.predecessor)
+		logformat.WritePredecessor(w, m.predecessor)
 	}
 }
 
 func encodeMessage(m message) []byte {
-	var batches []Batch
+	var batches []logformat.Batch
 	switch m := m.(type) {
 	case proposal:
 		batches = m.batches
@@ -176,7 +177,7 @@ func encodeMessage(m message) []byte {
 	case update:
 		batches = m.batches
 	}
-	w := make(codec.Writer, 0, 256+estimateEncodedBytes(batches))
+	w := make(codec.Writer, 0, 256+logformat.EstimateEncodedBytes(batches))
 	w.WriteUint(messageVersion)
 	m.writeTo(&w)
 	return w
@@ -192,9 +193,9 @@ func decodeMessage(data []byte) (message, error) {
 	case kindHeartbeat:
 		decoded = heartbeat{r.ReadUint(), r.ReadBool(), r.ReadUint(), r.ReadUint(), codec.ReadList(r, r.ReadUint)}
 	case kindProposal:
-		decoded = proposal{r.ReadUint(), readBatches(r)}
+		decoded = proposal{r.ReadUint(), logformat.ReadBatches(r)}
 	case kindClaimNotice:
-		decoded = claimNotice{r.ReadUint(), readBatchIDs(r)}
+		decoded = claimNotice{r.ReadUint(), logformat.ReadBatchIDs(r)}
 	case kindAnnouncement, kindLinkedAnnouncement:
 		decoded = readAnnouncement(r, kind == kindLinkedAnnouncement)
 	case kindCandidate, kindLinkedCandidate:

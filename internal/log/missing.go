@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -89,7 +90,7 @@ func (p *protocol) resolveMissingEntry() {
 }
 
 func (p *protocol) failOnMissingEntry(s *slot, evidence string) {
-	p.failure = &objectstore.ContradictionError{Key: FormatKey(s.position), Evidence: "is missing, but " + evidence, IsUnreadable: true}
+	p.failure = &objectstore.ContradictionError{Key: logformat.FormatKey(s.position), Evidence: "is missing, but " + evidence, IsUnreadable: true}
 	p.finalMessages = []message{checkRequest{position: s.position}}
 }
 
@@ -97,7 +98,7 @@ func (p *protocol) failOnMissingEntry(s *slot, evidence string) {
 // position whose entry is unknown, is occupied. A true one costs a 412 to learn again.
 func (p *protocol) refuteWitnesses(s *slot) {
 	p.logger.Error("ignoring a report of a committed log position, because nothing in the store confirms it",
-		"key", FormatKey(s.position), "reported_position", p.occupiedThrough)
+		"key", logformat.FormatKey(s.position), "reported_position", p.occupiedThrough)
 	for _, peer := range p.group.peers {
 		if peer.committed >= s.position {
 			peer.isRefuted, peer.heardAt = true, distantPast

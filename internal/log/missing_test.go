@@ -9,21 +9,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
 // storeLog stores the positions up to lastPosition as one sequential claimant would, and counts them as acknowledged.
 func (c *testCluster) storeLog(lastPosition uint64) {
-	var previous Predecessor
+	var previous logformat.Predecessor
 	for position := uint64(1); position <= lastPosition; position++ {
-		entry := Entry{Position: position, ClaimantID: 99}
+		entry := logformat.Entry{Position: position, ClaimantID: 99}
 		if c.namesPredecessors {
 			entry.Predecessor = previous
 		}
-		object := encodeEntry(entry, testClusterID)
-		c.bucket.Set(FormatKey(position), object)
-		previous = Predecessor{Position: position, Checksum: ReadChecksum(object)}
+		object := logformat.EncodeEntry(entry, testClusterID)
+		c.bucket.Set(logformat.FormatKey(position), object)
+		previous = logformat.Predecessor{Position: position, Checksum: logformat.ReadChecksum(object)}
 	}
 	c.acknowledgedPosition = lastPosition
 }
@@ -31,7 +32,7 @@ func (c *testCluster) storeLog(lastPosition uint64) {
 func (c *testCluster) removeEntries(firstPosition, lastPosition uint64) {
 	c.isBucketDamaged = true
 	for position := firstPosition; position <= lastPosition; position++ {
-		c.bucket.Remove(FormatKey(position))
+		c.bucket.Remove(logformat.FormatKey(position))
 	}
 }
 
@@ -51,11 +52,11 @@ func (m *testMember) requireStoppedAtGap(position uint64) {
 	t := m.cluster.t
 	var contradiction *objectstore.ContradictionError
 	require.ErrorAs(t, m.runErr, &contradiction)
-	require.Equal(t, FormatKey(position), contradiction.Key)
+	require.Equal(t, logformat.FormatKey(position), contradiction.Key)
 	require.True(t, contradiction.IsUnreadable)
 	require.Empty(t, m.readLatencies)
 	require.Empty(t, m.writeLatencies)
-	_, isFilled := m.cluster.bucket.Lookup(FormatKey(position))
+	_, isFilled := m.cluster.bucket.Lookup(logformat.FormatKey(position))
 	require.False(t, isFilled)
 }
 
@@ -104,12 +105,12 @@ func TestStartWaitsForRecordsAtSuspectGapOfPlainEntries(t *testing.T) {
 }
 
 func TestStartFillsHolesThatACrashLeft(t *testing.T) {
-	for _, laterEntryCount := range []uint64{1, claimWindow - 1} {
-		for _, predecessor := range []Predecessor{{}, {Position: 10}} {
+	for _, laterEntryCount := range []uint64{1, logformat.ClaimWindow - 1} {
+		for _, predecessor := range []logformat.Predecessor{{}, {Position: 10}} {
 			c := newTestCluster(t, 3)
 			c.storeLog(10)
 			for position := uint64(12); position < 12+laterEntryCount; position++ {
-				c.bucket.Set(FormatKey(position), encodeEntry(Entry{Position: position, Predecessor: predecessor}, testClusterID))
+				c.bucket.Set(logformat.FormatKey(position), logformat.EncodeEntry(logformat.Entry{Position: position, Predecessor: predecessor}, testClusterID))
 			}
 			c.run(func(ctx context.Context) {
 				c.startMembers(ctx, 1)
@@ -193,7 +194,7 @@ func TestPeerSuppliesMissingEntryAndReportsDamage(t *testing.T) {
 			for _, member := range c.members {
 				require.Contains(t, member.damagedPositions, uint64(5))
 			}
-			_, isFilled := c.bucket.Lookup(FormatKey(5))
+			_, isFilled := c.bucket.Lookup(logformat.FormatKey(5))
 			require.False(t, isFilled)
 		})
 	}
@@ -368,7 +369,7 @@ func TestStrayEntryCountsAsEmptyOnlyInTheOwnPrefix(t *testing.T) {
 		c.adjustConfig = func(config *Config) { config.CheckIdentity = func(context.Context) error { return identityErr } }
 		c.storeLog(1)
 		for _, position := range []uint64{2, 500} {
-			c.bucket.Set(FormatKey(position), encodeEntry(Entry{Position: position, Predecessor: Predecessor{Position: position - 1, Checksum: 1}}, testClusterID+1))
+			c.bucket.Set(logformat.FormatKey(position), logformat.EncodeEntry(logformat.Entry{Position: position, Predecessor: logformat.Predecessor{Position: position - 1, Checksum: 1}}, testClusterID+1))
 		}
 		c.run(func(ctx context.Context) {
 			c.startMembers(ctx, 1)

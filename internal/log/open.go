@@ -3,6 +3,7 @@ package log
 import (
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
@@ -49,7 +50,7 @@ func (p *protocol) observeOpening(position uint64) {
 // openPosition joins a position that a peer has opened, or opens the next one
 // if this member or a follower has something to write.
 func (p *protocol) openPosition(hasDemand bool, requestedEpoch uint64) {
-	limit := p.committed + claimWindow
+	limit := p.committed + logformat.ClaimWindow
 	if target := p.opener.highestOpen; target > max(p.group.self.proposedThrough, p.committed) {
 		if target <= limit {
 			p.propose(target, requestedEpoch)
@@ -97,12 +98,12 @@ func (p *protocol) hasBatchToRepropose() bool {
 
 // propose cuts this member's batch for target and broadcasts it.
 func (p *protocol) propose(target, requestedEpoch uint64) {
-	var batches []Batch
+	var batches []logformat.Batch
 	// Racers carry a late batch forward by themselves, so it is sent again only
 	// once it has needed another position for so long that they probably never received it.
 	for _, batch := range p.pool.ownBatches {
 		if p.now-batch.sentAt > p.health.putLatency.getHedgeDelay() && p.needsReproposal(batch) &&
-			estimateEncodedBytes(batches) < targetEntryBytes {
+			logformat.EstimateEncodedBytes(batches) < targetEntryBytes {
 			batch.target, batch.sentAt = target, p.now
 			batches = append(batches, batch.Batch)
 		}
@@ -126,10 +127,10 @@ func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
 	batch.hasOrigin, batch.originID = true, p.group.self.ID
 	batch.barrierEpoch = p.sealEpoch()
 	p.barriers.tokenEpoch = batch.barrierEpoch
-	batch.Batch = Batch{
-		ID:        BatchID{Incarnation: p.incarnation, Sequence: open.sequence},
+	batch.Batch = logformat.Batch{
+		ID:        logformat.BatchID{Incarnation: p.incarnation, Sequence: open.sequence},
 		ExpiresAt: max(p.logTime, p.storeTime, p.consumerTime) + (batchLifetime - (p.now - open.createdAt)).Milliseconds(),
-		Payload:   p.payloadEncoder.encodePayload(open.records, p.random.Uint64()),
+		Payload:   p.payloadEncoder.EncodePayload(open.records, p.random.Uint64()),
 	}
 	if len(open.records) > 0 {
 		p.lastCutSequence = open.sequence

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -26,7 +27,7 @@ func listClaimsOfAcknowledgedPositions(t *testing.T, seed uint64) (claimedKeys [
 	c.run(func(ctx context.Context) {
 		first, second := c.startUnlinkedPair(ctx)
 		second.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-			if position, isEntry := ParseKey(key); isEntry && operation == simstore.OperationCreate && position <= c.acknowledgedPosition {
+			if position, isEntry := logformat.ParseKey(key); isEntry && operation == simstore.OperationCreate && position <= c.acknowledgedPosition {
 				claimedKeys = append(claimedKeys, key)
 			}
 			return nil

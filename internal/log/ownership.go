@@ -1,6 +1,10 @@
 package log
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
+)
 
 // A process that is restored from a memory snapshot has the incarnation and the
 // next sequence of the original, which may have gone on to write. So a batch counts
@@ -15,7 +19,7 @@ func (p *protocol) createToken() *openBatch {
 // checkOwnership reports whether this Log cut stored, whose ID is that of pooled. If
 // another process uses the incarnation, this Log takes a new one, because apply
 // would skip its next batches as duplicates.
-func (p *protocol) checkOwnership(stored Batch, pooled *pooledBatch) bool {
+func (p *protocol) checkOwnership(stored logformat.Batch, pooled *pooledBatch) bool {
 	isOwn := pooled.isOwn && bytes.Equal(stored.Payload, pooled.Payload)
 	isUncut := len(stored.Payload) > 0 && stored.ID.Sequence > p.lastCutSequence
 	if stored.ID.Incarnation == p.incarnation && !isOwn && (pooled.isOwn || isUncut) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // newProcessCopy returns a process as a memory snapshot restores it: equal to every
@@ -31,8 +33,8 @@ func claimFirstPosition(t *testing.T, p *protocol, records ...string) claimReque
 	return p.effects.claims[0]
 }
 
-func fetchClaim(t *testing.T, p *protocol, claim claimRequest) Entry {
-	entry, err := DecodeEntry(*claim.object, testClusterID, 1)
+func fetchClaim(t *testing.T, p *protocol, claim claimRequest) logformat.Entry {
+	entry, err := logformat.DecodeEntry(*claim.object, testClusterID, 1)
 	require.NoError(t, err)
 	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: *claim.object, entry: entry})
 	return *p.slots[1].entry

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/latency"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -246,9 +247,9 @@ func TestScheduleEndsWhenWritesStop(t *testing.T) {
 		c.runLoad(ctx, 4*time.Second, 50, 50)
 		require.Positive(t, c.members[0].Status().ScheduledCount+c.members[1].Status().ScheduledCount+c.members[2].Status().ScheduledCount)
 		c.sleep(ctx, 5*time.Second)
-		keys := c.bucket.ListKeys(KeyPrefix)
+		keys := c.bucket.ListKeys(logformat.KeyPrefix)
 		c.sleep(ctx, 10*time.Second)
-		require.Equal(t, keys, c.bucket.ListKeys(KeyPrefix))
+		require.Equal(t, keys, c.bucket.ListKeys(logformat.KeyPrefix))
 	})
 	requireAllCompleted(t, c.members)
 }
@@ -279,13 +280,13 @@ func TestRouteEndsWhenLinkRecovers(t *testing.T) {
 func TestBatchIsNotReturnedToItsOrigin(t *testing.T) {
 	p := newProtocol(Config{MemberID: 1, SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
 	p.group.setPeers([]Peer{{ID: 2}, {ID: 3}})
-	proposed, repaired := Batch{ID: BatchID{Incarnation: 5, Sequence: 1}}, Batch{ID: BatchID{Incarnation: 6, Sequence: 1}}
-	p.receive(2, proposal{target: 1, batches: []Batch{proposed}})
-	p.receive(2, batchResponse{position: 1, batches: []Batch{repaired}})
-	request := batchRequest{position: 1, batchIDs: []BatchID{proposed.ID, repaired.ID}}
+	proposed, repaired := logformat.Batch{ID: logformat.BatchID{Incarnation: 5, Sequence: 1}}, logformat.Batch{ID: logformat.BatchID{Incarnation: 6, Sequence: 1}}
+	p.receive(2, proposal{target: 1, batches: []logformat.Batch{proposed}})
+	p.receive(2, batchResponse{position: 1, batches: []logformat.Batch{repaired}})
+	request := batchRequest{position: 1, batchIDs: []logformat.BatchID{proposed.ID, repaired.ID}}
 	p.receive(2, request)
 	p.receive(3, request)
-	require.Equal(t, []unicast{{3, batchResponse{position: 1, batches: []Batch{proposed}}}}, p.effects.unicasts)
+	require.Equal(t, []unicast{{3, batchResponse{position: 1, batches: []logformat.Batch{proposed}}}}, p.effects.unicasts)
 }
 
 func TestBrokenInvariantStopsTheLog(t *testing.T) {
@@ -300,8 +301,8 @@ func TestBrokenInvariantStopsTheLog(t *testing.T) {
 func TestMarkerKeepsItsStoredLayout(t *testing.T) {
 	marker := pacing.Marker{GroupID: 9, Interval: 13400 * time.Microsecond, Lag: 50 * time.Millisecond}
 	batch := encodeMarker(marker)
-	require.Equal(t, Batch{ID: BatchID{Incarnation: 0x54525301_0086_01f4, Sequence: 9}}, batch)
-	decoded, hasMarker := decodeMarker(&Entry{Batches: []Batch{sampleEntry.Batches[0], batch}})
+	require.Equal(t, logformat.Batch{ID: logformat.BatchID{Incarnation: 0x54525301_0086_01f4, Sequence: 9}}, batch)
+	decoded, hasMarker := decodeMarker(&logformat.Entry{Batches: []logformat.Batch{sampleEntry.Batches[0], batch}})
 	require.True(t, hasMarker)
 	require.Equal(t, marker, decoded)
 	_, hasMarker = decodeMarker(&sampleEntry)

@@ -1,6 +1,9 @@
 package log
 
-import "github.com/nilvane/tailrace/internal/base/codec"
+import (
+	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/log/logformat"
+)
 
 // The messages that work around a faulty peer link. Releases up to 0.1.2 ignore them.
 const (
@@ -42,13 +45,13 @@ type forwarded struct {
 // batchRequest asks a racer for batches of its claim of position.
 type batchRequest struct {
 	position uint64
-	batchIDs []BatchID
+	batchIDs []logformat.BatchID
 }
 
 // batchResponse answers a batchRequest with the batches that the racer may pass on.
 type batchResponse struct {
 	position uint64
-	batches  []Batch
+	batches  []logformat.Batch
 }
 
 func (m linkReport) writeTo(w *codec.Writer) {
@@ -76,13 +79,13 @@ func (m forwarded) writeTo(w *codec.Writer) {
 func (m batchRequest) writeTo(w *codec.Writer) {
 	w.WriteUint(kindBatchRequest)
 	w.WriteUint(m.position)
-	codec.WriteList(w, m.batchIDs, writeBatchID)
+	codec.WriteList(w, m.batchIDs, logformat.WriteBatchID)
 }
 
 func (m batchResponse) writeTo(w *codec.Writer) {
 	w.WriteUint(kindBatchResponse)
 	w.WriteUint(m.position)
-	codec.WriteList(w, m.batches, writeBatch)
+	codec.WriteList(w, m.batches, logformat.WriteBatch)
 }
 
 // readLinkMessage reads a message of one of the kinds in this file.
@@ -95,8 +98,8 @@ func readLinkMessage(r *codec.Reader, kind uint64) message {
 	case kindForwarded:
 		return forwarded{r.ReadUint(), r.ReadBytes()}
 	case kindBatchRequest:
-		return batchRequest{r.ReadUint(), readBatchIDs(r)}
+		return batchRequest{r.ReadUint(), logformat.ReadBatchIDs(r)}
 	default:
-		return batchResponse{r.ReadUint(), readBatches(r)}
+		return batchResponse{r.ReadUint(), logformat.ReadBatches(r)}
 	}
 }

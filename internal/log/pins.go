@@ -3,6 +3,8 @@ package log
 import (
 	"maps"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // pinSet tracks the segments in which store responses can be trusted.
@@ -44,7 +46,7 @@ func (s *pinSet) updateSegments(committed uint64) (acquired, released []uint64) 
 			released = append(released, s.first)
 		}
 	}
-	for s.next = max(s.next, s.first); s.next <= (committed+max(s.segmentSize, claimWindow))/s.segmentSize; s.next++ {
+	for s.next = max(s.next, s.first); s.next <= (committed+max(s.segmentSize, logformat.ClaimWindow))/s.segmentSize; s.next++ {
 		acquired = append(acquired, s.next)
 	}
 	return acquired, released

@@ -3,6 +3,8 @@ package log
 import (
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // pruneEntryCount entries are committed between two scans of the pool.
@@ -10,7 +12,7 @@ const pruneEntryCount = 8
 
 // pooledBatch is a batch that this member has cut or received.
 type pooledBatch struct {
-	Batch
+	logformat.Batch
 	// target is the position at which the batch is expected to commit.
 	target    uint64
 	createdAt time.Duration
@@ -41,7 +43,7 @@ func (b *pooledBatch) isPending(now time.Duration) bool {
 // batchPool holds recent batches in arrival order.
 type batchPool struct {
 	batches []*pooledBatch
-	byID    map[BatchID]*pooledBatch
+	byID    map[logformat.BatchID]*pooledBatch
 	// ownBatches are those that this member has cut or adopted.
 	ownBatches []*pooledBatch
 	// undecidedBytes is the size of the batches that were undecided at the last prune, or have been added since.
@@ -81,7 +83,7 @@ func (pool *batchPool) removeBatches(isRemoved func(*pooledBatch) bool) {
 // except those that this member must still propose.
 func (pool *batchPool) prune(committed uint64, now time.Duration) {
 	pool.removeBatches(func(batch *pooledBatch) bool {
-		isRecent := batch.target+claimWindow > committed && now-batch.createdAt < RetryPeriod
+		isRecent := batch.target+logformat.ClaimWindow > committed && now-batch.createdAt < RetryPeriod
 		isUnfinished := (batch.isOwn || batch.isAdopted) && batch.isPending(now)
 		return !isRecent && !isUnfinished
 	})
@@ -94,8 +96,8 @@ func (pool *batchPool) prune(committed uint64, now time.Duration) {
 }
 
 // lookUp returns the batches with the given IDs, if all are present.
-func (pool *batchPool) lookUp(ids []BatchID) ([]Batch, bool) {
-	batches := make([]Batch, len(ids))
+func (pool *batchPool) lookUp(ids []logformat.BatchID) ([]logformat.Batch, bool) {
+	batches := make([]logformat.Batch, len(ids))
 	for index, id := range ids {
 		batch, isKnown := pool.findBatch(id)
 		if !isKnown {
@@ -106,10 +108,10 @@ func (pool *batchPool) lookUp(ids []BatchID) ([]Batch, bool) {
 	return batches, true
 }
 
-func (pool *batchPool) findBatch(id BatchID) (batch Batch, isKnown bool) {
+func (pool *batchPool) findBatch(id logformat.BatchID) (batch logformat.Batch, isKnown bool) {
 	if pooled := pool.byID[id]; pooled != nil {
 		return pooled.Batch, true
 	}
 	// The ID of a marker is all of its content.
-	return Batch{ID: id}, isMarkerID(id)
+	return logformat.Batch{ID: id}, isMarkerID(id)
 }

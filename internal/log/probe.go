@@ -3,6 +3,7 @@ package log
 import (
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/probing"
 )
 
@@ -68,7 +69,7 @@ func (p *protocol) selectProbeTarget(tail *slot, index int) *slot {
 		return tail
 	}
 	maxAge := p.getProbeSnapshot().ComputeMaxTargetAge(index, p.random.Float64())
-	for position := p.occupiedThrough + 1; position <= min(p.frontier, p.committed+claimWindow); position++ {
+	for position := p.occupiedThrough + 1; position <= min(p.frontier, p.committed+logformat.ClaimWindow); position++ {
 		if s := p.slots[position]; s != nil && s.isOpen && !s.isOccupied && p.now-s.openedAt < maxAge && p.pins.isPinned(position) {
 			return s
 		}

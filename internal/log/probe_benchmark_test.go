@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/latency"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -114,7 +115,7 @@ func (c *testCluster) measureReads(scenario readScenario, sums map[string]float6
 	sums["PUT/s"] += float64(c.bucket.RequestCounts[simstore.OperationCreate]) / duration.Seconds()
 	sums["GET/s"] += float64(c.bucket.RequestCounts[simstore.OperationGet]) / duration.Seconds()
 	// The cluster stays reachable until the last seed has run.
-	for _, key := range c.bucket.ListKeys(KeyPrefix) {
+	for _, key := range c.bucket.ListKeys(logformat.KeyPrefix) {
 		c.bucket.Remove(key)
 	}
 }

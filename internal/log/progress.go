@@ -3,6 +3,8 @@ package log
 import (
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 const (
@@ -66,7 +68,7 @@ func (w *writeProgress) observeClaimResult(isAnswer bool, err error) {
 // observeCommit ends the stall if no own batch is left. Otherwise only an entry with an own batch shortens it, to the time
 // by which the oldest remaining one is overdue. The entries of foreign claimants say nothing of this member's writes.
 func (p *protocol) observeCommit(s *slot) {
-	hasOwnBatch := slices.ContainsFunc(s.entry.Batches, func(batch Batch) bool { return batch.ID.Incarnation == p.incarnation })
+	hasOwnBatch := slices.ContainsFunc(s.entry.Batches, func(batch logformat.Batch) bool { return batch.ID.Incarnation == p.incarnation })
 	if (!s.isOpen || p.isForeign(s.entry.ClaimantID)) && !hasOwnBatch {
 		return
 	}

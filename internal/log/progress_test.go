@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -127,7 +128,7 @@ func TestStatusNamesAPositionThatWasVacant(t *testing.T) {
 	c := newTestCluster(t, 5)
 	storedAt := map[uint64]time.Duration{}
 	c.bucket.OnMutation = func(mutation simstore.Mutation) {
-		if position, ok := ParseKey(mutation.Key); ok {
+		if position, ok := logformat.ParseKey(mutation.Key); ok {
 			storedAt[position] = c.members[0].process.Now()
 		}
 	}
@@ -159,20 +160,20 @@ func TestWriteStallLastsUntilTheOldestOwnBatchCommits(t *testing.T) {
 	p := newProtocol(Config{SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
 	cutBatch := func(sequence uint64) *pooledBatch {
 		p.trackWrites(true)
-		batch := &pooledBatch{Batch: Batch{ID: BatchID{Incarnation: p.incarnation, Sequence: sequence}, Payload: []byte{1}}, createdAt: p.now, isOwn: true}
+		batch := &pooledBatch{Batch: logformat.Batch{ID: logformat.BatchID{Incarnation: p.incarnation, Sequence: sequence}, Payload: []byte{1}}, createdAt: p.now, isOwn: true}
 		p.pool.add(batch)
 		return batch
 	}
 	commitBatch := func(batch *pooledBatch) {
 		batch.isDecided = true
-		p.observeCommit(&slot{entry: &Entry{Batches: []Batch{batch.Batch}}})
+		p.observeCommit(&slot{entry: &logformat.Entry{Batches: []logformat.Batch{batch.Batch}}})
 	}
 	// The group wins a position each second without this member's batches, the first of which expire.
 	var batches []*pooledBatch
 	for p.now < 2*RetryPeriod {
 		batches = append(batches, cutBatch(uint64(len(batches)+1)))
 		p.now += time.Second
-		p.observeCommit(&slot{isOpen: true, entry: &Entry{}})
+		p.observeCommit(&slot{isOpen: true, entry: &logformat.Entry{}})
 		require.Equal(t, p.now, p.writes.committedAt)
 		require.Zero(t, p.writes.waitingSince)
 	}

@@ -9,13 +9,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/log/topology"
 )
 
 const (
-	// claimWindow bounds how far above the committed prefix a position is claimed.
-	claimWindow = 64
 	// fetchWindow bounds how far above the committed prefix a position is fetched.
 	fetchWindow = 256
 	// peerWindow bounds how far above the committed prefix peer messages are kept.
@@ -33,7 +32,7 @@ var ErrTruncated = errors.New("the log has been truncated past this member's pos
 type TombstoneError struct{ Position uint64 }
 
 func (e *TombstoneError) Error() string {
-	return fmt.Sprintf("%v: %s is a tombstone", ErrTruncated, FormatKey(e.Position))
+	return fmt.Sprintf("%v: %s is a tombstone", ErrTruncated, logformat.FormatKey(e.Position))
 }
 
 func (e *TombstoneError) Unwrap() error { return ErrTruncated }
@@ -48,7 +47,7 @@ type effects struct {
 	acquiredSegments []uint64
 	releasedSegments []uint64
 	renewsPins       bool
-	prefetches       []Batch
+	prefetches       []logformat.Batch
 	// At most one survey, one audit and one self-test are in flight.
 	survey         *surveyRequest
 	audit          *auditRequest
@@ -77,7 +76,7 @@ type environment struct {
 	consumerTime int64
 	// isConsumerFull stops the committed prefix until the consumer catches up.
 	isConsumerFull bool
-	// namesPredecessors selects linkedFormatVersion for this member's claims.
+	// namesPredecessors selects entry format 2 for this member's claims.
 	namesPredecessors bool
 }
 
@@ -143,7 +142,7 @@ type protocol struct {
 	lastHeartbeatAt, nextHeartbeatAt time.Duration
 	isStraggler                      bool
 	assemblyBuffer                   []byte
-	payloadEncoder                   payloadEncoder
+	payloadEncoder                   logformat.PayloadEncoder
 
 	counters Counters
 	effects  effects
@@ -170,7 +169,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		slots:           map[uint64]*slot{},
 		confirmedAt:     distantPast,
 		pins:            newPinSet(config.SegmentSize, config.Position+1),
-		pool:            batchPool{byID: map[BatchID]*pooledBatch{}},
+		pool:            batchPool{byID: map[logformat.BatchID]*pooledBatch{}},
 		group:           group{self: peerState{Peer: Peer{ID: config.MemberID, Zone: config.Zone}, couldClaimAt: distantPast}, coreSize: tuning.CoreSize},
 		health:          storeHealth{slowdown: 1},
 		contention:      newContention(),
@@ -277,19 +276,19 @@ func (p *protocol) skipOccupied(position uint64) uint64 {
 
 // decide records the entry of s. The caller has it from the store under a pin,
 // or from a peer that has; a position is written once, so all members agree.
-func (p *protocol) decide(s *slot, entry Entry) {
+func (p *protocol) decide(s *slot, entry logformat.Entry) {
 	p.assert(s.entry == nil && entry.Position == s.position, "a position is decided once, with an entry of its own", s.position)
 	if s.announcement != nil && s.announcement.checksum != entry.Checksum {
 		p.suspectConflict(s.position)
 	}
 	s.entry, s.announcement = &entry, nil
-	p.decidedBytes += estimateEncodedBytes(entry.Batches)
+	p.decidedBytes += logformat.EstimateEncodedBytes(entry.Batches)
 	p.observeRace(s)
 	if entry.IsStray() {
-		p.logger.Warn("a log object of another cluster counts as an empty entry", "key", FormatKey(s.position))
+		p.logger.Warn("a log object of another cluster counts as an empty entry", "key", logformat.FormatKey(s.position))
 	}
 	if position := entry.GetProvenPosition(); position > max(p.committed, p.tail.proof.Position) {
-		p.addWitness(Witness{Position: position, Key: FormatKey(entry.Position), IsProof: true})
+		p.addWitness(Witness{Position: position, Key: logformat.FormatKey(entry.Position), IsProof: true})
 	}
 	// A member that is far behind loses every race, and a slow link delivers old entries. Each shows the tail only at its own time.
 	entryAge := time.Duration(p.storeTime-entry.Timestamp) * time.Millisecond
@@ -356,7 +355,7 @@ func (p *protocol) commitPrefix() {
 		}
 		delete(p.slots, s.position)
 		p.tailReader.releaseResponses(s)
-		p.decidedBytes -= estimateEncodedBytes(s.entry.Batches)
+		p.decidedBytes -= logformat.EstimateEncodedBytes(s.entry.Batches)
 		p.committed = s.position
 		p.checksums.add(s.position, s.entry.Checksum)
 		p.observeCommit(s)

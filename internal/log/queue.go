@@ -1,6 +1,10 @@
 package log
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
+)
 
 const (
 	// maxQueuedBytes bounds the committed entries that wait for the consumer.
@@ -23,7 +27,7 @@ type deliveryQueue struct {
 
 // queuedItem is an entry, or a barrier epoch that follows the entries before it.
 type queuedItem struct {
-	entry        *Entry
+	entry        *logformat.Entry
 	barrierEpoch uint64
 	byteCount    int
 }
@@ -33,7 +37,7 @@ func (q *deliveryQueue) push(delivery Delivery) {
 	defer q.mutex.Unlock()
 	for index := range delivery.Entries {
 		entry := &delivery.Entries[index]
-		item := queuedItem{entry: entry, byteCount: entryOverheadBytes + estimateEncodedBytes(entry.Batches)}
+		item := queuedItem{entry: entry, byteCount: entryOverheadBytes + logformat.EstimateEncodedBytes(entry.Batches)}
 		q.items = append(q.items, item)
 		q.byteCount += item.byteCount
 	}

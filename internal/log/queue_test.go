@@ -4,13 +4,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 func TestUpcomingEntriesAreBoundedAndDeliveredLater(t *testing.T) {
 	const entryCount, payloadBytes = 100, targetDeliveryBytes / 4
 	var queue deliveryQueue
 	for position := range uint64(entryCount) {
-		queue.push(Delivery{Entries: []Entry{{Position: position, Batches: []Batch{{Payload: make([]byte, payloadBytes)}}}}, BarrierEpoch: position})
+		queue.push(Delivery{Entries: []logformat.Entry{{Position: position, Batches: []logformat.Batch{{Payload: make([]byte, payloadBytes)}}}}, BarrierEpoch: position})
 	}
 	for next := uint64(0); next < entryCount; {
 		delivery, _ := queue.pop()

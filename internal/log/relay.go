@@ -3,6 +3,8 @@ package log
 import (
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 // fetch those whose batches it never received, such as a foreign claimant's.
 type relay struct {
 	// entries end at the committed position, with no gap.
-	entries   []Entry
+	entries   []logformat.Entry
 	byteCount int
 	// lastRequestAt is when this member last asked for entries.
 	lastRequestAt time.Duration
@@ -28,8 +30,8 @@ type relay struct {
 }
 
 // observeFetchedBatches notes unknown writes. A member without linked peers accepts them with no new check of the identity.
-func (p *protocol) observeFetchedBatches(batches []Batch) {
-	isUnknownWrite := func(batch Batch) bool { return len(batch.Payload) > 0 && p.pool.byID[batch.ID] == nil }
+func (p *protocol) observeFetchedBatches(batches []logformat.Batch) {
+	isUnknownWrite := func(batch logformat.Batch) bool { return len(batch.Payload) > 0 && p.pool.byID[batch.ID] == nil }
 	if p.checksIdentity && p.countGroupMembers() == 1 && slices.ContainsFunc(batches, isUnknownWrite) {
 		p.relay.uncheckedAt = p.now
 	}
@@ -54,12 +56,12 @@ func (p *protocol) confirmUncheckedWrites() {
 	}
 }
 
-func (r *relay) addEntry(entry Entry) {
+func (r *relay) addEntry(entry logformat.Entry) {
 	r.entries = append(r.entries, entry)
-	r.byteCount += estimateEncodedBytes(entry.Batches)
+	r.byteCount += logformat.EstimateEncodedBytes(entry.Batches)
 	for len(r.entries) > fetchWindow || r.byteCount > maxRelayBytes {
-		r.byteCount -= estimateEncodedBytes(r.entries[0].Batches)
-		r.entries[0] = Entry{}
+		r.byteCount -= logformat.EstimateEncodedBytes(r.entries[0].Batches)
+		r.entries[0] = logformat.Entry{}
 		r.entries = r.entries[1:]
 	}
 }
@@ -91,7 +93,7 @@ func (p *protocol) handleEntryRequest(senderID uint64, m entryRequest) {
 	entries, byteCount := p.relay.entries, 0
 	for _, position := range m.positions {
 		if position <= p.committed && p.committed-position < uint64(len(entries)) && byteCount < targetBatchBytes {
-			object := encodeEntry(entries[position-entries[0].Position], p.clusterID)
+			object := logformat.EncodeEntry(entries[position-entries[0].Position], p.clusterID)
 			byteCount += len(object)
 			p.sendTo(senderID, entryResponse{position, object})
 		}
@@ -100,7 +102,7 @@ func (p *protocol) handleEntryRequest(senderID uint64, m entryRequest) {
 
 func (p *protocol) handleEntryResponse(m entryResponse) {
 	if s := p.getSlot(m.position); s != nil && s.entry == nil && p.hasRoomFor(m.position) {
-		if entry, err := DecodeEntry(m.object, p.clusterID, m.position); err == nil {
+		if entry, err := logformat.DecodeEntry(m.object, p.clusterID, m.position); err == nil {
 			p.decide(s, entry)
 		}
 	}

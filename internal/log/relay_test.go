@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -15,7 +16,7 @@ func TestPeerSuppliesEntryWhoseGetsFailWhileOthersSucceed(t *testing.T) {
 		c.members[0].writeEntries(ctx, 3)
 		c.startMembers(ctx, 1)
 		c.members[1].store.Intercept = func(_ simstore.Operation, key string) *simstore.Outcome {
-			if key == FormatKey(2) {
+			if key == logformat.FormatKey(2) {
 				return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
 			}
 			return nil

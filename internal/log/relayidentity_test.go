@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // A member that hears no peer still broadcasts, and the writer may hear it.
@@ -17,8 +19,8 @@ func TestEntryThatWasReadWithoutLinksIsNotAnnounced(t *testing.T) {
 	p.setPeers([]Peer{{ID: 2}})
 	p.step()
 	p.markOpen(p.getSlot(1))
-	entry := Entry{Position: 1, ClaimantID: 2, Batches: []Batch{{ID: BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
-	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: encodeEntry(entry, testClusterID), entry: entry})
+	entry := logformat.Entry{Position: 1, ClaimantID: 2, Batches: []logformat.Batch{{ID: logformat.BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
+	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: logformat.EncodeEntry(entry, testClusterID), entry: entry})
 	require.NotNil(t, p.getSlot(1).entry)
 	require.Empty(t, p.effects.multicasts)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
@@ -27,7 +28,7 @@ type repair struct {
 
 type receivedNotice struct {
 	senderID   uint64
-	batchIDs   []BatchID
+	batchIDs   []logformat.BatchID
 	receivedAt time.Duration
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/probing"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -130,7 +131,7 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 			figures[fmt.Sprintf("%s-p%v-ms", name, percentile)] = computePercentile(samples, percentile)
 		}
 	}
-	for _, key := range c.bucket.ListKeys(KeyPrefix) {
+	for _, key := range c.bucket.ListKeys(logformat.KeyPrefix) {
 		c.bucket.Remove(key) // The cluster stays reachable until the last seed has run.
 	}
 	return figures

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
@@ -23,7 +24,7 @@ func (p *protocol) getGroupID() uint64 {
 	return id
 }
 
-func (p *protocol) createMarker() Batch {
+func (p *protocol) createMarker() logformat.Batch {
 	marker := pacing.Marker{GroupID: p.getGroupID(), Lag: p.schedule.GetLag()}
 	if p.schedule.IsActive() {
 		marker.Interval = p.budget.plan.ScheduleInterval
@@ -43,7 +44,7 @@ func (p *protocol) observeMarker(s *slot, isForeign bool) {
 			p.contention.groupSeenAt[marker.GroupID] = p.now
 			p.schedule.Synchronize(s.position, marker, p.health.putLatency.p5, p.now)
 		}
-		hasRecords := slices.ContainsFunc(s.entry.Batches, func(batch Batch) bool { return len(batch.Payload) > 0 })
+		hasRecords := slices.ContainsFunc(s.entry.Batches, func(batch logformat.Batch) bool { return len(batch.Payload) > 0 })
 		p.schedule.ObserveMarker(marker, hasRecords, p.now)
 	}
 }
@@ -52,7 +53,7 @@ func (p *protocol) updateSchedule() {
 	wasActive := p.schedule.IsActive()
 	p.schedule.Update(pacing.View{
 		GroupID:      p.getGroupID(),
-		CanFollow:    p.writesMarkers() && p.tail.isVerified && p.occupiedThrough < p.committed+claimWindow && !p.health.isFailing(p.now),
+		CanFollow:    p.writesMarkers() && p.tail.isVerified && p.occupiedThrough < p.committed+logformat.ClaimWindow && !p.health.isFailing(p.now),
 		Interval:     p.budget.plan.ScheduleInterval,
 		NextPosition: p.occupiedThrough + 1,
 		ResolveDelay: p.health.putLatency.getHedgeDelay(),
@@ -68,7 +69,7 @@ func (p *protocol) updateSchedule() {
 func (p *protocol) openScheduledPosition(requestedEpoch uint64) {
 	for target := p.occupiedThrough; ; {
 		target = p.schedule.FindNextPosition(target, p.now)
-		if target > p.committed+claimWindow {
+		if target > p.committed+logformat.ClaimWindow {
 			p.schedule.Postpone(target, p.now)
 			return
 		}
@@ -112,7 +113,7 @@ func (p *protocol) pollForeignPositions() {
 	minAge := max(p.health.putLatency.p5-(get.p5+get.p95)/2, 0)
 	var target *slot
 	var bestScore float64
-	for position := p.occupiedThrough + 1; position <= min(p.computeFetchLimit(), p.committed+claimWindow); position++ {
+	for position := p.occupiedThrough + 1; position <= min(p.computeFetchLimit(), p.committed+logformat.ClaimWindow); position++ {
 		pollAt := p.schedule.ComputeDueTime(position) + minAge
 		if !p.pins.isPinned(position) || !p.isDue(pollAt) {
 			break

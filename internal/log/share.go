@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 )
 
@@ -43,7 +44,7 @@ func (p *protocol) updateGroup() {
 
 // isFitToClaim reports whether nothing that this member knows without its peers speaks against its claims.
 func (p *protocol) isFitToClaim() bool {
-	return p.canReachStore() && p.tail.isVerified && p.frontier < p.committed+claimWindow && p.pins.isPinned(p.frontier+1)
+	return p.canReachStore() && p.tail.isVerified && p.frontier < p.committed+logformat.ClaimWindow && p.pins.isPinned(p.frontier+1)
 }
 
 // updateCore sends a core member's heartbeats.
@@ -207,7 +208,7 @@ func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
 	sender.canClaim = m.canClaim
 	sender.committed = m.committed
 	sender.slowdown = min(float64(m.slowdownPercent)/100, maxSlowdown)
-	sender.idealRacerCount = int(min(max(m.idealRacerCount, 1), claimWindow))
+	sender.idealRacerCount = int(min(max(m.idealRacerCount, 1), logformat.ClaimWindow))
 	if p.reliesOnParent() {
 		return // Its updates may lag a little, which is no reason to fetch.
 	}
@@ -250,30 +251,30 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 
 // assembleEntries retries the announced entries that lacked a batch.
 func (p *protocol) assembleEntries() {
-	for position := p.committed + 1; position <= min(p.frontier, p.committed+claimWindow); position++ {
+	for position := p.committed + 1; position <= min(p.frontier, p.committed+logformat.ClaimWindow); position++ {
 		if s := p.slots[position]; s != nil && s.announcement != nil {
 			p.assembleEntry(s)
 		}
 	}
 }
 
-func (p *protocol) announce(entry Entry) {
+func (p *protocol) announce(entry logformat.Entry) {
 	p.broadcast(describeEntry(entry))
 }
 
-func describeEntry(entry Entry) announcement {
+func describeEntry(entry logformat.Entry) announcement {
 	return announcement{
 		position:    entry.Position,
 		timestamp:   entry.Timestamp,
 		claimantID:  entry.ClaimantID,
 		checksum:    entry.Checksum,
-		batchIDs:    listBatchIDs(entry.Batches),
+		batchIDs:    logformat.ListBatchIDs(entry.Batches),
 		predecessor: entry.Predecessor,
 	}
 }
 
-func (m announcement) buildEntry(batches []Batch) Entry {
-	return Entry{Position: m.position, Timestamp: m.timestamp, ClaimantID: m.claimantID, Batches: batches, Predecessor: m.predecessor}
+func (m announcement) buildEntry(batches []logformat.Batch) logformat.Entry {
+	return logformat.Entry{Position: m.position, Timestamp: m.timestamp, ClaimantID: m.claimantID, Batches: batches, Predecessor: m.predecessor}
 }
 
 func (p *protocol) handleAnnouncement(m announcement) {
@@ -295,8 +296,8 @@ func (p *protocol) assembleEntry(s *slot) {
 		return
 	}
 	entry := m.buildEntry(batches)
-	p.assemblyBuffer = appendEntry(p.assemblyBuffer[:0], entry, p.clusterID)
-	if entry.Checksum = ReadChecksum(p.assemblyBuffer); entry.Checksum == m.checksum {
+	p.assemblyBuffer = logformat.AppendEntry(p.assemblyBuffer[:0], entry, p.clusterID)
+	if entry.Checksum = logformat.ReadChecksum(p.assemblyBuffer); entry.Checksum == m.checksum {
 		p.decide(s, entry)
 	}
 }

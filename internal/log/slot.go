@@ -3,6 +3,8 @@ package log
 import (
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // attempts records this member's requests of one kind for one position.
@@ -22,7 +24,7 @@ func (a *attempts) observeRequest(now time.Duration) {
 type slot struct {
 	position uint64
 	// entry is the position's content, once known. It never changes.
-	entry *Entry
+	entry *logformat.Entry
 	// announcement is kept while some of its batches are missing.
 	announcement *announcement
 	// isOccupied means that the position holds an object, whether or not entry is known.
@@ -48,7 +50,7 @@ type slot struct {
 	// isRejected means that the store has refused a claim of this member, perhaps because of another claim.
 	isRejected bool
 	// claimedBatchIDs has one element for each claim by a member of the group.
-	claimedBatchIDs [][]BatchID
+	claimedBatchIDs [][]logformat.BatchID
 	lastClaimAt     time.Duration
 	claimedBytes    int
 	candidates      []candidate
@@ -87,7 +89,7 @@ func (s *slot) isUnidentified() bool {
 }
 
 // willCommit reports whether the batch commits here if the group wins the position.
-func (s *slot) willCommit(id BatchID) bool {
+func (s *slot) willCommit(id logformat.BatchID) bool {
 	if !s.isUndecided() {
 		return false
 	}

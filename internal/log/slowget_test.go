@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -30,7 +31,7 @@ func TestSlowMemberThatFetchesNoEntryStopsAtItsDeletion(t *testing.T) {
 				writer.writeEntries(ctx, 1)
 				get, other := slow, slow
 				lagging.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-					if _, isEntry := ParseKey(key); isEntry && operation == simstore.OperationGet {
+					if _, isEntry := logformat.ParseKey(key); isEntry && operation == simstore.OperationGet {
 						return &get
 					}
 					return &other

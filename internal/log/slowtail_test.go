@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -97,7 +98,7 @@ func TestSlowStoreHidesNoDeletedEntry(t *testing.T) {
 			var stallEnd time.Duration
 			responseDelay := c.drawDuration(time.Second, 2*tailTimeout+time.Second)
 			lagging.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-				if operation == simstore.OperationCreate && key == FormatKey(2) {
+				if operation == simstore.OperationCreate && key == logformat.FormatKey(2) {
 					if isDeleted {
 						lateClaimCount++
 					}

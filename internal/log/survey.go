@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
@@ -42,8 +43,8 @@ func (l *Log) newRetryingStore() retry.Store {
 	return retry.Store{Scheduler: l.config.Scheduler, Store: l.config.Store, Clock: l.config.Clock, Logger: l.config.Logger, Timeout: checkTimeout}
 }
 
-// runSurvey needs no pin, because what a witness says stays true after truncation.
-func (l *Log) runSurvey(ctx context.Context, request surveyRequest) error {
+// scanTail needs no pin, because what a witness says stays true after truncation.
+func (l *Log) scanTail(ctx context.Context, request surveyRequest) error {
 	result := surveyResult{surveyRequest: request}
 	var positions []uint64
 	var others []Witness
@@ -80,7 +81,7 @@ func (l *Log) runSurvey(ctx context.Context, request surveyRequest) error {
 
 // listPositions returns the positions above committed that hold an object other than a tombstone.
 func (l *Log) listPositions(ctx context.Context, committed uint64) (positions []uint64, err error) {
-	for afterKey := FormatKey(committed); ; {
+	for afterKey := logformat.FormatKey(committed); ; {
 		objects, err := l.listPage(ctx, committed, afterKey)
 		positions = appendPositions(positions, objects)
 		if err != nil || len(objects) < surveyPageSize {
@@ -92,7 +93,7 @@ func (l *Log) listPositions(ctx context.Context, committed uint64) (positions []
 
 func appendPositions(positions []uint64, objects []objectstore.ObjectInfo) []uint64 {
 	for _, object := range objects {
-		if position, ok := ParseKey(object.Key); ok && object.Size > 0 {
+		if position, ok := logformat.ParseKey(object.Key); ok && object.Size > 0 {
 			positions = append(positions, position)
 		}
 	}
@@ -107,8 +108,8 @@ func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *s
 		gaplessCount++
 	}
 	gap := result.committed + uint64(gaplessCount) + 1
-	for index := len(positions) - 1; index >= max(len(positions)-2*claimWindow, 0); index-- {
-		key := FormatKey(positions[index])
+	for index := len(positions) - 1; index >= max(len(positions)-2*logformat.ClaimWindow, 0); index-- {
+		key := logformat.FormatKey(positions[index])
 		object, err := store.ReadObject(ctx, key)
 		for errors.Is(err, retry.ErrUnreadable) {
 			if l.Status().Committed >= positions[index] {
@@ -120,7 +121,7 @@ func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *s
 		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 			return err
 		}
-		entry, err := DecodeEntry(object, l.config.ClusterID, positions[index])
+		entry, err := logformat.DecodeEntry(object, l.config.ClusterID, positions[index])
 		if err != nil || entry.IsStray() {
 			continue // A deleted or damaged object, or one of another cluster, proves nothing.
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -42,14 +43,14 @@ func (l *Log) listPage(ctx context.Context, committed uint64, afterKey string) (
 	responded := l.config.Scheduler.NewSignal()
 	firstDelay := min(time.Duration(committed)*entryListingTime, maxListingRetryDelay)
 	retryAt, retryDelay := l.config.Scheduler.Now()+firstDelay, firstDelay
-	err := l.newRetryingStore().Do(ctx, KeyPrefix, func(attemptContext context.Context) error {
+	err := l.newRetryingStore().Do(ctx, logformat.KeyPrefix, func(attemptContext context.Context) error {
 		pendingCount, isDone, err := requests.takeState()
 		if isDone {
 			return err
 		}
 		if pendingCount > 0 {
 			// Position 0 is always vacant.
-			if _, err := store.Get(attemptContext, FormatKey(0)); err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+			if _, err := store.Get(attemptContext, logformat.FormatKey(0)); err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 				retryAt, retryDelay = distantPast, firstDelay // An outage may have dropped the pending requests.
 				return err
 			}
@@ -62,7 +63,7 @@ func (l *Log) listPage(ctx context.Context, committed uint64, afterKey string) (
 			l.config.Scheduler.Go(func() {
 				ctx, cancel := l.config.Scheduler.WithTimeout(ctx, surveyListingTimeout)
 				defer cancel()
-				requests.observeResponse(store.ListAfter(ctx, KeyPrefix, afterKey, surveyPageSize))
+				requests.observeResponse(store.ListAfter(ctx, logformat.KeyPrefix, afterKey, surveyPageSize))
 				responded.Notify()
 			})
 		}

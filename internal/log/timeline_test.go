@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 func TestTimelinesKeepFirstTimeOfEachStep(t *testing.T) {
 	var l Log
 	p := new(protocol)
-	batch := Batch{ID: BatchID{Sequence: 1}, Payload: []byte{1}, IsOwn: true}
+	batch := logformat.Batch{ID: logformat.BatchID{Sequence: 1}, Payload: []byte{1}, IsOwn: true}
 	pooled := &pooledBatch{Batch: batch, isOwn: true}
 	observeTwice := func(now time.Duration, delivery Delivery) {
 		for p.now = now; p.now < now+2; p.now++ {
@@ -27,7 +29,7 @@ func TestTimelinesKeepFirstTimeOfEachStep(t *testing.T) {
 	observeTwice(20, Delivery{})
 	_, isKnown := l.GetBatchTimeline(1)
 	require.False(t, isKnown, "the batch is not delivered")
-	observeTwice(30, Delivery{Entries: []Entry{{Batches: []Batch{batch}}}, BarrierEpoch: 2})
+	observeTwice(30, Delivery{Entries: []logformat.Entry{{Batches: []logformat.Batch{batch}}}, BarrierEpoch: 2})
 	requireTimes(l.GetBatchTimeline(1))
 	requireTimes(l.GetBarrierTimeline(1))
 	requireTimes(l.GetBarrierTimeline(2))

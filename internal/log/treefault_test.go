@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -151,10 +152,10 @@ func TestFollowerSubmitsAlthoughOpeningsComeEarly(t *testing.T) {
 // The token could be that of a copy of this process, whose fingerprint the claim would then have.
 func TestBatchFromAnUpdateIsNeverClaimed(t *testing.T) {
 	p := newFollower(t)
-	token := Batch{ID: BatchID{Incarnation: p.incarnation, Sequence: 77}}
+	token := logformat.Batch{ID: logformat.BatchID{Incarnation: p.incarnation, Sequence: 77}}
 	p.receive(testParentID, opening{position: 1})
-	p.receive(testParentID, update{batches: []Batch{token}})
-	p.receive(testParentID, submission{batches: []Batch{token}})
+	p.receive(testParentID, update{batches: []logformat.Batch{token}})
+	p.receive(testParentID, submission{batches: []logformat.Batch{token}})
 	p.joinCore()
 	p.propose(2, 0)
 	for _, position := range []uint64{1, 2} {
@@ -206,8 +207,8 @@ func TestFullParentSendsFollowersElsewhere(t *testing.T) {
 }
 
 func TestLargeUpdateIsSplitWithAnnouncementsLast(t *testing.T) {
-	large, announcements := Batch{Payload: make([]byte, targetEntryBytes)}, []announcement{{position: 1}}
-	parts := splitUpdate(update{[]Batch{large, {}, large, {}}, announcements})
+	large, announcements := logformat.Batch{Payload: make([]byte, targetEntryBytes)}, []announcement{{position: 1}}
+	parts := splitUpdate(update{[]logformat.Batch{large, {}, large, {}}, announcements})
 	require.Len(t, parts, 3)
 	for index, expectedCount := range []int{1, 2, 1} {
 		require.Len(t, parts[index].batches, expectedCount)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // The messages between a follower and its parent. Releases up to 0.1.2 ignore them.
@@ -63,7 +64,7 @@ type groupView struct {
 
 // submission asks the parent to bring batches into the log. One without batches asks for an empty entry.
 type submission struct {
-	batches []Batch
+	batches []logformat.Batch
 }
 
 // opening says that the group races for position.
@@ -75,7 +76,7 @@ type opening struct {
 
 // update holds the batches that the sender has pooled since its last one, and describes the entries that it has decided.
 type update struct {
-	batches       []Batch
+	batches       []logformat.Batch
 	announcements []announcement
 }
 
@@ -103,7 +104,7 @@ func (m parentReport) writeTo(w *codec.Writer) {
 
 func (m submission) writeTo(w *codec.Writer) {
 	w.WriteUint(kindSubmission)
-	codec.WriteList(w, m.batches, writeBatch)
+	codec.WriteList(w, m.batches, logformat.WriteBatch)
 }
 
 func (m opening) writeTo(w *codec.Writer) {
@@ -114,7 +115,7 @@ func (m opening) writeTo(w *codec.Writer) {
 
 func (m update) writeTo(w *codec.Writer) {
 	w.WriteUint(kindUpdate)
-	codec.WriteList(w, m.batches, writeBatch)
+	codec.WriteList(w, m.batches, logformat.WriteBatch)
 	codec.WriteList(w, m.announcements, func(w *codec.Writer, a announcement) { a.writeTo(w) })
 }
 
@@ -130,10 +131,10 @@ func readTreeMessage(r *codec.Reader, kind uint64) message {
 			groupView{codec.ReadList(r, r.ReadUint), r.ReadUint(), readDuration(), r.ReadUint()},
 		}
 	case kindSubmission:
-		return submission{readBatches(r)}
+		return submission{logformat.ReadBatches(r)}
 	case kindOpening:
 		return opening{r.ReadUint(), readDuration()}
 	default:
-		return update{readBatches(r), codec.ReadList(r, func() announcement { return readAnnouncement(r, r.ReadUint() == kindLinkedAnnouncement) })}
+		return update{logformat.ReadBatches(r), codec.ReadList(r, func() announcement { return readAnnouncement(r, r.ReadUint() == kindLinkedAnnouncement) })}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/log/topology"
 )
@@ -222,7 +223,7 @@ func (p *protocol) submitBatches(hasDemand bool) {
 	u := &p.upstream
 	isOvertaken := u.isOvertaken
 	u.isOvertaken = false
-	if u.parent == nil || p.frontier >= p.committed+claimWindow {
+	if u.parent == nil || p.frontier >= p.committed+logformat.ClaimWindow {
 		return
 	}
 	// The parent sees to a batch that it has received, so one is sent again only in case it was lost.
@@ -236,9 +237,9 @@ func (p *protocol) submitBatches(hasDemand bool) {
 	if !hasDemand && !slices.ContainsFunc(p.pool.ownBatches, isOverdue) || !isOvertaken && !p.isDue(u.submitAt) {
 		return
 	}
-	var batches []Batch
+	var batches []logformat.Batch
 	for _, batch := range p.pool.ownBatches {
-		if isOverdue(batch) && estimateEncodedBytes(batches) < targetEntryBytes {
+		if isOverdue(batch) && logformat.EstimateEncodedBytes(batches) < targetEntryBytes {
 			batch.sentAt, batch.submissionCount = p.now, batch.submissionCount+1
 			batches = append(batches, batch.Batch)
 		}

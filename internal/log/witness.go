@@ -2,6 +2,8 @@ package log
 
 import (
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 	// A starting member waits gapDelay at a gap that nothing proves to be damage, so
 	// that it hears its peers before it fills the gap.
 	gapDelay = 1500 * time.Millisecond
-	// Entries of plainFormatVersion prove little, but a crash seldom leaves
+	// Entries of format 1 prove little, but a crash seldom leaves
 	// suspectEntryCount of them above a hole. The member then waits until every
 	// running member has written its record again, and surveys every suspectSurveyInterval.
 	suspectEntryCount     = 16
@@ -202,7 +204,7 @@ func (p *protocol) handleSurveyResult(result surveyResult) {
 	delay := gapDelay
 	if result.plainEntryCount >= suspectEntryCount && result.gap > max(p.committed, t.proof.Position, t.record.Position) {
 		p.logger.Warn("waiting for other members to report whether a missing log object was committed",
-			"key", FormatKey(result.gap), "later_entry_count", result.plainEntryCount)
+			"key", logformat.FormatKey(result.gap), "later_entry_count", result.plainEntryCount)
 		delay, t.surveyAt = suspectGapDelay, min(t.surveyAt, p.now+suspectSurveyInterval)
 	}
 	t.gapDeadline = min(t.gapDeadline, p.now+delay)
@@ -216,5 +218,5 @@ func (p *protocol) mayHaveMissed(record Witness) bool {
 	// The store's dates have a resolution of a second.
 	growthTime := record.WrittenAt.Add(time.Second).Sub(sightTime)
 	return !p.tail.isVerified && growthTime > 0 &&
-		record.Position < p.vacantPosition+claimWindow+uint64(growthTime.Seconds()*float64(p.tuning.PutBudget))
+		record.Position < p.vacantPosition+logformat.ClaimWindow+uint64(growthTime.Seconds()*float64(p.tuning.PutBudget))
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -32,11 +32,11 @@ const (
 )
 
 // DecodeEntry turns a log entry into the input of the state machine.
-func DecodeEntry(entry log.Entry) (state.Entry, error) {
+func DecodeEntry(entry logformat.Entry) (state.Entry, error) {
 	return convertEntry(entry, decodeBatch)
 }
 
-func getDecodedBytes(entry log.Entry) (size int64) {
+func getDecodedBytes(entry logformat.Entry) (size int64) {
 	for _, batch := range entry.Batches {
 		size += batch.GetDecodedBytes()
 	}
@@ -54,7 +54,7 @@ func estimateTxnBytes(commands []command.Command) (size int64) {
 }
 
 // convertEntry asks for the results of the batches that this member cut.
-func convertEntry(entry log.Entry, decode func(log.Batch) ([]command.Command, error)) (state.Entry, error) {
+func convertEntry(entry logformat.Entry, decode func(logformat.Batch) ([]command.Command, error)) (state.Entry, error) {
 	converted := state.Entry{Position: entry.Position, Timestamp: entry.Timestamp, Batches: make([]state.Batch, 0, len(entry.Batches))}
 	converted.PendingCount = entry.Position - 1 - entry.GetProvenPosition()
 	var residentBytes int64
@@ -64,7 +64,7 @@ func convertEntry(entry log.Entry, decode func(log.Batch) ([]command.Command, er
 		}
 		commands, err := decode(batch)
 		if err != nil {
-			return state.Entry{}, fmt.Errorf("log object %s cannot be decoded (it may need a newer release): %w", log.FormatKey(entry.Position), err)
+			return state.Entry{}, fmt.Errorf("log object %s cannot be decoded (it may need a newer release): %w", logformat.FormatKey(entry.Position), err)
 		}
 		converted.Batches = append(converted.Batches, state.Batch{
 			Incarnation: batch.ID.Incarnation, Sequence: batch.ID.Sequence, ExpiresAt: batch.ExpiresAt,
@@ -82,7 +82,7 @@ func convertEntry(entry log.Entry, decode func(log.Batch) ([]command.Command, er
 
 func isCheckpoint(c command.Command) bool { return c.Checkpoint != nil }
 
-func decodeBatch(batch log.Batch) ([]command.Command, error) {
+func decodeBatch(batch logformat.Batch) ([]command.Command, error) {
 	records, err := batch.DecodeRecords()
 	if err != nil {
 		return nil, err
@@ -111,24 +111,24 @@ type batchDecoder struct {
 	tasks     *scheduler.Group
 
 	mutex   sync.Mutex
-	batches map[log.BatchID]prefetchedBatch
+	batches map[logformat.BatchID]prefetchedBatch
 	// decodedBytes is the size of batches. A batch that would take it above maxBytes is not prefetched.
 	decodedBytes, maxBytes int64
 }
 
 func newBatchDecoder(s scheduler.Scheduler, machine *state.Machine, maxBytes int64) *batchDecoder {
 	tasks, _ := scheduler.NewGroup(context.Background(), s)
-	return &batchDecoder{scheduler: s, machine: machine, tasks: tasks, maxBytes: maxBytes, batches: map[log.BatchID]prefetchedBatch{}}
+	return &batchDecoder{scheduler: s, machine: machine, tasks: tasks, maxBytes: maxBytes, batches: map[logformat.BatchID]prefetchedBatch{}}
 }
 
-func (d *batchDecoder) prefetch(batch log.Batch) {
+func (d *batchDecoder) prefetch(batch logformat.Batch) {
 	if warm := d.admitBatch(batch); warm != nil {
 		d.tasks.Go(warm)
 	}
 }
 
 // admitBatch returns the task that decodes batch and warms the caches, or nil if there is no memory for it.
-func (d *batchDecoder) admitBatch(batch log.Batch) func() error {
+func (d *batchDecoder) admitBatch(batch logformat.Batch) func() error {
 	decode := sync.OnceValues(func() ([]command.Command, error) { return decodeBatch(batch) })
 	if !d.admit(batch.ID, prefetchedBatch{receivedAt: d.scheduler.Now(), payload: batch.Payload, decodedBytes: batch.GetDecodedBytes(), decode: decode}) {
 		return nil
@@ -143,7 +143,7 @@ func (d *batchDecoder) admitBatch(batch log.Batch) func() error {
 }
 
 // prefetchEntries prefetches the batches that no peer has sent, as in a replay, whose caches are cold.
-func (d *batchDecoder) prefetchEntries(entries []log.Entry) {
+func (d *batchDecoder) prefetchEntries(entries []logformat.Entry) {
 	var tasks []func() error
 	for _, entry := range entries {
 		for _, batch := range entry.Batches {
@@ -162,14 +162,14 @@ func (d *batchDecoder) prefetchEntries(entries []log.Entry) {
 	}
 }
 
-func (d *batchDecoder) isPrefetched(id log.BatchID) bool {
+func (d *batchDecoder) isPrefetched(id logformat.BatchID) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	_, found := d.batches[id]
 	return found
 }
 
-func (d *batchDecoder) admit(id log.BatchID, batch prefetchedBatch) bool {
+func (d *batchDecoder) admit(id logformat.BatchID, batch prefetchedBatch) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	total := d.decodedBytes + batch.decodedBytes - d.batches[id].decodedBytes
@@ -181,7 +181,7 @@ func (d *batchDecoder) admit(id log.BatchID, batch prefetchedBatch) bool {
 }
 
 // admitTxnBytes adds size to a prefetched batch, or drops its commands. Its ID stays, so that it is not prefetched again.
-func (d *batchDecoder) admitTxnBytes(id log.BatchID, size int64) bool {
+func (d *batchDecoder) admitTxnBytes(id logformat.BatchID, size int64) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	batch, found := d.batches[id]
@@ -198,7 +198,7 @@ func (d *batchDecoder) admitTxnBytes(id log.BatchID, size int64) bool {
 }
 
 // take returns the commands of a committed batch.
-func (d *batchDecoder) take(batch log.Batch) ([]command.Command, error) {
+func (d *batchDecoder) take(batch logformat.Batch) ([]command.Command, error) {
 	d.mutex.Lock()
 	prefetched, isPrefetched := d.batches[batch.ID]
 	delete(d.batches, batch.ID)
@@ -215,7 +215,7 @@ func (d *batchDecoder) take(batch log.Batch) ([]command.Command, error) {
 func (d *batchDecoder) evictBefore(deadline time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	maps.DeleteFunc(d.batches, func(_ log.BatchID, batch prefetchedBatch) bool {
+	maps.DeleteFunc(d.batches, func(_ logformat.BatchID, batch prefetchedBatch) bool {
 		if batch.receivedAt >= deadline {
 			return false
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -25,8 +25,8 @@ func TestBatchOfManyOperationsIsNotKeptDecoded(t *testing.T) {
 	}
 	var list codec.Writer
 	codec.WriteList(&list, [][]byte{command.Encode(command.Command{Txn: txn})}, (*codec.Writer).WriteBytes)
-	batch := log.Batch{Payload: testassert.RequireOK(zstd.NewWriter(nil))(t).EncodeAll(list, nil)}
-	entry := testassert.RequireOK(DecodeEntry(log.Entry{Batches: []log.Batch{batch, batch}}))(t)
+	batch := logformat.Batch{Payload: testassert.RequireOK(zstd.NewWriter(nil))(t).EncodeAll(list, nil)}
+	entry := testassert.RequireOK(DecodeEntry(logformat.Entry{Batches: []logformat.Batch{batch, batch}}))(t)
 	assert.NotNil(t, entry.Batches[1].LoadCommands)
 
 	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, Directory: "state", FS: vfs.NewMem(), Deterministic: true}))(t)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -18,7 +18,7 @@ import (
 const compressibleValueBytes = 1 << 20
 
 // newCompressibleBatches returns batches of about 100 bytes that each hold a put of 1 MiB.
-func newCompressibleBatches(t *testing.T, count int) (batches []log.Batch) {
+func newCompressibleBatches(t *testing.T, count int) (batches []logformat.Batch) {
 	var list codec.Writer
 	record := command.Encode(command.Command{Put: &pb.PutRequest{Key: []byte("key"), Value: make([]byte, compressibleValueBytes)}})
 	codec.WriteList(&list, [][]byte{record}, (*codec.Writer).WriteBytes)
@@ -26,13 +26,13 @@ func newCompressibleBatches(t *testing.T, count int) (batches []log.Batch) {
 	require.NoError(t, err)
 	payload := compressor.EncodeAll(list, nil)
 	for sequence := range uint64(count) {
-		batches = append(batches, log.Batch{ID: log.BatchID{Sequence: sequence}, Payload: payload})
+		batches = append(batches, logformat.Batch{ID: logformat.BatchID{Sequence: sequence}, Payload: payload})
 	}
 	return batches
 }
 
 func TestLargeEntryIsDecodedOneBatchAtATime(t *testing.T) {
-	entry, err := DecodeEntry(log.Entry{Batches: newCompressibleBatches(t, 40)})
+	entry, err := DecodeEntry(logformat.Entry{Batches: newCompressibleBatches(t, 40)})
 	require.NoError(t, err)
 	residentBytes := 0
 	for _, batch := range entry.Batches {
@@ -65,8 +65,8 @@ func TestEntriesArePrefetchedOnce(t *testing.T) {
 	defer machine.Close()
 	decoder, batches := newBatchDecoder(scheduler.System{}, machine, 4*compressibleValueBytes), newCompressibleBatches(t, 2)
 	defer decoder.wait()
-	barrierToken := log.Batch{ID: log.BatchID{Sequence: 99}}
-	entries := []log.Entry{{Batches: []log.Batch{batches[0], barrierToken}}, {Batches: batches[1:]}}
+	barrierToken := logformat.Batch{ID: logformat.BatchID{Sequence: 99}}
+	entries := []logformat.Entry{{Batches: []logformat.Batch{batches[0], barrierToken}}, {Batches: batches[1:]}}
 	decoder.prefetchEntries(entries)
 	decoder.wait() // The tasks write to decoder.batches.
 	require.Len(t, decoder.batches, 2)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -63,7 +64,7 @@ func (f expiryFixture) getDate(lead time.Duration) int64 {
 
 func (f expiryFixture) applyEntry(lead time.Duration, batches ...state.Batch) {
 	entry := state.Entry{Position: f.replica.machine.Position() + 1, Timestamp: f.getDate(lead), Batches: batches}
-	require.NoError(f.t, f.replica.applyEntries([]log.Entry{{Position: entry.Position, Timestamp: entry.Timestamp}}, []state.Entry{entry}))
+	require.NoError(f.t, f.replica.applyEntries([]logformat.Entry{{Position: entry.Position, Timestamp: entry.Timestamp}}, []state.Entry{entry}))
 }
 
 // correctDate applies an entry whose date is ahead by lead, and its correction.

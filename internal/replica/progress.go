@@ -3,7 +3,7 @@ package replica
 import (
 	"sync/atomic"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state"
 )
 
@@ -24,7 +24,7 @@ type appliedWork struct {
 }
 
 // add counts a transaction of many writes by its events.
-func (w *appliedWork) add(logEntries []log.Entry, entries []state.Entry, eventCount int) {
+func (w *appliedWork) add(logEntries []logformat.Entry, entries []state.Entry, eventCount int) {
 	commandCount := 0
 	for index, entry := range entries {
 		w.byteCount.Add(getDecodedBytes(logEntries[index]))

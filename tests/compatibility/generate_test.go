@@ -27,7 +27,7 @@ import (
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -217,7 +217,7 @@ func (g *generator) truncateLog(id clientv3.LeaseID) {
 	listLog := func() []objectstore.ObjectInfo {
 		// The pin of a killed process keeps the tombstones of its segment.
 		isTombstone := func(object objectstore.ObjectInfo) bool { return object.Size == 0 }
-		return slices.DeleteFunc(testassert.RequireOK(reader.store.List(ctx, log.KeyPrefix, 0))(t), isTombstone)
+		return slices.DeleteFunc(testassert.RequireOK(reader.store.List(ctx, logformat.KeyPrefix, 0))(t), isTombstone)
 	}
 	objects := listLog()
 	testassert.WaitUntil(t, "the log is truncated", func() bool {

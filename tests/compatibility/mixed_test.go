@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -58,8 +58,8 @@ func (r bucketReader) replayHashes(lastPosition uint64) (hashes []uint64) {
 	machine := r.openState(r.t.TempDir())
 	for hashes = []uint64{0}; machine.Position() < lastPosition; hashes = append(hashes, machine.Hash()) {
 		position := machine.Position() + 1
-		object := testassert.RequireOK(r.store.Get(r.t.Context(), log.FormatKey(position)))(r.t)
-		stored := testassert.RequireOK(log.DecodeEntry(object, r.identity.ClusterID, position))(r.t)
+		object := testassert.RequireOK(r.store.Get(r.t.Context(), logformat.FormatKey(position)))(r.t)
+		stored := testassert.RequireOK(logformat.DecodeEntry(object, r.identity.ClusterID, position))(r.t)
 		testassert.RequireOK(machine.Apply([]state.Entry{testassert.RequireOK(replica.DecodeEntry(stored))(r.t)}))(r.t)
 	}
 	return hashes

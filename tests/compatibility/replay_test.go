@@ -16,7 +16,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -76,12 +76,12 @@ func (r bucketReader) replayLog(machine *state.Machine) map[command.Kind]bool {
 	kinds := map[command.Kind]bool{}
 	for {
 		position := machine.Position() + 1
-		object, err := r.store.Get(r.t.Context(), log.FormatKey(position))
+		object, err := r.store.Get(r.t.Context(), logformat.FormatKey(position))
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return kinds
 		}
 		require.NoError(r.t, err)
-		stored := testassert.RequireOK(log.DecodeEntry(object, r.identity.ClusterID, position))(r.t)
+		stored := testassert.RequireOK(logformat.DecodeEntry(object, r.identity.ClusterID, position))(r.t)
 		entry := testassert.RequireOK(replica.DecodeEntry(stored))(r.t)
 		testassert.RequireOK(machine.Apply([]state.Entry{entry}))(r.t)
 		for _, batch := range entry.Batches {

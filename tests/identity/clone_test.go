@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -53,8 +53,8 @@ func listObjects(t *testing.T, c *testcluster.Cluster, prefix string) []objectst
 func waitForRemoval(t *testing.T, c *testcluster.Cluster, position float64) {
 	t.Helper()
 	testassert.WaitUntil(t, "the log is truncated", func() bool {
-		return !slices.ContainsFunc(listObjects(t, c, log.KeyPrefix), func(object objectstore.ObjectInfo) bool {
-			return object.Size > 0 && object.Key <= log.FormatKey(uint64(position))
+		return !slices.ContainsFunc(listObjects(t, c, logformat.KeyPrefix), func(object objectstore.ObjectInfo) bool {
+			return object.Size > 0 && object.Key <= logformat.FormatKey(uint64(position))
 		})
 	})
 }

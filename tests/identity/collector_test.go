@@ -7,7 +7,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/dev/latency"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -24,6 +24,6 @@ func TestCollectorCatchesUpWithSmallestSegments(t *testing.T) {
 	}
 	waitForPositions(t, member, 1500)
 	testassert.WaitUntil(t, "most of the log is deleted", func() bool {
-		return float64(len(listObjects(t, c, log.KeyPrefix))) < readMetric(t, member, "log_committed_position")/2
+		return float64(len(listObjects(t, c, logformat.KeyPrefix))) < readMetric(t, member, "log_committed_position")/2
 	})
 }

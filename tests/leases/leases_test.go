@@ -15,7 +15,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -51,12 +51,12 @@ func listCommands(ctx context.Context, t *testing.T, cluster *testcluster.Cluste
 	clusterID := testassert.RequireOK(cluster.NewClient().Get(ctx, "key"))(t).Header.ClusterId
 	store, isListed := cluster.Store.Open(t, devcluster.StoreURL), map[[2]uint64]bool{}
 	for position := uint64(1); ; position++ {
-		object, err := store.Get(ctx, log.FormatKey(position))
+		object, err := store.Get(ctx, logformat.FormatKey(position))
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return commands
 		}
 		require.NoError(t, err)
-		entry := testassert.RequireOK(log.DecodeEntry(object, clusterID, position))(t)
+		entry := testassert.RequireOK(logformat.DecodeEntry(object, clusterID, position))(t)
 		for _, batch := range testassert.RequireOK(replica.DecodeEntry(entry))(t).Batches {
 			if id := [2]uint64{batch.Incarnation, batch.Sequence}; !isListed[id] {
 				isListed[id], commands = true, append(commands, batch.Commands...)

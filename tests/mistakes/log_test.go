@@ -17,7 +17,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -65,17 +65,17 @@ func sendRequests(t *testing.T, member *testcluster.Member) (stop func()) {
 func requireGapIsReported(t *testing.T, store objectstore.Store, member *testcluster.Member, position uint64) {
 	stop := sendRequests(t, member)
 	testassert.WaitUntil(t, member.Name+" names the missing object", func() bool {
-		return strings.Contains(member.ReadLog(), log.FormatKey(position)+" is missing")
+		return strings.Contains(member.ReadLog(), logformat.FormatKey(position)+" is missing")
 	})
 	stop()
-	_, err := store.Get(t.Context(), log.FormatKey(position))
+	_, err := store.Get(t.Context(), logformat.FormatKey(position))
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
 }
 
 func deletePositions(t *testing.T, store objectstore.Store, firstPosition, lastPosition uint64) {
 	var keys []string
 	for position := firstPosition; position <= lastPosition; position++ {
-		keys = append(keys, log.FormatKey(position))
+		keys = append(keys, logformat.FormatKey(position))
 	}
 	require.NoError(t, store.Delete(t.Context(), keys...))
 }
@@ -152,7 +152,7 @@ func TestEmptyMemberBesideRunningOnesNeverTakesGapForTail(t *testing.T) {
 				response := testassert.RequireOK(member.NewClient().Get(t.Context(), "sequential/", clientv3.WithPrefix()))(t)
 				require.Len(t, response.Kvs, sequentialKeyCount, member.Name)
 			}
-			_, err := store.Get(t.Context(), log.FormatKey(50))
+			_, err := store.Get(t.Context(), logformat.FormatKey(50))
 			require.ErrorIs(t, err, objectstore.ErrNotFound)
 		})
 	}

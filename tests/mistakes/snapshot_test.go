@@ -14,7 +14,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -22,7 +22,7 @@ import (
 
 // encodeSuccessor returns the entry, in format version 1, that the writer of
 // previous would have stored next for proposal.
-func encodeSuccessor(t *testing.T, previous log.Entry, clusterID uint64, proposal command.Command) []byte {
+func encodeSuccessor(t *testing.T, previous logformat.Entry, clusterID uint64, proposal command.Command) []byte {
 	var records codec.Writer
 	codec.WriteList(&records, [][]byte{command.Encode(proposal)}, (*codec.Writer).WriteBytes)
 	batch := previous.Batches[0]
@@ -50,12 +50,12 @@ func TestProcessFromMemorySnapshotAppliesTheStoredBatch(t *testing.T) {
 	restored.Pause()
 
 	clusterID := testassert.RequireOK(cluster.Load(ctx, store))(t).ClusterID
-	objects := testassert.RequireOK(store.List(ctx, log.KeyPrefix, 0))(t)
+	objects := testassert.RequireOK(store.List(ctx, logformat.KeyPrefix, 0))(t)
 	tailKey := objects[len(objects)-1].Key
-	tail, _ := log.ParseKey(tailKey)
-	previous := testassert.RequireOK(log.DecodeEntry(testassert.RequireOK(store.Get(ctx, tailKey))(t), clusterID, tail))(t)
+	tail, _ := logformat.ParseKey(tailKey)
+	previous := testassert.RequireOK(logformat.DecodeEntry(testassert.RequireOK(store.Get(ctx, tailKey))(t), clusterID, tail))(t)
 	successor := encodeSuccessor(t, previous, clusterID, command.Command{Put: &pb.PutRequest{Key: []byte("original")}})
-	testassert.WaitUntil(t, "the original's entry is stored", func() bool { return store.Put(ctx, log.FormatKey(tail+1), successor) == nil })
+	testassert.WaitUntil(t, "the original's entry is stored", func() bool { return store.Put(ctx, logformat.FormatKey(tail+1), successor) == nil })
 
 	putResult := make(chan error, 1)
 	go func() {

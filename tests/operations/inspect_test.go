@@ -13,7 +13,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -54,8 +54,8 @@ func TestStatusFollowsMembersUntilAllAreDown(t *testing.T) {
 	assert.Equal(t, fmt.Sprintf("%x", response.Header.ClusterId), status.ClusterID)
 	assert.Empty(t, status.ServingByZone)
 	assert.Zero(t, status.Requests)
-	objects := testassert.RequireOK(c.Store.Open(t, devcluster.StoreURL).List(t.Context(), log.KeyPrefix, 0))(t)
-	assert.Equal(t, objects[len(objects)-1].Key, log.FormatKey(status.Log.Tail))
+	objects := testassert.RequireOK(c.Store.Open(t, devcluster.StoreURL).List(t.Context(), logformat.KeyPrefix, 0))(t)
+	assert.Equal(t, objects[len(objects)-1].Key, logformat.FormatKey(status.Log.Tail))
 	require.Len(t, status.Members, 3)
 	assert.GreaterOrEqual(t, status.Members[2].Lag, uint64(10))
 	assert.Less(t, status.Members[0].Lag, status.Members[2].Lag)
@@ -79,7 +79,7 @@ func TestLogQuotesKeysAndReportsDamage(t *testing.T) {
 	assert.Contains(t, requireSuccess(t, c.Store, "log", "--show-values"), `\xff" "value"`)
 	assert.Contains(t, requireFailure(t, c.Store, "log", "--from", "9999"), "outside the retained log")
 
-	require.NoError(t, c.Store.Open(t, devcluster.StoreURL).Put(t.Context(), log.FormatKey(1), []byte("damaged")))
+	require.NoError(t, c.Store.Open(t, devcluster.StoreURL).Put(t.Context(), logformat.FormatKey(1), []byte("damaged")))
 	var entry inspect.Entry
 	require.NoError(t, json.Unmarshal([]byte(requireSuccess(t, c.Store, "log", "--from", "1", "--count", "1", "-w", "json")), &entry))
 	assert.Equal(t, inspect.Entry{Position: 1, Bytes: 7, Batches: []inspect.Batch{}, Error: "object is not a log entry"}, entry)

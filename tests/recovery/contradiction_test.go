@@ -14,7 +14,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
@@ -103,7 +103,7 @@ func TestRunningMembersRepairDeletedEntry(t *testing.T) {
 	for name, hasPeerLinks := range map[string]bool{"with peer links": true, "without peer links": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startDefaultFixture(t, testcluster.Options{MemberCount: 2, ProxyPeerLinks: true})
-			key := log.FormatKey(50)
+			key := logformat.FormatKey(50)
 			f.deleteObjects(f.listObjects(key))
 			added := f.AddStoppedMember()
 			if !hasPeerLinks {
@@ -135,7 +135,7 @@ func TestLifecycleRuleExpiresObjectsWhileMemberIsStopped(t *testing.T) {
 	stopped.Stop()
 	f.writeUntilTruncated(writer)
 	var expired []objectstore.ObjectInfo
-	for _, prefix := range []string{"retired/", "pins/", "checkpoints/", log.KeyPrefix} {
+	for _, prefix := range []string{"retired/", "pins/", "checkpoints/", logformat.KeyPrefix} {
 		expired = append(expired, f.listObjects(prefix)...)
 	}
 	f.putKeys(writer, 1)
@@ -149,7 +149,7 @@ func TestLifecycleRuleExpiresObjectsWhileMemberIsStopped(t *testing.T) {
 
 func TestMemberRefusesIncompleteCopyOfBucket(t *testing.T) {
 	f := startDefaultFixture(t, testcluster.Options{MemberCount: 1})
-	member, key := f.Members[0], log.FormatKey(50)
+	member, key := f.Members[0], logformat.FormatKey(50)
 	member.Stop()
 	member.Wipe()
 	// The copy lacks the member records too, so only later entries show the gap.
@@ -173,11 +173,11 @@ func TestRollbackStopsMemberAndKeepsItsState(t *testing.T) {
 	for name, isRunning := range map[string]bool{"running": true, "stopped": false} {
 		t.Run(name, func(t *testing.T) {
 			f := startDefaultFixture(t, testcluster.Options{MemberCount: 1})
-			member, lastKey := f.Members[0], log.FormatKey(f.getTail())
+			member, lastKey := f.Members[0], logformat.FormatKey(f.getTail())
 			if !isRunning {
 				member.Stop()
 			}
-			lost := f.listObjects(log.KeyPrefix)[50:]
+			lost := f.listObjects(logformat.KeyPrefix)[50:]
 			f.deleteObjects(append(lost, f.listObjects("members/")...))
 			if isRunning {
 				// Its audits read both the last entry and the one that was last an interval ago.
@@ -199,7 +199,7 @@ func TestRollbackStopsMemberAndKeepsItsState(t *testing.T) {
 
 func TestOldMemberStopsAndNewClusterPassesItsEntries(t *testing.T) {
 	f := startDefaultFixture(t, testcluster.Options{MemberCount: 1})
-	old, strayKey := f.Members[0], log.FormatKey(f.getTail())
+	old, strayKey := f.Members[0], logformat.FormatKey(f.getTail())
 	client, stray := old.NewClient(), testassert.RequireOK(f.bucket.Get(t.Context(), strayKey))(t)
 	old.Pause()
 	f.deleteObjects(f.listObjects(""))
@@ -218,7 +218,7 @@ func TestOldMemberStopsAndNewClusterPassesItsEntries(t *testing.T) {
 	first := f.AddMember()
 	first.WaitReady()
 	f.putKeys(first, 120)
-	require.Greater(t, log.FormatKey(f.getTail()), strayKey)
+	require.Greater(t, logformat.FormatKey(f.getTail()), strayKey)
 	f.requireWrites(first, f.AddMember())
 	assert.True(t, f.verifyBucket().IsWhole)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -73,7 +73,7 @@ func TestDamagedLogObjectStopsMember(t *testing.T) {
 	f.waitForWrites(20)
 	stop()
 	member.Wipe()
-	key := log.FormatKey(3)
+	key := logformat.FormatKey(3)
 	repair := f.corruptObject(key)
 	requireExit := func() {
 		previousLength := len(member.ReadLog())

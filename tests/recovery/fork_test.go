@@ -13,7 +13,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -183,7 +183,7 @@ func TestDirectoryOfForkStopsIfItsLastEntryCannotBeCompared(t *testing.T) {
 	original.Restart()
 	f.putKeys(original, 30)
 	original.Stop()
-	key := log.FormatKey(fork.getTail())
+	key := logformat.FormatKey(fork.getTail())
 	f.deleteObjects(f.listObjects(key))
 
 	moved := f.addMemberOnDirectory(fork.Members[0].DataDirectory)
@@ -199,8 +199,8 @@ func TestCopyWithCheckpointsButNoLogDoesNotServe(t *testing.T) {
 	member.Stop()
 	member.Wipe()
 	// A copy in the order of the keys has ended after cluster.json.
-	f.deleteObjects(append(f.listObjects(log.KeyPrefix), f.listObjects("members/")...))
-	f.requireProblem(log.KeyPrefix)
+	f.deleteObjects(append(f.listObjects(logformat.KeyPrefix), f.listObjects("members/")...))
+	f.requireProblem(logformat.KeyPrefix)
 	member.Start()
 	f.requireStop(member, "checkpoints/verified/")
 }
@@ -213,7 +213,7 @@ func TestStopIsReportedToVerifyAndToEmptyMembers(t *testing.T) {
 	member.Restart()
 	f.putKeys(member, 10)
 	member.Stop()
-	lastKey := log.FormatKey(f.getTail())
+	lastKey := logformat.FormatKey(f.getTail())
 	f.deleteObjects(f.listObjects(""))
 	f.writeObjects(oldObjects)
 	member.Start()

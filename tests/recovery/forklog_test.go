@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -20,7 +20,7 @@ func TestWholeLogOfForkIsNotServed(t *testing.T) {
 	member.Wipe()
 	fork.putKeys(fork.Members[0], int(f.getTail()))
 	fork.Members[0].Stop()
-	f.writeObjects(fork.readObjects(log.KeyPrefix))
+	f.writeObjects(fork.readObjects(logformat.KeyPrefix))
 	member.Restart()
 	response := testassert.RequireOK(member.NewClient().Get(t.Context(), "original"))(t)
 	assert.NotEmpty(knownbug.ExpectFailure(t, "9.3", knownbug.Always), response.Kvs)

@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -35,7 +35,7 @@ func TestMemberPausedAcrossTruncationRestores(t *testing.T) {
 	_, err := fmt.Sscanf(pins[len(pins)-1].Key, "pins/%d/", &lastPinnedSegment)
 	require.NoError(t, err)
 	testassert.WaitUntil(f.t, "the log above the pins is deleted", func() bool { return uint64(len(f.listObjects("retired/"))) > lastPinnedSegment+2 })
-	testassert.WaitUntil(f.t, "the pinned segments have tombstones", func() bool { return slices.ContainsFunc(f.listObjects(log.KeyPrefix), isTombstone) })
+	testassert.WaitUntil(f.t, "the pinned segments have tombstones", func() bool { return slices.ContainsFunc(f.listObjects(logformat.KeyPrefix), isTombstone) })
 
 	// Without peers, only the store can tell the member what it has missed.
 	for _, member := range f.Members[1:] {
@@ -50,7 +50,7 @@ func TestMemberPausedAcrossTruncationRestores(t *testing.T) {
 	f.requireWrites(f.Members...)
 	assert.Contains(t, paused.ReadLog(), restoredMessage)
 	testassert.WaitUntil(f.t, "the start of the log is swept", func() bool {
-		position, _ := log.ParseKey(f.listObjects(log.KeyPrefix)[0].Key)
+		position, _ := logformat.ParseKey(f.listObjects(logformat.KeyPrefix)[0].Key)
 		return position/segmentSize > lastPinnedSegment
 	})
 }

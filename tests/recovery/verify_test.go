@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -34,7 +34,7 @@ func TestVerifyNamesDamagedEntryAndLastWholeRevision(t *testing.T) {
 	for name, usesPreviousRelease := range map[string]bool{"this release": false, "previous release": true} {
 		t.Run(name, func(t *testing.T) {
 			f := startDefaultFixture(t, testcluster.Options{MemberCount: 1, UsePreviousRelease: usesPreviousRelease})
-			wholeRevision, key := f.getLastRevision(), log.FormatKey(f.getTail()+1)
+			wholeRevision, key := f.getLastRevision(), logformat.FormatKey(f.getTail()+1)
 			f.putKeys(f.Members[0], 10)
 			f.Members[0].Stop()
 			verification := f.verifyBucket()

@@ -8,7 +8,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -22,10 +22,10 @@ func TestRestoreFromReplicaWithUnprovenGapNeedsConsent(t *testing.T) {
 	for _, key := range []string{"before", "lost", "after"} {
 		f.putKey(key, "")
 	}
-	lostKey := log.FormatKey(decodeLines[inspect.Entry](t, f.requireOutput("log", "lost", "-w", "json"))[0].Position)
+	lostKey := logformat.FormatKey(decodeLines[inspect.Entry](t, f.requireOutput("log", "lost", "-w", "json"))[0].Position)
 	replica := teststore.Start(t, teststore.Devstore)
 	replicaBucket, keys := replica.Open(t, devcluster.StoreURL), []string{cluster.IdentityKey}
-	for _, object := range testassert.RequireOK(f.bucket.List(ctx, log.KeyPrefix, 0))(t) {
+	for _, object := range testassert.RequireOK(f.bucket.List(ctx, logformat.KeyPrefix, 0))(t) {
 		if object.Key != lostKey {
 			keys = append(keys, object.Key)
 		}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -93,8 +93,8 @@ func TestVerifyNamesDamagedEntryOfTheWindow(t *testing.T) {
 	f := startFixture(t, 1, time.Hour)
 	f.retainCheckpoints(2)
 	f.Members[0].Stop()
-	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(1), []byte("damaged")))
-	assert.Contains(t, f.requireOutput("verify"), log.FormatKey(1))
+	require.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(1), []byte("damaged")))
+	assert.Contains(t, f.requireOutput("verify"), logformat.FormatKey(1))
 }
 
 func TestVerifyNamesDamagedChunkOfRetainedCheckpoint(t *testing.T) {

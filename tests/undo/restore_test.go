@@ -15,7 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -93,12 +93,12 @@ func TestStatusAndVerifyFollowWindow(t *testing.T) {
 
 	oldestID := path.Base(testassert.RequireOK(f.bucket.List(t.Context(), "checkpoints/retained/", 1))(t)[0].Key)
 	chunkKey := testassert.RequireOK(f.bucket.List(t.Context(), "checkpoints/data/"+oldestID+"/MANIFEST", 1))(t)[0].Key
-	require.NoError(t, f.bucket.Delete(t.Context(), log.FormatKey(1), chunkKey))
+	require.NoError(t, f.bucket.Delete(t.Context(), logformat.FormatKey(1), chunkKey))
 	verification := verify()
 	assert.True(t, verification.IsWhole, "the current state does not need them")
 	require.Len(t, verification.Problems, 2)
 	assert.Contains(t, verification.Problems[0].Description, chunkKey+" is missing")
-	assert.Equal(t, log.FormatKey(1), verification.Problems[1].Key)
+	assert.Equal(t, logformat.FormatKey(1), verification.Problems[1].Key)
 
 	f.requireOutput("settings", f.formatEndpointsFlag(), "--recovery-window", "0")
 	f.writeUntil("the window is deleted", func() bool { return f.countObjects("checkpoints/retained/") == 0 && f.countObjects("retired/") > 0 })
@@ -136,7 +136,7 @@ func TestRestoreFromReplicaWithGapNeedsConsent(t *testing.T) {
 			f.putKey("lost", "")
 			f.putKey("after", "")
 			f.Members[0].Stop()
-			lostKey := log.FormatKey(decodeLines[inspect.Entry](t, f.requireOutput("log", "lost", "-w", "json"))[0].Position)
+			lostKey := logformat.FormatKey(decodeLines[inspect.Entry](t, f.requireOutput("log", "lost", "-w", "json"))[0].Position)
 			replica := teststore.Start(t, teststore.Devstore)
 			replicaBucket := replica.Open(t, devcluster.StoreURL)
 			for _, object := range testassert.RequireOK(f.bucket.List(t.Context(), "", 0))(t) {

@@ -22,7 +22,7 @@ import (
 
 	apiwatch "github.com/nilvane/tailrace/internal/api/watch"
 	"github.com/nilvane/tailrace/internal/base/codec"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
@@ -187,7 +187,7 @@ func (s *memberShare) startEntries(ctx context.Context, tasks *sync.WaitGroup) (
 		})
 		tasks.Go(func() {
 			for payload := range payloads {
-				entry, err := replica.DecodeEntry(log.Entry{Batches: []log.Batch{{Payload: payload}}})
+				entry, err := replica.DecodeEntry(logformat.Entry{Batches: []logformat.Batch{{Payload: payload}}})
 				if err != nil {
 					s.b.Error(err)
 					return

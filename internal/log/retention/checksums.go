@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
@@ -62,8 +62,8 @@ func (c *Collector) collectChecksums(ctx context.Context, start, end uint64) ([]
 		return checksums, nil
 	}
 	var unknownEntries []objectstore.ObjectInfo
-	if err := c.store.Scan(ctx, log.KeyPrefix, log.FormatKey(max(start, 1)-1), func(object objectstore.ObjectInfo) bool {
-		position, isEntry := log.ParseKey(object.Key)
+	if err := c.store.Scan(ctx, logformat.KeyPrefix, logformat.FormatKey(max(start, 1)-1), func(object objectstore.ObjectInfo) bool {
+		position, isEntry := logformat.ParseKey(object.Key)
 		if isEntry && position >= start && position < end && checksums[position-start] == 0 && object.Size > crc32.Size {
 			unknownEntries = append(unknownEntries, object)
 		}
@@ -72,7 +72,7 @@ func (c *Collector) collectChecksums(ctx context.Context, start, end uint64) ([]
 		return nil, err
 	}
 	return checksums, scheduler.ForEach(ctx, c.config.Scheduler, len(unknownEntries), trailerConcurrency, func(ctx context.Context, index int) error {
-		position, _ := log.ParseKey(unknownEntries[index].Key)
+		position, _ := logformat.ParseKey(unknownEntries[index].Key)
 		checksums[position-start] = c.readTrailer(ctx, unknownEntries[index])
 		return ctx.Err()
 	})
@@ -102,7 +102,7 @@ func (c *Collector) readTrailer(ctx context.Context, object objectstore.ObjectIn
 	}); err != nil {
 		return 0
 	}
-	return log.ReadChecksum(trailer)
+	return logformat.ReadChecksum(trailer)
 }
 
 // putMarker retires a segment. It keeps the body of an existing marker, because the entries

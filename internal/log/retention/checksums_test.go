@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -20,7 +20,7 @@ func formatEntryObject(position uint64) []byte { return fmt.Appendf(nil, "entry 
 // newChecksumCollector stores expired entries up to lastPosition, and returns a collector that remembers none of their checksums.
 func (f fixture) newChecksumCollector(ctx context.Context, lastPosition uint64) *Collector {
 	for position := uint64(1); position <= lastPosition; position++ {
-		f.bucket.Set(log.FormatKey(position), formatEntryObject(position))
+		f.bucket.Set(logformat.FormatKey(position), formatEntryObject(position))
 	}
 	f.bucket.Set("cluster.json", nil)
 	f.sleepFor(ctx, 2*testRetention)
@@ -34,15 +34,15 @@ func TestSweepOfLatePutKeepsChecksumsOfMarker(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		collector := f.newChecksumCollector(ctx, 20)
 		f.collectAll(ctx, collector, 12)
-		f.bucket.Set(log.FormatKey(testSegmentSize), []byte("late PUT"))
+		f.bucket.Set(logformat.FormatKey(testSegmentSize), []byte("late PUT"))
 		f.runSweep(ctx, collector, 12)
-		require.Empty(t, f.bucket.ListKeys(log.FormatKey(testSegmentSize)))
+		require.Empty(t, f.bucket.ListKeys(logformat.FormatKey(testSegmentSize)))
 
 		checksums, err := ReadRetiredChecksums(ctx, collector.store, 1, testSegmentSize)
 		require.NoError(t, err)
 		require.Len(t, checksums, testSegmentSize)
 		for offset, checksum := range checksums {
-			assert.Equal(t, log.ReadChecksum(formatEntryObject(testSegmentSize+uint64(offset))), checksum)
+			assert.Equal(t, logformat.ReadChecksum(formatEntryObject(testSegmentSize+uint64(offset))), checksum)
 		}
 	})
 }
@@ -55,7 +55,7 @@ func TestCollectorThatReadsChecksumsOutpacesLog(t *testing.T) {
 		f.bucket.Faults.LostRequest = 0.01
 		startTime := f.simulation.Now()
 		f.collectAll(ctx, collector, positionCount)
-		assert.Len(t, f.bucket.ListKeys(log.KeyPrefix), 1)
+		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
 		assert.Less(t, f.simulation.Now()-startTime, positionCount/maxLogRate*time.Second*2/3, "simulated time")
 	})
 }
@@ -66,7 +66,7 @@ func TestOutageLeavesNoMarkerWithoutChecksums(t *testing.T) {
 			collector := f.newChecksumCollector(ctx, 20)
 			var endTime time.Duration
 			collector.config.Store.(*simstore.Client).Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-				if endTime == 0 && operation == simstore.OperationGet && strings.HasPrefix(key, log.KeyPrefix) {
+				if endTime == 0 && operation == simstore.OperationGet && strings.HasPrefix(key, logformat.KeyPrefix) {
 					endTime = f.simulation.Now() + duration
 				}
 				if f.simulation.Now() >= endTime {
@@ -96,15 +96,15 @@ func TestUnreadableEntryAndMarkerBlockNoCollection(t *testing.T) {
 				collector := f.newChecksumCollector(ctx, 20)
 				endTime := f.simulation.Now() + 10*time.Minute
 				collector.config.Store.(*simstore.Client).Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-					if f.simulation.Now() < endTime && operation == simstore.OperationGet && (key == log.FormatKey(2) || key == formatRetiredKey(1)) {
+					if f.simulation.Now() < endTime && operation == simstore.OperationGet && (key == logformat.FormatKey(2) || key == formatRetiredKey(1)) {
 						return &fault
 					}
 					return nil
 				}
 				f.collectAll(ctx, collector, 12)
-				f.bucket.Set(log.FormatKey(testSegmentSize), []byte("late PUT"))
+				f.bucket.Set(logformat.FormatKey(testSegmentSize), []byte("late PUT"))
 				f.runSweep(ctx, collector, 12)
-				assert.Equal(t, log.FormatKey(12), f.bucket.ListKeys(log.KeyPrefix)[0])
+				assert.Equal(t, logformat.FormatKey(12), f.bucket.ListKeys(logformat.KeyPrefix)[0])
 				assert.Less(t, f.simulation.Now(), endTime)
 			})
 		})
@@ -115,7 +115,7 @@ func TestConcurrentTombstoneDelaysNoCollection(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		collector, readCount := f.newChecksumCollector(ctx, 20), 0
 		collector.config.Store.(*simstore.Client).Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-			if operation == simstore.OperationGet && key == log.FormatKey(2) {
+			if operation == simstore.OperationGet && key == logformat.FormatKey(2) {
 				f.bucket.Set(key, nil)
 				readCount++
 			}

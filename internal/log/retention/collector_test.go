@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -35,7 +35,7 @@ func (f fixture) addDeadMembers(count uint64) (floor uint64) {
 		if segment%3 != 0 {
 			f.bucket.Set(formatPinPrefix(segment)+"dead", nil)
 			for offset := range uint64(testSegmentSize) {
-				f.bucket.Set(log.FormatKey(segment*testSegmentSize+offset), nil)
+				f.bucket.Set(logformat.FormatKey(segment*testSegmentSize+offset), nil)
 			}
 		}
 	}
@@ -47,7 +47,7 @@ func TestCollectorOutpacesLogWithSmallestSegments(t *testing.T) {
 	const positionCount, maxLogRate = 20_000, 125
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		for position := range uint64(positionCount) {
-			f.bucket.Set(log.FormatKey(position+1), []byte("entry"))
+			f.bucket.Set(logformat.FormatKey(position+1), []byte("entry"))
 		}
 		f.sleepFor(ctx, 2*testRetention)
 		f.bucket.DrawLatency = func() time.Duration { return 80 * time.Millisecond }
@@ -55,7 +55,7 @@ func TestCollectorOutpacesLogWithSmallestSegments(t *testing.T) {
 		collector, startTime := f.newCollector(), f.simulation.Now()
 		collector.AllowMarkerGapsAbove(0)
 		f.collectAll(ctx, collector, positionCount)
-		assert.Len(t, f.bucket.ListKeys(log.KeyPrefix), 1)
+		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
 		assert.Less(t, f.simulation.Now()-startTime, positionCount/maxLogRate*time.Second/2, "simulated time")
 	})
 }
@@ -122,7 +122,7 @@ func TestSweepCostIsIndependentOfDeadMemberCount(t *testing.T) {
 		runFixture(t, 1, func(ctx context.Context, f fixture) {
 			floor := f.addDeadMembers(deadCount)
 			tombstoneCount := int(2 * deadCount * testSegmentSize)
-			recentKey := log.FormatKey(floor - 3*testSegmentSize)
+			recentKey := logformat.FormatKey(floor - 3*testSegmentSize)
 			f.bucket.Set(recentKey, []byte("late PUT"))
 			collector := f.newCollector()
 			f.runSweep(ctx, collector, floor)
@@ -132,12 +132,12 @@ func TestSweepCostIsIndependentOfDeadMemberCount(t *testing.T) {
 
 			// Successive sweeps find old garbage wherever it is.
 			for segment := uint64(3); segment < 3*deadCount; segment += 300 {
-				f.bucket.Set(log.FormatKey(segment*testSegmentSize), []byte("late PUT"))
+				f.bucket.Set(logformat.FormatKey(segment*testSegmentSize), []byte("late PUT"))
 			}
 			for range 2 * (tombstoneCount/(pagesPerPass*pageSize) + 1) {
 				f.runSweep(ctx, collector, floor)
 			}
-			assert.Len(t, f.bucket.ListKeys(log.KeyPrefix), tombstoneCount)
+			assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), tombstoneCount)
 		})
 	}
 }
@@ -151,7 +151,7 @@ func TestStepIsBoundedInLargePinnedSegment(t *testing.T) {
 		require.NoError(t, collector.Collect(ctx, segmentSize))
 		assert.Less(t, f.countRequests(), maxTombstonesPerStep+10)
 		f.collectAll(ctx, collector, segmentSize)
-		assert.Len(t, f.bucket.ListKeys(log.KeyPrefix), segmentSize-1)
+		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), segmentSize-1)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -43,12 +43,12 @@ func TestListedMarkerNeedsNoRead(t *testing.T) {
 func TestDeniedMarkerBlocksNoSweep(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		collector, endTime := f.denyMarker(ctx)
-		f.bucket.Set(log.FormatKey(testSegmentSize), []byte("late PUT"))
-		f.bucket.Set(log.FormatKey(2*testSegmentSize), []byte("late PUT"))
+		f.bucket.Set(logformat.FormatKey(testSegmentSize), []byte("late PUT"))
+		f.bucket.Set(logformat.FormatKey(2*testSegmentSize), []byte("late PUT"))
 		f.runSweep(ctx, collector, 12)
 		assert.Less(t, f.simulation.Now(), endTime)
-		assert.NotEmpty(t, f.bucket.ListKeys(log.FormatKey(testSegmentSize)))
-		assert.Empty(t, f.bucket.ListKeys(log.FormatKey(2*testSegmentSize)))
+		assert.NotEmpty(t, f.bucket.ListKeys(logformat.FormatKey(testSegmentSize)))
+		assert.Empty(t, f.bucket.ListKeys(logformat.FormatKey(2*testSegmentSize)))
 	})
 }
 
@@ -81,20 +81,20 @@ func TestDeniedMarkerBlocksNoCollection(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		collector := f.collectBesideDeniedMarkers(ctx, formatRetiredKey(1), true)
 		require.Equal(t, []string{formatRetiredKey(0), formatRetiredKey(2)}, f.bucket.ListKeys(retiredPrefix))
-		require.Equal(t, append(collector.formatSegmentKeys(1), log.FormatKey(3*pageSize)), f.bucket.ListKeys(log.KeyPrefix))
+		require.Equal(t, append(collector.formatSegmentKeys(1), logformat.FormatKey(3*pageSize)), f.bucket.ListKeys(logformat.KeyPrefix))
 		f.runSweep(ctx, collector, 3*pageSize)
-		assert.Len(t, f.bucket.ListKeys(log.KeyPrefix), 1)
+		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
 	})
 }
 
 func TestDenialOfAllMarkersSkipsNoSegment(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		collector := f.collectBesideDeniedMarkers(ctx, retiredPrefix, true)
-		require.Len(t, f.bucket.ListKeys(log.KeyPrefix), 3*pageSize)
+		require.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 3*pageSize)
 		f.sleepFor(ctx, time.Minute)
 		f.collectAll(ctx, collector, 3*pageSize)
 		assert.Len(t, f.bucket.ListKeys(retiredPrefix), 3)
-		assert.Len(t, f.bucket.ListKeys(log.KeyPrefix), 1)
+		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
@@ -164,7 +164,7 @@ func (p *Pins) ConfirmRetirement(ctx context.Context, segment, segmentSize uint6
 		return false, err
 	}
 	// A true marker follows the first entry of the next segment, which is deleted only after that segment's marker.
-	switch _, err := p.store.ReadObject(ctx, log.FormatKey((segment+1)*segmentSize)); {
+	switch _, err := p.store.ReadObject(ctx, logformat.FormatKey((segment+1)*segmentSize)); {
 	case errors.Is(err, objectstore.ErrNotFound):
 		return p.HasRetirementMarker(ctx, segment+1)
 	case err == nil, errors.Is(err, retry.ErrUnreadable):

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -37,7 +37,7 @@ func runFixture(t *testing.T, seed uint64, test func(ctx context.Context, f fixt
 	f := fixture{t, simulation, bucket, bucket.NewClient(simulation)}
 	require.NoError(t, simulation.Run(func(ctx context.Context) {
 		for position := range uint64(testTail) {
-			bucket.Set(log.FormatKey(position+1), []byte("entry"))
+			bucket.Set(logformat.FormatKey(position+1), []byte("entry"))
 		}
 		f.sleepFor(ctx, 2*testRetention)
 		test(ctx, f)
@@ -77,7 +77,7 @@ func (f fixture) newCollector() *Collector {
 func (f fixture) describeLog() string {
 	description := []byte(strings.Repeat("-", testTail))
 	for index := range description {
-		if body, exists := f.bucket.Lookup(log.FormatKey(uint64(index + 1))); len(body) > 0 {
+		if body, exists := f.bucket.Lookup(logformat.FormatKey(uint64(index + 1))); len(body) > 0 {
 			description[index] = 'e'
 		} else if exists {
 			description[index] = 't'
@@ -98,7 +98,7 @@ func TestCollectDeletesWholeSegmentsBelowFloor(t *testing.T) {
 
 func TestCollectKeepsEntriesForRetention(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		f.bucket.Set(log.FormatKey(7), []byte("entry"))
+		f.bucket.Set(logformat.FormatKey(7), []byte("entry"))
 		collector := f.newCollector()
 		require.NoError(t, collector.Collect(ctx, 8))
 		assert.Equal(t, "---eeeeeeeeeeeeeeeee", f.describeLog())
@@ -115,7 +115,7 @@ func TestPinnedSegmentHasTombstonesUntilItsOwnerReleasesIt(t *testing.T) {
 		pins := f.newPins()
 		require.True(t, f.acquirePin(ctx, pins, 1))
 		require.NoError(t, f.newCollector().Collect(ctx, 12))
-		f.bucket.Set(log.FormatKey(2), []byte("late PUT"))
+		f.bucket.Set(logformat.FormatKey(2), []byte("late PUT"))
 		f.runSweep(ctx, f.newCollector(), 12)
 		assert.Equal(t, "---tttt----eeeeeeeee", f.describeLog())
 
@@ -197,7 +197,7 @@ func TestNewCollectorSkipsRetiredSegmentsInFewRequests(t *testing.T) {
 			f.bucket.Set(formatRetiredKey(segment), nil)
 		}
 		f.runSweep(ctx, f.newCollector(), segmentCount*testSegmentSize)
-		assert.Empty(t, f.bucket.ListKeys(log.KeyPrefix))
+		assert.Empty(t, f.bucket.ListKeys(logformat.KeyPrefix))
 		// The bisection takes 15, and the sweep itself 3.
 		assert.LessOrEqual(t, f.client.RequestCounts[simstore.OperationGet]+f.client.RequestCounts[simstore.OperationList], 18)
 	})

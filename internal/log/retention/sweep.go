@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // pagesPerPass bounds each of a sweep's two passes over the listing of the log.
@@ -75,14 +75,14 @@ func (c *Collector) endPass(hasReachedEnd bool) bool {
 
 // sweepPage clears the retired part of the next page, and reports whether no retired object lies beyond it.
 func (c *Collector) sweepPage(ctx context.Context) (hasReachedEnd bool, err error) {
-	objects, err := c.store.ListAfter(ctx, log.KeyPrefix, log.FormatKey(c.sweep.position), pageSize)
+	objects, err := c.store.ListAfter(ctx, logformat.KeyPrefix, logformat.FormatKey(c.sweep.position), pageSize)
 	if err != nil {
 		return false, err
 	}
 	hasReachedEnd = len(objects) < pageSize
 	var segments []segmentObjects
 	for _, object := range objects {
-		position, isEntry := log.ParseKey(object.Key)
+		position, isEntry := logformat.ParseKey(object.Key)
 		if !isEntry {
 			continue
 		}

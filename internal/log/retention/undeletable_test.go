@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -17,7 +17,7 @@ func TestCollectOverwritesEntryThatCannotBeDeleted(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		isReplaced := false
 		f.client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-			isReplaced = isReplaced || operation == simstore.OperationPut && key == log.FormatKey(5)
+			isReplaced = isReplaced || operation == simstore.OperationPut && key == logformat.FormatKey(5)
 			if operation == simstore.OperationDelete && !isReplaced {
 				return &simstore.Outcome{DropRequest: true, Err: objectstore.ErrInternal}
 			}

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state"
 )
@@ -168,7 +168,7 @@ func (h *memberHistory) reportEvents(ctx context.Context, events []*mvccpb.Event
 		}
 		err := h.source.ReadLog(ctx, slices.Values(slices.Compact(positions)), nil, func(record *replay.Record) (_ bool, err error) {
 			if record.Err != nil {
-				return false, fmt.Errorf("read %s: %w", log.FormatKey(record.Position), record.Err)
+				return false, fmt.Errorf("read %s: %w", logformat.FormatKey(record.Position), record.Err)
 			}
 			events, err = h.reportEntry(events, record)
 			return true, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
@@ -130,7 +131,7 @@ func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Descrip
 			continue
 		}
 		problems = append(problems, Problem{
-			Key: log.FormatKey(missing.first), Position: missing.first, IsSuperseded: missing.last <= points.fallback.Position,
+			Key: logformat.FormatKey(missing.first), Position: missing.first, IsSuperseded: missing.last <= points.fallback.Position,
 			Description: fmt.Sprintf("%s, but %s shows that position %d is committed", missing.describe(), witness.Key, witness.Position),
 		})
 	}
@@ -165,7 +166,7 @@ func (b *Bucket) reportTruncation(ctx context.Context, descriptions []checkpoint
 		return nil, errCollected
 	}
 	markerKey, err := retention.FindLastMarker(ctx, b.Store)
-	return []Problem{{Key: log.FormatKey(position), Position: position, Description: "is truncated, and no usable checkpoint replaces it (the last retirement marker is " + markerKey + ")"}}, err
+	return []Problem{{Key: logformat.FormatKey(position), Position: position, Description: "is truncated, and no usable checkpoint replaces it (the last retirement marker is " + markerKey + ")"}}, err
 }
 
 // findStops returns a problem for each member that reports a stop.

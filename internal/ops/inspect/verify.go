@@ -14,7 +14,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -218,15 +218,15 @@ func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Ma
 }
 
 // readEntry reads a listed entry. It returns errCollected, or damage for an object that cannot be decoded.
-func (v *verifier) readEntry(ctx context.Context, position uint64) (entry log.Entry, damage, err error) {
-	object, err := v.Store.ReadObject(ctx, log.FormatKey(position))
+func (v *verifier) readEntry(ctx context.Context, position uint64) (entry logformat.Entry, damage, err error) {
+	object, err := v.Store.ReadObject(ctx, logformat.FormatKey(position))
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound) || err == nil && len(object) == 0:
 		return entry, nil, errCollected
 	case err != nil:
 		return entry, nil, err
 	}
-	entry, damage = log.DecodeEntry(object, v.Identity.ClusterID, position)
+	entry, damage = logformat.DecodeEntry(object, v.Identity.ClusterID, position)
 	return entry, damage, nil
 }
 
@@ -236,7 +236,7 @@ func (v *verifier) verifyEntries(ctx context.Context, objects []logObject) error
 	points := findRestorePoints(v.Checkpoints)
 	objects = slices.DeleteFunc(slices.Clone(objects), func(object logObject) bool { return object.position <= points.fallback.Position || object.Size == 0 })
 	v.Store.Logger.Info("reading the log", "entry_count", len(objects))
-	entries, damages := make([]log.Entry, len(objects)), make([]error, len(objects))
+	entries, damages := make([]logformat.Entry, len(objects)), make([]error, len(objects))
 	err := scheduler.ForEach(ctx, v.Store.Scheduler, len(objects), readConcurrency, func(ctx context.Context, index int) (err error) {
 		entry, damage, err := v.readEntry(ctx, objects[index].position)
 		if errors.Is(err, errCollected) && objects[index].position <= points.newest.Position {
@@ -244,7 +244,7 @@ func (v *verifier) verifyEntries(ctx context.Context, objects []logObject) error
 		} else if err == nil && damage == nil {
 			_, damage = replica.DecodeEntry(entry)
 		}
-		entries[index], damages[index] = log.Entry{Checksum: entry.Checksum, Predecessor: entry.Predecessor}, damage
+		entries[index], damages[index] = logformat.Entry{Checksum: entry.Checksum, Predecessor: entry.Predecessor}, damage
 		return err
 	})
 	if err != nil {
@@ -260,7 +260,7 @@ func (v *verifier) verifyEntries(ctx context.Context, objects []logObject) error
 		if actual := checksums[predecessor.Position]; actual != 0 && predecessor.Checksum != 0 && actual != predecessor.Checksum {
 			delete(checksums, predecessor.Position)
 			v.Problems = append(v.Problems, Problem{
-				Key: log.FormatKey(predecessor.Position), Position: predecessor.Position,
+				Key: logformat.FormatKey(predecessor.Position), Position: predecessor.Position,
 				Description: fmt.Sprintf("has checksum %08x, but %s follows an entry with checksum %08x", actual, object.Key, predecessor.Checksum),
 			})
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -129,7 +129,7 @@ func (b *Bucket) findWindowProblems(ctx context.Context, inventory checkpoint.In
 	}
 	gaps, err := b.findWindowGaps(ctx, getListedStart(inventory.Verified))
 	for _, missing := range gaps {
-		problems = append(problems, Problem{Key: log.FormatKey(missing.first), Position: missing.first, Description: missing.describe(), IsSuperseded: true})
+		problems = append(problems, Problem{Key: logformat.FormatKey(missing.first), Position: missing.first, Description: missing.describe(), IsSuperseded: true})
 	}
 	return problems, err
 }
@@ -187,7 +187,7 @@ func (v *verifier) verifyWindowEntries(ctx context.Context) error {
 	})
 	for index, damage := range damages {
 		if position := last - uint64(index); damage != nil {
-			v.Problems = append(v.Problems, Problem{Key: log.FormatKey(position), Position: position, Description: "cannot be decoded: " + damage.Error(), IsSuperseded: true})
+			v.Problems = append(v.Problems, Problem{Key: logformat.FormatKey(position), Position: position, Description: "cannot be decoded: " + damage.Error(), IsSuperseded: true})
 		}
 	}
 	return err

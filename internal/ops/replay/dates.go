@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 const (
@@ -115,7 +115,7 @@ func (s *Source) FindEarlierDate(ctx context.Context, position uint64, date int6
 }
 
 // hasEarlierDate reports whether entry contradicts the date of a lower position.
-func hasEarlierDate(entry log.Entry, position uint64, date int64) bool {
+func hasEarlierDate(entry logformat.Entry, position uint64, date int64) bool {
 	// An entry that was claimed while position was still vacant can be of any age.
 	isOrdered := entry.Predecessor.Position == 0 || entry.Predecessor.Position >= position
 	return entry.Timestamp != 0 && isOrdered && entry.Timestamp < date-dateToleranceMillis

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -132,7 +132,7 @@ func TestDelayedClaimMakesNoTimeAmbiguous(t *testing.T) {
 	pipelined := f.encodeEntryAfter(5, 3, f.newBatch(command.Command{Put: commandtest.NewPut("key", "", 0)}))
 	f.now = f.now.Add(7 * time.Second)
 	f.appendPuts(1)
-	assert.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(5), pipelined))
+	assert.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(5), pipelined))
 	f.requireRevision(6, replay.Point{Time: f.now.Add(time.Minute)})
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/replica"
@@ -66,19 +66,19 @@ func newFixture(t *testing.T, settings command.Settings) *fixture {
 	return f
 }
 
-func (f *fixture) newBatch(commands ...command.Command) log.Batch {
+func (f *fixture) newBatch(commands ...command.Command) logformat.Batch {
 	var list codec.Writer
 	codec.WriteList(&list, commands, func(w *codec.Writer, c command.Command) { w.WriteBytes(command.Encode(c)) })
 	f.sequence++
-	return log.Batch{ID: log.BatchID{Incarnation: 1, Sequence: f.sequence}, ExpiresAt: f.now.Add(10 * time.Second).UnixMilli(), Payload: compressor.EncodeAll(list, nil)}
+	return logformat.Batch{ID: logformat.BatchID{Incarnation: 1, Sequence: f.sequence}, ExpiresAt: f.now.Add(10 * time.Second).UnixMilli(), Payload: compressor.EncodeAll(list, nil)}
 }
 
-func (f *fixture) encodeEntry(position uint64, batches ...log.Batch) []byte {
+func (f *fixture) encodeEntry(position uint64, batches ...logformat.Batch) []byte {
 	return f.encodeEntryAfter(position, position-1, batches...)
 }
 
 // encodeEntryAfter follows docs/storage.md.
-func (f *fixture) encodeEntryAfter(position, predecessor uint64, batches ...log.Batch) []byte {
+func (f *fixture) encodeEntryAfter(position, predecessor uint64, batches ...logformat.Batch) []byte {
 	w := codec.Writer("TRLG\x02")
 	hasPredecessor := position > 1 && !f.omitsPredecessors
 	if !hasPredecessor {
@@ -88,7 +88,7 @@ func (f *fixture) encodeEntryAfter(position, predecessor uint64, batches ...log.
 	w.WriteUint(position)
 	w.WriteInt(f.now.UnixMilli())
 	w.WriteUint(1)
-	codec.WriteList(&w, batches, func(w *codec.Writer, batch log.Batch) {
+	codec.WriteList(&w, batches, func(w *codec.Writer, batch logformat.Batch) {
 		w.WriteUint(batch.ID.Incarnation)
 		w.WriteUint(batch.ID.Sequence)
 		w.WriteInt(batch.ExpiresAt)
@@ -102,13 +102,13 @@ func (f *fixture) encodeEntryAfter(position, predecessor uint64, batches ...log.
 }
 
 // appendEntry advances the time by a second.
-func (f *fixture) appendEntry(batches ...log.Batch) state.Applied {
+func (f *fixture) appendEntry(batches ...logformat.Batch) state.Applied {
 	f.now = f.now.Add(time.Second)
 	position := f.reference.Position() + 1
 	object := f.encodeEntry(position, batches...)
-	require.NoError(f.t, f.bucket.Put(f.t.Context(), log.FormatKey(position), object))
-	f.lastChecksum = log.ReadChecksum(object)
-	entry := testassert.RequireOK(replica.DecodeEntry(testassert.RequireOK(log.DecodeEntry(object, f.Identity.ClusterID, position))(f.t)))(f.t)
+	require.NoError(f.t, f.bucket.Put(f.t.Context(), logformat.FormatKey(position), object))
+	f.lastChecksum = logformat.ReadChecksum(object)
+	entry := testassert.RequireOK(replica.DecodeEntry(testassert.RequireOK(logformat.DecodeEntry(object, f.Identity.ClusterID, position))(f.t)))(f.t)
 	return testassert.RequireOK(f.reference.Apply([]state.Entry{entry}))(f.t)
 }
 

@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -26,7 +26,7 @@ func (s *State) AdvancePastHoles(ctx context.Context, point Point) error {
 		if !isOccupied {
 			return &GapError{Position: hole, Revision: s.Revision(), Time: s.GetTime(), Description: fmt.Sprintf(
 				"is missing below %s: a copy may lack acknowledged writes there, but in the cluster's own bucket a crash leaves such a hole without any loss",
-				log.FormatKey(laterPosition))}
+				logformat.FormatKey(laterPosition))}
 		}
 		if err := s.Advance(ctx, point, nil); err != nil {
 			return err

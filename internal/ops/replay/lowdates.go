@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // This file handles a time that directly follows entries whose dates are below earlier ones.
@@ -21,7 +21,7 @@ type dateTracker struct {
 }
 
 // addEntry takes the revision after entry.
-func (t *dateTracker) addEntry(entry log.Entry, revision int64) {
+func (t *dateTracker) addEntry(entry logformat.Entry, revision int64) {
 	if entry.Timestamp >= t.maxDate-dateToleranceMillis {
 		*t = dateTracker{maxDate: max(t.maxDate, entry.Timestamp), position: entry.Position, revision: revision}
 	} else if hasEarlierDate(entry, t.position, t.maxDate) {

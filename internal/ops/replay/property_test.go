@@ -17,7 +17,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/ops/history"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -75,11 +75,11 @@ func newRandomHistory(t *testing.T, seed uint64) *randomHistory {
 	settings.FeatureVersion = []uint64{command.FeatureVersion, command.FeatureVersion, command.FeatureDeferredDeletion}[seed%3]
 	h := &randomHistory{fixture: newFixture(t, settings), generator: commandtest.NewGenerator(seed), reads: map[int64]map[string]*mvccpb.KeyValue{1: {}}}
 	g := h.generator
-	var earlierBatches []log.Batch
+	var earlierBatches []logformat.Batch
 	for index, checkpointIndex := 0, g.IntN(entryCount); index < entryCount || len(h.deferredRevisions) == 0; index++ {
 		g.Position, g.LogTime, g.Revision = h.reference.Position(), h.reference.LogTime(), h.reference.Revision()
 		// The first is a barrier token. A repeated batch is a duplicate or has expired.
-		batches := []log.Batch{{}}
+		batches := []logformat.Batch{{}}
 		for range g.IntN(4) {
 			commands := make([]command.Command, 1+g.IntN(12))
 			for index := range commands {

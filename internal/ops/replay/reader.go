@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
@@ -32,7 +32,7 @@ type Record struct {
 	Position uint64
 	// Size is that of the object.
 	Size    int
-	Entry   log.Entry
+	Entry   logformat.Entry
 	Decoded state.Entry
 	// Err says why the object is missing or cannot be decoded.
 	Err error
@@ -132,13 +132,13 @@ func (g *group) getMeanBytes() int {
 func (s *Source) readGroup(ctx context.Context, records []Record, prepare func(*Record)) error {
 	err := scheduler.ForEach(ctx, s.Store.Scheduler, len(records), len(records), func(ctx context.Context, index int) error {
 		record := &records[index]
-		object, err := s.getFinalStore().ReadObject(ctx, log.FormatKey(record.Position))
+		object, err := s.getFinalStore().ReadObject(ctx, logformat.FormatKey(record.Position))
 		if record.Size, record.Err = len(object), err; errors.Is(err, objectstore.ErrNotFound) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if record.Entry, record.Err = log.DecodeEntry(object, s.Identity.ClusterID, record.Position); record.Err == nil {
+		if record.Entry, record.Err = logformat.DecodeEntry(object, s.Identity.ClusterID, record.Position); record.Err == nil {
 			record.Decoded, record.Err = replica.DecodeEntry(record.Entry)
 		}
 		if record.Err == nil && prepare != nil {

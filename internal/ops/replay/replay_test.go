@@ -15,7 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/history"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -58,9 +58,9 @@ func TestGapEndsAtLastWholeRevision(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, command.DefaultSettings())
 			f.appendPuts(12)
-			require.NoError(t, f.bucket.Delete(t.Context(), log.FormatKey(11)))
+			require.NoError(t, f.bucket.Delete(t.Context(), logformat.FormatKey(11)))
 			if object != nil {
-				require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(11), object))
+				require.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(11), object))
 			}
 			for _, point := range []replay.Point{{}, {Revision: 12}, {Time: f.now}} {
 				revision, err := f.replayTo(point)
@@ -83,7 +83,7 @@ func TestHoleAboveCommittedPositionIsTheTail(t *testing.T) {
 	f.appendPuts(3)
 	// Its claimant knew only position 3 to be committed.
 	object := f.encodeEntryAfter(5, 3, f.newBatch(command.Command{Put: commandtest.NewPut("key", "pipelined", 0)}))
-	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(5), object))
+	require.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(5), object))
 	f.requireRevision(4, replay.Point{})
 	_, err := f.replayTo(replay.Point{Revision: 5})
 	assert.ErrorContains(t, err, "the log ends at revision 4")
@@ -95,9 +95,9 @@ func TestReplacedEntryIsRefused(t *testing.T) {
 	f.appendPuts(2)
 	forged := f.encodeEntry(3, f.newBatch(command.Command{Put: commandtest.NewPut("key", "forged", 0)}))
 	f.appendPuts(2)
-	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(3), forged))
+	require.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(3), forged))
 	_, err := f.replayTo(replay.Point{})
-	assert.ErrorContains(t, err, log.FormatKey(3)+" has checksum")
+	assert.ErrorContains(t, err, logformat.FormatKey(3)+" has checksum")
 }
 
 // hookedStore calls onGet before each GET.
@@ -120,10 +120,10 @@ func TestLatePutInSegmentRetiredDuringReplayIsNotApplied(t *testing.T) {
 	truncate := sync.OnceFunc(func() {
 		f.uploadCheckpoint()
 		f.retireFirstSegment()
-		assert.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(3), late))
+		assert.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(3), late))
 	})
 	f.Store.Store = hookedStore{f.bucket, func(key string) {
-		if key == log.FormatKey(3) {
+		if key == logformat.FormatKey(3) {
 			truncate()
 		}
 	}}
@@ -187,7 +187,7 @@ func TestInterruptedReplayLeavesNoFiles(t *testing.T) {
 	f.appendPuts(segmentSize)
 	ctx, cancel := context.WithCancel(t.Context())
 	f.Store.Store = hookedStore{f.bucket, func(key string) {
-		if key == log.FormatKey(2) {
+		if key == logformat.FormatKey(2) {
 			cancel()
 		}
 	}}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // This file handles a date that was wrong for longer than its error. Most times of such a period occur
@@ -55,7 +55,7 @@ func (s *Source) checkDateUnshifted(ctx context.Context, date int64, maxPosition
 	if high.Timestamp <= date {
 		return err
 	}
-	search, low := dateSearch{source: s}, log.Entry{Position: firstPosition - 1}
+	search, low := dateSearch{source: s}, logformat.Entry{Position: firstPosition - 1}
 	for {
 		switch middle, exists := search.readMidpoint(ctx, low, high); {
 		case search.err != nil:
@@ -84,7 +84,7 @@ func (s *Source) findShiftedPeriod(ctx context.Context, position, lastPosition u
 	for index := 1; index < len(samples); index++ {
 		before, after := search.findDecrease(ctx, samples[index-1], samples[index])
 		// An entry that was claimed while an earlier position was still vacant can be of any age.
-		provesDecrease := func(later log.Entry) bool {
+		provesDecrease := func(later logformat.Entry) bool {
 			return later.GetProvenPosition() >= before.Position && hasDecrease(before, later)
 		}
 		if !hasDecrease(before, after) || !provesDecrease(after) && !slices.ContainsFunc(samples[index:], provesDecrease) {
@@ -105,31 +105,31 @@ func (s *Source) findShiftedPeriod(ctx context.Context, position, lastPosition u
 }
 
 // sampleAround returns readable entries in ascending order, at distances from position that grow by 1/sampleDensity.
-func (s *Source) sampleAround(ctx context.Context, firstPosition, position, lastPosition uint64) ([]log.Entry, error) {
+func (s *Source) sampleAround(ctx context.Context, firstPosition, position, lastPosition uint64) ([]logformat.Entry, error) {
 	positions := []uint64{firstPosition, lastPosition}
 	for distance := uint64(0); distance < lastPosition-firstPosition; distance += distance/sampleDensity + 1 {
 		positions = append(positions, position-min(distance, position-firstPosition), min(position+distance, lastPosition))
 	}
 	slices.Sort(positions)
 	positions = slices.Compact(positions)
-	samples := make([]log.Entry, len(positions))
+	samples := make([]logformat.Entry, len(positions))
 	err := scheduler.ForEach(ctx, s.Store.Scheduler, len(samples), maxGroupLength, func(ctx context.Context, index int) (err error) {
 		samples[index], err = s.readHeader(ctx, positions[index])
 		return err
 	})
-	return slices.DeleteFunc(samples, func(entry log.Entry) bool { return entry.Timestamp == 0 }), err
+	return slices.DeleteFunc(samples, func(entry logformat.Entry) bool { return entry.Timestamp == 0 }), err
 }
 
 // readHeader returns the entry at position without its batches. An unreadable entry has timestamp 0.
-func (s *Source) readHeader(ctx context.Context, position uint64) (log.Entry, error) {
+func (s *Source) readHeader(ctx context.Context, position uint64) (logformat.Entry, error) {
 	entry, isValid, err := s.ReadEntry(ctx, position)
 	if !isValid {
-		return log.Entry{Position: position}, err
+		return logformat.Entry{Position: position}, err
 	}
-	return log.Entry{Position: position, Timestamp: entry.Timestamp, Predecessor: entry.Predecessor}, nil
+	return logformat.Entry{Position: position, Timestamp: entry.Timestamp, Predecessor: entry.Predecessor}, nil
 }
 
-func hasDecrease(before, after log.Entry) bool {
+func hasDecrease(before, after logformat.Entry) bool {
 	return after.Timestamp != 0 && after.Timestamp < before.Timestamp-dateToleranceMillis
 }
 
@@ -140,18 +140,18 @@ type dateSearch struct {
 }
 
 // readMidpoint returns false if a and b are adjacent, or the entry midway between them is unreadable.
-func (d *dateSearch) readMidpoint(ctx context.Context, a, b log.Entry) (log.Entry, bool) {
+func (d *dateSearch) readMidpoint(ctx context.Context, a, b logformat.Entry) (logformat.Entry, bool) {
 	position := (a.Position + b.Position) / 2
 	if position == min(a.Position, b.Position) || d.err != nil {
-		return log.Entry{}, false
+		return logformat.Entry{}, false
 	}
-	var middle log.Entry
+	var middle logformat.Entry
 	middle, d.err = d.source.readHeader(ctx, position)
 	return middle, middle.Timestamp != 0
 }
 
 // findDecrease narrows before and after to adjacent entries if the date decreases between them.
-func (d *dateSearch) findDecrease(ctx context.Context, before, after log.Entry) (_, _ log.Entry) {
+func (d *dateSearch) findDecrease(ctx context.Context, before, after logformat.Entry) (_, _ logformat.Entry) {
 	for hasDecrease(before, after) {
 		middle, exists := d.readMidpoint(ctx, before, after)
 		if !exists {
@@ -168,7 +168,7 @@ func (d *dateSearch) findDecrease(ctx context.Context, before, after log.Entry) 
 
 // findJump returns the position, between near and far and closest to near, after which the date rises by about
 // jumpMillis or more. It returns 0 if there is none within maxPeriodRatio times jumpMillis of originDate.
-func (d *dateSearch) findJump(ctx context.Context, near, far log.Entry, originDate, jumpMillis int64) uint64 {
+func (d *dateSearch) findJump(ctx context.Context, near, far logformat.Entry, originDate, jumpMillis int64) uint64 {
 	low, high := near, far
 	if far.Position < near.Position {
 		low, high = far, near

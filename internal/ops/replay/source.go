@@ -13,6 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -71,10 +72,10 @@ func (s *Source) FindFirstPosition(ctx context.Context) (uint64, error) {
 }
 
 // ReadEntry returns the entry at position, if it is intact and of this cluster. Its segment may be retired.
-func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry log.Entry, isValid bool, err error) {
-	object, err := s.getFinalStore().ReadObject(ctx, log.FormatKey(position))
+func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry logformat.Entry, isValid bool, err error) {
+	object, err := s.getFinalStore().ReadObject(ctx, logformat.FormatKey(position))
 	if err == nil {
-		entry, err = log.DecodeEntry(object, s.Identity.ClusterID, position)
+		entry, err = logformat.DecodeEntry(object, s.Identity.ClusterID, position)
 	} else if !errors.Is(err, objectstore.ErrNotFound) {
 		return entry, false, err
 	}
@@ -90,7 +91,7 @@ func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, recor
 		if entry, isValid, err := s.ReadEntry(ctx, position); err != nil {
 			return log.Witness{}, err
 		} else if isValid {
-			lastEntry = log.Witness{Position: entry.GetProvenPosition(), Key: log.FormatKey(position)}
+			lastEntry = log.Witness{Position: entry.GetProvenPosition(), Key: logformat.FormatKey(position)}
 			lacksPredecessor = entry.Predecessor.Position == 0
 			break
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 )
@@ -28,8 +29,8 @@ func (s *Source) ScanLog(ctx context.Context, first uint64, visit func(position 
 	last, isStopped := first-1, false
 	var occupiedPosition uint64
 	for range maxListingCount {
-		err := s.Store.Scan(ctx, log.KeyPrefix, log.FormatKey(last), func(object objectstore.ObjectInfo) bool {
-			if position, isEntry := log.ParseKey(object.Key); isEntry {
+		err := s.Store.Scan(ctx, logformat.KeyPrefix, logformat.FormatKey(last), func(object objectstore.ObjectInfo) bool {
+			if position, isEntry := logformat.ParseKey(object.Key); isEntry {
 				last, isStopped = position, !visit(position, object)
 			}
 			return !isStopped
@@ -41,7 +42,7 @@ func (s *Source) ScanLog(ctx context.Context, first uint64, visit func(position 
 			return err
 		}
 	}
-	return fmt.Errorf("%d listings of %s omit %s, which exists (check the store)", maxListingCount, log.KeyPrefix, log.FormatKey(occupiedPosition))
+	return fmt.Errorf("%d listings of %s omit %s, which exists (check the store)", maxListingCount, logformat.KeyPrefix, logformat.FormatKey(occupiedPosition))
 }
 
 // findLastOccupied returns start or an occupied position above it, whose successor was vacant during the call.
@@ -64,7 +65,7 @@ func (s *Source) findLastOccupied(ctx context.Context, start uint64) (uint64, er
 }
 
 func (s *Source) isOccupied(ctx context.Context, position uint64) (bool, error) {
-	key := log.FormatKey(position)
+	key := logformat.FormatKey(position)
 	err := s.getFinalStore().DoRead(ctx, key, func(ctx context.Context) error {
 		_, err := s.Store.Store.GetPrefix(ctx, key, 1)
 		return err
@@ -105,7 +106,7 @@ func (s *Source) waitUntilOccupied(ctx context.Context, position uint64) (bool, 
 func (s *State) CheckStopReports(ctx context.Context, point Point) error {
 	reports, err := recovery.ReadStopReports(ctx, s.source.Store, s.source.Identity.ClusterID)
 	for _, report := range reports {
-		if position, isEntry := log.ParseKey(report.FaultKey); point == (Point{}) || !isEntry || position <= s.Position() {
+		if position, isEntry := logformat.ParseKey(report.FaultKey); point == (Point{}) || !isEntry || position <= s.Position() {
 			return &GapError{ReportKey: report.Key, Description: report.Describe(), Revision: s.Revision(), Time: s.GetTime()}
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -25,7 +25,7 @@ type emptyListingStore struct {
 }
 
 func (s *emptyListingStore) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
-	if prefix == log.KeyPrefix && s.remainingCount.Add(-1) >= 0 {
+	if prefix == logformat.KeyPrefix && s.remainingCount.Add(-1) >= 0 {
 		return nil, nil
 	}
 	return s.Store.ListAfter(ctx, prefix, afterKey, limit)
@@ -55,14 +55,14 @@ func TestEmptyListingIsNotTheEndOfTheLog(t *testing.T) {
 	assert.EqualValues(t, 22, f.verifyBucket().Revision)
 	store.remainingCount.Store(1000)
 	_, err := f.replayTo(replay.Point{})
-	assert.ErrorContains(t, err, "omit "+log.FormatKey(21))
+	assert.ErrorContains(t, err, "omit "+logformat.FormatKey(21))
 }
 
 func TestStopReportProvesMissingEntries(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, command.DefaultSettings())
 	f.appendPuts(3)
-	report := recovery.StopReport{FormatVersion: 1, ClusterID: f.Identity.ClusterID, Position: 9, FaultKey: log.FormatKey(4)}
+	report := recovery.StopReport{FormatVersion: 1, ClusterID: f.Identity.ClusterID, Position: 9, FaultKey: logformat.FormatKey(4)}
 	require.NoError(t, f.bucket.Put(t.Context(), "stops/0000000000000001", testassert.RequireOK(json.Marshal(report))(t)))
 	f.requireGap(4, replay.Point{})
 	f.requireGap(4, replay.Point{Time: f.now})
@@ -74,7 +74,7 @@ func TestHoleBelowManyEntriesWithoutPredecessorIsAGap(t *testing.T) {
 	f := newFixture(t, command.DefaultSettings())
 	f.omitsPredecessors = true
 	f.appendPuts(30)
-	require.NoError(t, f.bucket.Delete(t.Context(), log.FormatKey(6)))
+	require.NoError(t, f.bucket.Delete(t.Context(), logformat.FormatKey(6)))
 	f.requireGap(6, replay.Point{})
 	assert.False(t, f.verifyBucket().IsWhole)
 }
@@ -84,7 +84,7 @@ func TestVerifyRefusesEmptyNewestEntry(t *testing.T) {
 	f := newFixture(t, command.DefaultSettings())
 	f.appendPuts(3)
 	require.True(t, f.verifyBucket().IsWhole)
-	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(3), nil))
+	require.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(3), nil))
 	assert.False(t, f.verifyBucket().IsWhole)
 }
 
@@ -94,10 +94,10 @@ func TestReplicaWithoutUnprovenEntryIsRefused(t *testing.T) {
 	f.appendPuts(3)
 	pipelined := f.encodeEntryAfter(5, 3)
 	f.appendPuts(1)
-	require.NoError(t, f.bucket.Put(t.Context(), log.FormatKey(5), pipelined))
+	require.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(5), pipelined))
 	ctx := t.Context()
-	missing := testassert.RequireOK(f.bucket.Get(ctx, log.FormatKey(4)))(t)
-	require.NoError(t, f.bucket.Delete(ctx, log.FormatKey(4)))
+	missing := testassert.RequireOK(f.bucket.Get(ctx, logformat.FormatKey(4)))(t)
+	require.NoError(t, f.bucket.Delete(ctx, logformat.FormatKey(4)))
 	replayed := testassert.RequireOK(f.Open(ctx, t.TempDir(), replay.Point{}))(t)
 	defer replayed.Close()
 	var gap *replay.GapError
@@ -105,8 +105,8 @@ func TestReplicaWithoutUnprovenEntryIsRefused(t *testing.T) {
 	assert.EqualValues(t, 4, gap.Position)
 
 	// The hole is filled, and no entry of this cluster follows the next one.
-	require.NoError(t, f.bucket.Put(ctx, log.FormatKey(4), missing))
-	require.NoError(t, f.bucket.Put(ctx, log.FormatKey(9), []byte("foreign")))
+	require.NoError(t, f.bucket.Put(ctx, logformat.FormatKey(4), missing))
+	require.NoError(t, f.bucket.Put(ctx, logformat.FormatKey(9), []byte("foreign")))
 	for range 2 {
 		require.NoError(t, replayed.AdvancePastHoles(ctx, replay.Point{}))
 		assert.EqualValues(t, 5, replayed.Position())
@@ -131,13 +131,13 @@ func TestEmptyListingsOfTruncatedLogAreNotItsEnd(t *testing.T) {
 	f.uploadCheckpoint()
 	f.retireFirstSegment()
 	for position := range replay.ListPositions(1, segmentSize-1) {
-		require.NoError(t, f.bucket.Delete(ctx, log.FormatKey(position)))
+		require.NoError(t, f.bucket.Delete(ctx, logformat.FormatKey(position)))
 	}
 	replayed := testassert.RequireOK(f.Open(ctx, t.TempDir(), replay.Point{}))(t)
 	defer replayed.Close()
 	f.appendPuts(3)
 	*f.Source = *testassert.RequireOK(replay.OpenSource(ctx, unlistedStore{f.bucket}, f.bucket, logger))(t)
-	assert.ErrorContains(t, replayed.Advance(ctx, replay.Point{}, nil), "omit "+log.FormatKey(segmentSize+3))
+	assert.ErrorContains(t, replayed.Advance(ctx, replay.Point{}, nil), "omit "+logformat.FormatKey(segmentSize+3))
 	_, err := f.replayTo(replay.Point{})
 	assert.Error(t, err, "restore")
 	verification, err := (&inspect.Bucket{Source: f.Source}).Verify(ctx, t.TempDir())

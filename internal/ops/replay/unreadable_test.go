@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
@@ -63,12 +63,12 @@ func TestFailedReadsOfEntryAreNoGap(t *testing.T) {
 	f := newFixture(t, command.DefaultSettings())
 	f.appendPuts(12)
 	for _, failure := range []error{io.ErrUnexpectedEOF, objectstore.TruncatedResponseError{ReceivedBytes: 100}, objectstore.ErrThrottled, objectstore.ErrInternal} {
-		f.failReads(log.FormatKey(5), failure)
+		f.failReads(logformat.FormatKey(5), failure)
 		f.requireRevision(f.reference.Revision(), replay.Point{})
 	}
-	f.failReads(log.FormatKey(5), objectstore.ErrThrottled)
+	f.failReads(logformat.FormatKey(5), objectstore.ErrThrottled)
 	assert.True(t, f.verifyBucket().IsWhole)
-	f.failReads(log.FormatKey(5), objectstore.ErrInternal)
+	f.failReads(logformat.FormatKey(5), objectstore.ErrInternal)
 	_, err := (&inspect.Bucket{Source: f.Source}).Verify(t.Context(), t.TempDir())
 	assert.ErrorIs(t, err, retry.ErrUnreadable)
 }
@@ -85,7 +85,7 @@ func TestUnreadableCheckpointIsSkippedOnlyIfTheLogReplacesIt(t *testing.T) {
 		return int(store.readCount.Load())
 	}
 	assert.Less(t, countChunkReads(), failedReadCount)
-	require.NoError(t, f.bucket.Delete(t.Context(), log.FormatKey(3)))
+	require.NoError(t, f.bucket.Delete(t.Context(), logformat.FormatKey(3)))
 	assert.Greater(t, countChunkReads(), failedReadCount)
 	f.retireFirstSegment()
 	assert.Greater(t, countChunkReads(), failedReadCount)

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -24,7 +24,7 @@ func TestRecordOfServingMemberDoesNotExcuseHole(t *testing.T) {
 		FormatVersion: 1, ClusterID: f.Identity.ClusterID, Member: registry.Member{ID: 7},
 		Progress: registry.Progress{IsReady: true, AppliedPosition: 3}, TailSeenAt: time.Now().Add(time.Minute),
 	}
-	require.NoError(t, f.bucket.Put(ctx, log.FormatKey(5), f.encodeEntryAfter(5, 3)))
+	require.NoError(t, f.bucket.Put(ctx, logformat.FormatKey(5), f.encodeEntryAfter(5, 3)))
 	require.NoError(t, f.bucket.Put(ctx, registry.FormatKey(record.ID), testassert.RequireOK(json.Marshal(record))(t)))
 	replayed := testassert.RequireOK(f.Open(ctx, t.TempDir(), replay.Point{}))(t)
 	defer replayed.Close()

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
@@ -20,7 +20,7 @@ import (
 func TestToolsNameObjectThatStaysUnreadable(t *testing.T) {
 	t.Parallel()
 	for key, needsObject := range map[string]bool{
-		log.FormatKey(5): false, log.FormatKey(12): false, "retired/00000000000000000000": false,
+		logformat.FormatKey(5): false, logformat.FormatKey(12): false, "retired/00000000000000000000": false,
 		"members/0000000000000001": true, "stops/0000000000000001": true,
 	} {
 		t.Run(key, func(t *testing.T) {

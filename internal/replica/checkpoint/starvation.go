@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
@@ -31,7 +31,7 @@ func (p Policy) computeUploadRate(current catalog.Catalog) int64 {
 
 // measureLogAge returns the age of the oldest entry, up to the interval, so that restarts do not postpone the first checkpoint.
 func (c *Checkpointer) measureLogAge(ctx context.Context) time.Duration {
-	objects, _ := c.config.Repository.store.List(ctx, log.KeyPrefix, 1) // It fails only when ctx ends.
+	objects, _ := c.config.Repository.store.List(ctx, logformat.KeyPrefix, 1) // It fails only when ctx ends.
 	if len(objects) == 0 {
 		return 0
 	}

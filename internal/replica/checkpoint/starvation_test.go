@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 func TestFrequentInterruptionsDoNotPreventCheckpoint(t *testing.T) {
@@ -26,7 +26,7 @@ func TestFrequentInterruptionsDoNotPreventCheckpoint(t *testing.T) {
 				for range test.fileCount {
 					cluster.addFile()
 				}
-				cluster.bucket.Set(log.FormatKey(1), []byte("entry"))
+				cluster.bucket.Set(logformat.FormatKey(1), []byte("entry"))
 				for len(cluster.catalog.Verified) == 0 {
 					require.Less(t, cluster.simulation.Now(), 6*time.Minute, "time without a checkpoint")
 					cluster.sleepFor(ctx, test.uptime)

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 const (
@@ -97,13 +97,13 @@ func (a *appliedEntries) getChecksum(position uint64) (checksum uint32, isKnown 
 }
 
 // isReplacedBy reports whether another entry is remembered for the position of entry.
-func (a *appliedEntries) isReplacedBy(entry log.Entry) bool {
+func (a *appliedEntries) isReplacedBy(entry logformat.Entry) bool {
 	checksum, isKnown := a.getChecksum(entry.Position)
 	return isKnown && checksum != entry.Checksum
 }
 
 // add remembers entry, unless a replay is so far behind that its slot has a later one.
-func (a *appliedEntries) add(entry log.Entry) {
+func (a *appliedEntries) add(entry logformat.Entry) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if entry.Position+appliedSlotCount <= a.lastPosition {

@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 func saveAppliedEntries(t testing.TB, fs vfs.FS, first, last uint64) {
 	applied, err := loadAppliedEntries(fs, appliedName, 1)
 	require.NoError(t, err)
 	for position := first; position <= last; position++ {
-		applied.add(log.Entry{Position: position, Checksum: uint32(position * 3)})
+		applied.add(logformat.Entry{Position: position, Checksum: uint32(position * 3)})
 	}
 	require.NoError(t, applied.close())
 }
@@ -60,7 +60,7 @@ func FuzzDamagedAppliedEntriesCreateNoEvidence(f *testing.F) {
 		require.NoError(t, err)
 		assert.LessOrEqual(t, applied.getLastPosition(), uint64(15))
 		for position := range uint64(20) {
-			assert.False(t, applied.isReplacedBy(log.Entry{Position: position, Checksum: uint32(position * 3)}))
+			assert.False(t, applied.isReplacedBy(logformat.Entry{Position: position, Checksum: uint32(position * 3)}))
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
@@ -157,11 +157,11 @@ func (m *Manager) readEntries(ctx context.Context, firstPosition uint64, count i
 	entries := make([]state.Entry, count)
 	err := scheduler.ForEach(ctx, m.config.Scheduler, count, count, func(ctx context.Context, index int) error {
 		position := firstPosition + uint64(index)
-		object, err := m.store.ReadObject(ctx, log.FormatKey(position))
+		object, err := m.store.ReadObject(ctx, logformat.FormatKey(position))
 		if err != nil {
 			return err
 		}
-		entry, err := log.DecodeEntry(object, m.config.Identity.ClusterID, position)
+		entry, err := logformat.DecodeEntry(object, m.config.Identity.ClusterID, position)
 		if err == nil {
 			entries[index], err = m.config.DecodeEntry(entry)
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/catalog"
@@ -41,8 +41,8 @@ func (f *fixture) forgeNextEntry(writer *testMember, members []*testMember) uint
 	_, err := writer.replica.Propose(f.ctx, newPut("key-0"))
 	require.NoError(f.t, err)
 	// With the IDs of the real batches, only the hash shows the forgery.
-	object, _ := f.bucket.Lookup(log.FormatKey(position))
-	entry, err := log.DecodeEntry(object, identity.ClusterID, position)
+	object, _ := f.bucket.Lookup(logformat.FormatKey(position))
+	entry, err := logformat.DecodeEntry(object, identity.ClusterID, position)
 	require.NoError(f.t, err)
 	var emptyBatches []state.Batch
 	for _, batch := range entry.Batches {
@@ -102,7 +102,7 @@ func dropProposalsAndListings(operation simstore.Operation, _ string) *simstore.
 // dropReadsOf keeps a member that has applied position from replaying it.
 func dropReadsOf(member *testMember, position uint64) {
 	member.client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-		if operation == simstore.OperationGet && key == log.FormatKey(position) {
+		if operation == simstore.OperationGet && key == logformat.FormatKey(position) {
 			return &simstore.Outcome{DropResponse: true}
 		}
 		return nil

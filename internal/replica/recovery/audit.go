@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -42,10 +42,10 @@ const (
 // examineEntry reads the object at a committed position.
 func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondition, error) {
 	condition := entryMissing
-	object, err := m.store.ReadObject(ctx, log.FormatKey(position))
+	object, err := m.store.ReadObject(ctx, logformat.FormatKey(position))
 	switch {
 	case err == nil:
-		switch entry, err := log.DecodeEntry(object, m.config.Identity.ClusterID, position); {
+		switch entry, err := logformat.DecodeEntry(object, m.config.Identity.ClusterID, position); {
 		case err != nil:
 			condition = entryDamaged
 		case m.applied.isReplacedBy(entry):
@@ -67,8 +67,8 @@ func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondi
 // scanPositions visits the positions above basePosition that hold an object other than
 // an empty one, in order, until visit returns false.
 func (m *Manager) scanPositions(ctx context.Context, basePosition uint64, visit func(position uint64) bool) error {
-	return m.store.Scan(ctx, log.KeyPrefix, log.FormatKey(basePosition), func(object objectstore.ObjectInfo) bool {
-		position, isEntry := log.ParseKey(object.Key)
+	return m.store.Scan(ctx, logformat.KeyPrefix, logformat.FormatKey(basePosition), func(object objectstore.ObjectInfo) bool {
+		position, isEntry := logformat.ParseKey(object.Key)
 		return !isEntry || object.Size == 0 || visit(position)
 	})
 }
@@ -100,7 +100,7 @@ func (m *Manager) hasDataFrom(ctx context.Context, position uint64) (bool, error
 }
 
 func (m *Manager) newReplacedStop(position uint64) error {
-	return m.directory.newStop(stopUntilRepaired, log.FormatKey(position), "holds another entry than the one that this member applied")
+	return m.directory.newStop(stopUntilRepaired, logformat.FormatKey(position), "holds another entry than the one that this member applied")
 }
 
 // checkAppliedEntry returns a stop if the store has lost its log from position on,
@@ -121,7 +121,7 @@ func (m *Manager) checkAppliedEntry(ctx context.Context, position uint64) (entry
 		if hasData, err := m.hasDataFrom(ctx, position); err != nil {
 			return 0, err
 		} else if !hasData {
-			return 0, m.directory.newStop(stopUntilRepaired, log.FormatKey(position), "is missing with all later entries, but this member has applied it")
+			return 0, m.directory.newStop(stopUntilRepaired, logformat.FormatKey(position), "is missing with all later entries, but this member has applied it")
 		}
 	}
 	return condition, nil
@@ -139,7 +139,7 @@ func (m *Manager) checkLocalState(ctx context.Context, statePosition uint64) err
 		return nil
 	}
 	// No checksum is known, so a listing tells as much as the object.
-	if objects, err := m.store.List(ctx, log.FormatKey(statePosition), 1); err != nil || len(objects) > 0 {
+	if objects, err := m.store.List(ctx, logformat.FormatKey(statePosition), 1); err != nil || len(objects) > 0 {
 		return err
 	}
 	_, err := m.checkAppliedEntry(ctx, statePosition)
@@ -191,7 +191,7 @@ func (m *Manager) checkAppliedEntries(ctx context.Context) error {
 			return m.newReplacedStop(positions[index])
 		}
 		if condition == entryUnreadable {
-			return fmt.Errorf("%s: %w", log.FormatKey(positions[index]), retry.ErrUnreadable)
+			return fmt.Errorf("%s: %w", logformat.FormatKey(positions[index]), retry.ErrUnreadable)
 		}
 		return err
 	})
@@ -203,7 +203,7 @@ func (m *Manager) checkRepaired(ctx context.Context, stop *StopError) error {
 	if stop.kind != stopUntilRepaired {
 		return stop
 	}
-	faultPosition, _ := log.ParseKey(stop.Cause.Key)
+	faultPosition, _ := logformat.ParseKey(stop.Cause.Key)
 	for _, position := range []uint64{faultPosition, m.applied.getLastPosition()} {
 		if position == 0 {
 			continue
@@ -222,7 +222,7 @@ func (m *Manager) checkRepaired(ctx context.Context, stop *StopError) error {
 	if missingPosition, err := m.findUnrestorablePosition(ctx); err != nil {
 		return err
 	} else if missingPosition != 0 {
-		m.config.Logger.Error("the store still lacks an entry that this member has applied", "key", log.FormatKey(missingPosition))
+		m.config.Logger.Error("the store still lacks an entry that this member has applied", "key", logformat.FormatKey(missingPosition))
 		return stop
 	}
 	if err := m.checkAppliedEntries(ctx); err != nil {
@@ -270,13 +270,13 @@ func (m *Manager) runAudits(ctx context.Context) error {
 
 // RecordEntries precedes the apply of entries. It returns a stop if one, or the predecessor
 // that it names, differs from an entry that was applied before a crash or restore.
-func (m *Manager) RecordEntries(entries []log.Entry) error {
+func (m *Manager) RecordEntries(entries []logformat.Entry) error {
 	for _, entry := range entries {
 		if m.applied.isReplacedBy(entry) {
 			return m.newReplacedStop(entry.Position)
 		}
-		if named := entry.Predecessor; named.Checksum != 0 && m.applied.isReplacedBy(log.Entry{Position: named.Position, Checksum: named.Checksum}) {
-			return m.directory.newStop(stopUntilRepaired, log.FormatKey(named.Position), "held another entry than the one that this member applied, according to "+log.FormatKey(entry.Position))
+		if named := entry.Predecessor; named.Checksum != 0 && m.applied.isReplacedBy(logformat.Entry{Position: named.Position, Checksum: named.Checksum}) {
+			return m.directory.newStop(stopUntilRepaired, logformat.FormatKey(named.Position), "held another entry than the one that this member applied, according to "+logformat.FormatKey(entry.Position))
 		}
 		m.applied.add(entry)
 		m.entryApplied.Notify()

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -99,7 +99,7 @@ func TestRollbackStopsRunningMemberUntilRepaired(t *testing.T) {
 		member, rollBack := f.members[0], f.copyBucket()
 		f.writeKeys(member, 20)
 		f.sleepFor(10 * time.Second)
-		repair, lastKey := f.copyBucket(), log.FormatKey(member.replica.State().Position())
+		repair, lastKey := f.copyBucket(), logformat.FormatKey(member.replica.State().Position())
 		rollBack()
 		assert.Equal(f.t, lastKey, f.requireStop(member))
 		f.requireStopsInLoop(member, f.writeCount)
@@ -115,7 +115,7 @@ func TestRewrittenHistoryNeverReplacesLocalState(t *testing.T) {
 		member, rollBack, previousCount := f.members[0], f.copyBucket(), f.writeCount
 		f.writeKeys(member, 20)
 		member.stop()
-		storedCount, lastKey := f.writeCount, log.FormatKey(uint64(len(f.bucket.ListKeys(log.KeyPrefix))))
+		storedCount, lastKey := f.writeCount, logformat.FormatKey(uint64(len(f.bucket.ListKeys(logformat.KeyPrefix))))
 		rollBack()
 		f.writeCount, f.checkpointInterval = previousCount, 2*time.Second
 		other := f.addMember()
@@ -145,7 +145,7 @@ func TestKilledMemberNoticesLossOfUnflushedEntries(t *testing.T) {
 		member.fs = crashed
 		rollBack()
 		f.startMember(member)
-		assert.Equal(f.t, log.FormatKey(105), f.requireStop(member))
+		assert.Equal(f.t, logformat.FormatKey(105), f.requireStop(member))
 	})
 }
 
@@ -163,7 +163,7 @@ func (f *fixture) replaceEntry(isFlushed bool) string {
 	other := f.addMember()
 	f.writeKeys(other, 1)
 	other.stop()
-	key := log.FormatKey(101)
+	key := logformat.FormatKey(101)
 	replacement, _ := f.bucket.Lookup(key)
 	repair()
 	f.bucket.Set(key, replacement)
@@ -204,9 +204,9 @@ func TestRestoreKeepsPreviousStateIfLogHasGap(t *testing.T) {
 		member.stop()
 		f.writeRestoreMarker(member, "")
 		// Only the data directory shows that the position was committed.
-		f.removeObjects("members/", log.FormatKey(90))
+		f.removeObjects("members/", logformat.FormatKey(90))
 		f.startMember(member)
-		assert.Equal(f.t, log.FormatKey(90), f.requireStop(member))
+		assert.Equal(f.t, logformat.FormatKey(90), f.requireStop(member))
 		f.requireStopsInLoop(member, f.writeCount)
 	})
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
@@ -25,7 +25,7 @@ import (
 )
 
 func (f *fixture) removeEntriesAbove(position int) {
-	f.removeObjects(f.bucket.ListKeys(log.KeyPrefix)[position:]...)
+	f.removeObjects(f.bucket.ListKeys(logformat.KeyPrefix)[position:]...)
 }
 
 // requireStopWithoutServing waits until a starting member has stopped, and returns the key that it names.
@@ -117,10 +117,10 @@ func TestPartialRepairDoesNotEndStop(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		member := f.members[0]
 		f.sleepFor(10 * time.Second) // The next audit reads the last entry.
-		lastEntry, _ := f.bucket.Lookup(log.FormatKey(100))
+		lastEntry, _ := f.bucket.Lookup(logformat.FormatKey(100))
 		f.removeEntriesAbove(90)
 		f.requireStop(member)
-		f.bucket.Set(log.FormatKey(100), lastEntry)
+		f.bucket.Set(logformat.FormatKey(100), lastEntry)
 		f.requireStopsInLoop(member, f.writeCount)
 	})
 }
@@ -135,7 +135,7 @@ func TestRecordOfKilledMemberDoesNotHideLaterRecord(t *testing.T) {
 		f.removeEntriesAbove(100)
 		replacement := f.addMember()
 		replacement.mayStop = true
-		assert.Equal(f.t, log.FormatKey(101), f.requireStopWithoutServing(replacement))
+		assert.Equal(f.t, logformat.FormatKey(101), f.requireStopWithoutServing(replacement))
 	})
 }
 
@@ -158,7 +158,7 @@ func TestResumedMemberHeedsRecordFromItsPause(t *testing.T) {
 	runWithoutCheckpoints(t, 2, func(f *fixture) {
 		f.loseEntryDuringPause()
 		require.Error(f.t, f.members[1].replica.Barrier(f.ctx))
-		assert.Equal(f.t, log.FormatKey(101), f.requireStop(f.members[1]))
+		assert.Equal(f.t, logformat.FormatKey(101), f.requireStop(f.members[1]))
 	})
 }
 
@@ -219,10 +219,10 @@ func TestMarkersOfLostEntriesAreKept(t *testing.T) {
 
 func TestDamagedVersionOfEntryIsRepaired(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
-		object, _ := f.bucket.Lookup(log.FormatKey(10))
+		object, _ := f.bucket.Lookup(logformat.FormatKey(10))
 		object = bytes.Clone(object)
 		object[len("TRLG")] ^= 0x10
-		f.bucket.Set(log.FormatKey(10), object)
+		f.bucket.Set(logformat.FormatKey(10), object)
 		f.requireWrites(f.addMember())
 	})
 }
@@ -274,7 +274,7 @@ func TestTwoResumedMembersHeedRecordFromTheirPause(t *testing.T) {
 				require.False(f.t, f.isServing(f.members[1]) || f.isServing(f.members[2]))
 				return member.stopError != nil
 			})
-			assert.Equal(f.t, log.FormatKey(101), f.requireStop(member))
+			assert.Equal(f.t, logformat.FormatKey(101), f.requireStop(member))
 		}
 	})
 }

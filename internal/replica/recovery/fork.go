@@ -9,7 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -29,14 +29,14 @@ const (
 )
 
 // readEntry reads position without a pin. isFound is false if the object is missing or cannot be decoded. It may return retry.ErrUnreadable.
-func readEntry(ctx context.Context, store retry.Store, clusterID, position uint64) (entry log.Entry, isFound bool, err error) {
-	object, err := store.ReadObject(ctx, log.FormatKey(position))
+func readEntry(ctx context.Context, store retry.Store, clusterID, position uint64) (entry logformat.Entry, isFound bool, err error) {
+	object, err := store.ReadObject(ctx, logformat.FormatKey(position))
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return entry, false, nil
 	} else if err != nil {
 		return entry, false, err
 	}
-	entry, damage := log.DecodeEntry(object, clusterID, position)
+	entry, damage := logformat.DecodeEntry(object, clusterID, position)
 	return entry, damage == nil, nil
 }
 
@@ -56,7 +56,7 @@ func CheckCheckpointEntry(ctx context.Context, store retry.Store, identity clust
 	}
 	return &objectstore.ContradictionError{Key: checkpoint.FormatVerifiedKey(manifest.ID), Evidence: fmt.Sprintf(
 		"ends with an entry with checksum %08x, but %s has %08x (one of them is from a copy of this prefix)",
-		manifest.EntryChecksum, log.FormatKey(manifest.Position), entry.Checksum)}
+		manifest.EntryChecksum, logformat.FormatKey(manifest.Position), entry.Checksum)}
 }
 
 // isRewrittenAndRetired reports whether the retirement marker of position records other entries than this member
@@ -133,7 +133,7 @@ func (m *Manager) hasForeignHistory(ctx context.Context) (bool, error) {
 	var hasLaggingEntry bool
 	for readCount := uint64(0); readCount < min(lastPosition, maxDateEntryCount); {
 		// The last entry usually decides.
-		entries := make([]log.Entry, min(readCount+1, replayWindow, lastPosition-readCount))
+		entries := make([]logformat.Entry, min(readCount+1, replayWindow, lastPosition-readCount))
 		if err := scheduler.ForEach(ctx, m.config.Scheduler, len(entries), len(entries), func(ctx context.Context, index int) (err error) {
 			entries[index], _, err = readEntry(ctx, m.store, m.config.Identity.ClusterID, lastPosition-readCount-uint64(index))
 			return err
@@ -182,16 +182,16 @@ func (m *Manager) lacksLastEntry(ctx context.Context) (bool, error) {
 	return err == nil && !isRetired, ignoreUnreadable(err)
 }
 
-func (m *Manager) lacksBatch(batch log.Batch) bool {
+func (m *Manager) lacksBatch(batch logformat.Batch) bool {
 	return len(batch.Payload) > 0 && m.machine.LacksBatch(batch.ID.Incarnation, batch.ID.Sequence, batch.ExpiresAt)
 }
 
 // hasBatch reports whether the state has applied batch. Like lacksBatch, it is false for an expired one.
-func (m *Manager) hasBatch(batch log.Batch) bool {
+func (m *Manager) hasBatch(batch logformat.Batch) bool {
 	return hasPayload(batch) && batch.ExpiresAt >= m.machine.LogTime() && !m.lacksBatch(batch)
 }
 
-func hasPayload(batch log.Batch) bool { return len(batch.Payload) > 0 }
+func hasPayload(batch logformat.Batch) bool { return len(batch.Payload) > 0 }
 
 // discardForeignState has the open state restored, and kept as a diverged one, if it may be from another history.
 func (m *Manager) discardForeignState(ctx context.Context) error {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/state"
 )
@@ -180,7 +180,7 @@ type logStore struct {
 // Create sends a check beside each claim, and so after the start of every write in it,
 // without another round trip. The entry may thus become a stray in another cluster's log.
 func (s logStore) Create(ctx context.Context, key string, body []byte) error {
-	if !strings.HasPrefix(key, log.KeyPrefix) {
+	if !strings.HasPrefix(key, logformat.KeyPrefix) {
 		return s.identityGuard.Create(ctx, key, body)
 	}
 	if err := s.getFailure(); err != nil {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -13,7 +13,7 @@ func TestEmptyListingsDoNotHidePinFromCollector(t *testing.T) {
 	runFixture(t, 2, func(f *fixture) {
 		collecting, paused := f.members[0], f.members[1]
 		f.requireWrites(paused)
-		key := log.FormatKey(paused.replica.GetCommittedPosition() + 1)
+		key := logformat.FormatKey(paused.replica.GetCommittedPosition() + 1)
 		paused.process.Pause()
 		listingCount := 0
 		collecting.client.Intercept = func(operation simstore.Operation, prefix string) *simstore.Outcome {

@@ -20,6 +20,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -64,7 +65,7 @@ type Config struct {
 	Checkpoints  checkpoint.Policy
 	LogRetention time.Duration
 	// DecodeEntry turns an entry of the log into the input of state.Machine.Apply.
-	DecodeEntry func(log.Entry) (state.Entry, error)
+	DecodeEntry func(logformat.Entry) (state.Entry, error)
 }
 
 // Replica is the running log that a Manager serves.
@@ -179,7 +180,7 @@ func (m *Manager) updateProgress(update func(*registry.Progress)) {
 
 // Observe records one call of Machine.Apply: the log's entries, their decoded
 // form and the resulting hashes.
-func (m *Manager) Observe(entries []log.Entry, decoded []state.Entry, hashes []uint64) {
+func (m *Manager) Observe(entries []logformat.Entry, decoded []state.Entry, hashes []uint64) {
 	m.history.ObserveCheckpointID(m.machine.Catalog().LastID)
 	hasOperation := false
 	for index, hash := range hashes {
@@ -353,7 +354,7 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		tombstone, isTombstone := errors.AsType[*log.TombstoneError](cause)
 		if isTruncated, err := m.isTruncatedAbove(ctx, m.machine.Position()); err == nil && !isTruncated && isTombstone {
 			return m.ClassifyFailure(&objectstore.ContradictionError{
-				Key: log.FormatKey(tombstone.Position), Evidence: "is empty, but its segment is not retired", IsUnreadable: true,
+				Key: logformat.FormatKey(tombstone.Position), Evidence: "is empty, but its segment is not retired", IsUnreadable: true,
 			})
 		}
 	default:

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -69,11 +69,11 @@ func TestStuckMemberStopsHoldingBackLog(t *testing.T) {
 	runFixture(t, 2, func(f *fixture) {
 		writer, stuck := f.members[0], f.members[1]
 		f.writeUntilTruncated(writer)
-		delayReads(stuck, log.KeyPrefix, time.Hour)
+		delayReads(stuck, logformat.KeyPrefix, time.Hour)
 		segment := int(writer.replica.State().Position() / identity.SegmentSize)
 		// Until the tombstones follow the markers, the member can still read the segments that it has pinned.
 		f.writeUntil(writer, "the stuck member's segment is retired and cleared", func() bool {
-			next, _ := f.bucket.Lookup(log.FormatKey(stuck.replica.State().Position() + 1))
+			next, _ := f.bucket.Lookup(logformat.FormatKey(stuck.replica.State().Position() + 1))
 			return f.countRetired() > segment+2 && len(next) == 0
 		})
 		stuck.client.Intercept = nil

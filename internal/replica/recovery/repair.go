@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -46,9 +46,9 @@ func (m *Manager) repairEntry(ctx context.Context, position uint64) error {
 	if err == nil && condition != entryIntact && condition != entryRetired && position > m.damagedPosition {
 		m.damagedPosition = position
 		if condition == entryUnreadable {
-			m.config.Logger.Warn("the store cannot read a log object that this member has applied; writing checkpoints above it", "key", log.FormatKey(position))
+			m.config.Logger.Warn("the store cannot read a log object that this member has applied; writing checkpoints above it", "key", logformat.FormatKey(position))
 		} else {
-			m.config.Logger.Error("a log object that this member has applied is missing or damaged; checkpoints above it will replace it", "key", log.FormatKey(position))
+			m.config.Logger.Error("a log object that this member has applied is missing or damaged; checkpoints above it will replace it", "key", logformat.FormatKey(position))
 		}
 		m.checkpointerWakeup.Notify()
 	}
@@ -177,7 +177,7 @@ func (m *Manager) findUnrestorablePosition(ctx context.Context) (uint64, error) 
 // waitForRepair returns nil once the entry that stop names is readable, the state is
 // above it, or peers should be asked for it again. It returns stop if no running member can write a checkpoint.
 func (m *Manager) waitForRepair(ctx context.Context, stop *StopError) error {
-	position, _ := log.ParseKey(stop.Cause.Key)
+	position, _ := logformat.ParseKey(stop.Cause.Key)
 	m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = position })
 	relayRetryTime := m.config.Scheduler.Now() + relayRetryDelay
 	for nextLogTime := m.config.Scheduler.Now(); m.machine == nil || m.machine.Position() < position; {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
@@ -21,7 +21,7 @@ func (f *fixture) requireStart(member *testMember) {
 }
 
 func TestRunningMemberRepairsLogForEmptyMember(t *testing.T) {
-	key := log.FormatKey(50)
+	key := logformat.FormatKey(50)
 	for name, damage := range map[string]func(f *fixture){
 		"deleted":   func(f *fixture) { f.bucket.Remove(key) },
 		"empty":     func(f *fixture) { f.bucket.Set(key, nil) },
@@ -46,7 +46,7 @@ func TestRunningMemberRepairsLogForEmptyMember(t *testing.T) {
 func TestSurveyRepairsUnreportedDamage(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		member := f.members[0]
-		for _, prefix := range []string{log.FormatKey(50), "checkpoints/data/", "checkpoints/verified/"} {
+		for _, prefix := range []string{logformat.FormatKey(50), "checkpoints/data/", "checkpoints/verified/"} {
 			f.removeObjects(prefix)
 			f.sleepFor(6 * time.Minute)
 			member.stop()
@@ -74,10 +74,10 @@ func TestGapWithoutRunningMemberStopsUntilOneRepairsIt(t *testing.T) {
 		f.sleepFor(time.Minute) // Its record shows its position.
 		intact.stop()
 		f.sleepFor(2 * time.Minute) // Its record goes silent.
-		f.bucket.Remove(log.FormatKey(50))
+		f.bucket.Remove(logformat.FormatKey(50))
 		empty := f.addMember()
 		empty.mayStop = true
-		assert.Equal(f.t, log.FormatKey(50), f.requireStop(empty))
+		assert.Equal(f.t, logformat.FormatKey(50), f.requireStop(empty))
 		f.requireStopsInLoop(empty, 49)
 
 		f.startMember(intact)
@@ -113,11 +113,11 @@ func TestDeletedNewestEntriesAreWitnessedByRecord(t *testing.T) {
 		f.sleepFor(time.Minute)
 		member.stop()
 		for position := uint64(50); position <= 100; position++ {
-			f.bucket.Remove(log.FormatKey(position))
+			f.bucket.Remove(logformat.FormatKey(position))
 		}
 		member.fs = vfs.NewCrashableMem()
 		f.startMember(member)
-		assert.Equal(f.t, log.FormatKey(50), f.requireStop(member))
+		assert.Equal(f.t, logformat.FormatKey(50), f.requireStop(member))
 		f.requireStopsInLoop(member, 49)
 	})
 }
@@ -198,7 +198,7 @@ func TestMemberReplaysIfFasterRestoreFails(t *testing.T) {
 		f.sleepFor(time.Second)
 		writer.stop()
 		f.damageCheckpoints()
-		f.bucket.Remove(log.FormatKey(10)) // Only the local state has this entry.
+		f.bucket.Remove(logformat.FormatKey(10)) // Only the local state has this entry.
 		f.startMember(behind)
 		f.requireStart(behind)
 		assert.Equal(f.t, 1, behind.log.countMessages("no later checkpoint could be restored"))

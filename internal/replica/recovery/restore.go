@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -382,7 +382,7 @@ func (m *Manager) verifyReplacement(ctx context.Context, manifest checkpoint.Man
 	}
 	if missingPosition != 0 {
 		m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = missingPosition })
-		return fmt.Errorf("keeping the local state, because %s above checkpoint %d is missing", log.FormatKey(missingPosition), manifest.ID)
+		return fmt.Errorf("keeping the local state, because %s above checkpoint %d is missing", logformat.FormatKey(missingPosition), manifest.ID)
 	}
 	return nil
 }

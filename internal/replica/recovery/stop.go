@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/base/localfs"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -91,7 +91,7 @@ func (m *Manager) classifyContradiction(cause error) *StopError {
 		return nil
 	}
 	stop := &StopError{Cause: contradiction, directory: m.directory.path, kind: stopUntilRepaired, position: m.getLastPosition()}
-	switch position, isEntry := log.ParseKey(contradiction.Key); {
+	switch position, isEntry := logformat.ParseKey(contradiction.Key); {
 	case isEntry && !contradiction.IsUnreadable:
 		stop.kind = stopPermanent
 	case isEntry && m.machine != nil && position > m.machine.Position():

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -40,7 +40,7 @@ func (m *Manager) deleteStrayMarkers(ctx context.Context) error {
 		return err
 	}
 	// GETs confirm that the listing ends at the tail, and not in a truncated segment.
-	if _, err := m.store.ReadObject(ctx, log.FormatKey(lastPosition+1)); !errors.Is(err, objectstore.ErrNotFound) {
+	if _, err := m.store.ReadObject(ctx, logformat.FormatKey(lastPosition+1)); !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
 	lastSegment := lastPosition / segmentSize
@@ -89,7 +89,7 @@ func (m *Manager) checkNoLaterCheckpoint(ctx context.Context, newest checkpoint.
 	})
 }
 
-func (m *Manager) mayVerifyCheckpointAbove(entry log.Entry, checkpointID uint64) bool {
+func (m *Manager) mayVerifyCheckpointAbove(entry logformat.Entry, checkpointID uint64) bool {
 	decoded, err := m.config.DecodeEntry(entry)
 	for _, batch := range decoded.Batches {
 		commands := batch.Commands

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -66,7 +66,7 @@ func TestTrueMarkersAreKeptIfTheirCheckpointsAreNotListed(t *testing.T) {
 		collector := f.members[0]
 		// The DELETEs of the log are still in flight.
 		collector.client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-			if operation == simstore.OperationDelete && strings.HasPrefix(key, log.KeyPrefix) {
+			if operation == simstore.OperationDelete && strings.HasPrefix(key, logformat.KeyPrefix) {
 				return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
 			}
 			return nil
@@ -77,7 +77,7 @@ func TestTrueMarkersAreKeptIfTheirCheckpointsAreNotListed(t *testing.T) {
 		f.removeObjects("checkpoints/verified/")
 		expectedCount, empty := f.countRetired(), f.addMember()
 		f.sleepFor(time.Minute)
-		assert.Contains(f.t, f.bucket.ListKeys(log.KeyPrefix), log.FormatKey(1))
+		assert.Contains(f.t, f.bucket.ListKeys(logformat.KeyPrefix), logformat.FormatKey(1))
 		assert.Nil(f.t, empty.replica)
 		assert.Equal(f.t, expectedCount, f.countRetired())
 	})

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -30,7 +30,7 @@ func TestCheckpointWithTruncatedResponsesIsSkipped(t *testing.T) {
 func TestCheckpointReplacesEntryWithTruncatedResponses(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		empty := f.addMember()
-		failReadsWith(errTruncatedResponse, log.FormatKey(50), f.members...)
+		failReadsWith(errTruncatedResponse, logformat.FormatKey(50), f.members...)
 		f.waitUntilServing(empty)
 	})
 }

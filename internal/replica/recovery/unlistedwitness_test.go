@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -33,7 +33,7 @@ func TestResumedMemberHeedsReadableRecordThatListingOmits(t *testing.T) {
 			return &simstore.Outcome{IsListingEmpty: operation == simstore.OperationList && key == "members/"}
 		}
 		require.Error(f.t, f.members[1].replica.Barrier(f.ctx))
-		assert.Equal(f.t, log.FormatKey(101), f.requireStop(f.members[1]))
+		assert.Equal(f.t, logformat.FormatKey(101), f.requireStop(f.members[1]))
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/catalog"
@@ -37,17 +38,17 @@ func (m *Manager) runUnreadableEntryChecks(ctx context.Context) error {
 			if isFaster, err := m.isRestoreFaster(ctx, position-1); err != nil {
 				return err
 			} else if isFaster {
-				return fmt.Errorf("%s: %w", log.FormatKey(position), retry.ErrUnreadable)
+				return fmt.Errorf("%s: %w", logformat.FormatKey(position), retry.ErrUnreadable)
 			}
 			m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = position })
-			m.config.Logger.Error("the store cannot read the next log object; waiting for its repair, or for a checkpoint above it from a member that has applied it", "key", log.FormatKey(position))
+			m.config.Logger.Error("the store cannot read the next log object; waiting for its repair, or for a checkpoint above it from a member that has applied it", "key", logformat.FormatKey(position))
 		}
 		m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = 0 })
 	}
 }
 
 func (m *Manager) isEntryUnreadable(ctx context.Context, position uint64) bool {
-	_, err := m.store.ReadObject(ctx, log.FormatKey(position))
+	_, err := m.store.ReadObject(ctx, logformat.FormatKey(position))
 	return errors.Is(err, retry.ErrUnreadable)
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -50,7 +50,7 @@ func TestUnreadableCheckpointIsSkipped(t *testing.T) {
 func TestRunningMemberRepairsUnreadableEntry(t *testing.T) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		empty := f.addMember()
-		failReads(log.FormatKey(50), f.members...)
+		failReads(logformat.FormatKey(50), f.members...)
 		f.sleepFor(3 * time.Minute)
 		assert.NotNil(f.t, empty.replica, "the new member does not serve")
 		for _, member := range f.members {
@@ -67,7 +67,7 @@ func TestLoneMemberWaitsForUnreadableEntry(t *testing.T) {
 		member.stop()
 		member.fs = vfs.NewCrashableMem()
 		f.startMember(member)
-		failReads(log.FormatKey(50), member)
+		failReads(logformat.FormatKey(50), member)
 		f.sleepFor(3 * time.Minute)
 		assert.Nil(f.t, member.replica)
 		assert.Zero(f.t, member.log.countMessages("damaged"))
@@ -114,7 +114,7 @@ func TestFailedReadsOfAppliedEntriesAreNoDamage(t *testing.T) {
 			runWithoutCheckpoints(t, 1, func(f *fixture) {
 				member := f.members[0]
 				f.requireWrites(member)
-				failReadsWith(failure, log.KeyPrefix, member)
+				failReadsWith(failure, logformat.KeyPrefix, member)
 				f.sleepFor(time.Minute)
 				member.client.Intercept = nil
 				assert.Zero(f.t, member.log.countMessages("damaged"))
@@ -152,7 +152,7 @@ func TestMemberRestartsAboveUnreadableEntry(t *testing.T) {
 		member.stop()
 		f.startMember(member)
 		empty := f.addMember()
-		failReads(log.FormatKey(100), f.members...)
+		failReads(logformat.FormatKey(100), f.members...)
 		f.waitUntilServing(member)
 		f.waitUntilServing(empty)
 	})
@@ -232,7 +232,7 @@ func TestUnreadableRecordIsNotTakenForMissing(t *testing.T) {
 				f.sleepFor(3 * time.Minute)
 				assert.Positive(f.t, member.log.countMessages("delete it to accept the log"))
 				member.client.Intercept, member.mayStop = nil, true
-				assert.Equal(f.t, log.FormatKey(91), f.requireStopWithoutServing(member))
+				assert.Equal(f.t, logformat.FormatKey(91), f.requireStopWithoutServing(member))
 			})
 		})
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
@@ -69,7 +69,7 @@ func TestMemberRestoresAfterLongPauseInsteadOfReplayingWindow(t *testing.T) {
 		f.writeUntil(writer, "a checkpoint is far ahead", func() bool { return writer.replica.State().Catalog().GetNewest().Position > 1500 })
 		require.Zero(t, f.countRetired())
 		// A replay of real entries is as slow as this.
-		delayReads(paused, log.KeyPrefix, 900*time.Millisecond)
+		delayReads(paused, logformat.KeyPrefix, 900*time.Millisecond)
 		paused.process.Resume()
 		f.writeUntil(writer, "the member restores", func() bool { return paused.log.countMessages("restored a checkpoint") > 0 })
 		paused.client.Intercept = nil
@@ -111,9 +111,9 @@ func (f *fixture) seedBucket(age bucketAge) {
 	entry := []byte("entry")
 	for position := uint64(1); position < seed.Position; position++ {
 		if position >= firstPosition {
-			f.bucket.Set(log.FormatKey(position), entry)
+			f.bucket.Set(logformat.FormatKey(position), entry)
 		} else if position/identity.SegmentSize%3 != 0 {
-			f.bucket.Set(log.FormatKey(position), nil)
+			f.bucket.Set(logformat.FormatKey(position), nil)
 		}
 	}
 	for segment := range retiredCount {
@@ -188,8 +188,8 @@ func TestTruncationKeepsPaceWithDeadMembersAndKeepsTheirTombstones(t *testing.T)
 		assert.Greater(t, f.countRetiredPositions(), position)
 		assert.Less(t, len(f.bucket.ListKeys("checkpoints/verified/")), 5)
 		assert.GreaterOrEqual(t, len(f.bucket.ListKeys("pins/")), 2*deadMemberCount)
-		assert.Equal(t, log.FormatKey(identity.SegmentSize), f.bucket.ListKeys(log.KeyPrefix)[0])
-		assert.InDelta(t, 2*deadMemberCount*identity.SegmentSize, len(f.bucket.ListKeys(log.KeyPrefix)), 500)
+		assert.Equal(t, logformat.FormatKey(identity.SegmentSize), f.bucket.ListKeys(logformat.KeyPrefix)[0])
+		assert.InDelta(t, 2*deadMemberCount*identity.SegmentSize, len(f.bucket.ListKeys(logformat.KeyPrefix)), 500)
 	})
 }
 

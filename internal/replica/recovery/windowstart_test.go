@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
@@ -40,7 +40,7 @@ func TestSweepKeepsWindowBelowStrayMarker(t *testing.T) {
 		})
 		f.storeMarkers(5)
 		f.sleepFor(5 * time.Minute)
-		assert.Equal(t, log.FormatKey(1), f.bucket.ListKeys(log.KeyPrefix)[0])
+		assert.Equal(t, logformat.FormatKey(1), f.bucket.ListKeys(logformat.KeyPrefix)[0])
 		assert.Zero(knownbug.ExpectFailure(t, "1.21", knownbug.Always), f.countRetired(), "the marker hides the window from the tools")
 	})
 }

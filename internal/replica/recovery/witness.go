@@ -9,6 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -85,11 +86,11 @@ func (m *Manager) findNewestManifest(ctx context.Context) (checkpoint.Manifest, 
 
 // isEntryOfCluster reports whether position holds an object that is not known to be another cluster's.
 func (m *Manager) isEntryOfCluster(ctx context.Context, position uint64) bool {
-	object, err := m.store.ReadObject(ctx, log.FormatKey(position))
+	object, err := m.store.ReadObject(ctx, logformat.FormatKey(position))
 	if err != nil {
 		return errors.Is(err, retry.ErrUnreadable)
 	}
-	entry, err := log.DecodeEntry(object, m.config.Identity.ClusterID, position)
+	entry, err := logformat.DecodeEntry(object, m.config.Identity.ClusterID, position)
 	return err != nil || !entry.IsStray()
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -75,6 +75,6 @@ func TestEmptyListingDoesNotHideCheckpointAsWitness(t *testing.T) {
 		}
 		paused.process.Resume()
 		assert.Error(f.t, paused.replica.Barrier(f.ctx))
-		assert.NotContains(f.t, f.bucket.ListKeys(log.KeyPrefix), log.FormatKey(position+1))
+		assert.NotContains(f.t, f.bucket.ListKeys(logformat.KeyPrefix), logformat.FormatKey(position+1))
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -51,7 +52,7 @@ func newBudgetChecker() *budgetChecker {
 }
 
 func (c *budgetChecker) observeRequest(p *process, operation simstore.Operation, key string) {
-	if !strings.HasPrefix(key, log.KeyPrefix) || p.generation == nil {
+	if !strings.HasPrefix(key, logformat.KeyPrefix) || p.generation == nil {
 		return
 	}
 	w := p.simulatedCluster

@@ -11,7 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -101,10 +101,10 @@ func (w *simulatedCluster) runClients(ctx context.Context, duration time.Duratio
 func (w *simulatedCluster) removeEntries(firstPosition, lastPosition uint64) {
 	w.mayGuardsFire, w.mayMembersStop = true, true
 	for position := firstPosition; position <= lastPosition; position++ {
-		if object, _ := w.bucket.Lookup(log.FormatKey(position)); len(object) > 0 {
+		if object, _ := w.bucket.Lookup(logformat.FormatKey(position)); len(object) > 0 {
 			w.recorder.addCount("mistake: "+w.scenario.Mistake.name, 1)
 			w.oracle.lostPositions[position] = true
-			w.bucket.Remove(log.FormatKey(position))
+			w.bucket.Remove(logformat.FormatKey(position))
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -39,7 +39,7 @@ func (o *oracle) observeMutation(mutation simstore.Mutation) {
 	if w.recorder.trace != nil {
 		w.recorder.tracef("bucket: %v %s, %d bytes", mutation.Operation, mutation.Key, len(mutation.Body))
 	}
-	position, isLogKey := log.ParseKey(mutation.Key)
+	position, isLogKey := logformat.ParseKey(mutation.Key)
 	if !isLogKey {
 		// Pebble writes wall-clock times into the files of a checkpoint.
 		w.recorder.updateDigest(mutation.Key, nil)
@@ -72,7 +72,7 @@ func (o *oracle) observeMutation(mutation simstore.Mutation) {
 
 func (o *oracle) addEntry(position uint64, object []byte) {
 	w := o.simulatedCluster
-	logEntry, err := log.DecodeEntry(object, w.identity.ClusterID, position)
+	logEntry, err := logformat.DecodeEntry(object, w.identity.ClusterID, position)
 	if err == nil {
 		o.entries[position], err = replica.DecodeEntry(logEntry)
 	}

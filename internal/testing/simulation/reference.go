@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -48,7 +48,7 @@ type referenceMachine struct {
 	compactedRevision int64
 	// leases holds the position of each lease's last renewal.
 	leases         map[int64]uint64
-	appliedBatches map[log.BatchID]bool
+	appliedBatches map[logformat.BatchID]bool
 	// effects is keyed by the operation name, which commands carry as their user.
 	effects map[string]effect
 	// pending holds the changes of the command being applied.
@@ -58,7 +58,7 @@ type referenceMachine struct {
 func newReferenceMachine(w *simulatedCluster) *referenceMachine {
 	return &referenceMachine{
 		simulatedCluster: w, revisions: []int64{1}, changes: make([][]keyVersion, 2), histories: map[string][]keyVersion{},
-		leases: map[int64]uint64{}, appliedBatches: map[log.BatchID]bool{}, effects: map[string]effect{},
+		leases: map[int64]uint64{}, appliedBatches: map[logformat.BatchID]bool{}, effects: map[string]effect{},
 	}
 }
 
@@ -92,7 +92,7 @@ func (r *referenceMachine) listVersions(revision int64) (versions []keyVersion) 
 func (r *referenceMachine) applyEntry(entry state.Entry) {
 	r.advanceTime(entry.Timestamp)
 	for _, batch := range entry.Batches {
-		switch id := (log.BatchID{Incarnation: batch.Incarnation, Sequence: batch.Sequence}); {
+		switch id := (logformat.BatchID{Incarnation: batch.Incarnation, Sequence: batch.Sequence}); {
 		case batch.ExpiresAt < r.logTime:
 			r.simulatedCluster.recorder.addCount("apply: expired batch", 1)
 		case r.appliedBatches[id]:

@@ -8,7 +8,7 @@ var orderingBugs = []bug{
 		"case result.err == nil:\n\t\tp.acceptResponse(", "case result.err == nil || !isAnswer:\n\t\tp.acceptResponse("}}},
 	{"acknowledge-before-hole-is-filled", "promise [12]", []substitution{{"log/fetch.go",
 		"case isVacant:\n\t\tif !s.wasVacant",
-		"case isVacant && s.position < p.frontier:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase isVacant:\n\t\tif !s.wasVacant"}}},
+		"case isVacant && s.position < p.frontier:\n\t\tp.decide(s, logformat.Entry{Position: s.position})\n\tcase isVacant:\n\t\tif !s.wasVacant"}}},
 	{"never-fill-holes", "progress", []substitution{{"log/claim.go",
 		"if !s.isPassed ||", "if true || !s.isPassed ||"}}},
 	{"ignore-request-limits", "request budget", []substitution{{"log/budget.go",

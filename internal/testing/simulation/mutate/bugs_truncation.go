@@ -64,7 +64,7 @@ var truncationBugs = []bug{
 		{"replica/recovery/manager.go", "m.pins = retention.NewPins(retention.PinsConfig{", recordPins + "m.pins = retention.NewPins(retention.PinsConfig{Record: record, Recorded: recorded, "},
 	}},
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"log/fetch.go",
-		"case len(result.body) == 0:", "case len(result.body) == 0:\n\t\tp.decide(s, Entry{Position: s.position})\n\tcase false:"}}},
+		"case len(result.body) == 0:", "case len(result.body) == 0:\n\t\tp.decide(s, logformat.Entry{Position: s.position})\n\tcase false:"}}},
 	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"replica/recovery/collection.go",
 		"floor := c.findAgreedCheckpoint(c.reconciled).Position", "floor := c.machine.Position()"}}},
 	{"checkpoint-without-flush", "promise 1|progress", []substitution{

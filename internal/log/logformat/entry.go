@@ -1,4 +1,5 @@
-package log
+// Package logformat defines the stored form of the log: entries, their batches and their keys. It does no I/O.
+package logformat
 
 import (
 	"bytes"
@@ -17,10 +18,15 @@ const (
 	plainFormatVersion  = 1
 	linkedFormatVersion = 2
 
-	entryMagic          = "TRLG"
-	entryPrefixBytes    = len(entryMagic) + 1
-	maxEntryHeaderBytes = entryPrefixBytes + 4*binary.MaxVarintLen64
+	entryMagic       = "TRLG"
+	entryPrefixBytes = len(entryMagic) + 1
+	// MaxEntryHeaderBytes bounds the output of AppendEntryHeader.
+	MaxEntryHeaderBytes = entryPrefixBytes + 4*binary.MaxVarintLen64
 )
+
+// ClaimWindow bounds how far above its committed prefix a member claims a position.
+// It is part of the format, because GetProvenPosition relies on it.
+const ClaimWindow = 64
 
 // ErrUnknownFormat reports an entry that may need a newer release.
 var ErrUnknownFormat = errors.New("unknown entry format")
@@ -58,21 +64,22 @@ type Predecessor struct {
 }
 
 // GetProvenPosition returns the position up to which the log was committed
-// before e was written. Every release claims at most claimWindow positions ahead.
+// before e was written. Every release claims at most ClaimWindow positions ahead.
 func (e Entry) GetProvenPosition() uint64 {
 	if e.IsStray() {
 		return 0
 	}
-	return max(e.Predecessor.Position, e.Position-min(e.Position, claimWindow))
+	return max(e.Predecessor.Position, e.Position-min(e.Position, ClaimWindow))
 }
 
-func writePredecessor(w *codec.Writer, predecessor Predecessor) {
+// WritePredecessor is the inverse of ReadPredecessor.
+func WritePredecessor(w *codec.Writer, predecessor Predecessor) {
 	w.WriteUint(predecessor.Position)
 	w.WriteUint(uint64(predecessor.Checksum))
 }
 
-// readPredecessor reads the predecessor of the entry at position.
-func readPredecessor(r *codec.Reader, position uint64) Predecessor {
+// ReadPredecessor reads the predecessor of the entry at position.
+func ReadPredecessor(r *codec.Reader, position uint64) Predecessor {
 	predecessorPosition, checksum := r.ReadUint(), r.ReadUint()
 	if predecessorPosition == 0 || predecessorPosition >= position || checksum > math.MaxUint32 {
 		r.Fail(fmt.Errorf("position %d with checksum %x is not a valid predecessor of position %d", predecessorPosition, checksum, position))
@@ -80,26 +87,27 @@ func readPredecessor(r *codec.Reader, position uint64) Predecessor {
 	return Predecessor{Position: predecessorPosition, Checksum: uint32(checksum)}
 }
 
-// encodeEntry returns the object for an entry. Equal entries give equal bytes.
-func encodeEntry(entry Entry, clusterID uint64) []byte {
+// EncodeEntry returns the object for an entry. Equal entries give equal bytes.
+func EncodeEntry(entry Entry, clusterID uint64) []byte {
 	if entry.IsStray() {
 		return entry.strayObject
 	}
-	return appendEntry(nil, entry, clusterID)
+	return AppendEntry(nil, entry, clusterID)
 }
 
-// appendEntry encodes entry into the empty slice object.
-func appendEntry(object codec.Writer, entry Entry, clusterID uint64) []byte {
-	object = slices.Grow(object, maxEntryHeaderBytes+estimateEncodedBytes(entry.Batches)+2*binary.MaxVarintLen64+crc32.Size)
-	object = appendEntryHeader(object, entry, clusterID)
-	codec.WriteList(&object, entry.Batches, writeBatch)
+// AppendEntry encodes entry into the empty slice object.
+func AppendEntry(object codec.Writer, entry Entry, clusterID uint64) []byte {
+	object = slices.Grow(object, MaxEntryHeaderBytes+EstimateEncodedBytes(entry.Batches)+2*binary.MaxVarintLen64+crc32.Size)
+	object = AppendEntryHeader(object, entry, clusterID)
+	codec.WriteList(&object, entry.Batches, WriteBatch)
 	if entry.Predecessor.Position != 0 {
-		writePredecessor(&object, entry.Predecessor)
+		WritePredecessor(&object, entry.Predecessor)
 	}
 	return binary.BigEndian.AppendUint32(object, crc32.Checksum(object, castagnoliTable))
 }
 
-func appendEntryHeader(object codec.Writer, entry Entry, clusterID uint64) codec.Writer {
+// AppendEntryHeader appends the fields that precede the batches.
+func AppendEntryHeader(object codec.Writer, entry Entry, clusterID uint64) codec.Writer {
 	version := byte(plainFormatVersion)
 	if entry.Predecessor.Position != 0 {
 		version = linkedFormatVersion
@@ -143,11 +151,11 @@ func DecodeEntry(object []byte, clusterID, position uint64) (Entry, error) {
 		Position:   reader.ReadUint(),
 		Timestamp:  reader.ReadInt(),
 		ClaimantID: reader.ReadUint(),
-		Batches:    readBatches(reader),
+		Batches:    ReadBatches(reader),
 		Checksum:   ReadChecksum(object),
 	}
 	if version == linkedFormatVersion {
-		entry.Predecessor = readPredecessor(reader, entry.Position)
+		entry.Predecessor = ReadPredecessor(reader, entry.Position)
 	}
 	if err := reader.Finish(); err != nil {
 		return Entry{}, fmt.Errorf("decode entry: %w", err)

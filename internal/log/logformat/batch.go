@@ -1,4 +1,4 @@
-package log
+package logformat
 
 import (
 	"bytes"
@@ -10,17 +10,13 @@ import (
 	"github.com/nilvane/tailrace/internal/base/codec"
 )
 
-const (
-	// maxRecordBytes is the size limit of one record.
-	maxRecordBytes = 8 << 20
-	// targetBatchBytes is the uncompressed size beyond which a batch takes no further record.
-	targetBatchBytes = 2 << 20
-)
+// MaxRecordBytes is the size limit of one record.
+const MaxRecordBytes = 8 << 20
 
 // The constructors fail only on invalid options. The entry has its own checksum.
 var (
 	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*maxRecordBytes))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*MaxRecordBytes))
 )
 
 // BatchID identifies a batch for deduplication. Copies of a process that was restored
@@ -61,8 +57,20 @@ func (b Batch) DecodeRecords() ([][]byte, error) {
 	return records, nil
 }
 
-// payloadEncoder reuses its buffers, so that it allocates only the payload.
-type payloadEncoder struct {
+// GetDecodedBytes returns the size of the payload after decompression, without
+// decompressing it. A payload can be ten thousand times smaller than its records.
+func (b Batch) GetDecodedBytes() int64 {
+	// The encoder omits the size from the header of a frame below this size.
+	const minDeclaredBytes = 256
+	var header zstd.Header
+	if header.Decode(b.Payload) != nil {
+		return int64(len(b.Payload))
+	}
+	return int64(min(max(header.FrameContentSize, minDeclaredBytes), 2*MaxRecordBytes))
+}
+
+// PayloadEncoder reuses its buffers, so that it allocates only the payload.
+type PayloadEncoder struct {
 	list       codec.Writer
 	compressed []byte
 }
@@ -70,8 +78,8 @@ type payloadEncoder struct {
 // nonceFrameHeader starts a skippable zstd frame of 8 bytes, which decoders ignore.
 const nonceFrameHeader = "\x50\x2a\x4d\x18\x08\x00\x00\x00"
 
-// encodePayload is the inverse of DecodeRecords. nonce distinguishes payloads with equal records.
-func (e *payloadEncoder) encodePayload(records [][]byte, nonce uint64) []byte {
+// EncodePayload is the inverse of DecodeRecords. nonce distinguishes payloads with equal records.
+func (e *PayloadEncoder) EncodePayload(records [][]byte, nonce uint64) []byte {
 	if len(records) == 0 {
 		return nil
 	}
@@ -82,7 +90,8 @@ func (e *payloadEncoder) encodePayload(records [][]byte, nonce uint64) []byte {
 	return bytes.Clone(e.compressed)
 }
 
-func writeBatchID(w *codec.Writer, id BatchID) {
+// WriteBatchID writes one element of the list that ReadBatchIDs reads.
+func WriteBatchID(w *codec.Writer, id BatchID) {
 	w.WriteUint(id.Incarnation)
 	w.WriteUint(id.Sequence)
 }
@@ -91,22 +100,25 @@ func readBatchID(r *codec.Reader) BatchID {
 	return BatchID{Incarnation: r.ReadUint(), Sequence: r.ReadUint()}
 }
 
-func readBatchIDs(r *codec.Reader) []BatchID {
+// ReadBatchIDs reads a list of IDs.
+func ReadBatchIDs(r *codec.Reader) []BatchID {
 	return codec.ReadList(r, func() BatchID { return readBatchID(r) })
 }
 
-func writeBatch(w *codec.Writer, batch Batch) {
-	writeBatchID(w, batch.ID)
+// WriteBatch writes one element of the list that ReadBatches reads.
+func WriteBatch(w *codec.Writer, batch Batch) {
+	WriteBatchID(w, batch.ID)
 	w.WriteInt(batch.ExpiresAt)
 	w.WriteBytes(batch.Payload)
 }
 
-func readBatches(r *codec.Reader) []Batch {
+// ReadBatches reads a list of batches, whose payloads alias the input of r.
+func ReadBatches(r *codec.Reader) []Batch {
 	return codec.ReadList(r, func() Batch { return Batch{ID: readBatchID(r), ExpiresAt: r.ReadInt(), Payload: r.ReadBytes()} })
 }
 
-// estimateEncodedBytes returns an upper bound of the size of the encoded batches.
-func estimateEncodedBytes(batches []Batch) int {
+// EstimateEncodedBytes returns an upper bound of the size of the encoded batches.
+func EstimateEncodedBytes(batches []Batch) int {
 	byteCount := binary.MaxVarintLen64
 	for _, batch := range batches {
 		byteCount += 4*binary.MaxVarintLen64 + len(batch.Payload)
@@ -114,7 +126,8 @@ func estimateEncodedBytes(batches []Batch) int {
 	return byteCount
 }
 
-func listBatchIDs(batches []Batch) []BatchID {
+// ListBatchIDs returns the IDs of batches, in order.
+func ListBatchIDs(batches []Batch) []BatchID {
 	ids := make([]BatchID, len(batches))
 	for index, batch := range batches {
 		ids[index] = batch.ID
