@@ -19,3 +19,10 @@ func ParseKey(key string) (position uint64, ok bool) {
 	position, err := strconv.ParseUint(strings.TrimPrefix(key, KeyPrefix), 10, 64)
 	return position, err == nil && FormatKey(position) == key
 }
+
+// FormatName returns the name of a position in messages and stop reports. Those are
+// stored, so it is independent of the key layout. Only package logstore uses keys.
+func FormatName(position uint64) string { return FormatKey(position) }
+
+// ParseName is the inverse of FormatName.
+func ParseName(name string) (position uint64, ok bool) { return ParseKey(name) }

@@ -1,0 +1,69 @@
+package logstore
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
+)
+
+// This file has the requests of the ordering protocol, which hedges them itself, so each makes one attempt.
+// An entry, whether won or read, is confirmed only after a recent identity check.
+// Peers pass on only entries that they have confirmed in this way.
+
+// CreateEntry claims position with the encoded entry body. Its errors are those of objectstore.Store.Create.
+//
+// It sends an identity check beside the PUT, and so after the start of every write in the entry,
+// without another round trip. The entry may thus become a stray in another cluster's log.
+func (s *Store) CreateEntry(ctx context.Context, position uint64, body []byte) error {
+	if err := s.GetIdentityFailure(); err != nil {
+		return err
+	}
+	sentAt := s.bucket.Scheduler.Now()
+	s.identity.startCheck(sentAt)
+	if err := s.bucket.Store.Create(ctx, logformat.FormatKey(position), body); err != nil {
+		return err
+	}
+	return s.WaitForIdentity(ctx, sentAt)
+}
+
+// FetchEntry is one attempt of ReadEntry. The caller counts up to MaxDecodeFailures.
+func (s *Store) FetchEntry(ctx context.Context, position uint64) (Object, error) {
+	body, err := s.bucket.Store.Get(ctx, logformat.FormatKey(position))
+	return s.classifyObject(ctx, position, body, s.confirmFetch(ctx, err))
+}
+
+// FetchPrefix is one attempt of ReadPrefix.
+func (s *Store) FetchPrefix(ctx context.Context, position uint64, maxBytes int) ([]byte, error) {
+	prefix, err := s.bucket.Store.GetPrefix(ctx, logformat.FormatKey(position), maxBytes)
+	return prefix, s.confirmFetch(ctx, err)
+}
+
+// confirmFetch returns readErr, or else waits for a recent identity check.
+func (s *Store) confirmFetch(ctx context.Context, readErr error) error {
+	if objectstore.MayBeUnreadable(readErr) {
+		s.hasReadFailed.Store(true)
+	}
+	if readErr != nil {
+		return readErr
+	}
+	return s.identity.waitForRecentCheck(ctx)
+}
+
+// TakeFetchFailure reports whether a fetch has failed with objectstore.MayBeUnreadable since the last call.
+func (s *Store) TakeFetchFailure() bool { return s.hasReadFailed.Swap(false) }
+
+// TestCreateOnly passes the result of selftest.CheckOverwriteRefused for the log's bucket to report.
+// It then deletes the test object, even if ctx has ended. One that remains is harmless.
+func (s *Store) TestCreateOnly(ctx context.Context, report func(error)) {
+	tasks, store := s.bucket.Scheduler, s.GuardMutations(s.bucket.Store)
+	key := objectstore.FormatSelfTestKey(fmt.Sprintf("%016x%016x", tasks.Uint64(), tasks.Uint64()))
+	testContext, cancelTest := tasks.WithTimeout(ctx, 2*s.bucket.Timeout)
+	report(selftest.CheckOverwriteRefused(testContext, store, key, tasks.Sleep))
+	cancelTest()
+	deleteContext, cancel := tasks.WithTimeout(context.Background(), s.bucket.Timeout/2)
+	defer cancel()
+	_ = store.Delete(deleteContext, key)
+}
