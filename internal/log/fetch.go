@@ -226,6 +226,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	}
 	s := p.slots[result.position]
 	if s == nil || s.entry != nil {
+		if isVacant && result.isExpected {
+			p.requestAudit(result.position) // A peer has supplied the entry since the request.
+		}
 		return
 	}
 	if !result.isUncounted {

@@ -103,6 +103,9 @@ func (p *protocol) handleEntryRequest(senderID uint64, m entryRequest) {
 func (p *protocol) handleEntryResponse(m entryResponse) {
 	if s := p.getSlot(m.position); s != nil && s.entry == nil && p.hasRoomFor(m.position) {
 		if entry, err := logformat.DecodeEntry(m.object, p.clusterID, m.position); err == nil {
+			if s.wasVacant {
+				p.requestAudit(s.position) // The 404 may have followed the commit.
+			}
 			p.decide(s, entry)
 		}
 	}

@@ -1,6 +1,6 @@
 # 1.48 A deleted entry stays unrepaired if a peer supplies it first
 
-Status: open; not reached
+Status: fixed
 
 ## Found by
 
@@ -12,16 +12,18 @@ Once, `TestRunningMembersRepairDeletedEntry` with peer links waited 2 minutes in
 
 ## Cause
 
-By reading: a member audits an entry from a peer only if its own GET has already found it missing. If the peer is faster, no member learns of the deletion.
+A member audited an entry from a peer only if a 404 had arrived between the evidence that the position is occupied and the entry.
+It discarded an earlier 404, although two of those make it ask the peer, and a later one. The periodic scan of the bucket then repaired the log after up to 5 minutes.
 
 ## Fix
 
-None was tried.
+Both other orders now cause the audit too. Auditing every entry from a peer was rejected: a member that cannot reach the store would fill the queue of four audits, which the check for two winners needs.
+A deletion that no member sees a 404 for, or whose audit finds that queue full, is still left to the periodic scan.
 
 ## Cost
 
-None.
+At most one GET a second, on a member that receives entries from its peers.
 
 ## Test
 
-That case, whose wait for the repair is an intermittent expected failure. Its other assertions, and the case without peer links, still fail the test.
+`TestDeletedEntryIsReportedIfPeerSuppliesItFirst` in `internal/log` forces both orders, and each fails without the fix. `TestRunningMembersRepairDeletedEntry` requires the repair again.

@@ -17,7 +17,6 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -113,15 +112,7 @@ func TestRunningMembersRepairDeletedEntry(t *testing.T) {
 			}
 			added.Start()
 			f.requireWrites(added, f.Members[0], f.Members[1])
-			var target assert.TestingT = t
-			if hasPeerLinks {
-				target = knownbug.ExpectFailure(t, "1.48", knownbug.Intermittent)
-			}
-			isWhole := false
-			for deadline := time.Now().Add(2 * time.Minute); !isWhole && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-				isWhole = f.verifyBucket().IsWhole
-			}
-			assert.True(target, isWhole, "the bucket is whole")
+			testassert.WaitUntil(t, "the bucket is whole", func() bool { return f.verifyBucket().IsWhole })
 			assert.Empty(t, f.listObjects(key), "the position must not be filled")
 			assert.NotContains(t, f.Members[0].ReadLog()+f.Members[1].ReadLog(), restoredMessage)
 		})
