@@ -57,6 +57,7 @@ func (r *Replica) applyEntries(logEntries []log.Entry, entries []state.Entry) er
 	if err != nil {
 		return fmt.Errorf("apply positions %d to %d: %w", entries[0].Position, entries[len(entries)-1].Position, err)
 	}
+	r.clocks.observeApply(applied.Outcomes)
 	r.appliedWork.add(logEntries, entries, len(applied.Events))
 	r.selectEntryFormat()
 	r.recovery.Observe(logEntries, entries, applied.Hashes)

@@ -67,13 +67,13 @@ func (f expiryFixture) applyEntry(lead time.Duration, batches ...state.Batch) {
 	require.NoError(f.t, f.replica.applyEntries([]logformat.Entry{{Position: entry.Position, Timestamp: entry.Timestamp}}, []state.Entry{entry}))
 }
 
-// correctDate applies an entry whose date is ahead by lead, and its correction.
+// correctDate applies an entry whose date is ahead by lead, and those with the right date after which log time resumes.
 func (f expiryFixture) correctDate(lead time.Duration) {
 	f.applyEntry(lead)
-	logTime := f.replica.machine.LogTime()
-	correction := command.Command{TimeCorrection: &command.TimeCorrection{Offset: logTime - f.getDate(0)}}
-	f.applyEntry(0, state.Batch{Incarnation: 2, Sequence: f.replica.machine.Position(), ExpiresAt: logTime, Commands: []command.Command{correction}})
-	f.sleepFor(time.Second)
+	for f.replica.machine.IsLogTimeStalled(f.getDate(0)) {
+		f.applyEntry(0)
+		f.sleepFor(time.Second)
+	}
 }
 
 func (f expiryFixture) startPut() (Pending, state.Batch) {

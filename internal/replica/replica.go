@@ -78,6 +78,7 @@ type Replica struct {
 	log      *log.Log
 	expirer  *lease.Expirer
 	decoder  *batchDecoder
+	clocks   *clockReader
 
 	// Callers wait by batch sequence, barrier epoch and revision.
 	writes, reads, revisions *waitQueue
@@ -112,6 +113,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	if err := r.machine.CheckLeaseCount(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
+	r.clocks = newClockReader(config, r.machine)
 	memoryBytes := cmp.Or(config.ApplyMemoryBytes, defaultMemoryBytes)
 	r.machine.SetEventLimit(memoryBytes / eventMemoryDivisor)
 	r.decoder = newBatchDecoder(config.Scheduler, r.machine, memoryBytes/prefetchMemoryDivisor)
@@ -148,7 +150,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	group.Go(func() error { return r.runTimeouts(ctx) })
 	group.Go(func() error { return r.runWitnessReports(ctx) })
 	group.Go(func() error { return r.runDeletionSteps(ctx) })
-	group.Go(func() error { return r.runTimeCorrections(ctx) })
+	group.Go(func() error { return r.runDateChecks(ctx) })
 	group.Go(func() error {
 		if err := r.WaitReady(ctx); err != nil {
 			return err

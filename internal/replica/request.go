@@ -35,6 +35,7 @@ func (r *Replica) Propose(ctx context.Context, proposal command.Command) (state.
 
 // StartProposal is Propose without the wait. index selects the command's result.
 func (r *Replica) StartProposal(proposal command.Command) (pending Pending, index int, err error) {
+	r.clocks.attachReading(&proposal)
 	record := command.Encode(proposal)
 	var ticket log.Ticket
 	pending, err = r.writes.join(func() (sequence uint64, err error) {

@@ -46,7 +46,6 @@ type applier struct {
 	churn     churnSketch
 	// responseUsage is empty below FeatureStrictApply.
 	responseUsage responseUsage
-	dateReturn    dateReturn
 	// provisionalPosition, unless 0, is the last position that the newest mark covers. It may have committed after the mark's time.
 	provisionalPosition uint64
 	// eventLimit bounds the memory of the events of one call of Apply.
@@ -66,8 +65,10 @@ type applier struct {
 	resultKeyCount, entryResponseKeyCount int64
 	// entryResponseBytes is the size of the keys and values in the responses that this entry stored.
 	entryResponseBytes int64
-	// hasDeletionStep and hasClientCommand describe the commands of this entry.
-	hasDeletionStep, hasClientCommand bool
+	// pendingCount is Entry.PendingCount.
+	pendingCount uint64
+	// These describe the commands of this entry.
+	hasCommand, hasClientCommand, hasDeletionStep, hasCatalogChange bool
 	// revisionCounts becomes the Origins.RevisionCounts of this entry.
 	revisionCounts codec.Writer
 	// uncommittedStepCount counts the steps of deferred deletions in batch.
@@ -140,6 +141,9 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	if a.meter.isEnabled {
 		writeRecord(batch, []byte{prefixDebt}, a.meter.encodeDebt)
 	}
+	if a.hasAgeClock() {
+		writeRecord(batch, []byte{prefixClock}, a.clock.encode)
+	}
 	a.storePrefixAccounts()
 	a.storeChurn()
 	a.storeResponseUsage()
@@ -173,19 +177,22 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if entry.Position != a.position+1 {
 		return fmt.Errorf("entry has position %d, expected %d", entry.Position, a.position+1)
 	}
+	if !a.hasAgeClock() && a.settings.FeatureVersion >= command.FeatureAgeClock {
+		if err := a.startAgeClock(); err != nil {
+			return err
+		}
+	}
 	elapsedMillis := a.getLogTime(entry.Timestamp) - a.logTime
 	a.meter.startEntry(elapsedMillis)
 	a.holds.advanceTime(elapsedMillis)
-	a.position, a.logTime, a.entryTimestamp = entry.Position, a.getLogTime(entry.Timestamp), entry.Timestamp
+	a.position, a.pendingCount = entry.Position, entry.PendingCount
+	a.advanceDate(entry)
+	a.hasCommand, a.hasCatalogChange = false, false
 	a.entryResponseBytes, a.hasDeletionStep, a.hasClientCommand = 0, false, false
 	a.resultKeyCount, a.entryResponseKeyCount = 0, 0
 	a.batches.removeExpired(a.logTime)
 	a.discountDateReturn(elapsedMillis)
-	if err := a.evictResponses(); err != nil {
-		return err
-	}
-	a.expireRetryHolds(a.hasAlarm(pb.AlarmType_NOSPACE))
-	if err := a.compactHistory(entry.PendingCount); err != nil {
+	if err := a.removeExpiredData(); err != nil {
 		return err
 	}
 	baseRevision := a.batch.Stats().Revision
@@ -216,12 +223,27 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if err := a.finishResponses(); err != nil {
 		return err
 	}
+	if a.hasAgeClock() {
+		a.finishClockEntry()
+	}
 	stats := a.batch.Stats()
 	if stats.Revision > baseRevision {
 		a.origins.add(Origins{Position: a.position, Date: a.getDate(), BaseRevision: baseRevision, LastRevision: stats.Revision, RevisionCounts: a.revisionCounts})
 	}
 	a.updateHash(int64(a.position), a.logTime, stats.CompactedRevision, stats.KeyCount, a.getUsedBytes(stats), a.chunkCount)
 	return nil
+}
+
+// removeExpiredData runs before each entry, and at each tick of the age clock.
+func (a *applier) removeExpiredData() error {
+	if err := a.evictResponses(); err != nil {
+		return err
+	}
+	a.expireRetryHolds(a.hasAlarm(pb.AlarmType_NOSPACE))
+	if !a.hasAgeClock() {
+		return a.compactHistoryByLogTime()
+	}
+	return a.compactHistory()
 }
 
 func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
@@ -234,13 +256,11 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 		outcome.Status = BatchDuplicate
 		return outcome, nil
 	}
-	commands := batch.Commands
-	if batch.LoadCommands != nil {
-		var err error
-		if commands, err = batch.LoadCommands(); err != nil {
-			return Outcome{}, err
-		}
+	commands, err := batch.getCommands()
+	if err != nil {
+		return Outcome{}, err
 	}
+	a.hasCommand = a.hasCommand || len(commands) > 0
 	if a.needsResult = batch.NeedsResults; a.needsResult {
 		outcome.Results = make([]Result, len(commands))
 	}
@@ -254,6 +274,9 @@ func (a *applier) applyBatch(batch *Batch) (Outcome, error) {
 		if i%prefetchedCommandCount == 0 {
 			var keys [prefetchedCommandCount][]byte
 			a.batch.PrefetchCacheLines(appendWrittenKeys(keys[:0], commands[i:min(i+prefetchedCommandCount, len(commands))]))
+		}
+		if err := a.applyClockReading(commands[i].Clocks); err != nil {
+			return Outcome{}, err
 		}
 		a.query.budget, a.repeated = a.newLocalBudget(a.needsResult), nil
 		a.meter.startCommand()
@@ -341,7 +364,7 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 	case command.KindAlarm:
 		return a.executeAlarm(c.Alarm)
 	case command.KindAuth:
-		return c.Auth.NewResponse(a.query.newHeader()), a.updateAuth(c.Auth, c.Annotations.HostDate)
+		return c.Auth.NewResponse(a.query.newHeader()), a.updateAuth(c)
 	case command.KindLeaseExpire:
 		return nil, a.expireLeases(c.LeaseExpire)
 	case command.KindLeaseTick:
@@ -349,6 +372,9 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 	case command.KindSettings:
 		if c.ExpectedSettings != (command.Settings{}) && c.ExpectedSettings != a.settings {
 			return nil, ErrSettingsChanged
+		}
+		if err := a.checkPendingCorrection(c.Settings); err != nil {
+			return nil, err
 		}
 		if !a.isStrict() && c.Settings.FeatureVersion >= command.FeatureStrictApply {
 			a.storeAuth(a.auth.RevokeEmptyKeyPermissions())
@@ -360,6 +386,7 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 		a.writeHashedRecord([]byte{prefixSettings}, a.settings.Encode)
 	case command.KindCheckpoint:
 		if a.catalog.Apply(*c.Checkpoint, a.getDate()) {
+			a.hasCatalogChange = true
 			a.writeHashedRecord([]byte{prefixCatalog}, func(w *codec.Writer) { w.WriteBytes(a.catalog.Encode()) })
 		}
 	case command.KindDeletionStep:

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -10,16 +11,10 @@ import (
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
-// These are apply rules: how far the log's date may be behind or ahead of the proposer's clock, and still date
-// a credential alone. The second exceeds the lifetime of a command.
-const (
-	maxDateLagMillis  = 4000
-	maxDateLeadMillis = 60_000
-)
-
 // updateAuth rewrites the whole auth state below FeatureBoundedApply. From it,
 // the first change converts that one record to many, and later ones write a few.
-func (a *applier) updateAuth(operation *auth.Operation, hostDate int64) error {
+func (a *applier) updateAuth(c *command.Command) error {
+	operation := c.Auth
 	if a.settings.FeatureVersion < command.FeatureBoundedApply && !a.auth.HasRecords() {
 		next, err := a.auth.Apply(operation)
 		if err != nil {
@@ -36,26 +31,46 @@ func (a *applier) updateAuth(operation *auth.Operation, hostDate int64) error {
 	if err := a.meter.reserve(work{keys: int64(min(a.auth.CountVisitedRoles(operation.User), auth.MaxRolesPerUser))}); err != nil {
 		return err
 	}
-	date, disputedDate := a.selectCredentialDates(hostDate)
+	date, disputedDate := a.selectCredentialDates(c)
 	next, records, err := a.auth.ApplyWithDisputedDate(operation, date, disputedDate)
-	if err == nil {
-		a.storeAuth(next, records)
+	if err != nil {
+		return err
 	}
-	return err
+	a.storeAuth(next, records)
+	if a.hasAgeClock() && disputedDate != 0 && (operation.Kind == auth.UserAdd || operation.Kind == auth.UserChangePassword) {
+		a.clock.disputePosition = a.position
+	}
+	return nil
 }
 
-// selectCredentialDates takes Annotations.HostDate. The later of the two clocks ends the outside tokens.
-func (a *applier) selectCredentialDates(hostDate int64) (date, disputedDate int64) {
-	switch date = a.getDate(); {
-	case !a.isStrict():
-		return 0, 0
-	case hostDate-date > maxDateLagMillis:
-		return hostDate, 0
-	case hostDate != 0 && date-hostDate > maxDateLeadMillis:
-		return hostDate, date
+// selectCredentialDates compares the log's date with the proposer's clock. The later of the two always ends the outside
+// tokens. If they disagree it is disputedDate, so that one clock that is years ahead does not refuse new tokens for years.
+func (a *applier) selectCredentialDates(c *command.Command) (date, disputedDate int64) {
+	if !a.hasAgeClock() {
+		return a.selectLegacyCredentialDates(c.Annotations.HostDate)
 	}
-	return date, 0
+	// A command without a reading was proposed before the raise.
+	dates := command.ClockReading{StoreDate: a.getLeadingDate(), HostDate: cmp.Or(c.Annotations.HostDate, a.getDate())}
+	if c.Clocks != nil {
+		dates.StoreDate, dates.HostDate = max(dates.StoreDate, c.Clocks.StoreDate), c.Clocks.HostDate
+	}
+	if dates.HasEqualDates() {
+		return max(dates.StoreDate, dates.HostDate), 0
+	}
+	// Date 0 would mean that none is stored.
+	return max(min(dates.StoreDate, dates.HostDate), 1), max(dates.StoreDate, dates.HostDate)
 }
+
+// settleCredentialDates lowers the disputed dates to one that two clocks showed after those changes had committed.
+func (a *applier) settleCredentialDates(reading *command.ClockReading) {
+	if position := a.clock.disputePosition; position != 0 && position <= reading.Position && reading.HasEqualDates() {
+		a.clock.disputePosition = 0
+		a.storeAuth(a.auth.SettleDisputedDates(max(reading.StoreDate, reading.HostDate)))
+	}
+}
+
+// HasDisputedDates reports whether a change of credentials waits for a ClockReading with equal dates.
+func (m *Machine) HasDisputedDates() bool { return m.committed.Load().clock.disputePosition != 0 }
 
 func (a *applier) setAuth(next *auth.State) {
 	if keyID := a.auth.GetTokenKeyID(); keyID != next.GetTokenKeyID() {

@@ -79,12 +79,12 @@ func TestTimeCorrectionOfAnOlderFeatureVersionRefusesOneWindow(t *testing.T) {
 
 func TestEvictedSpansStayBoundedAndCoverEveryBucket(t *testing.T) {
 	var dates calendar
-	const spanCount, distance = 3 * maxEvictedSpanCount, 2 * maxMergedGapMillis
+	const spanCount, distance = 3 * maxTimeSpanCount, 2 * maxMergedGapMillis
 	for index := range int64(spanCount) {
 		start := index * 7 % spanCount * distance
-		dates.addEvictedSpan(timeSpan{start: start, end: start + bucketMillis})
+		dates.evictedSpans = addLegacySpan(dates.evictedSpans, timeSpan{start: start, end: start + bucketMillis})
 	}
-	assert.Len(t, dates.evictedSpans, maxEvictedSpanCount)
+	assert.Len(t, dates.evictedSpans, maxTimeSpanCount)
 	for index := range int64(spanCount) {
 		assert.True(t, dates.mayHaveEvicted(index*distance))
 	}

@@ -9,22 +9,33 @@ import (
 // history size. It bounds the mark list and sets the step of automatic compaction.
 const markCount = 32
 
-// maxLogTimeLagMillis is how long log time may stand still on a busy log. It is an apply rule.
-const maxLogTimeLagMillis = 1000
+// minSmallMarkIntervalMillis spaces the marks of little history. It is an apply rule.
+const minSmallMarkIntervalMillis = 1000
 
-// historyMark records that revision was current at logTime.
+// historyMark records that revision was current at time, a value of getHistoryTime.
 type historyMark struct {
-	logTime, revision, totalHistoryBytes int64
+	time, revision, totalHistoryBytes int64
 }
 
-// compactHistory runs before each entry. It compacts to the marks that are older
-// than the retention time, one by one, while there is too much history.
-func (a *applier) compactHistory(pendingCount uint64) error {
-	previousCount := len(a.marks)
-	hasNewMark := a.isStrict() && (a.provisionalPosition != 0 || a.markRecentHistory())
-	if hasNewMark {
-		a.dateNewestMark(pendingCount)
+// getHistoryTime returns the milliseconds of the clock by which history ages.
+func (s *snapshot) getHistoryTime() int64 {
+	if s.hasAgeClock() {
+		return s.clock.age.Millis
 	}
+	return s.logTime
+}
+
+func (a *applier) compactHistory() error {
+	previousCount := len(a.marks)
+	err := a.compactToOldMarks()
+	if len(a.marks) != previousCount {
+		a.writeHashedRecord([]byte{prefixMarks}, a.encodeMarks)
+	}
+	return err
+}
+
+// compactToOldMarks compacts to the marks that are older than the retention time, one by one, while there is too much history.
+func (a *applier) compactToOldMarks() error {
 	for len(a.marks) != 0 {
 		oldest, stats := a.marks[0], a.batch.Stats()
 		if a.settings.AutoCompaction && oldest.revision > stats.CompactedRevision {
@@ -38,23 +49,14 @@ func (a *applier) compactHistory(pendingCount uint64) error {
 		}
 		a.marks = a.marks[1:]
 	}
-	stats := a.batch.Stats()
-	if !a.isStrict() && a.needsMark(stats) {
-		hasNewMark, a.markedHistoryBytes = true, stats.TotalHistoryBytes
-		a.marks = append(a.marks, historyMark{logTime: a.logTime, revision: stats.Revision, totalHistoryBytes: stats.TotalHistoryBytes})
-	}
-	if hasNewMark || len(a.marks) != previousCount {
-		a.writeHashedRecord([]byte{prefixMarks}, a.encodeMarks)
-	}
 	return nil
 }
 
 func (a *applier) isBeyondRetention(mark historyMark) bool {
-	return a.logTime-mark.logTime >= a.settings.HistoryRetention.Milliseconds()
+	return a.getHistoryTime()-mark.time >= a.settings.HistoryRetention.Milliseconds()
 }
 
-// markRecentHistory replaces needsMark from FeatureStrictApply on. It marks history of any size, so that
-// its age is known when a quota fills.
+// markRecentHistory marks history of any size, so that its age is known when a quota fills.
 func (a *applier) markRecentHistory() (hasNewMark bool) {
 	stats := a.batch.Stats()
 	start := historyMark{revision: stats.CompactedRevision, totalHistoryBytes: stats.TotalHistoryBytes - stats.HistoryBytes}
@@ -64,11 +66,11 @@ func (a *applier) markRecentHistory() (hasNewMark bool) {
 	}
 	growth, intervalMillis := stats.TotalHistoryBytes-newest.totalHistoryBytes, a.settings.HistoryRetention.Milliseconds()/markCount
 	if growth <= stepBytes && !a.isShortOfSpace(stats) {
-		intervalMillis = max(intervalMillis, maxLogTimeLagMillis)
+		intervalMillis = max(intervalMillis, minSmallMarkIntervalMillis)
 	}
-	if hasNewMark = a.settings.AutoCompaction && growth > 0 && a.logTime-newest.logTime >= intervalMillis; hasNewMark {
-		a.provisionalPosition = a.position - 1
-		a.marks = append(a.marks, historyMark{logTime: a.logTime, revision: stats.Revision, totalHistoryBytes: stats.TotalHistoryBytes})
+	isDue := a.getHistoryTime()-newest.time >= intervalMillis || a.hasAgeClock() && len(a.marks) == 0
+	if hasNewMark = a.settings.AutoCompaction && growth > 0 && isDue; hasNewMark {
+		a.marks = append(a.marks, historyMark{time: a.getHistoryTime(), revision: stats.Revision, totalHistoryBytes: stats.TotalHistoryBytes})
 	}
 	// Beyond the retention only sizes matter, so one mark for each step is enough.
 	kept, previous := a.marks[:0], start
@@ -81,20 +83,6 @@ func (a *applier) markRecentHistory() (hasNewMark bool) {
 	return hasNewMark
 }
 
-// dateNewestMark moves the mark's time on, up to the first entry that was claimed after its history had
-// committed. The time of an earlier entry may precede an outage, and stalled log time precedes the history.
-// pendingCount is Entry.PendingCount.
-func (a *applier) dateNewestMark(pendingCount uint64) {
-	if len(a.marks) == 0 {
-		a.provisionalPosition = 0
-		return
-	}
-	newest := &a.marks[len(a.marks)-1]
-	if newest.logTime = a.logTime; a.provisionalPosition+pendingCount < a.position && !a.isLogTimeStalled() {
-		a.provisionalPosition, a.markedHistoryBytes = 0, newest.totalHistoryBytes
-	}
-}
-
 // hasLargeUnmarkedHistory reports whether history that matters to a quota needs another entry before it starts to age.
 func (s *snapshot) hasLargeUnmarkedHistory(stats mvcc.Stats) bool {
 	quotaBytes := s.settings.QuotaBytes
@@ -104,21 +92,6 @@ func (s *snapshot) hasLargeUnmarkedHistory(stats mvcc.Stats) bool {
 	return s.isStrict() && s.settings.AutoCompaction && min(stats.HistoryBytes, stats.TotalHistoryBytes-s.markedHistoryBytes) > quotaBytes/markCount
 }
 
-func (a *applier) needsMark(stats mvcc.Stats) bool {
-	if !a.settings.AutoCompaction {
-		return false
-	}
-	growth := stats.HistoryBytes
-	if len(a.marks) != 0 {
-		newest := a.marks[len(a.marks)-1]
-		if a.logTime-newest.logTime < a.settings.HistoryRetention.Milliseconds()/markCount {
-			return false
-		}
-		growth = stats.TotalHistoryBytes - newest.totalHistoryBytes
-	}
-	return growth > a.settings.HistoryBytes/markCount || growth > 0 && a.isShortOfSpace(stats)
-}
-
 func (s *snapshot) isShortOfSpace(stats mvcc.Stats) bool {
 	return s.isQuotaExhausted(stats) || s.compactionRequest.getCauses(stats.CompactedRevision) != 0
 }
@@ -126,7 +99,7 @@ func (s *snapshot) isShortOfSpace(stats mvcc.Stats) bool {
 func (a *applier) encodeMarks(w *codec.Writer) {
 	w.WriteCount(len(a.marks))
 	for _, mark := range a.marks {
-		w.WriteInt(mark.logTime)
+		w.WriteInt(mark.time)
 		w.WriteInt(mark.revision)
 		w.WriteInt(mark.totalHistoryBytes)
 	}
@@ -137,7 +110,7 @@ func (a *applier) encodeMarks(w *codec.Writer) {
 
 func (a *applier) decodeMarks(r *codec.Reader) {
 	a.marks = codec.ReadList(r, func() historyMark {
-		return historyMark{logTime: r.ReadInt(), revision: r.ReadInt(), totalHistoryBytes: r.ReadInt()}
+		return historyMark{time: r.ReadInt(), revision: r.ReadInt(), totalHistoryBytes: r.ReadInt()}
 	})
 	if r.HasMore() {
 		a.provisionalPosition = r.ReadUint()

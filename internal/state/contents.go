@@ -76,12 +76,12 @@ func (m *Machine) openExport(identity auth.Identity, pacer *readPacer) (*Export,
 	_, settingsErr := readRecord(view, []byte{prefixSettings}, func(r *codec.Reader) { e.summary.Settings = command.DecodeSettings(r) })
 	permissions, authErr := readAuth(e.reader)
 	leasesErr := scanLeases(e.reader, func(lease Lease) { e.summary.LeaseTTLs[lease.ID] = lease.TTL })
-	future, floorErr := readFutureRequests(e.reader, m.options.ClusterID)
+	future, requestFloor, floorErr := readFutureRequests(e.reader, m.options.ClusterID)
 	if err := cmp.Or(settingsErr, authErr, leasesErr, floorErr); err != nil {
 		e.Close()
 		return nil, err
 	}
-	if e.summary.RequestFloor = future.getCeiling(); e.summary.RequestFloor > future.floor {
+	if e.summary.RequestFloor = requestFloor; requestFloor > future.floor {
 		e.summary.FutureRequests = future
 	}
 	e.summary.Auth = permissions.RedactTokenKey()

@@ -2,24 +2,24 @@ package state
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // maxFutureRequestBytes bounds FutureRequests to about 20,000 request IDs.
 const maxFutureRequestBytes = 1 << 20
 
-// FutureRequests has the request IDs whose timestamps are ahead of the log's date. With it, a
-// new cluster refuses just those, instead of every ID up to Summary.RequestFloor.
+// FutureRequests covers every UUIDv7 that has taken effect: each is below floor, in a span or in a chunk.
+// With it, a new cluster refuses just those, instead of every ID up to Summary.RequestFloor.
 type FutureRequests struct {
-	// floor is above the timestamps of all other IDs that have taken effect.
+	// floor is calendar.untrackedEnd, but the log's date in a backup of release 0.3.
 	floor int64
-	// evictedSpans are those of the calendar that end above floor.
+	// evictedSpans cover the IDs that the source has evicted, and those that the backup omits.
 	evictedSpans []timeSpan
-	// chunks has one element for each bucket, in ascending order.
+	// chunks has the IDs ahead of the log's date, whose spans would refuse new IDs. It has one element for each bucket, in ascending order.
 	chunks []futureChunk
 }
 
@@ -29,32 +29,42 @@ type futureChunk struct {
 	records codec.Writer
 }
 
-// readFutureRequests omits the earliest IDs, and raises the floor above them, if there are too many.
-func readFutureRequests(reader mvcc.Reader, clusterID uint64) (*FutureRequests, error) {
-	var dates calendar
-	stored, progressErr := readProgress(reader, clusterID)
-	_, calendarErr := readRecord(reader, []byte{prefixCalendar}, dates.decode)
-	f := &FutureRequests{floor: max(stored.requestFloor, dates.untrackedEnd, ((stored.logTime-dates.timeOffset)/bucketMillis+1)*bucketMillis)}
-	overflowErr := scanRecords(reader, formatBucketKey(prefixOverflow, f.floor/bucketMillis, nil), []byte{prefixOverflow + 1}, func(key, _ []byte) error {
-		f.floor = (int64(binary.BigEndian.Uint64(key[1:])) + 1) * bucketMillis
+// readFutureRequests also returns Summary.RequestFloor. It replaces the earliest chunks by spans if there are too many.
+func readFutureRequests(reader mvcc.Reader, clusterID uint64) (f *FutureRequests, requestFloor int64, err error) {
+	var s snapshot
+	if err := s.readTimeRecords(reader, clusterID); err != nil {
+		return nil, 0, err
+	}
+	s.calendar.startTracking(s.requestFloor)
+	f = &FutureRequests{floor: s.calendar.untrackedEnd, evictedSpans: s.calendar.evictedSpans}
+	firstListed := s.getDate()/bucketMillis + 1
+	// The chunks of a bucket with overflow records lack some of its IDs.
+	overflowErr := scanRecords(reader, formatBucketKey(prefixOverflow, firstListed, nil), []byte{prefixOverflow + 1}, func(key, _ []byte) error {
+		firstListed = parseBucketNumber(key) + 1
 		return nil
 	})
-	chunksErr := f.readChunks(reader)
-	f.evictedSpans = slices.DeleteFunc(dates.evictedSpans, func(span timeSpan) bool { return span.end <= f.floor })
-	return f, cmp.Or(progressErr, calendarErr, overflowErr, chunksErr)
+	omitBucket := func(number int64) {
+		if span := getBucketSpan(number); !s.hasAgeClock() || s.mayRemember(span.start) {
+			f.evictedSpans = addSpan(f.evictedSpans, span, s.getDate())
+		}
+	}
+	omissionErr := scanBuckets(reader, s.requestFloor/bucketMillis, firstListed, 1, omitBucket)
+	chunksErr := f.readChunks(reader, firstListed, omitBucket)
+	return f, max(f.getCeiling(), firstListed*bucketMillis), cmp.Or(overflowErr, omissionErr, chunksErr)
 }
 
-func (f *FutureRequests) readChunks(reader mvcc.Reader) error {
+func (f *FutureRequests) readChunks(reader mvcc.Reader, firstBucket int64, omitBucket func(number int64)) error {
 	byteCount := 0
-	return scanRecords(reader, formatChunkKey(f.floor/bucketMillis, 0), []byte{prefixResponses + 1}, func(chunkKey, chunk []byte) error {
-		if bucket := int64(binary.BigEndian.Uint64(chunkKey[1:])); len(f.chunks) == 0 || f.chunks[len(f.chunks)-1].bucket != bucket {
+	return scanRecords(reader, formatChunkKey(firstBucket, 0), []byte{prefixResponses + 1}, func(chunkKey, chunk []byte) error {
+		if bucket := parseBucketNumber(chunkKey); len(f.chunks) == 0 || f.chunks[len(f.chunks)-1].bucket != bucket {
 			f.chunks = append(f.chunks, futureChunk{bucket: bucket})
 		}
 		records := &f.chunks[len(f.chunks)-1].records
 		byteCount -= len(*records)
 		err := appendWithoutResponses(records, chunk)
 		for byteCount += len(*records); byteCount > maxFutureRequestBytes; f.chunks = f.chunks[1:] {
-			f.floor, byteCount = (f.chunks[0].bucket+1)*bucketMillis, byteCount-len(f.chunks[0].records)
+			omitBucket(f.chunks[0].bucket)
+			byteCount -= len(f.chunks[0].records)
 		}
 		return err
 	})
@@ -86,17 +96,23 @@ func (f *FutureRequests) getCeiling() int64 {
 	return ceiling
 }
 
-// loadRequestFloor makes a new state refuse every UUIDv7 that has taken effect in the source of summary. It updates start.
-func loadRequestFloor(loader metadataLoader, summary Summary, start *progress) error {
+// loadRequests makes a new state refuse every UUIDv7 that has taken effect in the source of summary, whatever the
+// date of the restore. That date only adds a floor, for the IDs that the source applied later. It updates start.
+func loadRequests(loader metadataLoader, summary Summary, featureVersion uint64, start *progress) error {
 	if summary.RequestFloor == 0 {
 		return nil // etcd has no request IDs.
 	}
-	future := cmp.Or(summary.FutureRequests, &FutureRequests{floor: summary.RequestFloor})
-	// No valid ID is more than a window ahead: a higher floor comes from a wrong date of the store.
-	floor := min(max(future.floor, start.logTime), start.logTime+RequestWindow.Milliseconds()+bucketMillis)
-	start.requestFloor = floor / bucketMillis * bucketMillis
+	future, date := cmp.Or(summary.FutureRequests, &FutureRequests{floor: summary.RequestFloor}), start.logTime
+	restored := calendar{untrackedEnd: future.floor, evictedSpans: future.evictedSpans}
+	// A floor that an earlier release took from its date may be years ahead. A span then covers the IDs that it still accepted.
+	if limit := (date + RequestWindow.Milliseconds() + bucketMillis) / bucketMillis * bucketMillis; future.floor > limit {
+		accepted := timeSpan{start: max(future.floor-2*RequestWindow.Milliseconds(), limit), end: future.floor}
+		restored = calendar{untrackedEnd: limit, evictedSpans: addSpan(future.evictedSpans, accepted, date)}
+	}
+	start.requestFloor = max(restored.untrackedEnd, date) / bucketMillis * bucketMillis
 	for _, chunk := range future.chunks {
-		if chunk.bucket*bucketMillis < start.requestFloor {
+		if span := getBucketSpan(chunk.bucket); span.start < start.requestFloor {
+			restored.evictedSpans = addSpan(restored.evictedSpans, span, date)
 			continue
 		}
 		start.chunkCount++
@@ -104,10 +120,13 @@ func loadRequestFloor(loader metadataLoader, summary Summary, start *progress) e
 			return err
 		}
 	}
-	if len(future.evictedSpans) == 0 {
-		return nil
+	if featureVersion < command.FeatureAgeClock {
+		restored.untrackedEnd = start.requestFloor // It stands for responseAges.initialFloor.
 	}
-	return loadRecord(loader, []byte{prefixCalendar}, (&calendar{untrackedEnd: start.requestFloor, evictedSpans: future.evictedSpans}).encode)
+	if featureVersion < command.FeatureBoundedApply && !slices.ContainsFunc(restored.evictedSpans, func(span timeSpan) bool { return span.end > start.requestFloor }) {
+		return nil // The record would claim that evictions are tracked.
+	}
+	return loadRecord(loader, []byte{prefixCalendar}, restored.encode)
 }
 
 func (f *FutureRequests) encode(w *codec.Writer) {

@@ -56,6 +56,9 @@ func newDiskHarness(t *testing.T) *harness {
 func (r *costlyRun) applyEntry(commands []command.Command, elapsedMillis int64) []Result {
 	t, store := r.origin.t, r.origin.store
 	r.origin.now, r.follower.now = r.origin.now+elapsedMillis, r.follower.now+elapsedMillis
+	if len(commands) > 0 {
+		commands[0].Clocks = r.origin.newTick()
+	}
 	r.follower.applyBatches(Batch{Incarnation: 1, Sequence: r.origin.Position(), ExpiresAt: math.MaxInt64, Commands: commands})
 	before := store.GetWriterWork()
 	results := r.origin.applyCommands(commands...)

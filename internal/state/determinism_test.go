@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -67,10 +68,17 @@ func generateLog(h *harness, generator *commandtest.Generator) (entries []Entry,
 	for position := uint64(1); position <= 200; position++ {
 		h.now += generator.Int64N(20_000) - 2_000
 		generator.Position, generator.LogTime, generator.Revision = h.Position(), h.LogTime(), h.Revision()
-		generator.Candidates = h.listLeasedKeys()
+		if generator.Candidates = h.listLeasedKeys(); generator.HasClocks {
+			if generator.LogTime = h.now; position%5 == 0 {
+				h.storeError = time.Duration(generator.DrawClockError()) * time.Millisecond
+			}
+		}
 		var batches []Batch
 		for range generator.IntN(4) {
 			batch := Batch{Incarnation: generator.Uint64N(3), Sequence: position + generator.Uint64N(8), ExpiresAt: h.now + 30_000, NeedsResults: true}
+			if generator.HasClocks {
+				batch.ExpiresAt = h.LogTime() + 30_000
+			}
 			for range generator.IntN(8) {
 				batch.Commands = append(batch.Commands, generator.DrawCommand())
 			}
@@ -81,15 +89,23 @@ func generateLog(h *harness, generator *commandtest.Generator) (entries []Entry,
 			batches, history = append(batches, batch), append(history, batch)
 		}
 		h.applyBatches(batches...)
-		entries, hashes = append(entries, Entry{Position: position, Timestamp: h.now, Batches: batches}), append(hashes, h.Hash())
+		entries, hashes = append(entries, Entry{Position: position, Timestamp: h.getStoreDate(), Batches: batches}), append(hashes, h.Hash())
 	}
 	return entries, hashes
 }
 
+func newClockGenerator(seed uint64) *commandtest.Generator {
+	generator := commandtest.NewGenerator(seed)
+	generator.HasClocks = true
+	return generator
+}
+
 func TestStateDependsOnlyOnTheLog(t *testing.T) {
-	for seed := range uint64(20) {
+	const legacySeedCount = 20
+	for seed := range uint64(3 * legacySeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			generator := commandtest.NewGenerator(seed)
+			generator.HasClocks = seed >= legacySeedCount
 			origin, follower := newHarness(t), newHarness(t)
 			entries, hashes := generateLog(origin, generator)
 			for _, entry := range entries {

@@ -1,8 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,8 +32,12 @@ var (
 // harness is a Machine in memory, with a log that has one batch per entry.
 type harness struct {
 	*Machine
-	t   testing.TB
-	now int64
+	t testing.TB
+	// now is the true time. The store's date and the host's are storeError and hostError ahead of it.
+	now                   int64
+	storeError, hostError time.Duration
+	// tickTime is now at the last tick of the age clock.
+	tickTime int64
 	// applied is the result of the last entry.
 	applied Applied
 	// keepsDeferred leaves deferred responses unread.
@@ -57,7 +63,7 @@ func (h *harness) restart() {
 func (h *harness) applyBatches(batches ...Batch) []Outcome {
 	h.t.Helper()
 	var err error
-	h.applied, err = h.Apply([]Entry{{Position: h.Position() + 1, Timestamp: h.now, Batches: batches}})
+	h.applied, err = h.Apply([]Entry{{Position: h.Position() + 1, Timestamp: h.getStoreDate(), Batches: batches}})
 	require.NoError(h.t, err)
 	for _, outcome := range h.applied.Outcomes {
 		for index, result := range outcome.Results {
@@ -79,14 +85,32 @@ func (h *harness) readResult(result Result) Result {
 	return Result{Response: response, Err: err}
 }
 
-// advanceTime applies an empty entry after duration.
+func (h *harness) getStoreDate() int64 { return h.now + h.storeError.Milliseconds() }
+
+// advanceTime applies an entry that changes no data after duration.
 func (h *harness) advanceTime(duration time.Duration) {
-	h.now += duration.Milliseconds()
-	h.applyBatches()
+	if h.now += duration.Milliseconds(); h.AcceptsClockReadings() {
+		h.applyCommand(command.Command{LeaseExpire: &command.LeaseExpire{}})
+	} else {
+		h.applyBatches()
+	}
+}
+
+// newTick returns a reading with the time since the previous call.
+func (h *harness) newTick() *command.ClockReading {
+	elapsedMillis := max(h.now-cmp.Or(h.tickTime, h.now), 0)
+	h.tickTime = h.now
+	return &command.ClockReading{
+		Position: h.Position(), StoreDate: h.getStoreDate(), HostDate: h.now + h.hostError.Milliseconds(), IsTick: true, ElapsedMillis: elapsedMillis,
+	}
 }
 
 func (h *harness) applyCommands(commands ...command.Command) []Result {
 	h.t.Helper()
+	if len(commands) > 0 && commands[0].Clocks == nil && h.AcceptsClockReadings() {
+		commands = slices.Clone(commands)
+		commands[0].Clocks = h.newTick()
+	}
 	return h.applyBatches(Batch{Incarnation: 1, Sequence: h.Position(), ExpiresAt: math.MaxInt64, Commands: commands, NeedsResults: true})[0].Results
 }
 

@@ -45,9 +45,9 @@ func (h *historyHolds) advanceTime(elapsedMillis int64) {
 
 func getHoldEnd(timestamp int64) int64 { return (timestamp/holdStepMillis + 1) * holdStepMillis }
 
-// isFromWrongDate reports whether end is beyond that of any valid request ID, as after a TimeCorrection.
+// isFromWrongDate reports whether the records in the holdStepMillis below end are old, although the floor is far below them.
 func (a *applier) isFromWrongDate(end int64) bool {
-	return end > getHoldEnd(a.getDate()+RequestWindow.Milliseconds())
+	return end > getHoldEnd(a.getDate()+RequestWindow.Milliseconds()) && end > a.responseAges.getYoungSpan().end
 }
 
 // holdForRetries keeps revision for as long as a request with timestamp is remembered.

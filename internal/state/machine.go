@@ -48,6 +48,11 @@ type snapshot struct {
 	catalog  catalog.Catalog
 	calendar calendar
 
+	clock          clockState
+	responseAges   responseAges
+	checkpointAges checkpointAges
+	dateReturn     dateReturn
+
 	compactionRequest   compactionRequest
 	isMeasuringPrefixes bool
 	hasRetryHolds       bool
@@ -139,6 +144,16 @@ func readProgress(reader mvcc.Reader, clusterID uint64) (progress, error) {
 	return stored, nil
 }
 
+// readTimeRecords loads the progress, and what decides the date and the validity of request IDs.
+func (s *snapshot) readTimeRecords(reader mvcc.Reader, clusterID uint64) (err error) {
+	s.progress, err = readProgress(reader, clusterID)
+	_, calendarErr := readRecord(reader, []byte{prefixCalendar}, s.calendar.decode)
+	_, clockErr := readRecord(reader, []byte{prefixClock}, s.clock.decode)
+	_, agesErr := readRecord(reader, []byte{prefixResponseAges}, s.responseAges.decode)
+	_, returnErr := readRecord(reader, []byte{prefixDateReturn}, s.dateReturn.decode)
+	return cmp.Or(err, calendarErr, clockErr, agesErr, returnErr)
+}
+
 func (m *Machine) adoptClusterID() error {
 	view, err := m.store.NewView()
 	if err != nil {
@@ -160,7 +175,7 @@ func (m *Machine) load(readOnly bool) error {
 	a := &m.applier
 	a.settings, a.leases = m.getInitialSettings(), map[int64]*leaseState{}
 	a.responses, a.query.compareBuffer = newResponseStore(cmp.Or(m.options.bucketLimits, defaultBucketLimits)), new(mvcc.ReadBuffer)
-	if a.progress, err = readProgress(view, m.options.ClusterID); err != nil {
+	if err := a.readTimeRecords(view, m.options.ClusterID); err != nil {
 		return err
 	}
 	for _, record := range []struct {
@@ -168,9 +183,8 @@ func (m *Machine) load(readOnly bool) error {
 		decode func(*codec.Reader)
 	}{
 		{prefixBatches, a.batches.decode},
-		{prefixCalendar, a.calendar.decode},
 		{prefixMarks, a.decodeMarks},
-		{prefixDateReturn, a.dateReturn.decode},
+		{prefixCheckpointAges, a.decodeCheckpointAges},
 		{prefixDebt, a.meter.decodeDebt},
 		{prefixHolds, a.holds.decode},
 		{prefixAlarms, a.decodeAlarms},
@@ -191,6 +205,7 @@ func (m *Machine) load(readOnly bool) error {
 		return err
 	}
 	a.origins.startRevision, a.origins.startDate = view.Stats().Revision, a.getDate()
+	a.origins.observeBounds(a.getDateBounds())
 	if a.accounts, err = readPrefixAccounts(view, a.settings.PrefixQuotas.ToMap()); err != nil {
 		return err
 	}
@@ -246,7 +261,7 @@ func (m *Machine) Store() *mvcc.Store { return m.store }
 // Position returns the last applied position, or 0.
 func (m *Machine) Position() uint64 { return m.committed.Load().position }
 
-// LogTime returns the greatest timestamp of any applied entry, plus the offset of any TimeCorrection.
+// LogTime returns the time in which batches expire. It follows the entries' timestamps, but never moves back.
 func (m *Machine) LogTime() int64 { return m.committed.Load().logTime }
 
 // Hash returns the running hash of apply results. It depends on the log alone.

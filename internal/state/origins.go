@@ -59,6 +59,16 @@ type originList struct {
 	size    int
 	// startRevision and startDate are those of the state that precedes entries.
 	startRevision, startDate int64
+	// doubtfulSpans cover the DateBounds of the entries whose clocks disagreed.
+	doubtfulSpans []timeSpan
+}
+
+func (l *originList) observeBounds(bounds DateBounds) {
+	if bounds.Earliest != bounds.Latest {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.doubtfulSpans = addSpan(l.doubtfulSpans, timeSpan{start: max(bounds.Earliest, 1), end: bounds.Latest}, bounds.Earliest)
+	}
 }
 
 // add copies added.RevisionCounts.
@@ -75,14 +85,15 @@ func (l *originList) add(added Origins) {
 }
 
 // ListOrigins returns those of the first limit entries that created a revision above afterRevision and have
-// a date above afterDate. It returns false if one may precede Open, or have been forgotten.
+// a date above afterDate. It returns false if one may precede Open, or have been forgotten,
+// or if the clocks disagree on whether an entry follows afterDate.
 func (m *Machine) ListOrigins(afterRevision, afterDate int64, limit int) (entries []Origins, isComplete bool) {
 	const maxResultBytes = 1 << 20
 	l := &m.applier.origins
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// No command precedes revision 1.
-	if max(afterRevision, 1) < l.startRevision && afterDate < l.startDate {
+	if max(afterRevision, 1) < l.startRevision && afterDate < l.startDate || containsTimestamp(l.doubtfulSpans, afterDate) {
 		return nil, false
 	}
 	first := sort.Search(len(l.entries), func(index int) bool {

@@ -82,6 +82,7 @@ func (a *applier) extendRefusedSpan(timestamp int64) {
 	if timestamp > a.getDate()+maxRefusedLeadMillis {
 		return
 	}
+	a.retainTimestamp(timestamp, false)
 	usage := &a.responseUsage
 	usage.isDirty = true
 	for index, span := range usage.refusedSpans {

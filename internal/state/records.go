@@ -37,6 +37,9 @@ const (
 	prefixCompactionRequest = 'O'
 	prefixResponseUsage     = 'E'
 	prefixDateReturn        = 'J'
+	prefixClock             = 'D'
+	prefixResponseAges      = 'G'
+	prefixCheckpointAges    = 'K'
 )
 
 // progress holds the scalars that nearly every entry changes.
@@ -49,7 +52,7 @@ type progress struct {
 	leaseCount int64
 	leaseClock LeaseClock
 
-	// requestFloor is the time below which responses are evicted and UUIDv7 IDs refused.
+	// requestFloor is the timestamp below which no response is stored.
 	requestFloor int64
 	// chunkCount counts the chunks of responses, requestIDCount the IDs that are remembered permanently.
 	chunkCount     int64

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -46,8 +47,8 @@ var (
 // requestRecord is what the state remembers of a request ID.
 //
 // A request takes effect at most once, without a time limit. The record of a
-// UUIDv7 is keyed by its timestamp, and one rising floor both evicts records
-// and refuses IDs, so an ID is always either remembered or refused. Any other
+// UUIDv7 is keyed by its timestamp, and the calendar refuses the timestamps of
+// evicted records, so an ID is always either remembered or refused. Any other
 // ID also has a record without a response, which is never evicted.
 type requestRecord struct {
 	user        string
@@ -135,19 +136,40 @@ func (id *requestID) formatPermanentKey() []byte {
 	return append([]byte{prefixRequestID}, id.key[:]...)
 }
 
+// checkNewTimestamp returns the refusal of a UUIDv7 with timestamp that has no record.
+func (s *snapshot) checkNewTimestamp(timestamp int64) error {
+	isTooOld := s.isBelowLegacyFloor(timestamp)
+	if s.hasAgeClock() {
+		isFirstWindow := s.clock.age.Millis < RequestWindow.Milliseconds()
+		isTooOld = timestamp < s.computeRequestFloor() || isFirstWindow && timestamp < s.responseAges.initialFloor
+	}
+	switch {
+	case isTooOld || s.calendar.mayHaveEvicted(timestamp):
+		return ErrRequestIDTooOld
+	case timestamp-s.getDate() > RequestWindow.Milliseconds():
+		return ErrRequestIDInFuture
+	}
+	return nil
+}
+
+// mayRemember reports whether a retry with timestamp may get its first answer although the date refuses new IDs.
+func (s *snapshot) mayRemember(timestamp int64) bool {
+	return timestamp >= s.requestFloor && containsTimestamp(s.responseAges.uuidSpans, timestamp)
+}
+
 // findRequest reports whether id was seen, and if so fills record.
 func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, err error) {
-	switch {
-	case !id.isUUIDv7:
+	var refusal error
+	if id.isUUIDv7 {
+		if refusal = a.checkNewTimestamp(id.timestamp); refusal != nil && !a.mayRemember(id.timestamp) {
+			return false, refusal
+		}
+	} else {
 		found, err = readRecord(a.batch, id.formatPermanentKey(), record.decode)
 		if record.isEvicted = true; !found || err != nil || record.date < a.requestFloor {
 			return found, err
 		}
 		id.timestamp = record.date
-	case id.timestamp < a.requestFloor, a.calendar.mayHaveEvicted(id.timestamp), a.getEvictionLag() > 0 && id.timestamp < a.computeRequestFloor():
-		return false, ErrRequestIDTooOld
-	case id.isInFuture(a.getDate()):
-		return false, ErrRequestIDInFuture
 	}
 	if err := a.admitBucket(id.timestamp); err != nil {
 		return false, err
@@ -158,7 +180,7 @@ func (a *applier) findRequest(id requestID, record *requestRecord) (found bool, 
 	}
 	encoded, err := a.findResponseRecord(bucket, id.key)
 	if err != nil || encoded == nil {
-		return found, err
+		return found, cmp.Or(err, refusal)
 	}
 	return true, decodeRecord([]byte{prefixResponses}, encoded, record.decode)
 }
@@ -288,6 +310,7 @@ func (a *applier) storeRequest(id requestID, record *requestRecord) error {
 	if err != nil {
 		return err
 	}
+	a.retainTimestamp(id.timestamp, id.isUUIDv7)
 	a.scratch = a.scratch[:0]
 	record.encode(&a.scratch)
 	a.addResponseRecord(bucket, id.key, a.scratch)
@@ -350,13 +373,13 @@ func newEmptyResponse(c *command.Command) proto.Message {
 	}
 }
 
-func (a *applier) computeRequestFloor() int64 {
-	return (a.getDate() - RequestWindow.Milliseconds()) / bucketMillis * bucketMillis
+func (s *snapshot) computeRequestFloor() int64 {
+	return (s.getDate() - RequestWindow.Milliseconds()) / bucketMillis * bucketMillis
 }
 
 // evictResponses raises the floor and deletes the responses that it passes.
 func (a *applier) evictResponses() error {
-	floor := a.computeRequestFloor() - a.getEvictionLag()
+	floor := a.getEvictionFloor()
 	if floor <= a.requestFloor {
 		return nil
 	}
@@ -380,7 +403,7 @@ func (a *applier) evictResponses() error {
 	a.chunkCount -= int64(len(buckets))
 	if isTracked && len(buckets) > 0 {
 		for _, number := range slices.Compact(buckets) {
-			a.calendar.addEvictedSpan(timeSpan{start: number * bucketMillis, end: (number + 1) * bucketMillis})
+			a.recordEviction(getBucketSpan(number))
 		}
 		a.writeHashedRecord([]byte{prefixCalendar}, a.calendar.encode)
 	}

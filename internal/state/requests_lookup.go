@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
@@ -35,43 +36,28 @@ func (m *Machine) readRequest(requestID string, record *requestRecord) (found bo
 	}
 	defer view.Close()
 	id := newRequestID(requestID, 0)
+	var refusal error
 	if id.isUUIDv7 {
-		err = m.checkRequestAge(view, id.timestamp)
+		var s snapshot
+		if err := s.readTimeRecords(view, m.options.ClusterID); err != nil {
+			return false, err
+		}
+		if errors.Is(s.checkNewTimestamp(id.timestamp), ErrRequestIDTooOld) {
+			if refusal = ErrRequestIDTooOld; !s.mayRemember(id.timestamp) {
+				return false, refusal
+			}
+		}
 	} else {
-		found, err = readRecord(view, id.formatPermanentKey(), record.decode)
+		if found, err = readRecord(view, id.formatPermanentKey(), record.decode); err != nil || !found {
+			return false, err
+		}
 		id.timestamp = record.date
-	}
-	if err != nil || !id.isUUIDv7 && !found {
-		return false, err
 	}
 	encoded, err := readResponseRecord(view, id)
 	if err != nil || encoded == nil {
-		return found, err
+		return found, cmp.Or(err, refusal)
 	}
 	return true, decodeRecord([]byte{prefixResponses}, encoded, record.decode)
-}
-
-func (m *Machine) checkRequestAge(reader mvcc.Reader, timestamp int64) error {
-	stored, err := readProgress(reader, m.options.ClusterID)
-	if err != nil {
-		return err
-	}
-	var dates calendar
-	if _, err := readRecord(reader, []byte{prefixCalendar}, dates.decode); err != nil {
-		return err
-	}
-	if timestamp < stored.requestFloor || dates.mayHaveEvicted(timestamp) {
-		return ErrRequestIDTooOld
-	}
-	if timestamp >= (stored.logTime-dates.timeOffset-RequestWindow.Milliseconds())/bucketMillis*bucketMillis {
-		return nil
-	}
-	// While eviction lags, requestFloor is below the window, and apply refuses the IDs in between too.
-	var lastReturn dateReturn
-	if _, err := readRecord(reader, []byte{prefixDateReturn}, lastReturn.decode); err != nil || lastReturn.getEvictionLag(stored.logTime) == 0 {
-		return err
-	}
-	return ErrRequestIDTooOld
 }
 
 // readResponseRecord returns a copy of the record of id, or nil.

@@ -64,6 +64,23 @@ func formatChunkKey(bucket int64, position uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, uint64(bucket)), position)
 }
 
+// parseBucketNumber takes a key from formatChunkKey or formatBucketKey.
+func parseBucketNumber(key []byte) int64 { return int64(binary.BigEndian.Uint64(key[1:])) }
+
+// scanBuckets visits the first bucket with a chunk in each stride of the numbers in [first, end), with one seek for each.
+func scanBuckets(reader mvcc.Reader, first, end, stride int64, visit func(number int64)) (err error) {
+	for hasMore := true; hasMore && first < end && err == nil; {
+		hasMore = false
+		err = reader.ScanMetadata(formatChunkKey(first, 0), formatChunkKey(end, 0), func(key, _ []byte) bool {
+			number := parseBucketNumber(key)
+			visit(number)
+			first, hasMore = (number/stride+1)*stride, true
+			return false
+		})
+	}
+	return err
+}
+
 // scanChunk visits each request in chunk.
 func scanChunk(chunk []byte, visit func(key requestKey, record []byte)) error {
 	r := codec.NewReader(chunk)
@@ -180,7 +197,7 @@ func (s *responseStore) dropIndex(number int64) {
 // After chunkLimit chunks it stops at the end of a bucket, and returns the floor that it reached.
 func (s *responseStore) evict(batch *mvcc.Batch, previousFloor, floor int64, chunkLimit int) (buckets []int64, reachedFloor int64, err error) {
 	err = batch.ScanMetadataKeys(formatChunkKey(previousFloor/bucketMillis, 0), formatChunkKey(floor/bucketMillis, 0), func(key []byte) bool {
-		number := int64(binary.BigEndian.Uint64(key[1:]))
+		number := parseBucketNumber(key)
 		if len(buckets) >= chunkLimit && number != buckets[len(buckets)-1] {
 			floor = number * bucketMillis
 			return false

@@ -82,7 +82,7 @@ func (s *responseStore) loadResidents(reader mvcc.Reader) error {
 		if err := decodeRecord(key, value, checkResidencyVersion); err != nil {
 			return err
 		}
-		bucket, err := s.openBucket(reader, int64(binary.BigEndian.Uint64(key[1:]))*bucketMillis, 0)
+		bucket, err := s.openBucket(reader, parseBucketNumber(key)*bucketMillis, 0)
 		if err == nil {
 			bucket.isResident = true
 		}
@@ -226,7 +226,7 @@ func (s *responseStore) evictOverflows(batch *mvcc.Batch, floor int64) error {
 	s.mayHaveOverflows = false
 	remainingCount := maxEvictedOverflows
 	return batch.ScanMetadataKeys([]byte{prefixOverflow}, []byte{prefixOverflow + 1}, func(key []byte) bool {
-		if s.mayHaveOverflows = remainingCount == 0 || int64(binary.BigEndian.Uint64(key[1:])) >= floor/bucketMillis; !s.mayHaveOverflows {
+		if s.mayHaveOverflows = remainingCount == 0 || parseBucketNumber(key) >= floor/bucketMillis; !s.mayHaveOverflows {
 			batch.DeleteMetadata(key)
 			remainingCount--
 		}

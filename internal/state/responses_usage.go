@@ -104,7 +104,7 @@ func (a *applier) releaseEvictedResponses() {
 		a.responseBytes = usage.sumBytes()
 	}
 	refused := slices.DeleteFunc(usage.refusedSpans, func(span timeSpan) bool {
-		return span.end <= a.requestFloor || span.start > a.getDate()+maxRefusedLeadMillis
+		return span.end <= a.requestFloor || span.start > a.getDate()+maxRefusedLeadMillis && span.end > a.responseAges.getYoungSpan().end
 	})
 	if len(refused) != len(usage.refusedSpans) {
 		usage.refusedSpans, usage.isDirty = refused, true

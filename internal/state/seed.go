@@ -34,7 +34,7 @@ func Create(options Options, seed Seed, contents Contents) error {
 			clusterID: options.ClusterID, hash: options.ClusterID, position: seed.Position, logTime: seed.LogTime,
 			leaseCount: int64(len(summary.LeaseTTLs)),
 		}
-		if err := loadRequestFloor(loader, summary, &start); err != nil {
+		if err := loadRequests(loader, summary, options.InitialSettings.FeatureVersion, &start); err != nil {
 			return err
 		}
 		if err := contents.ScanRequestIDs(func(id, record []byte) error {

@@ -26,7 +26,7 @@ var (
 // Entry is one decoded position of the log.
 type Entry struct {
 	Position uint64
-	// Timestamp is in Unix milliseconds. Log time is the running maximum of it plus the offset of a TimeCorrection.
+	// Timestamp is in Unix milliseconds. It is the claimant's estimate of the store's date.
 	Timestamp int64
 	// PendingCount is the number of directly preceding entries that may have committed after Timestamp.
 	PendingCount uint64
@@ -45,6 +45,13 @@ type Batch struct {
 	// NeedsResults selects the batch for Applied.Outcomes. It is local to the
 	// member and has no influence on the state.
 	NeedsResults bool
+}
+
+func (b *Batch) getCommands() ([]command.Command, error) {
+	if b.LoadCommands != nil {
+		return b.LoadCommands()
+	}
+	return b.Commands, nil
 }
 
 // BatchStatus says what Apply did with one occurrence of a batch.

@@ -20,6 +20,7 @@ func TestWritesThatExpireAfterDateStepTakeNoEffect(t *testing.T) {
 	t.Parallel()
 	runSimulation(t, 1, 0, func(f *fixture) {
 		f.initialSettings = command.DefaultSettings()
+		f.initialSettings.FeatureVersion = command.FeatureStrictApply
 		f.addMember()
 		f.addMember()
 		f.sleepFor(10 * time.Second)

@@ -48,8 +48,18 @@ func (s *State) VerifyOutsideClaims(claims OutsideClaims) (Identity, error) {
 	return Identity{User: claims.User, CredentialRevision: account.credentialRevision}, nil
 }
 
-// SettleDisputedDates follows a correction of the log's date to date, and returns the records to write. A credential date
-// falls only as far as both that correction and the clock of the change's proposer allow.
+// HasDisputedDates reports whether SettleDisputedDates would change a user.
+func (s *State) HasDisputedDates() bool {
+	for _, account := range s.users.iterateRows() {
+		if account.disputedDate != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// SettleDisputedDates takes a date from after all changes of credentials, and returns the records
+// to write. A disputed date falls to it, but never below the earlier date of its change.
 func (s *State) SettleDisputedDates(date int64) (*State, []Record) {
 	next := s.beginChange()
 	for name, account := range s.users.iterateRows() {

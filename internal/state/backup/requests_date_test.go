@@ -9,7 +9,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 // restoreBackupWithDateAhead checks the retries of applied IDs in the restored state, and returns the error of a new ID.
@@ -37,15 +36,29 @@ func TestRestoreAcceptsNewRequestIDAfterBackupWithDateAhead(t *testing.T) {
 	for _, lead := range []time.Duration{5 * time.Minute, time.Hour} {
 		t.Run(lead.String(), func(t *testing.T) {
 			err := restoreBackupWithDateAhead(t, lead)
-			assert.NoError(knownbug.ExpectFailure(t, "6.9", knownbug.Always), err)
+			assert.NoError(t, err)
 		})
 	}
 }
 
 func TestRestoreWithDateBehindRepeatsNoRequest(t *testing.T) {
-	const lag = 15 * time.Minute
-	source := openRequestFixture(t, command.DefaultSettings(), nil)
-	require.NoError(t, source.applyCommands(lag, newPutWithID(lag, 1)))
-	restored := source.restoreBackup()
-	assert.Error(knownbug.ExpectFailure(t, "6.35", knownbug.Always), restored.applyCommands(lag+time.Minute, newPutWithID(lag, 1)))
+	settings := command.DefaultSettings()
+	for settings.FeatureVersion = command.FeatureStrictApply; settings.FeatureVersion <= command.FeatureVersion; settings.FeatureVersion++ {
+		source, timestamps := openRequestFixture(t, settings, nil), []time.Duration{15 * time.Minute, time.Hour, 3 * time.Hour}
+		for _, timestamp := range timestamps {
+			require.NoError(t, source.applyCommands(timestamp, newPutWithID(timestamp, 1)))
+		}
+		restored := source.restoreBackup().restoreBackup()
+		assert.NoError(t, restored.applyCommands(time.Minute, newPutWithID(time.Minute, 1)))
+		for _, timestamp := range timestamps {
+			assert.Error(t, restored.applyCommands(timestamp+time.Minute, newPutWithID(timestamp, 1)), "feature version %d", settings.FeatureVersion)
+		}
+	}
+}
+
+func TestRestoreOfEarlierReleaseWithDateBehindRepeatsNoRecentRequest(t *testing.T) {
+	const lag = 3 * time.Hour
+	restored := openRequestFixture(t, command.DefaultSettings(), contentsWithFloor{fixedContents{}, lag})
+	assert.NoError(t, restored.applyCommands(11*time.Minute, newPutWithID(11*time.Minute, 1)))
+	assert.Error(t, restored.applyCommands(lag, newPutWithID(lag-9*time.Minute, 1)))
 }

@@ -111,9 +111,11 @@ func TestImportAcceptsRequestIDOfClockThatIsBehind(t *testing.T) {
 	assert.ErrorIs(t, imported.applyCommands(2*time.Second, newPutWithID(-11*time.Minute, 1)), state.ErrRequestIDTooOld)
 }
 
-func TestRestoreAcceptsRequestIDOfClockThatIsBehind(t *testing.T) {
+// The source may have applied an ID from before the restore after its backup, so a clock that is behind waits for its lag.
+func TestRestoreAcceptsRequestIDOfClockThatIsBehindAfterItsLag(t *testing.T) {
 	restored := openRequestFixture(t, command.DefaultSettings(), nil).restoreBackup()
-	assert.NoError(knownbug.ExpectFailure(t, "6.9", knownbug.Always), restored.applyCommands(2*time.Second, newPutWithID(-2*time.Minute, 1)))
+	assert.ErrorIs(t, restored.applyCommands(2*time.Second, newPutWithID(-2*time.Minute, 1)), state.ErrRequestIDTooOld)
+	assert.NoError(t, restored.applyCommands(2*time.Minute+time.Second, newPutWithID(time.Second, 1)))
 }
 
 // correctDate follows a step of the date from the time of the restore back to now.
@@ -127,9 +129,13 @@ func TestRestoreWithDateAheadRefusesNewIDsForOneWindow(t *testing.T) {
 	require.NoError(t, source.applyCommands(-time.Hour, newPutWithID(-time.Hour, 1)))
 	restored := source.restoreBackup()
 	restored.correctDate(-time.Hour)
-	assert.ErrorIs(t, restored.applyCommands(-time.Hour, newPutWithID(-time.Hour, 1)), state.ErrRequestIDTooOld)
+	withTick := func(put command.Command) command.Command {
+		put.Clocks = &command.ClockReading{Position: restored.Position(), IsTick: true, ElapsedMillis: state.RequestWindow.Milliseconds()}
+		return put
+	}
+	assert.ErrorIs(t, restored.applyCommands(-time.Hour, withTick(newPutWithID(-time.Hour, 1))), state.ErrRequestIDTooOld)
 	const now = state.RequestWindow - time.Hour
-	assert.NoError(knownbug.ExpectFailure(t, "6.9", knownbug.Always), restored.applyCommands(now, newPutWithID(now, 1)))
+	assert.NoError(t, restored.applyCommands(now, withTick(newPutWithID(now, 1))))
 }
 
 func TestCorrectionToWrongDateKeepsRestoredIDsRefused(t *testing.T) {
@@ -148,15 +154,18 @@ func TestLargeCorrectionKeepsRestoredIDsRefused(t *testing.T) {
 	require.NoError(t, source.applyCommands(0, newPutWithID(0, 1)))
 	restored := source.restoreBackup()
 	restored.correctDate(-2 * time.Hour)
-	assert.Error(knownbug.ExpectFailure(t, "2.30", knownbug.Always), restored.applyCommands(0, newPutWithID(0, 1)))
+	assert.Error(t, restored.applyCommands(0, newPutWithID(0, 1)))
 }
 
-// contentsWithoutEvictions has the floor that release 0.2 writes, which ignores the IDs that a date jump evicted.
-type contentsWithoutEvictions struct{ state.Contents }
+// contentsWithFloor has only the floor that earlier releases write. That of release 0.2 ignores the IDs that a date jump evicted.
+type contentsWithFloor struct {
+	state.Contents
+	floor time.Duration
+}
 
-func (c contentsWithoutEvictions) GetSummary() state.Summary {
+func (c contentsWithFloor) GetSummary() state.Summary {
 	summary := c.Contents.GetSummary()
-	summary.RequestFloor, summary.FutureRequests = toUnixMillis(0), nil
+	summary.RequestFloor, summary.FutureRequests = toUnixMillis(c.floor), nil
 	return summary
 }
 
@@ -169,6 +178,6 @@ func TestRestoreFromRelease02RefusesRequestIDThatADateJumpEvicted(t *testing.T) 
 	require.NoError(t, source.applyCommands(time.Hour, command.Command{TimeCorrection: &correction}))
 	export := testassert.RequireOK(source.Export(auth.Identity{}))(t)
 	defer export.Close()
-	restored := openRequestFixture(t, settings, contentsWithoutEvictions{export})
+	restored := openRequestFixture(t, settings, contentsWithFloor{export, 0})
 	assert.Error(knownbug.ExpectFailure(t, "2.16", knownbug.Always), restored.applyCommands(2*time.Second, newPutWithID(5*time.Minute, 1)))
 }

@@ -28,6 +28,8 @@ type Command struct {
 	DelayMillis int64
 	// Annotations needs FeatureStrictApply, unless it is zero.
 	Annotations Annotations
+	// Clocks may accompany any command from FeatureAgeClock on. It is not part of the payload.
+	Clocks *ClockReading
 
 	Put         *pb.PutRequest
 	DeleteRange *pb.DeleteRangeRequest
@@ -48,7 +50,7 @@ type Command struct {
 	Checkpoint  *catalog.Operation
 	// DeletionStep needs FeatureDeferredDeletion.
 	DeletionStep *DeletionStep
-	// TimeCorrection needs FeatureBoundedApply.
+	// TimeCorrection needs FeatureBoundedApply, and has no effect from FeatureAgeClock on.
 	TimeCorrection *TimeCorrection
 	// Withdrawal needs FeatureBoundedApply.
 	Withdrawal *Withdrawal

@@ -28,6 +28,7 @@ var (
 
 func TestEncodingRoundTrips(t *testing.T) {
 	generator := commandtest.NewGenerator(1)
+	generator.HasClocks = true
 	kinds := map[command.Kind]bool{}
 	addresses := []netip.AddrPort{{}, netip.MustParseAddrPort("192.0.2.1:65535"), netip.MustParseAddrPort("[2001:db8::1]:1")}
 	for range 500 {
@@ -54,9 +55,9 @@ func TestEncodingRoundTrips(t *testing.T) {
 
 func TestDecodeRefusesUnknownVersions(t *testing.T) {
 	encoded := command.Encode(command.Command{Put: newPut("k", "v", 0)})
-	encoded[0] = 33
+	encoded[0] = 65
 	_, err := command.Decode(encoded)
-	require.ErrorContains(t, err, "unknown format version 33")
+	require.ErrorContains(t, err, "unknown format version 65")
 
 	_, err = command.Decode(command.Encode(command.Command{Settings: &command.Settings{FeatureVersion: command.FeatureVersion + 1}}))
 	require.ErrorContains(t, err, "feature version")
@@ -125,6 +126,7 @@ func TestTxnClassification(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	generator := commandtest.NewGenerator(2)
+	generator.HasClocks = true
 	for range 100 {
 		f.Add(command.Encode(generator.DrawCommand()))
 	}

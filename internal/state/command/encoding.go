@@ -22,10 +22,12 @@ const formatVersion = 1
 const (
 	proofFlag   = 1
 	addressFlag = 2
-	// The remaining flags need FeatureStrictApply.
+	// The next three need FeatureStrictApply.
 	conditionsFlag  = 4
 	delayFlag       = 8
 	annotationsFlag = 16
+	// clocksFlag needs FeatureAgeClock.
+	clocksFlag = 32
 )
 
 // Encode returns the log encoding of c.
@@ -48,6 +50,9 @@ func Encode(c Command) []byte {
 	if c.Annotations != (Annotations{}) {
 		version += annotationsFlag
 	}
+	if c.Clocks != nil {
+		version += clocksFlag
+	}
 	w.WriteUint(version)
 	w.WriteString(c.RequestID)
 	w.WriteString(c.Identity.User)
@@ -67,6 +72,9 @@ func Encode(c Command) []byte {
 	}
 	if c.Annotations != (Annotations{}) {
 		c.Annotations.encode(&w)
+	}
+	if c.Clocks != nil {
+		c.Clocks.encode(&w)
 	}
 	return w
 }
@@ -165,7 +173,7 @@ func (c *Command) EncodePayload(w *codec.Writer) {
 func Decode(data []byte) (Command, error) {
 	r := codec.NewReader(data)
 	version := r.ReadUint()
-	if version < formatVersion || version > formatVersion+proofFlag+addressFlag+conditionsFlag+delayFlag+annotationsFlag {
+	if version < formatVersion || version > formatVersion+proofFlag+addressFlag+conditionsFlag+delayFlag+annotationsFlag+clocksFlag {
 		r.Fail(fmt.Errorf("unknown format version %d", version))
 	}
 	c := Command{RequestID: r.ReadString(), Identity: auth.Identity{User: r.ReadString(), CredentialRevision: r.ReadUint()}}
@@ -224,6 +232,9 @@ func Decode(data []byte) (Command, error) {
 	}
 	if (version-formatVersion)&annotationsFlag != 0 {
 		c.Annotations = decodeAnnotations(r)
+	}
+	if (version-formatVersion)&clocksFlag != 0 {
+		c.Clocks = decodeClockReading(r)
 	}
 	if err := r.Finish(); err != nil {
 		return Command{}, fmt.Errorf("decode command: %w", err)

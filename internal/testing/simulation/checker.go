@@ -137,6 +137,7 @@ func (c *checker) checkApplied(g *generation, entries []state.Entry, applied sta
 	if expected := slices.Concat(reference.changes[reference.revisions[first-1]+1 : reference.revisions[last]+1]...); !slices.Equal(events, expected) {
 		w.failf(propertyAgreement, "%s has events %v for positions %d to %d, expected %v", name, events, first, last, expected)
 	}
+	c.checkAges(g, last)
 	for index, entry := range entries {
 		c.checkHash(g, entry.Position, applied.Hashes[index])
 	}
@@ -201,7 +202,9 @@ func (c *checker) checkWrite(g *generation, start requestStart, proposal command
 		return
 	}
 	if status.Code(result.Err) == codes.AlreadyExists {
-		w.recorder.addCount("answer: response evicted", 1)
+		if w.recorder.addCount("answer: response evicted", 1); w.oracle.reference.hasAgeClock {
+			w.failf(propertyDates, "%s has evicted the response of %s within %v", g.process.name, name, w.Now())
+		}
 		return
 	}
 	if proposal.LeaseGrant != nil && errors.Is(result.Err, rpctypes.ErrGRPCLeaseNotFound) && w.oracle.reference.leases[proposal.LeaseGrant.ID] == 0 {

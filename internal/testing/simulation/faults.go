@@ -213,6 +213,9 @@ func injectWriteOutage(w *simulatedCluster, target *member, wait func()) {
 // injectDateJump restarts target meanwhile, because only a starting member takes the date unconfirmed.
 func injectDateJump(w *simulatedCluster, target *member, wait func()) {
 	w.bucket.Faults.DateOffset = chooseOne(w.Random, 5*time.Minute, 8*time.Hour, 365*24*time.Hour)
+	if w.oracle.reference.hasAgeClock && w.identity.ClusterID%3 == 0 {
+		w.bucket.Faults.DateOffset *= -1
+	}
 	injectRestart(func(m *member) { m.crash(false) })(w, target, func() {})
 	wait()
 	w.bucket.Faults.DateOffset = 0

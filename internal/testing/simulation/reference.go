@@ -59,6 +59,7 @@ func newReferenceMachine(w *simulatedCluster) *referenceMachine {
 	return &referenceMachine{
 		simulatedCluster: w, revisions: []int64{1}, changes: make([][]keyVersion, 2), histories: map[string][]keyVersion{},
 		leases: map[int64]uint64{}, appliedBatches: map[logformat.BatchID]bool{}, effects: map[string]effect{},
+		referenceClock: referenceClock{hasAgeClock: w.scenario.FeatureVersion >= command.FeatureAgeClock},
 	}
 }
 
@@ -90,7 +91,7 @@ func (r *referenceMachine) listVersions(revision int64) (versions []keyVersion) 
 }
 
 func (r *referenceMachine) applyEntry(entry state.Entry) {
-	r.advanceTime(entry.Timestamp)
+	r.advanceTime(&entry)
 	for _, batch := range entry.Batches {
 		switch id := (logformat.BatchID{Incarnation: batch.Incarnation, Sequence: batch.Sequence}); {
 		case batch.ExpiresAt < r.logTime:
@@ -104,11 +105,12 @@ func (r *referenceMachine) applyEntry(entry state.Entry) {
 			}
 		}
 	}
-	r.revisions = append(r.revisions, r.getRevision())
+	r.revisions, r.ages = append(r.revisions, r.getRevision()), append(r.ages, r.age)
 	r.simulatedCluster.checker.leases.commitTimes[entry.Position] = r.simulatedCluster.Now()
 }
 
 func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
+	r.applyReading(c.Clocks, position)
 	if c.LeaseExpire != nil {
 		r.expireLeases(c.LeaseExpire, position)
 	}

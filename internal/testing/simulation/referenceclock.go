@@ -2,64 +2,61 @@ package simulation
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/google/uuid"
 
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // The apply rules that the reference restates.
 const (
-	requestBucketMillis = 100
-	maxMergedGapMillis  = 60_000
-	dateToleranceMillis = 15_000
+	maxClockDifferenceMillis = 5000
+	maxDateLagMillis         = 60_000
+	lagConfirmationMillis    = 30_000
 )
 
-// referenceClock restates how log time decides which request IDs are refused.
+// referenceClock restates the rules for dates. No run lasts as long as state.RequestWindow,
+// so from command.FeatureAgeClock on it forgets nothing, whatever the dates.
 type referenceClock struct {
-	// logTime is timeOffset ahead of the date.
-	logTime, timeOffset int64
-	requestFloor        int64
-	// After a jump that undoes correctedMillis, eviction lags by evictionLag until log time reaches evictionLagEnd.
-	correctedMillis, evictionLag, evictionLagEnd int64
-	// These hold the start times of the buckets of request IDs.
-	rememberedBuckets, evictedBuckets []int64
+	legacyReferenceClock
+	hasAgeClock bool
+	// date is the timestamp of the entry at datePosition. Log time has stood still since lagStart, unless that is 0.
+	date, lagStart int64
+	datePosition   uint64
+	age            state.AgeClock
+	// ages holds age after each entry, from position 1 on.
+	ages []state.AgeClock
 }
 
-func getBucketStart(timestamp int64) int64 {
-	return timestamp / requestBucketMillis * requestBucketMillis
-}
-
-func (c *referenceClock) computeFloor() int64 {
-	return getBucketStart(c.logTime - c.timeOffset - state.RequestWindow.Milliseconds())
-}
-
-func (c *referenceClock) advanceTime(timestamp int64) {
-	elapsedMillis := max(timestamp+c.timeOffset-c.logTime, 0)
-	c.logTime += elapsedMillis
-	if c.correctedMillis != 0 && elapsedMillis >= c.correctedMillis-dateToleranceMillis {
-		c.correctedMillis, c.evictionLag, c.evictionLagEnd = 0, c.evictionLag+elapsedMillis, c.logTime+state.RequestWindow.Milliseconds()
-	} else if c.logTime >= c.evictionLagEnd {
-		c.evictionLag = 0
+func (c *referenceClock) advanceTime(entry *state.Entry) {
+	if !c.hasAgeClock {
+		c.legacyReferenceClock.advanceTime(entry.Timestamp)
+		return
 	}
-	c.requestFloor = max(c.requestFloor, c.computeFloor()-getBucketStart(c.evictionLag))
-	c.rememberedBuckets = slices.DeleteFunc(c.rememberedBuckets, func(start int64) bool {
-		if start < c.requestFloor {
-			c.evictedBuckets = append(c.evictedBuckets, start)
-		}
-		return start < c.requestFloor
-	})
+	isLagging := func(date int64) bool { return date+c.timeOffset < c.logTime-maxDateLagMillis }
+	if c.lagStart != 0 && entry.Timestamp >= c.lagStart+lagConfirmationMillis && isLagging(entry.Timestamp) {
+		c.timeOffset = c.logTime - c.lagStart
+	}
+	c.logTime = max(c.logTime, entry.Timestamp+c.timeOffset)
+	if entry.Timestamp >= c.date || entry.Timestamp < c.date-maxClockDifferenceMillis && entry.Position-entry.PendingCount > c.datePosition {
+		c.date, c.datePosition = entry.Timestamp, entry.Position
+	}
+	if !isLagging(c.date) {
+		c.lagStart = 0
+	} else if c.lagStart == 0 || c.date < c.lagStart {
+		c.lagStart = c.date
+	}
 }
 
-func (c *referenceClock) correctTime(offset int64, isStrict bool) {
-	if isStrict && offset-c.timeOffset > 2*dateToleranceMillis {
-		c.correctedMillis, c.evictionLag = offset-c.timeOffset, max(c.evictionLag-(offset-c.timeOffset), 0)
+func (c *referenceClock) applyReading(reading *command.ClockReading, position uint64) {
+	if reading == nil || !reading.IsTick || reading.Position < c.age.TickPosition {
+		return
 	}
-	if offset > c.timeOffset {
-		c.timeOffset = offset
-		c.requestFloor = min(c.requestFloor, c.computeFloor())
+	if c.age.TickPosition != 0 {
+		c.age.Millis += reading.ElapsedMillis
 	}
+	c.age.TickPosition = position
 }
 
 func parseTimestamp(requestID string) (timestamp int64, isUUID bool) {
@@ -67,22 +64,11 @@ func parseTimestamp(requestID string) (timestamp int64, isUUID bool) {
 	return int64(binary.BigEndian.Uint64(parsed[:]) >> 16), err == nil
 }
 
-func (c *referenceClock) rememberRequest(requestID string) {
-	if timestamp, isUUID := parseTimestamp(requestID); isUUID {
-		c.rememberedBuckets = append(c.rememberedBuckets, getBucketStart(timestamp))
-	} else if requestID != "" {
-		c.rememberedBuckets = append(c.rememberedBuckets, getBucketStart(c.logTime-c.timeOffset))
-	}
-}
-
 func (c *referenceClock) isOutsideRequestWindow(requestID string) bool {
-	timestamp, isUUID := parseTimestamp(requestID)
-	if !isUUID {
-		return false
+	if !c.hasAgeClock {
+		return c.legacyReferenceClock.isOutsideRequestWindow(requestID)
 	}
-	slices.Sort(c.evictedBuckets)
-	next, isEvicted := slices.BinarySearch(c.evictedBuckets, getBucketStart(timestamp))
-	isInMergedGap := next > 0 && next < len(c.evictedBuckets) &&
-		c.evictedBuckets[next]-c.evictedBuckets[next-1]-requestBucketMillis <= maxMergedGapMillis
-	return isEvicted || isInMergedGap || timestamp < c.computeFloor() || timestamp > c.logTime-c.timeOffset+state.RequestWindow.Milliseconds()
+	timestamp, isUUID := parseTimestamp(requestID)
+	windowMillis := state.RequestWindow.Milliseconds()
+	return isUUID && (timestamp < getBucketStart(c.date-windowMillis) || timestamp > c.date+windowMillis)
 }

@@ -92,6 +92,10 @@ func newSimulatedCluster(simulation *simscheduler.Simulation, seed uint64, trace
 	if w.scenario.FeatureVersion >= command.FeatureBoundedApply && w.identity.ClusterID%8 == 1 {
 		w.identity.InitialSettings.RecoveryWindow = 3 * time.Second
 	}
+	if w.scenario.FeatureVersion >= command.FeatureAgeClock {
+		// Only a date that ages history can compact it within a run.
+		w.identity.InitialSettings.HistoryRetention, w.identity.InitialSettings.HistoryBytes = time.Hour, 1
+	}
 	w.processes, _ = scheduler.NewGroup(context.Background(), simulation)
 	w.checker = newChecker(w)
 	w.oracle = newOracle(w)

@@ -70,6 +70,8 @@ type Generator struct {
 	Revision int64
 	// Candidates, if set, are that state's keys with a lease. A withdrawal needs one to have an effect.
 	Candidates []*mvccpb.KeyValue
+	// HasClocks adds clock readings, and a raise to command.FeatureAgeClock.
+	HasClocks bool
 }
 
 // NewGenerator returns a seeded Generator.
@@ -205,6 +207,9 @@ func (g *Generator) DrawCommand() command.Command {
 			User: g.drawUser(), Role: g.drawUser(), Secret: g.drawKey(),
 			Permission: auth.Permission{Type: authpb.Permission_Type(g.IntN(3)), Range: keyrange.Range{Key: g.drawKey(), End: g.drawEnd()}},
 		}
+	}
+	if g.HasClocks {
+		g.addClocks(&c)
 	}
 	return c
 }

@@ -45,4 +45,4 @@ var requiredMistakes = map[string]string{
 	"release-pins-recorded-in-data-directory": "none",
 }
 
-var bugs = slices.Concat(orderingBugs, readBugs, integrityBugs, truncationBugs, applyBugs, leaseBugs)
+var bugs = slices.Concat(orderingBugs, readBugs, integrityBugs, truncationBugs, applyBugs, dateBugs, leaseBugs)

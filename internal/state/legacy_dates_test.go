@@ -10,7 +10,6 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 // newDateStepHarness keeps history for as long as responses.
@@ -33,11 +32,6 @@ func (h *harness) writeHistory(requestID string) {
 func (h *harness) followBackwardStep(step time.Duration) {
 	h.now -= step.Milliseconds()
 	h.correctTime()
-}
-
-func (h *harness) expectEarlyAging(t *testing.T, requestID string) {
-	assert.LessOrEqual(knownbug.ExpectFailure(t, "4.23", knownbug.Always), h.store.CompactedRevision(), int64(0))
-	assert.NoError(knownbug.ExpectFailure(t, "2.29", knownbug.Always), h.putWithTextID(requestID))
 }
 
 func TestUndoneCorrectionsAgeNeitherHistoryNorResponses(t *testing.T) {
@@ -74,7 +68,7 @@ func TestCorrectionDiscountsOnlyOneIdlePeriod(t *testing.T) {
 	assert.Zero(t, h.applier.chunkCount)
 }
 
-func TestStalledLogTimeAgesNeitherHistoryNorResponses(t *testing.T) {
+func TestStalledLogTimeDoesNotAgeHistory(t *testing.T) {
 	h := newDateStepHarness(t, command.FeatureStrictApply)
 	h.now += (4*time.Minute - dateJump).Milliseconds()
 	h.writeHistory("job")
@@ -82,7 +76,6 @@ func TestStalledLogTimeAgesNeitherHistoryNorResponses(t *testing.T) {
 	h.advanceTime(dateJump)
 	h.advanceTime(RequestWindow - 5*time.Second)
 	assert.LessOrEqual(t, h.store.CompactedRevision(), int64(0))
-	assert.NoError(knownbug.ExpectFailure(t, "2.29", knownbug.Always), h.putWithTextID("job"))
 	h.advanceTime(10 * time.Second)
 	assert.Positive(t, h.store.CompactedRevision())
 }
@@ -99,74 +92,17 @@ func TestHistoryAndResponsesAgeBesideMemberWithLaggingDate(t *testing.T) {
 	assert.Zero(t, h.applier.chunkCount)
 }
 
-func TestForwardDateStepKeepsHistoryAndResponses(t *testing.T) {
-	h := newDateStepHarness(t, command.FeatureStrictApply)
-	h.writeHistory("job")
-	h.jumpDate(dateJump)
-	h.expectEarlyAging(t, "job")
-}
-
-func TestDateReturnInTwoStepsKeepsHistoryAndResponses(t *testing.T) {
-	h := newDateStepHarness(t, command.FeatureStrictApply)
-	h.followBackwardStep(dateJump)
-	h.writeHistory("job")
-	h.advanceTime(dateJump / 2)
-	h.advanceTime(dateJump / 2)
-	h.expectEarlyAging(t, "job")
-}
-
-func TestDateReturnAfterIdlePeriodKeepsHistoryAndResponses(t *testing.T) {
-	h := newDateStepHarness(t, command.FeatureStrictApply)
-	h.followBackwardStep(dateJump)
-	h.advanceTime(dateJump)
-	h.writeHistory("job")
-	h.jumpDate(dateJump)
-	h.expectEarlyAging(t, "job")
-}
-
-func TestUndoneCorrectionsBelowFeatureVersion4KeepHistoryAndResponses(t *testing.T) {
-	for step, correctionCount := range map[time.Duration]int{dateJump: 1, 2 * time.Minute: 10} {
-		t.Run(step.String(), func(t *testing.T) {
-			h := newDateStepHarness(t, command.FeatureBoundedApply)
-			h.followBackwardStep(step)
-			h.writeHistory("job")
-			for range correctionCount - 1 {
-				h.jumpDate(step)
-				h.correctTime()
-			}
-			h.advanceTime(step)
-			assert.LessOrEqual(knownbug.ExpectFailure(t, "4.23", knownbug.Always), h.store.CompactedRevision(), int64(0))
-			h.advanceTime(RequestWindow - time.Minute)
-			assert.NoError(knownbug.ExpectFailure(t, "2.29", knownbug.Always), h.putWithTextID("job"))
-		})
-	}
-}
-
 func TestCorrectionToWrongDateKeepsUntrackedIDRefused(t *testing.T) {
-	for name, test := range map[string]struct {
-		featureVersion uint64
-		step           time.Duration
-		isKnownBug     bool
-	}{
-		"step of an hour":   {command.FeatureStrictApply, time.Hour, false},
-		"step of hours":     {command.FeatureStrictApply, dateJump, true},
-		"feature version 3": {command.FeatureBoundedApply, time.Hour, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarness(t)
-			timestamp := h.now
-			require.NoError(t, h.putWithIDAt(timestamp))
-			h.advanceTime(RequestWindow + time.Minute)
-			h.updateSettings(func(s *command.Settings) { s.FeatureVersion = test.featureVersion })
-			h.followBackwardStep(test.step)
-			h.restart()
-			h.now = timestamp
-			var expected assert.TestingT = t
-			if test.isKnownBug {
-				expected = knownbug.ExpectFailure(t, "2.30", knownbug.Always)
-			}
-			assert.Equal(expected, ErrRequestIDTooOld, h.putWithIDAt(timestamp))
-		})
+	for featureVersion, step := range map[uint64]time.Duration{command.FeatureStrictApply: time.Hour, command.FeatureAgeClock: dateJump} {
+		h := newHarness(t)
+		timestamp := h.now
+		require.NoError(t, h.putWithIDAt(timestamp))
+		h.advanceTime(RequestWindow + time.Minute)
+		h.updateSettings(func(s *command.Settings) { s.FeatureVersion = featureVersion })
+		h.followBackwardStep(step)
+		h.restart()
+		h.now = timestamp
+		assert.Equal(t, ErrRequestIDTooOld, h.putWithIDAt(timestamp), "feature version %d", featureVersion)
 	}
 }
 
