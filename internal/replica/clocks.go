@@ -75,14 +75,20 @@ func (c *clockReader) attachReading(proposal *command.Command) {
 	}
 }
 
-// measureCheckpointAge returns a lower bound of the time since the position of checkpoint id was committed.
-func (c *clockReader) measureCheckpointAge(id uint64) time.Duration {
-	startMillis, hasStarted := c.machine.FindCheckpointStart(id)
+// MeasureCheckpointAge returns a lower bound of the time since the position of checkpoint id was committed.
+// It needs command.FeatureAgeClock.
+func (r *Replica) MeasureCheckpointAge(id uint64) time.Duration {
+	startMillis, hasStarted := r.machine.FindCheckpointStart(id)
 	// Between Apply and observeApply, applied may precede the tick that startMillis refers to.
-	if applied := c.applied.Load(); hasStarted && applied.AgeClock == c.machine.AgeClock() {
-		return time.Duration(applied.Millis-startMillis)*time.Millisecond + c.scheduler.Now() - applied.tickAppliedAt
+	applied, clock := r.clocks.applied.Load(), r.machine.AgeClock()
+	age := time.Duration(clock.Millis-startMillis) * time.Millisecond
+	switch {
+	case !hasStarted:
+		return 0
+	case applied.AgeClock != clock:
+		return age
 	}
-	return 0
+	return age + r.config.Scheduler.Now() - applied.tickAppliedAt
 }
 
 // runDateChecks ends the effects of a wrong date on a log that no client writes to.

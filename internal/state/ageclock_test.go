@@ -24,12 +24,12 @@ func (h *harness) stepStoreDate(storeError time.Duration) {
 	h.advanceTime(0)
 }
 
-// checkAging follows writeHistory, after which no time may have passed. The history and the response must last exactly their retention.
-func (h *harness) checkAging(requestID string) {
+// checkAging follows writeHistory("job"), after which no time may have passed. The history and the response must last exactly their retention.
+func (h *harness) checkAging() {
 	h.restart()
 	h.advanceTime(RequestWindow - 2*time.Second)
 	assert.LessOrEqual(h.t, h.store.CompactedRevision(), int64(0))
-	assert.NoError(h.t, h.putWithTextID(requestID))
+	assert.NoError(h.t, h.putWithTextID("job"))
 	h.advanceTime(2 * time.Second)
 	assert.Positive(h.t, h.store.CompactedRevision())
 	assert.Zero(h.t, h.applier.chunkCount)
@@ -39,7 +39,7 @@ func TestForwardDateStepKeepsHistoryAndResponses(t *testing.T) {
 	h := newDateStepHarness(t, command.FeatureAgeClock)
 	h.writeHistory("job")
 	h.stepStoreDate(dateJump)
-	h.checkAging("job")
+	h.checkAging()
 }
 
 func TestDateReturnInTwoStepsKeepsHistoryAndResponses(t *testing.T) {
@@ -48,7 +48,7 @@ func TestDateReturnInTwoStepsKeepsHistoryAndResponses(t *testing.T) {
 	h.writeHistory("job")
 	h.stepStoreDate(-dateJump / 2)
 	h.stepStoreDate(0)
-	h.checkAging("job")
+	h.checkAging()
 }
 
 func TestDateReturnAfterIdlePeriodKeepsHistoryAndResponses(t *testing.T) {
@@ -57,7 +57,7 @@ func TestDateReturnAfterIdlePeriodKeepsHistoryAndResponses(t *testing.T) {
 	h.advanceTime(dateJump)
 	h.writeHistory("job")
 	h.stepStoreDate(0)
-	h.checkAging("job")
+	h.checkAging()
 }
 
 func TestStalledLogTimeAgesNeitherHistoryNorResponses(t *testing.T) {
@@ -69,7 +69,7 @@ func TestStalledLogTimeAgesNeitherHistoryNorResponses(t *testing.T) {
 		h.stepStoreDate(-dateJump)
 		h.stepStoreDate(0)
 	}
-	h.checkAging("job")
+	h.checkAging()
 }
 
 func TestRaiseStartsAgesAndKeepsRequestIDs(t *testing.T) {
@@ -84,7 +84,7 @@ func TestRaiseStartsAgesAndKeepsRequestIDs(t *testing.T) {
 	h.restart()
 	h.stepStoreDate(year)
 	h.advanceTime(time.Second)
-	h.checkAging("job")
+	h.checkAging()
 	for _, timestamp := range []int64{evictedTime, rememberedTime} {
 		h.stepStoreDate(time.Duration(timestamp-h.now) * time.Millisecond)
 		assert.Equal(t, ErrRequestIDTooOld, h.putWithIDAt(timestamp))

@@ -73,6 +73,7 @@ type Replica interface {
 	WaitReady(ctx context.Context) error
 	Propose(ctx context.Context, proposal command.Command) (state.Result, error)
 	IsStoreReachable() bool
+	MeasureCheckpointAge(id uint64) time.Duration
 }
 
 // Manager holds one open state, from Open to Close.

@@ -19,14 +19,20 @@ func (c *collection) planWindow(current catalog.Catalog) catalog.WindowPlan {
 }
 
 // planWindowAssuming uses defaultDate for the checkpoints that snapshotDates lacks.
+// A checkpoint precedes the window only if the age clock agrees with the dates.
 func (c *collection) planWindowAssuming(current catalog.Catalog, defaultDate int64) catalog.WindowPlan {
+	end := c.getWindowEnd()
 	current = current.WithSnapshotDates(func(id uint64) int64 {
-		if date, isKnown := c.snapshotDates[id]; isKnown {
-			return date
+		date, isKnown := c.snapshotDates[id]
+		if !isKnown {
+			date = defaultDate
 		}
-		return defaultDate
+		if c.machine.AcceptsClockReadings() {
+			return max(date, end.Add(-c.log.replica.MeasureCheckpointAge(id)).UnixMilli())
+		}
+		return date
 	})
-	return current.PlanWindow(c.machine.Settings().RecoveryWindow, c.getWindowEnd())
+	return current.PlanWindow(c.machine.Settings().RecoveryWindow, end)
 }
 
 // getWindowEnd returns the earlier of the store's time and the host's, because a deletion cannot be undone.
