@@ -1,6 +1,10 @@
 package state
 
-import "github.com/nilvane/tailrace/internal/state/command"
+import (
+	"slices"
+
+	"github.com/nilvane/tailrace/internal/state/command"
+)
 
 // A command needs no ClockReading while its proposer's estimate of the store's date is from maxEstimateErrorMillis
 // before that of the last reading until readingLifetimeMillis after it. Both are apply rules.
@@ -36,12 +40,11 @@ func (e *dateEvidence) finishEntry(date int64, hasCommand bool) {
 	if e.storeDate == 0 {
 		e.bounds = DateBounds{Earliest: date, Latest: date}
 	} else if hasCommand {
-		proposerDate := min(max(date, e.storeDate), e.storeDate+readingLifetimeMillis)
-		if max(date-proposerDate, proposerDate-date) <= command.MaxClockDifference.Milliseconds() {
-			proposerDate = date
+		first, last := e.storeDate, e.storeDate+readingLifetimeMillis
+		if max(first-date, date-last) <= command.MaxClockDifference.Milliseconds() {
+			first, last = date, date
 		}
-		hostDate := proposerDate + e.hostLeadMillis
-		e.bounds = DateBounds{Earliest: min(date, proposerDate, hostDate), Latest: max(date, proposerDate, hostDate)}
+		e.bounds = DateBounds{Earliest: min(date, first, first+e.hostLeadMillis), Latest: max(date, last, last+e.hostLeadMillis)}
 	}
 }
 
@@ -73,10 +76,11 @@ func (m *Machine) PredictDateBounds(entry *Entry) (DateBounds, error) {
 		s.clock.date = logDate{millis: s.getDate(), position: s.position}
 	}
 	s.clock.date.observeEntry(entry)
-	hasCommand := false
+	hasCommand, applied := false, batchSet{runs: slices.Clone(m.applier.batches.runs)}
+	applied.removeExpired(logTime)
 	for index := range entry.Batches {
 		batch := &entry.Batches[index]
-		if _, isDuplicate := m.applier.batches.findRun(batch.Incarnation, batch.Sequence); isDuplicate || batch.ExpiresAt < logTime {
+		if batch.ExpiresAt < logTime || !applied.insert(batch.Incarnation, batch.Sequence, batch.ExpiresAt) {
 			continue
 		}
 		commands, err := batch.getCommands()

@@ -65,10 +65,10 @@ func listFromBucket(ctx context.Context, source *replay.Source, directory string
 		}
 		return reportEntry(replayed.Machine, &query, record, applied.Events)
 	})
-	if err := cmp.Or(err, replayed.CheckLowDates(last)); err != nil {
+	if err != nil {
 		return err
 	}
-	return replayed.CheckShiftedPeriod(ctx, last)
+	return replayed.CheckTime(ctx, last)
 }
 
 // reportEntry reports the events of the entry that machine has just applied.

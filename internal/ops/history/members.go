@@ -62,6 +62,12 @@ func listFromMembers(ctx context.Context, source *replay.Source, client *clientv
 }
 
 func listOrigins(ctx context.Context, source *replay.Source, client *clientv3.Client, filter replay.Filter) (origins []state.Origins, _ error) {
+	if !filter.Until.IsZero() {
+		// A member refuses a date on which the clocks of an entry disagree.
+		if _, err := adminpb.NewHistoryClient(client.ActiveConnection()).ListOrigins(ctx, &adminpb.OriginsRequest{AfterDate: filter.Until.UnixMilli(), Limit: 1}); err != nil {
+			return nil, err
+		}
+	}
 	request := &adminpb.OriginsRequest{AfterDate: filter.Since.UnixMilli()}
 	for lastRevision := int64(math.MaxInt64); request.AfterRevision < lastRevision; {
 		response, err := adminpb.NewHistoryClient(client.ActiveConnection()).ListOrigins(ctx, request)

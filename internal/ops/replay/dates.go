@@ -133,11 +133,6 @@ func listMidpoints(timestamps map[uint64]int64, date int64) (midpoints []uint64)
 	return midpoints
 }
 
-// getNextDate returns the date that s has after record.
-func (s *State) getNextDate(record *Record) int64 {
-	return s.Date() + s.GetLogTime(record.Entry.Timestamp) - s.LogTime()
-}
-
 // checkNextDate returns ErrAmbiguousTime if later entries contradict nextDate, at which the replay to point has stopped.
 // It then advances s, to name the other revision.
 func (s *State) checkNextDate(ctx context.Context, point Point, nextDate int64, tail Tail) error {
@@ -163,7 +158,7 @@ func (s *State) checkNextDate(ctx context.Context, point Point, nextDate int64, 
 }
 
 func (s *Source) warnOfEarlierState(revision int64) {
-	s.Store.Logger.Warn("the log's date moves back after this revision, so all later changes are listed, and some of their times are wrong", "revision", revision)
+	s.Store.Logger.Warn("a date was wrong after this revision, so all later changes are listed, and some of their times may be wrong", "revision", revision)
 }
 
 // newAmbiguousTimeError takes in lowDatesChoice the revision to select if the dates below highDate were wrong.

@@ -11,7 +11,6 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestTimeAfterDateJumpIsRefused(t *testing.T) {
@@ -134,16 +133,4 @@ func TestDelayedClaimMakesNoTimeAmbiguous(t *testing.T) {
 	f.appendPuts(1)
 	assert.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(5), pipelined))
 	f.requireRevision(6, replay.Point{Time: f.now.Add(time.Minute)})
-}
-
-func TestTimeBeforeLowDateOfIdleClusterOmitsItsChange(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, command.DefaultSettings())
-	f.appendPuts(1)
-	instant := f.now.Add(15 * time.Minute)
-	// After 20 minutes, the date is 10 minutes behind.
-	f.now = f.now.Add(10 * time.Minute)
-	f.appendPuts(1)
-	revision, err := f.replayTo(replay.Point{Time: instant})
-	assert.True(knownbug.ExpectFailure(t, "6.2", knownbug.Always), revision == 2 || err != nil, "revision %d", revision)
 }

@@ -29,8 +29,8 @@ func (t *dateTracker) addEntry(entry logformat.Entry, revision int64) {
 	}
 }
 
-// CheckLowDates returns ErrAmbiguousTime if s, the state at point, ends with changes whose dates may have been behind.
-func (s *State) CheckLowDates(point Point) error {
+// checkLowDates returns ErrAmbiguousTime if s, the state at point, ends with changes whose dates may have been behind.
+func (s *State) checkLowDates(point Point) error {
 	if point.Time.IsZero() || !s.dates.hasLowDates || s.dates.revision == s.Revision() {
 		return nil
 	}
@@ -56,13 +56,13 @@ func (s *Source) resolveLowDates(ctx context.Context, parentDirectory string, po
 
 // findUnambiguousPosition returns that of s, the state at point, or an earlier one if point accepts it.
 func (s *State) findUnambiguousPosition(ctx context.Context, point Point) (uint64, error) {
-	switch err := s.CheckLowDates(point); {
+	switch err := s.checkLowDates(point); {
 	case err != nil && point.AcceptsEarlierState:
 		return s.dates.position, nil
 	case err != nil:
 		return 0, err
 	case !point.AcceptsEarlierState:
-		return s.Position(), s.CheckShiftedPeriod(ctx, point)
+		return s.Position(), s.checkShiftedPeriod(ctx, point)
 	}
 	period, err := s.source.findShiftedPeriod(ctx, s.Position(), s.tailPosition)
 	if period == nil || period.errorMillis > 0 {

@@ -36,6 +36,8 @@ func (s *Source) Open(ctx context.Context, parentDirectory string, point Point) 
 	opened, err := s.replayToPoint(ctx, parentDirectory, point)
 	if err != nil || point.Time.IsZero() {
 		return opened, err
+	} else if opened.hasSeenConflict {
+		return s.resolveConflict(ctx, parentDirectory, point, opened)
 	}
 	// A checkpoint with a date that was behind can be later than point.
 	point.maxBasePosition, err = s.FindDateDecrease(ctx, opened.Position()+1, cmp.Or(opened.nextDate, point.Time.UnixMilli()))
@@ -47,6 +49,8 @@ func (s *Source) Open(ctx context.Context, parentDirectory string, point Point) 
 	}
 	if opened, err = s.replayToPoint(ctx, parentDirectory, point); err != nil {
 		return opened, err
+	} else if opened.hasSeenConflict {
+		return s.resolveConflict(ctx, parentDirectory, point, opened)
 	}
 	return s.resolveLowDates(ctx, parentDirectory, point, opened)
 }
@@ -149,7 +153,7 @@ func (s *Source) openCheckpoint(ctx context.Context, directory string, id uint64
 	if err != nil {
 		return nil, manifest.ClassifyOpenError(err)
 	}
-	if err = manifest.CheckState(machine.Position(), machine.Hash()); err == nil && point.isBelow(machine.Revision(), machine.Date()) {
+	if err = manifest.CheckState(machine.Position(), machine.Hash()); err == nil && point.isBelow(machine.Revision(), machine.GetDateBounds().Earliest) {
 		err = errTooNew
 	}
 	if err != nil {

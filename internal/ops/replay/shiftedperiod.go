@@ -22,8 +22,8 @@ type shiftedPeriod struct {
 	errorMillis int64
 }
 
-// CheckShiftedPeriod returns ErrAmbiguousTime if s, the state at point, was selected by the dates of a shiftedPeriod.
-func (s *State) CheckShiftedPeriod(ctx context.Context, point Point) error {
+// checkShiftedPeriod returns ErrAmbiguousTime if s, the state at point, was selected by the dates of a shiftedPeriod.
+func (s *State) checkShiftedPeriod(ctx context.Context, point Point) error {
 	if point.Time.IsZero() {
 		return nil
 	}

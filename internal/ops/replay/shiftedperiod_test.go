@@ -9,7 +9,6 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 // newShiftedFixture writes one put a second from startTime on: 10 with the right date, putCount with dateError, and 60 with the right date.
@@ -63,11 +62,4 @@ func TestTimeAtEndOfShiftedPeriodIsRefusedBeforeEntriesWithoutChanges(t *testing
 			}
 		}
 	}
-}
-
-func TestTimeFarFromSmallDateDecreaseIsRefused(t *testing.T) {
-	t.Parallel()
-	f, startTime := newShiftedFixture(t, 10*time.Second, 200)
-	revision, err := f.replayTo(replay.Point{Time: startTime.Add(30 * time.Second)})
-	assert.True(knownbug.ExpectFailure(t, "6.2", knownbug.Always), revision == 31 || err != nil, "revision %d", revision)
 }

@@ -47,6 +47,10 @@ type State struct {
 	// tailPosition is the end of the log as the last Advance has listed it.
 	tailPosition uint64
 	dates        dateTracker
+	// conflict is nil if all clocks put the last entry before the time of the last Advance.
+	// hasSeenConflict is set if they disagreed on any of its entries.
+	conflict        *clockConflict
+	hasSeenConflict bool
 	// unreadableErr is set if Open has skipped a newer checkpoint because of retry.ErrUnreadable.
 	unreadableErr error
 }
@@ -54,8 +58,8 @@ type State struct {
 // Close deletes the state.
 func (s *State) Close() error { return errors.Join(s.Machine.Close(), os.RemoveAll(s.directory)) }
 
-// GetTime returns the date of the last applied entry.
-func (s *State) GetTime() time.Time { return time.UnixMilli(s.Date()) }
+// GetTime returns the date of the last applied entry, or about that of the last one with a command.
+func (s *State) GetTime() time.Time { return time.UnixMilli(min(s.Date(), s.GetDateBounds().Latest)) }
 
 // Advance applies the log up to point, and passes each applied entry to observe, if that is set. It includes every write
 // up to point that was acknowledged before the call. A revision can end within an entry, so no other call may follow one with it.
@@ -79,16 +83,26 @@ func (s *State) Advance(ctx context.Context, point Point, observe func(*Record, 
 	defer reportProgress(func() {
 		s.source.Store.Logger.Info("replaying the log", "position", s.Position(), "revision", s.Revision(), "log_time", FormatTime(s.GetTime()), "target", point.String())
 	})()
-	s.nextDate, s.tailPosition = 0, tail.Position
+	s.nextDate, s.tailPosition, s.conflict, s.hasSeenConflict = 0, tail.Position, nil, false
+	s.compareClocks(point, 0)
 	err = s.source.ReadLog(ctx, ListPositions(s.Position()+1, cmp.Or(point.Position, tail.Position)), s.prefetchKeys, func(record *Record) (bool, error) {
 		if record.Err != nil {
 			return false, s.classifyUnreadable(record, tail)
 		}
-		if date := s.getNextDate(record); point.isBelow(0, date) {
-			s.nextDate = date
+		revision := s.Revision()
+		switch bounds, err := s.PredictDateBounds(&record.Decoded); {
+		case err != nil:
+			return false, err
+		case point.isBelow(0, bounds.Earliest):
+			s.nextDate = bounds.Earliest
+			return false, nil
+		case point.AcceptsEarlierState && point.isBelow(0, bounds.Latest):
+			s.PrecedesLowDates, s.hasSeenConflict = true, true
+			s.source.warnOfEarlierState(revision)
 			return false, nil
 		}
 		applied, err := s.applyRecord(record)
+		s.compareClocks(point, revision)
 		if err == nil && observe != nil {
 			err = observe(record, applied)
 		}
@@ -101,7 +115,7 @@ func (s *State) Advance(ctx context.Context, point Point, observe func(*Record, 
 		return err
 	case s.Revision() < point.Revision:
 		return fmt.Errorf("%v does not exist yet: the log ends at revision %d", point, s.Revision())
-	case s.nextDate != 0:
+	case s.nextDate != 0 && !s.hasSeenConflict:
 		return s.checkNextDate(ctx, point, s.nextDate, tail)
 	}
 	return nil

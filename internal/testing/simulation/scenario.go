@@ -116,7 +116,7 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 			s.Checkpoints.Interval, s.Checkpoints.LogEntries, s.LogRetention = time.Minute, 0, time.Minute
 		}
 	}
-	s.FeatureVersion = chooseOne[uint64](random, command.FeatureDeferredDeletion, command.FeatureVersion, command.FeatureVersion, command.FeatureVersion)
+	s.FeatureVersion = chooseOne[uint64](random, command.FeatureDeferredDeletion, command.FeatureStrictApply, command.FeatureVersion, command.FeatureVersion)
 	if !s.IsTruncationFocused && s.Mistake.run == nil && random.IntN(8) == 0 {
 		s.focusOnLeases(random)
 	} else if s.HasPeers && s.MemberCount > 1 && s.Duration < time.Minute && random.IntN(3) == 0 {
