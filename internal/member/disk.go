@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -71,9 +72,6 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		// A shortage ends only well above the reserve, also after a restart, so that it does not flap.
 		wasShort := m.disk.isShort.Load()
 		isShort := availableBytes < reserveBytes || (wasShort || g != nil && g.State().HasDiskAlarm()) && availableBytes < reserveBytes*5/4
-		if isShort && g != nil && g.FreeUnconfirmedState() {
-			continue // A shortage that this ends must not raise the alarm, which discards history.
-		}
 		m.disk.isCritical.Store(availableBytes < reserveBytes/2)
 		m.disk.isShort.Store(isShort)
 		if hasReleasedReplaced {
@@ -85,6 +83,9 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		m.registry.SetDiskShort(isShort)
 		if isShort {
 			m.logger.Warn("the disk is short of space", "data_dir", m.config.DataDirectory, "available_bytes", availableBytes, "reserve_bytes", reserveBytes)
+			if advice := recovery.DescribeKeptDatabases(vfs.Default, m.config.DataDirectory); advice != "" {
+				m.logger.Warn("an earlier database takes up disk space", "advice", advice)
+			}
 			m.createBallast(databaseBytes)
 		} else {
 			m.logger.Info("the disk has enough space again", "available_bytes", availableBytes)

@@ -59,8 +59,5 @@ func (r *Replica) runWitnessReports(ctx context.Context) error {
 	}
 }
 
-// FreeUnconfirmedState calls recovery.Manager.FreeUnconfirmedState.
-func (r *Replica) FreeUnconfirmedState() bool { return r.recovery.FreeUnconfirmedState() }
-
 // HasReleasedReplacedState calls recovery.Manager.HasReleasedReplacedState.
 func (r *Replica) HasReleasedReplacedState() bool { return r.recovery.HasReleasedReplacedState() }

@@ -1,6 +1,6 @@
 # 9.14 A full disk deletes a database that may be the only copy
 
-Status: fixed for markers with checksums and for empty ones, as after a truncation by release 0.2 or earlier. Open if a marker that is not empty gives no checksum to compare: an attempt stopped ordinary members and was undone
+Status: fixed
 
 ## Found by
 
@@ -29,20 +29,20 @@ It therefore reads the trailers of the entries that it does not remember.
 
 Two cheaper kinds of evidence were rejected without a trial: the member's record lags by up to 30 s and is deleted when the member stays silent, and a checkpoint forgets a batch when it expires.
 
-If the marker of the database's position is empty, the member logs a warning and keeps the database as a diverged one, unless the applied entry is still in the log.
-Release 0.2 and earlier write such markers. So does a sweep of a segment whose marker is missing or unreadable. The error of a restore without room names the free space that it needs.
+Until release 0.3, a database that no marker contradicted went to `unconfirmed/`, which a short disk deleted. That lost the last copy whenever one side had no checksum:
 
-The database still counts as unconfirmed, and a disk that is short of space deletes it, if the marker is not empty and one side has no checksum of a lost entry in the segment of its position:
-
-- A collector crashed between the markers of one step, which takes a segment size of at most 500, or the marker is damaged or unreadable.
-- Ten GETs in a row of each such trailer failed while `cluster.json` could be read. Waiting would let unreadable entries block the truncation.
+- The marker is damaged or unreadable, or a collector crashed between the markers of one step.
+- The collector could not read the entry's trailer.
 - The data directory is of release 0.1, or a power loss took the end of `applied-entries`.
 
-Without the checksums the two runs are the same to the member, so no fix can detect the rollback.
+The burden of proof is now reversed. A database behind the truncation is deleted only if the checksum at exactly its position matches the marker, or the entry that is still in the log.
+Such a database is no longer kept at all. Every other one is kept until an operator removes it, so the code that freed `unconfirmed/` is gone. An empty marker is no longer a special case.
+The comparison is repeated at each attempt, so a marker that becomes readable ends the wait. A damaged database is compared at the last applied position.
+A restore records the checksum from the manifest. Without that, a download that truncation overtook would have needed an operator.
 
-A failed attempt kept the database unless a checksum confirmed it, which covers all of these cases. Without any rollback, a member on a small disk then never served behind damaged markers:
-`TestRestoreWithoutRoomSucceedsAfterOrdinaryTruncation` failed with 3 of 3 seeds. It was undone, because a disk for one database is the documented size, and these faults come without an operator.
-Empty markers have the same cost, but nearly always during an upgrade.
+An earlier attempt at this rule was undone, because a member on a small disk then waits behind damaged markers without any rollback. That wait is now accepted: a deleted last copy cannot be recovered.
+
+Two kinds of database are still deleted without a checksum: a damaged one without `applied-entries`, whose position is unknown, and one whose position is not truncated, after the checks of the log at the start.
 
 ## Independent check
 
@@ -57,10 +57,9 @@ An independent tester (a model) of the fix found two gaps on real processes, and
 ## Cost
 
 After a hash mismatch, or with a database that the log contradicts, a member without room for two databases stays down until an operator acts. Each further mismatch takes the space of another database.
-The same holds without any rollback for a member that returns behind an empty marker. It continues without a restart once `state/` is moved or deleted. `diverged/` stays until an operator deletes it.
+The same holds without any rollback for a member that returns behind a marker without its checksum. It continues without a restart once `state/` is moved or deleted. `diverged/` and `unconfirmed/` stay until an operator deletes them, even an `unconfirmed/` of release 0.3.
 An independent tester (a model) of the fix showed that this cost reaches disks with room for two databases but not for the reserve (100 MiB on 250 MiB): the member fails `/readyz`, and the disk alarm follows if no other member serves.
 The fix was kept, because a deleted last copy cannot be recovered and this state can. The upgrade steps say how to avoid it.
-A restore without room reads the checkpoint once more if `unconfirmed/` exists.
 
 Markers have a new format, whose content earlier releases do not read. `retired/` grows by 4 bytes for each entry, which is 6 GB a year at 49 entries a second.
 A truncation takes one more LIST for each step. If the collector does not remember the entries, it takes another, and a GET of 4 bytes for each entry: by arithmetic, $51 a month at that rate.
@@ -76,7 +75,7 @@ In `internal/replica/recovery`: `TestFullDiskKeepsDivergedDatabase`, `TestRestor
 For the order of deletions: `TestDamagedCheckpointDeletesNoUnconfirmedDatabase` and `TestFullDiskAfterDownloadKeepsReplacedDatabase`.
 For the markers: `TestRestoreWithoutRoomKeepsLastCopyAfterRollback`, `TestRestoreWithoutRoomSucceedsAfterOrdinaryTruncation`, and on real processes `TestSmallDiskKeepsLastCopyAfterRollback` in `tests/resources`.
 For empty markers: `TestRestoreWithoutRoomKeepsLastCopyBehindEmptyMarkers`, `TestRestoreBehindEmptyMarkersContinuesAfterStateIsDeleted`, and on real processes `TestSmallDiskKeepsLastCopyBehindEmptyMarkers`.
-The expected failure is `TestRestoreWithoutRoomKeepsLastCopyBehindDamagedMarkers`.
+For other missing checksums: `TestRestoreWithoutRoomKeepsLastCopy{BehindDamagedMarkers,WithoutAppliedEntries,ThatIsDamaged}`, `TestRestoredDatabaseIsConfirmedAfterTruncation`, `TestFullDiskWaitsForOperatorToRemoveUnconfirmedDatabase`, and on real processes `TestShortDiskKeepsUnconfirmedDatabase`.
 
 ## Testers' runs
 

@@ -67,8 +67,12 @@ func runRollbackOnSmallDisk(t *testing.T, hasEmptyMarkers bool) {
 	})
 	require.NotContains(t, member.ReadLog(), "restored a checkpoint")
 	removeFiller()
-	testassert.WaitUntil(t, "the database is in diverged/", func() bool {
-		_, err := os.Stat(filepath.Join(member.DataDirectory, "diverged"))
+	keptName := "diverged"
+	if hasEmptyMarkers {
+		keptName = "unconfirmed"
+	}
+	testassert.WaitUntil(t, "the database is in "+keptName, func() bool {
+		_, err := os.Stat(filepath.Join(member.DataDirectory, keptName))
 		return err == nil
 	})
 }

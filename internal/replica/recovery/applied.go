@@ -121,6 +121,16 @@ func (a *appliedEntries) add(entry logformat.Entry) {
 	a.lastUnsaved, a.lastPosition = entry.Position, max(a.lastPosition, entry.Position)
 }
 
+// addRestored remembers the last entry of a restored checkpoint, so that a checksum can confirm
+// a database that has applied nothing since. It must not run beside save.
+func (a *appliedEntries) addRestored(position uint64, checksum uint32) error {
+	if _, isKnown := a.getChecksum(position); isKnown || checksum == 0 {
+		return nil
+	}
+	a.add(logformat.Entry{Position: position, Checksum: checksum})
+	return a.save()
+}
+
 // takeUnsaved returns a copy of the first unsaved slots that are adjacent in the file.
 func (a *appliedEntries) takeUnsaved() (offset int, slots []byte) {
 	a.mutex.Lock()

@@ -15,6 +15,7 @@ func TestDeniedMarkersBlockNoRestore(t *testing.T) {
 		f.writeKeys(writer, 20)
 		behind.stop()
 		f.writeUntilTruncated(writer)
+		f.writeUntil(writer, "the member's position is truncated", func() bool { return f.countRetiredPositions() > 60 })
 		isDenied := map[string]bool{}
 		for _, key := range f.bucket.ListKeys("retired/") {
 			isDenied[key] = true

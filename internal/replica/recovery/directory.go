@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,14 +24,23 @@ const (
 	replayName   = "replay"
 	incomingName = "incoming"
 	replacedName = "replaced"
-	// divergedName and unconfirmedName also name the file that marks such a database while it is the state.
-	divergedName    = "diverged"
-	unconfirmedName = "unconfirmed"
-	appliedName     = "applied-entries"
-	stopName        = "contradiction.json"
-	ownerName       = "owner.json"
+	appliedName  = "applied-entries"
+	stopName     = "contradiction.json"
+	ownerName    = "owner.json"
 	// earlierName, inside a diverged or unconfirmed database, is the previous one.
 	earlierName = "earlier"
+)
+
+// verdict says whether the bucket continues a database's history. Only a confirmed database may be deleted. Each other
+// verdict is the name of the file that marks such a database, and of the directory that keeps it once it is replaced.
+type verdict string
+
+const (
+	confirmed verdict = ""
+	// unconfirmed means that the log is truncated, and no checksum shows that the checkpoints continue the database.
+	unconfirmed verdict = "unconfirmed"
+	// diverged means that a hash or a checksum contradicts the database.
+	diverged verdict = "diverged"
 )
 
 var errMalformed = errors.New("file is malformed")
@@ -42,6 +52,8 @@ type dataDirectory struct {
 	fs   vfs.FS
 	path string
 	lock io.Closer
+	// verdicts duplicates the marks of the state and of the replaced database, for which a full disk has no room.
+	verdicts map[string]verdict
 }
 
 func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
@@ -52,12 +64,12 @@ func lockDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read data directory: %w", err)
 	}
-	for _, name := range []string{stateName, pinsName, snapshotName, replayName, incomingName, replacedName, divergedName, unconfirmedName} {
+	for _, name := range []string{stateName, pinsName, snapshotName, replayName, incomingName, replacedName, string(diverged), string(unconfirmed)} {
 		if slices.Contains(names, name) && !slices.Contains(names, lockName) {
 			return nil, fmt.Errorf("data directory %s contains %q but no %q, so it is not a member's (choose an empty --data-dir)", path, name, lockName)
 		}
 	}
-	directory := &dataDirectory{fs: fs, path: path}
+	directory := &dataDirectory{fs: fs, path: path, verdicts: map[string]verdict{}}
 	if directory.lock, err = fs.Lock(directory.getPath(lockName)); err != nil {
 		return nil, fmt.Errorf("lock data directory %s (stop the member that uses it, or choose another --data-dir): %w", path, err)
 	}
@@ -153,7 +165,7 @@ func (d *dataDirectory) requireRestore() error {
 // requireRestoreFrom is requireRestore with a marker that names checkpoint
 // replayBaseID, unless the disk is too full for that. It marks the state as diverged.
 func (d *dataDirectory) requireRestoreFrom(replayBaseID uint64) error {
-	d.markDiverged()
+	d.markState(diverged)
 	file, err := d.fs.Create(d.getPath(markerName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_, err = fmt.Fprintln(file, replayBaseID)
@@ -183,18 +195,29 @@ func (d *dataDirectory) setStateAside() error {
 	if err != nil {
 		return err
 	}
-	if hasReplaced || !d.contains(stateName) {
-		return d.removeAll(stateName)
+	if hasReplaced {
+		return d.releaseDatabase(stateName)
 	}
-	return d.fs.Rename(d.getPath(stateName), d.getPath(replacedName))
+	if !d.contains(stateName) {
+		return nil
+	}
+	if err := d.fs.Rename(d.getPath(stateName), d.getPath(replacedName)); err != nil {
+		return err
+	}
+	d.verdicts[replacedName] = d.verdicts[stateName]
+	return nil
 }
 
 // installIncoming makes the incoming database the state. Its files must be synced.
 func (d *dataDirectory) installIncoming() error {
 	for _, step := range []func() error{
+		d.saveStateVerdict,
 		d.createMarker,
 		d.setStateAside,
-		func() error { return d.fs.Rename(d.getPath(incomingName), d.getPath(stateName)) },
+		func() error {
+			delete(d.verdicts, stateName)
+			return d.fs.Rename(d.getPath(incomingName), d.getPath(stateName))
+		},
 		func() error { return localfs.SyncDirectory(d.fs, d.path) },
 		func() error { return d.fs.Remove(d.getPath(markerName)) },
 	} {
@@ -205,46 +228,94 @@ func (d *dataDirectory) installIncoming() error {
 	return localfs.SyncDirectory(d.fs, d.path)
 }
 
-// releaseReplaced follows the first read barrier of the state. A state with another hash
-// is kept for the operator: a changed log causes that too, if no checksum shows the change.
-func (d *dataDirectory) releaseReplaced(hasDiverged bool) error {
-	if hasReplaced, err := d.checkExists(replacedName); !hasReplaced {
+// releaseReplaced follows the first read barrier of the state.
+func (d *dataDirectory) releaseReplaced() error { return d.releaseDatabase(replacedName) }
+
+// releaseDatabase deletes the database called name if it is confirmed, and otherwise keeps it for the operator.
+func (d *dataDirectory) releaseDatabase(name string) error {
+	if exists, err := d.checkExists(name); !exists {
 		return err
 	}
-	keptName := divergedName
-	if !hasDiverged && !d.isMarkedDiverged(replacedName) {
-		if keptName = unconfirmedName; !d.contains(d.fs.PathJoin(replacedName, unconfirmedName)) {
-			return d.removeAll(replacedName)
-		}
+	result := d.getVerdict(name)
+	if result == confirmed {
+		return d.removeAll(name)
 	}
 	// Any of the kept databases may be the only copy of what the bucket has lost.
+	keptName := string(result)
 	if d.contains(keptName) {
-		if err := d.fs.Rename(d.getPath(keptName), d.fs.PathJoin(d.path, replacedName, earlierName)); err != nil {
+		if err := d.fs.Rename(d.getPath(keptName), d.fs.PathJoin(d.path, name, earlierName)); err != nil {
 			return err
 		}
 	}
-	return d.fs.Rename(d.getPath(replacedName), d.getPath(keptName))
+	return d.fs.Rename(d.getPath(name), d.getPath(keptName))
 }
 
-func (d *dataDirectory) markDiverged() {
-	// A wrong state must be replaced even without this mark, which Manager.hasDiverged duplicates until a restart.
-	_ = localfs.CreateMarker(d.fs, d.fs.PathJoin(d.path, stateName, divergedName))
+// markState records the verdict on the state. A later comparison can confirm an unconfirmed state, but not a diverged one.
+func (d *dataDirectory) markState(result verdict) {
+	if d.verdicts[stateName] != diverged {
+		d.verdicts[stateName] = result
+	}
+	if result == confirmed {
+		_ = d.fs.Remove(d.fs.PathJoin(d.path, stateName, string(unconfirmed))) // A mark that remains only keeps the database.
+	}
+	_ = d.saveStateVerdict() // installIncoming repeats this.
 }
 
-func (d *dataDirectory) isMarkedDiverged(name string) bool {
-	return d.contains(d.fs.PathJoin(name, divergedName))
+func (d *dataDirectory) saveStateVerdict() error {
+	if d.verdicts[stateName] == confirmed || !d.contains(stateName) {
+		return nil
+	}
+	return localfs.CreateMarker(d.fs, d.fs.PathJoin(d.path, stateName, string(d.verdicts[stateName])))
 }
 
-// markUnconfirmed makes releaseReplaced keep the state. A truncated log cannot show that the checkpoints
-// continue it: the bucket may have been rolled back, and the state may be the only copy of what was lost.
-func (d *dataDirectory) markUnconfirmed() error {
-	return localfs.CreateMarker(d.fs, d.fs.PathJoin(d.path, stateName, unconfirmedName))
+// getVerdict returns the verdict on the database called name. One that does not exist counts as confirmed.
+func (d *dataDirectory) getVerdict(name string) verdict {
+	for _, result := range []verdict{diverged, unconfirmed} {
+		if d.contains(d.fs.PathJoin(name, string(result))) || d.verdicts[name] == result && d.contains(name) {
+			return result
+		}
+	}
+	return confirmed
 }
 
-// deleteStates frees the space of every database but the diverged one, and leaves the marker.
+// findProtectedDatabase returns the path of the state or of the replaced database, if it must not be deleted.
+func (d *dataDirectory) findProtectedDatabase() (path string, isFound bool) {
+	for _, name := range []string{replacedName, stateName} {
+		if d.getVerdict(name) != confirmed {
+			return d.getPath(name), true
+		}
+	}
+	return "", false
+}
+
+// deleteStates frees the space of the state and of the replaced database, which must be confirmed, and leaves the marker.
 func (d *dataDirectory) deleteStates() error {
-	if err := errors.Join(d.removeAll(unconfirmedName), d.requireRestore()); err != nil {
+	if err := d.requireRestore(); err != nil {
 		return err
 	}
-	return errors.Join(d.removeAll(stateName, replacedName), d.createMarker())
+	return errors.Join(d.releaseDatabase(stateName), d.releaseReplaced(), d.createMarker())
+}
+
+// listKeptDatabases returns the paths of the databases in the data directory at path that only an operator may delete.
+func listKeptDatabases(fs vfs.FS, path string) (paths []string) {
+	directory := &dataDirectory{fs: fs, path: path}
+	for _, result := range []verdict{diverged, unconfirmed} {
+		if exists, _ := directory.checkExists(string(result)); exists { // The result only adds to a message.
+			paths = append(paths, directory.getPath(string(result)))
+		}
+	}
+	if directory.getVerdict(replacedName) != confirmed {
+		paths = append(paths, directory.getPath(replacedName))
+	}
+	return paths
+}
+
+// DescribeKeptDatabases returns the advice for a full disk, or "" if the data directory at path keeps no database.
+func DescribeKeptDatabases(fs vfs.FS, path string) string {
+	paths := listKeptDatabases(fs, path)
+	if len(paths) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the member never deletes %s, which may be the only copy of acknowledged writes "+
+		"(move it to another disk, or delete it if the bucket was not rolled back)", strings.Join(paths, " or "))
 }

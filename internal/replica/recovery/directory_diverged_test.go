@@ -11,6 +11,7 @@ func TestRestartAfterRestoreKeepsDivergedDatabase(t *testing.T) {
 	directory := newDirectoryWithEntries(t, "", stateName, incomingName)
 	require.NoError(t, directory.requireRestoreFrom(1))
 	require.NoError(t, directory.installIncoming())
-	require.NoError(t, directory.releaseReplaced(false)) // The next process has seen no mismatch.
-	assert.True(t, directory.contains(divergedName))
+	clear(directory.verdicts) // The next process has seen no mismatch.
+	require.NoError(t, directory.releaseReplaced())
+	assert.True(t, directory.contains(string(diverged)))
 }

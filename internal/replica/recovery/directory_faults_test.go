@@ -36,7 +36,7 @@ func newDirectoryWithEntries(t *testing.T, failingPath string, names ...string) 
 	for _, name := range names {
 		require.NoError(t, fs.MkdirAll("data/"+name, 0o700))
 	}
-	return &dataDirectory{fs: failingStatFS{fs, failingPath}, path: "data"}
+	return &dataDirectory{fs: failingStatFS{fs, failingPath}, path: "data", verdicts: map[string]verdict{}}
 }
 
 func TestFailedStatDoesNotRefuseExistingDirectory(t *testing.T) {
@@ -45,20 +45,20 @@ func TestFailedStatDoesNotRefuseExistingDirectory(t *testing.T) {
 }
 
 func TestFailedStatDeletesNoDatabase(t *testing.T) {
-	directory := newDirectoryWithEntries(t, "data/"+replacedName, stateName, divergedName)
+	directory := newDirectoryWithEntries(t, "data/"+replacedName, stateName, string(diverged))
 	assert.ErrorIs(t, directory.setStateAside(), syscall.ENOMEM)
 	assert.True(t, directory.contains(stateName))
-	assert.ErrorIs(t, directory.releaseReplaced(true), syscall.ENOMEM)
-	assert.True(t, directory.contains(divergedName))
+	assert.ErrorIs(t, directory.releaseReplaced(), syscall.ENOMEM)
+	assert.True(t, directory.contains(string(diverged)))
 }
 
 func TestLaterTruncationsKeepUnconfirmedDatabase(t *testing.T) {
 	directory := newDirectoryWithEntries(t, "")
 	for _, content := range []string{"first", "second", "third"} {
 		require.NoError(t, directory.fs.MkdirAll("data/state/"+content, 0o700))
-		require.NoError(t, directory.markUnconfirmed())
+		directory.markState(unconfirmed)
 		require.NoError(t, directory.setStateAside())
-		require.NoError(t, directory.releaseReplaced(false))
+		require.NoError(t, directory.releaseReplaced())
 	}
 	for _, name := range []string{"unconfirmed/third", "unconfirmed/earlier/second", "unconfirmed/earlier/earlier/first"} {
 		assert.True(t, directory.contains(name), name)

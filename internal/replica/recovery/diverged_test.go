@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -117,7 +116,6 @@ func TestRestoreWithoutRoomKeepsLastCopyAfterRollback(t *testing.T) {
 				member.hasRoomForOneDatabase = false
 				f.startMember(member)
 				f.requireWrites(member)
-				assert.False(f.t, member.replica.FreeUnconfirmedState())
 				assert.True(f.t, member.hasFile("diverged"))
 			})
 		})
@@ -151,10 +149,14 @@ func TestMemberReportsRollbackOfUnflushedWrites(t *testing.T) {
 }
 
 func TestRestoreWithoutRoomKeepsLastCopyBehindEmptyMarkers(t *testing.T) {
+	runRollbackWithoutChecksums(t, (*fixture).emptyMarkers)
+}
+
+func runRollbackWithoutChecksums(t *testing.T, removeChecksums func(*fixture)) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		member := f.members[0]
 		storedCount := f.rewriteAndTruncate(member, 20, false)
-		f.emptyMarkers()
+		removeChecksums(f)
 		member.hasRoomForOneDatabase = true
 		f.startMember(member)
 		f.waitUntil(time.Minute, "restores fail", func() bool { return member.log.countMessages("may be the only copy") > 2 })
@@ -164,8 +166,7 @@ func TestRestoreWithoutRoomKeepsLastCopyBehindEmptyMarkers(t *testing.T) {
 		member.hasRoomForOneDatabase = false
 		f.startMember(member)
 		f.requireWrites(member)
-		assert.False(f.t, member.replica.FreeUnconfirmedState())
-		assert.True(f.t, member.hasFile("diverged"))
+		assert.True(f.t, member.hasFile("unconfirmed"))
 	})
 }
 
@@ -187,19 +188,22 @@ func TestRestoreBehindEmptyMarkersContinuesAfterStateIsDeleted(t *testing.T) {
 }
 
 func TestRestoreWithoutRoomKeepsLastCopyBehindDamagedMarkers(t *testing.T) {
-	runWithoutCheckpoints(t, 1, func(f *fixture) {
-		member := f.members[0]
-		f.rewriteAndTruncate(member, 20, false)
+	runRollbackWithoutChecksums(t, (*fixture).damageMarkers)
+}
+
+func TestRestoreWithoutRoomKeepsLastCopyWithoutAppliedEntries(t *testing.T) {
+	runRollbackWithoutChecksums(t, func(f *fixture) { require.NoError(f.t, f.members[0].fs.Remove(dataDirectory+"/applied-entries")) })
+}
+
+func TestRestoreWithoutRoomKeepsLastCopyThatIsDamaged(t *testing.T) {
+	runRollbackWithoutChecksums(t, func(f *fixture) {
 		f.damageMarkers()
-		member.hasRoomForOneDatabase = true
-		f.startMember(member)
-		f.requireWrites(member)
-		assert.True(knownbug.ExpectFailure(f.t, "9.14", knownbug.Always), member.hasFile("unconfirmed"))
+		require.NoError(f.t, localfs.CreateMarker(f.members[0].fs, dataDirectory+"/restore-required"))
 	})
 }
 
 func TestRestoreWithoutRoomSucceedsAfterOrdinaryTruncation(t *testing.T) {
-	for name, isMarkerDamaged := range map[string]bool{"intact markers": false, "damaged markers": true} {
+	for name, isMarkerDamaged := range map[string]bool{"intact markers": false, "repaired markers": true} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, 2, func(f *fixture) {
 				writer, behind := f.members[0], f.members[1]
@@ -207,15 +211,22 @@ func TestRestoreWithoutRoomSucceedsAfterOrdinaryTruncation(t *testing.T) {
 				behind.stop()
 				f.writeUntilTruncated(writer)
 				f.writeUntilTruncated(writer)
-				for _, key := range f.bucket.ListKeys("retired/") {
-					if body, _ := f.bucket.Lookup(key); isMarkerDamaged {
-						f.bucket.Set(key, bytes.Repeat([]byte{1}, len(body)))
-					}
-				}
 				behind.hasRoomForOneDatabase = true
 				f.startMember(behind)
+				if isMarkerDamaged {
+					markers := map[string][]byte{}
+					for _, key := range f.bucket.ListKeys("retired/") {
+						markers[key], _ = f.bucket.Lookup(key)
+					}
+					f.damageMarkers()
+					f.waitUntil(time.Minute, "restores fail", func() bool { return behind.log.countMessages("may be the only copy") > 2 })
+					for key, body := range markers {
+						f.bucket.Set(key, body)
+					}
+				}
 				f.requireWrites(behind)
 				assert.Positive(f.t, behind.log.countMessages("no room for a second database"))
+				assert.False(f.t, behind.hasFile("unconfirmed"))
 			})
 		})
 	}

@@ -163,11 +163,11 @@ func TestResumedMemberHeedsRecordFromItsPause(t *testing.T) {
 }
 
 func TestRestoreKeepsDatabaseThatTruncatedLogCannotConfirm(t *testing.T) {
-	t.Run("empty markers", func(t *testing.T) { runRestoreAfterRollback(t, (*fixture).emptyMarkers, "diverged") })
-	t.Run("damaged markers", func(t *testing.T) { runRestoreAfterRollback(t, (*fixture).damageMarkers, "unconfirmed") })
+	t.Run("empty markers", func(t *testing.T) { runRestoreAfterRollback(t, (*fixture).emptyMarkers) })
+	t.Run("damaged markers", func(t *testing.T) { runRestoreAfterRollback(t, (*fixture).damageMarkers) })
 }
 
-func runRestoreAfterRollback(t *testing.T, removeChecksums func(*fixture), keptName string) {
+func runRestoreAfterRollback(t *testing.T, removeChecksums func(*fixture)) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		member, rollBack, previousCount := f.members[0], f.copyBucket(), f.writeCount
 		f.writeKeys(member, 20)
@@ -179,7 +179,7 @@ func runRestoreAfterRollback(t *testing.T, removeChecksums func(*fixture), keptN
 		removeChecksums(f)
 		f.startMember(member)
 		f.requireWrites(member)
-		kept, err := state.OpenReadOnly(state.Options{Directory: dataDirectory + "/" + keptName, FS: member.fs, Deterministic: true, Logger: f.newLogger(member)})
+		kept, err := state.OpenReadOnly(state.Options{Directory: dataDirectory + "/unconfirmed", FS: member.fs, Deterministic: true, Logger: f.newLogger(member)})
 		require.NoError(f.t, err)
 		assert.Equal(f.t, storedCount, kept.Store().Stats().KeyCount)
 		require.NoError(f.t, kept.Close())

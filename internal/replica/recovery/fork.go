@@ -59,59 +59,69 @@ func CheckCheckpointEntry(ctx context.Context, store retry.Store, identity clust
 		manifest.EntryChecksum, logformat.FormatKey(manifest.Position), entry.Checksum)}
 }
 
-// isRewrittenAndRetired reports whether the retirement marker of position records other entries than this member
-// applied, as after a rollback of the bucket. The last checksum up to position that both know decides.
-func (m *Manager) isRewrittenAndRetired(ctx context.Context, store retry.Store, position uint64) (bool, error) {
+// compareRetiredEntry compares the entry that this member applied at position with its retirement marker.
+// The last checksum up to position that both know can contradict it, but only that of position confirms it.
+func (m *Manager) compareRetiredEntry(ctx context.Context, store retry.Store, position uint64) (verdict, error) {
 	if position == 0 {
-		return false, nil
+		return confirmed, nil
 	}
 	size := m.config.Identity.SegmentSize
 	checksums, err := retention.ReadRetiredChecksums(ctx, store, position/size, size)
+	if ignoreUnreadable(err) != nil {
+		return unconfirmed, err
+	}
 	for offset, retiredChecksum := range slices.Backward(checksums) {
 		comparedPosition := position/size*size + uint64(offset)
 		appliedChecksum, isKnown := m.applied.getChecksum(comparedPosition)
 		if comparedPosition > position || !isKnown || retiredChecksum == 0 {
 			continue
 		}
-		if appliedChecksum == retiredChecksum {
-			return false, nil
+		if appliedChecksum == retiredChecksum && comparedPosition == position {
+			return confirmed, nil
 		}
-		// A stray marker from a copy of the prefix leaves the entry in place.
-		entry, isFound, err := readEntry(ctx, store, m.config.Identity.ClusterID, comparedPosition)
-		return !isFound || entry.Checksum != appliedChecksum, ignoreUnreadable(err)
+		if appliedChecksum != retiredChecksum {
+			if isStored, err := m.isAppliedEntryStored(ctx, store, comparedPosition); err != nil || !isStored {
+				return diverged, err
+			}
+		}
+		break
 	}
-	return false, ignoreUnreadable(err)
+	if isStored, err := m.isAppliedEntryStored(ctx, store, position); err != nil || !isStored {
+		return unconfirmed, err
+	}
+	return confirmed, nil
 }
 
-// hasAppliedRewrittenEntry is isRewrittenAndRetired for the state's position, and for the last retired
-// one that this member applied. That is higher if a kill took the unflushed end of the state.
-func (m *Manager) hasAppliedRewrittenEntry(ctx context.Context) (bool, error) {
-	position, lastPosition := m.machine.Position(), m.applied.getLastPosition()
+// isAppliedEntryStored reports whether position still holds the entry that this member applied, as it does below a stray marker.
+func (m *Manager) isAppliedEntryStored(ctx context.Context, store retry.Store, position uint64) (bool, error) {
+	checksum, isKnown := m.applied.getChecksum(position)
+	if !isKnown {
+		return false, nil
+	}
+	entry, isFound, err := readEntry(ctx, store, m.config.Identity.ClusterID, position)
+	return isFound && entry.Checksum == checksum, ignoreUnreadable(err)
+}
+
+// classifyTruncatedState returns the verdict on a state at position, which is behind the truncation. It also compares
+// the last retired position that this member applied, which is higher if a kill took the unflushed end of the state.
+func (m *Manager) classifyTruncatedState(ctx context.Context, position uint64) (verdict, error) {
+	lastPosition := m.applied.getLastPosition()
 	// One marker must not block the restore, which keeps the state as unconfirmed.
 	store := m.store
 	store.CountsAnyFailure = true
-	if isRewritten, err := m.isRewrittenAndRetired(ctx, store, position); err != nil || isRewritten || lastPosition <= position {
-		return isRewritten, err
+	result, err := m.compareRetiredEntry(ctx, store, position)
+	if err != nil || result == diverged || lastPosition <= position {
+		return result, err
 	}
 	retiredCount, err := retention.CountRetired(ctx, m.store)
 	retiredEnd := retiredCount * m.config.Identity.SegmentSize
 	if err != nil || retiredEnd <= position+1 {
-		return false, err
+		return result, err
 	}
-	return m.isRewrittenAndRetired(ctx, store, min(lastPosition, retiredEnd-1))
-}
-
-// isRetiredWithoutChecksums reports whether position has an empty retirement marker and no entry
-// that matches the applied one. A rollback of the bucket then cannot be told from an ordinary truncation.
-func (m *Manager) isRetiredWithoutChecksums(ctx context.Context, position uint64) (bool, error) {
-	if isEmpty, err := retention.HasEmptyMarker(ctx, m.store, position/m.config.Identity.SegmentSize); err != nil || !isEmpty {
-		return false, err
+	if laterResult, err := m.compareRetiredEntry(ctx, store, min(lastPosition, retiredEnd-1)); err != nil || laterResult != unconfirmed {
+		return laterResult, err
 	}
-	store := m.store
-	store.CountsAnyFailure = true
-	// A stray marker from a copy of the prefix leaves the entry in place.
-	entry, isFound, err := readEntry(ctx, store, m.config.Identity.ClusterID, position)
-	return !isFound || m.applied.isReplacedBy(entry), ignoreUnreadable(err)
+	return result, nil
 }
 
 // getManifestChecksum implements checkpoint.Config.GetEntryChecksum.

@@ -95,8 +95,8 @@ type Manager struct {
 	isDatabaseNew bool
 	// wasRestoreForced is set if the previous state was found damaged or wrong.
 	wasRestoreForced bool
-	// hasDiverged is set if the previous state was found wrong.
-	hasDiverged bool
+	// truncatedPosition is that of the state if it is behind the truncation, or 0.
+	truncatedPosition uint64
 	// openedAt is the store's time at the end of Open. Later versions of this member's record add only positions that machine has applied.
 	openedAt time.Time
 	// unlistedReportTimes belongs to listDatedReports, which Open and later the survey task call.
@@ -237,7 +237,7 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 		group.Go(func() error { return m.runScrubs(ctx, log, collection.isResponsible) })
 		group.Go(func() error { return m.runHashComparison(ctx, log) })
 		group.Go(func() error { return m.runBacklogChecks(ctx) })
-		if err := m.directory.releaseReplaced(m.hasDiverged); err != nil {
+		if err := m.directory.releaseReplaced(); err != nil {
 			m.config.Logger.Warn("cannot delete the replaced state", "error", err)
 		}
 		m.hasReleasedReplaced.Store(true)
@@ -340,7 +340,7 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		cause = cmp.Or(m.machine.Store().Err(), cause)
 		ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 		defer cancel()
-		m.freeKeptStates(ctx, cause)
+		m.freeReplacedState(ctx, cause)
 	case m.machine.Store().Err() != nil, errors.Is(cause, checkpoint.ErrLocalDamage):
 		if err := m.directory.requireRestore(); err != nil {
 			return errors.Join(cause, err)

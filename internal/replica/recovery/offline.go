@@ -51,7 +51,7 @@ func (d *dataDirectory) openMostAdvanced(options state.Options) (*state.Machine,
 		if options.Directory = d.getPath(name); !d.contains(name) {
 			continue
 		}
-		if machine != nil && machine.Position() > 0 && d.isMarkedDiverged(name) {
+		if machine != nil && machine.Position() > 0 && d.getVerdict(name) == diverged {
 			options.Logger.Warn("skipping a database that differs from the other members'", "directory", options.Directory)
 			continue
 		}
@@ -62,7 +62,7 @@ func (d *dataDirectory) openMostAdvanced(options state.Options) (*state.Machine,
 			continue
 		}
 		if machine == nil || opened.Position() > machine.Position() {
-			machine, opened, isDiverged = opened, machine, d.isMarkedDiverged(name)
+			machine, opened, isDiverged = opened, machine, d.getVerdict(name) == diverged
 		}
 		if opened != nil {
 			_ = opened.Close() // Nothing was written.

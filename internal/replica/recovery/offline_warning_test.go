@@ -42,7 +42,7 @@ func TestStoppedStateSkipsReplacedDatabaseThatDiverged(t *testing.T) {
 		require.Contains(t, output.String(), expectedWarning)
 	}
 	writeState(state.Entry{Position: 1}, state.Entry{Position: 2})
-	directory.markDiverged()
+	directory.markState(diverged)
 	require.NoError(t, vfs.Default.Rename(directory.getPath(stateName), directory.getPath(replacedName)))
 	writeState(state.Entry{Position: 1})
 	requireOpened(1, "skipping a database that differs")

@@ -71,7 +71,7 @@ func (m *Manager) openState(ctx context.Context) error {
 		case errors.Is(err, state.ErrWrongCluster), errors.Is(err, mvcc.ErrUnknownFormat):
 			return err
 		case mvcc.IsShortage(err):
-			m.freeKeptStates(ctx, err)
+			m.freeReplacedState(ctx, err)
 			return fmt.Errorf("%w: %w", ErrRestoreRequired, err) // The next Open finds the database as it is.
 		case err != nil:
 			m.config.Logger.Warn("discarding a local state that does not open", "error", err)
@@ -107,7 +107,7 @@ func (m *Manager) restoreIfNecessary(ctx context.Context) error {
 		if err := m.checkAppliedEntries(ctx); err != nil {
 			return err
 		}
-		m.hasDiverged = true
+		m.directory.markState(diverged)
 		err := m.loadFromReplayBase(ctx, replayBaseID, func(manifest checkpoint.Manifest) error { return m.restoreManifest(ctx, manifest) })
 		if err == nil || ctx.Err() != nil {
 			return err
@@ -144,6 +144,9 @@ func (m *Manager) restoreIfNecessary(ctx context.Context) error {
 
 func (m *Manager) attemptRestore(ctx context.Context) error {
 	if m.machine == nil {
+		if err := m.classifyClosedState(ctx); err != nil {
+			return err
+		}
 		return m.restoreNewest(ctx, 0)
 	}
 	position := m.machine.Position()
@@ -153,19 +156,8 @@ func (m *Manager) attemptRestore(ctx context.Context) error {
 	}
 	// A later checkpoint does not depend on an unreadable marker.
 	if isTruncated || err != nil {
-		switch isRewritten, err := m.hasAppliedRewrittenEntry(ctx); {
-		case err != nil:
+		if err := m.markTruncatedState(ctx, position); err != nil {
 			return err
-		case isRewritten && position == 0:
-			m.config.Logger.Error("the truncated log had other entries than this member applied, so the bucket may have lost acknowledged writes; the database is empty")
-		case isRewritten:
-			m.config.Logger.Error("the truncated log had other entries than this member applied, so the bucket may have lost acknowledged writes; the database is kept after the restore",
-				"position", position, "directory", m.directory.getPath(divergedName))
-			m.keepAsDiverged()
-		case position > 0:
-			if err := m.keepUnconfirmedState(ctx, position); err != nil {
-				return err
-			}
 		}
 		if restoreErr := m.restoreNewest(ctx, position+1); restoreErr != nil {
 			return cmp.Or(err, restoreErr)
@@ -182,29 +174,44 @@ func (m *Manager) attemptRestore(ctx context.Context) error {
 	return err
 }
 
-func (m *Manager) keepAsDiverged() {
-	m.hasDiverged = true
-	m.directory.markDiverged()
-	m.closeState() // Without room for the restore, the operator moves the database.
-}
-
-// keepUnconfirmedState marks a state behind the truncation that no retirement marker contradicts.
-func (m *Manager) keepUnconfirmedState(ctx context.Context, position uint64) error {
-	lacksChecksums, err := m.isRetiredWithoutChecksums(ctx, position)
-	if err != nil {
-		return err
+// classifyClosedState is markTruncatedState for a state that is damaged, or that was closed for the operator.
+func (m *Manager) classifyClosedState(ctx context.Context) error {
+	result := m.directory.getVerdict(stateName)
+	position := m.truncatedPosition
+	// A state beside a replaced one has never served.
+	if position == 0 && result == confirmed && !m.directory.contains(replacedName) {
+		position = m.applied.getLastPosition()
 	}
-	if lacksChecksums {
-		m.config.Logger.Warn("the log was truncated without checksums, as by release 0.2, so the database is kept even on a full disk (delete it unless the bucket was rolled back)",
-			"position", position, "directory", m.directory.getPath(stateName), "directory_after_restore", m.directory.getPath(divergedName))
-		m.keepAsDiverged()
+	if position == 0 || result == diverged || !m.directory.contains(stateName) {
 		return nil
 	}
-	// A full disk has no room to keep the database anyway.
-	if err := m.directory.markUnconfirmed(); err != nil && !isDiskFull(err) {
+	if isTruncated, err := m.isTruncatedAbove(ctx, position-1); ignoreUnreadable(err) != nil || err == nil && !isTruncated {
 		return err
 	}
-	m.config.Logger.Info("the truncated log cannot confirm the database, which is kept after the restore while the disk has room", "directory", m.directory.getPath(unconfirmedName))
+	return m.markTruncatedState(ctx, position)
+}
+
+// markTruncatedState records the verdict on the state, which is at position and behind the truncation.
+func (m *Manager) markTruncatedState(ctx context.Context, position uint64) error {
+	result, err := m.classifyTruncatedState(ctx, position)
+	switch {
+	case err != nil:
+		return err
+	case result == diverged && position == 0:
+		m.config.Logger.Error("the truncated log had other entries than this member applied, so the bucket may have lost acknowledged writes; the database is empty")
+		return nil
+	case result == diverged:
+		m.config.Logger.Error("the truncated log had other entries than this member applied, so the bucket may have lost acknowledged writes; the database is kept after the restore",
+			"position", position, "directory", m.directory.getPath(string(result)))
+	case result == unconfirmed:
+		m.config.Logger.Warn("no checksum of the truncated log confirms the database, so it is kept even on a full disk (delete it unless the bucket was rolled back)",
+			"position", position, "directory", m.directory.getPath(stateName), "directory_after_restore", m.directory.getPath(string(result)))
+	}
+	m.truncatedPosition = position
+	m.directory.markState(result)
+	if result == diverged {
+		m.closeState() // Any checkpoint may replace it, even a lower one.
+	}
 	return nil
 }
 
@@ -290,32 +297,26 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	}
 	startTime := m.config.Scheduler.Now()
 	err := m.downloadIncoming(ctx, manifest)
-	if isDiskFull(err) && m.directory.contains(unconfirmedName) {
-		if err := m.verifyReplacement(ctx, manifest); err != nil {
-			return err
-		}
-		for isDiskFull(err) && m.FreeUnconfirmedState() {
-			err = m.downloadIncoming(ctx, manifest)
-		}
-	}
-	if isDiskFull(err) && slices.ContainsFunc([]string{stateName, replacedName, unconfirmedName}, m.directory.contains) {
+	if isDiskFull(err) && slices.ContainsFunc([]string{stateName, replacedName}, m.directory.contains) {
 		if err = m.deleteReplaceableStates(ctx, manifest); err == nil {
 			err = m.downloadIncoming(ctx, manifest)
 		}
 	}
 	if err != nil {
+		m.reportKeptDatabases(err)
 		return err
 	}
 	m.closeState()
 	if err := m.directory.installIncoming(); err != nil {
 		return err
 	}
-	m.machine, err = m.openMachine(stateName, m.config.State.CacheSize)
-	for isDiskFull(err) && m.FreeUnconfirmedState() {
-		m.machine, err = m.openMachine(stateName, m.config.State.CacheSize)
+	m.truncatedPosition = 0
+	if err := m.applied.addRestored(manifest.Position, manifest.EntryChecksum); err != nil {
+		m.config.Logger.Warn("cannot save the checksums of applied entries", "error", err)
 	}
+	m.machine, err = m.openMachine(stateName, m.config.State.CacheSize)
 	if isDiskFull(err) {
-		m.freeKeptStates(ctx, err)
+		m.freeReplacedState(ctx, err)
 		m.machine, err = m.openMachine(stateName, m.config.State.CacheSize)
 	}
 	if err != nil {
@@ -355,9 +356,13 @@ func (m *Manager) downloadIncoming(ctx context.Context, manifest checkpoint.Mani
 
 // deleteReplaceableStates is for a disk without room for two databases.
 func (m *Manager) deleteReplaceableStates(ctx context.Context, manifest checkpoint.Manifest) error {
-	if name, isFound := m.findDivergedState(); isFound {
+	if path, isFound := m.directory.findProtectedDatabase(); isFound {
+		if m.directory.getVerdict(stateName) != confirmed {
+			m.closeState() // The operator may move it.
+		}
 		return fmt.Errorf("the disk has no room for checkpoint %d beside %s, which the log does not confirm and which may be the only copy of acknowledged writes "+
-			"(enlarge the disk until more than %d MiB are free, or move that directory to another one)", manifest.ID, m.directory.getPath(name), manifest.GetSize()>>20+1)
+			"(enlarge the disk until more than %d MiB are free, move that directory to another disk, or delete it if the bucket was not rolled back)",
+			manifest.ID, path, manifest.GetSize()>>20+1)
 	}
 	if err := m.verifyReplacement(ctx, manifest); err != nil {
 		return err
@@ -387,55 +392,30 @@ func (m *Manager) verifyReplacement(ctx context.Context, manifest checkpoint.Man
 	return nil
 }
 
-// findDivergedState returns the name of the database that releaseReplaced will keep as the diverged one.
-func (m *Manager) findDivergedState() (name string, isFound bool) {
-	for _, name := range []string{replacedName, stateName} {
-		if m.directory.isMarkedDiverged(name) || m.hasDiverged && m.directory.contains(name) {
-			return name, true
-		}
-	}
-	return "", false
-}
-
-// freeKeptStates deletes the earlier databases, except diverged ones, if cause is a full disk, which they could
-// keep full for ever. The replaced one goes only if the log reaches the last applied entry.
-func (m *Manager) freeKeptStates(ctx context.Context, cause error) {
-	// If the disk stays full, the next failure deletes the rest.
-	if !isDiskFull(cause) || m.FreeUnconfirmedState() {
+// freeReplacedState deletes a confirmed replaced database if cause is a full disk, which it could
+// keep full for ever, and if the log reaches the last applied entry.
+func (m *Manager) freeReplacedState(ctx context.Context, cause error) {
+	m.reportKeptDatabases(cause)
+	if !isDiskFull(cause) || !m.directory.contains(replacedName) || m.directory.getVerdict(replacedName) != confirmed {
 		return
 	}
-	var err error
-	if name, _ := m.findDivergedState(); name != replacedName && m.directory.contains(replacedName) {
-		var missingPosition uint64
-		if missingPosition, err = m.findUnrestorablePosition(ctx); err == nil && missingPosition == 0 {
-			err = m.directory.removeAll(replacedName)
-		}
+	missingPosition, err := m.findUnrestorablePosition(ctx)
+	if err == nil && missingPosition == 0 {
+		err = m.directory.releaseReplaced()
 	}
 	if err != nil {
 		m.config.Logger.Warn("cannot free the space of an earlier database", "error", err)
 	}
 }
 
-// FreeUnconfirmedState deletes databases that truncations left behind, and reports whether it deleted any.
-// It deletes the newest only if no other is left.
-func (m *Manager) FreeUnconfirmedState() bool {
-	return m.freeEarlierUnconfirmedStates() || m.freeDatabase(unconfirmedName)
-}
-
-func (m *Manager) freeEarlierUnconfirmedStates() bool {
-	return m.freeDatabase(m.directory.fs.PathJoin(unconfirmedName, earlierName))
-}
-
-func (m *Manager) freeDatabase(name string) bool {
-	if exists, _ := m.directory.checkExists(name); !exists { // The caller's next attempt repeats a failed stat.
-		return false
+// reportKeptDatabases tells the operator what to remove if cause is a full disk.
+func (m *Manager) reportKeptDatabases(cause error) {
+	if !isDiskFull(cause) {
+		return
 	}
-	m.config.Logger.Warn("deleting an earlier database, because the disk is short of space", "directory", m.directory.getPath(name))
-	err := m.directory.removeAll(name)
-	if err != nil {
-		m.config.Logger.Warn("cannot free the space of an earlier database", "error", err)
+	if advice := DescribeKeptDatabases(m.directory.fs, m.directory.path); advice != "" {
+		m.config.Logger.Error("the disk is full, and holds an earlier database", "advice", advice)
 	}
-	return err == nil
 }
 
 // checkLogContinues returns errSuperseded if the log above position is truncated.
