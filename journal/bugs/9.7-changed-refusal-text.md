@@ -21,11 +21,11 @@ The first compares source code, so it does not see another value of an argument,
 
 ## Cost
 
-Renaming an argument of such an expression needs the same change in `tests/compatibility/refusals-0.2.txt`.
+Renaming an argument of such an expression needs the same change in `tests/compatibility/refusals.txt`.
 
 ## Test
 
-`TestRefusalTextsOfFeatureVersion3AreUnchanged`, which fails for both changes, and `TestRefusalTextsFromEtcdAreUnchanged`.
+`TestReleasedRefusalTextsAreUnchanged`, which fails for both changes, and `TestRefusalTextsFromEtcdAreUnchanged`.
 
 ## Testers' runs
 

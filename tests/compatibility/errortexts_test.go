@@ -38,12 +38,12 @@ func listErrorExpressions(t *testing.T, directory string) (expressions []string)
 }
 
 // Apply stores the text of a refusal and charges its length, so a changed text makes mixed members diverge.
-// The random requests of the other tests reach few refusals. The file lists the statuses that release 0.2 creates in
-// internal/state, except those of settings and prefix quotas, which it never stores. Another text needs a new feature version.
-func TestRefusalTextsOfFeatureVersion3AreUnchanged(t *testing.T) {
+// The random requests of the other tests reach few refusals. The file lists the statuses that releases 0.2 and 0.3 create in
+// internal/state, except those that they never store. Another text needs a new feature version.
+func TestReleasedRefusalTextsAreUnchanged(t *testing.T) {
 	t.Parallel()
 	actual := listErrorExpressions(t, "../../internal/state")
-	expected := testassert.RequireOK(os.ReadFile("refusals-0.2.txt"))(t)
+	expected := testassert.RequireOK(os.ReadFile("refusals.txt"))(t)
 	for expression := range strings.SplitSeq(strings.TrimSpace(string(expected)), "\n") {
 		assert.True(t, slices.Contains(actual, expression), "internal/state no longer has %s", expression)
 	}
