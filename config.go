@@ -11,6 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/member"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/lease"
 )
 
 // Config holds the settings of a member. Begin with [DefaultConfig], and set Store and
@@ -42,6 +43,10 @@ type Config struct {
 	CheckpointUploadRate int64
 	// LogRetention is the least time for which log entries are kept.
 	LogRetention time.Duration
+	// LeaseFailoverPeriod is how long this member waits beyond the TTL of a lease whose client may depend on another member.
+	LeaseFailoverPeriod time.Duration
+	// LeaseReconnectPeriod is how long after its start this member expires no such lease. It should exceed the clients' longest reconnect backoff.
+	LeaseReconnectPeriod time.Duration
 
 	API APIConfig
 }
@@ -115,6 +120,8 @@ func DefaultConfig() Config {
 		CheckpointInterval:   defaults.Checkpoints.Interval,
 		CheckpointUploadRate: defaults.Checkpoints.UploadRate,
 		LogRetention:         defaults.LogRetention,
+		LeaseFailoverPeriod:  defaults.LeasePeriods.Failover,
+		LeaseReconnectPeriod: defaults.LeasePeriods.Reconnect,
 		API:                  APIConfig(defaults.API),
 	}
 }
@@ -133,6 +140,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.CheckpointInterval, "checkpoint-interval", c.CheckpointInterval, "longest time between checkpoints while the log grows")
 	flags.Int64Var(&c.CheckpointUploadRate, "checkpoint-upload-rate", c.CheckpointUploadRate, "`bytes` per second for uploading a checkpoint, and as many for reading it back")
 	flags.DurationVar(&c.LogRetention, "log-retention", c.LogRetention, "least time that log entries are kept, and how long a silent member holds the log back")
+	flags.DurationVar(&c.LeaseFailoverPeriod, "lease-failover-period", c.LeaseFailoverPeriod, "time beyond its TTL before this member expires a lease that another member renewed last")
+	flags.DurationVar(&c.LeaseReconnectPeriod, "lease-reconnect-period", c.LeaseReconnectPeriod, "time after its start in which this member expires only leases that it renewed; should exceed the clients' reconnect backoff")
 	(*api.Config)(&c.API).AddFlags(flags)
 }
 
@@ -146,6 +155,7 @@ func (c *Config) buildMemberConfig() member.Config {
 		Tuning:       log.Tuning{PutBudget: c.PutBudget},
 		Checkpoints:  checkpoint.Policy{Interval: c.CheckpointInterval, UploadRate: c.CheckpointUploadRate},
 		LogRetention: c.LogRetention,
+		LeasePeriods: lease.Periods{Failover: c.LeaseFailoverPeriod, Reconnect: c.LeaseReconnectPeriod},
 		API:          api.Config(c.API),
 	}
 }

@@ -69,6 +69,7 @@ func (s *leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeR
 }
 
 func (s *leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	s.backend.Leases().WaitForAge(ctx, request.ID)
 	identity, err := s.prepareRead(ctx, false)
 	if err != nil {
 		return nil, err

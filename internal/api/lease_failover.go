@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/transport"
 )
@@ -39,6 +41,7 @@ func (q *renewalQueue) canRenewLeases() bool {
 // the login. It would return to a failing member each time, so that member has to leave its rotation.
 func (s *Server) runKeepAliveCall(ctx context.Context, run func(context.Context) error) error {
 	if !s.renewals.canRenewLeases() && requiresLeader(ctx) {
+		s.backend.Leases().ObserveRefusedRenewals()
 		// A new token shows that another member completes logins, which none does in a general outage.
 		if s.hasLoginToken(ctx) && s.renewals.refusedTokens.observeToken(getToken(ctx)) < newTokenPeriod {
 			transport.DivertClient(ctx, divertDelay)
@@ -50,6 +53,15 @@ func (s *Server) runKeepAliveCall(ctx context.Context, run func(context.Context)
 		transport.DivertClient(ctx, divertDelay)
 	}
 	return err
+}
+
+// isEviction reports whether the member, and not the client, has ended the stream of ctx with err.
+func isEviction(ctx context.Context, err error) bool {
+	if transport.IsEvicted(ctx) {
+		return true
+	}
+	code := status.Code(err)
+	return code != codes.OK && code != codes.Canceled && code != codes.DeadlineExceeded && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
 }
 
 func (s *Server) hasLoginToken(ctx context.Context) bool {

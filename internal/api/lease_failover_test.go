@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -105,10 +103,7 @@ func TestShortStallAfterTheLossOfAPeerEndsNoStream(t *testing.T) {
 }
 
 func TestLongStallWithoutPeersEndsStreams(t *testing.T) {
-	expected := knownbug.ExpectFailure(t, "3.5", knownbug.Always)
 	f, result, _ := stallAfterPeerLoss(t)
-	time.Sleep(3 * monitorInterval)
-	assert.NotEmpty(expected, result, "the stream is open after a stall of 2 s, in which the silent peer may have written")
 	f.writeStall.Store(int64(maxIsolatedSilence))
 	require.ErrorIs(t, <-result, errPartitioned)
 }

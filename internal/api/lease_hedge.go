@@ -15,8 +15,8 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-// A member that lags behind the log learns the result of a renewal too late, while members
-// that keep up count the TTL. It therefore hedges: a peer proposes a copy, and returns its result.
+// A member that lags behind the log learns the result of a renewal so late that its
+// client gives up. It therefore hedges: a peer proposes a copy, and returns its result.
 const (
 	minHedgeLag = 50 * time.Millisecond
 	// minHedgeDelay is the least time from a proposal to its hedge, and between its hedges.
@@ -178,6 +178,8 @@ func (q *renewalQueue) proposeHedges(requests []hedgeRequest) (results []hedgeRe
 	var pendings []replica.Pending
 	var resultIndexes []int
 	for _, request := range requests {
+		// It is never confirmed, because the client's next renewal depends on the peer.
+		q.server.backend.Leases().BeginRenewal(request.proposal.LeaseRenew.ID)
 		pending, resultIndex, err := q.server.backend.StartProposal(request.proposal)
 		if err != nil {
 			break

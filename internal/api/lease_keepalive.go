@@ -45,13 +45,18 @@ type keepAliveCall struct {
 }
 
 // LeaseKeepAlive answers each request once and in order, from a command that was proposed after it arrived.
-func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) error {
+func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (err error) {
 	ctx, cancel := context.WithCancelCause(transport.Context())
 	defer cancel(nil)
 	requests := receiveRequests(ctx, cancel, transport.Recv)
 	call := keepAliveCall{leaseService: s, stream: s.renewals.openStream(cancel)}
 	call.stream.divertClient = newClientDiverter(ctx)
-	defer call.stream.close()
+	defer func() {
+		if call.denial == nil && isEviction(ctx, err) {
+			call.stream.origin.Evict()
+		}
+		call.stream.close()
+	}()
 
 	for requests != nil && call.denial == nil || len(call.pending) > 0 {
 		admitted := requests

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/base/wakeup"
+	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
@@ -65,6 +66,8 @@ type renewalStream struct {
 	fail       context.CancelCauseFunc
 	// divertClient makes the client open its next stream on another member.
 	divertClient func()
+	// origin is separate, because the timers keep it after the stream has ended.
+	origin *lease.Stream
 
 	// newest has the last renewal of each lease, until it is done.
 	newest map[int64]*renewal
@@ -129,7 +132,7 @@ type renewalQueue struct {
 }
 
 func (q *renewalQueue) openStream(fail context.CancelCauseFunc) *renewalStream {
-	return &renewalStream{queue: q, hasResults: make(chan struct{}, 1), fail: fail, divertClient: func() {}}
+	return &renewalStream{queue: q, hasResults: make(chan struct{}, 1), fail: fail, divertClient: func() {}, origin: new(lease.Stream)}
 }
 
 // close drops the renewals that are not yet proposed.
@@ -158,6 +161,7 @@ func computeAllowedDelay(age, remaining time.Duration) time.Duration {
 // requestRenewal returns a renewal of the lease that is proposed after the call began.
 func (s *renewalStream) requestRenewal(id int64, identity auth.Identity) *renewal {
 	q := s.queue
+	q.server.backend.Leases().BeginRenewal(id)
 	allowedDelay := computeAllowedDelay(q.server.backend.Leases().GetTimer(id))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -250,6 +254,10 @@ func (r *renewal) resume(results []state.Result, err error) {
 			waiting.fail(err)
 		}
 		return
+	}
+	// A client that has closed its stream during a stall may be trying another member.
+	if !s.isClosed || time.Since(r.requestedAt) < minPartitionedStall {
+		q.server.backend.Leases().ConfirmRenewal(r.id, s.origin)
 	}
 	response, err := getResponse[*pb.LeaseKeepAliveResponse](results[r.index])
 	q.finishRenewal(r, response, err)

@@ -2,11 +2,11 @@ package api
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -16,7 +16,6 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -54,12 +53,21 @@ func startPeerFixture(t *testing.T) *peerFixture {
 
 func startPeerFixtureWithScheduler(t *testing.T, leaseScheduler scheduler.Scheduler) *peerFixture {
 	f := &peerFixture{fixture: openFixture(t)}
-	f.backend.expirer = lease.NewExpirer(lease.Config{Scheduler: leaseScheduler, GetLogStatus: func() lease.LogStatus {
-		return lease.LogStatus{
-			Vacancy: lease.Vacancy{Position: 1, At: leaseScheduler.Now()}, StoreTime: f.storeTime.Load(),
-			WriteStall: time.Duration(f.writeStall.Load()), IsPutFailing: f.isPutFailing.Load(),
-		}
-	}}, f.backend.machine.SnapshotLeases())
+	f.backend.expirer = lease.NewExpirer(lease.Config{
+		Scheduler: leaseScheduler, Logger: slog.New(slog.DiscardHandler), Periods: lease.Periods{Failover: time.Hour},
+		GetLogStatus: func() lease.LogStatus {
+			return lease.LogStatus{
+				Vacancy: lease.Vacancy{Position: 1, At: leaseScheduler.Now()}, StoreTime: f.storeTime.Load(),
+				WriteStall: time.Duration(f.writeStall.Load()), IsPutFailing: f.isPutFailing.Load(),
+			}
+		},
+		// The timers' own commands pass a closed gate.
+		Propose: func(_ context.Context, proposal command.Command) error {
+			return getError(f.backend.applyCommands(proposal))
+		},
+		Barrier: func(context.Context) error { return nil }, IsStoreReachable: func() bool { return true }, GetRank: func() int { return 0 },
+		HasLaggingMember: func() bool { return false }, HasLaggingMajority: func() bool { return false },
+	}, f.backend.machine.SnapshotLeases())
 	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(1, 1000)))(t)
 	f.server = testassert.RequireOK(f.listener.Serve(Generation{Backend: f.backend, Hub: f.backend.hub, MemberID: testMemberID, Peers: f}))(t)
 	t.Cleanup(func() { f.server.Stop(t.Context()) })
@@ -162,16 +170,11 @@ func TestDeniedRenewalEndsItsStreamAfterTheOtherResponses(t *testing.T) {
 }
 
 func TestLaggingMemberWithoutPeerLinksEndsKeepAliveStreams(t *testing.T) {
-	expected := knownbug.ExpectFailure(t, "3.3", knownbug.Always)
 	f := startPeerFixture(t)
 	f.linked.Store(openFixture(t).listener) // It has no Server, so it drops all messages.
 	f.backend.closeGate(t)
 	f.lag.Store(int64(400 * time.Second))
-	_, err := sendRenewals(t.Context(), t, f.dial(), 1).Recv()
-	// A client with only this endpoint would need a response.
-	if !assert.NoError(expected, err) {
-		require.ErrorIs(t, err, errRenewalsLag)
-	}
+	require.ErrorIs(t, getError(sendRenewals(t.Context(), t, f.dial(), 1).Recv()), errRenewalsLag)
 }
 
 func TestUncommittedClaimEndsNoKeepAliveStream(t *testing.T) {

@@ -106,7 +106,7 @@ type unlinkedBackend struct {
 }
 
 func (b *unlinkedBackend) StartProposal(proposal command.Command) (replica.Pending, int, error) {
-	b.other.ObserveSuspensions([]state.Entry{{Batches: []state.Batch{{Commands: []command.Command{proposal}}}}})
+	b.other.ObserveMessages([]state.Entry{{Batches: []state.Batch{{Commands: []command.Command{proposal}}}}})
 	return b.localBackend.StartProposal(proposal)
 }
 
@@ -199,13 +199,4 @@ func TestLoginsWithManyTokensOfOneClientSuspendNoLeaseTimers(t *testing.T) {
 		wave.addWaiter(now, connection, strconv.Itoa(connection)) // Returning clients that share a user send the same.
 	}
 	assert.False(expected, wave.observeQueue(now.Add(time.Second), 3))
-}
-
-func TestLoginsFromAFailedMemberWithoutPeerLinksSuspendLeaseTimers(t *testing.T) {
-	expected := knownbug.ExpectFailure(t, "3.18", knownbug.Always)
-	var wave loginWave
-	now := time.Now()
-	wave.observeQueue(now.Add(-time.Hour), 1)
-	wave.addWaiter(now, "connection", "token") // This member has seen neither an outage nor a change of its group.
-	assert.True(expected, wave.observeQueue(now.Add(time.Second), 1))
 }

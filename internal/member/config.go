@@ -10,13 +10,15 @@ import (
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/lease"
 )
 
 const (
-	minPutBudget = 5
-	minCacheMiB  = 16
-	minMemoryMiB = budget.MinMemoryBytes >> 20
-	maxSizeMiB   = 1 << 30
+	maxLeasePeriod = time.Hour
+	minPutBudget   = 5
+	minCacheMiB    = 16
+	minMemoryMiB   = budget.MinMemoryBytes >> 20
+	maxSizeMiB     = 1 << 30
 	// minUploadRate lets an upload report progress before another member replaces it.
 	minUploadRate = 1 << 20
 )
@@ -34,6 +36,7 @@ type Config struct {
 	Tuning           log.Tuning
 	Checkpoints      checkpoint.Policy
 	LogRetention     time.Duration
+	LeasePeriods     lease.Periods
 	API              api.Config
 	// OnServing, unless it is nil, is called whenever the member begins to serve clients.
 	OnServing func(clientURLs []string)
@@ -47,6 +50,7 @@ func DefaultConfig(version string) Config {
 		Tuning:        log.Tuning{PutBudget: log.DefaultPutBudget},
 		Checkpoints:   checkpoint.Policy{Interval: checkpoint.DefaultInterval, UploadRate: checkpoint.DefaultUploadRate},
 		LogRetention:  retention.DefaultLogRetention,
+		LeasePeriods:  lease.Periods{Failover: lease.DefaultFailoverPeriod, Reconnect: lease.DefaultReconnectPeriod},
 		API:           api.DefaultConfig(),
 	}
 }
@@ -65,6 +69,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--checkpoint-upload-rate must be at least %d bytes per second, not %d", minUploadRate, c.Checkpoints.UploadRate)
 	case c.LogRetention <= 0:
 		return fmt.Errorf("--log-retention must be positive, not %v", c.LogRetention)
+	case c.LeasePeriods.Failover <= 0 || c.LeasePeriods.Failover > maxLeasePeriod:
+		return fmt.Errorf("--lease-failover-period must be positive and at most %v, not %v", maxLeasePeriod, c.LeasePeriods.Failover)
+	case c.LeasePeriods.Reconnect <= 0 || c.LeasePeriods.Reconnect > maxLeasePeriod:
+		return fmt.Errorf("--lease-reconnect-period must be positive and at most %v, not %v", maxLeasePeriod, c.LeasePeriods.Reconnect)
 	case c.Tuning.PutBudget < minPutBudget:
 		return fmt.Errorf("--put-budget must be at least %d, not %d", minPutBudget, c.Tuning.PutBudget)
 	}

@@ -71,7 +71,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 		Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, FS: vfs.Default, Directory: m.config.DataDirectory, Logger: m.logger,
 		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry, IsOnOtherPrefix: g.isOnOtherPrefix,
 		Transport: m.peers.transport, Tuning: m.config.Tuning,
-		Checkpoints: m.config.Checkpoints, LogRetention: m.config.LogRetention,
+		Checkpoints: m.config.Checkpoints, LogRetention: m.config.LogRetention, LeasePeriods: m.config.LeasePeriods,
 		CacheSize: m.memory.CacheBytes, ApplyMemoryBytes: m.memory.ApplyBytes, MaxLeaseCount: m.getMaxLeaseCount(),
 		OnEvents: func(events []mvcc.Event) { g.hub.Publish(events) },
 	})

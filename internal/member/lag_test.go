@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/replica/registry"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestCensusCountsOnlyMembersThatAreKnownToKeepUp(t *testing.T) {
@@ -111,11 +110,4 @@ func TestStalledWritesSetAndKeepTheLagMark(t *testing.T) {
 	require.True(t, observeSample(false, false, 0), "one commit does not clear the mark")
 	require.False(t, observeSample(false, false, 0))
 	require.True(t, observeSample(false, true, reportedStall))
-}
-
-// clientv3 renews up to a third of the TTL and 0.5 s after a response, and members add 0.5 s to the TTL.
-func TestStallIsMarkedBeforeAShortLeaseExpires(t *testing.T) {
-	const ttl = 3 * time.Second
-	expected := knownbug.ExpectFailure(t, "3.3", knownbug.Always)
-	assert.True(expected, new(lagMark).observeSample(time.Now(), false, true, ttl*2/3))
 }

@@ -64,9 +64,8 @@ func (r *Replica) applyEntries(logEntries []log.Entry, entries []state.Entry) er
 	if r.config.OnApplied != nil {
 		r.config.OnApplied(entries, applied)
 	}
-	r.expirer.ObserveTimestamps(entries)
 	r.expirer.Observe(applied.Leases)
-	r.expirer.ObserveSuspensions(entries)
+	r.expirer.ObserveMessages(entries)
 	if r.machine.HasPendingSteps() {
 		r.deletionPending.Notify()
 	}

@@ -1,70 +1,69 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
+
+func (r *Replica) newExpirer() *lease.Expirer {
+	return lease.NewExpirer(lease.Config{
+		Scheduler: r.config.Scheduler, Logger: r.config.Logger, Periods: r.config.LeasePeriods,
+		Propose: func(ctx context.Context, proposal command.Command) error {
+			_, err := r.Propose(ctx, proposal)
+			return err
+		},
+		Barrier: r.Barrier, IsStoreReachable: r.IsStoreReachable, GetRank: r.getRank, GetLogStatus: r.getLeaseLogStatus,
+		CountLiveMembers: func() int { return len(r.config.Registry.GetLiveMembers()) },
+		HasLaggingMember: r.hasLaggingMember, HasLaggingMajority: r.hasLaggingMajority,
+	}, r.machine.SnapshotLeases())
+}
 
 func (r *Replica) getLeaseLogStatus() lease.LogStatus {
 	status := r.log.Status()
 	return lease.LogStatus{
 		Vacancy:   lease.Vacancy{Position: status.VacantPosition, At: status.VacantAt},
 		StoreTime: r.config.Clock.EstimateTime().UnixMilli(), WriteStall: status.GetWriteStall(r.config.Scheduler.Now()),
-		IsPutFailing: status.IsPutFailing, DateLead: r.config.Clock.GetDateLead(),
+		IsPutFailing: status.IsPutFailing,
 	}
 }
 
-// hasLaggingMajority uses the cached records, and requests newer ones for the next call.
-// It is false while this member hears most others, because those can hedge their renewals, unless it trails one that it may not hear.
+// hasLaggingMember uses the cached records, and requests newer ones for the next call.
+func (r *Replica) hasLaggingMember() bool {
+	r.config.Registry.RequestRefresh()
+	now := r.config.Clock.EstimateTime()
+	return slices.ContainsFunc(r.config.Registry.GetRecords(), func(record registry.Record) bool { return isLagging(record, now) })
+}
+
+// hasLaggingMajority is false while this member hears most others, because those can hedge their renewals through it.
 func (r *Replica) hasLaggingMajority() bool {
-	memberCount, groupSize := len(r.config.Registry.GetLiveMembers()), r.log.Status().GroupSize
-	records, now := r.config.Registry.GetRecords(), r.config.Clock.EstimateTime()
-	if groupSize >= memberCount || 2*groupSize > memberCount && !isBehindHealthyMember(records, r.config.MemberID, now) {
+	if 2*r.log.Status().GroupSize > len(r.config.Registry.GetLiveMembers()) {
 		return false
 	}
 	r.config.Registry.RequestRefresh()
-	return isMajorityLagging(records, r.config.MemberID, now)
+	return isMajorityLagging(r.config.Registry.GetRecords(), r.config.MemberID, r.config.Clock.EstimateTime())
 }
 
-// isBehindHealthyMember reports whether the record of ownID is marked as lagging, and an unmarked one is ahead of it.
-func isBehindHealthyMember(records []registry.Record, ownID uint64, now time.Time) bool {
-	ownIndex := slices.IndexFunc(records, func(record registry.Record) bool { return record.ID == ownID && record.IsLagging })
-	return ownIndex >= 0 && slices.ContainsFunc(records, func(record registry.Record) bool {
-		return record.IsLive(now) && !record.IsLagging && record.AppliedPosition > records[ownIndex].AppliedPosition
-	})
-}
-
-// maxHealthyRecordAge is the age up to which a lagging member without peer links takes a record for that of a running member.
-const maxHealthyRecordAge = 15 * time.Second
-
-// isMajorityLagging reports whether the lagging members may stay in service: they are most, or two or more and half.
-// The record of a crashed member stays live, so as in their census, a healthy member must recently have been ahead.
+// isMajorityLagging is false if the member ownID lags too, as all do on a slow store.
 func isMajorityLagging(records []registry.Record, ownID uint64, now time.Time) bool {
-	laggingPosition, healthyCount := uint64(0), 0
+	laggingCount, healthyCount := 0, 0
 	for _, record := range records {
-		if record.IsLive(now) && record.IsReady && record.IsLagging {
-			laggingPosition = max(laggingPosition, record.AppliedPosition)
-		}
-	}
-	for _, record := range records {
-		isAhead := record.IsLive(now) && record.IsReady && record.AppliedPosition > laggingPosition && now.Sub(record.WrittenAt) < maxHealthyRecordAge
-		if !record.IsLagging && (isAhead || record.ID == ownID) {
+		switch {
+		case isLagging(record, now) && record.ID == ownID:
+			return false
+		case isLagging(record, now):
+			laggingCount++
+		case record.IsLive(now) && record.IsReady:
 			healthyCount++
 		}
 	}
-	// Lagging members that are linked only to each other count no healthy one, so they also stay in service at a tie.
-	laggingCount := countLaggingMembers(records, now)
-	return laggingCount > healthyCount || laggingCount == healthyCount && laggingCount > 1
+	return laggingCount > healthyCount
 }
 
-func countLaggingMembers(records []registry.Record, now time.Time) (count int) {
-	for _, record := range records {
-		if record.IsLive(now) && record.IsReady && record.IsLagging {
-			count++
-		}
-	}
-	return count
+func isLagging(record registry.Record, now time.Time) bool {
+	return record.IsLive(now) && record.IsReady && record.IsLagging
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
@@ -52,9 +51,10 @@ type Config struct {
 	// Transport may be nil, for a member that coordinates through the store alone.
 	Transport log.Transport
 	Tuning    log.Tuning
-	// Zero values of Checkpoints and LogRetention select the defaults.
+	// Zero values of Checkpoints, LogRetention and LeasePeriods select the defaults.
 	Checkpoints  checkpoint.Policy
 	LogRetention time.Duration
+	LeasePeriods lease.Periods
 
 	// CacheSize and Deterministic are those of mvcc.Options.
 	CacheSize     int64
@@ -128,15 +128,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	})
 	r.writes.measureStages, r.reads.measureStages = r.measureWriteStages, r.measureReadStages
 	r.selectEntryFormat()
-	r.expirer = lease.NewExpirer(lease.Config{
-		Scheduler: config.Scheduler, Logger: config.Logger,
-		Propose: func(ctx context.Context, proposal command.Command) error {
-			_, err := r.Propose(ctx, proposal)
-			return err
-		},
-		Barrier: r.Barrier, IsStoreReachable: r.IsStoreReachable, GetRank: r.getRank, GetLogStatus: r.getLeaseLogStatus,
-		HasLaggingMajority: r.hasLaggingMajority,
-	}, r.machine.SnapshotLeases())
+	r.expirer = r.newExpirer()
 	return r, nil
 }
 

@@ -53,6 +53,8 @@ type LeaseChange struct {
 	// Cohort is nil if ClockStart is set.
 	Cohort    *LeaseCohort
 	IsRemoved bool
+	// IsOwnRenewal means that the grant or renewal is from a batch with NeedsResults. It is local to the member.
+	IsOwnRenewal bool
 }
 
 // LeaseChanges brings a member's lease timers up to Position.
@@ -124,17 +126,9 @@ func scanLeases(reader mvcc.Reader, visit func(Lease)) error {
 func (m *Machine) SnapshotLeases() LeaseChanges {
 	changes := make([]LeaseChange, 0, len(m.applier.leases))
 	for _, lease := range m.applier.selectLeases(func(*leaseState) bool { return true }) {
-		changes = append(changes, m.applier.newLeaseChange(lease))
+		changes = append(changes, LeaseChange{Lease: lease.Lease, Cohort: lease.cohort})
 	}
 	return m.applier.newLeaseChanges(changes)
-}
-
-func (a *applier) newLeaseChange(lease *leaseState) LeaseChange {
-	change := LeaseChange{Lease: lease.Lease, Cohort: lease.cohort}
-	if lease.RenewedPosition == a.position {
-		change.RenewedDate = cmp.Or(lease.RenewedDate, a.getDate())
-	}
-	return change
 }
 
 func (a *applier) newLeaseChanges(changes []LeaseChange) LeaseChanges {
@@ -155,7 +149,7 @@ func (a *applier) selectLeases(matches func(*leaseState) bool) []*leaseState {
 
 func (a *applier) storeLease(lease *leaseState) {
 	a.writeHashedRecord(formatLeaseKey(prefixLease, lease.ID, nil), lease.encode)
-	a.leaseChanges = append(a.leaseChanges, a.newLeaseChange(lease))
+	a.leaseChanges = append(a.leaseChanges, LeaseChange{Lease: lease.Lease, Cohort: lease.cohort, IsOwnRenewal: a.needsResult})
 }
 
 func (a *applier) grantLease(request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {

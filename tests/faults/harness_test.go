@@ -65,7 +65,8 @@ func startRecordedCluster(t *testing.T, options testcluster.Options, hasProxy bo
 
 // startRecordedClusterAs enables authentication, unless user is empty. user must otherwise be root.
 func startRecordedClusterAs(t *testing.T, user string, options testcluster.Options, hasProxy bool, requestRate int, workloads ...historycheck.Workload) *fixture {
-	options.ProxyPeerLinks = true
+	// With the default periods, an abandoned lock would stop its workload for the rest of most runs.
+	options.ProxyPeerLinks, options.HasShortLeasePeriods = true, true
 	if options.Store == "" {
 		options.Faults = &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01}
 	}

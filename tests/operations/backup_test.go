@@ -159,7 +159,7 @@ func TestRestoredLeaseExpires(t *testing.T) {
 	require.NoError(t, backup.Write(&content, shortLease{openGoldenBackup(t)}))
 	path := filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
-	c := restoreCluster(t, path, testcluster.Options{MemberCount: 1})
+	c := restoreCluster(t, path, testcluster.Options{MemberCount: 1, HasShortLeasePeriods: true})
 	root := testcluster.NewClient(t, clientv3.Config{Endpoints: c.Endpoints(), Username: "root", Password: rootPassword})
 	require.Eventually(t, func() bool {
 		response, err := root.Get(t.Context(), "app/key")

@@ -16,7 +16,6 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -45,7 +44,8 @@ func TestRestoredLeaseReportsItsTTLAfterLateStart(t *testing.T) {
 	// The first member starts two hours after the restore.
 	store, _ := f.restoreWithDateOffset(-2 * time.Hour)
 	startedAt := time.Now()
-	member := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store}).Members[0]
+	// The second member tells the first the age of the lease after each restart.
+	member := testcluster.Start(t, testcluster.Options{MemberCount: 2, InitializedStore: store}).Members[0]
 	requireTTL := func() {
 		response := testassert.RequireOK(member.NewClient().TimeToLive(t.Context(), lease))(t)
 		require.Less(t, response.TTL, response.GrantedTTL)
@@ -58,17 +58,6 @@ func TestRestoredLeaseReportsItsTTLAfterLateStart(t *testing.T) {
 	member.Wipe()
 	member.Restart()
 	requireTTL()
-}
-
-func TestRestoredLeaseReportsItsTTLAtFeatureVersion3(t *testing.T) {
-	t.Parallel()
-	settings := command.DefaultSettings()
-	settings.FeatureVersion = command.FeatureBoundedApply
-	f := newFixture(t, testcluster.Options{MemberCount: 1, Settings: settings})
-	lease := f.grantLease()
-	store, _ := f.restoreWithDateOffset(-2 * time.Hour)
-	client := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store}).NewClient()
-	assert.Positive(knownbug.ExpectFailure(t, "6.23", knownbug.Always), testassert.RequireOK(client.TimeToLive(t.Context(), lease))(t).TTL)
 }
 
 func TestRestoreRefusesLowerFeatureVersion(t *testing.T) {

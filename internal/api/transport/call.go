@@ -33,6 +33,7 @@ type Call struct {
 	hasSentHeaders bool
 	isRunning      bool
 	isClosed       atomic.Bool
+	isEvicted      atomic.Bool
 	lazyContext    atomic.Pointer[cancelableContext]
 	input          []byte
 	receiveWindow  int

@@ -121,6 +121,7 @@ func (c *connection) serve() {
 	evict := func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		c.markEvicted()
 		c.close()
 	}
 	if !c.client.SetCloser(evict) {
@@ -164,6 +165,7 @@ func (c *connection) fail(code http2.ErrCode, reason string) {
 	if c.phase < phaseClosing {
 		c.writeGoAway(c.lastStreamID, code, reason)
 		c.phase, c.phaseDeadline = phaseClosing, time.Now().Add(lingerTimeout)
+		c.markEvicted()
 		c.closeStreams()
 	}
 }

@@ -155,5 +155,6 @@ func (c *connection) resetStalledCalls(now time.Time) {
 // INTERNAL_ERROR, etcd's clients resume a watch and do not repeat a write.
 func (c *connection) reclaimCall(call *Call) {
 	c.client.CountReset()
+	call.isEvicted.Store(true)
 	c.resetStream(call.id, http2.ErrCodeInternal)
 }

@@ -3,6 +3,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,7 +19,7 @@ import (
 
 const (
 	pollInterval = 200 * time.Millisecond
-	// probeWindow is how long before a deadline each poll requires evidence that renewals can
+	// probeWindow is how long before the end of a TTL each poll requires evidence that renewals can
 	// commit. IsStoreReachable notices an outage too late, and one of writes only if it has any.
 	probeWindow = 3 * time.Second
 	// writeProbeInterval is how long the log may stand still in the probeWindow before
@@ -60,10 +61,14 @@ type Config struct {
 	// GetRank returns the index of this member among the live ones. Members
 	// need not agree: equal ranks cost only duplicate proposals.
 	GetRank func() int
+	// CountLiveMembers includes this one. It does not block.
+	CountLiveMembers func() int
 	// GetLogStatus does not block.
 	GetLogStatus func() LogStatus
-	// HasLaggingMajority, if set, reports whether most members lag, and cannot hedge renewals through this one. It does not block.
-	HasLaggingMajority func() bool
+	// HasLaggingMember reports whether any member lags. HasLaggingMajority reports
+	// whether most do, and cannot hedge renewals through this one. Neither blocks.
+	HasLaggingMember, HasLaggingMajority func() bool
+	Periods                              Periods
 }
 
 // LogStatus is what an Expirer needs to know of its member's log.
@@ -72,8 +77,6 @@ type LogStatus struct {
 	Vacancy Vacancy
 	// StoreTime is an estimate in Unix milliseconds.
 	StoreTime int64
-	// DateLead is how far StoreTime is ahead of this host's wall clock.
-	DateLead time.Duration
 	// WriteStall is how long this member's writes have waited without a commit.
 	WriteStall time.Duration
 	// IsPutFailing means that the store does not answer this member's own claims.
@@ -87,26 +90,46 @@ type Expirer struct {
 	mutex  sync.Mutex
 	timers timerSet
 	bounds commitBounds
-	query  downtimeQuery
-	// nextLagCheckAt is a scheduler time, and lagDelayEnd a serving time.
-	nextLagCheckAt, lagDelayEnd time.Duration
+	query  ageQuery
+	// hasBacklog is set while more own leases are due than one command took.
+	hasBacklog bool
 	// The remaining fields are scheduler times at which this member applied any entry, the first
-	// entry of a stall of its own writes, and as many removals as a mass expiry causes.
+	// entry of a stall of its own writes, and as many removals as another member's mass expiry causes.
 	appliedAt, bypassedAt, massRemovalAt time.Duration
 }
 
 // NewExpirer returns an Expirer for the leases of state.Machine.SnapshotLeases.
 func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
-	now := config.Scheduler.Now()
+	periods := Periods{cmp.Or(config.Periods.Failover, DefaultFailoverPeriod), cmp.Or(config.Periods.Reconnect, DefaultReconnectPeriod)}
 	e := &Expirer{
-		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
-		nextLagCheckAt: now, lagDelayEnd: unknownTime,
-		timers: timerSet{startedAt: now, serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime},
+		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, query: ageQuery{isDue: true}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
+		timers: timerSet{
+			serving: servingClock{servedAt: config.Scheduler.Now()}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime,
+			failover: failoverRules{periods: periods, presentAt: unknownTime, lagEnds: [classCount]time.Duration{unknownTime, unknownTime}},
+		},
 	}
-	status := config.GetLogStatus()
-	e.timers.observeDates(status)
-	e.timers.update(leases, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, status.StoreTime) })
+	e.timers.update(leases, &e.bounds)
 	return e
+}
+
+// advance brings the timers up to the scheduler time now. The caller holds the mutex.
+func (e *Expirer) advance(now time.Duration) {
+	s := &e.timers
+	if s.serving.advance(now); !s.serving.refusesRenewals && s.failover.observePresence(now, s.serving.now) {
+		s.failover.refusedThrough, e.query.isDue = s.position, true
+	}
+}
+
+// visitTimers releases the mutex between timers, so that apply does not wait for all of them. The caller holds it.
+func (e *Expirer) visitTimers(visit func(*timer)) {
+	visitedCount := 0
+	for _, t := range e.timers.timers {
+		visit(t)
+		if visitedCount++; visitedCount%timersPerYield == 0 {
+			e.mutex.Unlock()
+			e.mutex.Lock() // Observe runs in between.
+		}
+	}
 }
 
 // Observe takes the lease changes of each call of Apply, in order.
@@ -114,18 +137,16 @@ func (e *Expirer) Observe(changes state.LeaseChanges) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	// In this order, a pause between the two calls makes a lease look older, not younger.
-	now, status, previousCount := e.config.Scheduler.Now(), e.config.GetLogStatus(), len(e.timers.timers)
-	e.timers.serving.advance(now)
+	now, status := e.config.Scheduler.Now(), e.config.GetLogStatus()
+	e.advance(now)
 	e.bounds.observeVacancy(status.Vacancy, e.timers.position)
-	e.timers.observeDates(status)
-	e.timers.update(changes, func(lease state.Lease) time.Duration { return e.bounds.boundCommitTime(lease, now, status.StoreTime) })
+	if e.timers.update(changes, &e.bounds) >= maxExpiriesPerCommand/2 {
+		e.massRemovalAt = now
+	}
 	e.appliedAt = now
 	e.timers.serving.confirm(now)
 	if e.bypassedAt < now-status.WriteStall && status.WriteStall > writeProbeInterval {
 		e.bypassedAt = now
-	}
-	if previousCount-len(e.timers.timers) >= maxExpiriesPerCommand/2 {
-		e.massRemovalAt = now
 	}
 }
 
@@ -160,7 +181,7 @@ func (e *Expirer) Run(ctx context.Context) error {
 		case e.propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{}}):
 			e.expireLeases(ctx, rank)
 		}
-		e.exchangeDowntimeQueries(ctx)
+		e.exchangeAges(ctx)
 		if tick := e.newTickIfDue(rank); tick != nil {
 			e.propose(ctx, command.Command{LeaseTick: tick})
 		}
@@ -185,45 +206,58 @@ const (
 func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	yield := func() {
-		e.mutex.Unlock()
-		e.mutex.Lock() // Observe runs in between, so that apply does not wait for all timers.
+	if e.timers.clockLead > maxClockLead {
+		e.timers.clockLead = 0
+		e.visitTimers(e.timers.adoptLeaseClock)
 	}
-	e.timers.addStartToDowntimes(e.config.Scheduler.Now(), yield)
-	e.timers.adoptLeaseClock(yield)
 	now := e.config.Scheduler.Now()
-	e.timers.serving.advance(now)
+	e.advance(now)
 	e.bounds.observeVacancy(e.config.GetLogStatus().Vacancy, e.timers.position)
 	e.timers.serving.confirm(e.bounds.reached.At)
 	e.timers.rewindOverdueTimers()
-	_, remaining := e.timers.findEarliest()
-	if remaining <= probeWindow {
-		e.checkLag(now, remaining)
-	}
+	e.checkLags()
+	// The probes for another member's lease also show that member that it is bypassed.
+	isNearDeadline := e.timers.findExpired([classCount]time.Duration{classOwn: -probeWindow, classFailover: never}) != nil ||
+		e.timers.findEarliestEnd(classFailover) <= e.timers.serving.now+probeWindow-expiryMargin
 	// A tick follows a barrier. Otherwise it could log the unnoticed start of an outage as serving time.
 	isNearTick := e.getTimeSinceTick()+pollInterval-rank*rankDelay >= e.timers.getTickInterval()
 	needsVacancy := e.appliedAt > e.bounds.reached.At && now-e.bounds.reached.At > maxVacancyAge
-	switch isNearDeadline := remaining <= probeWindow; {
+	switch {
 	case e.timers.activation.IsPending:
 		return probeActivation
 	case e.isExpiryDue(rank), isNearDeadline && now-e.appliedAt >= writeProbeInterval+rank*writeProbeRankDelay:
 		return probeWrite
-	case isNearDeadline, isNearTick, remaining != never && (needsVacancy || e.timers.serving.isStoreSlow()):
+	case isNearDeadline, isNearTick, len(e.timers.timers) > 0 && (needsVacancy || e.timers.serving.isStoreSlow()):
 		return probeBarrier
 	}
 	return probeNone
 }
 
-// isExpiryDue leaves a mass expiry to the member that is advancing it. The caller holds the mutex.
+// getRankDelays returns how long after its deadline this member expires a lease of each class. Members take turns
+// for a lease that all may expire. They also do so for a mass expiry, of which each proposes only its first command at once.
+// The caller holds the mutex.
+func (e *Expirer) getRankDelays(rank time.Duration) [classCount]time.Duration {
+	delay := rank * rankDelay
+	if e.config.Scheduler.Now()-e.massRemovalAt < delay {
+		delay = never
+	}
+	if !e.hasBacklog {
+		return [classCount]time.Duration{classFailover: delay}
+	}
+	return [classCount]time.Duration{delay, delay}
+}
+
+// isExpiryDue requires the mutex.
 func (e *Expirer) isExpiryDue(rank time.Duration) bool {
-	_, remaining := e.timers.findEarliest()
-	return remaining <= -rank*rankDelay-e.getLagDelay() && e.config.Scheduler.Now()-e.massRemovalAt >= rank*rankDelay
+	return e.timers.findExpired(e.getRankDelays(rank)) != nil
 }
 
 func (e *Expirer) observePoll(isAnswering bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.timers.serving.observePoll(e.config.Scheduler.Now(), isAnswering)
+	now := e.config.Scheduler.Now()
+	e.timers.serving.observePoll(now, isAnswering)
+	e.advance(now)
 }
 
 // callStore runs a barrier or a proposal as a poll, and reports whether it succeeded.
@@ -273,11 +307,15 @@ func (e *Expirer) takeExpiry(rank time.Duration) *command.LeaseExpire {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	expiry := &command.LeaseExpire{Position: e.timers.position, LogTime: e.timers.logTime}
-	if e.timers.serving.advance(e.config.Scheduler.Now()); e.timers.serving.isServing {
+	if e.advance(e.config.Scheduler.Now()); e.timers.serving.isServing {
 		// The preceding write must have started after the end of the TTL. An earlier one may have committed before an outage.
-		writeDelay := e.timers.serving.latencies[1] - expiryMargin
-		expiry.IDs = e.timers.takeExpired(max(rank*rankDelay, writeDelay)+e.getLagDelay(), maxExpiriesPerCommand)
+		delays := e.getRankDelays(rank)
+		for class := range delays {
+			delays[class] = max(delays[class], e.timers.serving.latencies[1]-expiryMargin)
+		}
+		expiry.IDs = e.timers.takeExpired(delays, maxExpiriesPerCommand)
 		slices.Sort(expiry.IDs)
+		e.hasBacklog = (e.hasBacklog || len(expiry.IDs) == maxExpiriesPerCommand) && e.timers.findExpired([classCount]time.Duration{classFailover: never}) != nil
 	}
 	return expiry
 }
@@ -333,12 +371,16 @@ func (e *Expirer) newTick() *command.LeaseTick {
 // LogElapsedTime proposes a last tick of a member that stops. The time since the previous one
 // would otherwise be lost if all members are replaced before the next.
 func (e *Expirer) LogElapsedTime(ctx context.Context) {
+	ctx, cancel := e.config.Scheduler.WithTimeout(ctx, lastTickTimeout)
+	defer cancel()
+	e.proposeEarlyTick(ctx)
+}
+
+func (e *Expirer) proposeEarlyTick(ctx context.Context) {
 	e.mutex.Lock()
 	tick, isNeeded := e.newTick(), e.timers.getTickInterval() != never && e.getTimeSinceTick() >= minTickInterval
 	e.mutex.Unlock()
 	if isNeeded && e.config.IsStoreReachable() {
-		ctx, cancel := e.config.Scheduler.WithTimeout(ctx, lastTickTimeout)
-		defer cancel()
 		e.propose(ctx, command.Command{LeaseTick: tick})
 	}
 }

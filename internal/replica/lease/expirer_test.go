@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +26,11 @@ type cluster struct {
 	machine *state.Machine
 	log     []state.LeaseChanges
 	entries []state.Entry
-	members []*member
+	// proposers has the member that proposed each entry.
+	proposers []*member
+	members   []*member
+	// renewerRank selects the member that proposes the clients' commands.
+	renewerRank int
 
 	latency time.Duration
 	// During an outage, requests wait for its end. Members notice it only after detectionDelay.
@@ -36,9 +41,9 @@ type cluster struct {
 	readsTail bool
 	// dateOffset is the error of the store's time.
 	dateOffset time.Duration
-	// hasLaggingMajority is the result of Config.HasLaggingMajority.
-	hasLaggingMajority bool
-	// proposalCounts leaves out the probes.
+	// hasLaggingMember and hasLaggingMajority are the results of the functions in Config.
+	hasLaggingMember, hasLaggingMajority bool
+	// proposalCounts leaves out the probes and messages.
 	proposalCounts map[command.Kind]int
 }
 
@@ -53,9 +58,9 @@ type member struct {
 // startTime is the store's time at the start, in Unix milliseconds.
 const startTime = 1_800_000_000_000
 
-// runCluster runs test under the rules of the lease clock before and from FeatureBoundedApply.
+// runCluster runs test at each feature version at which a member serves.
 func runCluster(t *testing.T, memberCount int, test func(*cluster)) {
-	for _, settings := range []command.Settings{command.FallbackSettings(), command.DefaultSettings()} {
+	for settings := command.DefaultSettings(); settings.FeatureVersion >= command.FeatureStrictApply; settings.FeatureVersion-- {
 		runClusterWithSettings(t, settings, memberCount, test)
 	}
 }
@@ -85,9 +90,14 @@ func (c *cluster) replaceMember(rank int) {
 	m := &member{process: c.sim.NewProcess("member"), observedCount: len(c.log)}
 	catchUp := func() {
 		for ; m.observedCount < len(c.log); m.observedCount++ {
-			m.ObserveTimestamps(c.entries[m.observedCount:][:1])
-			m.Observe(c.log[m.observedCount])
-			m.ObserveSuspensions(c.entries[m.observedCount:][:1])
+			changes, entry, isOwn := c.log[m.observedCount], c.entries[m.observedCount], c.proposers[m.observedCount] == m
+			changes.Changes, entry.Batches = slices.Clone(changes.Changes), slices.Clone(entry.Batches)
+			for index := range changes.Changes {
+				changes.Changes[index].IsOwnRenewal = isOwn
+			}
+			entry.Batches[0].NeedsResults = isOwn
+			m.Observe(changes)
+			m.ObserveMessages([]state.Entry{entry})
 		}
 	}
 	waitForStore := func(ctx context.Context) error {
@@ -104,18 +114,19 @@ func (c *cluster) replaceMember(rank int) {
 	m.Expirer = NewExpirer(Config{
 		Scheduler: m.process, Logger: slog.New(slog.DiscardHandler), Barrier: barrier,
 		Propose: func(ctx context.Context, proposal command.Command) error {
-			if proposal.LeaseExpire == nil || len(proposal.LeaseExpire.IDs) > 0 {
+			if proposal.LeaseExpire == nil || len(proposal.LeaseExpire.IDs) > 0 && proposal.LeaseExpire.Position != ageAnswerPosition {
 				c.proposalCounts[proposal.Kind()]++
 			}
 			// A proposal commits after an outage even if its proposer has given up.
-			c.sim.AfterFunc(max(c.outageEnd-c.sim.Now(), 0)+c.latency/2, func() { c.commit(proposal) })
+			c.sim.AfterFunc(max(c.outageEnd-c.sim.Now(), 0)+c.latency/2, func() { c.commitEntry(m, proposal) })
 			return waitForStore(ctx)
 		},
 		IsStoreReachable: func() bool {
 			return c.allowsReads || c.sim.Now() < c.outageStart+detectionDelay || c.sim.Now() >= c.outageEnd
 		},
-		GetRank:      func() int { return rank },
-		GetLogStatus: func() LogStatus { return c.getLogStatus(m.process) }, HasLaggingMajority: func() bool { return c.hasLaggingMajority },
+		GetRank: func() int { return rank }, CountLiveMembers: func() int { return len(c.members) },
+		GetLogStatus:     func() LogStatus { return c.getLogStatus(m.process) },
+		HasLaggingMember: func() bool { return c.hasLaggingMember }, HasLaggingMajority: func() bool { return c.hasLaggingMajority },
 	}, c.machine.SnapshotLeases())
 	m.process.Go(func() { _ = m.Run(c.ctx) })
 	m.process.Go(func() {
@@ -132,7 +143,7 @@ func (c *cluster) getStoreTime() int64 {
 
 // getLogStatus returns the time of a vacancy on the clock of process, whose origin is random.
 func (c *cluster) getLogStatus(process *simscheduler.Process) LogStatus {
-	status := LogStatus{StoreTime: c.getStoreTime(), DateLead: c.dateOffset}
+	status := LogStatus{StoreTime: c.getStoreTime()}
 	if readAt := c.sim.Now().Truncate(time.Second); c.readsTail && (readAt <= c.outageStart || readAt >= c.outageEnd) {
 		status.Vacancy = Vacancy{Position: c.machine.Position() + 1, At: process.Now() - (c.sim.Now() - readAt)}
 	}
@@ -140,18 +151,18 @@ func (c *cluster) getLogStatus(process *simscheduler.Process) LogStatus {
 }
 
 func (c *cluster) commit(commands ...command.Command) {
-	c.commitEntry(c.getStoreTime(), 0, commands...)
+	c.commitEntry(c.members[c.renewerRank], commands...)
 }
 
-func (c *cluster) commitEntry(timestamp int64, pendingCount uint64, commands ...command.Command) {
+func (c *cluster) commitEntry(proposer *member, commands ...command.Command) {
 	position := c.machine.Position() + 1
 	c.entries = append(c.entries, state.Entry{
-		Position: position, Timestamp: timestamp, PendingCount: pendingCount,
+		Position: position, Timestamp: c.getStoreTime(),
 		Batches: []state.Batch{{Sequence: position, ExpiresAt: math.MaxInt64, Commands: commands}},
 	})
 	applied, err := c.machine.Apply(c.entries[len(c.entries)-1:])
 	require.NoError(c.t, err)
-	c.log = append(c.log, applied.Leases)
+	c.log, c.proposers = append(c.log, applied.Leases), append(c.proposers, proposer)
 }
 
 // grantLeases grants IDs 1 to count.
@@ -180,13 +191,18 @@ func (c *cluster) requireExpiryBetween(earliest, latest time.Duration) {
 	c.sleep(earliest)
 	require.Equal(c.t, count, c.machine.LeaseCount(), "expired early")
 	c.sleep(latest - earliest)
-	require.Zero(c.t, c.machine.LeaseCount(), "expired late")
+	var delay time.Duration
+	for ; c.machine.LeaseCount() > 0 && delay < time.Hour; delay += 100 * time.Millisecond {
+		c.sleep(100 * time.Millisecond)
+	}
+	require.Zero(c.t, delay, "expired late")
 }
 
 func TestLeaseExpiresOneTTLAfterItsLastRenewal(t *testing.T) {
 	for _, ttl := range []int64{2, 30} {
 		runCluster(t, 7, func(c *cluster) {
 			duration := time.Duration(ttl) * time.Second
+			c.renewerRank = 6
 			c.grantLeases(1, ttl)
 			c.renewFor(5*duration, duration-100*time.Millisecond)
 			c.requireExpiryBetween(duration+expiryMargin, duration+time.Second)
@@ -209,16 +225,6 @@ func TestMassExpiryIsBatched(t *testing.T) {
 	})
 }
 
-func TestLastRankExpiresAlone(t *testing.T) {
-	runCluster(t, 7, func(c *cluster) {
-		for _, m := range c.members[:6] {
-			m.process.Kill()
-		}
-		c.grantLeases(1, 5)
-		c.requireExpiryBetween(5*time.Second, 8*time.Second)
-	})
-}
-
 func TestOutageLeavesTimeToRenew(t *testing.T) {
 	// The shorter outage ends before any member notices it.
 	for _, outage := range []time.Duration{2500 * time.Millisecond, time.Minute} {
@@ -233,10 +239,11 @@ func TestOutageLeavesTimeToRenew(t *testing.T) {
 
 func TestOutageDoesNotCountTowardALongTTL(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
+		c.readsTail = true
 		c.grantLeases(1, 100)
 		c.sleep(50 * time.Second)
 		c.outageStart, c.outageEnd = c.sim.Now(), c.sim.Now()+time.Minute
-		c.requireExpiryBetween(110*time.Second-detectionDelay, 112*time.Second)
+		c.requireExpiryBetween(110*time.Second, 112*time.Second)
 	})
 }
 
@@ -245,7 +252,7 @@ func TestPauseLeavesTimeToRenew(t *testing.T) {
 		c.grantLeases(1, 5)
 		c.sleep(4 * time.Second)
 		c.members[0].process.Pause()
-		c.sleep(10 * time.Second)
+		c.sleep(minAbsence - time.Second)
 		c.members[0].process.Resume()
 		c.requireExpiryBetween(5*time.Second, 6500*time.Millisecond)
 	})
@@ -261,22 +268,8 @@ func TestReplacingMembersOneByOneResetsNoTTL(t *testing.T) {
 		}
 		_, remaining := c.members[2].GetTimer(1)
 		assert.InDelta(t, 30, remaining.Seconds(), 6)
-		c.requireExpiryBetween(25*time.Second, 37*time.Second)
-	})
-}
-
-func TestRestartOfAllMembersLeavesTimeToRenew(t *testing.T) {
-	runCluster(t, 1, func(c *cluster) {
-		c.grantLeases(1, 60)
-		c.sleep(59 * time.Second)
-		c.members[0].process.Kill()
-		c.sleep(time.Minute)
-		c.replaceMember(0)
-		earliest := 40 * time.Second // This includes the reconnect period.
-		if c.machine.Settings().FeatureVersion >= command.FeatureBoundedApply {
-			earliest = 50 * time.Second // The renewal has a date, so the time that no tick logged counts as downtime too.
-		}
-		c.requireExpiryBetween(earliest, earliest+5*time.Second)
+		// The first of the new members started 50 s ago.
+		c.requireExpiryBetween(DefaultReconnectPeriod-50*time.Second, DefaultReconnectPeriod-48*time.Second)
 	})
 }
 
@@ -326,52 +319,33 @@ func TestMassExpiryHasOneProposer(t *testing.T) {
 	})
 }
 
+func TestMembersTakeTurnsForTheirPartsOfAMassExpiry(t *testing.T) {
+	const memberCount, leasesPerMember = 3, 20_000
+	runClusterWithSettings(t, command.DefaultSettings(), memberCount, func(c *cluster) {
+		for c.renewerRank = range memberCount {
+			c.commit(slices.Repeat([]command.Command{{LeaseGrant: &pb.LeaseGrantRequest{TTL: 5}}}, leasesPerMember)...)
+		}
+		c.requireExpiryBetween(5*time.Second, 8500*time.Millisecond)
+		var proposers []*member
+		for index, changes := range c.log[memberCount:] {
+			if len(changes.Changes) > 0 {
+				proposers = append(proposers, c.proposers[memberCount+index])
+			}
+		}
+		assert.Len(t, proposers, memberCount*leasesPerMember/maxExpiriesPerCommand)
+		assert.LessOrEqual(t, len(slices.Compact(proposers)), 5*memberCount)
+	})
+}
+
 func TestLaggingMemberAdoptsTheLeaseClock(t *testing.T) {
 	runCluster(t, 2, func(c *cluster) {
-		c.grantLeases(1, 100)
+		c.grantLeases(1, 200)
 		c.sleep(time.Second)
 		c.members[1].process.Pause()
 		c.sleep(69 * time.Second)
 		c.members[0].process.Kill()
 		c.members[1].process.Resume()
-		c.requireExpiryBetween(30*time.Second, 52*time.Second)
-	})
-}
-
-func TestRemainingTTLIsALowerBound(t *testing.T) {
-	runCluster(t, 4, func(c *cluster) {
-		c.sleep(time.Minute)
-		c.members[1].process.Pause()
-		c.grantLeases(1, 10)
-		c.sleep(time.Second)
-		c.commit()
-		c.sleep(5 * time.Second)
-		c.members[1].process.Resume()
-		c.replaceMember(2)
-		c.sleep(100 * time.Millisecond)
-		for rank, m := range c.members {
-			expected := []int64{2, 3, 4}
-			if rank == 2 && c.machine.Settings().FeatureVersion < command.FeatureBoundedApply {
-				expected = []int64{0} // The state does not say when the lease was renewed.
-			}
-			assert.Contains(t, expected, m.GetRemainingTTL(1), "rank %d", rank)
-		}
-		c.requireExpiryBetween(4*time.Second, 5*time.Second)
-	})
-}
-
-func TestRemainingTTLOfARenewalWithoutADate(t *testing.T) {
-	const ttl = 1000
-	runClusterWithSettings(t, command.FallbackSettings(), 2, func(c *cluster) {
-		c.grantLeases(1, ttl)
-		c.commit()
-		for age := int64(20); age < ttl; age += 20 {
-			c.sleep(20 * time.Second)
-			c.replaceMember(1)
-			remaining := c.members[1].GetRemainingTTL(1)
-			require.LessOrEqual(t, remaining, ttl-age)
-			require.GreaterOrEqual(t, remaining, ttl-age-200)
-		}
+		c.requireExpiryBetween(130*time.Second+DefaultFailoverPeriod, 152*time.Second+DefaultFailoverPeriod)
 	})
 }
 
@@ -382,12 +356,4 @@ func TestUnnoticedStartOfAnOutageCountsTowardItsGracePeriod(t *testing.T) {
 		c.outageStart, c.outageEnd = c.sim.Now(), c.sim.Now()+7*time.Second
 		c.requireExpiryBetween(7*time.Second+maxGracePeriod, 9*time.Second+maxGracePeriod)
 	})
-}
-
-func TestAdjustTTL(t *testing.T) {
-	for elapsed, expected := range map[time.Duration]int64{
-		0: 10, responseMargin: 10, responseMargin + 1: 9, 3 * time.Second: 7, time.Minute: 0,
-	} {
-		assert.Equal(t, expected, AdjustTTL(10, elapsed), elapsed)
-	}
 }

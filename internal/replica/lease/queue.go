@@ -40,7 +40,7 @@ func (q *timerQueue) Swap(i, j int) {
 
 func (q *timerQueue) Push(element any) {
 	t := element.(*timer)
-	t.queueIndex, *q = len(*q), append(*q, queuedTimer{slot: int64(t.getExtendedEnd() / orderResolution), id: t.ID, timer: t})
+	t.queueIndex, *q = len(*q), append(*q, queuedTimer{slot: int64(t.end / orderResolution), id: t.ID, timer: t})
 }
 
 func (q *timerQueue) Pop() any {

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -14,9 +13,6 @@ const (
 	// maxVacancyAge is the age of the newest Vacancy from which a member with leases passes a
 	// barrier. While the log is idle that is unnecessary: it reads the tail once a second.
 	maxVacancyAge = time.Second
-	// storeTimeError bounds the difference between two members' estimates of the
-	// store's time, which come from dates in whole seconds.
-	storeTimeError = time.Second
 
 	unknownTime = time.Duration(math.MinInt64 / 2)
 )
@@ -32,13 +28,10 @@ type Vacancy struct {
 type commitBounds struct {
 	// reached holds for every entry that is yet to be observed, and ahead from its Position.
 	reached, ahead Vacancy
-	// firstPosition is that of the first vacancy since the start, or 0.
-	firstPosition uint64
 }
 
 // observeVacancy takes a vacancy while the timers are at position.
 func (b *commitBounds) observeVacancy(vacancy Vacancy, position uint64) {
-	b.firstPosition = cmp.Or(b.firstPosition, vacancy.Position)
 	for _, candidate := range [...]Vacancy{b.ahead, vacancy} {
 		if candidate.Position != 0 && candidate.Position <= position+1 && candidate.At > b.reached.At {
 			b.reached = candidate
@@ -49,21 +42,12 @@ func (b *commitBounds) observeVacancy(vacancy Vacancy, position uint64) {
 	}
 }
 
-// boundCommitTime returns a scheduler time before the commit of the renewal of lease, or
-// unknownTime. It relies on storeTime, in Unix milliseconds, only without a recent vacancy.
-func (b *commitBounds) boundCommitTime(lease state.Lease, now time.Duration, storeTime int64) time.Duration {
-	bound := b.reached.At
-	if b.ahead.Position != 0 && b.ahead.Position <= lease.RenewedPosition {
-		bound = max(bound, b.ahead.At)
+// boundCommitTime returns a scheduler time before the commit of a position that is being observed, or unknownTime.
+func (b *commitBounds) boundCommitTime(position uint64) time.Duration {
+	if b.ahead.Position != 0 && b.ahead.Position <= position {
+		return max(b.reached.At, b.ahead.At)
 	}
-	if now-bound <= maxVacancyAge+responseMargin || lease.RenewedDate == 0 {
-		return bound
-	}
-	// A negative age means that the store's clock went back, so it proves nothing.
-	if age := time.UnixMilli(storeTime).Add(storeTimeError).Sub(time.UnixMilli(lease.RenewedDate)); age >= 0 && age < now-bound {
-		return now - age
-	}
-	return bound
+	return b.reached.At
 }
 
 // GetRemainingTTL is GetRemainingTime in whole seconds. A barrier precedes it.
@@ -84,8 +68,7 @@ func (e *Expirer) GetRemainingTime(id int64) time.Duration {
 		startedAfter = max(startedAfter, e.bounds.reached.At)
 	}
 	age := now - startedAfter
-	// The lease clock never runs fast, so a lower age than it shows comes from a wrong date.
-	if startedAfter == unknownTime || age < t.getTTL()-(t.end-e.timers.serving.now) {
+	if startedAfter == unknownTime {
 		age = e.timers.boundAgeByClock(t)
 	}
 	// As in etcd, the result is below the granted TTL.
@@ -93,7 +76,7 @@ func (e *Expirer) GetRemainingTime(id int64) time.Duration {
 }
 
 // boundAgeByClock returns the most serving time that any member can have counted for t, if this
-// one has just passed a barrier. It is loose, and serves only for a renewal that has no date.
+// one has just passed a barrier. It is loose, and serves only for a renewal that no running member saw.
 //
 // A serving member commits a tick within one interval and tickDelay after the previous
 // one, and each tick adds at least the shortest interval to the lease clock.
@@ -108,7 +91,7 @@ func (s *timerSet) boundAgeByClock(t *timer) time.Duration {
 		return tickSpacing
 	}
 	clockAge := time.Duration(max(s.clock.Millis-start, 0)) * time.Millisecond
-	tickCount := min(clockAge/minTickInterval, time.Duration(s.clock.TickCount))
+	tickCount := min(clockAge/minTickInterval, time.Duration(min(s.clock.TickCount, s.position-t.RenewedPosition)))
 	return clockAge + tickCount*tickDelay + 2*tickSpacing
 }
 

@@ -41,8 +41,6 @@ type servingClock struct {
 	advancedAt, servedAt time.Duration
 	// confirmedAt is the last scheduler time at which the store is known to have answered.
 	confirmedAt time.Duration
-	// reconnectedAt is the scheduler time by which the reconnect backoffs from all interruptions have ended.
-	reconnectedAt time.Duration
 	// rewound is the time that interrupt has taken back since the last rewindOverdueTimers.
 	rewound time.Duration
 	// latencies are those of the last two store calls. If both were slow, the
@@ -103,7 +101,6 @@ func (c *servingClock) observePoll(now time.Duration, isAnswering bool) {
 		// After a longer one, clients must also reconnect and perhaps log in.
 		c.startGracePeriod(min(max(2*(now-c.servedAt-minStallLimit), minGracePeriod), maxGracePeriod))
 		c.confirm(now)
-		c.reconnectedAt = max(c.reconnectedAt, now+min(now-c.servedAt-minStallLimit, maxReconnectBackoff))
 	}
 	c.isServing, c.servedAt = true, now
 }

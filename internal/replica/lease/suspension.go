@@ -8,32 +8,47 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
+// These positions mark an expiry as a message to the other members' timers. Every release applies it as a no-op.
+// Members of release 0.3 log further messages with the two positions below suspensionPosition, which need no answer.
 const (
-	// suspensionPosition marks an expiry as a request to suspend the timers. Every release applies it as a no-op.
 	suspensionPosition = math.MaxUint64
-	// loggedSuspension covers the time until the next request commits, on a member without peers.
-	loggedSuspension = 2 * time.Second
+	ageQueryPosition   = suspensionPosition - 3
+	ageAnswerPosition  = suspensionPosition - 4
 )
+
+// loggedSuspension covers the time until the next request commits, on a member without peers.
+const loggedSuspension = 2 * time.Second
 
 // NewSuspensionCommand returns a command that interrupts the timers of all members, also of those without a peer link.
 func NewSuspensionCommand() command.Command {
 	return command.Command{LeaseExpire: &command.LeaseExpire{Position: suspensionPosition}}
 }
 
-// ObserveSuspensions acts on the results of NewSuspensionCommand in entries, and on the commands of a downtimeQuery.
-func (e *Expirer) ObserveSuspensions(entries []state.Entry) {
+// ObserveMessages acts on the suspensions, age queries and answers in entries.
+func (e *Expirer) ObserveMessages(entries []state.Entry) {
 	for _, entry := range entries {
 		for _, batch := range entry.Batches {
 			for index := range batch.Commands {
-				switch expiry := batch.Commands[index].LeaseExpire; {
-				case expiry == nil:
-				case expiry.Position == suspensionPosition:
-					e.SuspendFor(loggedSuspension)
-				case expiry.Position == queryPosition, expiry.Position == refutationPosition:
-					e.observeDowntimeQuery(expiry)
+				if expiry := batch.Commands[index].LeaseExpire; expiry != nil {
+					e.observeMessage(expiry, batch.NeedsResults)
 				}
 			}
 		}
+	}
+}
+
+func (e *Expirer) observeMessage(message *command.LeaseExpire, isOwn bool) {
+	if message.Position == suspensionPosition {
+		e.SuspendFor(loggedSuspension)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	switch {
+	case isOwn, e.timers.serving.refusesRenewals:
+	case message.Position == ageQueryPosition:
+		e.query.isAnswerDue = true
+	case message.Position == ageAnswerPosition:
+		e.query.observeAnswer(message)
 	}
 }
 
@@ -43,7 +58,7 @@ func (e *Expirer) SetAcceptsRenewals(acceptsRenewals bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.timers.serving.advance(e.config.Scheduler.Now())
-	e.timers.serving.refusesRenewals = !acceptsRenewals
+	e.timers.serving.refusesRenewals, e.timers.failover.refusedThrough = !acceptsRenewals, e.timers.position
 }
 
 // SuspendFor interrupts the timers for at least duration from now, because clients cannot renew.

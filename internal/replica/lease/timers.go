@@ -37,8 +37,12 @@ type timer struct {
 	end time.Duration
 	// committedAfter is a scheduler time before the commit of the renewal, or unknownTime.
 	committedAfter time.Duration
-	// downtime is the result of measureDowntime, less what the lease clock has since accounted for.
-	downtime   time.Duration
+	// stream carried the last confirmed renewal, or is nil. It and hasOpenRenewal outlast
+	// the apply of a renewal, because one that commits late does not bring its client back.
+	stream         *Stream
+	hasOpenRenewal bool
+	// class may be outdated until the TTL has ended.
+	class      timerClass
 	queueIndex int
 }
 
@@ -51,33 +55,19 @@ func (t *timer) getClockStart() int64 {
 	return t.ClockStart
 }
 
-// timerSet holds the lease timers of one member. Only adoptLeaseClock and addStartToDowntimes visit them all.
+// timerSet holds the lease timers of one member.
 //
 // No lease expires early. The member applies a renewal only after it committed,
 // serving time never runs faster than real time, and neither does the lease clock.
 type timerSet struct {
-	// startedAt is the scheduler time at which this member started.
-	startedAt time.Duration
-	// startDuration is the time from then until it first accepted renewals, if hasAcceptedRenewals.
-	startDuration       time.Duration
-	hasAcceptedRenewals bool
-
-	serving servingClock
-	timers  map[int64]*timer
-	// queues has one heap for each longest grace period, in seconds. Within
-	// one, the order of the extended ends is also the order of the deadlines.
-	queues [maxGraceSeconds + 1]timerQueue
+	serving  servingClock
+	failover failoverRules
+	timers   map[int64]*timer
+	// queues has one heap for each class and each longest grace period, in
+	// seconds. Within one, the order of the ends is also the order of the deadlines.
+	queues [classCount][maxGraceSeconds + 1]timerQueue
 	// countsByTTL counts the leases by their TTL, up to maxTickedSeconds.
 	countsByTTL [maxTickedSeconds + 1]int
-	// reconnectCount counts the timers with a reconnect period.
-	reconnectCount int
-	// isDowntimeRefuted makes adoptLeaseClock end all reconnect periods.
-	isDowntimeRefuted bool
-	// storeTime is that of LogStatus. dateLag is how far it is behind this host's clock, or 0 up to maxDateError.
-	storeTime int64
-	dateLag   time.Duration
-	// earlyTimestamps is the result of the last ObserveTimestamps, by position.
-	earlyTimestamps map[uint64]int64
 
 	position uint64
 	logTime  int64
@@ -89,28 +79,27 @@ type timerSet struct {
 	tickedAt time.Duration
 	// needsFirstTick is set if a lease that gains from ticks was renewed after the last one.
 	needsFirstTick bool
-	// isClockBehind is set if the lease clock missed a tick before this member started.
-	isClockBehind bool
 	// clockLead is how much the lease clock has gained on serving time since the
 	// timers adopted it. It gains while this member catches up with the log.
 	clockLead time.Duration
 }
 
-func (s *timerSet) getQueue(t *timer) *timerQueue { return &s.queues[min(t.TTL, maxGraceSeconds)] }
-
-func (s *timerSet) countTimer(t *timer, delta int) {
-	s.countsByTTL[min(t.TTL, maxTickedSeconds)] += delta
-	if t.getReconnectPeriod() > 0 {
-		s.reconnectCount += delta
-	}
+func (s *timerSet) getQueue(t *timer) *timerQueue {
+	return &s.queues[t.class][min(t.TTL, maxGraceSeconds)]
 }
 
-// update applies changes. boundCommitTime returns the committedAfter of a renewal.
-func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state.Lease) time.Duration) {
+func (s *timerSet) moveTimer(t *timer, class timerClass, end time.Duration) {
+	s.getQueue(t).remove(t)
+	t.class, t.end = class, end
+	s.getQueue(t).insert(t)
+}
+
+// update applies changes, and counts the removed leases whose expiry this member was not proposing.
+func (s *timerSet) update(changes state.LeaseChanges, bounds *commitBounds) (foreignRemovalCount int) {
 	now := s.serving.now
 	s.position, s.logTime = changes.Position, changes.LogTime
 	if activation := changes.Activation; activation != s.activation {
-		s.activation, s.activatedAfter = activation, boundCommitTime(state.Lease{RenewedPosition: activation.Position, RenewedDate: activation.Date})
+		s.activation, s.activatedAfter = activation, bounds.boundCommitTime(activation.Position)
 	}
 	if changes.Clock != s.clock {
 		gain := time.Duration(changes.Clock.Millis-s.clock.Millis)*time.Millisecond - (now - s.tickedAt)
@@ -119,14 +108,17 @@ func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state
 	}
 	for _, change := range changes.Changes {
 		t := s.timers[change.ID]
-		if t != nil && t.RenewedPosition == change.RenewedPosition && !change.IsRemoved {
-			t.LeaseChange = change
+		if t != nil && !change.IsRemoved && change.ClockStart != state.ClockNotStarted {
+			t.ClockStart, t.Cohort = change.ClockStart, nil // A replayed tick from below FeatureBoundedApply rewrites its leases.
 			continue
 		}
 		if t != nil {
-			s.countTimer(t, -1)
+			s.countsByTTL[min(t.TTL, maxTickedSeconds)]--
 			if t.queueIndex != notQueued {
 				s.getQueue(t).remove(t)
+				if change.IsRemoved {
+					foreignRemovalCount++
+				}
 			}
 		}
 		if change.IsRemoved {
@@ -137,48 +129,32 @@ func (s *timerSet) update(changes state.LeaseChanges, boundCommitTime func(state
 			t = &timer{}
 			s.timers[change.ID] = t
 		}
-		t.LeaseChange, t.committedAfter = change, boundCommitTime(change.Lease)
-		t.end = min(now+t.getTTL(), s.computeEndByClock(t))
+		t.LeaseChange, t.committedAfter = change, bounds.boundCommitTime(change.RenewedPosition)
+		t.class, t.end = classFailover, min(now+t.getTTL(), s.computeEndByClock(t))
+		if t.IsOwnRenewal {
+			t.class = classOwn
+		}
 		s.needsFirstTick = s.needsFirstTick || t.TTL > maxGraceSeconds && t.getClockStart() == state.ClockNotStarted
-		t.downtime = max(s.measureDowntime(t, boundCommitTime), s.computeRetainedDowntime(t))
-		s.isClockBehind = s.isClockBehind || t.downtime > maxFirstTickDelay+computeTickInterval(t.TTL)
-		s.countTimer(t, 1)
+		s.countsByTTL[min(t.TTL, maxTickedSeconds)]++
 		s.getQueue(t).insert(t)
 	}
+	return foreignRemovalCount
 }
 
-// computeEndByClock returns when the TTL of t ends at the latest, according to the lease clock.
+// computeEndByClock returns when the TTL of t ends at the latest, according to the lease clock. That
+// clock also runs while this member alone cannot commit, so it does not apply to this member's own renewals.
 func (s *timerSet) computeEndByClock(t *timer) time.Duration {
 	// Apply may have started the cohort at a tick that update has yet to see.
-	if start := t.getClockStart(); start != state.ClockNotStarted && start < s.clock.Millis {
+	if start := t.getClockStart(); !t.IsOwnRenewal && start != state.ClockNotStarted && start < s.clock.Millis {
 		return s.tickedAt - time.Duration(s.clock.Millis-start)*time.Millisecond + t.getTTL()
 	}
 	return never
 }
 
-// adoptLeaseClock shortens the timers of leases that are older than this member
-// knew. The set may change during yield, which it calls between timers.
-func (s *timerSet) adoptLeaseClock(yield func()) {
-	isDowntimeRefuted := s.isDowntimeRefuted
-	if s.clockLead <= maxClockLead && !isDowntimeRefuted {
-		return
-	}
-	s.clockLead, s.isDowntimeRefuted = 0, false
-	visitedCount := 0
-	for _, t := range s.timers {
-		if end := min(s.computeEndByClock(t), t.end); (end < t.end || isDowntimeRefuted) && t.queueIndex != notQueued {
-			s.getQueue(t).remove(t)
-			s.countTimer(t, -1)
-			t.end, t.downtime = end, max(t.downtime-(t.end-end), 0)
-			if isDowntimeRefuted {
-				t.downtime = 0
-			}
-			s.countTimer(t, 1)
-			s.getQueue(t).insert(t)
-		}
-		if visitedCount++; visitedCount%timersPerYield == 0 {
-			yield()
-		}
+// adoptLeaseClock shortens t if its lease is older than this member knew.
+func (s *timerSet) adoptLeaseClock(t *timer) {
+	if end := s.computeEndByClock(t); end < t.end && t.queueIndex != notQueued {
+		s.moveTimer(t, t.class, end)
 	}
 }
 
@@ -188,10 +164,12 @@ func (s *timerSet) rewindOverdueTimers() {
 		return
 	}
 	var overdue []*timer
-	for index := range s.queues {
-		for queue := &s.queues[index]; len(*queue) > 0 && (*queue)[0].timer.getExtendedEnd() <= s.serving.now; {
-			overdue = append(overdue, (*queue)[0].timer)
-			queue.remove((*queue)[0].timer)
+	for class := range classCount {
+		for index := range s.queues[class] {
+			for queue := &s.queues[class][index]; len(*queue) > 0 && s.failover.computeExtendedEnd((*queue)[0].timer, s.serving.now) <= s.serving.now; {
+				overdue = append(overdue, (*queue)[0].timer)
+				queue.remove((*queue)[0].timer)
+			}
 		}
 	}
 	for _, t := range overdue {
@@ -201,28 +179,18 @@ func (s *timerSet) rewindOverdueTimers() {
 	s.serving.rewound = 0
 }
 
-func computeTickInterval(ttlSeconds int64) time.Duration {
-	return time.Duration(min(ttlSeconds, maxTickedSeconds)) * time.Second / ticksPerTTL
-}
-
-// getTickInterval returns never if no lease gains from ticks. A new member gives a full TTL to a lease that
-// is no longer than the grace period. Ticks log that period and the reconnect period, or each further start would repeat them.
+// getTickInterval returns never if no lease gains from ticks. A new member gives a full TTL to a lease that is no
+// longer than the grace period. Ticks log that period and the time beyond a TTL, or each further start would repeat them.
 func (s *timerSet) getTickInterval() time.Duration {
-	if s.reconnectCount > 0 {
-		return minTickInterval
-	}
-	for graceSeconds, queue := range s.queues {
-		if len(queue) > 0 && queue[0].timer.end <= time.Duration(graceSeconds)*time.Second {
+	for graceSeconds, queue := range s.queues[classFailover] {
+		if len(queue) > 0 && queue[0].timer.end <= max(time.Duration(graceSeconds)*time.Second, s.serving.now-maxProposalDelay) {
 			return minTickInterval
 		}
 	}
 	for ttl := maxGraceSeconds + 1; ttl <= maxTickedSeconds; ttl++ {
 		if s.countsByTTL[ttl] > 0 {
-			interval := computeTickInterval(ttl)
-			if s.isClockBehind {
-				// The interval doubles from the start, so that this member has logged half of its time if it crashes too.
-				interval = min(interval, max(s.tickedAt, minTickInterval))
-			}
+			// The interval doubles from the start, so that a member has logged half of its time whenever it crashes.
+			interval := min(time.Duration(ttl)*time.Second/ticksPerTTL, max(s.tickedAt, minTickInterval))
 			if s.needsFirstTick {
 				return min(interval, maxFirstTickDelay)
 			}
@@ -232,31 +200,47 @@ func (s *timerSet) getTickInterval() time.Duration {
 	return never
 }
 
-// findEarliest returns the timer that may be expired first, and the serving time until then.
-func (s *timerSet) findEarliest() (earliest *timer, remaining time.Duration) {
-	remaining = never
-	for _, queue := range s.queues {
-		if len(queue) == 0 {
-			continue
-		}
-		t := queue[0].timer
-		if untilDeadline := s.getRemainingTime(t); untilDeadline < remaining {
-			earliest, remaining = t, untilDeadline
+// findEarliestEnd returns the first end of a TTL in class, or never.
+func (s *timerSet) findEarliestEnd(class timerClass) time.Duration {
+	end := never
+	for _, queue := range s.queues[class] {
+		if len(queue) > 0 {
+			end = min(end, queue[0].timer.end)
 		}
 	}
-	return earliest, remaining
+	return end
+}
+
+// findExpired returns the timer that is most overdue beyond the delay of its class, or nil if none is.
+func (s *timerSet) findExpired(delays [classCount]time.Duration) (expired *timer) {
+	var least time.Duration
+	for class := range classCount {
+		for index := range s.queues[class] {
+			queue := &s.queues[class][index]
+			for class == classOwn && len(*queue) > 0 && (*queue)[0].timer.end <= s.serving.now && s.failover.needsFailover((*queue)[0].timer) {
+				s.moveTimer((*queue)[0].timer, classFailover, (*queue)[0].timer.end)
+			}
+			if len(*queue) == 0 || delays[class] == never {
+				continue
+			}
+			if remaining := s.getRemainingTime((*queue)[0].timer) + delays[class]; remaining <= least {
+				expired, least = (*queue)[0].timer, remaining
+			}
+		}
+	}
+	return expired
 }
 
 // getRemainingTime returns the serving time until t may be expired.
 func (s *timerSet) getRemainingTime(t *timer) time.Duration {
-	return s.serving.addGracePeriod(t.getExtendedEnd(), t.getTTL()) + expiryMargin - s.serving.now
+	return s.serving.addGracePeriod(s.failover.computeExtendedEnd(t, s.serving.now), t.getTTL()) + expiryMargin - s.serving.now
 }
 
-// takeExpired dequeues up to limit timers whose deadline passed at least delay ago. requeue follows.
-func (s *timerSet) takeExpired(delay time.Duration, limit int) (ids []int64) {
+// takeExpired dequeues up to limit results of findExpired. requeue follows.
+func (s *timerSet) takeExpired(delays [classCount]time.Duration, limit int) (ids []int64) {
 	for len(ids) < limit {
-		t, remaining := s.findEarliest()
-		if remaining > -delay {
+		t := s.findExpired(delays)
+		if t == nil {
 			break
 		}
 		s.getQueue(t).remove(t)

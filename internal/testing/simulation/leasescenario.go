@@ -12,6 +12,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
@@ -41,11 +42,24 @@ type leaseFault string
 const (
 	leaseFaultStalls        leaseFault = "short stalls"
 	leaseFaultRefusedWrites leaseFault = "refused writes"
+	// leaseFaultOneMember refuses the writes of one member, for less than the failover period.
+	leaseFaultOneMember leaseFault = "refused writes of one member"
 )
+
+// selectLeasePeriods mostly returns periods that end while the faults of a run continue.
+func selectLeasePeriods(seed uint64) lease.Periods {
+	if seed%32 == 0 {
+		return lease.Periods{Failover: lease.DefaultFailoverPeriod, Reconnect: lease.DefaultReconnectPeriod}
+	}
+	return lease.Periods{Failover: 3 * time.Second, Reconnect: 12 * time.Second}
+}
 
 // focusOnLeases drops all other faults, so that the checker knows when clients could renew.
 func (s *scenario) focusOnLeases(random *rand.Rand) {
-	s.LeaseFault = chooseOne(random, leaseFaultStalls, leaseFaultRefusedWrites)
+	s.LeaseFault = chooseOne(random, leaseFaultStalls, leaseFaultRefusedWrites, leaseFaultOneMember)
+	if s.LeaseFault == leaseFaultOneMember {
+		s.LeasePeriods.Failover = lease.DefaultFailoverPeriod
+	}
 	s.Faults, s.StoreFaults, s.NetworkFaults, s.TruncationFaultRate = nil, simstore.Faults{}, simnetwork.Faults{}, 0
 	s.Tuning, s.Checkpoints, s.SegmentSize = log.Tuning{}, checkpoint.Policy{}, 64
 	s.MedianLatency, s.LatencySigma, s.HasPeers = 30*time.Millisecond, 0.3, random.IntN(2) == 0
@@ -70,7 +84,7 @@ func (w *simulatedCluster) startLeaseClients(ctx context.Context, group *schedul
 func (w *simulatedCluster) injectLeaseFaults(ctx context.Context) error {
 	for {
 		servingTime, duration := w.DrawDuration(1700*time.Millisecond, 3700*time.Millisecond), w.DrawDuration(time.Second, 2*time.Second)
-		if w.scenario.LeaseFault == leaseFaultRefusedWrites {
+		if w.scenario.LeaseFault != leaseFaultStalls {
 			servingTime, duration = w.DrawDuration(4*time.Second, 8*time.Second), w.DrawDuration(time.Second, 15*time.Second)
 		}
 		if err := w.Sleep(ctx, servingTime); err != nil {
@@ -80,10 +94,13 @@ func (w *simulatedCluster) injectLeaseFaults(ctx context.Context) error {
 		w.recorder.tracef("fault: %s for %v", w.scenario.LeaseFault, duration)
 		leases := w.checker.leases
 		leases.interruptions = append(leases.interruptions, interval{w.Now(), w.Now() + duration + recoveryAllowance})
-		if w.scenario.LeaseFault == leaseFaultStalls {
+		switch refusal := (&simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}); w.scenario.LeaseFault {
+		case leaseFaultStalls:
 			w.bucket.Outage = w.drawOutage()
-		} else {
-			w.setWriteOutcomes(&simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset})
+		case leaseFaultRefusedWrites:
+			w.setWriteOutcomes(refusal)
+		case leaseFaultOneMember:
+			chooseOne(w.Random, w.members...).writeOutcome = refusal
 		}
 		_ = w.Sleep(ctx, duration) // The next Sleep returns the error.
 		w.bucket.Outage = simstore.OutageNone
@@ -174,11 +191,11 @@ func (c *client) runTimeToLiveReads(ctx context.Context) error {
 }
 
 // checkRemainingTTL compares a member's answer with the time since the renewal really committed.
-// The answer comes from clocks, so runs in which one has been wrong are not checked.
+// The answer comes from clocks, so runs in which a member's has been wrong are not checked.
 func (c *leaseChecker) checkRemainingTTL(g *generation, id int64, ttl time.Duration) {
 	w := c.simulatedCluster
 	counts := w.recorder.copyCounts()
-	if w.scenario.StoreFaults.WrongDate > 0 || counts["fault: clock rate"]+counts["fault: clock jump"]+counts["fault: store date jump"] > 0 {
+	if counts["fault: clock rate"]+counts["fault: clock jump"] > 0 {
 		return
 	}
 	position := w.oracle.reference.leases[id]

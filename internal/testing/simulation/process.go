@@ -62,7 +62,6 @@ type generation struct {
 	*replica.Replica
 	process  *process
 	isReady  bool
-	openedAt time.Duration
 	readyAt  time.Duration
 	handlers *scheduler.Group
 	// minimumRevision is the lowest revision that the replica may still show.
@@ -204,10 +203,11 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	config := replica.Config{
 		Scheduler: p, Store: p.store, Clock: p.store, FS: p.wrapDisk(), Directory: "/", Logger: p.logger, Deterministic: true,
 		Identity: w.identity, MemberID: p.member.record.ID, Zone: p.member.record.Zone, Registry: p.registry,
-		Tuning: w.scenario.Tuning, Checkpoints: w.scenario.Checkpoints, LogRetention: w.scenario.LogRetention,
+		Tuning: w.scenario.Tuning, Checkpoints: w.scenario.Checkpoints, LogRetention: w.scenario.LogRetention, LeasePeriods: w.scenario.LeasePeriods,
 		OnApplied: func(entries []state.Entry, applied state.Applied) {
 			if !p.isCrashed.Load() {
 				w.checker.checkApplied(g, entries, applied)
+				w.checker.leases.checkOwnExpiries(g, entries, applied.Leases)
 			}
 		},
 	}
@@ -220,7 +220,7 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	if !p.isCrashed.Load() {
 		w.checker.checkOpenedState(g)
 	}
-	p.generation, g.openedAt = g, w.Now()
+	p.generation = g
 	p.updatePeers()
 	g.handlers, _ = scheduler.NewGroup(context.Background(), p)
 	g.handlers.Go(func() error {

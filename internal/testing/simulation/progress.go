@@ -11,7 +11,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
 // recoveryTimeout bounds each step of the recovery after the faults have ended.
@@ -65,18 +64,9 @@ func (w *simulatedCluster) checkProgress(ctx context.Context) {
 	})
 }
 
-// computeTotalExpiryTimeout bounds all expiries together, so delayed grants and renewals add nothing. It exceeds
-// recoveryTimeout only for the reconnect period of a lease, which is at most the age of its renewal unless a date was wrong.
+// computeTotalExpiryTimeout bounds all expiries together, so delayed grants and renewals add nothing.
 func (w *simulatedCluster) computeTotalExpiryTimeout() time.Duration {
-	const maxReconnectPeriod = 144 * time.Second
-	var age time.Duration
-	if w.scenario.StoreFaults.WrongDate > 0 || w.recorder.copyCounts()["fault: store date jump"] > 0 {
-		age = maxReconnectPeriod
-	}
-	for _, position := range w.oracle.reference.leases {
-		age = max(age, w.Now()-w.checker.leases.commitTimes[position])
-	}
-	return max(recoveryTimeout, min(age, maxReconnectPeriod)+maxLeaseTTL*time.Second+maxGracePeriod)
+	return max(recoveryTimeout, w.computeExpiryTimeout(maxLeaseTTL*time.Second)+maxGracePeriod)
 }
 
 func (w *simulatedCluster) waitForEachExpiry(ctx context.Context) {
@@ -86,38 +76,22 @@ func (w *simulatedCluster) waitForEachExpiry(ctx context.Context) {
 		for id := ids[index]; w.oracle.reference.leases[id] != 0 && ctx.Err() == nil; {
 			position := w.oracle.reference.leases[id]
 			hasChanged := func(context.Context) bool { return w.oracle.reference.leases[id] != position }
-			if w.waitWithTimeout(ctx, w.computeExpiryTimeout(id), propertyProgress, fmt.Sprintf("lease %d expired", id), hasChanged); !hasChanged(ctx) {
+			if w.waitWithTimeout(ctx, w.computeExpiryTimeout(w.checker.leases.grantedTTLs[id]), propertyProgress, fmt.Sprintf("lease %d expired", id), hasChanged); !hasChanged(ctx) {
 				break
 			}
 		}
 		return nil
 	})
 	// A delayed grant may have committed meanwhile.
-	w.waitUntil(ctx, propertyProgress, "all leases expired", func(context.Context) bool { return len(w.oracle.reference.leases) == 0 })
+	w.waitWithTimeout(ctx, w.computeTotalExpiryTimeout(), propertyProgress, "all leases expired", func(context.Context) bool { return len(w.oracle.reference.leases) == 0 })
 }
 
-// computeExpiryTimeout returns the bound of docs/leases.md, from a time at which all members
-// serve: the TTL, one grace period, and the reconnect period of the member that started first.
-func (w *simulatedCluster) computeExpiryTimeout(id int64) time.Duration {
-	const maxDowntime, maxRankDelay = 144 * time.Second, 1600 * time.Millisecond
-	position := w.oracle.reference.leases[id]
-	renewedAt, openedAt, readyAt := w.checker.leases.commitTimes[position], w.Now(), w.Now()
-	for _, m := range w.members {
-		if g := m.process.generation; g != nil && g.isReady {
-			openedAt, readyAt = min(openedAt, g.openedAt), min(readyAt, g.readyAt)
-		}
-	}
-	// An entry from before the start of every member may have committed only after it, beyond an unwritten position.
-	if writtenAt := time.UnixMilli(w.oracle.entries[position].Timestamp).Sub(simstore.StartTime); w.oracle.entries[position].PendingCount > 0 && writtenAt < openedAt && openedAt < renewedAt {
-		renewedAt = writtenAt
-	}
-	downtime := min(readyAt-renewedAt, maxDowntime)
-	if downtime > 0 && (w.scenario.StoreFaults.WrongDate > 0 || w.recorder.copyCounts()["fault: store date jump"] > 0) {
-		downtime = maxDowntime
-	}
-	ttl := w.checker.leases.grantedTTLs[id]
-	gracePeriod := min(ttl, maxGracePeriod)
-	return ttl + gracePeriod + max(downtime-max(ttl/2, gracePeriod), 0) + maxRankDelay + expiryAllowance
+// computeExpiryTimeout returns the bound of docs/leases.md, from a time at which all members serve.
+// The scenarios with a LeaseFault check the tighter bound for a lease whose renewer stays in service.
+func (w *simulatedCluster) computeExpiryTimeout(ttl time.Duration) time.Duration {
+	const maxRankDelay = 1600 * time.Millisecond
+	periods := w.scenario.LeasePeriods
+	return max(ttl+periods.Failover, periods.Reconnect) + min(ttl, maxGracePeriod) + maxRankDelay + expiryAllowance
 }
 
 // checkDurability wipes every disk, and requires the bucket alone to yield the whole state.

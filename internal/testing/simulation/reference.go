@@ -219,6 +219,9 @@ func (r *referenceMachine) revokeLease(id int64) bool {
 }
 
 func (r *referenceMachine) expireLeases(expiry *command.LeaseExpire, position uint64) {
+	if expiry.Position >= position {
+		return // It is a message between the lease timers.
+	}
 	if position-expiry.Position > expiryPositionLimit && r.logTime-expiry.LogTime > expiryMillisLimit {
 		r.simulatedCluster.recorder.addCount("apply: expiry void by age", 1)
 		return

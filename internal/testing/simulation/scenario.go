@@ -8,6 +8,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -25,6 +26,7 @@ type scenario struct {
 	Tuning                 log.Tuning
 	Checkpoints            checkpoint.Policy
 	LogRetention           time.Duration
+	LeasePeriods           lease.Periods
 
 	// Store latency is lognormal. A LatencySigma of 0 makes it constant.
 	MedianLatency time.Duration
@@ -75,6 +77,7 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 			ChunkSize:  chooseOne[int64](random, 0, 2<<10),
 		},
 		LogRetention: chooseOne(random, 200*millisecond, 200*millisecond, second, 4*second),
+		LeasePeriods: selectLeasePeriods(seed),
 
 		MedianLatency: chooseOne(random, 5*millisecond, 30*millisecond, 30*millisecond, 70*millisecond),
 		LatencySigma:  chooseOne(random, 0, 0.3, 0.8),

@@ -27,6 +27,7 @@ var expectedEvents = []string{
 	"apply: duplicate batch",
 	"apply: expiry void by renewal",
 	"apply: lease expired",
+	"apply: expiry after a failover period",
 	"apply: repeated request ID",
 	"apply: time correction",
 	"bucket: deleted position created again",

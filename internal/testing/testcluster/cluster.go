@@ -31,6 +31,12 @@ const (
 	processTimeout = 90 * time.Second
 )
 
+// gRPC's reconnect backoff ends within ShortReconnectPeriod after a downtime of up to that length.
+const (
+	ShortFailoverPeriod  = 2 * time.Second
+	ShortReconnectPeriod = 20 * time.Second
+)
+
 // Options configures Start. The zero value is three members on the development
 // store, without latency.
 type Options struct {
@@ -40,6 +46,8 @@ type Options struct {
 	Faults      *devstore.Faults
 	SegmentSize uint64
 	ServeFlags  []string
+	// HasShortLeasePeriods gives the members of this build ShortFailoverPeriod and ShortReconnectPeriod.
+	HasShortLeasePeriods bool
 	// Settings are the initial ones. The zero value selects the defaults.
 	Settings command.Settings
 	// InitializedStore, if set, already holds a cluster at devcluster.StoreURL.

@@ -45,6 +45,9 @@ func (m *Member) Start() {
 	require.Nil(m.cluster.t, m.process, "%s is already running", m.Name)
 	spec := m.cluster.layout.NewMemberSpec(m.index, m.Address, m.ServeFlags)
 	spec.Executable = m.Executable
+	if m.cluster.options.HasShortLeasePeriods && m.Executable == testtool.BuildTailrace(m.cluster.t) {
+		spec.Arguments = append(spec.Arguments, "--lease-failover-period", ShortFailoverPeriod.String(), "--lease-reconnect-period", ShortReconnectPeriod.String())
+	}
 	if m.cluster.Store.Devstore == nil {
 		spec.AccessKey = devcluster.AccessKey
 	}

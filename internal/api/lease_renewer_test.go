@@ -1,0 +1,85 @@
+package api
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+const shortLeaseID, laterLeaseID = 2, 3
+
+// expiresAtTTL runs the timers, and reports whether shortLeaseID expires before a lease that ends later.
+func (f *peerFixture) expiresAtTTL(t *testing.T) bool {
+	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(laterLeaseID, command.MinLeaseTTL+1)))(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	result := runAsync(func() error { return f.backend.expirer.Run(ctx) })
+	hasExpired := func(id int64) bool {
+		age, remaining := f.backend.expirer.GetTimer(id)
+		return age+remaining == 0
+	}
+	waitUntil(t, func() bool { return hasExpired(laterLeaseID) })
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+	return hasExpired(shortLeaseID)
+}
+
+func TestMemberExpiresALeaseAtItsTTLUnlessItHasSentTheClientAway(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		endStream func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient)
+		expected  bool
+	}{
+		"the client disconnects": {func(*testing.T, *peerFixture, pb.Lease_LeaseKeepAliveClient) {}, true},
+		"the client ends its stream": {func(t *testing.T, _ *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
+			require.NoError(t, stream.CloseSend())
+			require.Error(t, getError(stream.Recv()))
+		}, true},
+		"the member ends an idle stream": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
+			f.backend.isUnreachable.Store(true)
+			require.ErrorIs(t, getError(stream.Recv()), rpctypes.ErrGRPCNoLeader)
+		}, false},
+		"the member refuses a new stream": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
+			require.NoError(t, stream.CloseSend())
+			require.Error(t, getError(stream.Recv()))
+			f.backend.isUnreachable.Store(true)
+			refused := testassert.RequireOK(pb.NewLeaseClient(f.dial()).LeaseKeepAlive(clientv3.WithRequireLeader(t.Context())))(t)
+			require.ErrorIs(t, getError(refused.Recv()), rpctypes.ErrGRPCNoLeader)
+		}, false},
+		"a renewal is unanswered": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
+			f.backend.closeGate(t)
+			require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: shortLeaseID}))
+			f.backend.waitUntilBlocked(t, 1)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startPeerFixture(t)
+			testassert.RequireOK(f.backend.applyCommands(newGrantCommand(shortLeaseID, command.MinLeaseTTL)))(t)
+			conn := f.dial()
+			stream := sendRenewals(clientv3.WithRequireLeader(t.Context()), t, conn, shortLeaseID)
+			testassert.RequireOK(stream.Recv())(t)
+			test.endStream(t, f, stream)
+			require.NoError(t, conn.Close())
+			require.Equal(t, test.expected, f.expiresAtTTL(t))
+		})
+	}
+}
+
+func TestNeitherMemberExpiresAForwardedRenewalAtItsTTL(t *testing.T) {
+	t.Parallel()
+	lagging, current, _ := startLaggingPair(t)
+	lagging.lag.Store(int64(minHedgeLag))
+	for _, f := range []*peerFixture{lagging, current} {
+		testassert.RequireOK(f.backend.applyCommands(newGrantCommand(shortLeaseID, command.MinLeaseTTL)))(t)
+	}
+	testassert.RequireOK(sendRenewals(t.Context(), t, lagging.dial(), shortLeaseID).Recv())(t)
+	require.False(t, lagging.expiresAtTTL(t))
+	require.False(t, current.expiresAtTTL(t))
+}

@@ -1,0 +1,16 @@
+package transport
+
+import "context"
+
+// IsEvicted reports whether the server has closed ctx's call to admit another connection, to
+// reclaim memory, or for a connection error. Its client probably still runs, and connects again.
+func IsEvicted(ctx context.Context) bool {
+	call, found := ctx.Value(callKey{}).(*Call)
+	return found && call.isEvicted.Load()
+}
+
+func (c *connection) markEvicted() {
+	for _, call := range c.streams {
+		call.isEvicted.Store(true)
+	}
+}

@@ -1,0 +1,144 @@
+package lease
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// DefaultFailoverPeriod covers gRPC's shortest keepalive, with which a client leaves a silent member after 13 s.
+	DefaultFailoverPeriod = 20 * time.Second
+	// DefaultReconnectPeriod covers gRPC's longest default backoff, which is 120 s and a fifth of jitter, and a renewal.
+	DefaultReconnectPeriod = 150 * time.Second
+
+	// minAbsence is the time without service from which clients may have disconnected. It exceeds requestTimeout, in which Run does not poll.
+	minAbsence = 10 * time.Second
+
+	// maxLagDelay is how long a lease outlasts its TTL during a lag. It counts from the end of the TTL, so repeated lags do not add up.
+	maxLagDelay      = time.Minute
+	lagCheckInterval = time.Second
+	// lagCheckWindow leaves time to read the records of a large cluster, which takes several checks.
+	lagCheckWindow = 10 * time.Second
+)
+
+// Periods holds the times by which a lease outlasts its TTL. Zero selects the default.
+type Periods struct {
+	// Failover applies while the lease's client may be moving to another member.
+	Failover time.Duration
+	// Reconnect replaces Failover for that long after the start of this member.
+	Reconnect time.Duration
+}
+
+// timerClass says what a member knows about the client of a lease.
+type timerClass uint8
+
+const (
+	// classOwn means that the client renews through this member, so the lease expires at its TTL.
+	classOwn timerClass = iota
+	// classFailover means that the client may depend on another member, whose ability to commit is unknown.
+	classFailover
+	classCount
+)
+
+// Stream stands for a keep-alive stream of this member.
+type Stream struct{ isEvicted atomic.Bool }
+
+// Evict records that the member, and not the client, has ended the stream.
+func (s *Stream) Evict() { s.isEvicted.Store(true) }
+
+// BeginRenewal records a request to renew a lease, from a client or a peer. Until
+// ConfirmRenewal, the client may give up on this member, so the lease has a failover period.
+func (e *Expirer) BeginRenewal(id int64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if t := e.timers.timers[id]; t != nil {
+		t.hasOpenRenewal = true
+	}
+}
+
+// ConfirmRenewal records that this member's own proposal has answered a request on stream.
+func (e *Expirer) ConfirmRenewal(id int64, stream *Stream) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	t := e.timers.timers[id]
+	if t == nil {
+		return
+	}
+	t.hasOpenRenewal, t.stream = false, stream
+	// A denied renewal leaves the timer as it was, and must not extend the lease.
+	if t.IsOwnRenewal && t.class == classFailover && t.queueIndex != notQueued {
+		e.timers.moveTimer(t, classOwn, t.end)
+	}
+}
+
+// ObserveRefusedRenewals gives all leases a failover period until their next
+// renewal, because this member has refused a client without reading its requests.
+func (e *Expirer) ObserveRefusedRenewals() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.timers.failover.refusedThrough = e.timers.position
+}
+
+// failoverRules decides by how much a lease outlasts its TTL. Within one class, a
+// later end of the TTL never gives an earlier result, so the timers stay in order.
+type failoverRules struct {
+	periods Periods
+	// refusedThrough is the applied position at which this member last refused renewals.
+	refusedThrough uint64
+	// presentAt is the last scheduler time at which this member ran and accepted renewals.
+	presentAt time.Duration
+	// reconnectedAt is the serving time by which the clients' reconnect backoffs to this member have ended.
+	reconnectedAt time.Duration
+	// Each class waits for lagging members until its lagEnds, and next checks for them at nextLagChecks. Both are serving times.
+	lagEnds, nextLagChecks [classCount]time.Duration
+}
+
+// needsFailover reports whether the client of an own renewal may have left this member.
+func (r *failoverRules) needsFailover(t *timer) bool {
+	return t.hasOpenRenewal || t.RenewedPosition <= r.refusedThrough || t.stream != nil && t.stream.isEvicted.Load()
+}
+
+// observePresence reports whether an absence has ended: the time before the start, a pause, or a time out of
+// service. A reconnect backoff lasts at most about as long as the absence, which for a start only a date could bound.
+func (r *failoverRules) observePresence(now, servingTime time.Duration) (hasReturned bool) {
+	absence := now - r.presentAt
+	if r.presentAt = now; absence < minAbsence {
+		return false
+	}
+	r.reconnectedAt = max(r.reconnectedAt, servingTime+min(absence, r.periods.Reconnect))
+	return true
+}
+
+// addPeriods takes the end of a TTL. The reconnect period counts from it at the latest, so repeated restarts add only one.
+func (r *failoverRules) addPeriods(class timerClass, end time.Duration) time.Duration {
+	if class == classOwn {
+		return end
+	}
+	return max(end+r.periods.Failover, min(r.reconnectedAt, end+r.periods.Reconnect))
+}
+
+// computeExtendedEnd is addPeriods with the delay for lagging members.
+func (r *failoverRules) computeExtendedEnd(t *timer, servingTime time.Duration) time.Duration {
+	extended := r.addPeriods(t.class, t.end)
+	if servingTime < r.lagEnds[t.class] {
+		return max(extended, t.end+maxLagDelay)
+	}
+	return extended
+}
+
+// checkLags looks for lagging members while a lease is about to expire. The caller holds the mutex.
+//
+// Any lagging member delays classFailover: the log names the proposer of a renewal, but not a member that
+// forwarded it, nor one to which the client has moved. A client that leaves this member probably reaches a lagging majority.
+func (e *Expirer) checkLags() {
+	r, now := &e.timers.failover, e.timers.serving.now
+	for class, isLagging := range [classCount]func() bool{classOwn: e.config.HasLaggingMajority, classFailover: e.config.HasLaggingMember} {
+		end := e.timers.findEarliestEnd(timerClass(class))
+		if now < r.nextLagChecks[class] || end > now+probeWindow || r.addPeriods(timerClass(class), end) > now+lagCheckWindow {
+			continue
+		}
+		if r.nextLagChecks[class] = now + lagCheckInterval; isLagging() {
+			r.lagEnds[class] = now + maxGracePeriod
+		}
+	}
+}

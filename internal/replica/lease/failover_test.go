@@ -1,0 +1,182 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// shortTTL is that of the lease of runEstablishedCluster.
+const shortTTL = 5 * time.Second
+
+// runEstablishedCluster grants lease 1 through the last member, once the reconnect period of the start has ended.
+func runEstablishedCluster(t *testing.T, memberCount int, test func(c *cluster, renewer *member)) {
+	runCluster(t, memberCount, func(c *cluster) {
+		c.readsTail, c.renewerRank = true, memberCount-1
+		c.sleep(DefaultReconnectPeriod)
+		c.grantLeases(1, int64(shortTTL.Seconds()))
+		test(c, c.members[c.renewerRank])
+	})
+}
+
+// requireExpiryAfter allows only for the margin, a poll and the commits of an expiry.
+func (c *cluster) requireExpiryAfter(duration time.Duration) {
+	c.t.Helper()
+	c.requireExpiryBetween(duration+expiryMargin, duration+time.Second)
+}
+
+func TestOtherMembersWaitForTheFailoverPeriod(t *testing.T) {
+	for name, failRenewer := range map[string]func(*member){
+		"crash":          func(m *member) { m.process.Kill() },
+		"pause":          func(m *member) { m.process.Pause() },
+		"out of service": func(m *member) { m.SetAcceptsRenewals(false) },
+		"no store":       func(m *member) { m.config.IsStoreReachable = func() bool { return false } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runEstablishedCluster(t, 3, func(c *cluster, renewer *member) {
+				failRenewer(renewer)
+				c.requireExpiryAfter(shortTTL + DefaultFailoverPeriod)
+			})
+		})
+	}
+}
+
+func TestLastRankExpiresAlone(t *testing.T) {
+	runEstablishedCluster(t, 7, func(c *cluster, renewer *member) {
+		for _, m := range append(c.members[:5:5], renewer) {
+			m.process.Kill()
+		}
+		c.requireExpiryAfter(shortTTL + DefaultFailoverPeriod + maxRank*rankDelay)
+	})
+}
+
+func TestRenewalThroughAnotherMemberEndsTheFailoverPeriod(t *testing.T) {
+	runEstablishedCluster(t, 3, func(c *cluster, renewer *member) {
+		renewer.process.Kill()
+		c.renewerRank = 1
+		c.renewFor(2*shortTTL, 2*shortTTL)
+		c.requireExpiryAfter(shortTTL)
+	})
+}
+
+func TestOutageDoesNotCountTowardTheFailoverPeriod(t *testing.T) {
+	const elapsed, outage = 2 * time.Second, time.Minute
+	for _, allowsReads := range []bool{false, true} {
+		runEstablishedCluster(t, 3, func(c *cluster, renewer *member) {
+			renewer.process.Kill()
+			c.sleep(shortTTL + elapsed)
+			c.allowsReads, c.outageStart, c.outageEnd = allowsReads, c.sim.Now(), c.sim.Now()+outage
+			c.requireExpiryBetween(outage+DefaultFailoverPeriod-elapsed, outage+DefaultFailoverPeriod)
+		})
+	}
+}
+
+func TestRenewerWaitsForAClientThatMayHaveLeft(t *testing.T) {
+	for name, test := range map[string]struct {
+		act           func(*member, *Stream)
+		expectedDelay time.Duration
+	}{
+		"answered renewal":       {func(*member, *Stream) {}, 0},
+		"other stream evicted":   {func(m *member, _ *Stream) { other := new(Stream); m.ConfirmRenewal(2, other); other.Evict() }, 0},
+		"answer on a new stream": {func(m *member, s *Stream) { s.Evict(); m.ConfirmRenewal(1, new(Stream)) }, 0},
+		"unanswered renewal":     {func(m *member, _ *Stream) { m.BeginRenewal(1) }, DefaultFailoverPeriod},
+		"evicted stream":         {func(_ *member, s *Stream) { s.Evict() }, DefaultFailoverPeriod},
+		"refused stream":         {func(m *member, _ *Stream) { m.ObserveRefusedRenewals() }, DefaultFailoverPeriod},
+		"out of service":         {func(m *member, _ *Stream) { m.SetAcceptsRenewals(false); m.SetAcceptsRenewals(true) }, DefaultFailoverPeriod},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runEstablishedCluster(t, 1, func(c *cluster, renewer *member) {
+				var stream Stream
+				c.sleep(time.Second)
+				renewer.BeginRenewal(1)
+				c.renewFor(time.Second, time.Second)
+				c.sleep(time.Second)
+				renewer.ConfirmRenewal(1, &stream)
+				test.act(renewer, &stream)
+				c.requireExpiryAfter(shortTTL - time.Second + test.expectedDelay)
+			})
+		})
+	}
+}
+
+// A forwarded renewal is never confirmed, nor is one that commits after its client has given up.
+func TestUnconfirmedRenewalHasAFailoverPeriod(t *testing.T) {
+	runEstablishedCluster(t, 1, func(c *cluster, renewer *member) {
+		c.sleep(time.Second)
+		renewer.BeginRenewal(1)
+		c.renewFor(time.Second, time.Second)
+		c.requireExpiryAfter(shortTTL + DefaultFailoverPeriod)
+	})
+}
+
+func TestDeniedRenewalDoesNotExtendALease(t *testing.T) {
+	runEstablishedCluster(t, 1, func(c *cluster, renewer *member) {
+		c.sleep(shortTTL)
+		renewer.BeginRenewal(1)
+		c.sleep(2 * time.Second)
+		renewer.ConfirmRenewal(1, new(Stream))
+		c.requireExpiryBetween(0, expiryMargin)
+	})
+}
+
+// The other member logs the time, in which the renewer's clients could not renew.
+func TestLeaseClockDoesNotShortenOwnRenewals(t *testing.T) {
+	const stall = 15 * time.Second
+	runEstablishedCluster(t, 2, func(c *cluster, renewer *member) {
+		c.sleep(time.Second)
+		renewer.SuspendFor(stall)
+		c.requireExpiryBetween(stall+shortTTL, stall+shortTTL+1500*time.Millisecond)
+	})
+}
+
+func TestLagDelaysExpiryWithinABound(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRenewerPaused, hasLaggingMajority bool
+		expectedDelay                       time.Duration
+	}{
+		"the renewer lags":      {true, false, maxLagDelay},
+		"another member lags":   {false, false, 0},
+		"most others lag alone": {false, true, maxLagDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runEstablishedCluster(t, 3, func(c *cluster, renewer *member) {
+				if c.hasLaggingMember, c.hasLaggingMajority = true, test.hasLaggingMajority; test.isRenewerPaused {
+					renewer.process.Pause()
+				}
+				c.requireExpiryAfter(shortTTL + test.expectedDelay)
+			})
+		})
+	}
+}
+
+func TestGracePeriodFollowsALag(t *testing.T) {
+	runEstablishedCluster(t, 2, func(c *cluster, renewer *member) {
+		renewer.process.Pause()
+		c.hasLaggingMember = true
+		c.sleep(40 * time.Second)
+		c.hasLaggingMember = false
+		c.requireExpiryBetween(maxGracePeriod-2*lagCheckInterval, maxGracePeriod+expiryMargin)
+	})
+}
+
+func TestRepeatedLagsDelayExpiryOnce(t *testing.T) {
+	runEstablishedCluster(t, 2, func(c *cluster, renewer *member) {
+		renewer.process.Pause()
+		for range 15 {
+			c.hasLaggingMember = !c.hasLaggingMember
+			c.sleep(maxLagDelay / 15)
+		}
+		c.requireExpiryAfter(shortTTL)
+	})
+}
+
+func TestLateLagMarkDelaysExpiry(t *testing.T) {
+	runEstablishedCluster(t, 2, func(c *cluster, renewer *member) {
+		renewer.process.Pause()
+		c.sleep(shortTTL + DefaultFailoverPeriod - lagCheckInterval)
+		c.hasLaggingMember = true
+		c.sleep(30 * time.Second)
+		require.EqualValues(t, 1, c.machine.LeaseCount())
+	})
+}
