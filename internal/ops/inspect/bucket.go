@@ -6,7 +6,7 @@ import (
 	"context"
 	"sort"
 
-	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
@@ -16,11 +16,6 @@ type Bucket struct {
 	*replay.Source
 	// WindowReadCount, unless it is 0, replaces the number of entries that Verify reads in the recovery window.
 	WindowReadCount uint64
-}
-
-type logObject struct {
-	objectstore.ObjectInfo
-	position uint64
 }
 
 // getListedStart returns the position from which listLog lists. Members replay nothing
@@ -34,21 +29,21 @@ func getListedStart(descriptions []checkpoint.Description) uint64 {
 
 // listLog returns the objects from getListedStart on whose segments are not retired, in
 // order. A retired segment may hold tombstones and late PUTs, which are not entries.
-func (b *Bucket) listLog(ctx context.Context, descriptions []checkpoint.Description) ([]logObject, error) {
+func (b *Bucket) listLog(ctx context.Context, descriptions []checkpoint.Description) ([]logstore.ObjectInfo, error) {
 	firstPosition, err := b.FindFirstPosition(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var objects []logObject
-	err = b.ScanLog(ctx, max(firstPosition, getListedStart(descriptions)), func(position uint64, object objectstore.ObjectInfo) bool {
-		objects = append(objects, logObject{object, position})
+	var objects []logstore.ObjectInfo
+	err = b.ScanLog(ctx, max(firstPosition, getListedStart(descriptions)), func(object logstore.ObjectInfo) bool {
+		objects = append(objects, object)
 		return true
 	})
 	// More may have been retired during the listing. The retired segments are a prefix of the log.
 	first := sort.Search(len(objects), func(index int) bool {
 		isRetired := false
 		if err == nil {
-			isRetired, err = b.IsRetired(ctx, objects[index].position)
+			isRetired, err = b.IsRetired(ctx, objects[index].Position)
 		}
 		return !isRetired
 	})

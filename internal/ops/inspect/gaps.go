@@ -8,7 +8,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -58,15 +58,15 @@ func (g gap) describe() string {
 }
 
 // listGaps returns the runs from first through last that objects lack. An empty object is no entry.
-func listGaps(objects []logObject, first, last uint64) (gaps []gap) {
+func listGaps(objects []logstore.ObjectInfo, first, last uint64) (gaps []gap) {
 	for _, object := range objects {
-		if object.Size == 0 || object.position < first || object.position > last {
+		if object.Size == 0 || object.Position < first || object.Position > last {
 			continue
 		}
-		if object.position > first {
-			gaps = append(gaps, gap{first, object.position - 1})
+		if object.Position > first {
+			gaps = append(gaps, gap{first, object.Position - 1})
 		}
-		first = object.position + 1
+		first = object.Position + 1
 	}
 	if first <= last {
 		gaps = append(gaps, gap{first, last})
@@ -75,14 +75,14 @@ func listGaps(objects []logObject, first, last uint64) (gaps []gap) {
 }
 
 // findWitness returns the highest position that checkpoints, member records or the last entry show as committed.
-func (b *Bucket) findWitness(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logObject) (log.Witness, error) {
+func (b *Bucket) findWitness(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logstore.ObjectInfo) (log.Witness, error) {
 	var witnesses []log.Witness
 	for _, described := range descriptions {
 		witnesses = append(witnesses, log.Witness{Position: described.ProvenPosition, Key: checkpoint.FormatVerifiedKey(described.ID)})
 	}
 	positions := make([]uint64, len(objects))
 	for index, object := range objects {
-		positions[index] = object.position
+		positions[index] = object.Position
 	}
 	return b.FindWitness(ctx, witnesses, records, positions)
 }
@@ -95,7 +95,7 @@ var errCollected = errors.New("the cluster replaced its checkpoints and truncate
 // A hole in a listing is normal, because positions are claimed in parallel. It is a gap
 // only if it remains in a listing that began after a witness covered it, and if its
 // segment is not retired after that.
-func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logObject) ([]Problem, error) {
+func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logstore.ObjectInfo) ([]Problem, error) {
 	witness, err := b.findWitness(ctx, descriptions, records, objects)
 	if err != nil {
 		return nil, err
@@ -103,7 +103,7 @@ func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Descrip
 	points := findRestorePoints(descriptions)
 	first := points.fallback.Position + 1
 	if len(objects) > 0 {
-		first = min(first, objects[0].position)
+		first = min(first, objects[0].Position)
 	}
 	if isTruncated, err := b.IsRetired(ctx, points.newest.Position+1); err != nil {
 		return nil, err
@@ -113,8 +113,8 @@ func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Descrip
 	problems := []Problem{}
 	for _, object := range objects {
 		// No member can read or claim such a position, whether or not it was committed.
-		if object.Size == 0 && object.position > witness.Position {
-			problems = append(problems, Problem{Key: object.Key, Position: object.position, Description: "is empty"})
+		if object.Size == 0 && object.Position > witness.Position {
+			problems = append(problems, Problem{Key: logformat.FormatName(object.Position), Position: object.Position, Description: "is empty"})
 		}
 	}
 	if len(listGaps(objects, first, witness.Position)) == 0 {
@@ -131,7 +131,7 @@ func (b *Bucket) findGaps(ctx context.Context, descriptions []checkpoint.Descrip
 			continue
 		}
 		problems = append(problems, Problem{
-			Key: logformat.FormatKey(missing.first), Position: missing.first, IsSuperseded: missing.last <= points.fallback.Position,
+			Key: logformat.FormatName(missing.first), Position: missing.first, IsSuperseded: missing.last <= points.fallback.Position,
 			Description: fmt.Sprintf("%s, but %s shows that position %d is committed", missing.describe(), witness.Key, witness.Position),
 		})
 	}
@@ -165,8 +165,8 @@ func (b *Bucket) reportTruncation(ctx context.Context, descriptions []checkpoint
 	if len(ids) > 0 && (len(descriptions) == 0 || ids[0] > descriptions[len(descriptions)-1].ID) {
 		return nil, errCollected
 	}
-	markerKey, err := retention.FindLastMarker(ctx, b.Store)
-	return []Problem{{Key: logformat.FormatKey(position), Position: position, Description: "is truncated, and no usable checkpoint replaces it (the last retirement marker is " + markerKey + ")"}}, err
+	retirementKey, err := b.LogStore.FindLastRetirementKey(ctx)
+	return []Problem{{Key: logformat.FormatName(position), Position: position, Description: "is truncated, and no usable checkpoint replaces it (the last retirement marker is " + retirementKey + ")"}}, err
 }
 
 // findStops returns a problem for each member that reports a stop.

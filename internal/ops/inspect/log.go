@@ -14,6 +14,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -112,8 +113,8 @@ func (b *Bucket) selectPositions(ctx context.Context, query LogQuery) (first, la
 	// The first position of a restored cluster has no entry.
 	retiredEnd := first
 	first, last = tail.Position+1, tail.Position
-	err = b.ScanLog(ctx, retiredEnd, func(position uint64, _ objectstore.ObjectInfo) bool {
-		first = position
+	err = b.ScanLog(ctx, retiredEnd, func(object logstore.ObjectInfo) bool {
+		first = object.Position
 		return false
 	})
 	switch {

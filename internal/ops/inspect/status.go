@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
@@ -94,7 +95,7 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 		Members: []MemberStatus{}, ServingByZone: map[string]int{},
 	}
 	var records []registry.Record
-	var objects []logObject
+	var objects []logstore.ObjectInfo
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		records, err = b.ReadRecords(groupContext)
@@ -140,21 +141,21 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 }
 
 // summarizeLog adds objects to what describeWindow has found below them.
-func (s *Status) summarizeLog(objects []logObject) {
+func (s *Status) summarizeLog(objects []logstore.ObjectInfo) {
 	// A restored cluster has a checkpoint before it has an entry.
 	for _, described := range s.Checkpoints {
 		s.Log.Tail = max(s.Log.Tail, described.Position)
 	}
 	for _, object := range objects {
-		s.Log.Tail = max(s.Log.Tail, object.position)
+		s.Log.Tail = max(s.Log.Tail, object.Position)
 		s.Log.Bytes += object.Size
 	}
 	if s.Log.EntryCount += len(objects); len(objects) > 0 && s.Log.FirstPosition == 0 {
-		s.Log.FirstPosition, s.Log.OldestAt = objects[0].position, objects[0].LastModified
+		s.Log.FirstPosition, s.Log.OldestAt = objects[0].Position, objects[0].LastModified
 	}
 }
 
-func (s *Status) addMember(record registry.Record, objects []logObject) {
+func (s *Status) addMember(record registry.Record, objects []logstore.ObjectInfo) {
 	member := MemberStatus{
 		Name: record.Name, Zone: record.Zone, Version: record.Version, ClientURLs: record.ClientURLs,
 		State: classifyMember(record, s.Time), ReportedAt: record.WrittenAt, AppliedPosition: record.AppliedPosition,
@@ -199,11 +200,11 @@ func classifyMember(record registry.Record, now time.Time) string {
 }
 
 // findTailAt returns the highest position that was certainly occupied at instant.
-func findTailAt(objects []logObject, instant time.Time) uint64 {
+func findTailAt(objects []logstore.ObjectInfo, instant time.Time) uint64 {
 	for _, object := range slices.Backward(objects) {
 		// LastModified is rounded down to a second.
 		if object.LastModified.Add(time.Second).Before(instant) {
-			return object.position
+			return object.Position
 		}
 	}
 	return 0

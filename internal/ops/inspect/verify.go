@@ -15,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -219,27 +220,25 @@ func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Ma
 
 // readEntry reads a listed entry. It returns errCollected, or damage for an object that cannot be decoded.
 func (v *verifier) readEntry(ctx context.Context, position uint64) (entry logformat.Entry, damage, err error) {
-	object, err := v.Store.ReadObject(ctx, logformat.FormatKey(position))
-	switch {
-	case errors.Is(err, objectstore.ErrNotFound) || err == nil && len(object) == 0:
+	object, err := v.LogStore.ReadEntry(ctx, position)
+	if object.Kind == logstore.KindVacant || object.Kind == logstore.KindTombstone {
 		return entry, nil, errCollected
-	case err != nil:
-		return entry, nil, err
 	}
-	entry, damage = logformat.DecodeEntry(object, v.Identity.ClusterID, position)
-	return entry, damage, nil
+	return object.Entry, object.Cause, err
 }
 
 // verifyEntries decodes the entries above the older checkpoint, and compares each
 // checksum with those that later entries give for it.
-func (v *verifier) verifyEntries(ctx context.Context, objects []logObject) error {
+func (v *verifier) verifyEntries(ctx context.Context, objects []logstore.ObjectInfo) error {
 	points := findRestorePoints(v.Checkpoints)
-	objects = slices.DeleteFunc(slices.Clone(objects), func(object logObject) bool { return object.position <= points.fallback.Position || object.Size == 0 })
+	objects = slices.DeleteFunc(slices.Clone(objects), func(object logstore.ObjectInfo) bool {
+		return object.Position <= points.fallback.Position || object.Size == 0
+	})
 	v.Store.Logger.Info("reading the log", "entry_count", len(objects))
 	entries, damages := make([]logformat.Entry, len(objects)), make([]error, len(objects))
 	err := scheduler.ForEach(ctx, v.Store.Scheduler, len(objects), readConcurrency, func(ctx context.Context, index int) (err error) {
-		entry, damage, err := v.readEntry(ctx, objects[index].position)
-		if errors.Is(err, errCollected) && objects[index].position <= points.newest.Position {
+		entry, damage, err := v.readEntry(ctx, objects[index].Position)
+		if errors.Is(err, errCollected) && objects[index].Position <= points.newest.Position {
 			return nil
 		} else if err == nil && damage == nil {
 			_, damage = replica.DecodeEntry(entry)
@@ -253,29 +252,29 @@ func (v *verifier) verifyEntries(ctx context.Context, objects []logObject) error
 	checksums := map[uint64]uint32{}
 	for index, object := range objects {
 		if damages[index] != nil {
-			v.Problems = append(v.Problems, Problem{Key: object.Key, Position: object.position, Description: "cannot be decoded: " + damages[index].Error()})
+			v.Problems = append(v.Problems, Problem{Key: logformat.FormatName(object.Position), Position: object.Position, Description: "cannot be decoded: " + damages[index].Error()})
 			continue
 		}
 		predecessor := entries[index].Predecessor
 		if actual := checksums[predecessor.Position]; actual != 0 && predecessor.Checksum != 0 && actual != predecessor.Checksum {
 			delete(checksums, predecessor.Position)
 			v.Problems = append(v.Problems, Problem{
-				Key: logformat.FormatKey(predecessor.Position), Position: predecessor.Position,
-				Description: fmt.Sprintf("has checksum %08x, but %s follows an entry with checksum %08x", actual, object.Key, predecessor.Checksum),
+				Key: logformat.FormatName(predecessor.Position), Position: predecessor.Position,
+				Description: fmt.Sprintf("has checksum %08x, but %s follows an entry with checksum %08x", actual, logformat.FormatName(object.Position), predecessor.Checksum),
 			})
 		}
-		checksums[object.position] = entries[index].Checksum
+		checksums[object.Position] = entries[index].Checksum
 	}
 	v.EntryCount = len(objects)
 	return nil
 }
 
 // replayLog applies the listed entries up to the first hole or problem, and sets Position and Revision.
-func (v *verifier) replayLog(ctx context.Context, objects []logObject) error {
+func (v *verifier) replayLog(ctx context.Context, objects []logstore.ObjectInfo) error {
 	first := v.machine.Position() + 1
 	last := first - 1
 	for _, object := range objects {
-		if object.position == last+1 && object.Size > 0 && !slices.ContainsFunc(v.Problems, func(problem Problem) bool { return problem.Position == last+1 }) {
+		if object.Position == last+1 && object.Size > 0 && !slices.ContainsFunc(v.Problems, func(problem Problem) bool { return problem.Position == last+1 }) {
 			last++
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -63,15 +63,15 @@ func (s Status) writeRecovery(table io.Writer) {
 }
 
 // listRuns divides the positions from first up to end into runs of length, and lists the first page of each in parallel.
-func (b *Bucket) listRuns(ctx context.Context, first, end, length uint64, visit func(index int, run gap, objects []logObject)) error {
+func (b *Bucket) listRuns(ctx context.Context, first, end, length uint64, visit func(index int, run gap, objects []logstore.ObjectInfo)) error {
 	return scheduler.ForEach(ctx, b.Store.Scheduler, countRuns(first, end, length), readConcurrency, func(ctx context.Context, index int) error {
 		run := gap{first: first + uint64(index)*length, last: min(first+uint64(index+1)*length, end) - 1}
-		var objects []logObject
-		err := b.ScanLog(ctx, run.first, func(position uint64, object objectstore.ObjectInfo) bool {
-			if position <= run.last {
-				objects = append(objects, logObject{object, position})
+		var objects []logstore.ObjectInfo
+		err := b.ScanLog(ctx, run.first, func(object logstore.ObjectInfo) bool {
+			if object.Position <= run.last {
+				objects = append(objects, object)
 			}
-			return position < run.last && len(objects) < pageLength
+			return object.Position < run.last && len(objects) < pageLength
 		})
 		visit(index, run, objects)
 		return err
@@ -95,11 +95,11 @@ func (b *Bucket) describeWindow(ctx context.Context, status *Status, inventory c
 	}
 	end := getListedStart(inventory.Verified)
 	var samples [sampleCount]LogStatus
-	err = b.listRuns(ctx, first, end, max((end-min(first, end))/sampleCount+1, pageLength), func(index int, run gap, objects []logObject) {
+	err = b.listRuns(ctx, first, end, max((end-min(first, end))/sampleCount+1, pageLength), func(index int, run gap, objects []logstore.ObjectInfo) {
 		if len(objects) == 0 {
 			return
 		}
-		sample := LogStatus{FirstPosition: objects[0].position, OldestAt: objects[0].LastModified, EntryCount: len(objects)}
+		sample := LogStatus{FirstPosition: objects[0].Position, OldestAt: objects[0].LastModified, EntryCount: len(objects)}
 		for _, object := range objects {
 			sample.Bytes += object.Size
 		}
@@ -129,7 +129,7 @@ func (b *Bucket) findWindowProblems(ctx context.Context, inventory checkpoint.In
 	}
 	gaps, err := b.findWindowGaps(ctx, getListedStart(inventory.Verified))
 	for _, missing := range gaps {
-		problems = append(problems, Problem{Key: logformat.FormatKey(missing.first), Position: missing.first, Description: missing.describe(), IsSuperseded: true})
+		problems = append(problems, Problem{Key: logformat.FormatName(missing.first), Position: missing.first, Description: missing.describe(), IsSuperseded: true})
 	}
 	return problems, err
 }
@@ -142,7 +142,7 @@ func (b *Bucket) findWindowGaps(ctx context.Context, end uint64) (gaps []gap, er
 	}
 	b.Store.Logger.Info("listing the log of the recovery window", "entry_count", end-min(first, end))
 	gapsByRun := make([][]gap, countRuns(first, end, pageLength))
-	if err := b.listRuns(ctx, first, end, pageLength, func(index int, run gap, objects []logObject) {
+	if err := b.listRuns(ctx, first, end, pageLength, func(index int, run gap, objects []logstore.ObjectInfo) {
 		gapsByRun[index] = listGaps(objects, run.first, run.last)
 	}); err != nil {
 		return nil, err
@@ -187,7 +187,7 @@ func (v *verifier) verifyWindowEntries(ctx context.Context) error {
 	})
 	for index, damage := range damages {
 		if position := last - uint64(index); damage != nil {
-			v.Problems = append(v.Problems, Problem{Key: logformat.FormatKey(position), Position: position, Description: "cannot be decoded: " + damage.Error(), IsSuperseded: true})
+			v.Problems = append(v.Problems, Problem{Key: logformat.FormatName(position), Position: position, Description: "cannot be decoded: " + damage.Error(), IsSuperseded: true})
 		}
 	}
 	return err

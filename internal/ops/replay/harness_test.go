@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/replica"
@@ -145,4 +146,10 @@ func formatKeys(keys map[string]*mvccpb.KeyValue) map[string]string {
 		formatted[key] = formatKey(keyValue)
 	}
 	return formatted
+}
+
+// setStore routes the source's later requests through store.
+func (f *fixture) setStore(store objectstore.Store) {
+	f.Store.Store = store
+	f.LogStore = logstore.New(f.Store, f.Identity)
 }

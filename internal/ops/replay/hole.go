@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 )
 
 // AdvancePastHoles continues a replay to point that has ended at a vacant position below later entries. It returns a
@@ -26,7 +26,7 @@ func (s *State) AdvancePastHoles(ctx context.Context, point Point) error {
 		if !isOccupied {
 			return &GapError{Position: hole, Revision: s.Revision(), Time: s.GetTime(), Description: fmt.Sprintf(
 				"is missing below %s: a copy may lack acknowledged writes there, but in the cluster's own bucket a crash leaves such a hole without any loss",
-				logformat.FormatKey(laterPosition))}
+				logformat.FormatName(laterPosition))}
 		}
 		if err := s.Advance(ctx, point, nil); err != nil {
 			return err
@@ -37,10 +37,10 @@ func (s *State) AdvancePastHoles(ctx context.Context, point Point) error {
 
 // findEntryAbove returns the lowest position above hole with an entry of this cluster, or 0.
 func (s *Source) findEntryAbove(ctx context.Context, hole uint64) (foundPosition uint64, err error) {
-	scanErr := s.ScanLog(ctx, hole+1, func(position uint64, _ objectstore.ObjectInfo) bool {
+	scanErr := s.ScanLog(ctx, hole+1, func(object logstore.ObjectInfo) bool {
 		var isValid bool
-		if _, isValid, err = s.ReadEntry(ctx, position); isValid {
-			foundPosition = position
+		if _, isValid, err = s.ReadEntry(ctx, object.Position); isValid {
+			foundPosition = object.Position
 		}
 		return !isValid && err == nil
 	})

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
 
@@ -116,7 +116,7 @@ func (s *Source) FindWindowStart(ctx context.Context) (WindowStart, error) {
 	start := WindowStart{Time: time.UnixMilli(oldest.MaxDate), Position: oldest.Position, Revision: oldest.MaxRevision}
 	if oldest.MaxDate == 0 {
 		start.Time = s.Store.Clock.EstimateTime()
-		err = s.ScanLog(ctx, oldest.Position+1, func(_ uint64, object objectstore.ObjectInfo) bool {
+		err = s.ScanLog(ctx, oldest.Position+1, func(object logstore.ObjectInfo) bool {
 			start.Time = object.LastModified.Add(time.Second) // It is rounded down to a second.
 			return false
 		})

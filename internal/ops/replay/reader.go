@@ -9,7 +9,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -132,13 +131,11 @@ func (g *group) getMeanBytes() int {
 func (s *Source) readGroup(ctx context.Context, records []Record, prepare func(*Record)) error {
 	err := scheduler.ForEach(ctx, s.Store.Scheduler, len(records), len(records), func(ctx context.Context, index int) error {
 		record := &records[index]
-		object, err := s.getFinalStore().ReadObject(ctx, logformat.FormatKey(record.Position))
-		if record.Size, record.Err = len(object), err; errors.Is(err, objectstore.ErrNotFound) {
-			return nil
-		} else if err != nil {
+		object, err := s.getFinalLogStore().ReadEntry(ctx, record.Position)
+		if err != nil {
 			return err
 		}
-		if record.Entry, record.Err = logformat.DecodeEntry(object, s.Identity.ClusterID, record.Position); record.Err == nil {
+		if record.Size, record.Entry, record.Err = len(object.Body), object.Entry, object.Cause; object.IsDecoded() {
 			record.Decoded, record.Err = replica.DecodeEntry(record.Entry)
 		}
 		if record.Err == nil && prepare != nil {

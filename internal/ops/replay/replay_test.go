@@ -122,11 +122,11 @@ func TestLatePutInSegmentRetiredDuringReplayIsNotApplied(t *testing.T) {
 		f.retireFirstSegment()
 		assert.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(3), late))
 	})
-	f.Store.Store = hookedStore{f.bucket, func(key string) {
+	f.setStore(hookedStore{f.bucket, func(key string) {
 		if key == logformat.FormatKey(3) {
 			truncate()
 		}
-	}}
+	}})
 	_, err := f.replayTo(replay.Point{Revision: 4})
 	require.ErrorIs(t, err, replay.ErrOutsideWindow)
 	assert.ErrorContains(t, err, fmt.Sprintf("starts at %s with revision %d", replay.FormatTime(f.now), f.reference.Revision()))
@@ -186,11 +186,11 @@ func TestInterruptedReplayLeavesNoFiles(t *testing.T) {
 	f := newFixture(t, command.DefaultSettings())
 	f.appendPuts(segmentSize)
 	ctx, cancel := context.WithCancel(t.Context())
-	f.Store.Store = hookedStore{f.bucket, func(key string) {
+	f.setStore(hookedStore{f.bucket, func(key string) {
 		if key == logformat.FormatKey(2) {
 			cancel()
 		}
-	}}
+	}})
 	directory := t.TempDir()
 	_, err := f.Open(ctx, directory, replay.Point{})
 	require.ErrorIs(t, err, context.Canceled)

@@ -14,7 +14,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -31,6 +31,7 @@ const (
 // Source is the prefix of one cluster, or a copy of it.
 type Source struct {
 	Store      retry.Store
+	LogStore   *logstore.Store
 	Identity   cluster.Identity
 	Repository *checkpoint.Repository
 }
@@ -44,9 +45,10 @@ func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.
 	if err != nil {
 		return nil, err
 	}
+	bucket := retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: clock, Logger: logger, Timeout: requestTimeout}
 	return &Source{
 		Identity: identity, Repository: checkpoint.NewRepository(scheduler.System{}, store, clock, identity.ClusterID, logger),
-		Store: retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: clock, Logger: logger, Timeout: requestTimeout},
+		Store: bucket, LogStore: logstore.New(bucket, identity),
 	}, nil
 }
 
@@ -57,29 +59,30 @@ func (s *Source) getFinalStore() retry.Store {
 	return store
 }
 
+// getFinalLogStore is getFinalStore for LogStore.
+func (s *Source) getFinalLogStore() *logstore.Store {
+	return s.LogStore.WithUnreadableFailureCount(finalFailureCount)
+}
+
 // IsRetired reports whether the segment of position is retired.
 func (s *Source) IsRetired(ctx context.Context, position uint64) (bool, error) {
-	if position < s.Identity.GetFirstPosition() {
-		return true, nil
-	}
-	return retention.IsRetired(ctx, s.getFinalStore(), position/s.Identity.SegmentSize)
+	return s.getFinalLogStore().IsRetired(ctx, position)
+}
+
+// ScanLog visits the log's objects from position first on, in order, until visit returns false.
+func (s *Source) ScanLog(ctx context.Context, first uint64, visit func(logstore.ObjectInfo) bool) error {
+	return s.getFinalLogStore().ScanPositions(ctx, first, logstore.MaxPosition, visit)
 }
 
 // FindFirstPosition returns the lowest position that is not retired.
 func (s *Source) FindFirstPosition(ctx context.Context) (uint64, error) {
-	retiredCount, err := retention.CountRetired(ctx, s.Store)
-	return max(retiredCount*s.Identity.SegmentSize, s.Identity.GetFirstPosition()), err
+	return s.LogStore.FindFirstPosition(ctx)
 }
 
 // ReadEntry returns the entry at position, if it is intact and of this cluster. Its segment may be retired.
 func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry logformat.Entry, isValid bool, err error) {
-	object, err := s.getFinalStore().ReadObject(ctx, logformat.FormatKey(position))
-	if err == nil {
-		entry, err = logformat.DecodeEntry(object, s.Identity.ClusterID, position)
-	} else if !errors.Is(err, objectstore.ErrNotFound) {
-		return entry, false, err
-	}
-	return entry, err == nil && !entry.IsStray(), nil
+	object, err := s.getFinalLogStore().ReadEntry(ctx, position)
+	return object.Entry, object.Kind == logstore.KindEntry, err
 }
 
 // FindWitness returns the highest position that witnesses, member records or the
@@ -91,7 +94,7 @@ func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, recor
 		if entry, isValid, err := s.ReadEntry(ctx, position); err != nil {
 			return log.Witness{}, err
 		} else if isValid {
-			lastEntry = log.Witness{Position: entry.GetProvenPosition(), Key: logformat.FormatKey(position)}
+			lastEntry = log.Witness{Position: entry.GetProvenPosition(), Key: logformat.FormatName(position)}
 			lacksPredecessor = entry.Predecessor.Position == 0
 			break
 		}
@@ -145,8 +148,8 @@ func (s *Source) FindTail(ctx context.Context, knownPosition uint64) (Tail, erro
 	}
 	tail := Tail{Position: max(newest.Position, knownPosition)}
 	var positions []uint64
-	err = s.ScanLog(ctx, tail.Position+1, func(position uint64, _ objectstore.ObjectInfo) bool {
-		positions, tail.Position = append(positions, position), position
+	err = s.ScanLog(ctx, tail.Position+1, func(object logstore.ObjectInfo) bool {
+		positions, tail.Position = append(positions, object.Position), object.Position
 		return true
 	})
 	if err != nil {

@@ -48,7 +48,7 @@ func TestEmptyListingIsNotTheEndOfTheLog(t *testing.T) {
 	f := newFixture(t, command.DefaultSettings())
 	f.appendPuts(21)
 	store := &emptyListingStore{Store: f.bucket}
-	f.Store.Store = store
+	f.setStore(store)
 	store.remainingCount.Store(2)
 	f.requireRevision(22, replay.Point{})
 	store.remainingCount.Store(2)

@@ -53,7 +53,8 @@ func (noBackoffScheduler) Sleep(ctx context.Context, _ time.Duration) error { re
 
 func (f *fixture) failReads(key string, failure error) *failingStore {
 	store := &failingStore{Store: f.bucket, key: key, failure: failure}
-	f.Store.Store, f.Store.Scheduler = store, noBackoffScheduler{f.Store.Scheduler}
+	f.Store.Scheduler = noBackoffScheduler{f.Store.Scheduler}
+	f.setStore(store)
 	f.Repository = checkpoint.NewRepository(f.Store.Scheduler, store, f.bucket, f.Identity.ClusterID, logger)
 	return store
 }
