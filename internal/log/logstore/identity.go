@@ -92,10 +92,11 @@ func (c *identityChecker) confirmIdentity(ctx context.Context) error {
 	c.mutex.Lock()
 	isDue := c.scheduler.Now()-c.confirmedAt >= identityCheckLifetime
 	c.mutex.Unlock()
-	if isDue {
-		if err := c.checkIdentity(ctx); err != nil {
-			return err
-		}
+	if !isDue {
+		// Otherwise each of many concurrent mutations would send its own check at the expiry.
+		c.startCheck(c.scheduler.Now() - identityCheckInterval)
+	} else if err := c.checkIdentity(ctx); err != nil {
+		return err
 	}
 	return c.getFailure()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -22,7 +23,6 @@ func (f fixture) newChecksumCollector(ctx context.Context, lastPosition uint64) 
 	for position := uint64(1); position <= lastPosition; position++ {
 		f.bucket.Set(logformat.FormatKey(position), formatEntryObject(position))
 	}
-	f.bucket.Set("cluster.json", nil)
 	f.sleepFor(ctx, 2*testRetention)
 	collector := f.newCollector()
 	collector.config.GetEntryChecksum = func(uint64) (uint32, bool) { return 0, false }
@@ -30,7 +30,7 @@ func (f fixture) newChecksumCollector(ctx context.Context, lastPosition uint64) 
 	return collector
 }
 
-func TestSweepOfLatePutKeepsChecksumsOfMarker(t *testing.T) {
+func TestSweepOfLatePutKeepsChecksumsOfRetirementRecord(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		collector := f.newChecksumCollector(ctx, 20)
 		f.collectAll(ctx, collector, 12)
@@ -38,7 +38,7 @@ func TestSweepOfLatePutKeepsChecksumsOfMarker(t *testing.T) {
 		f.runSweep(ctx, collector, 12)
 		require.Empty(t, f.bucket.ListKeys(logformat.FormatKey(testSegmentSize)))
 
-		checksums, err := ReadRetiredChecksums(ctx, collector.store, 1, testSegmentSize)
+		checksums, err := collector.logStore.ReadRetiredChecksums(ctx, 1)
 		require.NoError(t, err)
 		require.Len(t, checksums, testSegmentSize)
 		for offset, checksum := range checksums {
@@ -60,7 +60,7 @@ func TestCollectorThatReadsChecksumsOutpacesLog(t *testing.T) {
 	})
 }
 
-func TestOutageLeavesNoMarkerWithoutChecksums(t *testing.T) {
+func TestOutageLeavesNoRetirementRecordWithoutChecksums(t *testing.T) {
 	for _, duration := range []time.Duration{500 * time.Millisecond, time.Minute} {
 		runFixture(t, 1, func(ctx context.Context, f fixture) {
 			collector := f.newChecksumCollector(ctx, 20)
@@ -75,7 +75,7 @@ func TestOutageLeavesNoMarkerWithoutChecksums(t *testing.T) {
 				return &simstore.Outcome{DropRequest: true, Err: objectstore.ErrThrottled}
 			}
 			f.collectAll(ctx, collector, 12)
-			checksums, err := ReadRetiredChecksums(ctx, collector.store, 1, testSegmentSize)
+			checksums, err := collector.logStore.ReadRetiredChecksums(ctx, 1)
 			require.NoError(t, err)
 			require.Len(t, checksums, testSegmentSize)
 			assert.NotContains(t, checksums, uint32(0), "outage of %v", duration)
@@ -89,14 +89,14 @@ var readFaults = map[string]simstore.Outcome{
 	"timeout":   {DropResponse: true},
 }
 
-func TestUnreadableEntryAndMarkerBlockNoCollection(t *testing.T) {
+func TestUnreadableEntryAndRetirementRecordBlockNoCollection(t *testing.T) {
 	for name, fault := range readFaults {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, 1, func(ctx context.Context, f fixture) {
 				collector := f.newChecksumCollector(ctx, 20)
 				endTime := f.simulation.Now() + 10*time.Minute
 				collector.config.Store.(*simstore.Client).Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-					if f.simulation.Now() < endTime && operation == simstore.OperationGet && (key == logformat.FormatKey(2) || key == formatRetiredKey(1)) {
+					if f.simulation.Now() < endTime && operation == simstore.OperationGet && (key == logformat.FormatKey(2) || key == logstore.FormatRetirementKey(1)) {
 						return &fault
 					}
 					return nil

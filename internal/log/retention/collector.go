@@ -2,17 +2,16 @@ package retention
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
@@ -28,26 +27,26 @@ const (
 	emptyPutTimeout = time.Second
 	putConcurrency  = 32
 	// pageSize is what one LIST or DELETE covers. A step takes the segments that fit in it, and at least one.
-	pageSize             = 1000
+	pageSize             = logstore.PageSize
 	maxTombstonesPerStep = 2048
-	maxDeleteFailures    = 5
-	// maxMarkerFailures rejected PUTs of a marker take about 9 s.
-	maxMarkerFailures = 10
-	markerRetryDelay  = 30 * time.Second
+	// maxRetirementRecordFailures rejected PUTs of a record take about 9 s.
+	maxRetirementRecordFailures = 10
+	retirementRecordRetryDelay  = 30 * time.Second
 )
 
 // CollectorConfig configures a Collector.
 type CollectorConfig struct {
-	Scheduler   scheduler.Scheduler
-	Store       objectstore.Store
-	Clock       objectstore.Clock
-	Logger      *slog.Logger
-	SegmentSize uint64
+	Scheduler scheduler.Scheduler
+	// Store holds the pins and the retirement records.
+	Store    objectstore.Store
+	Clock    objectstore.Clock
+	Logger   *slog.Logger
+	LogStore *logstore.Store
 	// LogRetention is the least age of an entry that is removed.
 	LogRetention time.Duration
 	// GetOwnPinKey, if set, is Pins.GetLastKey of this member. A listing of the pins counts only if it reaches that key.
 	GetOwnPinKey func() string
-	// GetEntryChecksum returns the checksum of an applied entry, if this member remembers it. If it is nil, markers are empty.
+	// GetEntryChecksum returns the checksum of an applied entry, if this member remembers it. If it is nil, records are empty.
 	GetEntryChecksum func(position uint64) (checksum uint32, isKnown bool)
 }
 
@@ -61,11 +60,12 @@ type CollectorConfig struct {
 type Collector struct {
 	config          CollectorConfig
 	store, putStore retry.Store
+	logStore        *logstore.Store
 	// nextSegment bounds the segments that are known to be retired.
 	nextSegment uint64
-	// isNextMarkerRejected is set if the last step could not store the marker of its last segment.
-	isNextMarkerRejected bool
-	// dueTime is when the retention of nextSegment ends, if known, or when its rejected marker is tried again.
+	// isNextRetirementRecordRejected is set if the last step could not store the record of its last segment.
+	isNextRetirementRecordRejected bool
+	// dueTime is when the retention of nextSegment ends, if known, or when its rejected record is tried again.
 	dueTime time.Duration
 	// The segments below observedEnd were complete at observedTime. That bounds
 	// their age if the store's clock was ahead when they were written.
@@ -73,70 +73,70 @@ type Collector struct {
 	observedTime time.Duration
 	// firstConcurrentSegment is set by AllowMarkerGapsAbove.
 	firstConcurrentSegment uint64
-	// tombstoneKeys are entries of retired, pinned segments that are yet to be overwritten.
-	tombstoneKeys []string
-	sweep         sweep
+	// tombstonePositions are entries of retired, pinned segments that are yet to be overwritten.
+	tombstonePositions []uint64
+	sweep              sweep
 }
 
 // segmentObjects are the log objects of one segment that may exist.
 type segmentObjects struct {
 	segment uint64
-	// entryKeys is the subset of keys that are not tombstones.
-	keys, entryKeys []string
-	markerBody      []byte
-	// isUnmarked is set if no marker was listed after markerBody was complete.
-	isUnmarked bool
+	// entryPositions is the subset of positions that are not tombstones.
+	positions, entryPositions []uint64
+	retirementRecord          []byte
+	// lacksRetirementRecord is set if no record was listed after retirementRecord was complete.
+	lacksRetirementRecord bool
 }
 
 // NewCollector returns a collector that knows nothing about the bucket yet.
 func NewCollector(config CollectorConfig) *Collector {
-	store := retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: pageTimeout}
+	store := retry.Store{Scheduler: config.Scheduler, Store: config.LogStore.GuardMutations(config.Store), Clock: config.Clock, Logger: config.Logger, Timeout: pageTimeout}
 	putStore := store
 	putStore.Timeout = emptyPutTimeout
-	return &Collector{config: config, store: store, putStore: putStore, firstConcurrentSegment: math.MaxUint64, dueTime: config.Scheduler.Now()}
+	return &Collector{config: config, store: store, putStore: putStore, logStore: config.LogStore.WithTimeout(pageTimeout), firstConcurrentSegment: math.MaxUint64, dueTime: config.Scheduler.Now()}
 }
 
 // AllowMarkerGapsAbove lets the collector retire the segments above position concurrently,
 // so that its pace does not depend on their size. A collector of release 0.1.2 takes
-// a marker for proof of all lower ones, so that release must be unable to apply position.
+// a record for proof of all lower ones, so that release must be unable to apply position.
 func (c *Collector) AllowMarkerGapsAbove(position uint64) {
-	c.firstConcurrentSegment = min(c.firstConcurrentSegment, (position+c.config.SegmentSize-1)/c.config.SegmentSize)
+	c.firstConcurrentSegment = min(c.firstConcurrentSegment, (position+c.logStore.SegmentSize()-1)/c.logStore.SegmentSize())
 }
 
 // IsDue reports, without a request, whether Collect may find work below floor.
 func (c *Collector) IsDue(floor uint64) bool {
-	return len(c.tombstoneKeys) > 0 || (c.nextSegment < floor/c.config.SegmentSize && c.config.Scheduler.Now() >= c.dueTime)
+	return len(c.tombstonePositions) > 0 || (c.nextSegment < floor/c.logStore.SegmentSize() && c.config.Scheduler.Now() >= c.dueTime)
 }
 
 // Collect takes one step in retiring and clearing the segments that are wholly below
-// position floor and older than the retention. It fails only when ctx ends.
+// position floor and older than the retention. It may return retry.ErrUnreadable.
 func (c *Collector) Collect(ctx context.Context, floor uint64) error {
-	if len(c.tombstoneKeys) > 0 {
+	if len(c.tombstonePositions) > 0 {
 		return c.writeTombstones(ctx)
 	}
 	if err := c.skipRetired(ctx, floor); err != nil || !c.IsDue(floor) {
 		return err
 	}
-	end, err := c.findExpiredEnd(ctx, floor/c.config.SegmentSize)
+	end, err := c.findExpiredEnd(ctx, floor/c.logStore.SegmentSize())
 	if err != nil || end == c.nextSegment {
 		return err
 	}
 	var segments []segmentObjects
 	for segment := c.nextSegment; segment < end; segment++ {
-		keys := c.formatSegmentKeys(segment)
-		segments = append(segments, segmentObjects{segment: segment, keys: keys, entryKeys: keys})
+		positions := c.listSegmentPositions(segment)
+		segments = append(segments, segmentObjects{segment: segment, positions: positions, entryPositions: positions})
 	}
-	if size := c.config.SegmentSize; c.config.GetEntryChecksum != nil {
+	if size := c.logStore.SegmentSize(); c.config.GetEntryChecksum != nil {
 		checksums, err := c.collectChecksums(ctx, c.nextSegment*size, end*size)
 		if err != nil {
 			return err
 		}
-		isListed, err := isMarkerListed(ctx, c.store, c.nextSegment)
+		isListed, err := c.logStore.IsRetirementListed(ctx, c.nextSegment)
 		if err != nil {
 			return err
 		}
 		for index := range segments {
-			segments[index].markerBody, segments[index].isUnmarked = encodeMarker(checksums[uint64(index)*size:][:size]), !isListed
+			segments[index].retirementRecord, segments[index].lacksRetirementRecord = logformat.EncodeRetirementRecord(checksums[uint64(index)*size:][:size]), !isListed
 		}
 	}
 	if segments, err = c.clearSegments(ctx, segments); err != nil {
@@ -146,8 +146,8 @@ func (c *Collector) Collect(ctx context.Context, floor uint64) error {
 		c.config.Logger.Debug("retired segments", "first_segment", c.nextSegment, "segment_count", len(segments))
 		c.nextSegment = segments[len(segments)-1].segment + 1
 	}
-	if c.isNextMarkerRejected = c.nextSegment < end; c.isNextMarkerRejected {
-		c.dueTime = c.config.Scheduler.Now() + min(markerRetryDelay, c.config.LogRetention)
+	if c.isNextRetirementRecordRejected = c.nextSegment < end; c.isNextRetirementRecordRejected {
+		c.dueTime = c.config.Scheduler.Now() + min(retirementRecordRetryDelay, c.config.LogRetention)
 	}
 	return c.writeTombstones(ctx)
 }
@@ -156,8 +156,8 @@ func (c *Collector) Collect(ctx context.Context, floor uint64) error {
 // bisection, so that the cost hardly depends on the log's age.
 func (c *Collector) skipRetired(ctx context.Context, floor uint64) error {
 	// The first probe usually shows that no other collector has run.
-	for end, probed := floor/c.config.SegmentSize, c.nextSegment; c.nextSegment < end; probed = c.nextSegment + (end-c.nextSegment)/2 {
-		isRetired, err := isMarkerListed(ctx, c.store, probed)
+	for end, probed := floor/c.logStore.SegmentSize(), c.nextSegment; c.nextSegment < end; probed = c.nextSegment + (end-c.nextSegment)/2 {
+		isRetired, err := c.logStore.IsRetirementListed(ctx, probed)
 		switch {
 		case err != nil:
 			return err
@@ -173,27 +173,29 @@ func (c *Collector) skipRetired(ctx context.Context, floor uint64) error {
 // findExpiredEnd returns the end of the segments that this step retires, which is at most
 // floorSegment. If the retention of the one at the end has not passed, it sets dueTime.
 func (c *Collector) findExpiredEnd(ctx context.Context, floorSegment uint64) (uint64, error) {
-	size := c.config.SegmentSize
+	size := c.logStore.SegmentSize()
 	if c.nextSegment >= c.observedEnd {
 		c.observedEnd, c.observedTime = floorSegment, c.config.Scheduler.Now()
 	}
 	end := min(floorSegment, c.nextSegment+max(pageSize/size, 1))
-	if c.isNextMarkerRejected {
-		// The marker of the following segment retires this one too.
+	if c.isNextRetirementRecordRejected {
+		// The record of the following segment retires this one too.
 		end = max(end, min(floorSegment, c.nextSegment+2))
 	}
 	// The listing runs from the last entry of the first segment to that of the last.
-	objects, err := c.store.ListAfter(ctx, log.KeyPrefix, log.FormatKey((c.nextSegment+1)*size-2), int((end-c.nextSegment-1)*size+1))
+	var lastEntries []logstore.ObjectInfo
+	err := c.logStore.ScanPositions(ctx, (c.nextSegment+1)*size-1, end*size-1, func(object logstore.ObjectInfo) bool {
+		if !object.IsTombstone() && object.Position%size == size-1 {
+			lastEntries = append(lastEntries, object)
+		}
+		return true
+	})
 	if err != nil {
 		return 0, err
 	}
 	now, storeTime := c.config.Scheduler.Now(), c.config.Clock.EstimateTime()
-	for _, object := range objects {
-		position, isEntry := log.ParseKey(object.Key)
-		segment := position / size
-		if !isEntry || object.Size == 0 || position%size != size-1 || segment >= end {
-			continue
-		}
+	for _, object := range lastEntries {
+		segment := object.Position / size
 		// LastModified is rounded down to a second.
 		age := storeTime.Sub(object.LastModified) - time.Second
 		if segment < c.observedEnd {
@@ -212,17 +214,17 @@ func (c *Collector) findExpiredEnd(ctx context.Context, floorSegment uint64) (ui
 	return end, nil
 }
 
-func (c *Collector) formatSegmentKeys(segment uint64) []string {
-	keys := make([]string, 0, c.config.SegmentSize)
-	for position := max(segment*c.config.SegmentSize, 1); position < (segment+1)*c.config.SegmentSize; position++ {
-		keys = append(keys, log.FormatKey(position))
+func (c *Collector) listSegmentPositions(segment uint64) []uint64 {
+	positions := make([]uint64, 0, c.logStore.SegmentSize())
+	for position := max(segment*c.logStore.SegmentSize(), 1); position < (segment+1)*c.logStore.SegmentSize(); position++ {
+		positions = append(positions, position)
 	}
-	return keys
+	return positions
 }
 
 // clearSegments retires segments, which are in ascending order. It then deletes
 // the objects of those without a pin, and queues tombstones for the others.
-// It returns the segments whose markers were stored. The rest keep their objects until a sweep stores theirs.
+// It returns the segments whose records were stored. The rest keep their objects until a sweep stores theirs.
 func (c *Collector) clearSegments(ctx context.Context, segments []segmentObjects) (retired []segmentObjects, err error) {
 	concurrency := putConcurrency
 	if segments[0].segment < c.firstConcurrentSegment {
@@ -230,7 +232,7 @@ func (c *Collector) clearSegments(ctx context.Context, segments []segmentObjects
 	}
 	isStored := make([]bool, len(segments))
 	err = scheduler.ForEach(ctx, c.config.Scheduler, len(segments), concurrency, func(ctx context.Context, index int) (err error) {
-		isStored[index], err = c.putMarker(ctx, segments[index])
+		isStored[index], err = c.putRetirementRecord(ctx, segments[index])
 		return err
 	})
 	if err != nil {
@@ -245,42 +247,16 @@ func (c *Collector) clearSegments(ctx context.Context, segments []segmentObjects
 	if err != nil {
 		return nil, err
 	}
-	var unpinnedKeys []string
+	var unpinnedPositions []uint64
 	for _, current := range retired {
 		if pinKey, isPinned := pinKeys[current.segment]; !isPinned {
-			unpinnedKeys = append(unpinnedKeys, current.keys...)
-		} else if len(current.entryKeys) > 0 {
+			unpinnedPositions = append(unpinnedPositions, current.positions...)
+		} else if len(current.entryPositions) > 0 {
 			c.config.Logger.Info("writing tombstones in a pinned segment", "segment", current.segment, "pin", strings.TrimPrefix(pinKey, pinPrefix))
-			c.tombstoneKeys = append(c.tombstoneKeys, current.entryKeys...)
+			c.tombstonePositions = append(c.tombstonePositions, current.entryPositions...)
 		}
 	}
-	return retired, c.deleteRetiredKeys(ctx, unpinnedKeys)
-}
-
-// deleteRetiredKeys overwrites keys with tombstones if their DELETE keeps failing, and then deletes those.
-// MinIO cannot delete an object with damaged metadata, but can replace it.
-func (c *Collector) deleteRetiredKeys(ctx context.Context, keys []string) error {
-	for page := range slices.Chunk(keys, pageSize) {
-		failureCount := 0
-		err := c.store.Do(ctx, page[0], func(ctx context.Context) error {
-			err := c.config.Store.Delete(ctx, page...)
-			if errors.Is(err, objectstore.ErrInternal) {
-				if failureCount++; failureCount == maxDeleteFailures {
-					return nil
-				}
-			}
-			return err
-		})
-		if failureCount == maxDeleteFailures {
-			if err = c.putTombstones(ctx, page); err == nil {
-				err = c.store.Delete(ctx, page...)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return retired, c.logStore.DeleteEntries(ctx, unpinnedPositions)
 }
 
 // findPins returns the key of one pin for each of segments that has any, and maybe for others.
@@ -332,16 +308,10 @@ func (c *Collector) listPins(ctx context.Context, segment uint64) (pins []object
 }
 
 func (c *Collector) writeTombstones(ctx context.Context) error {
-	keys := c.tombstoneKeys[:min(len(c.tombstoneKeys), maxTombstonesPerStep)]
-	err := c.putTombstones(ctx, keys)
+	positions := c.tombstonePositions[:min(len(c.tombstonePositions), maxTombstonesPerStep)]
+	err := c.logStore.WriteTombstones(ctx, positions)
 	if err == nil {
-		c.tombstoneKeys = c.tombstoneKeys[len(keys):]
+		c.tombstonePositions = c.tombstonePositions[len(positions):]
 	}
 	return err
-}
-
-func (c *Collector) putTombstones(ctx context.Context, keys []string) error {
-	return scheduler.ForEach(ctx, c.config.Scheduler, len(keys), putConcurrency, func(ctx context.Context, index int) error {
-		return c.putStore.Put(ctx, keys[index], nil)
-	})
 }

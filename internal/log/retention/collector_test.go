@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -31,7 +32,7 @@ func (f fixture) collectAll(ctx context.Context, collector *Collector, floor uin
 // addDeadMembers retires three segments for each member, and leaves its pins and tombstones in two of them.
 func (f fixture) addDeadMembers(count uint64) (floor uint64) {
 	for segment := range 3 * count {
-		f.bucket.Set(formatRetiredKey(segment), nil)
+		f.bucket.Set(logstore.FormatRetirementKey(segment), nil)
 		if segment%3 != 0 {
 			f.bucket.Set(formatPinPrefix(segment)+"dead", nil)
 			for offset := range uint64(testSegmentSize) {
@@ -60,30 +61,30 @@ func TestCollectorOutpacesLogWithSmallestSegments(t *testing.T) {
 	})
 }
 
-func TestMarkersHaveNoGapWherePreviousReleaseCollects(t *testing.T) {
+func TestRetirementRecordsHaveNoGapWherePreviousReleaseCollects(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		f.bucket.Faults = simstore.Faults{LostRequest: 0.3}
-		markerCount := uint64(0)
+		retirementRecordCount := uint64(0)
 		f.bucket.OnMutation = func(mutation simstore.Mutation) {
-			if mutation.Operation == simstore.OperationPut && mutation.Key != formatRetiredKey(max(markerCount, 1)-1) || markerCount == 0 {
-				require.Equal(t, formatRetiredKey(markerCount), mutation.Key)
-				markerCount++
+			if mutation.Operation == simstore.OperationPut && mutation.Key != logstore.FormatRetirementKey(max(retirementRecordCount, 1)-1) || retirementRecordCount == 0 {
+				require.Equal(t, logstore.FormatRetirementKey(retirementRecordCount), mutation.Key)
+				retirementRecordCount++
 			}
 		}
 		collector := f.newCollector()
 		collector.AllowMarkerGapsAbove(400)
 		f.collectAll(ctx, collector, 400)
-		assert.EqualValues(t, 100, markerCount)
+		assert.EqualValues(t, 100, retirementRecordCount)
 	})
 }
 
-func TestSegmentInMarkerGapIsMarkedBeforeItIsCleared(t *testing.T) {
+func TestSegmentInRetirementRecordGapIsMarkedBeforeItIsCleared(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		f.bucket.Set(formatRetiredKey(2), nil)
-		f.bucket.Set(retiredPrefix+"foreign", nil)
+		f.bucket.Set(logstore.FormatRetirementKey(2), nil)
+		f.bucket.Set(logstore.RetirementPrefix+"foreign", nil)
 		pins := f.newPins()
 		for segment, expected := range []bool{true, true, true, false} {
-			isRetired, err := IsRetired(ctx, pins.store, uint64(segment))
+			isRetired, err := pins.logStore.IsRetired(ctx, uint64(segment)*testSegmentSize+1)
 			require.NoError(t, err)
 			assert.Equal(t, expected, isRetired, "segment %d", segment)
 		}
@@ -94,13 +95,13 @@ func TestSegmentInMarkerGapIsMarkedBeforeItIsCleared(t *testing.T) {
 	})
 }
 
-func TestCountRetiredFindsHighestMarker(t *testing.T) {
+func TestCountRetiredFindsHighestRetirementRecord(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		for expected := range uint64(70) {
-			count, err := CountRetired(ctx, f.newPins().store)
+			count, err := f.newPins().logStore.CountRetiredSegments(ctx)
 			require.NoError(t, err)
 			require.Equal(t, expected, count)
-			f.bucket.Set(formatRetiredKey(expected), nil)
+			f.bucket.Set(logstore.FormatRetirementKey(expected), nil)
 		}
 	})
 }
@@ -145,8 +146,9 @@ func TestSweepCostIsIndependentOfDeadMemberCount(t *testing.T) {
 func TestStepIsBoundedInLargePinnedSegment(t *testing.T) {
 	const segmentSize = 3 * maxTombstonesPerStep
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		collector := f.newCollector()
-		collector.config.SegmentSize = segmentSize
+		config := f.newCollector().config
+		config.LogStore = f.newLogStore(f.client, segmentSize)
+		collector := NewCollector(config)
 		f.bucket.Set(formatPinPrefix(0)+"dead", nil)
 		require.NoError(t, collector.Collect(ctx, segmentSize))
 		assert.Less(t, f.countRequests(), maxTombstonesPerStep+10)
@@ -169,7 +171,7 @@ func (s futureStore) ListAfter(ctx context.Context, prefix, afterKey string, lim
 func TestEntriesFromTheFutureWaitForOneRetention(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		config := f.newCollector().config
-		config.Store = futureStore{f.client}
+		config.LogStore = f.newLogStore(futureStore{f.client}, testSegmentSize)
 		collector := NewCollector(config)
 		f.collectAll(ctx, collector, 16)
 		assert.Equal(t, "eeeeeeeeeeeeeeeeeeee", f.describeLog())

@@ -11,18 +11,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
-// denyMarker retires three segments, and then denies every request for the second marker until endTime.
-func (f fixture) denyMarker(ctx context.Context) (collector *Collector, endTime time.Duration) {
+// denyRetirementRecord retires three segments, and then denies every request for the second record until endTime.
+func (f fixture) denyRetirementRecord(ctx context.Context) (collector *Collector, endTime time.Duration) {
 	collector = f.newChecksumCollector(ctx, 20)
 	f.collectAll(ctx, collector, 12)
 	endTime = f.simulation.Now() + 10*time.Minute
 	collector.config.Store.(*simstore.Client).Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-		if f.simulation.Now() < endTime && operation != simstore.OperationList && key == formatRetiredKey(1) {
+		if f.simulation.Now() < endTime && operation != simstore.OperationList && key == logstore.FormatRetirementKey(1) {
 			return &simstore.Outcome{DropRequest: true, Err: objectstore.ErrAccessDenied}
 		}
 		return nil
@@ -30,19 +31,19 @@ func (f fixture) denyMarker(ctx context.Context) (collector *Collector, endTime 
 	return collector, endTime
 }
 
-func TestListedMarkerNeedsNoRead(t *testing.T) {
+func TestListedRetirementRecordNeedsNoRead(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		collector, endTime := f.denyMarker(ctx)
-		isRetired, err := IsRetired(ctx, collector.store, 1)
+		collector, endTime := f.denyRetirementRecord(ctx)
+		isRetired, err := collector.logStore.IsRetired(ctx, testSegmentSize)
 		require.NoError(t, err)
 		assert.True(t, isRetired)
 		assert.Less(t, f.simulation.Now(), endTime)
 	})
 }
 
-func TestDeniedMarkerBlocksNoSweep(t *testing.T) {
+func TestDeniedRetirementRecordBlocksNoSweep(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		collector, endTime := f.denyMarker(ctx)
+		collector, endTime := f.denyRetirementRecord(ctx)
 		f.bucket.Set(logformat.FormatKey(testSegmentSize), []byte("late PUT"))
 		f.bucket.Set(logformat.FormatKey(2*testSegmentSize), []byte("late PUT"))
 		f.runSweep(ctx, collector, 12)
@@ -52,11 +53,11 @@ func TestDeniedMarkerBlocksNoSweep(t *testing.T) {
 	})
 }
 
-// collectBesideDeniedMarkers collects three segments of pageSize positions for 5 minutes, during
+// collectBesideDeniedRetirementRecords collects three segments of pageSize positions for 5 minutes, during
 // which the store denies the PUTs under deniedPrefix.
-func (f fixture) collectBesideDeniedMarkers(ctx context.Context, deniedPrefix string, allowsGaps bool) *Collector {
+func (f fixture) collectBesideDeniedRetirementRecords(ctx context.Context, deniedPrefix string, allowsGaps bool) *Collector {
 	collector := f.newChecksumCollector(ctx, 3*pageSize)
-	if collector.config.SegmentSize = pageSize; !allowsGaps {
+	if collector.logStore = f.newLogStore(f.client, pageSize); !allowsGaps {
 		collector.firstConcurrentSegment = math.MaxUint64
 	}
 	client := collector.config.Store.(*simstore.Client)
@@ -77,31 +78,35 @@ func (f fixture) collectBesideDeniedMarkers(ctx context.Context, deniedPrefix st
 	return collector
 }
 
-func TestDeniedMarkerBlocksNoCollection(t *testing.T) {
+func TestDeniedRetirementRecordBlocksNoCollection(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		collector := f.collectBesideDeniedMarkers(ctx, formatRetiredKey(1), true)
-		require.Equal(t, []string{formatRetiredKey(0), formatRetiredKey(2)}, f.bucket.ListKeys(retiredPrefix))
-		require.Equal(t, append(collector.formatSegmentKeys(1), logformat.FormatKey(3*pageSize)), f.bucket.ListKeys(logformat.KeyPrefix))
+		collector := f.collectBesideDeniedRetirementRecords(ctx, logstore.FormatRetirementKey(1), true)
+		require.Equal(t, []string{logstore.FormatRetirementKey(0), logstore.FormatRetirementKey(2)}, f.bucket.ListKeys(logstore.RetirementPrefix))
+		var expectedKeys []string
+		for _, position := range append(collector.listSegmentPositions(1), 3*pageSize) {
+			expectedKeys = append(expectedKeys, logformat.FormatKey(position))
+		}
+		require.Equal(t, expectedKeys, f.bucket.ListKeys(logformat.KeyPrefix))
 		f.runSweep(ctx, collector, 3*pageSize)
 		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
 	})
 }
 
-func TestDenialOfAllMarkersSkipsNoSegment(t *testing.T) {
+func TestDenialOfAllRetirementRecordsSkipsNoSegment(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		collector := f.collectBesideDeniedMarkers(ctx, retiredPrefix, true)
+		collector := f.collectBesideDeniedRetirementRecords(ctx, logstore.RetirementPrefix, true)
 		require.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 3*pageSize)
 		f.sleepFor(ctx, time.Minute)
 		f.collectAll(ctx, collector, 3*pageSize)
-		assert.Len(t, f.bucket.ListKeys(retiredPrefix), 3)
+		assert.Len(t, f.bucket.ListKeys(logstore.RetirementPrefix), 3)
 		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
 	})
 }
 
-func TestDeniedMarkerLeavesNoGapBelowFeatureVersion3(t *testing.T) {
+func TestDeniedRetirementRecordLeavesNoGapBelowFeatureVersion3(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		collector := f.collectBesideDeniedMarkers(ctx, formatRetiredKey(1), false)
-		assert.Equal(t, []string{formatRetiredKey(0)}, f.bucket.ListKeys(retiredPrefix))
+		collector := f.collectBesideDeniedRetirementRecords(ctx, logstore.FormatRetirementKey(1), false)
+		assert.Equal(t, []string{logstore.FormatRetirementKey(0)}, f.bucket.ListKeys(logstore.RetirementPrefix))
 		assert.EqualValues(knownbug.ExpectFailure(t, "1.43", knownbug.Always), 3, collector.nextSegment)
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
@@ -120,4 +122,9 @@ func ListMarkersFrom(ctx context.Context, store retry.Store, segment uint64) (ma
 func HasEmptyMarker(ctx context.Context, store retry.Store, segment uint64) (bool, error) {
 	markers, err := store.ListAfter(ctx, markerPrefix, formatKeyBefore(segment), 1)
 	return len(markers) > 0 && markers[0].Key == formatRetiredKey(segment) && markers[0].Size == 0, err
+}
+
+// ReadRetiredChecksums is logstore.Store.ReadRetiredChecksums.
+func ReadRetiredChecksums(ctx context.Context, store retry.Store, segment, segmentSize uint64) ([]uint32, error) {
+	return logstore.New(store, cluster.Identity{SegmentSize: segmentSize}).ReadRetiredChecksums(ctx, segment)
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
@@ -35,6 +35,7 @@ type PinsConfig struct {
 	Store     objectstore.Store
 	Clock     objectstore.Clock
 	Logger    *slog.Logger
+	LogStore  *logstore.Store
 }
 
 // Pins implements log.Pins.
@@ -50,6 +51,7 @@ type PinsConfig struct {
 type Pins struct {
 	config   PinsConfig
 	store    retry.Store
+	logStore *logstore.Store
 	released scheduler.Signal
 
 	mutex    sync.Mutex
@@ -68,6 +70,7 @@ func NewPins(config PinsConfig) *Pins {
 	return &Pins{
 		config:       config,
 		store:        retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: pinTimeout},
+		logStore:     config.LogStore.WithTimeout(pinTimeout),
 		released:     config.Scheduler.NewSignal(),
 		heldKeys:     map[uint64][]string{},
 		validKeys:    map[uint64]string{},
@@ -105,7 +108,7 @@ func (p *Pins) createPin(ctx context.Context, segment uint64) (key string, isRet
 		return err
 	})
 	if err == nil {
-		isRetired, err = p.HasRetirementMarker(ctx, segment)
+		isRetired, err = p.hasRetirementRecord(ctx, segment)
 	}
 	return key, isRetired, err
 }
@@ -160,25 +163,25 @@ func (p *Pins) replacePin(ctx context.Context, segment uint64, lostKey string) e
 
 // ConfirmRetirement implements log.Pins. It sends only GETs, which a wrong listing cannot affect.
 func (p *Pins) ConfirmRetirement(ctx context.Context, segment, segmentSize uint64) (bool, error) {
-	if isMarked, err := p.HasRetirementMarker(ctx, segment); err != nil || !isMarked {
+	if hasRecord, err := p.hasRetirementRecord(ctx, segment); err != nil || !hasRecord {
 		return false, err
 	}
-	// A true marker follows the first entry of the next segment, which is deleted only after that segment's marker.
-	switch _, err := p.store.ReadObject(ctx, logformat.FormatKey((segment+1)*segmentSize)); {
-	case errors.Is(err, objectstore.ErrNotFound):
-		return p.HasRetirementMarker(ctx, segment+1)
-	case err == nil, errors.Is(err, retry.ErrUnreadable):
+	// A true record follows the first entry of the next segment, which is deleted only after that segment's record.
+	switch isOccupied, err := p.logStore.IsOccupied(ctx, (segment+1)*segmentSize); {
+	case isOccupied, errors.Is(err, retry.ErrUnreadable):
 		return true, nil
+	case err == nil:
+		return p.hasRetirementRecord(ctx, segment+1)
 	default:
 		return false, err
 	}
 }
 
-// HasRetirementMarker reads the marker that precedes the removal of the segment's objects. It retries until ctx ends.
-func (p *Pins) HasRetirementMarker(ctx context.Context, segment uint64) (bool, error) {
+// hasRetirementRecord reads the record that precedes the removal of the segment's objects. It retries until ctx ends.
+func (p *Pins) hasRetirementRecord(ctx context.Context, segment uint64) (bool, error) {
 	for {
-		if isMarked, err := hasMarker(ctx, p.store, segment); !errors.Is(err, retry.ErrUnreadable) {
-			return isMarked, err
+		if hasRecord, err := p.logStore.HasRetirementRecord(ctx, segment); !errors.Is(err, retry.ErrUnreadable) {
+			return hasRecord, err
 		}
 	}
 }

@@ -10,8 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -39,6 +42,7 @@ func runFixture(t *testing.T, seed uint64, test func(ctx context.Context, f fixt
 		for position := range uint64(testTail) {
 			bucket.Set(logformat.FormatKey(position+1), []byte("entry"))
 		}
+		bucket.Set(cluster.IdentityKey, []byte(`{"cluster_id":"7"}`))
 		f.sleepFor(ctx, 2*testRetention)
 		test(ctx, f)
 	}))
@@ -49,7 +53,12 @@ func (f fixture) sleepFor(ctx context.Context, duration time.Duration) {
 }
 
 func (f fixture) newPins() *Pins {
-	return NewPins(PinsConfig{Scheduler: f.simulation, Store: f.client, Clock: f.client, Logger: slog.New(slog.DiscardHandler)})
+	return NewPins(PinsConfig{Scheduler: f.simulation, Store: f.client, Clock: f.client, Logger: slog.New(slog.DiscardHandler), LogStore: f.newLogStore(f.client, testSegmentSize)})
+}
+
+func (f fixture) newLogStore(store objectstore.Store, segmentSize uint64) *logstore.Store {
+	bucket := retry.Store{Scheduler: f.simulation, Store: store, Clock: f.client, Logger: slog.New(slog.DiscardHandler), Timeout: pageTimeout}
+	return logstore.New(bucket, cluster.Identity{ClusterID: 7, SegmentSize: segmentSize})
 }
 
 // runSweep runs one whole sweep.
@@ -69,7 +78,7 @@ func (f fixture) acquirePin(ctx context.Context, pins *Pins, segment uint64) boo
 
 func (f fixture) newCollector() *Collector {
 	return NewCollector(CollectorConfig{
-		Scheduler: f.simulation, Store: f.client, Clock: f.client, Logger: slog.New(slog.DiscardHandler), SegmentSize: testSegmentSize, LogRetention: testRetention,
+		Scheduler: f.simulation, Store: f.client, Clock: f.client, Logger: slog.New(slog.DiscardHandler), LogStore: f.newLogStore(f.client, testSegmentSize), LogRetention: testRetention,
 	})
 }
 
@@ -194,12 +203,12 @@ func TestNewCollectorSkipsRetiredSegmentsInFewRequests(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
 		const segmentCount = 10_000
 		for segment := range uint64(segmentCount) {
-			f.bucket.Set(formatRetiredKey(segment), nil)
+			f.bucket.Set(logstore.FormatRetirementKey(segment), nil)
 		}
 		f.runSweep(ctx, f.newCollector(), segmentCount*testSegmentSize)
 		assert.Empty(t, f.bucket.ListKeys(logformat.KeyPrefix))
-		// The bisection takes 15, and the sweep itself 3.
-		assert.LessOrEqual(t, f.client.RequestCounts[simstore.OperationGet]+f.client.RequestCounts[simstore.OperationList], 18)
+		// The bisection takes 15, the sweep itself 3, and the identity check 1.
+		assert.LessOrEqual(t, f.client.RequestCounts[simstore.OperationGet]+f.client.RequestCounts[simstore.OperationList], 19)
 	})
 }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 )
 
 // pagesPerPass bounds each of a sweep's two passes over the listing of the log.
@@ -28,9 +28,9 @@ type sweep struct {
 }
 
 // Sweep takes one step of a sweep below position floor, and reports whether that was
-// the last. The next call then begins another sweep. It fails only when ctx ends.
+// the last. The next call then begins another sweep. It may return retry.ErrUnreadable.
 func (c *Collector) Sweep(ctx context.Context, floor uint64) (isFinished bool, err error) {
-	if len(c.tombstoneKeys) > 0 {
+	if len(c.tombstonePositions) > 0 {
 		return false, c.writeTombstones(ctx)
 	}
 	s := &c.sweep
@@ -52,7 +52,7 @@ func (c *Collector) Sweep(ctx context.Context, floor uint64) (isFinished bool, e
 
 // endPass begins the second pass if it is needed, and reports whether the sweep has finished.
 func (c *Collector) endPass(hasReachedEnd bool) bool {
-	s, end := &c.sweep, c.nextSegment*c.config.SegmentSize
+	s, end := &c.sweep, c.nextSegment*c.logStore.SegmentSize()
 	s.remainingPageCount = 0
 	if s.isRecentPass {
 		return true
@@ -75,43 +75,35 @@ func (c *Collector) endPass(hasReachedEnd bool) bool {
 
 // sweepPage clears the retired part of the next page, and reports whether no retired object lies beyond it.
 func (c *Collector) sweepPage(ctx context.Context) (hasReachedEnd bool, err error) {
-	objects, err := c.store.ListAfter(ctx, logformat.KeyPrefix, logformat.FormatKey(c.sweep.position), pageSize)
-	if err != nil {
-		return false, err
-	}
-	hasReachedEnd = len(objects) < pageSize
 	var segments []segmentObjects
-	for _, object := range objects {
-		position, isEntry := logformat.ParseKey(object.Key)
-		if !isEntry {
-			continue
-		}
-		segment := position / c.config.SegmentSize
-		if segment >= c.nextSegment {
-			hasReachedEnd = true
-			break
-		}
-		if len(segments) == 0 || segments[len(segments)-1].segment != segment {
+	size, objectCount := c.logStore.SegmentSize(), 0
+	if err := c.logStore.ScanPositions(ctx, c.sweep.position+1, c.nextSegment*size-1, func(object logstore.ObjectInfo) bool {
+		if segment := object.Position / size; len(segments) == 0 || segments[len(segments)-1].segment != segment {
 			segments = append(segments, segmentObjects{segment: segment})
 		}
 		last := &segments[len(segments)-1]
-		if last.keys = append(last.keys, object.Key); object.Size > 0 {
-			last.entryKeys = append(last.entryKeys, object.Key)
+		if last.positions = append(last.positions, object.Position); !object.IsTombstone() {
+			last.entryPositions = append(last.entryPositions, object.Position)
 		}
-		c.sweep.position = position
+		c.sweep.position = object.Position
+		objectCount++
+		return objectCount < pageSize
+	}); err != nil {
+		return false, err
 	}
+	hasReachedEnd = objectCount < pageSize
 	// This listing only saves work. The one that permits a deletion follows the retirement.
 	pinKeys, err := c.findPins(ctx, segments)
 	if err != nil {
 		return false, err
 	}
 	segments = slices.DeleteFunc(segments, func(current segmentObjects) bool {
-		return pinKeys[current.segment] != "" && len(current.entryKeys) == 0
+		return pinKeys[current.segment] != "" && len(current.entryPositions) == 0
 	})
 	if len(segments) == 0 {
 		return hasReachedEnd, nil
 	}
-	// A collector that crashed may have left one of the segments without a marker.
+	// A collector that crashed may have left one of the segments without a record.
 	if _, err := c.clearSegments(ctx, segments); err != nil {
 		return false, err
 	}

@@ -48,7 +48,7 @@ type collection struct {
 func newCollection(m *Manager, log catalogLog) *collection {
 	collector := retention.NewCollector(retention.CollectorConfig{
 		Scheduler: m.config.Scheduler, Store: m.config.Store, Clock: m.config.Clock, Logger: m.config.Logger,
-		SegmentSize: m.config.Identity.SegmentSize, LogRetention: m.config.LogRetention, GetOwnPinKey: m.pins.GetLastKey,
+		LogStore: m.logStore, LogRetention: m.config.LogRetention, GetOwnPinKey: m.pins.GetLastKey,
 		GetEntryChecksum: m.applied.getChecksum,
 	})
 	return &collection{Manager: m, log: log, collector: collector, hashes: loadCheckpointHashes(m.directory), nextSweepTime: m.config.Scheduler.Now(), snapshotDates: map[uint64]int64{}}

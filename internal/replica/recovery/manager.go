@@ -21,6 +21,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -80,6 +81,7 @@ type Replica interface {
 type Manager struct {
 	config     Config
 	guard      *identityGuard
+	logStore   *logstore.Store
 	store      retry.Store
 	applied    *appliedEntries
 	repository *checkpoint.Repository
@@ -124,11 +126,13 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
+	logStore := logstore.New(retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: requestTimeout}, config.Identity)
 	guard := newIdentityGuard(config)
 	config.Store = guard
 	m := &Manager{
 		config:             config,
 		guard:              guard,
+		logStore:           logStore,
 		entryApplied:       config.Scheduler.NewSignal(),
 		auditRequested:     config.Scheduler.NewSignal(),
 		store:              retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: requestTimeout},
@@ -141,7 +145,7 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	if m.applied, err = loadAppliedEntries(directory.fs, directory.getPath(appliedName), config.Identity.ClusterID); err != nil {
 		config.Logger.Warn("cannot read the checksums of applied entries", "error", err)
 	}
-	m.pins = retention.NewPins(retention.PinsConfig{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger})
+	m.pins = retention.NewPins(retention.PinsConfig{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, LogStore: logStore})
 	if err := m.openState(ctx); err != nil {
 		if stop := m.classifyContradiction(err); stop != nil && stop.kind != stopForGap && stop.kind != stopForReport {
 			err = errors.Join(stop, m.recordStop(stop))
