@@ -31,6 +31,7 @@ func init() { balancer.Register(failoverBuilder{}) }
 type balancerConfig struct {
 	serviceconfig.LoadBalancingConfig `json:"-"`
 
+	ClusterName   string
 	Zone          string
 	ProbeInterval time.Duration
 }
@@ -55,6 +56,7 @@ func (failoverBuilder) ParseConfig(text json.RawMessage) (serviceconfig.LoadBala
 func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
 	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount)}
 	wrapped.configuredClusterIDs, wrapped.isUnrelatedCluster, wrapped.highestRevisions = map[string]uint64{}, map[uint64]bool{}, map[uint64]int64{}
+	wrapped.isNamedCluster = map[uint64]bool{}
 	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
 	return failoverBalancer{endpointsharding.NewBalancer(wrapped, options, balancer.Get(pickfirst.Name).Build, endpointsharding.Options{}), wrapped}
 }
@@ -147,10 +149,15 @@ func (c *failoverConn) publishPicker() {
 	picker.hasSeveralEndpoints = len(c.configuredAddresses) > 1
 	picker.nextIndex.Store(rand.Uint32())
 	var foreign []*memberHealth
+	var anyNameErr error
 	for _, m := range c.monitors {
-		err := c.checkCluster(m)
+		nameErr := m.checkClusterName()
+		err, hasOtherName := cmp.Or(nameErr, c.checkCluster(m)), nameErr != nil && m.isIdentified
+		if hasOtherName {
+			anyNameErr = nameErr
+		}
 		m.endpoint.setError(err)
-		m.isForeign.Store(err != nil && m.clusterID != 0 && picker.clusterID != 0)
+		m.isForeign.Store(hasOtherName || err != nil && m.clusterID != 0 && picker.clusterID != 0)
 		if err == nil {
 			picker.members = append(picker.members, m.member)
 		} else if m.isForeign.Load() {
@@ -162,7 +169,7 @@ func (c *failoverConn) publishPicker() {
 	case len(picker.members) > 0:
 		state.Picker = picker
 	case len(foreign) > 0 || c.isTied:
-		state = balancer.State{ConnectivityState: connectivity.TransientFailure, Picker: base.NewErrPicker(errConflictingClusters)}
+		state = balancer.State{ConnectivityState: connectivity.TransientFailure, Picker: base.NewErrPicker(cmp.Or(anyNameErr, errConflictingClusters))}
 	case len(c.monitors) > 0:
 		state = balancer.State{ConnectivityState: connectivity.Connecting, Picker: base.NewErrPicker(balancer.ErrNoSubConnAvailable)}
 	}

@@ -64,6 +64,9 @@ type Options struct {
 	// DisableHedging sends each attempt to one member only. That saves up to 5% of the
 	// requests, and lets a paused member delay calls by AttemptTimeout (journal/hedging.md).
 	DisableHedging bool
+	// ClusterName, unless empty, is the setting cluster-name of the only cluster that may get calls, or its ID in hexadecimal.
+	// A restore inherits the name, but not the ID. Without it, calls go to the cluster at most of the endpoints.
+	ClusterName string
 	// Zone is the client's failure zone, as in the members' --zone. Calls prefer its members while those are prompt.
 	Zone string
 	// ProbeInterval is how long a member with streams may be silent before it is probed, and how long
@@ -82,7 +85,7 @@ func DialOptions(options Options) []grpc.DialOption {
 		hedger:         &hedger{isDisabled: options.DisableHedging},
 	}
 	revisions := cmp.Or(options.Revisions, new(RevisionTracker))
-	config := balancerConfig{Zone: options.Zone, ProbeInterval: cmp.Or(max(options.ProbeInterval, 0), DefaultProbeInterval)}
+	config := balancerConfig{ClusterName: options.ClusterName, Zone: options.Zone, ProbeInterval: cmp.Or(max(options.ProbeInterval, 0), DefaultProbeInterval)}
 	reconnection := backoff.DefaultConfig
 	reconnection.MaxDelay = maxReconnectDelay
 	return []grpc.DialOption{

@@ -88,6 +88,8 @@ type clusterSelection struct {
 	replacementID uint64
 	// isUnrelatedCluster has the clusters that have run beside the selected one, and so have not replaced it.
 	isUnrelatedCluster map[uint64]bool
+	// isNamedCluster has the clusters that have reported Options.ClusterName.
+	isNamedCluster map[uint64]bool
 	// selectionDeadline is selectionTimeout after the first connection, or after the removal of an endpoint that had reported.
 	selectionDeadline time.Time
 }
@@ -107,7 +109,7 @@ func (c *failoverConn) selectCluster() {
 		case !m.endpoint.isConfigured():
 		case !m.isIdentified:
 			pendingCount++
-		case m.clusterID != 0:
+		case m.clusterID != 0 && m.checkClusterName() == nil:
 			c.configuredClusterIDs[m.member.address] = m.clusterID
 		}
 	}
@@ -179,7 +181,7 @@ func (m *monitor) checkReplacement(ctx context.Context) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
-	case picker.clusterID != c.getClusterID(), picker.clusterID == m.clusterID:
+	case picker.clusterID != c.getClusterID(), picker.clusterID == m.clusterID, m.checkClusterName() != nil:
 	case m.clusterID == c.majorityID:
 		c.replacementID = 0
 		c.publishPicker()
@@ -238,6 +240,7 @@ func (m *monitor) identifyMember(ctx context.Context) {
 		if health := m.member.health; result.description != (description{}) && health.getStatus(time.Time{}).description == (description{}) {
 			health.observeProbe(time.Now(), result.description, false)
 		}
+		m.observeClusterName(result)
 		switch {
 		case result.memberID != 0, result.lacksProbe && m.isOnlyEndpoint():
 			m.observeClusterID(result.clusterID, result.revision)

@@ -46,6 +46,8 @@ type probeResult struct {
 	description
 	clusterID uint64
 	revision  int64
+	// clusterName is the value of ClusterNameKey.
+	clusterName string
 	// hasAnswered is also set for a member without the probe, which counts as ready.
 	hasAnswered, isReady bool
 	// lacksProbe is set if the server would refuse a further probe too.
@@ -79,12 +81,14 @@ func (m readyMember) sendProbe(ctx context.Context, timeout time.Duration) probe
 		code, hasAnswered := status.Code(err), classifyOutcome(err) != unknownOutcome
 		return probeResult{
 			description: description{offersSingleAttempt: len(stream.Trailer()[LockSingleAttemptKey]) > 0},
+			clusterName: strings.Join(stream.Trailer()[ClusterNameKey], ""),
 			hasAnswered: hasAnswered, isReady: code == codes.Unimplemented || code == codes.ResourceExhausted, lacksProbe: hasAnswered && code != codes.ResourceExhausted,
 		}
 	}
 	fields, _ := stream.Header() // The response has followed the header.
 	return probeResult{
 		description: description{memberID: header.MemberId, zone: strings.Join(fields[zoneKey], "")},
+		clusterName: strings.Join(fields[ClusterNameKey], ""),
 		clusterID:   header.ClusterId, revision: header.Revision, hasAnswered: true, isReady: len(fields[unreadyKey]) == 0,
 	}
 }
@@ -98,8 +102,10 @@ type monitor struct {
 	stop     context.CancelFunc
 	endpoint *EndpointState
 
-	// conn.mutex guards isIdentified and clusterID.
+	// conn.mutex guards isIdentified, isNamedProxy and clusterID.
 	isIdentified bool
+	// isNamedProxy is set for a proxy that requires Options.ClusterName of its members.
+	isNamedProxy bool
 	clusterID    uint64
 	// isForeign is set while the member belongs to another cluster. Behind a load balancer, that can change on one connection.
 	isForeign atomic.Bool
@@ -198,7 +204,7 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 		}
 		health.observeProbe(time.Now(), described, isHealthy)
 	}
-	if own.memberID != 0 {
+	if m.observeClusterName(own); own.memberID != 0 {
 		m.observeClusterID(own.clusterID, own.revision)
 	} else if own.lacksProbe && m.isForeign.Load() {
 		m.conn.refreshClusterID(ctx, m.member)

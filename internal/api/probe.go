@@ -11,8 +11,9 @@ import (
 
 // The response metadata of a probe. A zone can be any text, so its key is a binary one.
 const (
-	zoneKey    = "tailrace-zone-bin"
-	unreadyKey = "tailrace-unready"
+	zoneKey        = "tailrace-zone-bin"
+	unreadyKey     = "tailrace-unready"
+	clusterNameKey = "tailrace-cluster-name"
 )
 
 // registerProbe serves /tailrace.Member/Probe, with which package client finds a member that is silent,
@@ -25,7 +26,7 @@ func (s *Server) registerProbe(zone string) {
 		}
 		// Package client chooses members itself, and would not probe a connection that takes no new calls.
 		transport.ExemptFromShedding(stream)
-		fields := metadata.Pairs(zoneKey, zone)
+		fields := metadata.Pairs(zoneKey, zone, clusterNameKey, s.state.Settings().ClusterName)
 		if health, _ := s.health.Check(stream.Context(), &grpc_health_v1.HealthCheckRequest{}); health.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
 			fields.Set(unreadyKey, "true")
 		}

@@ -122,16 +122,3 @@ func TestCallsFollowRestoreWhileOldMembersAreSilent(t *testing.T) {
 		})
 	}
 }
-
-func TestProxyThatStartsDuringOutageAvoidsOtherCluster(t *testing.T) {
-	var clusterID int
-	synctest.Test(t, func(t *testing.T) {
-		network, members := startNetwork(t, true)
-		for _, member := range members {
-			member.Stop()
-		}
-		network.startMember("a", 2)
-		clusterID = sendPut(t, network.startProxy(DefaultConfig(), "a", "b", "c"), time.Minute)
-	})
-	assert.Zero(knownbug.ExpectFailure(t, "7.1", knownbug.Always), clusterID)
-}

@@ -11,13 +11,16 @@ import (
 
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"github.com/nilvane/tailrace/internal/base/clustername"
 )
 
 // Config has one field for each flag of `tailrace proxy`.
 type Config struct {
-	Endpoints  []string
-	ListenURLs []string
-	Zone       string
+	Endpoints   []string
+	ListenURLs  []string
+	ClusterName string
+	Zone        string
 
 	TrustedCAFile    string
 	CertFile         string
@@ -36,6 +39,7 @@ func DefaultConfig() Config {
 func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.Endpoints, "endpoints", c.Endpoints, "client `URLs` of members; the proxy finds the others in the member list")
 	flags.StringSliceVar(&c.ListenURLs, "listen-client-urls", c.ListenURLs, "`URLs` on which to serve clients: http://HOST:PORT on loopback, or unix://PATH")
+	flags.StringVar(&c.ClusterName, "cluster-name", c.ClusterName, "`name` or hexadecimal ID of the only cluster that gets calls (default: the cluster at most of --endpoints)")
 	flags.StringVar(&c.Zone, "zone", c.Zone, "failure `zone` of this host; calls prefer the members in it")
 	flags.StringVar(&c.TrustedCAFile, "cacert", c.TrustedCAFile, "PEM `file` with the CAs that verify the members")
 	flags.StringVar(&c.CertFile, "cert", c.CertFile, "PEM `file` with the proxy's client certificate; callers never act as its user")
@@ -82,6 +86,9 @@ func (c *Config) parseEndpoints() ([]endpoint, *tls.Config, error) {
 		return nil, nil, errors.New("--cert and --key must be set together")
 	case c.ProbeInterval <= 0:
 		return nil, nil, fmt.Errorf("--probe-interval must be positive, not %s", c.ProbeInterval)
+	}
+	if err := clustername.Validate(c.ClusterName); err != nil {
+		return nil, nil, err
 	}
 	var endpoints []endpoint
 	hasTLSFiles := c.TrustedCAFile != "" || c.CertFile != ""

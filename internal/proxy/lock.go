@@ -4,21 +4,10 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/client"
 )
-
-// probeService refuses the members' probe, because a proxy has no member ID or revision. The trailer offers client.LockSingleAttemptKey.
-var probeService = grpc.ServiceDesc{ServiceName: "tailrace.Member", Methods: []grpc.MethodDesc{{
-	MethodName: "Probe",
-	Handler: func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		_ = grpc.SetTrailer(ctx, metadata.Pairs(client.LockSingleAttemptKey, "true")) // This fails only if the caller has left.
-		return nil, status.Error(codes.Unimplemented, "tailrace: a proxy does not implement tailrace.Member")
-	},
-}}}
 
 // forwardQueuedHeader runs one attempt. It passes client.LockQueuedKey on while the
 // call waits, because a caller needs it to fail over if this proxy is killed.

@@ -16,9 +16,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -30,10 +32,12 @@ const restoredRevision = 4_000_000_000_000
 
 // fakeNetwork has members by host name. All of them list the hosts in listedHosts.
 type fakeNetwork struct {
-	t           *testing.T
-	hasProbe    bool
-	members     sync.Map
-	listedHosts atomic.Pointer[[]string]
+	// clusterNames has a string for the ID of each cluster with a name.
+	clusterNames sync.Map
+	t            *testing.T
+	hasProbe     bool
+	members      sync.Map
+	listedHosts  atomic.Pointer[[]string]
 	// dialProxy opens another connection to the proxy that was started last.
 	dialProxy func() *grpc.ClientConn
 }
@@ -88,6 +92,9 @@ func (m *listedMember) serveCall(_ any, stream grpc.ServerStream) error {
 	switch method, _ := grpc.Method(stream.Context()); method {
 	case "/tailrace.Member/Probe":
 		if m.network.hasProbe {
+			if name, isNamed := m.network.clusterNames.Load(m.header.ClusterId); isNamed {
+				_ = stream.SetHeader(metadata.Pairs(client.ClusterNameKey, name.(string)))
+			}
 			return stream.SendMsg(m.header)
 		}
 	case pb.Auth_AuthStatus_FullMethodName:

@@ -125,7 +125,7 @@ func (p *proxy) dialMembers(tlsConfig *tls.Config, dialOptions []grpc.DialOption
 	reconnection := backoff.DefaultConfig
 	reconnection.BaseDelay, reconnection.MaxDelay = maxReconnectDelay/10, maxReconnectDelay
 	return grpc.NewClient("tailrace:///members", append(append(
-		client.DialOptions(client.Options{Zone: p.config.Zone, ProbeInterval: p.config.ProbeInterval, Revisions: &p.revisions}),
+		client.DialOptions(client.Options{ClusterName: p.config.ClusterName, Zone: p.config.Zone, ProbeInterval: p.config.ProbeInterval, Revisions: &p.revisions}),
 		grpc.WithResolvers(p.members.resolver), grpc.WithTransportCredentials(transportCredentials), grpc.WithChainUnaryInterceptor(forwardQueuedHeader),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithIdleTimeout(0), grpc.WithPerRPCCredentials(&p.tokens),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: pingInterval}),
@@ -141,7 +141,7 @@ func (p *proxy) serveCallers(ctx context.Context) {
 		grpc.ReadBufferSize(callerReadBufferBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	grpcServer.RegisterService(&probeService, nil)
+	grpcServer.RegisterService(newProbeService(p.config.ClusterName), nil)
 	jsonGateway := gateway.New(encoding.GetCodecV2(protocodec.Name), maxJSONMessageBytes, acceptedKeys)
 	for _, service := range services {
 		forwarding := p.newForwardingService(service)

@@ -99,6 +99,8 @@ const (
 	// FeatureStrictApply is the feature version of release 0.3. It has the corrections of apply
 	// that members of 0.2 would not agree with, and the formats that they cannot read.
 	FeatureStrictApply = 4
+	// FeatureClusterName is the feature version from which Settings has a ClusterName.
+	FeatureClusterName = 5
 	// FeatureVersion is the newest version of the apply rules that this build has.
 	FeatureVersion = 5
 )
@@ -123,6 +125,9 @@ type Settings struct {
 	// UserRates holds calls per second by user, and PrefixQuotas bytes by key prefix. Both need FeatureBoundedApply, unless they are empty.
 	UserRates    LimitTable `json:"user_rates,omitzero"`
 	PrefixQuotas LimitTable `json:"prefix_quotas,omitzero"`
+	// ClusterName lets clients recognize the cluster. As a setting it is in every backup, so a restore inherits it.
+	// It needs FeatureClusterName, unless it is empty.
+	ClusterName string `json:"cluster_name,omitzero"`
 }
 
 // DefaultRecoveryWindow is that of a new cluster for production.

@@ -258,6 +258,9 @@ func (s *Settings) Encode(w *codec.Writer) {
 		w.WriteString(s.UserRates.encoded)
 		w.WriteString(s.PrefixQuotas.encoded)
 	}
+	if s.FeatureVersion >= FeatureClusterName {
+		w.WriteString(s.ClusterName)
+	}
 }
 
 // DecodeSettings reads what Settings.Encode wrote. It fails on a feature version
@@ -278,6 +281,9 @@ func DecodeSettings(r *codec.Reader) Settings {
 		settings.WorkLimits = decodeWorkLimits(r)
 		settings.RecoveryWindow = time.Duration(r.ReadInt())
 		settings.UserRates, settings.PrefixQuotas = decodeLimitTable(r), decodeLimitTable(r)
+	}
+	if settings.FeatureVersion >= FeatureClusterName {
+		settings.ClusterName = r.ReadString()
 	}
 	return settings
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nilvane/tailrace/internal/base/clustername"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 )
 
@@ -305,7 +306,10 @@ func ValidateSettings(s Settings) error {
 		return status.Errorf(codes.InvalidArgument, "tailrace: the recovery window must not be negative and needs feature version %d, but is %v at version %d",
 			FeatureBoundedApply, s.RecoveryWindow, s.FeatureVersion)
 	}
-	if err := cmp.Or(s.WorkLimits.Validate(), s.ValidateClientLimits()); err != nil {
+	if s.ClusterName != "" && s.FeatureVersion < FeatureClusterName {
+		return status.Errorf(codes.InvalidArgument, "tailrace: --cluster-name needs feature version %d, not %d", FeatureClusterName, s.FeatureVersion)
+	}
+	if err := cmp.Or(s.WorkLimits.Validate(), s.ValidateClientLimits(), clustername.Validate(s.ClusterName)); err != nil {
 		return status.Errorf(codes.InvalidArgument, "tailrace: %v", err)
 	}
 	return nil
