@@ -77,10 +77,11 @@ func (m *member) runMembership(ctx context.Context, peerListener net.Listener, p
 			ID: m.id, Name: m.config.Name, Zone: m.config.Zone, Version: m.config.Version, FeatureVersion: command.FeatureVersion,
 			ClientURLs: m.listener.AdvertisedURLs(), PeerURLs: []string{peerURL}, PublicKey: m.listener.GetTagKey().GetPublicKey(),
 		},
-		LogRetention:  m.config.LogRetention,
-		GetStatistics: m.getStatistics,
-		OnChange:      m.peers.setLiveMembers,
-		OnDuplicate:   func(registry.Member) { endMembership(errDuplicateID) },
+		LogRetention:     m.config.LogRetention,
+		GetStatistics:    m.getStatistics,
+		ListMissingLinks: func() []uint64 { return m.peers.transport.ListMissingLinks() },
+		OnChange:         m.peers.setLiveMembers,
+		OnDuplicate:      func(registry.Member) { endMembership(errDuplicateID) },
 	})
 	err := m.peers.start(peer.Config{
 		Identity: m.identity, Self: peer.Member{ID: m.id, Zone: m.config.Zone, URL: peerURL}, Listener: peerListener,

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/wakeup"
@@ -26,6 +27,9 @@ type link struct {
 	cancel    context.CancelFunc
 	wake      chan struct{} // The queue has messages.
 	reconnect chan struct{} // The peer is known to be up.
+	// failingSince is zero while the link is connected.
+	failingSince time.Time
+	isMissing    atomic.Bool
 
 	mutex      sync.Mutex
 	queue      [][]byte
@@ -64,6 +68,7 @@ func (t *Transport) runLink(ctx context.Context, link *link) {
 			return
 		}
 		t.config.Logger.Debug("peer connection ended", "peer", link.member, "error", err)
+		t.observeFailure(link, err)
 		// A backlog would be stale by the time of delivery, and delay fresh messages.
 		t.droppedMessageCount.Add(uint64(len(link.swapQueue(nil))))
 		if time.Since(start) > maxReconnectDelay {
@@ -108,6 +113,7 @@ func (t *Transport) runConnection(ctx context.Context, link *link) error {
 	if err := t.admitPeer(ctx, stream, link.member); err != nil {
 		return err
 	}
+	t.observeConnection(link)
 	t.goroutines.Go(func() {
 		// The acceptor sends only heartbeats, so this returns when the connection fails.
 		_, err := readMessage(stream.reader, 0)

@@ -29,7 +29,8 @@ type Status struct {
 	// Space is nil until a member has served.
 	Space *registry.Space `json:"space,omitempty"`
 	// Stops are the reports of members that found the store contradicting itself.
-	Stops []Problem `json:"stops,omitempty"`
+	Stops        []Problem     `json:"stops,omitempty"`
+	MissingLinks []MissingLink `json:"missing_links,omitempty"`
 	// ServingByZone counts the serving members of each zone.
 	ServingByZone map[string]int `json:"serving_by_zone"`
 }
@@ -127,7 +128,7 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 	}
 	status.summarizeLog(objects)
 	status.Recovery.addCost(status.Log.Bytes, prices)
-	status.Space = selectSpace(records)
+	status.Space, status.MissingLinks = selectSpace(records), findMissingLinks(records, status.Time)
 	for _, record := range records {
 		status.addMember(record, objects)
 	}

@@ -35,6 +35,7 @@ func (s Status) WriteTable(output io.Writer) error {
 	for _, stop := range s.Stops {
 		fmt.Fprintf(table, "\nStop\t%s", commandline.EscapeText(stop.String()))
 	}
+	writeMissingLinks(table, s.MissingLinks)
 	for _, m := range s.Members {
 		if m.SlowReason != "" {
 			fmt.Fprintf(table, "\nSlow\t%s: %s", commandline.EscapeText(m.Name), m.SlowReason)

@@ -100,6 +100,9 @@ func (r *Registry) writeRecord(ctx context.Context, isStopped bool) error {
 	if r.config.GetStatistics != nil {
 		record.Statistics = r.config.GetStatistics()
 	}
+	if r.config.ListMissingLinks != nil {
+		record.MissingLinks = r.config.ListMissingLinks()
+	}
 	key := FormatKey(record.ID)
 	return r.store.Do(ctx, key, func(ctx context.Context) error {
 		record.Progress, record.WrittenAt, record.ProgressedAt = r.getProgress(), r.config.Clock.EstimateTime(), r.lastRecord.ProgressedAt

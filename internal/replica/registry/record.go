@@ -123,6 +123,8 @@ type Record struct {
 	PositionChecksum uint64 `json:"position_checksum,string,omitempty"`
 	// Statistics holds named figures for `tailrace status`.
 	Statistics map[string]float64 `json:"statistics,omitempty"`
+	// MissingLinks has the IDs of the live members to which this one cannot connect. Releases up to 0.3 omit it.
+	MissingLinks []uint64 `json:"missing_links,omitempty"`
 	// Space is nil until the member has served. Releases up to 0.1.2 omit it.
 	Space     *Space    `json:"space,omitempty"`
 	IsStopped bool      `json:"stopped,omitempty"`

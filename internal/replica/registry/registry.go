@@ -41,6 +41,8 @@ type Config struct {
 	LogRetention time.Duration
 	// GetStatistics, if set, supplies Record.Statistics for each heartbeat.
 	GetStatistics func() map[string]float64
+	// ListMissingLinks, if set, supplies Record.MissingLinks for each heartbeat.
+	ListMissingLinks func() []uint64
 	// OnChange, if set, receives the live members after each change. It must not block.
 	OnChange func([]Member)
 	// OnDuplicate, if set, reports that a process that started earlier is running
