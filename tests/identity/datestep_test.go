@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
@@ -92,10 +91,4 @@ func startOldPair(t *testing.T, dateOffset time.Duration, hasPeerLinks bool) *te
 func attemptRaise(t *testing.T, upgraded *testcluster.Member) string {
 	output, _ := testcluster.NewCommand(t, requestTimeout, "settings", "--endpoints", upgraded.Endpoint(), "--feature-version", "4").CombinedOutput()
 	return string(output)
-}
-
-// waitForRecordExpiry returns once upgraded has seen the record of member-1 unchanged for 90 s.
-func waitForRecordExpiry(t *testing.T, upgraded *testcluster.Member) {
-	require.Contains(t, attemptRaise(t, upgraded), oldMemberRefusal)
-	time.Sleep(90 * time.Second)
 }

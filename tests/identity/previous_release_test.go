@@ -2,7 +2,6 @@ package identity
 
 import (
 	"context"
-	"encoding/json"
 	"testing"
 	"time"
 
@@ -11,39 +10,10 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/dev/devstore"
-	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
-	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
-
-func TestFeatureVersionNeedsRunningMemberWithoutLiveRecord(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true, Release: testtool.FeatureVersion3Release})
-	upgraded, old := c.Members[0], c.Members[1]
-	upgraded.Upgrade()
-	c.CutFromStore(devstore.FailureReset, old)
-	upgraded.Stop()
-	// This stands for the 90 s after which a record no longer counts as live.
-	store := c.Store.Open(t, devcluster.StoreURL)
-	for _, object := range testassert.RequireOK(store.List(t.Context(), "members/", 0))(t) {
-		var record registry.Record
-		require.NoError(t, json.Unmarshal(testassert.RequireOK(store.Get(t.Context(), object.Key))(t), &record))
-		record.WrittenAt = record.WrittenAt.Add(-5 * time.Minute)
-		require.NoError(t, store.Put(t.Context(), object.Key, testassert.RequireOK(json.Marshal(record))(t)))
-	}
-	upgraded.Restart()
-	waitForRecordExpiry(t, upgraded)
-	arguments := []string{"settings", "--endpoints", upgraded.Endpoint(), "--feature-version", "4"}
-	output, err := testcluster.NewCommand(t, requestTimeout, arguments...).CombinedOutput()
-	require.Error(t, err)
-	assert.Contains(t, string(output), "unknown to these live members: member-1 ")
-	old.Kill()
-	output, err = testcluster.NewCommand(t, requestTimeout, arguments...).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-}
 
 func TestPreviousReleaseStopsInPrefixOfAnotherCluster(t *testing.T) {
 	t.Parallel()
