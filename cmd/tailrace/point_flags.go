@@ -10,6 +10,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/ops/replay"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
@@ -40,12 +41,33 @@ func (v *timeValue) Set(text string) error {
 	return nil
 }
 
-// resolve returns the zero time if the flag was not given. now is the store's time, which the log's entries carry.
+// presentTime holds the store's time and this host's, in order. Both are the store's, which the log's entries carry, if they agree.
+type presentTime struct{ earlier, later time.Time }
+
+func readPresentTime(source *replay.Source) presentTime {
+	storeTime, lead := source.Store.Clock.EstimateTime(), source.Store.Clock.GetDateLead()
+	if lead.Abs() <= command.MaxClockDifference {
+		lead = 0
+	}
+	return presentTime{earlier: storeTime.Add(-max(lead, 0)), later: storeTime.Add(-min(lead, 0))}
+}
+
+// resolve returns the zero time if the flag was not given.
 func (v *timeValue) resolve(now time.Time) time.Time {
 	if v.text != "" && v.instant.IsZero() {
 		return now.Add(-v.age)
 	}
 	return v.instant
+}
+
+// resolveExactly refuses an age if the clocks disagree on the present.
+func (v *timeValue) resolveExactly(flagName string, now presentTime) (time.Time, error) {
+	earlier, later := v.resolve(now.earlier), v.resolve(now.later)
+	if !earlier.Equal(later) {
+		return earlier, fmt.Errorf("--%s %s is ambiguous, because the store's date and this host's clock differ: give an RFC 3339 time, such as %s or %s",
+			flagName, v.text, replay.FormatTime(earlier), replay.FormatTime(later))
+	}
+	return earlier, nil
 }
 
 // pointFlags holds --at and --revision.
@@ -65,17 +87,18 @@ func addPointFlags(flags *pflag.FlagSet) *pointFlags {
 func (f *pointFlags) isSet() bool { return f.flags.Changed("at") || f.flags.Changed("revision") }
 
 func (f *pointFlags) buildPoint(source *replay.Source) (replay.Point, error) {
-	now := source.Store.Clock.EstimateTime()
-	point := replay.Point{Revision: f.revision, Time: f.at.resolve(now)}
+	now := readPresentTime(source)
+	instant, err := f.at.resolveExactly("at", now)
+	point := replay.Point{Revision: f.revision, Time: instant}
 	switch {
 	case f.flags.Changed("at") && f.flags.Changed("revision"):
 		return point, errors.New("give either --at or --revision, not both")
 	case f.flags.Changed("revision") && f.revision < 1:
 		return point, fmt.Errorf("--revision must be positive, not %d", f.revision)
-	case point.Time.After(now.Add(maxClockLead)):
-		return point, fmt.Errorf("--at %s is in the future: the store's time is %s", f.at.text, replay.FormatTime(now))
+	case point.Time.After(now.later.Add(maxClockLead)):
+		return point, fmt.Errorf("--at %s is in the future: the store's time is %s", f.at.text, replay.FormatTime(source.Store.Clock.EstimateTime()))
 	}
-	return point, nil
+	return point, err
 }
 
 func addPrefixFlag(flags *pflag.FlagSet) *bool {
@@ -116,9 +139,12 @@ func addShowValuesFlag(flags *pflag.FlagSet) *bool {
 
 // buildFilter takes KEY from arguments, if they have one.
 func (f *filterFlags) buildFilter(source *replay.Source, arguments []string) (filter replay.Filter, err error) {
-	now := source.Store.Clock.EstimateTime()
-	filter = replay.Filter{Since: f.since.resolve(now), Until: f.until.resolve(now), User: f.user}
-	end := now.Add(maxClockLead)
+	present := readPresentTime(source)
+	filter = replay.Filter{Since: f.since.resolve(present.earlier), User: f.user}
+	if filter.Until, err = f.until.resolveExactly("until", present); err != nil {
+		return filter, err
+	}
+	now, end := present.earlier, present.later.Add(maxClockLead)
 	if !filter.Until.IsZero() {
 		now, end = filter.Until, filter.Until
 	}

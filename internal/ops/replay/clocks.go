@@ -1,9 +1,11 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/state"
@@ -57,38 +59,58 @@ func (s *State) CheckTime(ctx context.Context, point Point) error {
 }
 
 // resolveConflict consumes opened, a state at point whose replay has seen a clockConflict.
-func (s *Source) resolveConflict(ctx context.Context, parentDirectory string, point Point, opened *State) (*State, error) {
+func (s *Source) resolveConflict(ctx context.Context, parentDirectory string, point Point, opened *State) (_ *State, err error) {
 	if conflict := opened.conflict; conflict != nil && conflict.baseRevision == 0 {
-		earlier, err := s.Open(ctx, parentDirectory, Point{Time: point.Time.Add(-conflict.getDifference()), AcceptsEarlierState: true})
-		if errors.Is(err, ErrOutsideWindow) && point.AcceptsEarlierState {
-			earlier, err = s.openWindowStart(ctx, parentDirectory)
+		if err := opened.Close(); err != nil {
+			return nil, err
 		}
-		switch {
-		case point.AcceptsEarlierState:
-			if earlier != nil {
-				earlier.PrecedesLowDates = true
-			}
-			return earlier, errors.Join(err, opened.Close())
-		case earlier != nil:
-			conflict.baseRevision, err = earlier.Revision(), errors.Join(err, earlier.Close())
+		if opened, err = s.openBefore(ctx, parentDirectory, point.Time.Add(-conflict.getDifference())); err != nil {
+			return opened, err
 		}
-		if err != nil && !errors.Is(err, ErrOutsideWindow) {
-			return nil, errors.Join(err, opened.Close())
-		}
+		err = opened.Advance(ctx, point, nil)
 	}
-	if err := opened.CheckTime(ctx, point); err != nil {
+	if err == nil && !point.AcceptsEarlierState {
+		err = opened.CheckTime(ctx, point)
+	}
+	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
 	return opened, nil
 }
 
-func (s *Source) openWindowStart(ctx context.Context, parentDirectory string) (*State, error) {
-	start, err := s.FindWindowStart(ctx)
-	if err != nil {
-		return nil, err
-	} else if start.Position == 0 {
-		return nil, fmt.Errorf("the start of the log is %w", ErrOutsideWindow)
+// openBefore returns a state that precedes instant by all clocks, or else the oldest one.
+func (s *Source) openBefore(ctx context.Context, parentDirectory string, instant time.Time) (*State, error) {
+	opened, openErr := s.Open(ctx, parentDirectory, Point{Time: instant, AcceptsEarlierState: true})
+	if !errors.Is(openErr, ErrOutsideWindow) {
+		return opened, openErr
 	}
-	s.warnOfEarlierState(start.Revision)
+	start, err := s.FindWindowStart(ctx)
+	if err != nil || start.Position == 0 {
+		return nil, cmp.Or(err, openErr)
+	}
 	return s.replayToPoint(ctx, parentDirectory, Point{Position: start.Position})
+}
+
+// hasContradictedDate reports whether the first reading from position toward limit shows a wrong date. The bounds
+// of the entries then account for a decrease of the date at position, and it makes no other time ambiguous.
+func (s *Source) hasContradictedDate(ctx context.Context, position, limit uint64) (isContradicted bool, err error) {
+	const maxDistance = 2048 // A busy log has a reading in every few hundred entries.
+	positions := slices.Collect(ListPositions(position, min(limit, position+maxDistance)))
+	if limit < position {
+		positions = slices.Collect(ListPositions(position-min(position-limit, maxDistance), position))
+		slices.Reverse(positions)
+	}
+	err = s.ReadLog(ctx, slices.Values(positions), nil, func(record *Record) (bool, error) {
+		for _, batch := range record.Decoded.Batches {
+			for index := range batch.Commands {
+				if reading := batch.Commands[index].Clocks; reading != nil {
+					claimantLead := record.Entry.Timestamp - reading.StoreDate
+					isContradicted = !reading.HasEqualDates() || max(claimantLead, -claimantLead) > dateToleranceMillis
+					return false, nil
+				}
+			}
+		}
+		return true, nil
+	})
+	return isContradicted, err
 }

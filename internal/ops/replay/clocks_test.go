@@ -59,14 +59,17 @@ func TestTimeFarFromSmallDateDecreaseIsRefused(t *testing.T) {
 	assert.ErrorContains(t, err, "between revisions 21 and 31")
 }
 
-func TestTimeAfterEndedDateJumpSelectsItsState(t *testing.T) {
+func TestTimeOutsideADateJumpSelectsItsState(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, command.DefaultSettings())
-	instant := f.now.Add(25 * time.Second)
-	for _, lead := range []time.Duration{0, time.Hour, 0} {
-		f.appendPutsWithClocks(10, newStoreError(lead))
+	for _, jump := range []time.Duration{time.Hour, -time.Hour} {
+		f := newFixture(t, command.DefaultSettings())
+		startTime := f.now
+		for _, lead := range []time.Duration{0, jump, 0} {
+			f.appendPutsWithClocks(10, newStoreError(lead))
+		}
+		f.requireRevision(6, replay.Point{Time: startTime.Add(5 * time.Second)})
+		f.requireRevision(26, replay.Point{Time: startTime.Add(25 * time.Second)})
 	}
-	f.requireRevision(26, replay.Point{Time: instant})
 }
 
 func TestHostClockThatWasAlwaysAheadOmitsNoChange(t *testing.T) {
@@ -85,7 +88,7 @@ func TestTimeSelectsTheRightStateOrNamesItsBounds(t *testing.T) {
 	t.Parallel()
 	const periodCount, periodLength = 6, 20
 	boundsPattern := regexp.MustCompile(`between revisions (\d+) and (\d+)`)
-	for seed := range uint64(6) {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f, random := newFixture(t, command.DefaultSettings()), rand.New(rand.NewPCG(seed, 0))
@@ -93,7 +96,7 @@ func TestTimeSelectsTheRightStateOrNamesItsBounds(t *testing.T) {
 			for period := range uint64(periodCount) {
 				lead := []time.Duration{-time.Hour, -15 * time.Second, 15 * time.Second, time.Hour}[random.IntN(4)]
 				f.appendPutsWithClocks(periodLength, []clockErrors{{}, newStoreError(lead), {claimant: lead}, {store: lead}, {host: lead}}[random.IntN(5)])
-				if period == seed {
+				if period == seed%periodCount {
 					f.uploadCheckpoint()
 				}
 			}

@@ -140,6 +140,9 @@ func (s *State) checkNextDate(ctx context.Context, point Point, nextDate int64, 
 	if err != nil || earlierPosition == 0 {
 		return err
 	}
+	if isContradicted, err := s.source.hasContradictedDate(ctx, earlierPosition, s.Position()+1); err != nil || isContradicted {
+		return err
+	}
 	revision := s.Revision()
 	if point.AcceptsEarlierState {
 		s.source.warnOfEarlierState(revision)

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -97,7 +98,14 @@ func (s *Source) findShiftedPeriod(ctx context.Context, position, lastPosition u
 		} else {
 			period.start = search.findJump(ctx, before, samples[0], before.Timestamp, decreaseMillis)
 		}
-		if period.start != 0 && period.start <= position && position <= period.end {
+		if period.start == 0 || position < period.start || position > period.end {
+			continue
+		}
+		wasAhead, aheadErr := s.hasContradictedDate(ctx, before.Position, firstPosition)
+		wasBehind, behindErr := s.hasContradictedDate(ctx, after.Position, lastPosition)
+		if err := cmp.Or(aheadErr, behindErr); err != nil {
+			return nil, err
+		} else if !wasAhead && !wasBehind {
 			return &period, nil
 		}
 	}
