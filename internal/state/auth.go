@@ -70,7 +70,10 @@ func (a *applier) settleCredentialDates(reading *command.ClockReading) {
 }
 
 // HasDisputedDates reports whether a change of credentials waits for a ClockReading with equal dates.
-func (m *Machine) HasDisputedDates() bool { return m.committed.Load().clock.disputePosition != 0 }
+func (m *Machine) HasDisputedDates() bool {
+	s := m.committed.Load()
+	return s.clock.disputePosition != 0 || !s.hasAgeClock() && s.auth.HasDisputedDates()
+}
 
 func (a *applier) setAuth(next *auth.State) {
 	if keyID := a.auth.GetTokenKeyID(); keyID != next.GetTokenKeyID() {

@@ -108,10 +108,10 @@ func createState(ctx context.Context, options Options, revision int64, source st
 		Directory: filepath.Join(options.Directory, "state"), CacheSize: cacheSize,
 	}
 	summary := source.GetSummary()
-	if options.hasStrictApply() {
-		summary.Auth = summary.Auth.LimitDisputedDates(logTime)
-	} else {
+	if !options.hasStrictApply() {
 		summary.Auth = summary.Auth.OmitCredentialDates()
+	} else if options.Identity.InitialSettings.FeatureVersion < command.FeatureAgeClock {
+		summary.Auth = summary.Auth.LimitDisputedDates(logTime)
 	}
 	source = summaryOverride{source, summary}
 	if err := state.Create(stateOptions, seed, trackProgress(ctx, source, options.Logger, "loading keys")); err != nil {

@@ -154,7 +154,7 @@ func (c *Client) writeObject(ctx context.Context, operation Operation, key strin
 }
 
 func (c *Client) observeResponse() {
-	c.clock.Observe(c.bucket.drawResponseDate(), c.bucket.Now(), c.scheduler.Now())
+	c.clock.Observe(c.bucket.drawResponseDate(), c.bucket.Now().Add(c.bucket.Faults.HostDateOffset), c.scheduler.Now())
 	if c.OnResponse != nil {
 		c.OnResponse()
 	}

@@ -57,6 +57,7 @@ type Faults struct {
 	Throttle          float64       // No effect, objectstore.ErrThrottled.
 	WrongDate         float64       // The response's date is wrong by up to a day.
 	DateOffset        time.Duration // Shifts the date of every response.
+	HostDateOffset    time.Duration // Shifts the wall clock of every client's host.
 	MaxDelay          time.Duration
 }
 
