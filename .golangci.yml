@@ -138,6 +138,10 @@ linters:
               desc: the log orders opaque records
             - pkg: github.com/nilvane/tailrace/internal/state$
               desc: replica joins the log to the state
+        integrity-does-no-io:
+          files: ["**/internal/log/integrity/**", "!$test"]
+          list-mode: strict
+          allow: [cmp, errors, fmt, log/slog, maps, math, slices, time, github.com/nilvane/tailrace/internal/log/logformat]
         state-is-pure:
           files: ["**/internal/state/**"]
           deny:
@@ -182,7 +186,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(base/(codec|keyrange|localfs)|log/(pacing/|probing/|retention/)?[^/]+$|objectstore/(retry|storeclock)/|replica|state|testing/simulation)
+        path-except: ^internal/(base/(codec|keyrange|localfs)|log/(integrity/|logformat/|logstore/|pacing/|probing/|retention/|topology/)?[^/]+$|objectstore/(retry|storeclock)/|replica|state|testing/simulation)
       - linters: [forbidigo]
         path: _test\.go$|^internal/testing/simulation/(mutate|simulate)/
 

@@ -65,7 +65,7 @@ func (p *protocol) sealEpoch() uint64 {
 // releaseBarriers forwards new proofs, and delivers the highest epoch whose proof the committed prefix has reached.
 func (p *protocol) releaseBarriers() {
 	b := &p.barriers
-	if p.isSuspended() {
+	if !p.checker.CanReleaseReads() {
 		return
 	}
 	for index, proof := range b.proofs {
@@ -79,8 +79,12 @@ func (p *protocol) releaseBarriers() {
 		}
 	}
 	if p.effects.delivery.BarrierEpoch != 0 {
+		p.checker.MarkServing()
 		b.proofs = slices.DeleteFunc(b.proofs, func(proof proof) bool { return proof.epoch <= b.releasedEpoch })
 		b.prober.dropReaders(b.releasedEpoch)
 		b.requester.dropRequests(b.releasedEpoch)
 	}
 }
+
+// isStarting reports whether the log has yet to release its first read.
+func (p *protocol) isStarting() bool { return p.barriers.releasedEpoch == 0 }

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/stretchr/testify/require"
 )
 
 func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
@@ -44,7 +44,7 @@ func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p, _ := claimPosition(incarnation)
 			object := testCase.getStoredObject(p)
-			p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1, isPrefixOnly: true}, body: object[:min(len(object), maxFingerprintBytes)]})
+			p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{Fetch: integrity.Fetch{Position: 1}, isPrefixOnly: true}, body: object[:min(len(object), maxFingerprintBytes)]})
 			require.True(t, p.slots[1].isOccupied)
 			require.Equal(t, testCase.isMatch, p.slots[1].entry != nil)
 		})

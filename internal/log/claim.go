@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -25,7 +26,7 @@ func (p *protocol) resolvePositions() {
 	fetchLimit := p.computeFetchLimit()
 	for position := p.committed + 1; position <= min(p.frontier, max(fetchLimit, p.committed+logformat.ClaimWindow)); position++ {
 		s := p.getSlot(position)
-		if s.entry != nil || !p.pins.isPinned(position) || !p.hasRoomFor(position) {
+		if s.entry != nil || !p.checker.IsPinned(position) || !p.hasRoomFor(position) {
 			continue
 		}
 		p.requestMissingBatches(s)
@@ -35,7 +36,7 @@ func (p *protocol) resolvePositions() {
 		if position < p.frontier && !s.isPassed {
 			s.isPassed, s.passedAt = true, p.now
 		}
-		if !s.isOccupied && position <= p.committed+logformat.ClaimWindow && !p.role.isFollower && p.tail.isVerified {
+		if !s.isOccupied && !p.role.isFollower {
 			p.claimIfDue(s)
 		}
 		if position <= fetchLimit && (s.isOccupied || !p.reliesOnParent()) && !p.isPolled(s) && !p.isHeldByReplayWindow(s) &&
@@ -54,6 +55,9 @@ func (p *protocol) resolvePositions() {
 }
 
 func (p *protocol) claimIfDue(s *slot) {
+	if !p.checker.CanClaim(s.position) {
+		return
+	}
 	if !s.isOpen {
 		// The group skipped this position. It is a hole if it was still vacant after that.
 		if !s.isPassed || !s.wasVacant || s.vacantAt < p.computeHoleTime(s) {
@@ -121,7 +125,7 @@ func (p *protocol) hasGathered(position uint64) bool {
 func (p *protocol) claim(s *slot) {
 	entry := logformat.Entry{Position: s.position, Timestamp: p.storeTime, ClaimantID: p.group.self.ID}
 	if p.namesPredecessors {
-		entry.Predecessor = logformat.Predecessor{Position: p.committed, Checksum: p.checksums.get(p.committed)}
+		entry.Predecessor = p.checker.GetPredecessor()
 	}
 	byteCount := 0
 	for _, batch := range p.pool.batches {
@@ -192,20 +196,20 @@ func (p *protocol) handleClaimResult(result claimResult) {
 	switch {
 	case result.err == nil:
 		p.counters.WinCount++
-		p.compareResponse(result.entry.Position, result.entry.Checksum, "accepted this member's create-only PUT")
+		p.checker.CompareResponse(result.entry.Position, result.entry.Checksum, "accepted this member's create-only PUT")
 	case !isAnswer:
 		p.counters.UnknownOutcomeCount++
 	case errors.Is(result.err, objectstore.ErrExists):
-		p.postponeSelfTest()
+		p.checker.PostponeSelfTest(p.countGroupMembers())
 	}
 	s := p.slots[result.entry.Position]
-	if s == nil || s.entry != nil || !p.pins.isPinned(s.position) {
+	if s == nil || s.entry != nil || !p.checker.IsPinned(s.position) {
 		return
 	}
 	s.claims.inFlightCount--
 	switch {
 	case result.err == nil:
-		p.acceptResponse(s, distantPast, func(s *slot) {
+		p.acceptResponse(s, integrity.NoWrites, func(s *slot) {
 			p.decide(s, result.entry)
 			p.announce(result.entry)
 		})

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestEntryOfLatePutIsNotApplied(t *testing.T) {
@@ -62,41 +62,6 @@ func TestEntryOfLatePutIsNotApplied(t *testing.T) {
 	}
 }
 
-func TestOnlySegmentsAtRecentTailNeedNoMarkerCheck(t *testing.T) {
-	p := newProtocol(Config{SegmentSize: 8, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
-	p.pins.updateSegments(0)
-	p.observeTailPosition(7, p.now)
-	p.tail.isVerified = true
-	require.True(t, p.mayFollowTruncation(p.getSlot(7)), "after a 404 that preceded the survey")
-	p.observeTailPosition(7, p.now)
-	require.False(t, p.mayFollowTruncation(p.getSlot(1)))
-
-	p.now += tailTimeout + 1
-	p.observeTailPosition(8, p.now)
-	p.markOpen(p.getSlot(7))
-	require.True(t, p.mayFollowTruncation(p.getSlot(7)), "a race that a delayed proposal opened")
-	require.False(t, p.mayFollowTruncation(p.getSlot(8)))
-	require.False(t, p.mayFollowTruncation(p.getSlot(16)))
-
-	p.observeDateJumps(1)
-	require.True(t, p.mayFollowTruncation(p.getSlot(8)), "after a date jump")
-}
-
-func TestResponsesShareOnlyLaterMarkerCheck(t *testing.T) {
-	p := newProtocol(Config{SegmentSize: 8, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
-	for position := uint64(1); position <= 9; position++ {
-		p.acceptResponse(p.getSlot(position), distantPast, nil)
-		p.sendMarkerChecks()
-	}
-	p.now += maxMarkerCheckInterval
-	p.sendMarkerChecks()
-	var responseCounts []int
-	for _, request := range p.effects.confirmations {
-		responseCounts = append(responseCounts, len(request.responses))
-	}
-	require.Equal(t, []int{1, 6, 2}, responseCounts)
-}
-
 func TestLinkedMemberChecksIdentityForUnknownBatch(t *testing.T) {
 	for _, isLinked := range []bool{false, true} {
 		p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
@@ -109,10 +74,10 @@ func TestLinkedMemberChecksIdentityForUnknownBatch(t *testing.T) {
 		p.step()
 		s := p.getSlot(1)
 		entry := logformat.Entry{Position: 1, ClaimantID: 3, Batches: []logformat.Batch{{ID: logformat.BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
-		p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: logformat.EncodeEntry(entry, testClusterID), entry: entry})
+		p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{Fetch: integrity.Fetch{Position: 1}}, body: logformat.EncodeEntry(entry, testClusterID), entry: entry})
 		require.Equal(t, isLinked, s.entry == nil)
 		if isLinked {
-			require.Equal(t, p.now, p.effects.confirmations[0].identitySince)
+			require.Equal(t, p.now, p.checker.TakeRequests().Confirmations[0].IdentitySince)
 		}
 	}
 }
@@ -125,26 +90,44 @@ func TestEntryThatWasReadWithoutLinksIsRelayedAfterIdentityCheck(t *testing.T) {
 	p.step()
 	p.getSlot(1)
 	entry := logformat.Entry{Position: 1, ClaimantID: 2, Batches: []logformat.Batch{{ID: logformat.BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
-	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: logformat.EncodeEntry(entry, testClusterID), entry: entry})
+	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{Fetch: integrity.Fetch{Position: 1}}, body: logformat.EncodeEntry(entry, testClusterID), entry: entry})
 	p.step()
 	p.receive(2, heartbeat{canClaim: true, heardIDs: []uint64{1}})
 	p.effects.unicasts = nil
 	p.handleEntryRequest(2, entryRequest{positions: []uint64{1}})
 	p.sendBacklog(2, 0)
 	assert.Empty(t, p.effects.unicasts, "no confirmation has passed")
-	require.Equal(t, []confirmation{{identitySince: p.now}}, p.step().confirmations)
-	p.relay.observeIdentityCheck(p.now - 1)
+	require.Equal(t, []integrity.Confirmation{{IdentitySince: p.now}}, p.step().checks.Confirmations)
+	p.checker.HandleConfirmation(integrity.Confirmation{IdentitySince: p.now - 1}, false)
 	p.handleEntryRequest(2, entryRequest{positions: []uint64{1}})
 	assert.Empty(t, p.effects.unicasts, "the check is older than the read")
-	p.relay.observeIdentityCheck(p.now)
+	p.checker.HandleConfirmation(integrity.Confirmation{IdentitySince: p.now}, false)
 	p.handleEntryRequest(2, entryRequest{positions: []uint64{1}})
 	assert.Len(t, p.effects.unicasts, 1)
 }
 
+func TestRaceThatDelayedProposalOpenedNeedsRetirementCheck(t *testing.T) {
+	p := newProcessCopy(1)
+	p.now += integrity.TailTimeout + 1
+	s := p.getSlot(1)
+	p.markOpen(s)
+	p.acceptResponse(s, integrity.NoWrites, func(*slot) {})
+	require.True(t, s.isConfirming)
+}
+
 // pinAndObserveEmptyLog lets responses for the first segment count without a confirmation.
 func (p *protocol) pinAndObserveEmptyLog() {
-	p.pins.updateSegments(0)
-	p.handlePinResult(0, true)
-	p.tail.isVerified = true
-	p.observeTailPosition(1, p.now)
+	c := p.checker
+	c.UpdatePins()
+	c.HandlePinResult(0, true, 0)
+	c.CheckTail(false)
+	p.handleScanResult(integrity.ScanResult{ScanRequest: *c.TakeRequests().Scan})
+	c.CheckTail(false)
+	c.ObserveRaceEnd(1, p.now, 0)
+}
+
+// expireTail advances the time until the tail is unverified.
+func (p *protocol) expireTail() {
+	p.now += integrity.TailTimeout + 1
+	p.checker.BeginStep(0)
 }

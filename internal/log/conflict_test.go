@@ -3,17 +3,16 @@ package log
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func (m *testMember) requireStoppedByConflict(evidence string) {
@@ -46,7 +45,7 @@ func TestSelfTestStopsIdleGroup(t *testing.T) {
 		c.startMembers(ctx, memberCount)
 		c.sleep(ctx, 10*time.Minute)
 		c.bucket.IgnoresCreateOnly = true
-		c.sleep(ctx, memberCount*selfTestInterval*5/4+time.Second)
+		c.sleep(ctx, memberCount*integrity.SelfTestInterval*5/4+time.Second)
 	})
 	for _, member := range c.members {
 		member.requireStoppedByConflict("overwritten by a create-only PUT")
@@ -66,7 +65,7 @@ func TestBusyGroupSendsNoRequestForItsChecks(t *testing.T) {
 				return nil
 			}
 		}
-		c.runLoad(ctx, 4*selfTestInterval, 30, 10)
+		c.runLoad(ctx, 4*integrity.SelfTestInterval, 30, 10)
 	})
 }
 
@@ -121,9 +120,9 @@ func TestIdleMemberStopsWhenItsLastEntryIsReplaced(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 1)
 		c.members[0].writeEntries(ctx, 1)
-		c.sleep(ctx, 2*auditInterval)
+		c.sleep(ctx, 2*integrity.AuditInterval)
 		c.bucket.Set(logformat.FormatKey(1), logformat.EncodeEntry(logformat.Entry{Position: 1, ClaimantID: 99}, testClusterID))
-		c.sleep(ctx, auditInterval+time.Second)
+		c.sleep(ctx, integrity.AuditInterval+time.Second)
 	})
 	c.members[0].requireStoppedByConflict("when this member read it")
 }
@@ -154,16 +153,6 @@ func TestConflictingAnnouncementStopsOnlyIfTheStoreConfirmsIt(t *testing.T) {
 		}
 		require.Empty(t, c.members[0].readLatencies)
 	}
-}
-
-// The member's second claim overwrote its first, so the audit finds the entry that it knows.
-func TestSecondSuccessBelowThePinsStartsSelfTest(t *testing.T) {
-	p := newProtocol(Config{ClusterID: testClusterID, SegmentSize: 4, MemberID: 1, Position: 8}, rand.NewPCG(1, 1), &intake{}, 1)
-	p.checksums.add(3, 100)
-	p.now, p.auditor.selfTestAt = time.Second, distantFuture
-	p.compareResponse(3, 200, "accepted this member's create-only PUT")
-	require.NoError(t, p.failure)
-	require.Equal(t, p.now, p.auditor.selfTestAt)
 }
 
 func TestLatePutAfterMissedPinIsNoConflict(t *testing.T) {

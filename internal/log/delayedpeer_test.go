@@ -11,7 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
-// The delay rises gradually, so the peer's entries never arrive tailTimeout apart.
+// The delay rises gradually, so the peer's entries never arrive integrity.TailTimeout apart.
 func TestDelayedPeerMessagesDoNotRenewTailCheck(t *testing.T) {
 	const writeInterval = 100 * time.Millisecond
 	c := newTestCluster(t, 1)

@@ -71,7 +71,7 @@ func (p *protocol) handleFollowerReport(sender *peerState, m followerReport) {
 
 // sendBacklog sends a new follower what it may have missed since its last parent failed.
 func (p *protocol) sendBacklog(followerID, committed uint64) {
-	if committed+logformat.ClaimWindow < p.committed || p.pool.undecidedBytes > maxBacklogBytes || p.relay.hasUncheckedWrites() {
+	if committed+logformat.ClaimWindow < p.committed || p.pool.undecidedBytes > maxBacklogBytes || !p.checker.CanRelay() {
 		return // It reads those entries from the store.
 	}
 	var backlog update

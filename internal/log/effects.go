@@ -35,31 +35,31 @@ func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effect
 	for _, request := range effects.fetches {
 		group.Go(func() error { return l.sendFetch(ctx, request) })
 	}
-	for _, request := range effects.confirmations {
+	for _, request := range effects.checks.Confirmations {
 		group.Go(func() error { l.runConfirmation(ctx, request); return nil })
 	}
-	if effects.renewsPins {
+	if effects.checks.RenewsPins {
 		for _, segment := range slices.Sorted(maps.Keys(l.pinHolders)) {
 			l.pinHolders[segment].renewal.Notify()
 		}
 	}
-	for _, segment := range effects.acquiredSegments {
+	for _, segment := range effects.checks.AcquiredSegments {
 		pinCtx, release := l.config.Scheduler.WithCancel(ctx)
 		holder := pinHolder{release: release, renewal: l.config.Scheduler.NewSignal()}
 		l.pinHolders[segment] = holder
 		group.Go(func() error { return l.holdPin(pinCtx, segment, holder.renewal) })
 	}
-	for _, segment := range effects.releasedSegments {
+	for _, segment := range effects.checks.ReleasedSegments {
 		l.pinHolders[segment].release()
 		delete(l.pinHolders, segment)
 	}
-	if request := effects.survey; request != nil {
+	if request := effects.checks.Scan; request != nil {
 		group.Go(func() error { return l.scanTail(ctx, *request) })
 	}
-	if request := effects.audit; request != nil {
+	if request := effects.checks.Audit; request != nil {
 		group.Go(func() error { return l.runAudit(ctx, *request) })
 	}
-	if effects.startsSelfTest {
+	if effects.checks.StartsSelfTest {
 		group.Go(func() error { l.runSelfTest(ctx); return nil })
 	}
 }
@@ -86,13 +86,13 @@ func (l *Log) sendFetch(ctx context.Context, request fetchRequest) error {
 	defer cancel()
 	result := fetchResult{fetchRequest: request}
 	if request.isPrefixOnly {
-		result.body, result.err = l.config.Store.GetPrefix(requestContext, logformat.FormatKey(request.position), maxFingerprintBytes)
+		result.body, result.err = l.config.Store.GetPrefix(requestContext, logformat.FormatKey(request.Position), maxFingerprintBytes)
 	} else {
-		result.body, result.err = l.config.Store.Get(requestContext, logformat.FormatKey(request.position))
+		result.body, result.err = l.config.Store.Get(requestContext, logformat.FormatKey(request.Position))
 	}
-	result.latency = l.config.Scheduler.Now() - request.sentAt
+	result.latency = l.config.Scheduler.Now() - request.SentAt
 	if result.err == nil && !request.isPrefixOnly {
-		result.entry, result.decodeError = logformat.DecodeEntry(result.body, l.config.ClusterID, request.position)
+		result.entry, result.decodeError = logformat.DecodeEntry(result.body, l.config.ClusterID, request.Position)
 	}
 	// The entries of a cluster that has replaced this one look like strays too.
 	if result.entry.IsStray() {
@@ -120,11 +120,7 @@ func (l *Log) holdPin(ctx context.Context, segment uint64, renewal scheduler.Sig
 		dateJumpCount := l.config.Clock.CountDateJumps()
 		isValid, err := l.config.Pins.Acquire(ctx, segment)
 		if err == nil {
-			l.enqueueInput(func(p *protocol) {
-				if dateJumpCount == p.pins.dateJumpCount {
-					p.handlePinResult(segment, isValid)
-				}
-			})
+			l.enqueueInput(func(p *protocol) { p.checker.HandlePinResult(segment, isValid, dateJumpCount) })
 			err = renewal.Wait(ctx, scheduler.NoTimeout)
 		}
 		if ctx.Err() != nil {

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+	"github.com/stretchr/testify/require"
 )
 
 // startUnlinkedPair starts two members that serve, and that cannot hear each other.
@@ -28,7 +28,7 @@ func TestSurveyFromBeforePauseDoesNotVerifyTail(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		lagging, writer := c.startUnlinkedPair(ctx)
 		lagging.process.Pause()
-		c.sleep(ctx, 2*tailTimeout)
+		c.sleep(ctx, 2*integrity.TailTimeout)
 		lagging.store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
 			if operation == simstore.OperationList {
 				lagging.store.Intercept = nil
@@ -40,7 +40,7 @@ func TestSurveyFromBeforePauseDoesNotVerifyTail(t *testing.T) {
 		c.sleep(ctx, time.Second)
 		require.Nil(t, lagging.store.Intercept, "the member has sent no survey")
 		writer.writeEntries(ctx, 5)
-		c.sleep(ctx, 2*tailTimeout)
+		c.sleep(ctx, 2*integrity.TailTimeout)
 		c.removeEntries(1, 3)
 		lagging.process.Resume()
 		lagging.startRead()
@@ -57,7 +57,7 @@ func TestDelayedRequestsDoNotTrustCollectedPosition(t *testing.T) {
 			c := newTestCluster(t, 1)
 			c.run(func(ctx context.Context) {
 				lagging, writer := c.startUnlinkedPair(ctx)
-				arrivalTime := c.simulation.Now() + 2*tailTimeout
+				arrivalTime := c.simulation.Now() + 2*integrity.TailTimeout
 				lagging.store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
 					outcome := &simstore.Outcome{CommitDelay: max(arrivalTime-c.simulation.Now(), 0)}
 					if operation == simstore.OperationCreate {
@@ -70,7 +70,7 @@ func TestDelayedRequestsDoNotTrustCollectedPosition(t *testing.T) {
 				lagging.startRead()
 				c.sleep(ctx, 100*time.Millisecond)
 				lagging.startWrite()
-				c.sleep(ctx, tailTimeout+time.Second)
+				c.sleep(ctx, integrity.TailTimeout+time.Second)
 				writer.process.Pause()
 				c.retiredSegmentCount = 1
 				c.removeEntries(1, 5)
@@ -83,23 +83,19 @@ func TestDelayedRequestsDoNotTrustCollectedPosition(t *testing.T) {
 	}
 }
 
-func TestLostRaceForOldEntryDoesNotRenewTailCheck(t *testing.T) {
-	p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
-	p.now, p.storeTime = time.Minute, time.Minute.Milliseconds()
-	s := p.getSlot(1)
-	p.markOpen(s)
-	p.decide(s, logformat.Entry{Position: 1, ClaimantID: 2})
-	require.Zero(t, p.tail.seenAt)
-}
-
 func TestLostRaceRenewsTailCheckOnlyToEntryTime(t *testing.T) {
-	for entryAge, expectedSeenAt := range map[time.Duration]time.Duration{2 * time.Second: 58 * time.Second, tailTimeout: 0} {
-		p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
-		p.now, p.storeTime, p.tail.isVerified = time.Minute, time.Minute.Milliseconds(), true
+	const raceTime = 2 * time.Second
+	for entryAge, expectedSeenAt := range map[time.Duration]time.Duration{time.Second: raceTime - time.Second, integrity.TailTimeout: 0, time.Minute: 0} {
+		p := newProcessCopy(1)
+		p.now, p.storeTime = raceTime, time.Hour.Milliseconds()
 		s := p.getSlot(1)
 		p.markOpen(s)
-		p.decide(s, logformat.Entry{Position: 1, ClaimantID: 2, Timestamp: (p.now - entryAge).Milliseconds()})
-		require.Equal(t, expectedSeenAt, p.tail.seenAt)
+		p.decide(s, logformat.Entry{Position: 1, ClaimantID: 2, Timestamp: (time.Hour - entryAge).Milliseconds()})
+		for _, excess := range []time.Duration{0, 1} {
+			p.now = expectedSeenAt + integrity.TailTimeout + excess
+			p.checker.BeginStep(0)
+			require.Equal(t, excess == 0, p.checker.IsTailVerified(), "entry age %v", entryAge)
+		}
 	}
 }
 
@@ -120,7 +116,7 @@ func TestUnansweredConfirmationKeepsGetBudget(t *testing.T) {
 	for p.acquireFetch(s) {
 		require.Less(t, s.fetches.count, 100, "GETs at one time")
 		s.fetches.observeRequest(p.now)
-		p.acceptResponse(s, distantPast, nil)
+		p.acceptResponse(s, integrity.NoWrites, nil)
 	}
 }
 
@@ -146,7 +142,7 @@ func TestInterruptedSurveysDoNotAdmitOlderSurvey(t *testing.T) {
 			require.Nil(t, lagging.store.Intercept, "the member has sent no survey")
 		}
 		writer.writeEntries(ctx, 5)
-		c.sleep(ctx, 2*tailTimeout)
+		c.sleep(ctx, 2*integrity.TailTimeout)
 		c.removeEntries(1, 3)
 		lagging.process.Resume()
 		lagging.startRead()

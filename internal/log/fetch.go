@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -13,7 +14,7 @@ import (
 
 const (
 	// idlePollInterval is how often a member that learns nothing else reads the tail.
-	idlePollInterval = time.Second
+	idlePollInterval = integrity.IdlePollInterval
 	// throttledPollInterval applies while the store throttles and the tail check is about to expire.
 	throttledPollInterval = 100 * time.Millisecond
 	// fetchBudgetBytes bounds the expected size of the entries fetched ahead.
@@ -26,8 +27,7 @@ const (
 
 // fetchRequest is a GET of a position.
 type fetchRequest struct {
-	position uint64
-	sentAt   time.Duration
+	integrity.Fetch
 	// barrierEpoch was sealed before the request was sent.
 	barrierEpoch uint64
 	// isBeyondFrontier means that nothing was known of the position at the time.
@@ -36,11 +36,6 @@ type fetchRequest struct {
 	isPrefixOnly bool
 	// isUncounted means that the fetches of the slot omit the request.
 	isUncounted bool
-	// The remaining fields say what a 404 means, by what was known before the request was sent.
-	// If isProven, the entry was committed. If isExpected, something said that the position is occupied.
-	isProven, isExpected bool
-	// isTailVerified is tailCheck.isVerified.
-	isTailVerified bool
 }
 
 // fetchResult is the response to a GET.
@@ -139,16 +134,16 @@ func (p *protocol) followTail() {
 	interval := min(max((p.now-p.contention.lastSeenAt)/4, p.health.getLatency.getHedgeDelay()/2), idlePollInterval)
 	pollAt := p.tailReader.lastPollAt + interval
 	switch {
-	case p.health.slowdown > 1 && p.now-p.tail.watchedAt < tailTimeout && p.isDue(p.tail.watchedAt+p.tail.delay+idlePollInterval):
-		// A survey would cost a store that throttles more requests than these polls do.
+	case p.health.slowdown > 1 && p.checker.IsTailExpiring():
+		// A scan would cost a store that throttles more requests than these polls do.
 		interval = min(interval, throttledPollInterval)
 		pollAt = p.tailReader.lastPollAt + interval
 	case isFailing:
 		pollAt = p.tailReader.lastPollAt + idlePollInterval/4
-	case p.now < p.tail.fastPollUntil:
+	case p.checker.IsTailSlow():
 		pollAt = min(pollAt, p.tailReader.lastPollAt+idlePollInterval/4)
 	case interval == idlePollInterval && p.health.getLatency.getHedgeDelay() < idlePollInterval:
-		// On a slower store the polls must overlap, or their responses would be tailTimeout apart.
+		// On a slower store the polls must overlap, or their responses would be integrity.TailTimeout apart.
 		pollAt = max(pollAt, p.confirmedAt+interval)
 	}
 	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) && p.acquireFetch(s) {
@@ -170,7 +165,7 @@ func (p *protocol) followTail() {
 // getTailSlot returns the slot at offset beyond the frontier, if it may be fetched.
 func (p *protocol) getTailSlot(offset uint64) *slot {
 	position := p.frontier + offset
-	if position > p.computeFetchLimit() || !p.pins.isPinned(position) {
+	if position > p.computeFetchLimit() || !p.checker.IsPinned(position) {
 		return nil
 	}
 	return p.getSlot(position)
@@ -188,9 +183,8 @@ func (p *protocol) fetch(s *slot, isPrefixOnly bool) {
 
 // sendFetch completes request with what is known of s.
 func (p *protocol) sendFetch(s *slot, request fetchRequest) {
-	request.position, request.sentAt, request.isBeyondFrontier = s.position, p.now, s.position > p.frontier
-	request.isProven, request.isExpected = s.position <= p.tail.proof.Position, s.isOccupied || s.position <= p.occupiedThrough
-	request.isTailVerified = p.tail.isVerified
+	request.Fetch = p.checker.BeginFetch(s.position, s.isOccupied || s.position <= p.occupiedThrough)
+	request.isBeyondFrontier = s.position > p.frontier
 	p.health.observeRequest(p.now)
 	p.counters.FetchCount++
 	p.effects.fetches = append(p.effects.fetches, request)
@@ -199,19 +193,14 @@ func (p *protocol) sendFetch(s *slot, request fetchRequest) {
 func (p *protocol) handleFetchResult(result fetchResult) {
 	p.health.observeResponse(&p.health.getLatency, result.latency, result.err)
 	if result.err == nil && !result.isPrefixOnly && result.decodeError == nil {
-		p.compareResponse(result.position, result.entry.Checksum, "returned an entry")
+		p.checker.CompareResponse(result.Position, result.entry.Checksum, "returned an entry")
 	}
-	if !p.pins.isPinned(result.position) {
+	if !p.checker.IsPinned(result.Position) {
 		return
 	}
 	isVacant := errors.Is(result.err, objectstore.ErrNotFound)
-	if !result.isExpected && isVacant {
-		p.observeTailPosition(result.position, result.sentAt)
-	}
-	if isVacant && result.isTailVerified && !p.tail.hasExpiredSince(result.sentAt) && !result.isExpected {
-		// Nothing at or above a vacant position has been acknowledged.
-		p.barriers.addProof(result.barrierEpoch, result.position-1)
-		p.observeVacancy(result.position, result.sentAt)
+	if isVacant && p.checker.ObserveNotFound(result.Fetch) {
+		p.barriers.addProof(result.barrierEpoch, result.Position-1)
 		p.confirmedAt = p.now
 	}
 	if isVacant || result.err == nil && result.isPrefixOnly {
@@ -224,10 +213,10 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		// The probe found an entry, so it proves nothing and must be repeated.
 		b.lastEvidenceAt = distantPast
 	}
-	s := p.slots[result.position]
+	s := p.slots[result.Position]
 	if s == nil || s.entry != nil {
-		if isVacant && result.isExpected {
-			p.requestAudit(result.position) // A peer has supplied the entry since the request.
+		if isVacant && result.IsExpected {
+			p.checker.RequestAudit(result.Position) // A peer has supplied the entry since the request.
 		}
 		return
 	}
@@ -240,11 +229,14 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		p.barriers.findAge.observe(max(p.now-s.openedAt, 1))
 	}
 	switch {
-	case isVacant && result.isExpected:
-		p.markMissing(s, result.fetchRequest)
+	case isVacant && result.IsExpected:
+		// The witness may have been refuted since the request.
+		if s.isOccupied || s.position <= p.occupiedThrough {
+			p.checker.MarkMissing(result.Fetch)
+		}
 	case isVacant:
-		if !s.wasVacant || result.sentAt > s.vacantAt {
-			s.wasVacant, s.vacantAt = true, result.sentAt
+		if !s.wasVacant || result.SentAt > s.vacantAt {
+			s.wasVacant, s.vacantAt = true, result.SentAt
 		}
 	case result.err != nil:
 	case result.isPrefixOnly:
@@ -268,7 +260,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 func (p *protocol) acceptFetchedEntry(s *slot, result fetchResult) {
 	p.tailReader.meanEntryBytes += (len(result.body) - p.tailReader.meanEntryBytes) / 8
 	p.decide(s, result.entry)
-	if !p.relay.hasUncheckedWrites() {
+	if p.checker.CanRelay() {
 		p.shareEntry(s, result.body)
 	}
 }
@@ -285,7 +277,7 @@ func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {
 	case isVacant && p.tailReader.readAhead > 0:
 		p.tailReader.readAhead--
 	case result.err != nil, p.reliesOnParent():
-	case p.slots[result.position] != nil && !p.slots[result.position].isOpen:
+	case p.slots[result.Position] != nil && !p.slots[result.Position].isOpen:
 		p.tailReader.readAhead = min(p.tailReader.readAhead+1, p.tailReader.replay.size)
 	}
 }

@@ -184,6 +184,25 @@ func (g *group) listHeardIDs(now time.Duration) []uint64 {
 	return ids
 }
 
+// countWitnesses counts the running peers that say that they have committed position.
+func (g *group) countWitnesses(position uint64, now time.Duration) (count int) {
+	for _, peer := range g.peers {
+		if peer.committed >= position && (peer.isInGroup(now) || now-peer.parent.reportedAt < silenceTimeout && !peer.isRefuted) {
+			count++
+		}
+	}
+	return count
+}
+
+// refuteWitnesses has the peers ignored that say that they have committed the vacant position.
+func (g *group) refuteWitnesses(position uint64) {
+	for _, peer := range g.peers {
+		if peer.committed >= position {
+			peer.isRefuted, peer.heardAt = true, distantPast
+		}
+	}
+}
+
 // setPeers also forgets every use of a peer that is no longer one.
 func (p *protocol) setPeers(peers []Peer) {
 	p.group.setPeers(peers)

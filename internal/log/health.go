@@ -106,3 +106,8 @@ func (h *storeHealth) isFailing(now time.Duration) bool {
 func (h *storeHealth) isOverdue(requests unansweredRequests, now time.Duration) bool {
 	return requests.unansweredCount >= 3 && now-requests.unansweredSince > 3*max(h.putLatency.getHedgeDelay(), initialLatency)
 }
+
+// isSilent also covers an idle member, which sends too few requests for isFailing.
+func (h *storeHealth) isSilent(now time.Duration) bool {
+	return h.isFailing(now) || h.unansweredCount > 0 && now-h.unansweredSince > idlePollInterval
+}

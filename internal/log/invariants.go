@@ -1,6 +1,7 @@
 package log
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
@@ -16,6 +17,7 @@ func (p *protocol) assert(isTrue bool, invariant string, position uint64) {
 
 // checkInvariants runs after each step, on the state and on the work that is about to start.
 func (p *protocol) checkInvariants() {
+	p.failure = cmp.Or(p.failure, p.checker.CheckInvariants())
 	p.assert(p.committed <= p.occupiedThrough && p.occupiedThrough <= p.frontier, "committed <= occupiedThrough <= frontier", p.committed)
 	b := &p.barriers
 	p.assert(b.releasedEpoch <= b.provenEpoch && b.provenEpoch <= b.sealedEpoch, "releasedEpoch <= provenEpoch <= sealedEpoch", p.committed)
@@ -28,6 +30,6 @@ func (p *protocol) checkInvariants() {
 		position := p.effects.claims[index].entry.Position
 		// Entry.GetProvenPosition relies on the window.
 		p.assert(position > p.committed && position <= p.committed+logformat.ClaimWindow, "a claim lies within claimWindow of committed", position)
-		p.assert(p.pins.isPinned(position), "a claimed position is pinned", position)
+		p.assert(p.checker.IsPinned(position), "a claimed position is pinned", position)
 	}
 }

@@ -82,13 +82,13 @@ func (l *Log) EnablePredecessors() { l.namesPredecessors.Store(true) }
 
 // ReportWitness makes the log check the store, unless it soon reaches position by itself.
 func (l *Log) ReportWitness(position uint64) {
-	l.enqueueInput(func(p *protocol) { p.handleReportedPosition(position) })
+	l.enqueueInput(func(p *protocol) { p.checker.HandleReportedPosition(position) })
 }
 
 // CheckEntry makes the log compare the store with a position that it has
 // committed. A missing or undecodable entry is passed to Config.OnDamage.
 func (l *Log) CheckEntry(position uint64) {
-	l.enqueueInput(func(p *protocol) { p.handleCheckRequest(checkRequest{position: position}) })
+	l.enqueueInput(func(p *protocol) { p.checker.HandleCheckRequest(position, false) })
 }
 
 // Receive handles a message from a peer, and takes ownership of its bytes.
@@ -125,7 +125,6 @@ func (l *Log) enqueueInput(input func(*protocol)) {
 func (l *Log) Run(ctx context.Context) error {
 	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
 	p := newProtocol(l.config, l.config.Scheduler, &l.intake, l.config.Scheduler.Uint64())
-	p.pins.dateJumpCount = l.config.Clock.CountDateJumps()
 	group.Go(func() error { return l.runProtocol(ctx, group, p) })
 	group.Go(func() error { return l.runDeliveries(ctx) })
 	err := group.Wait()
@@ -156,8 +155,7 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 		if l.config.GetLogTime != nil {
 			p.consumerTime = l.config.GetLogTime(p.storeTime)
 		}
-		p.observeDateJumps(l.config.Clock.CountDateJumps())
-		p.expireTailCheck()
+		p.checker.BeginStep(l.config.Clock.CountDateJumps())
 		for _, input := range inputs {
 			input(p)
 		}

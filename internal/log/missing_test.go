@@ -3,15 +3,14 @@ package log
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+	"github.com/stretchr/testify/require"
 )
 
 // storeLog stores the positions up to lastPosition as one sequential claimant would, and counts them as acknowledged.
@@ -115,7 +114,7 @@ func TestStartFillsHolesThatACrashLeft(t *testing.T) {
 			c.run(func(ctx context.Context) {
 				c.startMembers(ctx, 1)
 				c.members[0].startRead()
-				c.sleep(ctx, suspectGapDelay+time.Second)
+				c.sleep(ctx, integrity.SuspectGapDelay+time.Second)
 				c.members[0].writeEntries(ctx, 2)
 			})
 			requireAllCompleted(t, c.members)
@@ -150,7 +149,7 @@ func TestLaggingMemberStopsAtMissingEntry(t *testing.T) {
 				lagging.readLatencies = nil
 				setLagging(lagging, true)
 				c.members[1].writeEntries(ctx, 5)
-				c.sleep(ctx, tailTimeout)
+				c.sleep(ctx, integrity.TailTimeout)
 				c.removeEntries(1, 3)
 				setLagging(lagging, false)
 				lagging.startRead()
@@ -206,10 +205,10 @@ func TestIdleMemberReportsLossOfItsLastEntry(t *testing.T) {
 		c.run(func(ctx context.Context) {
 			c.startMembers(ctx, 1)
 			c.members[0].writeEntries(ctx, 3)
-			c.sleep(ctx, 2*auditInterval)
+			c.sleep(ctx, 2*integrity.AuditInterval)
 			c.retiredSegmentCount = retiredSegmentCount
 			c.removeEntries(1, 3)
-			c.sleep(ctx, auditInterval+time.Second)
+			c.sleep(ctx, integrity.AuditInterval+time.Second)
 		})
 		require.NoError(t, c.members[0].runErr)
 		require.Equal(t, retiredSegmentCount == 0, len(c.members[0].damagedPositions) > 0)
@@ -269,7 +268,7 @@ func TestWrongRecordDoesNotStopServingMembers(t *testing.T) {
 		c.witnesses = []Witness{{Position: 1 << 40}}
 		c.members[0].ReportWitness(1 << 40)
 		c.bucket.Outage = simstore.OutageRefuse
-		c.sleep(ctx, 2*tailTimeout)
+		c.sleep(ctx, 2*integrity.TailTimeout)
 		c.bucket.Outage = simstore.OutageNone
 		c.sleep(ctx, time.Second)
 		c.runLoad(ctx, 10*time.Second, 20, 20)
@@ -293,7 +292,7 @@ func TestStartContinuesOnceARecordIsContradicted(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 1)
 		c.members[0].startRead()
-		c.sleep(ctx, 2*refutationDelay)
+		c.sleep(ctx, 2*integrity.RefutationDelay)
 	})
 	requireAllCompleted(t, c.members)
 }
@@ -307,20 +306,9 @@ func TestRecordStopsCountingOnceTheMemberServes(t *testing.T) {
 		c.startMembers(ctx, 1)
 		// The new member's first read passes with a token that its peer commits.
 		c.runLoad(ctx, 2*time.Second, 20, 20)
-		c.sleep(ctx, 3*refutationDelay)
+		c.sleep(ctx, 3*integrity.RefutationDelay)
 	})
 	requireAllCompleted(t, c.members)
-}
-
-func TestCostlySurveyIsNotRepeatedAtOnce(t *testing.T) {
-	for readCount, isRepeated := range map[int]bool{cheapReadCount: true, cheapReadCount + 1: false} {
-		p := newProtocol(Config{SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
-		p.handleSurveyResult(surveyResult{surveyRequest: *p.step().survey, readCount: readCount})
-		p.observeDateJumps(1)
-		require.Equal(t, isRepeated, p.step().survey != nil)
-		p.now += minCheckInterval
-		require.Equal(t, !isRepeated, p.step().survey != nil)
-	}
 }
 
 func TestDelayedHeartbeatDoesNotOverruleARecord(t *testing.T) {

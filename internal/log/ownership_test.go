@@ -2,21 +2,22 @@ package log
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/integrity"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 // newProcessCopy returns a process as a memory snapshot restores it: equal to every
 // other copy, clock included, except for the operating system's random numbers.
 func newProcessCopy(randomSeed uint64) *protocol {
 	const memberID, incarnation = 1, 100
-	p := newProtocol(Config{ClusterID: testClusterID, SegmentSize: 1024, MemberID: memberID}, rand.NewPCG(randomSeed, 0), &intake{}, incarnation)
+	p := newProtocol(Config{ClusterID: testClusterID, SegmentSize: 1024, MemberID: memberID, Logger: slog.New(slog.DiscardHandler)}, rand.NewPCG(randomSeed, 0), &intake{}, incarnation)
 	p.pinAndObserveEmptyLog()
 	return p
 }
@@ -36,7 +37,7 @@ func claimFirstPosition(t *testing.T, p *protocol, records ...string) claimReque
 func fetchClaim(t *testing.T, p *protocol, claim claimRequest) logformat.Entry {
 	entry, err := logformat.DecodeEntry(*claim.object, testClusterID, 1)
 	require.NoError(t, err)
-	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: *claim.object, entry: entry})
+	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{Fetch: integrity.Fetch{Position: 1}}, body: *claim.object, entry: entry})
 	return *p.slots[1].entry
 }
 
@@ -80,7 +81,7 @@ func TestFingerprintDistinguishesCopiesOfProcess(t *testing.T) {
 	}
 	prefix := (*original.effects.claims[0].object)[:maxFingerprintBytes]
 	for _, p := range []*protocol{original, restored} {
-		p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1, isPrefixOnly: true}, body: prefix})
+		p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{Fetch: integrity.Fetch{Position: 1}, isPrefixOnly: true}, body: prefix})
 	}
 	assert.NotNil(t, original.slots[1].entry)
 	assert.Nil(t, restored.slots[1].entry)

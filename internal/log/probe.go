@@ -38,7 +38,7 @@ func (p *protocol) probeTail(requestedEpoch uint64) {
 		return
 	}
 	p.requestProof(requestedEpoch)
-	if p.health.isFailing(p.now) || !p.tail.isVerified {
+	if p.health.isFailing(p.now) || !p.checker.IsTailVerified() {
 		return // No 404 would arrive, or count. followTail keeps probing at a low rate.
 	}
 	if p.reliesOnProber() {
@@ -70,7 +70,7 @@ func (p *protocol) selectProbeTarget(tail *slot, index int) *slot {
 	}
 	maxAge := p.getProbeSnapshot().ComputeMaxTargetAge(index, p.random.Float64())
 	for position := p.occupiedThrough + 1; position <= min(p.frontier, p.committed+logformat.ClaimWindow); position++ {
-		if s := p.slots[position]; s != nil && s.isOpen && !s.isOccupied && p.now-s.openedAt < maxAge && p.pins.isPinned(position) {
+		if s := p.slots[position]; s != nil && s.isOpen && !s.isOccupied && p.now-s.openedAt < maxAge && p.checker.IsPinned(position) {
 			return s
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // newRequester returns a copy of a process, as newProcessCopy does, that uses member 0 as its prober.
 func newRequester(randomSeed uint64) *protocol {
 	p := newProcessCopy(randomSeed)
-	p.tail.isVerified, p.barriers.requester.hasProber = true, true
+	p.barriers.requester.hasProber = true
 	return p
 }
 
@@ -63,7 +63,7 @@ func TestRequesterRefusesProofThatItsOwnProbeWouldNotGive(t *testing.T) {
 	t.Run("unverified tail", func(t *testing.T) {
 		p := newRequester(1)
 		request := requestRead(t, p)
-		p.tail.expire(p.now)
+		p.expireTail()
 		p.handleProofResponse(proofResponse{requestID: request.requestID})
 		assert.Empty(t, p.barriers.proofs)
 	})
@@ -78,14 +78,13 @@ func TestProberForwardsOnlyValidProofs(t *testing.T) {
 	}{
 		"valid":                    {beforeProbe: doNothing, beforeResponse: doNothing, isForwarded: true},
 		"probe before the request": {beforeProbe: doNothing, beforeResponse: doNothing, isRequestLate: true},
-		"unverified tail":          {beforeProbe: func(p *protocol) { p.tail.expire(0) }, beforeResponse: doNothing},
+		"unverified tail":          {beforeProbe: (*protocol).expireTail, beforeResponse: doNothing},
 		"missing entry":            {beforeProbe: func(p *protocol) { p.occupiedThrough = 1 }, beforeResponse: doNothing},
-		"lost pin":                 {beforeProbe: doNothing, beforeResponse: func(p *protocol) { p.observeDateJumps(1) }},
-		"suspected second winner":  {beforeProbe: doNothing, beforeResponse: func(p *protocol) { p.auditor.isSuspended, p.auditor.isAuditing, p.auditor.suspendedAt = true, true, 0 }},
+		"lost pin":                 {beforeProbe: doNothing, beforeResponse: func(p *protocol) { p.checker.BeginStep(1) }},
+		"suspected second winner":  {beforeProbe: doNothing, beforeResponse: func(p *protocol) { p.checker.SuspectConflict(1) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newProcessCopy(1)
-			p.tail.isVerified = true
 			p.intake.addReader()
 			if !testCase.isRequestLate {
 				p.handleProofRequest(requesterID, proofRequest{requestID})

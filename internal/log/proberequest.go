@@ -86,7 +86,7 @@ func (p *protocol) setProber(proberID uint64) {
 func (p *protocol) requestProof(requestedEpoch uint64) {
 	b := &p.barriers
 	r := &b.requester
-	if !r.hasProber || !p.tail.isVerified || requestedEpoch <= r.requestedEpoch || !p.isDue(r.lastRequestAt+p.getProbeSnapshot().ComputeRequestInterval()) {
+	if !r.hasProber || !p.checker.IsTailVerified() || requestedEpoch <= r.requestedEpoch || !p.isDue(r.lastRequestAt+p.getProbeSnapshot().ComputeRequestInterval()) {
 		return
 	}
 	b.sealedEpoch = p.intake.sealEpoch()
@@ -106,11 +106,11 @@ func (p *protocol) handleProofResponse(m proofResponse) {
 	index := slices.IndexFunc(r.requests, func(request sentRequest) bool { return request.id == m.requestID })
 	if index >= 0 {
 		request := r.requests[index]
-		if !p.tail.isVerified || m.position < request.occupiedThrough {
+		if !p.checker.CanAcceptPeerProof(m.position, request.occupiedThrough) {
 			return
 		}
 		p.barriers.addProof(request.epoch, m.position)
-		p.observeVacancy(m.position+1, request.sentAt)
+		p.checker.ObserveVacancy(m.position+1, request.sentAt)
 		p.counters.SharedProofCount++
 		r.answeredEpoch = max(r.answeredEpoch, request.epoch)
 	}
@@ -125,7 +125,7 @@ func (p *protocol) handleProofResponse(m proofResponse) {
 // They do once a response is overdue, or a proof lies beyond a tail that has stopped.
 func (p *protocol) reliesOnProber() bool {
 	r := &p.barriers.requester
-	if !r.hasProber || !p.tail.isVerified {
+	if !r.hasProber || !p.checker.IsTailVerified() {
 		return false
 	}
 	timeout := max(p.health.putLatency.getHedgeDelay(), p.health.getLatency.getHedgeDelay())

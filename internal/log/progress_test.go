@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+	"github.com/stretchr/testify/require"
 )
 
 // failWrites gives outcome to every PUT of m. A nil outcome ends the fault.
@@ -151,7 +151,7 @@ func TestIdleMemberNoticesRefusedWrites(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 1)
 		c.members[0].failWrites(refusedWrite)
-		c.sleep(ctx, 2*selfTestInterval)
+		c.sleep(ctx, 2*integrity.SelfTestInterval)
 		require.Greater(t, c.members[0].getWriteStall(), 10*time.Second)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/log/topology"
@@ -39,20 +40,13 @@ func (e *TombstoneError) Unwrap() error { return ErrTruncated }
 
 // effects is the work that the protocol hands to its caller.
 type effects struct {
-	claims           []claimRequest
-	fetches          []fetchRequest
-	confirmations    []confirmation
-	multicasts       []multicast
-	unicasts         []unicast
-	acquiredSegments []uint64
-	releasedSegments []uint64
-	renewsPins       bool
-	prefetches       []logformat.Batch
-	// At most one survey, one audit and one self-test are in flight.
-	survey         *surveyRequest
-	audit          *auditRequest
-	startsSelfTest bool
-	delivery       Delivery
+	claims     []claimRequest
+	fetches    []fetchRequest
+	multicasts []multicast
+	unicasts   []unicast
+	prefetches []logformat.Batch
+	checks     integrity.Requests
+	delivery   Delivery
 	// wakeAt is when step must run again, if no input comes first.
 	wakeAt time.Duration
 }
@@ -111,11 +105,8 @@ type protocol struct {
 	decidedBytes int
 	// confirmedAt is when this member last learnt something from the store, directly or through a peer.
 	confirmedAt time.Duration
-	// vacantPosition and vacantAt are those of Status.
-	vacantPosition uint64
-	vacantAt       time.Duration
 
-	pins       pinSet
+	checker    *integrity.Checker
 	pool       batchPool
 	group      group
 	health     storeHealth
@@ -130,12 +121,7 @@ type protocol struct {
 	downstream downstream
 	barriers   barriers
 	relay      relay
-	tail       tailCheck
-	auditor    auditor
 	writes     writeProgress
-	checksums  checksumHistory
-
-	markerChecks markerCheckQueue
 
 	// members is the core of the group as of this step, or this member alone if it follows.
 	members                          []*peerState
@@ -168,7 +154,6 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		frontier:        config.Position,
 		slots:           map[uint64]*slot{},
 		confirmedAt:     distantPast,
-		pins:            newPinSet(config.SegmentSize, config.Position+1),
 		pool:            batchPool{byID: map[logformat.BatchID]*pooledBatch{}},
 		group:           group{self: peerState{Peer: Peer{ID: config.MemberID, Zone: config.Zone}, couldClaimAt: distantPast}, coreSize: tuning.CoreSize},
 		health:          storeHealth{slowdown: 1},
@@ -177,14 +162,12 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		tailReader:      tailReader{lastPollAt: distantPast, replay: replayWindow{size: initialReplayWindow, answeredSentAt: distantPast}},
 		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
 		growth:          growthMeter{measuredAt: distantPast, largeEntryBytes: cmp.Or(tuning.LargeEntryBytes, defaultLargeEntryBytes)},
-		relay:           relay{lastRequestAt: distantPast, uncheckedAt: distantPast, checkRequestedAt: distantPast},
-		markerChecks:    markerCheckQueue{pacedUntil: distantPast},
+		relay:           relay{lastRequestAt: distantPast},
 		nextHeartbeatAt: distantPast,
 		logger:          config.Logger,
-		tail:            newTailCheck(),
-		auditor:         newAuditor(config.Position),
 		writes:          newWriteProgress(),
 	}
+	p.checker = p.newChecker(config)
 	p.members = p.group.listMembers(nil, 0)
 	p.updatePlan()
 	return p
@@ -196,11 +179,7 @@ func (p *protocol) step() effects {
 	p.commitPrefix()
 	p.growth.update(p.now)
 	p.releaseBarriers()
-	p.checkTail()
-	p.resolveMissingEntry()
-	p.scheduleAudits()
-	p.effects.acquiredSegments, p.effects.releasedSegments = p.pins.updateSegments(p.committed)
-	p.checkRetirement()
+	p.runChecks()
 	p.updateGroup()
 	p.updateSchedule()
 
@@ -218,13 +197,12 @@ func (p *protocol) step() effects {
 		p.followTail()
 		p.probeTail(requestedEpoch)
 	}
-	p.sendMarkerChecks()
-	p.confirmUncheckedWrites()
+	p.checker.ScheduleConfirmations(p.health.getLatency.getHedgeDelay(), p.countGroupMembers() > 1)
 	p.sendUpdate()
 	p.checkInvariants()
 
 	result := p.effects
-	p.effects = effects{}
+	result.checks, p.effects = p.checker.TakeRequests(), effects{}
 	return result
 }
 
@@ -279,7 +257,7 @@ func (p *protocol) skipOccupied(position uint64) uint64 {
 func (p *protocol) decide(s *slot, entry logformat.Entry) {
 	p.assert(s.entry == nil && entry.Position == s.position, "a position is decided once, with an entry of its own", s.position)
 	if s.announcement != nil && s.announcement.checksum != entry.Checksum {
-		p.suspectConflict(s.position)
+		p.checker.SuspectConflict(s.position)
 	}
 	s.entry, s.announcement = &entry, nil
 	p.decidedBytes += logformat.EstimateEncodedBytes(entry.Batches)
@@ -287,16 +265,9 @@ func (p *protocol) decide(s *slot, entry logformat.Entry) {
 	if entry.IsStray() {
 		p.logger.Warn("a log object of another cluster counts as an empty entry", "key", logformat.FormatKey(s.position))
 	}
-	if position := entry.GetProvenPosition(); position > max(p.committed, p.tail.proof.Position) {
-		p.addWitness(Witness{Position: position, Key: logformat.FormatKey(entry.Position), IsProof: true})
-	}
-	// A member that is far behind loses every race, and a slow link delivers old entries. Each shows the tail only at its own time.
-	entryAge := time.Duration(p.storeTime-entry.Timestamp) * time.Millisecond
-	if s.isOpen && entryAge < tailTimeout {
-		p.observeTailPosition(s.position, min(s.openedAt, p.now-entryAge))
-	}
-	if s.missing != nil {
-		p.requestAudit(s.position)
+	p.occupiedThrough = max(p.occupiedThrough, p.checker.ObserveEntry(s.entry))
+	if s.isOpen {
+		p.checker.ObserveRaceEnd(s.position, s.openedAt, time.Duration(p.storeTime-entry.Timestamp)*time.Millisecond)
 	}
 	p.markOccupied(s, 0)
 	p.confirmedAt = p.now
@@ -310,11 +281,11 @@ func (p *protocol) decide(s *slot, entry logformat.Entry) {
 		if entry.Batches[index].IsOwn {
 			// The batch was cut after its epoch was sealed, so the position was vacant then.
 			p.barriers.addProof(pooled.barrierEpoch, s.position-1)
-			p.observeVacancy(s.position, pooled.createdAt)
+			p.checker.ObserveVacancy(s.position, pooled.createdAt)
 		}
 		pooled.isDecided, pooled.target = true, max(pooled.target, s.position)
 	}
-	if !p.relay.hasUncheckedWrites() {
+	if p.checker.CanRelay() {
 		p.downstream.observeEntry(entry)
 	}
 	isForeign := p.isForeign(entry.ClaimantID)
@@ -348,16 +319,16 @@ func (p *protocol) addToPool(batch *pooledBatch) {
 // position waits, so nothing is applied or acknowledged ahead of a hole.
 func (p *protocol) commitPrefix() {
 	previous := p.committed
-	for !p.isConsumerFull && !p.isSuspended() {
+	for !p.isConsumerFull {
 		s := p.slots[p.committed+1]
-		if s == nil || s.entry == nil || !p.checkPredecessor(s.entry) {
+		if s == nil || s.entry == nil || !p.checker.CanCommit(s.entry) {
 			break
 		}
 		delete(p.slots, s.position)
 		p.tailReader.releaseResponses(s)
 		p.decidedBytes -= logformat.EstimateEncodedBytes(s.entry.Batches)
 		p.committed = s.position
-		p.checksums.add(s.position, s.entry.Checksum)
+		p.checker.Commit(s.position)
 		p.observeCommit(s)
 		p.logTime = max(p.logTime, s.entry.Timestamp)
 		p.growth.observeEntry(s.entry)
@@ -368,21 +339,5 @@ func (p *protocol) commitPrefix() {
 	p.frontier = p.skipOccupied(max(p.frontier, p.occupiedThrough))
 	if p.committed/pruneEntryCount > previous/pruneEntryCount || p.now >= p.nextHeartbeatAt {
 		p.pool.prune(p.committed, p.now)
-	}
-}
-
-func (p *protocol) handlePinResult(segment uint64, isValid bool) {
-	// A retirement is final, also if an earlier check that found none arrives later.
-	if wasValid, isKnown := p.pins.isValid[segment]; p.pins.isNeeded(segment) && (wasValid || !isKnown) {
-		p.pins.isValid[segment] = isValid
-	}
-}
-
-// checkRetirement stops the log only once it has reached a retired segment. If a
-// lifecycle rule has removed the markers of earlier ones, the member must get as
-// far as the missing entry, or it would start again at the same position forever.
-func (p *protocol) checkRetirement() {
-	if isValid, isKnown := p.pins.isValid[p.pins.first]; isKnown && !isValid {
-		p.failure = ErrTruncated
 	}
 }

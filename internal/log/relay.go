@@ -1,7 +1,6 @@
 package log
 
 import (
-	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
@@ -24,36 +23,6 @@ type relay struct {
 	byteCount int
 	// lastRequestAt is when this member last asked for entries.
 	lastRequestAt time.Duration
-	// uncheckedAt is when this member last read a write that no later check of the identity covers, or distantPast.
-	// The last check for such writes was requested at checkRequestedAt.
-	uncheckedAt, checkRequestedAt time.Duration
-}
-
-// observeFetchedBatches notes unknown writes. A member without linked peers accepts them with no new check of the identity.
-func (p *protocol) observeFetchedBatches(batches []logformat.Batch) {
-	isUnknownWrite := func(batch logformat.Batch) bool { return len(batch.Payload) > 0 && p.pool.byID[batch.ID] == nil }
-	if p.checksIdentity && p.countGroupMembers() == 1 && slices.ContainsFunc(batches, isUnknownWrite) {
-		p.relay.uncheckedAt = p.now
-	}
-}
-
-// observeIdentityCheck takes a successful check that was sent at or after since.
-func (r *relay) observeIdentityCheck(since time.Duration) {
-	if since >= r.uncheckedAt {
-		r.uncheckedAt = distantPast
-	}
-}
-
-// hasUncheckedWrites reports whether this member may pass on only its own wins. Another entry
-// may come from a deleted prefix, and the receiver would acknowledge its writes in it.
-func (r *relay) hasUncheckedWrites() bool { return r.uncheckedAt != distantPast }
-
-// confirmUncheckedWrites has the identity checked once a link has returned.
-func (p *protocol) confirmUncheckedWrites() {
-	if r := &p.relay; r.hasUncheckedWrites() && p.countGroupMembers() > 1 && p.isDue(r.checkRequestedAt+minCheckInterval) {
-		r.checkRequestedAt = p.now
-		p.effects.confirmations = append(p.effects.confirmations, confirmation{identitySince: r.uncheckedAt})
-	}
 }
 
 func (r *relay) addEntry(entry logformat.Entry) {
@@ -71,7 +40,7 @@ func (p *protocol) requestEntries(peerID, peerCommitted uint64) {
 	// The store can answer enough requests to count as healthy, and still fail each GET of the entry that blocks the prefix.
 	next := p.slots[p.committed+1]
 	isBlocked := next != nil && next.entry == nil && next.fetches.count >= relayFetchCount && next.fetches.inFlightCount == 0
-	if !isBlocked && !p.health.isFailing(p.now) && p.getMissingSlot() == nil || p.now < p.relay.lastRequestAt+relayRequestInterval {
+	if !isBlocked && !p.health.isFailing(p.now) && !p.checker.IsNextEntryMissing() || p.now < p.relay.lastRequestAt+relayRequestInterval {
 		return
 	}
 	var request entryRequest
@@ -87,7 +56,7 @@ func (p *protocol) requestEntries(peerID, peerCommitted uint64) {
 }
 
 func (p *protocol) handleEntryRequest(senderID uint64, m entryRequest) {
-	if p.relay.hasUncheckedWrites() {
+	if !p.checker.CanRelay() {
 		return
 	}
 	entries, byteCount := p.relay.entries, 0
@@ -104,7 +73,7 @@ func (p *protocol) handleEntryResponse(m entryResponse) {
 	if s := p.getSlot(m.position); s != nil && s.entry == nil && p.hasRoomFor(m.position) {
 		if entry, err := logformat.DecodeEntry(m.object, p.clusterID, m.position); err == nil {
 			if s.wasVacant {
-				p.requestAudit(s.position) // The 404 may have followed the commit.
+				p.checker.RequestAudit(s.position) // The 404 may have followed the commit.
 			}
 			p.decide(s, entry)
 		}

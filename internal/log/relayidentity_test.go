@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/stretchr/testify/require"
 )
 
 // A member that hears no peer still broadcasts, and the writer may hear it.
@@ -20,7 +20,7 @@ func TestEntryThatWasReadWithoutLinksIsNotAnnounced(t *testing.T) {
 	p.step()
 	p.markOpen(p.getSlot(1))
 	entry := logformat.Entry{Position: 1, ClaimantID: 2, Batches: []logformat.Batch{{ID: logformat.BatchID{Incarnation: 2, Sequence: 1}, Payload: []byte("write")}}}
-	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{position: 1}, body: logformat.EncodeEntry(entry, testClusterID), entry: entry})
+	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{Fetch: integrity.Fetch{Position: 1}}, body: logformat.EncodeEntry(entry, testClusterID), entry: entry})
 	require.NotNil(t, p.getSlot(1).entry)
 	require.Empty(t, p.effects.multicasts)
 }
@@ -42,7 +42,7 @@ func TestIdentityCheckAfterRestoredLinkIsRepeatedUntilItPasses(t *testing.T) {
 		c.sleep(ctx, 2*idlePollInterval)
 		require.Zero(t, checkCount)
 		c.network.RestoreLinks()
-		c.sleep(ctx, 10*minCheckInterval)
+		c.sleep(ctx, 10*integrity.MinCheckInterval)
 	})
 	require.Equal(t, 3, checkCount)
 }

@@ -27,7 +27,7 @@ func (w *replayWindow) observeResult(result fetchResult) {
 		w.size = max(w.size/2, minReplayWindow)
 	case result.err != nil, result.latency > requestTimeout: // The process was paused.
 	default:
-		w.latency, w.answeredSentAt = result.latency, max(w.answeredSentAt, result.sentAt)
+		w.latency, w.answeredSentAt = result.latency, max(w.answeredSentAt, result.SentAt)
 		if result.latency > targetReplayLatency {
 			w.size = max(w.size-1, minReplayWindow)
 		} else {

@@ -53,7 +53,7 @@ func (p *protocol) updateSchedule() {
 	wasActive := p.schedule.IsActive()
 	p.schedule.Update(pacing.View{
 		GroupID:      p.getGroupID(),
-		CanFollow:    p.writesMarkers() && p.tail.isVerified && p.occupiedThrough < p.committed+logformat.ClaimWindow && !p.health.isFailing(p.now),
+		CanFollow:    p.writesMarkers() && p.checker.IsTailVerified() && p.occupiedThrough < p.committed+logformat.ClaimWindow && !p.health.isFailing(p.now),
 		Interval:     p.budget.plan.ScheduleInterval,
 		NextPosition: p.occupiedThrough + 1,
 		ResolveDelay: p.health.putLatency.getHedgeDelay(),
@@ -115,7 +115,7 @@ func (p *protocol) pollForeignPositions() {
 	var bestScore float64
 	for position := p.occupiedThrough + 1; position <= min(p.computeFetchLimit(), p.committed+logformat.ClaimWindow); position++ {
 		pollAt := p.schedule.ComputeDueTime(position) + minAge
-		if !p.pins.isPinned(position) || !p.isDue(pollAt) {
+		if !p.checker.IsPinned(position) || !p.isDue(pollAt) {
 			break
 		}
 		s := p.getSlot(position)

@@ -44,7 +44,7 @@ func (p *protocol) updateGroup() {
 
 // isFitToClaim reports whether nothing that this member knows without its peers speaks against its claims.
 func (p *protocol) isFitToClaim() bool {
-	return p.canReachStore() && p.tail.isVerified && p.frontier < p.committed+logformat.ClaimWindow && p.pins.isPinned(p.frontier+1)
+	return p.canReachStore() && p.checker.CanClaim(p.frontier+1)
 }
 
 // updateCore sends a core member's heartbeats.
@@ -151,7 +151,7 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 	case update:
 		p.handleUpdate(m)
 	case checkRequest:
-		p.handleCheckRequest(m)
+		p.checker.HandleCheckRequest(m.position, m.isConflict)
 	case probeOffer, offerReply, proofRequest, proofResponse:
 		p.handleProbeMessage(senderID, m)
 	case entryRequest:

@@ -74,8 +74,6 @@ type slot struct {
 	wasVacant          bool
 	vacantAt           time.Duration
 	decodeFailureCount int
-	// missing is set by a 404 to a GET that was sent after the position was known to be occupied.
-	missing *missingEntry
 }
 
 // isUndecided reports whether the group may still win s, which is nil once committed.

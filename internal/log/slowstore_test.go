@@ -5,19 +5,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
-// The response delay rises gradually, so the 404s never arrive tailTimeout apart.
+// The response delay rises gradually, so the 404s never arrive integrity.TailTimeout apart.
 func TestDelayedResponsesDoNotRenewTailCheck(t *testing.T) {
 	for name, test := range map[string]struct{ responseDelay, entryAge, requestStall time.Duration }{
-		"delay above tailTimeout":                 {8 * time.Second, 5 * time.Second, 0},
-		"delay above tailTimeout, then one stall": {8 * time.Second, 6 * time.Second, 7 * time.Second},
-		"delay below tailTimeout, then one stall": {2500 * time.Millisecond, 3100 * time.Millisecond, 4 * time.Second},
+		"delay above integrity.TailTimeout":                 {8 * time.Second, 5 * time.Second, 0},
+		"delay above integrity.TailTimeout, then one stall": {8 * time.Second, 6 * time.Second, 7 * time.Second},
+		"delay below integrity.TailTimeout, then one stall": {2500 * time.Millisecond, 3100 * time.Millisecond, 4 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 1)
@@ -101,9 +101,9 @@ func TestStoreLatencyBelowTailTimeoutStillServes(t *testing.T) {
 
 func TestStoreSlowerThanTailTimeoutStillServes(t *testing.T) {
 	expected := knownbug.ExpectFailure(t, "1.30", knownbug.Always)
-	members := startMemberOnSlowStore(t, tailTimeout+time.Second)
+	members := startMemberOnSlowStore(t, integrity.TailTimeout+time.Second)
 	for seed := range uint64(8) {
-		members = append(members, runCallsOnSlowStore(t, seed, tailTimeout+100*time.Millisecond)...)
+		members = append(members, runCallsOnSlowStore(t, seed, integrity.TailTimeout+100*time.Millisecond)...)
 	}
 	pendingCallCount := 0
 	for _, member := range members {

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // readWitnessesFromStore gives ListWitnesses the two round trips that it has in a replica.
@@ -96,7 +96,7 @@ func TestSlowStoreHidesNoDeletedEntry(t *testing.T) {
 			lagging, writer := c.startUnlinkedPair(ctx)
 			writer.writeEntries(ctx, 1)
 			var stallEnd time.Duration
-			responseDelay := c.drawDuration(time.Second, 2*tailTimeout+time.Second)
+			responseDelay := c.drawDuration(time.Second, 2*integrity.TailTimeout+time.Second)
 			lagging.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
 				if operation == simstore.OperationCreate && key == logformat.FormatKey(2) {
 					if isDeleted {
@@ -108,11 +108,11 @@ func TestSlowStoreHidesNoDeletedEntry(t *testing.T) {
 				return &simstore.Outcome{CommitDelay: max(stallEnd-c.simulation.Now(), 0), ResponseDelay: responseDelay}
 			}
 			c.sleep(ctx, c.drawDuration(5*time.Second, 20*time.Second))
-			stallEnd, responseDelay = c.simulation.Now()+c.drawDuration(0, 2*tailTimeout), c.drawDuration(0, responseDelay)
+			stallEnd, responseDelay = c.simulation.Now()+c.drawDuration(0, 2*integrity.TailTimeout), c.drawDuration(0, responseDelay)
 			writer.writeEntries(ctx, 5)
-			c.simulation.AfterFunc(c.drawDuration(0, 4*tailTimeout), lagging.startWrite)
-			c.simulation.AfterFunc(c.drawDuration(0, 2*tailTimeout), lagging.startRead)
-			c.sleep(ctx, tailTimeout)
+			c.simulation.AfterFunc(c.drawDuration(0, 4*integrity.TailTimeout), lagging.startWrite)
+			c.simulation.AfterFunc(c.drawDuration(0, 2*integrity.TailTimeout), lagging.startRead)
+			c.sleep(ctx, integrity.TailTimeout)
 			c.removeEntries(2, 2+seed%3)
 			isDeleted = true
 			c.sleep(ctx, 20*time.Second)
@@ -135,7 +135,7 @@ func TestPauseOnSlowStoreRequiresSurvey(t *testing.T) {
 		lagging.process.Pause()
 		writer.writeEntries(ctx, 5)
 		c.witnesses = []Witness{{Position: 5, WrittenAt: writer.store.EstimateTime()}}
-		c.sleep(ctx, tailTimeout+100*time.Millisecond)
+		c.sleep(ctx, integrity.TailTimeout+100*time.Millisecond)
 		c.removeEntries(1, 5)
 		lagging.process.Resume()
 		lagging.startRead()

@@ -55,17 +55,12 @@ func (s Status) GetWriteStall(now time.Duration) time.Duration {
 	return max(now-s.WriteWaitingSince, 0)
 }
 
-func (p *protocol) observeVacancy(position uint64, vacantAt time.Duration) {
-	if p.vacantPosition == 0 || vacantAt > p.vacantAt {
-		p.vacantPosition, p.vacantAt = position, vacantAt
-	}
-}
-
 func (p *protocol) getStatus() Status {
+	vacantPosition, vacantAt := p.checker.GetLastVacancy()
 	return Status{
 		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, ConfirmedAt: p.confirmedAt,
 		GroupSize: p.countGroupMembers(), IsFollower: p.role.isFollower, FollowerCount: len(p.downstream.followers),
-		VacantPosition: p.vacantPosition, VacantAt: p.vacantAt,
+		VacantPosition: vacantPosition, VacantAt: vacantAt,
 		WriteCommittedAt: p.writes.committedAt, WriteWaitingSince: p.writes.waitingSince, IsPutFailing: p.isPutFailing(),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
@@ -67,7 +68,7 @@ func (l *Log) listPage(ctx context.Context, committed uint64, afterKey string) (
 				responded.Notify()
 			})
 		}
-		waitContext, cancel := l.config.Scheduler.WithTimeout(attemptContext, max(retryAt-l.config.Scheduler.Now(), 2*tailTimeout))
+		waitContext, cancel := l.config.Scheduler.WithTimeout(attemptContext, max(retryAt-l.config.Scheduler.Now(), 2*integrity.TailTimeout))
 		defer cancel()
 		for {
 			if err := responded.Wait(waitContext, scheduler.NoTimeout); err != nil {

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestSurveyRepeatsListingOnlyIfItMayBeLost(t *testing.T) {
@@ -58,7 +58,7 @@ func TestCallsAfterOutageNeedNoListing(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		member, _ := c.startUnlinkedPair(ctx)
 		member.store.Outage = simstore.OutageRefuse
-		c.sleep(ctx, 2*tailTimeout)
+		c.sleep(ctx, 2*integrity.TailTimeout)
 		member.store.Outage = simstore.OutageNone
 		member.store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
 			if operation == simstore.OperationList {

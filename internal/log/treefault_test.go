@@ -127,6 +127,7 @@ const testParentID = 2
 // newFollower returns the protocol of member 9, which follows testParentID.
 func newFollower(t *testing.T) *protocol {
 	p := newProtocol(Config{MemberID: 9, SegmentSize: 1024, Tuning: Tuning{CoreSize: 1}, Logger: slog.New(slog.DiscardHandler)}, rand.NewPCG(1, 1), &intake{}, 1)
+	p.pinAndObserveEmptyLog()
 	p.setPeers([]Peer{{ID: testParentID}})
 	p.receive(testParentID, linkReport{})
 	p.receive(testParentID, heartbeat{canClaim: true, heardIDs: []uint64{9}})
@@ -168,8 +169,6 @@ func TestBatchFromAnUpdateIsNeverClaimed(t *testing.T) {
 
 func TestNewCoreMemberLeavesOpenPositionsToTheirRacers(t *testing.T) {
 	p := newFollower(t)
-	p.tail.isVerified = true
-	p.handlePinResult(0, true)
 	p.receive(testParentID, opening{position: 1})
 	p.joinCore()
 	require.Empty(t, p.step().claims)

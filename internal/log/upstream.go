@@ -160,7 +160,7 @@ func (p *protocol) queryCandidates(state parentState) {
 	candidates, interval := u.candidates, heartbeatInterval
 	switch {
 	// A missing entry needs the statements of several peers.
-	case state == parentDetached, p.getMissingSlot() != nil:
+	case state == parentDetached, p.checker.IsNextEntryMissing():
 	case state == parentHealthy:
 		if index := slices.Index(candidates, u.parent); index >= 0 {
 			candidates, interval = candidates[:index], preferredQueryInterval

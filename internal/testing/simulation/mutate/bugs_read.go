@@ -26,10 +26,10 @@ var readBugs = []bug{
 	{"shared-proof-for-other-incarnation", "promise [35]", []substitution{
 		{"log/proberequest.go", "id: p.random.Uint64()", "id: b.sealedEpoch"},
 		{"log/proberequest.go", "request.id == m.requestID", "request.id <= m.requestID"},
-		{"log/proberequest.go", " || m.position < request.occupiedThrough", ""},
+		{"log/integrity/checker.go", " && position >= occupiedThrough", ""},
 	}},
 	{"shared-proof-without-pin", "promise [35]", []substitution{
-		{"log/fetch.go", "if !p.pins.isPinned(result.position) {", "if !p.pins.isPinned(result.position) {\n\t\tif errors.Is(result.err, objectstore.ErrNotFound) {\n\t\t\tp.forwardProof(proof{epoch: result.barrierEpoch, position: result.position - 1})\n\t\t}"},
-		{"log/proberequest.go", " || m.position < request.occupiedThrough", ""},
+		{"log/fetch.go", "if !p.checker.IsPinned(result.Position) {", "if !p.checker.IsPinned(result.Position) {\n\t\tif errors.Is(result.err, objectstore.ErrNotFound) {\n\t\t\tp.forwardProof(proof{epoch: result.barrierEpoch, position: result.Position - 1})\n\t\t}"},
+		{"log/integrity/checker.go", " && position >= occupiedThrough", ""},
 	}},
 }

@@ -4,13 +4,14 @@ package main
 // barrier, or waits forever for an object that its peers have announced.
 const falseLog = "promise [123]|progress"
 
-var skipMarkerCheck = substitution{"log/confirmation.go", "checksRetirement: p.mayFollowTruncation(s)", "checksRetirement: false"}
+var skipMarkerCheck = substitution{"log/integrity/confirmation.go", "ChecksRetirement: c.mayFollowTruncation(position)", "ChecksRetirement: false"}
 
 // addBlindTrust also removes the surveys and confirmations, which hide most effects of an invalid pin.
 func addBlindTrust(substitutions []substitution) []substitution {
 	return append(substitutions, skipMarkerCheck,
-		substitution{"log/log.go", "p.expireTailCheck()", "p.tail.isVerified, p.tail.surveyAt = true, distantFuture"},
-		substitution{"log/fetch.go", " && !p.tail.hasExpiredSince(result.sentAt)", ""})
+		substitution{"log/integrity/checker.go", "c.expireUnseenTail()", "c.tail.isVerified, c.scanner.dueAt = true, distantFuture"},
+		substitution{"log/integrity/checker.go", "c.checkTailInvariants()", ""},
+		substitution{"log/integrity/tail.go", " && !c.tail.hasExpiredSince(fetch.SentAt)", ""})
 }
 
 var ignorePins = substitution{"log/retention/collector.go", "; !isPinned {", "; !isPinned || true {"}
