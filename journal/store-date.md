@@ -1,5 +1,7 @@
 # A wrong date of the store
 
+From feature version 5, [the age clock](age-clock.md) replaces the recovery below.
+
 ## Problem
 
 Log time was the running maximum of the entries' timestamps, which members take from the store's `Date` header. A jump of

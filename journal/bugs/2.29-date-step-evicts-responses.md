@@ -1,6 +1,6 @@
 # 2.29 A retry gets AlreadyExists after a backward step of the store's date
 
-Status: fixed for the original case, and from feature version 4 for a jump that undoes a correction; attempts failed for other forward jumps and for stalled log time; no fix of apply is possible below version 4
+Status: fixed from feature version 5
 
 ## Found by
 
@@ -46,6 +46,11 @@ As for 4.23. While corrections repeat, responses that were stored at the leading
 `TestSmallerCorrectionKeepsTheRestOfTheEvictionLag` and `TestLookupAgreesWithApplyDuringTheEvictionLag` there fail without their fixes.
 
 The original case on real processes, with a step of 60 minutes: all of 173 Locks and 173 puts succeeded when repeated (one run).
+
+## Final fix
+
+Responses age only by the age clock. The former expected failures pass at version 5, in `internal/state/ageclock_test.go`.
+The sections above describe the code before it. [A date only refuses](../age-clock.md) has the design and its cost.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 2.30 A request ID applies twice after a raise from feature version 2 and a backward date step
 
-Status: fixed for a correcting member with a right clock, and from feature version 4 for any member and steps of up to 80 minutes; an attempt for larger steps failed; no fix is possible at feature version 3
+Status: fixed from feature version 5
 
 ## Found by
 
@@ -44,6 +44,12 @@ At feature version 4, such a jump of 20 to 80 minutes keeps them refused for 10 
 `TestCorrectionToWrongDateKeepsUntrackedIDRefused` in `internal/state` has an expected failure for each open case.
 
 The original case on real processes left the key at version 1 (one run). A host's clock that is behind was only simulated.
+
+## Final fix
+
+No date lowers the bound of the untracked IDs or shrinks a span, and a backup has spans for every ID that it omits, also at version 4.
+`TestCorrectionToWrongDateKeepsUntrackedIDRefused`, `TestLargeCorrectionKeepsRestoredIDsRefused` and `TestNoSequenceOfDatesRepeatsARequestOrAgesDataEarly` pass.
+The sections above describe the code before it. [A date only refuses](../age-clock.md) has the design and its cost.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 4.23 A backward step of the store's date compacts history early
 
-Status: fixed for the original case, and from feature version 4 for the end of a backward step, repeated corrections and stalled log time; an attempt for other forward jumps failed; no fix of apply is possible below version 4
+Status: fixed from feature version 5
 
 ## Found by
 
@@ -55,6 +55,12 @@ With a step of 5 minutes and 350 s of load, log time advanced by 361 s, and none
 The case of the forward step kept the revision too (one run).
 So did the restart of all members (two runs), the pause with 9 corrections (one) and stalled log time (one). Without the rules of version 4, they lost it at ages of 39 and 79 s, 147 s and 1 s.
 A wrong host's clock and a step of one node were not run on real processes.
+
+## Final fix
+
+History ages only by the age clock. One tick carries a whole idle period, which the failed cap could not.
+The former expected failures pass at version 5, in `internal/state/ageclock_test.go`.
+The sections above describe the code before it. [A date only refuses](../age-clock.md) has the design and its cost.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 5.2 An outside JWT outlived its password and its user
 
-Status: partly fixed; no fix is possible for the rest
+Status: fixed for changes from feature version 4, unless both clocks are behind; the lockout is fixed from version 5
 
 ## Found by
 
@@ -63,6 +63,12 @@ A restore now lowers that date to its store's. The proposer's clock remains the 
 
 - A member that started after the jump sees the same as one whose own clock is wrong beside a right store. Trusting its clock would move the same two faults to that case. Differences within the margins look like the error of an estimate, or the wait of a command.
 - Below feature version 4, the frozen record has no date, and is the same for a user that was added with its present password and one whose password was changed. The first user's token must work.
+
+## Final fix
+
+A change takes the later of the log's date and its proposer's clock, whether or not they ever agreed. At version 4, apply still ignores a clock that is under 4 s later.
+From version 5, two clocks that agree afterwards end a lockout. `TestPasswordChangeWithDateBehindEndsJWT`, `TestTimeCorrectionAdmitsNewJWT` and `TestOneWrongClockNeitherKeepsARevokedTokenNorLocksOutNewOnes` pass.
+The sections above describe the code before it. [A date only refuses](../age-clock.md) has the design and its cost.
 
 ## Testers' runs
 

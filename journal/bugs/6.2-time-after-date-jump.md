@@ -1,6 +1,6 @@
 # 6.2 A time after a date jump selects the state before the jump
 
-Status: partly fixed; no fix is possible for dates that never decrease; an attempt at the rest failed
+Status: fixed from feature version 5, unless both clocks are wrong alike
 
 ## Found by
 
@@ -61,6 +61,12 @@ They had checked only the position before the next change. They now also check t
 Two samples show a decrease only if less time than that has passed between them. At a steady rate of writes, the search therefore misses one that is over 8 times its size away. It looks for the jump up to 64 times that size away.
 An attempt read every entry instead. It found such a decrease, but one check of 20,000 entries took 583 ms instead of 21 ms on a loopback store. At the reader's 3,000 entries a second on S3,
 every time would cost up to two hours for each day of the window, also with right dates and during an incident. It was undone. The expected failure is `TestTimeFarFromSmallDateDecreaseIsRefused`.
+
+## Final fix
+
+The readings in the log bound each entry's true time. Both former expected failures pass in `internal/ops/replay/clocks_test.go`,
+and `TestTimeBeforeWriteWithDateBehindIsRefused` in `tests/undo` runs real processes.
+The sections above describe the code before it. [A date only refuses](../age-clock.md) has the design and its cost.
 
 ## Testers' runs
 

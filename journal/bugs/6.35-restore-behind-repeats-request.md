@@ -1,6 +1,6 @@
 # 6.35 After a restore at a date that is behind, a retry applies twice
 
-Status: open; an attempt failed
+Status: fixed
 
 ## Found by
 
@@ -31,3 +31,9 @@ None.
 ## Test
 
 `TestRestoreWithDateBehindRepeatsNoRequest` in `internal/state/backup` is expected to fail.
+
+## Final fix
+
+A backup has spans for the IDs that it omits, and the restore keeps them whatever its date. `TestRestoreWithDateBehindRepeatsNoRequest` passes at feature versions 4 and 5.
+A file of an earlier release has only a floor. If that is far ahead, the 20 minutes below it become a span, which covers every ID that its source still accepted.
+The sections above describe the code before it. [A date only refuses](../age-clock.md) has the design and its cost.

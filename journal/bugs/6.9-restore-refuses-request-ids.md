@@ -1,6 +1,6 @@
 # 6.9 A restored or imported cluster refuses new request IDs
 
-Status: partly fixed; no fix is possible for the rest without a lower floor
+Status: fixed, except that IDs dated before the restore stay refused by design
 
 ## Found by
 
@@ -37,6 +37,13 @@ The restored floor is then up to 10 minutes ahead, and it is what refuses the ne
 One design was rejected for that reason, and not built. Each backup would also carry the newest IDs below its date, and the spans of the evicted ones, so that the floor could be the time of the restore.
 Only its test was run, on unchanged code. New IDs were refused after a lead of 5 minutes and of an hour, at feature versions 2 to 4, and no retry applied twice.
 The case of version 4 remains as the expected failure `TestRestoreAcceptsNewRequestIDAfterBackupWithDateAhead`.
+
+## Final fix
+
+A backup's floor no longer comes from its date, so `TestRestoreAcceptsNewRequestIDAfterBackupWithDateAhead` passes.
+From feature version 5, the restore's own floor lasts 10 minutes on the age clock, so `TestRestoreWithDateAheadRefusesNewIDsForOneWindow` passes too.
+A client whose clock is behind still waits for its lag, for the reason above (`TestRestoreAcceptsRequestIDOfClockThatIsBehindAfterItsLag`).
+The sections above describe the code before it. [A date only refuses](../age-clock.md) has the design and its cost.
 
 ## Testers' runs
 
