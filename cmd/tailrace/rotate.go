@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 )
@@ -20,14 +22,19 @@ func newRotateKeysCommand() *cobra.Command {
 	}
 	connection := addClientFlags(command.Flags(), []string{"127.0.0.1:2379"}, "client `URLs` of members")
 	connection.requiresCurrentMember = true
+	request := &adminpb.RotateKeysRequest{}
+	command.Flags().BoolVar(&request.AllowUnconditionalPut, "allow-unconditional-put", false,
+		"rotate on a store that does not enforce If-Match; a delayed PUT can then overwrite a later cluster under the same prefix")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		client, err := connection.connectToResponding(command.Context())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		response, err := adminpb.NewAdminClient(client.ActiveConnection()).RotateKeys(command.Context(), &adminpb.RotateKeysRequest{})
-		if err != nil {
+		response, err := adminpb.NewAdminClient(client.ActiveConnection()).RotateKeys(command.Context(), request)
+		if status.Code(err) == codes.FailedPrecondition {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("%w (one or both keys may be replaced already; it is safe to run the command again)", err)
 		}
 		message := "Replaced the peer CA. There is no token key, because authentication is disabled."

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -26,7 +29,7 @@ var errRotationInterrupted = status.Errorf(codes.Unavailable,
 	"tailrace: the keys are replaced, but this member stops or its log does not advance; writes with old tokens can commit for up to %v of the log's time", maxLegacyWriteLifetime)
 
 // RotateKeys needs the root role. It replaces the token key last, which ends the caller's own token.
-func (s *adminService) RotateKeys(ctx context.Context, _ *adminpb.RotateKeysRequest) (*adminpb.RotateKeysResponse, error) {
+func (s *adminService) RotateKeys(ctx context.Context, request *adminpb.RotateKeysRequest) (*adminpb.RotateKeysResponse, error) {
 	if _, err := s.authorizeAfterBarrier(ctx, (*auth.State).CheckAdmin); err != nil {
 		return nil, err
 	}
@@ -35,7 +38,10 @@ func (s *adminService) RotateKeys(ctx context.Context, _ *adminpb.RotateKeysRequ
 		return nil, status.Errorf(codes.FailedPrecondition, "tailrace: keys can be replaced from feature version %d, not at %d, because older members cannot follow "+
 			"(upgrade all members, and run tailrace settings --feature-version %[1]d)", command.FeatureBoundedApply, version)
 	}
-	if err := s.replacePeerCA(ctx); err != nil {
+	if err := s.replacePeerCA(ctx, cluster.OverwritePolicy(request.GetAllowUnconditionalPut())); errors.Is(err, selftest.ErrNoConditionalReplace) {
+		return nil, status.Errorf(codes.FailedPrecondition, "tailrace: a delayed PUT could overwrite a later cluster under this prefix "+
+			"(pass --allow-unconditional-put, and never reuse the prefix): %v", err)
+	} else if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "tailrace: replace the peer CA: %v", err)
 	}
 	if !s.state.Auth().IsEnabled() {

@@ -23,6 +23,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api/usage"
 	"github.com/nilvane/tailrace/internal/api/watch"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state"
@@ -77,7 +78,7 @@ type Generation struct {
 	// EstimateStoreTime may be nil.
 	EstimateStoreTime func() time.Time
 	// ReplacePeerCA stores a new CA, and adopts it.
-	ReplacePeerCA func(context.Context) error
+	ReplacePeerCA func(context.Context, cluster.OverwritePolicy) error
 }
 
 // Server serves one Generation on the ports of a Listener.
@@ -91,7 +92,7 @@ type Server struct {
 	memberID  uint64
 	// sendToPeers may be nil.
 	sendToPeers   func(message []byte)
-	replacePeerCA func(context.Context) error
+	replacePeerCA func(context.Context, cluster.OverwritePolicy) error
 	replacedKey   replacedTokenKey
 	clock         hostClock
 

@@ -1,28 +1,64 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
+)
+
+// OverwritePolicy says what ReplacePeerCA does on a store without conditional overwrites.
+type OverwritePolicy bool
+
+const (
+	// RequireCondition returns selftest.ErrNoConditionalReplace.
+	RequireCondition OverwritePolicy = false
+	// AllowUnconditional sends a plain PUT, so that a leaked CA can be replaced on any store. It is not the default,
+	// because that PUT can take effect after the prefix has been given to another cluster. Select it if
+	// the prefix will never be reused. See journal/bugs/6.28-late-rotation.md.
+	AllowUnconditional OverwritePolicy = true
 )
 
 // ReplacePeerCA stores the identity of clusterID with a new CA. Of concurrent calls the last one wins.
-func ReplacePeerCA(ctx context.Context, store objectstore.Backend, clusterID uint64) error {
+func ReplacePeerCA(ctx context.Context, store objectstore.Backend, clusterID uint64, policy OverwritePolicy) error {
 	authority, err := newAuthority()
 	if err != nil {
 		return err
 	}
+	if policy == RequireCondition {
+		if err := selftest.CheckReplace(ctx, store); err != nil {
+			return err
+		}
+	}
 	// Each attempt reads the identity again, because the prefix may have been given to another cluster during an outage.
 	return retry.DoBounded(ctx, func(ctx context.Context) error {
-		return store.ReplaceObject(ctx, IdentityKey, func(body []byte) ([]byte, error) {
-			body, err := replaceAuthority(body, clusterID, authority)
-			if err != nil {
-				return nil, retry.MarkPermanent(err)
-			}
-			return body, nil
-		})
+		oldBody, version, err := store.GetWithVersion(ctx, IdentityKey)
+		if err != nil {
+			return err
+		}
+		newBody, err := replaceAuthority(oldBody, clusterID, authority)
+		if err != nil {
+			return retry.MarkPermanent(err)
+		}
+		refusal := store.Replace(ctx, IdentityKey, newBody, version)
+		if !errors.Is(refusal, objectstore.ErrModified) && !errors.Is(refusal, objectstore.ErrRejected) && !errors.Is(refusal, objectstore.ErrAccessDenied) {
+			return refusal
+		}
+		// If the object is unchanged, the store refuses the condition itself.
+		switch body, err := store.Get(ctx, IdentityKey); {
+		case err != nil:
+			return err
+		case !bytes.Equal(body, oldBody):
+			return fmt.Errorf("replace %s/%s: %w", store.Location(), IdentityKey, objectstore.ErrConflict)
+		case policy == AllowUnconditional:
+			return store.Put(ctx, IdentityKey, newBody)
+		default:
+			return fmt.Errorf("%w: %w", selftest.ErrNoConditionalReplace, refusal)
+		}
 	})
 }
 

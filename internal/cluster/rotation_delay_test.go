@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
@@ -36,52 +37,76 @@ func newRotationFixture(t *testing.T) rotationFixture {
 	return f
 }
 
-// rotateThroughProxy answers If-Match with refusalStatus, unless that is 0, and calls delay while another PUT is in flight.
-func (f rotationFixture) rotateThroughProxy(refusalStatus int, delay func()) error {
+// Besides an HTTP status, these are what a proxy does with If-Match.
+const (
+	forwardsCondition = 0
+	dropsCondition    = -1
+)
+
+var conditionFaults = []int{dropsCondition, http.StatusBadRequest, http.StatusForbidden, http.StatusPreconditionFailed, http.StatusNotImplemented}
+
+// rotateThroughProxy applies conditionFault to If-Match, and calls delay before it forwards a PUT of the identity.
+func (f rotationFixture) rotateThroughProxy(conditionFault int, policy cluster.OverwritePolicy, delay func()) error {
 	forwarder := httputil.NewSingleHostReverseProxy(testassert.RequireOK(url.Parse(f.server.Endpoint))(f.t))
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if refusalStatus != 0 && request.Header.Get("If-Match") != "" {
-			writer.WriteHeader(refusalStatus)
+		if conditionFault == dropsCondition {
+			request.Header.Del("If-Match")
+		} else if conditionFault != forwardsCondition && request.Header.Get("If-Match") != "" {
+			writer.WriteHeader(conditionFault)
 			return
 		}
-		if request.Method == http.MethodPut {
+		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, cluster.IdentityKey) {
 			delay()
 		}
 		forwarder.ServeHTTP(writer, request)
 	}))
 	defer proxy.Close()
-	return cluster.ReplacePeerCA(f.t.Context(), (&teststore.Server{Endpoint: proxy.URL}).Open(f.t, devcluster.StoreURL), f.identity.ClusterID)
+	return cluster.ReplacePeerCA(f.t.Context(), (&teststore.Server{Endpoint: proxy.URL}).Open(f.t, devcluster.StoreURL), f.identity.ClusterID, policy)
 }
 
 func (f rotationFixture) loadIdentity() cluster.Identity {
 	return testassert.RequireOK(cluster.Load(f.t.Context(), f.bucket))(f.t)
 }
 
-func checkDelayedRotation(t *testing.T, target assert.TestingT, refusalStatus int) {
+// rotateIntoReusedPrefix gives the prefix to another cluster while a PUT of the identity is in flight, or else after the rotation.
+func rotateIntoReusedPrefix(t *testing.T, conditionFault int, policy cluster.OverwritePolicy) error {
 	f, next := newRotationFixture(t), testassert.RequireOK(cluster.NewIdentity(8))(t)
-	assert.ErrorContains(target, f.rotateThroughProxy(refusalStatus, sync.OnceFunc(func() {
+	reusePrefix := sync.OnceFunc(func() {
+		assert.Equal(t, f.identity, f.loadIdentity())
 		assert.NoError(t, f.bucket.Delete(t.Context(), cluster.IdentityKey))
 		assert.NoError(t, cluster.Initialize(t.Context(), f.bucket, next))
-	})), "names cluster")
-	assert.Equal(target, next.ClusterID, f.loadIdentity().ClusterID)
+	})
+	err := f.rotateThroughProxy(conditionFault, policy, reusePrefix)
+	reusePrefix()
+	assert.Equal(t, next.ClusterID, f.loadIdentity().ClusterID, "fault %d", conditionFault)
+	assert.Len(t, testassert.RequireOK(f.bucket.List(t.Context(), "", 0))(t), 1, "the test of If-Match left objects")
+	return err
 }
 
 func TestDelayedRotationKeepsIdentityOfNextCluster(t *testing.T) {
 	t.Parallel()
-	checkDelayedRotation(t, t, 0)
+	for _, policy := range []cluster.OverwritePolicy{cluster.RequireCondition, cluster.AllowUnconditional} {
+		assert.ErrorContains(t, rotateIntoReusedPrefix(t, forwardsCondition, policy), "names cluster")
+	}
 }
 
 func TestDelayedRotationWithoutIfMatchKeepsIdentityOfNextCluster(t *testing.T) {
 	t.Parallel()
-	checkDelayedRotation(t, knownbug.ExpectFailure(t, "6.28", knownbug.Always), http.StatusNotImplemented)
+	for _, fault := range conditionFaults {
+		assert.ErrorIs(t, rotateIntoReusedPrefix(t, fault, cluster.RequireCondition), selftest.ErrNoConditionalReplace, "fault %d", fault)
+	}
 }
 
-func TestRotationSucceedsWithAndWithoutIfMatch(t *testing.T) {
+func TestRotationSucceedsWithIfMatchOrOverride(t *testing.T) {
 	t.Parallel()
 	f := newRotationFixture(t)
-	for _, refusalStatus := range []int{0, http.StatusBadRequest, http.StatusForbidden, http.StatusPreconditionFailed, http.StatusNotImplemented} {
+	requireRotation := func(fault int, policy cluster.OverwritePolicy) {
 		previous := f.loadIdentity()
-		require.NoError(t, f.rotateThroughProxy(refusalStatus, func() {}), "status %d", refusalStatus)
-		require.NotEqual(t, previous.PeerCA, f.loadIdentity().PeerCA, "status %d", refusalStatus)
+		require.NoError(t, f.rotateThroughProxy(fault, policy, func() {}), "fault %d", fault)
+		require.NotEqual(t, previous.PeerCA, f.loadIdentity().PeerCA, "fault %d", fault)
+	}
+	requireRotation(forwardsCondition, cluster.RequireCondition)
+	for _, fault := range conditionFaults {
+		requireRotation(fault, cluster.AllowUnconditional)
 	}
 }

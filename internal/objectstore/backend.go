@@ -31,8 +31,11 @@ type Backend interface {
 type Admin interface {
 	// OpenParent returns the back end one path segment above this one, and that segment. At the root of the bucket, parent is nil.
 	OpenParent() (parent Backend, segment string)
-	// ReplaceObject replaces the body of an existing object with the result of update, or returns ErrConflict if it has changed meanwhile.
-	ReplaceObject(ctx context.Context, key string, update func(body []byte) ([]byte, error)) error
+	// GetWithVersion is Store.Get, and also returns the version of the object.
+	GetWithVersion(ctx context.Context, key string) ([]byte, Version, error)
+	// Replace overwrites the object only if it has the expected version when the request takes effect, else returns
+	// ErrModified. A server may refuse the condition, with ErrRejected or ErrAccessDenied, or ignore it: see selftest.CheckReplace.
+	Replace(ctx context.Context, key string, body []byte, expected Version) error
 	// CheckLifecycle returns ErrUnsafeLifecycle if a rule expires or archives current objects under the prefix.
 	CheckLifecycle(ctx context.Context) error
 	// CheckSettings returns ErrUnsupportedBucket if the bucket's other settings break the contract, and advice if they only cost money or time.
@@ -40,6 +43,9 @@ type Admin interface {
 	// CreateBucket creates the bucket on a local store. It succeeds if the caller already owns the bucket.
 	CreateBucket(ctx context.Context) error
 }
+
+// Version identifies the content of an object, as an ETag or a generation. Only its back end interprets it.
+type Version string
 
 // Capabilities describes what the methods of Store cost on a provider. Their results are the same on all.
 type Capabilities struct {

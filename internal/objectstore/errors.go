@@ -12,6 +12,8 @@ var (
 	// ErrExists reports that Create found the key occupied, possibly by an
 	// earlier attempt of the same caller.
 	ErrExists = errors.New("object already exists")
+	// ErrModified reports that Replace found another version, or no object.
+	ErrModified = errors.New("object does not have the expected version")
 	// ErrConflict reports that a Create overlapped another write of its key, which may or may not succeed.
 	ErrConflict = errors.New("a concurrent request is writing the object")
 	// ErrThrottled reports that the store asked for a lower request rate.

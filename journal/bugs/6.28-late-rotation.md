@@ -1,6 +1,6 @@
 # 6.28 A late PUT of `rotate-keys` overwrites the next cluster's identity
 
-Status: partly fixed; fixed on every store that enforces If-Match
+Status: fixed
 
 ## Found by
 
@@ -17,19 +17,30 @@ The rotation checks the cluster ID before each attempt, but its PUT is unconditi
 ## Fix
 
 The PUT carries If-Match with the ETag of the identity that was checked. The development store now implements that header.
-If a store refuses the PUT although the object is unchanged, a plain PUT follows, because the answer to a leak must not depend on an optional feature.
 
-The bug remains on a store that refuses or ignores the header. There, any PUT that replaces `cluster.json` replaces whatever it holds. A new key for the CA would avoid that
-from feature version 4, since earlier releases read only `cluster.json`. It was not built, because no tested store needs it.
+The first fix kept a fallback: if a store refused the PUT although the object was unchanged, a plain PUT followed, so that the answer to a leak would not depend on an optional feature.
+That left the bug on those stores. The fallback now needs `--allow-unconditional-put`, and the refusal names that flag.
+
+Removing the fallback was not enough. A store or gateway that ignores the header answers 200, and the PUT is as unconditional as before.
+So a rotation first sends a PUT of a scratch object with another object's ETag, and continues only after a 412.
+
+| Option | Why not |
+|---|---|
+| Test the condition on `cluster.json` itself | On a store that ignores it, the test is the harmful PUT |
+| Test it once, in `init` | Existing clusters have no result, and a gateway can be added later |
+| A new create-only key for each CA | It needs no If-Match, but a stored format and a feature version. No tested store lacks If-Match. |
+
+A member of release 0.3 that receives the call still falls back. The test can miss a store that enforces the header for only some requests.
 
 ## Cost
 
-A GET and a PUT more for each rotation on a store that refuses the header.
+Three PUTs, a GET and a DELETE more for each rotation.
 
 ## Test
 
-`internal/cluster/rotation_delay_test.go`, with the expected failure `TestDelayedRotationWithoutIfMatchKeepsIdentityOfNextCluster`.
-It has also passed with `-rotation-store` set to `minio`, `seaweedfs` and `versitygw`.
+`TestDelayedRotationWithoutIfMatchKeepsIdentityOfNextCluster` in `internal/cluster` was the expected failure. It now covers a dropped header and the statuses 400, 403, 412 and 501,
+and expects the refusal instead of the error about another cluster, because no PUT of the identity is in flight any more. It also passes with `-rotation-store` set to `minio`, `seaweedfs` and `versitygw`.
+`TestRotateKeysNeedsFlagOnStoreThatIgnoresIfMatch` in `tests/operations` runs the command.
 
 ## Testers' runs
 

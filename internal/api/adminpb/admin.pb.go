@@ -185,9 +185,11 @@ func (x *Settings) GetPrefixQuotas() map[string]int64 {
 }
 
 type RotateKeysRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Allows a plain PUT of cluster.json on a store that does not enforce If-Match.
+	AllowUnconditionalPut bool `protobuf:"varint,1,opt,name=allow_unconditional_put,json=allowUnconditionalPut,proto3" json:"allow_unconditional_put,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RotateKeysRequest) Reset() {
@@ -218,6 +220,13 @@ func (x *RotateKeysRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RotateKeysRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeysRequest) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RotateKeysRequest) GetAllowUnconditionalPut() bool {
+	if x != nil {
+		return x.AllowUnconditionalPut
+	}
+	return false
 }
 
 type RotateKeysResponse struct {
@@ -640,8 +649,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x0e_max_key_bytesB\x0e\n" +
 	"\f_max_txn_opsB\x14\n" +
 	"\x12_max_request_bytesB\x1e\n" +
-	"\x1c_recovery_window_nanoseconds\"\x13\n" +
-	"\x11RotateKeysRequest\"B\n" +
+	"\x1c_recovery_window_nanoseconds\"K\n" +
+	"\x11RotateKeysRequest\x126\n" +
+	"\x17allow_unconditional_put\x18\x01 \x01(\bR\x15allowUnconditionalPut\"B\n" +
 	"\x12RotateKeysResponse\x12,\n" +
 	"\x12token_key_replaced\x18\x01 \x01(\bR\x10tokenKeyReplaced\"H\n" +
 	"\x12ExtendTokenRequest\x12\x14\n" +

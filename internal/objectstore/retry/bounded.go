@@ -51,7 +51,7 @@ func isDefinite(err error) bool {
 		return true
 	}
 	for _, definite := range []error{
-		objectstore.ErrNotFound, objectstore.ErrExists, objectstore.ErrNoBucket, objectstore.ErrWrongRegion,
+		objectstore.ErrNotFound, objectstore.ErrExists, objectstore.ErrModified, objectstore.ErrNoBucket, objectstore.ErrWrongRegion,
 		objectstore.ErrAccessDenied, objectstore.ErrRejected, objectstore.ErrUnsafeLifecycle, objectstore.ErrUnsupportedBucket,
 	} {
 		if errors.Is(err, definite) {

@@ -2,6 +2,7 @@
 package selftest
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -52,20 +53,21 @@ func Run(ctx context.Context, store objectstore.Store) error {
 	keys = append(keys, formatListedKeys(listedPrefix)...)
 	group.Go(func() error { return checkListAfter(ctx, store, listedPrefix) })
 	err := group.Wait()
-	deleteErr := retry.DoBounded(ctx, func(ctx context.Context) error { return store.Delete(ctx, keys...) })
-	if deleteErr != nil && ctx.Err() != nil {
-		// An interrupted test gets one more attempt.
+	if err = cmp.Or(err, deleteKeys(ctx, store, keys...)); err != nil {
+		return fmt.Errorf("create-only self-test: %w", err)
+	}
+	return nil
+}
+
+// deleteKeys makes one more attempt if ctx has ended, so that an interrupted test leaves no objects.
+func deleteKeys(ctx context.Context, store objectstore.Store, keys ...string) error {
+	err := retry.DoBounded(ctx, func(ctx context.Context) error { return store.Delete(ctx, keys...) })
+	if err != nil && ctx.Err() != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retry.BoundedAttemptTimeout)
 		defer cancel()
 		_ = store.Delete(ctx, keys...) // The interruption is the result.
 	}
-	if err == nil {
-		err = deleteErr
-	}
-	if err != nil {
-		return fmt.Errorf("create-only self-test: %w", err)
-	}
-	return nil
+	return err
 }
 
 // readMethod is one of the requests that probe the log's tail.

@@ -68,7 +68,7 @@ func getOutcomeLabel(err error) string {
 		return "ok"
 	case errors.Is(err, objectstore.ErrNotFound):
 		return "not_found"
-	case errors.Is(err, objectstore.ErrExists):
+	case errors.Is(err, objectstore.ErrExists), errors.Is(err, objectstore.ErrModified):
 		return "exists"
 	case errors.Is(err, objectstore.ErrThrottled): // ErrTooManyRequests matches ErrConflict too.
 		return "throttled"
