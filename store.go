@@ -16,6 +16,9 @@ import (
 // ErrAlreadyInitialized is returned by [Initialize] for a prefix that belongs to a cluster.
 var ErrAlreadyInitialized = cluster.ErrAlreadyInitialized
 
+// ErrStoreNotDurable is returned by [Initialize] for a server that is known to acknowledge a write before it syncs.
+var ErrStoreNotDurable = objectstore.ErrNotDurable
+
 // Store selects the bucket prefix that holds a cluster.
 type Store struct {
 	// URL has the form s3://BUCKET/PREFIX.
@@ -26,6 +29,9 @@ type Store struct {
 	Encryption, KMSKeyID string
 	// Credentials replaces the standard AWS credential chain unless it is nil.
 	Credentials aws.CredentialsProvider
+	// AssumeDurable lets [Initialize] accept MinIO, SeaweedFS or versitygw, as --assume-durable-store does.
+	// Set it only if their data is mounted with -o sync,dirsync, or if a power loss may lose writes.
+	AssumeDurable bool
 }
 
 func (s Store) open(ctx context.Context, logger *slog.Logger) (objectstore.Backend, error) {
@@ -50,7 +56,7 @@ func Initialize(ctx context.Context, store Store) error {
 		return err
 	}
 	defer bucket.CloseConnections()
-	if err := cluster.CheckStore(ctx, bucket, slog.Default()); err != nil {
+	if err := cluster.CheckStore(ctx, bucket, cluster.DurabilityPolicy(store.AssumeDurable), slog.Default()); err != nil {
 		return err
 	}
 	if err := cluster.Initialize(ctx, bucket, identity); err != nil {

@@ -16,13 +16,13 @@ func newCheckStoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check-store",
 		Short: "Test whether a store is safe, and estimate a cluster's write latency and cost on it",
-		Long: "Race create-only PUTs, check consistency, and read the bucket's lifecycle and versioning settings.\n" +
+		Long: "Race create-only PUTs, check consistency, recognise a server that does not sync, and read the lifecycle and versioning settings.\n" +
 			"It writes below selftest/ under the prefix, and deletes what it wrote. The exit status is 1 for an unsafe store.\n" +
 			"Run it where the members will run.",
 		Args: cobra.NoArgs,
 	}
 	flags, output := addStoreFlags(command), addOutputFlag(command.Flags())
-	prices := addRequestPriceFlags(command.Flags())
+	prices, durability := addRequestPriceFlags(command.Flags()), addDurabilityFlag(command)
 	roundCount := command.Flags().Int("rounds", 300, "`number` of keys for each number of racers; a round costs 11 PUTs and 8 GETs")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *roundCount < minCheckRounds || *roundCount > maxCheckRounds {
@@ -32,7 +32,7 @@ func newCheckStoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := storecheck.Run(command.Context(), store, storecheck.Options{RoundCount: *roundCount, Prices: *prices, Logger: slog.Default()})
+		report, err := storecheck.Run(command.Context(), store, storecheck.Options{RoundCount: *roundCount, Prices: *prices, Durability: *durability, Logger: slog.Default()})
 		if err != nil {
 			return err
 		}

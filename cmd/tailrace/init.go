@@ -15,7 +15,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Create a cluster under an empty prefix of an existing bucket",
 		Args:  cobra.NoArgs,
 	}
-	flags := addStoreFlags(command)
+	flags, durability := addStoreFlags(command), addDurabilityFlag(command)
 	segmentSize := addSegmentSizeFlag(command)
 	settings := addSettingsFlags(command.Flags(), true)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -31,7 +31,7 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := cluster.CheckStore(ctx, store, slog.Default()); err != nil {
+		if err := cluster.CheckStore(ctx, store, *durability, slog.Default()); err != nil {
 			return err
 		}
 		if err := cluster.Initialize(ctx, store, identity); err != nil {

@@ -23,6 +23,7 @@ type loader struct {
 	command       *cobra.Command
 	store         *storeFlags
 	settings      *settingsFlags
+	durability    *cluster.DurabilityPolicy
 	segmentSize   *uint64
 	workDirectory *string
 	// keepsFeatureVersion refuses one below that of the source, whose contents may depend on it.
@@ -36,6 +37,7 @@ type loader struct {
 func addLoadFlags(command *cobra.Command, showsDefaultSettings bool) *loader {
 	return &loader{
 		command: command, store: addStoreFlags(command), settings: addSettingsFlags(command.Flags(), showsDefaultSettings),
+		durability:    addDurabilityFlag(command),
 		segmentSize:   addSegmentSizeFlag(command),
 		workDirectory: addWorkDirectoryFlag(command),
 	}
@@ -66,7 +68,7 @@ func (l *loader) run(load func(ctx context.Context) error) (err error) {
 	if err := cluster.CheckVacant(ctx, store); err != nil {
 		return fmt.Errorf("%s: %w", l.location, err)
 	}
-	if err := cluster.CheckStore(ctx, store, slog.Default()); err != nil {
+	if err := cluster.CheckStore(ctx, store, *l.durability, slog.Default()); err != nil {
 		return err
 	}
 	if l.options.Directory, err = os.MkdirTemp(*l.workDirectory, "tailrace-load-"); err != nil {

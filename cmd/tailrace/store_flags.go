@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/backends"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
@@ -27,6 +28,11 @@ func addStoreFlags(command *cobra.Command) *storeFlags {
 	command.Flags().StringVar(&flags.options.S3.KMSKeyID, "s3-kms-key-id", "", "KMS `key` to request with each PUT, for a bucket policy that requires one")
 	cobra.CheckErr(command.MarkFlagRequired("store"))
 	return flags
+}
+
+func addDurabilityFlag(command *cobra.Command) *cluster.DurabilityPolicy {
+	return (*cluster.DurabilityPolicy)(command.Flags().Bool("assume-durable-store", false,
+		"accept MinIO, SeaweedFS or versitygw, which lose acknowledged writes in a power loss unless their data is mounted with -o sync,dirsync"))
 }
 
 func (f *storeFlags) openStore(ctx context.Context) (objectstore.Backend, error) {

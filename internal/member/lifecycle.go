@@ -13,9 +13,13 @@ import (
 // lifecycleCheckInterval is well below a day, the shortest expiry of a lifecycle rule.
 const lifecycleCheckInterval = time.Hour
 
-// runLifecycleChecks reports an unsafe lifecycle rule of the bucket. The member
+// runLifecycleChecks reports a store that may not sync, and an unsafe lifecycle rule. The member
 // keeps serving, because it may be the one that can repair the damage.
 func (m *member) runLifecycleChecks(ctx context.Context) error {
+	// Only the creation of a cluster refuses such a store, and releases up to 0.3 did not.
+	if err := retry.DoBounded(ctx, m.store.CheckDurability); errors.Is(err, objectstore.ErrNotDurable) {
+		m.logger.Warn("make sure that the store syncs its writes", "reason", err)
+	}
 	for {
 		switch err := retry.DoBounded(ctx, m.store.CheckLifecycle); {
 		case errors.Is(err, objectstore.ErrUnsafeLifecycle):

@@ -36,6 +36,8 @@ type Admin interface {
 	// Replace overwrites the object only if it has the expected version when the request takes effect, else returns
 	// ErrModified. A server may refuse the condition, with ErrRejected or ErrAccessDenied, or ignore it: see selftest.CheckReplace.
 	Replace(ctx context.Context, key string, body []byte, expected Version) error
+	// CheckDurability returns ErrNotDurable if the server is known to acknowledge a write before it syncs. It needs no permission beyond those of Store.
+	CheckDurability(ctx context.Context) error
 	// CheckLifecycle returns ErrUnsafeLifecycle if a rule expires or archives current objects under the prefix.
 	CheckLifecycle(ctx context.Context) error
 	// CheckSettings returns ErrUnsupportedBucket if the bucket's other settings break the contract, and advice if they only cost money or time.

@@ -43,6 +43,8 @@ var (
 	ErrRejected = errors.New("object store rejects the request")
 	// ErrUnsafeLifecycle reports a lifecycle rule that would take objects of the cluster away.
 	ErrUnsafeLifecycle = errors.New("the bucket's lifecycle configuration would destroy the cluster (exclude the prefix from the rule, or choose another prefix)")
+	// ErrNotDurable reports a server that acknowledges a write before it is on the disk, unless its operator has prevented that.
+	ErrNotDurable = errors.New("a power loss of the object store can lose acknowledged writes")
 	// ErrUnsupportedBucket reports a type of bucket that cannot hold a cluster.
 	ErrUnsupportedBucket = errors.New("this type of bucket is not supported")
 )

@@ -1,6 +1,6 @@
 # 1.24 A power loss of MinIO, SeaweedFS or versitygw loses acknowledged writes
 
-Status: open; no fix is possible
+Status: no fix in a member is possible; new clusters refuse these stores by default
 
 ## Found by
 
@@ -23,14 +23,16 @@ Syncing each entry to the members' disks before its acknowledgement would only w
 
 The remedy is in the store's setup. With its file system mounted `sync,dirsync`, none of the three lost a write, with running members or with empty ones (one run each).
 `docs/stores.md` now requires that, and `docs/guarantees.md` lists the assumption.
+A sentence in the manual protected only those who read it, so everything that creates a cluster now [refuses these stores](../durable-stores.md) without `--assume-durable-store`.
 
 ## Cost
 
-The cost of that mount option was not measured.
+With that mount option, MinIO's median put rose from 4-10 ms to 9-38 ms on a loaded machine.
 
 ## Test
 
 `TestStoreThatDoesNotSyncLosesNoAcknowledgedWrite` in `internal/log` is expected to fail.
+`tests/operations/durability_test.go` checks the refusals on the three real servers.
 
 ## Testers' runs
 

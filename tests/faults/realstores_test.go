@@ -31,7 +31,7 @@ func TestFaultsOnRealStores(t *testing.T) {
 				"pause a member across a truncation", "cut all peer links"), pauseStore) {
 				f.runFault(fault)
 			}
-			output, err := testcluster.NewCommand(t, waitTimeout, "check-store", "--rounds", "20", "--store", devcluster.StoreURL, "--s3-endpoint", f.Store.Endpoint).CombinedOutput()
+			output, err := testcluster.NewCommand(t, waitTimeout, "check-store", "--assume-durable-store", "--rounds", "20", "--store", devcluster.StoreURL, "--s3-endpoint", f.Store.Endpoint).CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			t.Logf("\n%s", output)
 		})

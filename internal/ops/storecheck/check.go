@@ -25,6 +25,7 @@ type Options struct {
 	// RoundCount keys are written with each number of racers.
 	RoundCount int
 	Prices     inspect.Prices
+	Durability cluster.DurabilityPolicy
 	Logger     *slog.Logger
 }
 
@@ -53,9 +54,13 @@ func Run(ctx context.Context, store objectstore.Backend, options Options) (repor
 	} else if err != nil {
 		return Report{}, err
 	}
-	report.addBucketSettings(ctx, store)
+	findings, err := cluster.InspectBucket(ctx, store, options.Durability)
+	if err != nil {
+		return Report{}, err
+	}
+	report.addFindings(findings)
 	report.IsSafe = len(report.Problems) == 0
-	return report, ctx.Err()
+	return report, nil
 }
 
 func (r *Report) measureStore(ctx context.Context, store objectstore.Store, options Options) (err error) {
@@ -87,8 +92,7 @@ func (r *Report) measureStore(ctx context.Context, store objectstore.Store, opti
 	return s.checkListing(ctx)
 }
 
-func (r *Report) addBucketSettings(ctx context.Context, store objectstore.Backend) {
-	findings := cluster.InspectBucket(ctx, store)
+func (r *Report) addFindings(findings cluster.BucketFindings) {
 	for _, err := range findings.Problems {
 		r.Problems = append(r.Problems, err.Error())
 	}

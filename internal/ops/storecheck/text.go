@@ -37,7 +37,7 @@ func (r Report) WriteText(output io.Writer) error {
 		fmt.Fprintln(table, "Problem:", problem)
 	}
 	if r.IsSafe {
-		fmt.Fprintln(table, "Verdict: SAFE, as far as one client can see while the store is healthy")
+		fmt.Fprintln(table, "Verdict: SAFE, as far as one client can see while the store is healthy. It cannot test a power loss.")
 	} else {
 		fmt.Fprintln(table, "Verdict: UNSAFE")
 	}
