@@ -12,6 +12,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -23,7 +24,7 @@ func (readOnlyMount) RemoveAll(string) error         { return syscall.EROFS }
 func TestDataDirectoryOpensOnReadOnlyMount(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, recovery.CheckDirectory(vfs.Default, directory))
-	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, Directory: filepath.Join(directory, "state"), CacheSize: sourceCacheSize}))(t)
+	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: filepath.Join(directory, "state"), CacheSize: sourceCacheSize}))(t)
 	testassert.RequireOK(machine.Apply([]state.Entry{{Position: 1}}))(t)
 	require.NoError(t, machine.Close())
 

@@ -27,10 +27,12 @@ import (
 	"github.com/nilvane/tailrace/internal/api/watch"
 	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
@@ -63,7 +65,11 @@ type localBackend struct {
 }
 
 func newLocalBackend(t testing.TB) *localBackend {
-	machine, err := state.Open(state.Options{ClusterID: testClusterID, Directory: "state", FS: vfs.NewMem(), CacheSize: 64 << 20})
+	return newLocalBackendAtVersion(t, command.FeatureVersion)
+}
+
+func newLocalBackendAtVersion(t testing.TB, featureVersion uint64) *localBackend {
+	machine, err := state.Open(state.Options{ClusterID: testClusterID, InitialSettings: commandtest.NewSettings(featureVersion), Directory: "state", FS: vfs.NewMem(), CacheSize: 64 << 20})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, machine.Close()) })
 	b := &localBackend{machine: machine, hub: watch.NewHub(machine.Store(), watch.Options{})}
@@ -81,7 +87,7 @@ func (b *localBackend) applyCommands(proposals ...command.Command) (state.Result
 		return state.Result{}, nil
 	}
 	position, now := b.machine.Position()+1, time.Now().Add(time.Duration(b.dateOffset.Load())).UnixMilli()
-	batch := state.Batch{Incarnation: 1, Sequence: position, ExpiresAt: b.machine.GetLogTime(now), Commands: proposals, NeedsResults: true}
+	batch := state.Batch{Incarnation: 1, Sequence: position, ExpiresAt: b.machine.GetLogTime(now) + writeLifetime.Milliseconds(), Commands: proposals, NeedsResults: true}
 	applied, err := b.machine.Apply([]state.Entry{{Position: position, Timestamp: now, Batches: []state.Batch{batch}}})
 	if err != nil {
 		return state.Result{}, err
@@ -215,13 +221,22 @@ func openListener(t testing.TB, configure ...func(*Config)) (*Listener, error) {
 
 // openFixture returns a fixture that has no server yet.
 func openFixture(t testing.TB, configure ...func(*Config)) *fixture {
-	listener, err := openListener(t, configure...)
-	require.NoError(t, err)
-	return &fixture{t: t, backend: newLocalBackend(t), listener: listener, url: listener.AdvertisedURLs()[0]}
+	return openFixtureAtVersion(t, command.FeatureVersion, configure...)
 }
 
+func openFixtureAtVersion(t testing.TB, featureVersion uint64, configure ...func(*Config)) *fixture {
+	listener, err := openListener(t, configure...)
+	require.NoError(t, err)
+	return &fixture{t: t, backend: newLocalBackendAtVersion(t, featureVersion), listener: listener, url: listener.AdvertisedURLs()[0]}
+}
+
+// startFixture runs the newest feature version.
 func startFixture(t testing.TB, configure ...func(*Config)) *fixture {
-	f := openFixture(t, configure...)
+	return startFixtureAtVersion(t, command.FeatureVersion, configure...)
+}
+
+func startFixtureAtVersion(t testing.TB, featureVersion uint64, configure ...func(*Config)) *fixture {
+	f := openFixtureAtVersion(t, featureVersion, configure...)
 	require.NoError(t, f.startServer())
 	return f
 }
@@ -229,7 +244,10 @@ func startFixture(t testing.TB, configure ...func(*Config)) *fixture {
 func (f *fixture) startServer() error { return f.serveBackend(f.backend) }
 
 func (f *fixture) serveBackend(backend Backend) error {
-	server, err := f.listener.Serve(Generation{Backend: backend, Hub: f.backend.hub, ClusterID: testClusterID, MemberID: testMemberID})
+	server, err := f.listener.Serve(Generation{
+		Backend: backend, Hub: f.backend.hub, ClusterID: testClusterID, MemberID: testMemberID,
+		ReplacePeerCA: func(context.Context, cluster.OverwritePolicy) error { return nil },
+	})
 	if err == nil {
 		f.server = server
 		f.t.Cleanup(func() { server.Stop(f.t.Context()) })

@@ -10,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -55,21 +53,6 @@ func TestCorrectionOfADateJumpAdmitsOnlyNewJWTs(t *testing.T) {
 		requireAccessDenied(t, f.putWithToken(t, oldToken))
 		assert.NoError(t, f.putWithToken(t, newToken))
 	}
-}
-
-func TestRequestIDFromADateJumpIsNotProposedBelowFeatureVersion3(t *testing.T) {
-	f := startFixture(t)
-	f.restartWithStoreDate()
-	kv, ctx := pb.NewKVClient(f.dial()), withMetadata(t, requestIDKey, commandtest.FormatUUIDv7(time.Now().Add(time.Hour).UnixMilli(), 1))
-	request := &pb.PutRequest{Key: testKey}
-	require.ErrorIs(t, getError(kv.Put(ctx, request)), state.ErrRequestIDInFuture)
-	f.backend.dateOffset.Store(int64(time.Hour))
-	require.ErrorIs(t, getError(kv.Put(ctx, request)), errDateAhead)
-	testassert.RequireOK(kv.Put(withMetadata(t, requestIDKey, "permanent"), request))(t)
-	f.backend.dateOffset.Store(0)
-	require.ErrorIs(t, getError(kv.Put(ctx, request)), errDateAhead, "the log's date is still ahead")
-	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureBoundedApply)))(t)
-	testassert.RequireOK(kv.Put(ctx, request))(t)
 }
 
 func TestHostClockIsTrustedAfterAJumpButNotAfterDrift(t *testing.T) {

@@ -71,7 +71,9 @@ func TestLockCallDoesNotAdoptKeyThatAnotherCallCreated(t *testing.T) {
 
 func TestLastCancelledLockCallRemovesWaitingCandidate(t *testing.T) {
 	f := startLockFixture(t)
-	f.backend.commitElsewhere(newPutCommand("lock/2", ""))
-	f.abandonLock(func() {})
+	f.abandonLock(func() {
+		f.abandonLock(func() {})
+		require.EqualValues(t, 1, f.countKeys("lock/2"), "the first call has not withdrawn its put")
+	})
 	require.Zero(t, f.countKeys("lock/2"))
 }

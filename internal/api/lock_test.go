@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -20,7 +21,11 @@ type lockFixture struct {
 
 // startLockFixture has the leases 1 to 3, and lease 1 owns "lock".
 func startLockFixture(t *testing.T) lockFixture {
-	f := startFixture(t)
+	return startLockFixtureAtVersion(t, command.FeatureVersion)
+}
+
+func startLockFixtureAtVersion(t *testing.T, featureVersion uint64) lockFixture {
+	f := startFixtureAtVersion(t, featureVersion)
 	f.backend.commitElsewhere(newGrantCommand(1, 1000), newGrantCommand(2, 1000), newGrantCommand(3, 1000))
 	result := lockFixture{f, f.newClient("", ""), concurrencypb.NewLockClient(f.dial())}
 	require.NoError(t, <-result.startLock(t.Context(), 1))

@@ -16,8 +16,7 @@ import (
 )
 
 func startWithdrawalFixture(t *testing.T) lockFixture {
-	f := startLockFixture(t)
-	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureBoundedApply)))(t)
+	f := startLockFixtureAtVersion(t, command.FeatureStrictApply)
 	return f
 }
 

@@ -86,6 +86,9 @@ func TestLaggingObserverSkipsNoLeader(t *testing.T) {
 func TestLockWaitsForCandidatesThatExceedQueue(t *testing.T) {
 	const keyBytes, keyCount = maxQueueBytes / 4, 10
 	f := startLockFixture(t)
+	settings := command.DefaultSettings()
+	settings.WorkLimits.KeyBytes = 2 * keyBytes
+	require.NoError(t, testassert.RequireOK(f.backend.applyCommands(command.Command{Settings: &settings}))(t).Err)
 	formatKey := func(index int) string { return fmt.Sprint("lock/", index, strings.Repeat("x", keyBytes)) }
 	for index := range keyCount {
 		f.backend.commitElsewhere(newPutCommand(formatKey(index), ""))

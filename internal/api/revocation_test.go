@@ -63,14 +63,11 @@ type accessFixture struct {
 func startAccessFixture(t *testing.T, featureVersion uint64) accessFixture {
 	authority := testcert.NewAuthority(t)
 	server := authority.Issue(t, "server")
-	f := startFixture(t, func(c *Config) {
+	f := startFixtureAtVersion(t, featureVersion, func(c *Config) {
 		c.ListenURLs, c.CertFile, c.KeyFile = []string{"https://127.0.0.1:0"}, server.CertificateFile, server.KeyFile
 		c.TrustedCAFile, c.ClientCertAuth, c.AuthToken = authority.CertificateFile, true, "jwt,sign-method=ES256,priv-key="+authority.KeyFile
 	})
 	f.tlsConfig = authority.NewClientConfig(authority.Issue(t, "alice"))
-	settings := command.DefaultSettings()
-	settings.FeatureVersion = featureVersion
-	f.applyAsRoot(command.Command{Settings: &settings})
 	f.enableAuth(t)
 	f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.UserGrantRole, User: "alice", Role: "root"}})
 	f.applyAsRoot(command.Command{LeaseGrant: &pb.LeaseGrantRequest{ID: 1, TTL: 3600}})

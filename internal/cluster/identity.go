@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -49,7 +50,7 @@ type Identity struct {
 	ClusterID uint64 `json:"cluster_id,string"`
 	// SegmentSize is the number of log positions that are pinned and retired together.
 	SegmentSize uint64 `json:"segment_size"`
-	// InitialSettings apply until the log changes them. The zero value selects command.FallbackSettings.
+	// InitialSettings apply until the log changes them.
 	InitialSettings command.Settings `json:"initial_settings,omitzero"`
 	// PeerCA signs the certificates of peer links.
 	PeerCA Authority `json:"peer_ca"`
@@ -92,10 +93,8 @@ func (i Identity) validate() error {
 	if i.SegmentSize < minSegmentSize || i.SegmentSize > maxSegmentSize {
 		return fmt.Errorf("segment size %d is outside %d to %d", i.SegmentSize, minSegmentSize, maxSegmentSize)
 	}
-	if i.InitialSettings != (command.Settings{}) {
-		if err := command.ValidateSettings(i.InitialSettings); err != nil {
-			return err
-		}
+	if err := command.ValidateSettings(i.InitialSettings); err != nil {
+		return err
 	}
 	_, err := i.PeerCA.parse()
 	return err
@@ -225,5 +224,6 @@ func decodeIdentity(body []byte) (Identity, error) {
 	if object.IsIncomplete {
 		return Identity{}, object.IsAwaited.getError()
 	}
+	object.InitialSettings = cmp.Or(object.InitialSettings, command.FallbackSettings())
 	return object.Identity, object.validate()
 }

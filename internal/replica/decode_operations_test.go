@@ -29,7 +29,7 @@ func TestBatchOfManyOperationsIsNotKeptDecoded(t *testing.T) {
 	entry := testassert.RequireOK(DecodeEntry(logformat.Entry{Batches: []logformat.Batch{batch, batch}}))(t)
 	assert.NotNil(t, entry.Batches[1].LoadCommands)
 
-	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, Directory: "state", FS: vfs.NewMem(), Deterministic: true}))(t)
+	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: "state", FS: vfs.NewMem(), Deterministic: true}))(t)
 	defer machine.Close()
 	decoder := newBatchDecoder(scheduler.System{}, machine, 4<<20)
 	require.NoError(t, decoder.admitBatch(batch)())

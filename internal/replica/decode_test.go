@@ -60,7 +60,7 @@ func TestPrefetchIsBoundedByDecodedSize(t *testing.T) {
 }
 
 func TestEntriesArePrefetchedOnce(t *testing.T) {
-	machine, err := state.Open(state.Options{ClusterID: 1, Directory: "state", FS: vfs.NewMem(), Deterministic: true})
+	machine, err := state.Open(state.Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: "state", FS: vfs.NewMem(), Deterministic: true})
 	require.NoError(t, err)
 	defer machine.Close()
 	decoder, batches := newBatchDecoder(scheduler.System{}, machine, 4*compressibleValueBytes), newCompressibleBatches(t, 2)

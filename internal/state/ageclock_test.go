@@ -92,7 +92,7 @@ func TestRaiseStartsAgesAndKeepsRequestIDs(t *testing.T) {
 }
 
 func TestRaiseWaitsForCorrectionOfUntrackedJump(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, 1)
 	h.jumpDate(year)
 	h.updateSettings(func(s *command.Settings) { s.FeatureVersion = command.FeatureStrictApply })
 	raise := command.Command{Settings: new(command.DefaultSettings())}

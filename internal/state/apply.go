@@ -376,8 +376,8 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 		if err := a.checkPendingCorrection(c.Settings); err != nil {
 			return nil, err
 		}
-		if !a.isStrict() && c.Settings.FeatureVersion >= command.FeatureStrictApply {
-			a.storeAuth(a.auth.RevokeEmptyKeyPermissions())
+		if err := a.migrateState(c.Settings.FeatureVersion); err != nil {
+			return nil, err
 		}
 		a.settings = *c.Settings
 		a.meter.configure(&a.settings)

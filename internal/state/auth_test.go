@@ -27,7 +27,7 @@ func (h *harness) hasWholeAuthRecord() bool {
 }
 
 func TestAuthStateIsConvertedByFirstChangeAtNewFeatureVersion(t *testing.T) {
-	running, restarting, unconverted := newHarness(t), newHarness(t), newHarness(t)
+	running, restarting, unconverted := newHarnessAtVersion(t, 1), newHarnessAtVersion(t, 1), newHarnessAtVersion(t, 1)
 	applyOperations := func(operations ...auth.Operation) {
 		for _, operation := range operations {
 			for _, h := range []*harness{running, restarting, unconverted} {

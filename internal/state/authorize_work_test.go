@@ -98,7 +98,7 @@ func TestLeaseAuthorizationSkipsDeferredDeletion(t *testing.T) {
 
 func TestCostlyPermissionChecksAreMetered(t *testing.T) {
 	const roleCount = 1000
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, 1)
 	operations := []auth.Operation{{Kind: auth.UserAdd, User: "root"}, {Kind: auth.UserGrantRole, User: "root", Role: "root"}, {Kind: auth.UserAdd, User: "service"}}
 	for index := range roleCount {
 		name, keys := fmt.Sprint(index), keyrange.Range{Key: fmt.Appendf(nil, "%05d", index), End: fmt.Appendf(nil, "%05d", index+1)}

@@ -32,7 +32,7 @@ type benchmark struct {
 }
 
 func newBenchmark(b *testing.B) *benchmark {
-	machine, err := Open(Options{ClusterID: 1, Directory: b.TempDir()})
+	machine, err := Open(Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: b.TempDir()})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, machine.Close()) })
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))

@@ -34,7 +34,7 @@ func (h *harness) enableTimeCorrections() {
 }
 
 func TestTimeCorrectionAcceptsNewIDsAndRevivesNothing(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, 1)
 	h.enableTimeCorrections()
 	oldTime, fastClockTime := h.now, h.now+(5*time.Minute).Milliseconds()
 	require.NoError(t, h.putWithIDAt(oldTime))
@@ -63,7 +63,7 @@ func TestTimeCorrectionAcceptsNewIDsAndRevivesNothing(t *testing.T) {
 }
 
 func TestTimeCorrectionOfAnOlderFeatureVersionRefusesOneWindow(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, 1)
 	fastClockTime := h.now + RequestWindow.Milliseconds() - 1
 	require.NoError(t, h.putWithIDAt(fastClockTime))
 	h.jumpDate(dateJump)

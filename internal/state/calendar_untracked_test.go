@@ -10,7 +10,7 @@ import (
 )
 
 func TestIDFromDateJumpBelowFeatureVersion3AppliesOnce(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, 1)
 	rightTime := h.now
 	h.advanceTime(dateJump)
 	wrongTime := h.now

@@ -71,7 +71,7 @@ func (m *Machine) openExport(identity auth.Identity, pacer *readPacer) (*Export,
 	// Every field comes from the view, because Apply may have advanced since it was opened.
 	e.summary = Summary{
 		Revision: view.Stats().Revision, KeyCount: view.Stats().KeyCount, LeaseTTLs: map[int64]int64{},
-		Settings: m.getInitialSettings(),
+		Settings: m.options.InitialSettings,
 	}
 	_, settingsErr := readRecord(view, []byte{prefixSettings}, func(r *codec.Reader) { e.summary.Settings = command.DecodeSettings(r) })
 	permissions, authErr := readAuth(e.reader)

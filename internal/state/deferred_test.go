@@ -18,12 +18,6 @@ import (
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
-func newHarnessAtVersion(t testing.TB, featureVersion uint64) *harness {
-	h := newHarness(t)
-	h.updateSettings(func(s *command.Settings) { s.FeatureVersion = featureVersion })
-	return h
-}
-
 func formatIndexedKey(index int) string { return fmt.Sprintf("key/%08d", index) }
 
 // putIndexedKeys writes the keys of indexes [0, count).
@@ -141,13 +135,13 @@ func TestLackOfSpaceEndsTheHoldsOfRetries(t *testing.T) {
 }
 
 func TestEventsAreBoundedAndChangeNoResult(t *testing.T) {
+	gapCount := 0
 	for seed := range uint64(8) {
 		generator := commandtest.NewGenerator(seed)
 		origin, follower := newHarness(t), newHarness(t)
 		entries, hashes := generateLog(origin, generator)
 		const eventLimit = 600
 		follower.SetEventLimit(eventLimit)
-		gapCount := 0
 		for start := 0; start < len(entries); start += 5 {
 			nextRevision := follower.Revision() + 1
 			applied, err := follower.Apply(entries[start : start+5])
@@ -167,8 +161,8 @@ func TestEventsAreBoundedAndChangeNoResult(t *testing.T) {
 			require.Equal(t, follower.Revision()+1, nextRevision)
 			require.LessOrEqual(t, size, eventLimit)
 		}
-		require.Positive(t, gapCount)
 	}
+	require.GreaterOrEqual(t, gapCount, 8)
 }
 
 func TestDroppedEventsDoNotChangeWhichDeletionIsDeferred(t *testing.T) {

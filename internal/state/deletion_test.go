@@ -69,15 +69,16 @@ func drawKeyCommand(generator *commandtest.Generator) command.Command {
 }
 
 func TestDeferredDeletionMatchesImmediateDeletion(t *testing.T) {
-	for seed := range 2 * *deletionSeedCount {
+	for seed := range 3 * *deletionSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			generator := commandtest.NewGenerator(seed)
-			immediate, deferred := newHarness(t), newHarness(t)
+			// From version 3, revocations are deferred too, and so are deletions of ranges that their transaction has changed.
+			versions := []struct{ immediate, deferred uint64 }{{1, 2}, {1, 3}, {command.FeatureVersion, command.FeatureVersion}}[seed%3]
+			immediate, deferred := newHarnessAtVersion(t, versions.immediate), newHarnessAtVersion(t, versions.deferred)
 			immediate.requireApplied()
 			deferred.updateSettings(func(s *command.Settings) {
-				// The later version also defers revocations, and deletions of ranges that their transaction has changed.
-				s.FeatureVersion, s.DeferredDeletionKeys = command.FeatureDeferredDeletion+seed%2, 1+uint32(seed/2%4)
+				s.DeferredDeletionKeys = 1 + uint32(seed/3%4)
 			})
 			pendingCount := 0
 			for range 300 {

@@ -63,9 +63,11 @@ func (h *harness) listLeasedKeys() (leased []*mvccpb.KeyValue) {
 }
 
 // generateLog applies a random log to h, entry by entry, and returns it with the hashes.
+// Its Settings commands raise the feature version step by step.
 func generateLog(h *harness, generator *commandtest.Generator) (entries []Entry, hashes []uint64) {
+	const entryCount = 200
 	var history []Batch
-	for position := uint64(1); position <= 200; position++ {
+	for position := uint64(1); position <= entryCount; position++ {
 		h.now += generator.Int64N(20_000) - 2_000
 		generator.Position, generator.LogTime, generator.Revision = h.Position(), h.LogTime(), h.Revision()
 		if generator.Candidates = h.listLeasedKeys(); generator.HasClocks {
@@ -73,6 +75,7 @@ func generateLog(h *harness, generator *commandtest.Generator) (entries []Entry,
 				h.storeError = time.Duration(generator.DrawClockError()) * time.Millisecond
 			}
 		}
+		generator.FeatureVersion = max(h.Settings().FeatureVersion, 1+(position-1)*command.FeatureVersion/entryCount)
 		var batches []Batch
 		for range generator.IntN(4) {
 			batch := Batch{Incarnation: generator.Uint64N(3), Sequence: position + generator.Uint64N(8), ExpiresAt: h.now + 30_000, NeedsResults: true}
@@ -106,7 +109,8 @@ func TestStateDependsOnlyOnTheLog(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			generator := commandtest.NewGenerator(seed)
 			generator.HasClocks = seed >= legacySeedCount
-			origin, follower := newHarness(t), newHarness(t)
+			initialVersion := []uint64{command.FeatureVersion, 1}[seed%2]
+			origin, follower := newHarnessAtVersion(t, initialVersion), newHarnessAtVersion(t, initialVersion)
 			entries, hashes := generateLog(origin, generator)
 			for _, entry := range entries {
 				for i := range entry.Batches {

@@ -44,8 +44,11 @@ type harness struct {
 	keepsDeferred bool
 }
 
-func newHarness(t testing.TB) *harness {
-	machine, err := Open(Options{ClusterID: 1, Directory: "state", FS: vfs.NewMem(), Deterministic: true})
+// newHarness runs the newest feature version.
+func newHarness(t testing.TB) *harness { return newHarnessAtVersion(t, command.FeatureVersion) }
+
+func newHarnessAtVersion(t testing.TB, featureVersion uint64) *harness {
+	machine, err := Open(Options{ClusterID: 1, InitialSettings: commandtest.NewSettings(featureVersion), Directory: "state", FS: vfs.NewMem(), Deterministic: true})
 	require.NoError(t, err)
 	h := &harness{Machine: machine, t: t, now: startTime}
 	t.Cleanup(func() { require.NoError(t, h.Close()) })

@@ -139,7 +139,7 @@ func (h *harness) countTickRecords() (count int) {
 
 func TestTickRewritesNoLease(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		h := newHarness(t)
+		h := newHarnessAtVersion(t, 1)
 		h.requireApplied(newGrantCommand(1), newTick(0), newGrantCommand(2))
 		h.updateSettings(func(settings *command.Settings) { settings.FeatureVersion = command.FeatureBoundedApply })
 		for _, step := range []struct {
@@ -187,10 +187,12 @@ func TestLeaseListsRespectMaxBytes(t *testing.T) {
 
 func TestLeaseClockCountsEachIntervalOnce(t *testing.T) {
 	h := newHarness(t)
-	h.requireApplied(newGrantCommand(1), newTick(0), newTick(0), newTick(1), newGrantCommand(2))
+	h.requireApplied(newGrantCommand(1))
+	h.requireApplied(newTick(0), newTick(0))
+	h.requireApplied(newTick(0), newTick(1))
+	h.requireApplied(newGrantCommand(2))
 	h.restart()
 	leases := h.SnapshotLeases()
 	assert.Equal(t, LeaseClock{TickCount: 2, Millis: 2000}, leases.Clock)
-	assert.EqualValues(t, 1000, leases.Changes[0].ClockStart)
-	assert.EqualValues(t, ClockNotStarted, leases.Changes[1].ClockStart)
+	assert.Equal(t, []int64{1000, ClockNotStarted}, h.listClockStarts())
 }

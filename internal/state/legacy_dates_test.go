@@ -94,7 +94,7 @@ func TestHistoryAndResponsesAgeBesideMemberWithLaggingDate(t *testing.T) {
 
 func TestCorrectionToWrongDateKeepsUntrackedIDRefused(t *testing.T) {
 	for featureVersion, step := range map[uint64]time.Duration{command.FeatureStrictApply: time.Hour, command.FeatureAgeClock: dateJump} {
-		h := newHarness(t)
+		h := newHarnessAtVersion(t, 1)
 		timestamp := h.now
 		require.NoError(t, h.putWithIDAt(timestamp))
 		h.advanceTime(RequestWindow + time.Minute)

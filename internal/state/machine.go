@@ -21,8 +21,7 @@ import (
 // Options configures Open. The fields from Directory on are those of mvcc.Options.
 type Options struct {
 	ClusterID uint64
-	// InitialSettings apply until the log changes them. They are the same on all
-	// members. The zero value selects command.FallbackSettings.
+	// InitialSettings apply until the log changes them. They are mandatory, and the same on all members.
 	InitialSettings command.Settings
 	// MaxLeaseCount, unless 0, is the number of leases above which Open does not load them and Apply fails.
 	MaxLeaseCount int64
@@ -95,6 +94,9 @@ func Open(options Options) (*Machine, error) { return openMachine(options, false
 func OpenReadOnly(options Options) (*Machine, error) { return openMachine(options, true) }
 
 func openMachine(options Options, readOnly bool) (*Machine, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
 	store, err := openStore(options, readOnly)
 	if err != nil {
 		return nil, err
@@ -112,6 +114,13 @@ func openMachine(options Options, readOnly bool) (*Machine, error) {
 	return m, nil
 }
 
+func (o Options) validate() error {
+	if o.InitialSettings.FeatureVersion == 0 {
+		return fmt.Errorf("the options of the state in %s have no InitialSettings", o.Directory)
+	}
+	return nil
+}
+
 func (o Options) toStoreOptions() mvcc.Options {
 	return mvcc.Options{
 		Directory:     o.Directory,
@@ -127,10 +136,6 @@ func openStore(options Options, readOnly bool) (*mvcc.Store, error) {
 	storeOptions := options.toStoreOptions()
 	storeOptions.ReadOnly = readOnly
 	return mvcc.Open(storeOptions)
-}
-
-func (m *Machine) getInitialSettings() command.Settings {
-	return cmp.Or(m.options.InitialSettings, command.FallbackSettings())
 }
 
 func readProgress(reader mvcc.Reader, clusterID uint64) (progress, error) {
@@ -173,7 +178,7 @@ func (m *Machine) load(readOnly bool) error {
 	}
 	defer view.Close()
 	a := &m.applier
-	a.settings, a.leases = m.getInitialSettings(), map[int64]*leaseState{}
+	a.settings, a.leases = m.options.InitialSettings, map[int64]*leaseState{}
 	a.responses, a.query.compareBuffer = newResponseStore(cmp.Or(m.options.bucketLimits, defaultBucketLimits)), new(mvcc.ReadBuffer)
 	if err := a.readTimeRecords(view, m.options.ClusterID); err != nil {
 		return err

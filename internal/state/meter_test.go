@@ -93,6 +93,8 @@ func TestEvictionAfterAnIdlePeriodIsSpreadOverEntries(t *testing.T) {
 
 func TestEntryOverBudgetDefersOnlyCostlyCommands(t *testing.T) {
 	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
+	h.advanceTime(0)
+	h.applier.meter.unusedMillis = 0 // The time before the first entry would repay the debt.
 	h.putIndexedKeys(5, strings.Repeat("v", 1<<20))
 	costly, settings := command.Command{Txn: newTouchTxn()}, h.Settings()
 	identified := command.Command{RequestID: "id", Txn: newTouchTxn()}

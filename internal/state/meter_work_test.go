@@ -282,7 +282,7 @@ func TestTombstoneOmitsLongBounds(t *testing.T) {
 }
 
 func TestLongKeyIsRefusedUnlessItExists(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, 1)
 	limit := int(command.WorkLimits{}.WithDefaults().KeyBytes)
 	stored, added := strings.Repeat("s", limit+1), strings.Repeat("a", limit+1)
 	h.requireApplied(newPutCommand(stored, "1", 0))

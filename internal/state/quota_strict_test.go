@@ -21,7 +21,7 @@ import (
 )
 
 func newStrictHarness(t *testing.T, quotaBytes int64, prefixQuotas map[string]int64) *harness {
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, command.FeatureStrictApply)
 	h.updateSettings(func(s *command.Settings) {
 		s.FeatureVersion, s.QuotaBytes, s.PrefixQuotas = command.FeatureStrictApply, quotaBytes, s.PrefixQuotas.Update(prefixQuotas)
 	})

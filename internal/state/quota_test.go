@@ -54,7 +54,7 @@ func (h *harness) putUntilRefused(newCommand func(index int) command.Command) er
 }
 
 func TestPrefixQuotaCountsHistoryAndRefusesOnlyItsPuts(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
 	h.setPrefixQuotas(map[string]int64{"a/": 10_000, "a/b/": 1 << 20, "ab": 1 << 20})
 	overwrite := newPutCommand("a/b/key", strings.Repeat("x", 1000), 0)
 	err := h.putUntilRefused(func(int) command.Command { return overwrite })
@@ -79,7 +79,7 @@ func TestPrefixQuotaCountsHistoryAndRefusesOnlyItsPuts(t *testing.T) {
 }
 
 func TestNewPrefixQuotaMeasuresExistingKeysInBoundedSteps(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
 	var puts []command.Command
 	for index := range 3 * busyMeasurementCost {
 		puts = append(puts, newPutCommand(fmt.Sprintf("a/%05d", index), "value", 0))
@@ -120,7 +120,7 @@ func drawQuotaCommand(h *harness, random *rand.Rand, prefixes []string) command.
 func TestPrefixUsageMatchesKeysAndDependsOnlyOnTheLog(t *testing.T) {
 	prefixes := []string{"a/", "a/b/", "b/"}
 	for seed := range uint64(4) {
-		random, origin, follower := rand.New(rand.NewPCG(seed, 0)), newHarness(t), newHarness(t)
+		random, origin, follower := rand.New(rand.NewPCG(seed, 0)), newHarnessAtVersion(t, command.FeatureBoundedApply), newHarnessAtVersion(t, command.FeatureBoundedApply)
 		var entries []Entry
 		applyEntry := func(commands ...command.Command) {
 			origin.now += 100
@@ -167,7 +167,7 @@ func TestPrefixUsageMatchesKeysAndDependsOnlyOnTheLog(t *testing.T) {
 
 func TestPartialCompactionFreesPrefixHistoryWithinOneSpan(t *testing.T) {
 	const quotaBytes = 320_000
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
 	h.setPrefixQuotas(map[string]int64{"k": quotaBytes})
 	h.overwriteEachSecond(200)
 	h.requireApplied(command.Command{Compact: &pb.CompactionRequest{Revision: 77}})
@@ -193,7 +193,7 @@ func TestChurnLeavesRoomInTheQuotaForOtherWriters(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t)
+			h := newHarnessAtVersion(t, command.FeatureBoundedApply)
 			h.updateSettings(func(s *command.Settings) { s.FeatureVersion, s.QuotaBytes = command.FeatureBoundedApply, quotaBytes })
 			require.Equal(t, rpctypes.ErrGRPCNoSpace, h.putUntilRefused(newChurn))
 			require.Greater(t, h.UsedBytes(), int64(quotaBytes*3/4))
@@ -220,7 +220,7 @@ func TestChurnOfManySizesLeavesRoomInTheQuota(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const quotaBytes = 4 << 20
-			h := newHarness(t)
+			h := newHarnessAtVersion(t, command.FeatureBoundedApply)
 			h.updateSettings(func(s *command.Settings) { s.FeatureVersion, s.QuotaBytes = command.FeatureBoundedApply, quotaBytes })
 			for size := 16 << 10; size > 0; size /= 4 {
 				require.Equal(t, rpctypes.ErrGRPCNoSpace, h.putUntilRefused(func(index int) command.Command {
@@ -236,14 +236,14 @@ func TestChurnOfManySizesLeavesRoomInTheQuota(t *testing.T) {
 }
 
 func TestNewKeysMayFillTheWholeQuota(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
 	h.updateSettings(func(s *command.Settings) { s.FeatureVersion, s.QuotaBytes = command.FeatureBoundedApply, 100_000 })
 	require.Error(t, h.putUntilRefused(func(index int) command.Command { return newPutCommand(fmt.Sprint(index), strings.Repeat("x", 1000), 0) }))
 	assert.GreaterOrEqual(t, h.UsedBytes(), int64(100_000))
 }
 
 func TestChurnIsNotLimitedBelowFeatureVersion3(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
 	h.updateSettings(func(s *command.Settings) { s.FeatureVersion, s.QuotaBytes = command.FeatureDeferredDeletion, 100_000 })
 	require.Error(t, h.putUntilRefused(func(int) command.Command { return newPutCommand("k", strings.Repeat("x", 1000), 0) }))
 	assert.GreaterOrEqual(t, h.UsedBytes(), int64(100_000))

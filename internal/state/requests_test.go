@@ -2,7 +2,6 @@ package state
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -36,7 +35,9 @@ func TestRequestTakesEffectAtMostOnce(t *testing.T) {
 		assert.Equal(t, ErrRequestIDReused, h.applyCommand(command.Command{RequestID: id, Put: newPut("k", "", 0)}).Err)
 		assert.Equal(t, ErrRequestIDReused, h.applyCommand(command.Command{RequestID: id, Txn: c.Txn, Identity: auth.Identity{User: "bob"}}).Err)
 
-		h.advanceTime(time.Second)
+		for range 3 {
+			h.advanceTime(RequestWindow)
+		}
 		assert.Zero(t, h.applier.chunkCount)
 		h.now = startTime
 		assert.ErrorIs(t, h.applyCommand(c).Err, expectedLateError)
@@ -59,8 +60,8 @@ func TestRetryRepeatsARefusal(t *testing.T) {
 	assert.ErrorIs(t, results[2].Err, rpctypes.ErrGRPCLeaseNotFound)
 }
 
-func TestRetriedGrantReturnsTheSameLeaseWithAFullTTL(t *testing.T) {
-	h := newHarness(t)
+func TestRetriedGrantReturnsTheSameLeaseWithAFullTTLBelowFeatureVersion4(t *testing.T) {
+	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
 	c := command.Command{RequestID: "id", LeaseGrant: &pb.LeaseGrantRequest{TTL: 5}}
 	first, second := h.applyCommand(c), h.applyCommand(c)
 	assert.True(t, proto.Equal(first.Response, second.Response))
@@ -88,8 +89,8 @@ func TestLargeResponseIsReturnedOnceAndNotStored(t *testing.T) {
 	assert.Equal(t, origin.dumpState(), follower.dumpState())
 }
 
-func TestStoredResponsesOfOneEntryAreBounded(t *testing.T) {
-	h := newHarness(t)
+func TestStoredResponsesOfOneEntryAreBoundedAtFeatureVersion1(t *testing.T) {
+	h := newHarnessAtVersion(t, 1)
 	h.putLargeValues(6)
 	entries := make([]Entry, 4)
 	for i := range entries {

@@ -23,9 +23,13 @@ type Seed struct {
 }
 
 // Create writes a state with contents to the vacant options.Directory. The
-// state has no settings record, so options.InitialSettings apply to it.
+// state has no settings record, so options.InitialSettings apply to it. Contents of
+// an older feature version pass the same migrations as in a raise.
 func Create(options Options, seed Seed, contents Contents) error {
-	summary := contents.GetSummary()
+	if err := options.validate(); err != nil {
+		return err
+	}
+	summary := migrateContents(contents.GetSummary(), options.InitialSettings.FeatureVersion)
 	return mvcc.Load(options.toStoreOptions(), seed.Revision, func(loader *mvcc.Loader) error {
 		if seed.Revision == summary.Revision {
 			loader.AcceptKeysAtRevision() // Mirror.HideSeedRevision follows.

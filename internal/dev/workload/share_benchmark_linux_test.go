@@ -113,7 +113,7 @@ func sumCPUTime(usage syscall.Rusage) time.Duration {
 func newMemberShare(b *testing.B) *memberShare {
 	config := NewReferenceConfig()
 	config.KeyCount = *shareKeyCount
-	machine, err := state.Open(state.Options{ClusterID: 1, Directory: cmp.Or(*shareDirectory, b.TempDir()), CacheSize: *shareCacheSize})
+	machine, err := state.Open(state.Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: cmp.Or(*shareDirectory, b.TempDir()), CacheSize: *shareCacheSize})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, machine.Close()) })
 	s := &memberShare{b: b, config: config, keys: keyspace{config.Prefix + dataDirectory}, ranks: newZipf(config.KeyCount, config.Skew), machine: machine}

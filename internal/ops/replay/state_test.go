@@ -11,7 +11,7 @@ import (
 )
 
 func TestEntryThatCrashesApplyNamesTheRevisionBeforeIt(t *testing.T) {
-	machine, err := state.Open(state.Options{ClusterID: 1, Directory: t.TempDir(), CacheSize: minCacheSize})
+	machine, err := state.Open(state.Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: t.TempDir(), CacheSize: minCacheSize})
 	require.NoError(t, err)
 	replayed := &State{Machine: machine}
 	batch := state.Batch{ExpiresAt: math.MaxInt64, LoadCommands: func() ([]command.Command, error) { panic("a bug") }}

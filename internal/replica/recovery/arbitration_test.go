@@ -49,7 +49,7 @@ func (f *fixture) forgeNextEntry(writer *testMember, members []*testMember) uint
 		emptyBatches = append(emptyBatches, state.Batch{Incarnation: batch.ID.Incarnation, Sequence: batch.ID.Sequence, ExpiresAt: batch.ExpiresAt})
 	}
 	for _, member := range members {
-		machine, err := state.Open(state.Options{ClusterID: identity.ClusterID, Directory: dataDirectory + "/state", FS: member.fs, Deterministic: true})
+		machine, err := state.Open(state.Options{ClusterID: identity.ClusterID, InitialSettings: command.DefaultSettings(), Directory: dataDirectory + "/state", FS: member.fs, Deterministic: true})
 		require.NoError(f.t, err)
 		_, err = machine.Apply([]state.Entry{{Position: position, Batches: append([]state.Batch{
 			{ExpiresAt: machine.LogTime(), Commands: []command.Command{newPut(forgedKey)}},

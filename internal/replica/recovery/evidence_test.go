@@ -179,7 +179,7 @@ func runRestoreAfterRollback(t *testing.T, removeChecksums func(*fixture)) {
 		removeChecksums(f)
 		f.startMember(member)
 		f.requireWrites(member)
-		kept, err := state.OpenReadOnly(state.Options{Directory: dataDirectory + "/unconfirmed", FS: member.fs, Deterministic: true, Logger: f.newLogger(member)})
+		kept, err := state.OpenReadOnly(state.Options{InitialSettings: f.initialSettings, Directory: dataDirectory + "/unconfirmed", FS: member.fs, Deterministic: true, Logger: f.newLogger(member)})
 		require.NoError(f.t, err)
 		assert.Equal(f.t, storedCount, kept.Store().Stats().KeyCount)
 		require.NoError(f.t, kept.Close())

@@ -41,7 +41,7 @@ var (
 	isTracing = flag.Bool("trace-members", false, "print the members' log messages")
 )
 
-var identity = cluster.Identity{ClusterID: 1, SegmentSize: 8}
+var identity = cluster.Identity{ClusterID: 1, SegmentSize: 8, InitialSettings: command.DefaultSettings()}
 
 // fixture runs replicas on simulated time.
 type fixture struct {
@@ -117,6 +117,7 @@ func runSimulation(t testing.TB, seed uint64, memberCount int, test func(f *fixt
 	defer simulation.Close()
 	require.NoError(t, simulation.Run(func(ctx context.Context) {
 		f := &fixture{Simulation: simulation, t: t, ctx: ctx, bucket: simstore.NewBucket(simulation), checkpointInterval: 2 * time.Second, logRetention: logRetention}
+		f.initialSettings = identity.InitialSettings
 		f.setClusterID(identity.ClusterID)
 		for range memberCount {
 			f.addMember()

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // StoppedState is the database in the data directory of a stopped member, open for reading.
@@ -41,7 +42,7 @@ func (d *dataDirectory) openMostAdvanced(options state.Options) (*state.Machine,
 	if err != nil {
 		return nil, err
 	}
-	if options.InitialSettings = owner.InitialSettings; owner.ClusterID == 0 {
+	if options.InitialSettings = cmp.Or(owner.InitialSettings, command.FallbackSettings()); owner.ClusterID == 0 {
 		options.Logger.Warn("the data directory does not record the settings of `tailrace init`; pass those that were not the defaults", "missing_file", ownerName)
 	}
 	isDiverged := false

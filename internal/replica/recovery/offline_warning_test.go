@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 func TestStoppedStateWithoutAppliedEntriesWarnsOfMissingWrites(t *testing.T) {
 	directory := testassert.RequireOK(lockDataDirectory(vfs.Default, t.TempDir()))(t)
-	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, Directory: directory.getPath(stateName), CacheSize: incomingCacheSize}))(t)
+	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: directory.getPath(stateName), CacheSize: incomingCacheSize}))(t)
 	testassert.RequireOK(machine.Apply([]state.Entry{{Position: 1}}))(t)
 	require.NoError(t, machine.Close())
 	require.NoError(t, directory.lock.Close())
@@ -29,7 +30,7 @@ func TestStoppedStateSkipsReplacedDatabaseThatDiverged(t *testing.T) {
 	directory := testassert.RequireOK(lockDataDirectory(vfs.Default, t.TempDir()))(t)
 	require.NoError(t, directory.lock.Close())
 	writeState := func(entries ...state.Entry) {
-		machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, Directory: directory.getPath(stateName), CacheSize: incomingCacheSize}))(t)
+		machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: directory.getPath(stateName), CacheSize: incomingCacheSize}))(t)
 		testassert.RequireOK(machine.Apply(entries))(t)
 		require.NoError(t, machine.Close())
 	}

@@ -116,7 +116,7 @@ func TestRestartedAuthorResumesItsUpload(t *testing.T) {
 		for member.replica == nil || member.replica.State().Catalog().Pending.ID == id {
 			f.sleepFor(100 * time.Millisecond)
 		}
-		require.True(f.t, member.replica.State().Catalog().Contains(id))
+		require.True(f.t, member.replica.State().Catalog().Contains(id), "checkpoint %d is not in %+v", id, member.replica.State().Catalog())
 		f.sleepFor(time.Second)
 
 		member.stop()

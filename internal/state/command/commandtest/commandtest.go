@@ -61,9 +61,18 @@ func NewTxn(requests ...any) *pb.TxnRequest {
 	return &pb.TxnRequest{Success: NewOperations(requests...)}
 }
 
+// NewSettings returns the default settings at featureVersion.
+func NewSettings(featureVersion uint64) command.Settings {
+	settings := command.DefaultSettings()
+	settings.FeatureVersion = featureVersion
+	return settings
+}
+
 // Generator draws commands over few keys, leases and users, so that they interact.
 type Generator struct {
 	*rand.Rand
+	// FeatureVersion is that of the Settings commands. It starts as the newest one.
+	FeatureVersion uint64
 	// Position, LogTime and Revision are those of the state that the commands are for.
 	Position uint64
 	LogTime  int64
@@ -76,7 +85,7 @@ type Generator struct {
 
 // NewGenerator returns a seeded Generator.
 func NewGenerator(seed uint64) *Generator {
-	return &Generator{Rand: rand.New(rand.NewPCG(seed, 0)), Revision: 1}
+	return &Generator{Rand: rand.New(rand.NewPCG(seed, 0)), FeatureVersion: command.FeatureVersion, Revision: 1}
 }
 
 func (g *Generator) drawKey() []byte { return []byte{'a' + byte(g.IntN(8))} }
@@ -187,11 +196,11 @@ func (g *Generator) DrawCommand() command.Command {
 		c.Alarm = &pb.AlarmRequest{Action: pb.AlarmRequest_AlarmAction(min(g.IntN(10), 2)), Alarm: pb.AlarmType(g.IntN(3))}
 	case choice < 30:
 		c.Settings = &command.Settings{
-			FeatureVersion: 1, AutoCompaction: g.IntN(4) != 0, HistoryRetention: time.Minute,
+			FeatureVersion: g.FeatureVersion, AutoCompaction: g.IntN(4) != 0, HistoryRetention: time.Minute,
 			HistoryBytes: g.Int64N(2000), QuotaBytes: 1 + g.Int64N(100_000),
 		}
-		if g.IntN(4) != 0 {
-			c.Settings.FeatureVersion, c.Settings.DeferredDeletionKeys = command.FeatureDeferredDeletion, 1+g.Uint32N(3)
+		if g.IntN(4) != 0 && g.FeatureVersion >= command.FeatureDeferredDeletion {
+			c.Settings.DeferredDeletionKeys = 1 + g.Uint32N(3)
 		}
 	case choice < 31 && g.IntN(3) == 0:
 		c.TimeCorrection = &command.TimeCorrection{Offset: g.Int64N(time.Hour.Milliseconds()), AheadSince: g.LogTime}

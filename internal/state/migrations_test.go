@@ -9,6 +9,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 // encodeImportedRole returns an auth state with one role, which may read from each of keys to the end.
@@ -37,4 +38,25 @@ func TestFeatureVersion4RevokesPermissionsWithEmptyKey(t *testing.T) {
 		require.Equal(t, encodeImportedRole(8, "key"), encoded)
 		h.restart()
 	}
+}
+
+func TestCreateRevokesPermissionsWithEmptyKey(t *testing.T) {
+	h := newHarnessAtVersion(t, 1)
+	h.applier.auth = auth.DecodeState(codec.NewReader(encodeImportedRole(5, "", "key")))
+	h.requireApplied(command.Command{Auth: &auth.Operation{Kind: auth.RoleAdd, Role: "other"}}, command.Command{Auth: &auth.Operation{Kind: auth.RoleDelete, Role: "other"}})
+	export := testassert.RequireOK(h.Export(anonymous))(t)
+	defer export.Close()
+
+	options := Options{ClusterID: 2, InitialSettings: command.DefaultSettings(), Directory: t.TempDir()}
+	require.NoError(t, Create(options, Seed{Position: 8, LogTime: h.now, Revision: 10, CheckpointID: 1}, export))
+	restored := testassert.RequireOK(Open(options))(t)
+	defer restored.Close()
+	var encoded codec.Writer
+	restored.Auth().Encode(&encoded)
+	require.Equal(t, encodeImportedRole(8, "key"), encoded)
+}
+
+func TestOpenRequiresInitialSettings(t *testing.T) {
+	_, err := Open(Options{ClusterID: 1, Directory: t.TempDir()})
+	require.ErrorContains(t, err, "no InitialSettings")
 }

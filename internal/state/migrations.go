@@ -1,0 +1,56 @@
+package state
+
+import "iter"
+
+// migration converts data that was stored below featureVersion to the rules of that version.
+// Data reaches a version by a raise or by a restore, and both must leave the same logical state.
+type migration struct {
+	featureVersion uint64
+	// migrateState runs in the Settings command that raises the version, under the old settings.
+	// It is an apply rule: it cannot change after a release, and its work must be bounded.
+	migrateState func(*applier) error
+	// migrateContents runs in Create, before anything is written. It is nil if Contents carry none of the data.
+	migrateContents func(*Summary)
+}
+
+// migrations is in order of feature version.
+var migrations = []migration{
+	{
+		// Only an import by release 0.1.0 has stored permissions with an empty key.
+		featureVersion: 4,
+		migrateState: func(a *applier) error {
+			a.storeAuth(a.auth.RevokeEmptyKeyPermissions())
+			return nil
+		},
+		migrateContents: func(summary *Summary) { summary.Auth, _ = summary.Auth.RevokeEmptyKeyPermissions() },
+	},
+}
+
+// selectMigrations yields the migrations that lead from oldVersion to newVersion.
+func selectMigrations(oldVersion, newVersion uint64) iter.Seq[migration] {
+	return func(yield func(migration) bool) {
+		for _, m := range migrations {
+			if oldVersion < m.featureVersion && m.featureVersion <= newVersion && !yield(m) {
+				return
+			}
+		}
+	}
+}
+
+func (a *applier) migrateState(newVersion uint64) error {
+	for m := range selectMigrations(a.settings.FeatureVersion, newVersion) {
+		if err := m.migrateState(a); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func migrateContents(summary Summary, newVersion uint64) Summary {
+	for m := range selectMigrations(summary.Settings.FeatureVersion, newVersion) {
+		if m.migrateContents != nil {
+			m.migrateContents(&summary)
+		}
+	}
+	return summary
+}
