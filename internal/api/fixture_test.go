@@ -58,6 +58,8 @@ type localBackend struct {
 	backlogLength atomic.Uint64
 	// dateOffset is the time.Duration by which the date of the store is ahead.
 	dateOffset atomic.Int64
+	// batchAge is the part of its lifetime that each batch has used when it applies.
+	batchAge time.Duration
 
 	mutex sync.Mutex
 	// lagging holds commands that other members applied, and this one has not.
@@ -87,7 +89,8 @@ func (b *localBackend) applyCommands(proposals ...command.Command) (state.Result
 		return state.Result{}, nil
 	}
 	position, now := b.machine.Position()+1, time.Now().Add(time.Duration(b.dateOffset.Load())).UnixMilli()
-	batch := state.Batch{Incarnation: 1, Sequence: position, ExpiresAt: b.machine.GetLogTime(now) + writeLifetime.Milliseconds(), Commands: proposals, NeedsResults: true}
+	expiresAt := b.machine.GetLogTime(now) + (writeLifetime - b.batchAge).Milliseconds()
+	batch := state.Batch{Incarnation: 1, Sequence: position, ExpiresAt: expiresAt, Commands: proposals, NeedsResults: true}
 	applied, err := b.machine.Apply([]state.Entry{{Position: position, Timestamp: now, Batches: []state.Batch{batch}}})
 	if err != nil {
 		return state.Result{}, err

@@ -15,7 +15,6 @@ import (
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
-	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 // scriptedBackend answers each proposal with the next of results, and waits while there is none.
@@ -85,12 +84,12 @@ func TestQueuedLargeTransactionTimesOutInOutage(t *testing.T) {
 	require.ErrorIs(t, getError(pb.NewKVClient(f.dial()).Txn(newHangTimeoutContext(t), newSquareTxn(30))), rpctypes.ErrGRPCTimeout)
 }
 
-// The fixture's batches expire at the time of their entry, so apply refuses every command that has a delay.
 func TestDeferralsDoNotExtendTheLifetimeOfAWrite(t *testing.T) {
-	for version, voidDelay := range map[uint64]time.Duration{command.FeatureBoundedApply: writeLifetime, command.FeatureStrictApply: minRecordedDelay} {
-		f := startFixture(t)
-		testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(version)))(t)
-		result, err := f.server.completeResult(t.Context(), newPutCommand("key", ""), time.Now().Add(-voidDelay), state.Result{Err: state.ErrDeferred})
+	for _, delay := range []time.Duration{writeLifetime, minRecordedDelay} {
+		f := openFixture(t)
+		f.backend.batchAge = writeLifetime // Apply then refuses every command that has a delay.
+		require.NoError(t, f.startServer())
+		result, err := f.server.completeResult(t.Context(), newPutCommand("key", ""), time.Now().Add(-delay), state.Result{Err: state.ErrDeferred})
 		require.ErrorIs(t, cmp.Or(err, result.Err), rpctypes.ErrGRPCTimeout)
 		require.EqualValues(t, 1, f.backend.machine.Revision())
 	}
