@@ -48,6 +48,8 @@ func newImportCommand() *cobra.Command {
 			return errors.New("give either a snapshot file or --endpoints")
 		case *follows && (hasFile || *i.ignoresLaterWrites):
 			return errors.New("--follow needs --endpoints, and excludes --ignore-later-writes")
+		case i.options.StartRevision != 0 && !*i.ignoresLaterWrites:
+			return errors.New("--start-revision needs --ignore-later-writes")
 		case fileOptions.SkipsHashCheck && !hasFile:
 			return errors.New("--skip-hash-check needs a file")
 		case hasFile:

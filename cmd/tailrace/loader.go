@@ -35,12 +35,14 @@ type loader struct {
 }
 
 func addLoadFlags(command *cobra.Command, showsDefaultSettings bool) *loader {
-	return &loader{
+	l := &loader{
 		command: command, store: addStoreFlags(command), settings: addSettingsFlags(command.Flags(), showsDefaultSettings),
 		durability:    addDurabilityFlag(command),
 		segmentSize:   addSegmentSizeFlag(command),
 		workDirectory: addWorkDirectoryFlag(command),
 	}
+	command.Flags().Int64Var(&l.options.StartRevision, "start-revision", 0, "first `revision`, which must be above all that clients have seen; import needs --ignore-later-writes (default: by the clock)")
+	return l
 }
 
 // addWorkDirectoryFlag also turns a closed output pipe into an error, because SIGPIPE would leave the temporary files.

@@ -41,6 +41,8 @@ type Options struct {
 	// BumpsRevision starts above every revision that the source can have issued
 	// since it was copied. Otherwise the cluster starts at the next revision.
 	BumpsRevision bool
+	// StartRevision, unless 0, replaces the revision that BumpsRevision derives from the clocks.
+	StartRevision int64
 	// Verify, if set, checks the loaded contents before anything is uploaded.
 	Verify func(ctx context.Context, loaded state.Contents) error
 
@@ -58,16 +60,12 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 	revision = summary.Revision + 1
 	var activationTime time.Time
 	if options.BumpsRevision {
-		now, delay := selectStartTime(options.Store.EstimateTime(), options.Logger)
-		revision, activationTime = computeStartRevision(summary, now), time.Now().Add(delay)
-		if now.Before(options.Store.EstimateTime().Add(delay)) {
-			// With an earlier log time, a restore from the new cluster would find revision ahead of the clock.
-			options.minLogTime = now.UnixMilli()
+		start, err := selectRevisionStart(summary, options.StartRevision, time.Now().Round(0), options.Store.EstimateTime())
+		if err != nil {
+			return 0, err
 		}
-		if revision > selectClock(summary)(now) {
-			options.Logger.Warn("the source's revision is ahead of the clock, so a restore of another of its backups can start lower or higher than this one; "+
-				"compare the revisions before clients move between such clusters", "revision", revision)
-		}
+		// With an earlier log time, a restore from the new cluster would find revision ahead of the clock.
+		revision, activationTime, options.minLogTime = start.revision, time.Now().Add(start.delay), start.clockTime.UnixMilli()
 	}
 	if floor := time.UnixMilli(summary.RequestFloor); summary.FutureRequests == nil && floor.After(options.Store.EstimateTime().Add(2*clockResolution)) {
 		options.Logger.Warn("a client's clock was ahead, so the cluster refuses UUIDv7 request IDs up to this time, and for at most 10 minutes", "end_time", floor.UTC())

@@ -1,7 +1,9 @@
 package migrate
 
 import (
-	"log/slog"
+	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/state"
@@ -26,19 +28,41 @@ const (
 	maxClockWait = time.Minute
 )
 
-// selectStartTime returns the later of storeTime and the host's time, because a clock that is behind would repeat
-// revisions. After delay both clocks have passed it, so that a later restore with either starts higher.
-func selectStartTime(storeTime time.Time, logger *slog.Logger) (now time.Time, delay time.Duration) {
-	now = time.Now().Round(0)
-	if delay = now.Sub(storeTime).Abs(); storeTime.After(now) {
-		now = storeTime
+// revisionStart is the first revision of a cluster that replaces another.
+type revisionStart struct {
+	revision int64
+	// clockTime, unless zero, is the time whose clock revision that is. After delay the clocks of the host and
+	// of the store have both passed it, so that a later restore with either starts higher.
+	clockTime time.Time
+	delay     time.Duration
+}
+
+// selectRevisionStart returns requestedRevision unless that is 0, and otherwise the clock revision.
+// It refuses a start that another restore could undercut, because revisions are fencing tokens.
+func selectRevisionStart(source state.Summary, requestedRevision int64, hostTime, storeTime time.Time) (revisionStart, error) {
+	const remedy = "give a --start-revision above every revision that clients have seen"
+	if requestedRevision != 0 {
+		maxRevision := int64(revisionLimit - 1)
+		if source.Revision+minRevisionBump >= revisionLimit {
+			maxRevision = math.MaxInt64 / 2
+		}
+		if requestedRevision <= source.Revision || requestedRevision > maxRevision {
+			return revisionStart{}, fmt.Errorf("--start-revision must be above the source's revision %d and at most %d, not %d", source.Revision, maxRevision, requestedRevision)
+		}
+		return revisionStart{revision: requestedRevision}, nil
 	}
-	if delay > maxClockWait {
-		logger.Warn("the clocks of this host and the store differ, so the revision follows the later one; another restore before that time can start lower",
-			"difference", delay.Round(time.Second), "start_time", now.UTC())
-		delay = 0
+	readClock, difference := selectClock(source), hostTime.Sub(storeTime).Abs()
+	if difference > maxClockWait {
+		return revisionStart{}, fmt.Errorf("the first revision follows the clock, but this host's (%s, revision %d) and the store's (%s, revision %d) differ by %v: correct the wrong one, or %s",
+			hostTime.UTC().Format(time.RFC3339), readClock(hostTime), storeTime.UTC().Format(time.RFC3339), readClock(storeTime), difference.Round(time.Second), remedy)
 	}
-	return now, delay + clockResolution
+	now := slices.MaxFunc([]time.Time{hostTime, storeTime}, time.Time.Compare)
+	revision := computeStartRevision(source, now)
+	if revision > readClock(now) {
+		return revisionStart{}, fmt.Errorf("the source's revision %d is ahead of the clock's, %d, so restores of its backups have no order: correct the clocks, or %s "+
+			"(%d suffices unless there was another restore)", source.Revision, readClock(now), remedy, revision)
+	}
+	return revisionStart{revision: revision, clockTime: now, delay: difference + clockResolution}, nil
 }
 
 func computeClockRevision(instant time.Time) int64 {
