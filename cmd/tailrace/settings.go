@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -41,9 +42,9 @@ func newSettingsCommand() *cobra.Command {
 			return err
 		}
 		settings := response.ApplyTo(command.Settings{})
-		// A member of release 0.1 ignores the fields that it does not know. A newer one would have refused them.
-		if settings.FeatureVersion < command.FeatureBoundedApply && update.ApplyTo(settings) != settings {
-			return fmt.Errorf("the member is of an older release, and has ignored the settings that need feature version %d (upgrade all members, and add --feature-version %[1]d)", command.FeatureBoundedApply)
+		// A member ignores the fields that its release does not know.
+		if update.ApplyTo(settings) != settings {
+			return errors.New("the member is of an older release, and has ignored the settings that it does not know (upgrade all members, and raise --feature-version)")
 		}
 		return output.write(subcommand.OutOrStdout(), settings, func(writer io.Writer) error { return writeSettings(writer, settings) })
 	}
@@ -59,6 +60,9 @@ func writeSettings(writer io.Writer, settings command.Settings) error {
 			limits.CommandKeys, formatSize(limits.CommandBytes), limits.EntryKeys, formatSize(limits.EntryBytes), formatSize(limits.KeyBytes))
 		fmt.Fprintf(table, "max-txn-ops\t%d\nmax-request-bytes\t%s\n", limits.TxnOperations, formatSize(limits.RequestBytes))
 		fmt.Fprintf(table, "recovery-window\t%v\n", settings.RecoveryWindow)
+	}
+	if settings.ClusterName != "" {
+		fmt.Fprintf(table, "cluster-name\t%s\n", settings.ClusterName)
 	}
 	writeLimits(table, "user-rate", settings.UserRates, func(rate int64) string { return strconv.FormatInt(rate, 10) })
 	writeLimits(table, "prefix-quota", settings.PrefixQuotas, formatSize)

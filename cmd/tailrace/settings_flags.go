@@ -36,6 +36,7 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 		return pflag.NormalizedName(name)
 	})
 	v := &f.values
+	flags.StringVar(&v.ClusterName, "cluster-name", v.ClusterName, "`name` that the Go client and the proxy can require; give a copy another one")
 	flags.BoolVar(&v.AutoCompaction, "auto-compaction", v.AutoCompaction, "compact history automatically; use --auto-compaction=false for kube-apiserver")
 	flags.DurationVar(&v.HistoryRetention, "history-retention", v.HistoryRetention, "least `time` for which automatic compaction keeps history")
 	flags.Var((*sizeValue)(&v.HistoryBytes), "history-size", "`size` up to which automatic compaction keeps older history too")
@@ -60,6 +61,7 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 	values, update := adminpb.NewSettings(f.values), &adminpb.Settings{UserRates: f.userRates.limits, PrefixQuotas: f.prefixQuotas.limits}
 	for name, field := range map[string]*adminpb.Settings{
+		"cluster-name":      {ClusterName: &f.values.ClusterName},
 		"auto-compaction":   {AutoCompaction: values.AutoCompaction},
 		"history-retention": {HistoryRetentionNanoseconds: values.HistoryRetentionNanoseconds},
 		"history-size":      {HistoryBytes: values.HistoryBytes},
@@ -95,7 +97,7 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 	case settings.FeatureVersion < command.FeatureBoundedApply && settings.WorkLimits != command.WorkLimits{}:
 		return nil, fmt.Errorf("the --max-command, --max-entry, --max-txn-ops, --max-request-bytes and --max-key-size flags need --feature-version %d, not %d", command.FeatureBoundedApply, settings.FeatureVersion)
 	default:
-		return update, cmp.Or(settings.WorkLimits.Validate(), settings.ValidateClientLimits())
+		return update, cmp.Or(settings.WorkLimits.Validate(), settings.ValidateClientLimits(), settings.ValidateClusterName())
 	}
 }
 

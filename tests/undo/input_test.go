@@ -2,9 +2,7 @@ package undo_test
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -21,28 +19,34 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
-// restoreWithDateOffset restores into a new store whose date is wrong by offset, and returns the start revision.
-func (f *fixture) restoreWithDateOffset(offset time.Duration) (*teststore.Server, int) {
+// restoreWithDateOffset restores into a new store whose date is wrong by offset, and returns the command's output.
+func (f *fixture) restoreWithDateOffset(offset time.Duration, flags ...string) (*teststore.Server, string, error) {
 	store := teststore.Start(f.t, teststore.Devstore)
 	store.UpdateFaults(f.t, func(faults *devstore.Faults) { faults.DateOffset = offset })
-	output := testassert.RequireOK(runCommand(f.t, store, "restore", "--from", devcluster.StoreURL, "--from-s3-endpoint", f.Store.Endpoint))(f.t)
+	output, err := runCommand(f.t, store, append([]string{"restore", "--from", devcluster.StoreURL, "--from-s3-endpoint", f.Store.Endpoint}, flags...)...)
 	store.UpdateFaults(f.t, func(faults *devstore.Faults) { faults.DateOffset = 0 })
-	return store, testassert.RequireOK(strconv.Atoi(regexp.MustCompile(`with revision (\d+)`).FindStringSubmatch(output)[1]))(f.t)
+	return store, output, err
 }
 
-func TestRestoreStartsAboveEarlierOneIfStoreDateIsBehind(t *testing.T) {
+func TestRestoreWithWrongStoreDateNeedsStartRevision(t *testing.T) {
 	f := startFixture(t, 1, time.Hour)
 	f.putKey("key", "value")
-	_, firstRevision := f.restoreWithDateOffset(0)
-	_, secondRevision := f.restoreWithDateOffset(-time.Hour)
-	assert.Greater(t, secondRevision, firstRevision)
+	for _, offset := range []time.Duration{-time.Hour, 10 * time.Minute} {
+		store, _, err := f.restoreWithDateOffset(offset)
+		require.ErrorContains(t, err, "--start-revision")
+		testassert.RequireOK(runCommand(t, store, "init"))(t) // The prefix is still vacant.
+		_, output, err := f.restoreWithDateOffset(offset, "--start-revision", "5000")
+		require.NoError(t, err)
+		assert.Contains(t, output, "with revision 5000\n")
+	}
 }
 
 func TestRestoredLeaseReportsItsTTLAfterLateStart(t *testing.T) {
 	f := startFixture(t, 1, time.Hour)
 	lease := f.grantLease()
 	// The first member starts two hours after the restore.
-	store, _ := f.restoreWithDateOffset(-2 * time.Hour)
+	store, _, err := f.restoreWithDateOffset(-2*time.Hour, "--start-revision", "5000")
+	require.NoError(t, err)
 	startedAt := time.Now()
 	// The second member tells the first the age of the lease after each restart.
 	member := testcluster.Start(t, testcluster.Options{MemberCount: 2, InitializedStore: store}).Members[0]

@@ -43,8 +43,10 @@ type Settings struct {
 	// This needs feature version 3 too. Zero keeps only what members need.
 	RecoveryWindowNanoseconds *int64 `protobuf:"varint,11,opt,name=recovery_window_nanoseconds,json=recoveryWindowNanoseconds,proto3,oneof" json:"recovery_window_nanoseconds,omitempty"`
 	// These need feature version 3 too. A request changes only the names that it has, and zero removes a limit.
-	UserRates     map[string]int64 `protobuf:"bytes,20,rep,name=user_rates,json=userRates,proto3" json:"user_rates,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	PrefixQuotas  map[string]int64 `protobuf:"bytes,21,rep,name=prefix_quotas,json=prefixQuotas,proto3" json:"prefix_quotas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	UserRates    map[string]int64 `protobuf:"bytes,20,rep,name=user_rates,json=userRates,proto3" json:"user_rates,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	PrefixQuotas map[string]int64 `protobuf:"bytes,21,rep,name=prefix_quotas,json=prefixQuotas,proto3" json:"prefix_quotas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// This needs feature version 5.
+	ClusterName   *string `protobuf:"bytes,24,opt,name=cluster_name,json=clusterName,proto3,oneof" json:"cluster_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *Settings) GetPrefixQuotas() map[string]int64 {
 		return x.PrefixQuotas
 	}
 	return nil
+}
+
+func (x *Settings) GetClusterName() string {
+	if x != nil && x.ClusterName != nil {
+		return *x.ClusterName
+	}
+	return ""
 }
 
 type RotateKeysRequest struct {
@@ -610,7 +619,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\xa1\t\n" +
+	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\xda\t\n" +
 	"\bSettings\x12,\n" +
 	"\x0ffeature_version\x18\x01 \x01(\x04H\x00R\x0efeatureVersion\x88\x01\x01\x12,\n" +
 	"\x0fauto_compaction\x18\x02 \x01(\bH\x01R\x0eautoCompaction\x88\x01\x01\x12G\n" +
@@ -630,7 +639,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x1brecovery_window_nanoseconds\x18\v \x01(\x03H\fR\x19recoveryWindowNanoseconds\x88\x01\x01\x12B\n" +
 	"\n" +
 	"user_rates\x18\x14 \x03(\v2#.tailracepb.Settings.UserRatesEntryR\tuserRates\x12K\n" +
-	"\rprefix_quotas\x18\x15 \x03(\v2&.tailracepb.Settings.PrefixQuotasEntryR\fprefixQuotas\x1a<\n" +
+	"\rprefix_quotas\x18\x15 \x03(\v2&.tailracepb.Settings.PrefixQuotasEntryR\fprefixQuotas\x12&\n" +
+	"\fcluster_name\x18\x18 \x01(\tH\rR\vclusterName\x88\x01\x01\x1a<\n" +
 	"\x0eUserRatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
@@ -649,7 +659,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0e_max_key_bytesB\x0e\n" +
 	"\f_max_txn_opsB\x14\n" +
 	"\x12_max_request_bytesB\x1e\n" +
-	"\x1c_recovery_window_nanoseconds\"K\n" +
+	"\x1c_recovery_window_nanosecondsB\x0f\n" +
+	"\r_cluster_name\"K\n" +
 	"\x11RotateKeysRequest\x126\n" +
 	"\x17allow_unconditional_put\x18\x01 \x01(\bR\x15allowUnconditionalPut\"B\n" +
 	"\x12RotateKeysResponse\x12,\n" +

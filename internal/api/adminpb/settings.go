@@ -24,6 +24,9 @@ func NewSettings(settings command.Settings) *Settings {
 		message.RecoveryWindowNanoseconds = new(settings.RecoveryWindow.Nanoseconds())
 		message.UserRates, message.PrefixQuotas = settings.UserRates.ToMap(), settings.PrefixQuotas.ToMap()
 	}
+	if settings.FeatureVersion >= command.FeatureClusterName {
+		message.ClusterName = &settings.ClusterName
+	}
 	return message
 }
 
@@ -42,6 +45,7 @@ func (x *Settings) ApplyTo(settings command.Settings) command.Settings {
 	assignIfPresent(&settings.WorkLimits.KeyBytes, x.MaxKeyBytes)
 	assignIfPresent(&settings.WorkLimits.TxnOperations, x.MaxTxnOps)
 	assignIfPresent(&settings.WorkLimits.RequestBytes, x.MaxRequestBytes)
+	assignIfPresent(&settings.ClusterName, x.ClusterName)
 	settings.UserRates, settings.PrefixQuotas = settings.UserRates.Update(x.UserRates), settings.PrefixQuotas.Update(x.PrefixQuotas)
 	return settings
 }

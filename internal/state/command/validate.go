@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -306,11 +307,16 @@ func ValidateSettings(s Settings) error {
 		return status.Errorf(codes.InvalidArgument, "tailrace: the recovery window must not be negative and needs feature version %d, but is %v at version %d",
 			FeatureBoundedApply, s.RecoveryWindow, s.FeatureVersion)
 	}
-	if s.ClusterName != "" && s.FeatureVersion < FeatureClusterName {
-		return status.Errorf(codes.InvalidArgument, "tailrace: --cluster-name needs feature version %d, not %d", FeatureClusterName, s.FeatureVersion)
-	}
-	if err := cmp.Or(s.WorkLimits.Validate(), s.ValidateClientLimits(), clustername.Validate(s.ClusterName)); err != nil {
+	if err := cmp.Or(s.WorkLimits.Validate(), s.ValidateClientLimits(), s.ValidateClusterName()); err != nil {
 		return status.Errorf(codes.InvalidArgument, "tailrace: %v", err)
 	}
 	return nil
+}
+
+// ValidateClusterName checks ClusterName, and names it as its flag does.
+func (s Settings) ValidateClusterName() error {
+	if s.ClusterName != "" && s.FeatureVersion < FeatureClusterName {
+		return fmt.Errorf("--cluster-name needs feature version %d, not %d", FeatureClusterName, s.FeatureVersion)
+	}
+	return clustername.Validate(s.ClusterName)
 }
