@@ -32,6 +32,9 @@ So a rotation first sends a PUT of a scratch object with another object's ETag, 
 
 A member of release 0.3 that receives the call still falls back. The test can miss a store that enforces the header for only some requests.
 
+The contract suite then showed that MinIO 2025-01-20 ignores If-Match if the key is vacant. A late PUT overwrites no cluster there, but can put the old identity back into an emptied prefix.
+The rotation does not refuse MinIO for that.
+
 ## Cost
 
 Three PUTs, a GET and a DELETE more for each rotation.

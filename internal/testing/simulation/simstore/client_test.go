@@ -19,29 +19,18 @@ func runWithBucket(t *testing.T, test func(ctx context.Context, simulation *sims
 	require.NoError(t, simulation.Run(func(ctx context.Context) { test(ctx, simulation, simstore.NewBucket(simulation)) }))
 }
 
-func TestRequestsFollowTheStoreContract(t *testing.T) {
+// The tests of package storetest check the results of requests.
+func TestEachPageOfListingIsOneRequest(t *testing.T) {
 	runWithBucket(t, func(ctx context.Context, simulation *simscheduler.Simulation, bucket *simstore.Bucket) {
 		bucket.ListPageSize = 2
 		store := bucket.NewClient(simulation)
 		for _, key := range []string{"a/3", "a/1", "b/1", "a/2", "a/4"} {
 			require.NoError(t, store.Create(ctx, key, []byte(key)))
 		}
-		require.ErrorIs(t, store.Create(ctx, "a/1", nil), objectstore.ErrExists)
-		require.NoError(t, store.Delete(ctx, "a/2", "vacant"))
-		_, err := store.Get(ctx, "a/2")
-		require.ErrorIs(t, err, objectstore.ErrNotFound)
-
-		buffer := make([]byte, 2)
-		require.NoError(t, store.GetRange(ctx, "a/1", 1, buffer))
-		assert.Equal(t, "/1", string(buffer))
-		require.Error(t, store.GetRange(ctx, "a/1", 2, buffer))
-
 		objects, err := store.List(ctx, "a/", 0)
 		require.NoError(t, err)
-		require.Len(t, objects, 3)
-		assert.Equal(t, "a/4", objects[2].Key)
+		require.Len(t, objects, 4)
 		assert.Equal(t, 2, store.RequestCounts[simstore.OperationList])
-		assert.WithinDuration(t, bucket.Now(), store.EstimateTime(), time.Second)
 	})
 }
 
