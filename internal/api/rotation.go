@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -37,11 +38,7 @@ func (s *adminService) RotateKeys(ctx context.Context, request *adminpb.RotateKe
 		return nil, status.Errorf(codes.FailedPrecondition, "tailrace: keys can be replaced from feature version %d, not at %d, because older members cannot follow "+
 			"(upgrade all members, and run tailrace settings --feature-version %[1]d)", command.FeatureBoundedApply, version)
 	}
-	replacePeerCA := s.replacePeerCA
-	if request.GetAllowUnconditionalPut() {
-		replacePeerCA = s.forcePeerCA
-	}
-	if err := replacePeerCA(ctx); errors.Is(err, selftest.ErrNoConditionalReplace) {
+	if err := s.replacePeerCA(ctx, cluster.OverwritePolicy(request.GetAllowUnconditionalPut())); errors.Is(err, selftest.ErrNoConditionalReplace) {
 		return nil, status.Errorf(codes.FailedPrecondition, "tailrace: a delayed PUT could overwrite a later cluster under this prefix "+
 			"(pass --allow-unconditional-put, and never reuse the prefix): %v", err)
 	} else if err != nil {

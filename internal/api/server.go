@@ -92,8 +92,7 @@ type Server struct {
 	memberID  uint64
 	// sendToPeers may be nil.
 	sendToPeers   func(message []byte)
-	replacePeerCA func(context.Context) error
-	forcePeerCA   func(context.Context) error
+	replacePeerCA func(context.Context, cluster.OverwritePolicy) error
 	replacedKey   replacedTokenKey
 	clock         hostClock
 
@@ -135,9 +134,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
 		listener: l, config: &l.config, backend: versionedBackend{generation.Backend}, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers, peers: generation.Peers,
-		replacePeerCA: func(ctx context.Context) error { return generation.ReplacePeerCA(ctx, cluster.RequireCondition) },
-		forcePeerCA:   func(ctx context.Context) error { return generation.ReplacePeerCA(ctx, cluster.AllowUnconditional) },
-		usage:         usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
+		replacePeerCA: generation.ReplacePeerCA, usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
 		clock:  hostClock{estimateStoreTime: generation.EstimateStoreTime},
 		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second, outside: l.jwtVerifier, estimateStoreTime: generation.EstimateStoreTime},
 	}
