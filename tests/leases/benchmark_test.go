@@ -22,7 +22,10 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
-const benchmarkTTL = time.Minute
+const (
+	benchmarkTTL   = time.Minute
+	normalWriteP99 = 150 * time.Millisecond
+)
 
 var (
 	benchmarkLeaseCount  = flag.Int("leases", 400_000, "number of leases in the benchmarks, each with one key")
@@ -31,7 +34,7 @@ var (
 )
 
 func startBenchmarkCluster(b *testing.B) *testcluster.Cluster {
-	cluster := startCluster(b, testcluster.Options{MemberCount: *benchmarkMemberCount, ServeFlags: []string{"--enable-pprof", "--cache-mib", "1024"}})
+	cluster := startCluster(b, testcluster.Options{MemberCount: *benchmarkMemberCount, ServeFlags: []string{"--enable-pprof", "--cache-mib", "1024", "--memory-mib", "4096"}})
 	cluster.Store.UpdateFaults(b, func(faults *devstore.Faults) { faults.Placement = devstore.PlacementBefore })
 	b.Log("members:", cluster.Endpoints())
 	return cluster
@@ -71,14 +74,21 @@ func reportWrites(b *testing.B, phase string, summary workload.Summary) {
 	b.ReportMetric(float64(errorCount), phase+"-errors")
 }
 
-// measureRecovery returns the time from start until the end of the last second with an error or a p99 above 150 ms.
-func measureRecovery(summary workload.Summary, start time.Time) (recovery time.Duration) {
+// measureRecovery returns the time from start until the end of the last second with an error or a p99 above maxP99.
+func measureRecovery(summary workload.Summary, start time.Time, maxP99 time.Duration) (recovery time.Duration) {
 	for second, point := range summary.TimeSeries["write"] {
-		if point.ErrorCount > 0 || point.P99 > 150 {
+		if point.ErrorCount > 0 || point.P99 > float64(maxP99.Milliseconds()) {
 			recovery = max(summary.MeasurementStart.Add(time.Duration(second+1)*time.Second).Sub(start), 0)
 		}
 	}
 	return recovery
+}
+
+func listWriteP99s(summary workload.Summary) (milliseconds []int) {
+	for _, point := range summary.TimeSeries["write"] {
+		milliseconds = append(milliseconds, int(point.P99))
+	}
+	return milliseconds
 }
 
 // BenchmarkOutage keeps the leases alive through a store outage of 20 s. Afterwards all
@@ -101,10 +111,14 @@ func BenchmarkOutage(b *testing.B) {
 		time.Sleep(4 * time.Second)
 		stopLaterProbe := startProbe(b, cluster)
 		time.Sleep(time.Until(healedAt.Add(10 * time.Second)))
-		b.ReportMetric(measureRecovery(stopProbe(), healedAt).Seconds(), "recovery-s")
-		// By then a client has given up each lease without a renewal since the outage began.
-		time.Sleep(time.Until(healedAt.Add(42 * time.Second)))
-		reportWrites(b, "after", stopLaterProbe())
+		first := stopProbe()
+		b.ReportMetric(measureRecovery(first, healedAt, normalWriteP99).Seconds(), "recovery-s")
+		// By then a client has given up each lease without a response since the outage ended.
+		time.Sleep(time.Until(healedAt.Add(benchmarkTTL + 5*time.Second)))
+		later := stopLaterProbe()
+		reportWrites(b, "after", later)
+		b.ReportMetric(max(measureRecovery(first, healedAt, time.Second), measureRecovery(later, healedAt, time.Second)).Seconds(), "last-stall-s")
+		b.Log("write p99 in ms, for each second from 5 s after the outage:", listWriteP99s(later))
 		b.ReportMetric(float64(held.countClosed()), "given-up")
 		b.ReportMetric(float64(len(held)-countKeys(b.Context(), b, clients[0])), "expired")
 	}
