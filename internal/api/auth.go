@@ -23,7 +23,7 @@ type authService struct {
 
 // newAuthService keeps bcrypt to half of the cores, so that a wave of logins does not delay other requests.
 func newAuthService(server *Server) *authService {
-	service := &authService{Server: server, hashes: newHashQueue(max(1, runtime.GOMAXPROCS(0)/2), server.config.MaxInflightRequests), tags: newTagChecker()}
+	service := &authService{Server: server, hashes: newHashQueue(max(1, runtime.GOMAXPROCS(0)/2), server.config.MaxInflightRequests), tags: newTagChecker(server.listener.tagKey)}
 	server.tasks.Go(func() { service.runLoginMonitor(server.drainCtx) })
 	return service
 }

@@ -137,6 +137,14 @@ func (q *hashQueue) hasCapacity(connection *hashConnection, weight int64) bool {
 // runHash calls hash in its turn. If ctx would end before hash does, it waits
 // for that instead, because clientv3 repeats a call that fails earlier.
 func (q *hashQueue) runHash(ctx context.Context, connection *hashConnection, hash func()) error {
+	return q.runTurn(ctx, connection, func() (hasHashed bool) {
+		hash()
+		return true
+	})
+}
+
+// runTurn is runHash for a caller that may no longer need a hash in its turn.
+func (q *hashQueue) runTurn(ctx context.Context, connection *hashConnection, run func() (hasHashed bool)) error {
 	waiter := &hashWaiter{ctx: ctx, granted: make(chan struct{})}
 	q.mutex.Lock()
 	connection.addWaiter(waiter)
@@ -148,13 +156,11 @@ func (q *hashQueue) runHash(ctx context.Context, connection *hashConnection, has
 	case <-ctx.Done():
 	}
 	start, err := time.Now(), ctx.Err()
-	if err == nil {
-		hash()
-	}
+	hasHashed := err == nil && run()
 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if err == nil {
+	if hasHashed {
 		q.recordHashTime(start)
 	}
 	if waiter.hasSlot {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -57,32 +55,56 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 	if !authState.IsEnabled() {
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	}
-	claims, hasToken := s.readOwnClaims(ctx, authState, request.Name)
-	if hasToken && s.tags.matchPassword(&claims, s.listener.tagKey.getKey(), request.Password) {
-		return s.newLoginResponse(authState, claims.Identity, request.Password), nil
+	if claims, isMatch := s.matchOwnTag(ctx, authState, request); isMatch {
+		return s.newLoginResponse(authState, s.newClaims(claims.Identity, request.Password)), nil
 	}
-	var identity auth.Identity
 	removeWaiter := func(time.Time, bool) {}
-	if client.user != "" {
+	if hasToken {
 		removeWaiter = s.wave.addWaiter(time.Now(), getCallerConnection(ctx), initialClaims.GetID())
 	}
-	if waitErr := s.hashes.runHash(ctx, connection, func() {
+	var response *pb.AuthenticateResponse
+	if waitErr := s.hashes.runTurn(ctx, connection, func() (hasHashed bool) {
 		removeWaiter(time.Now(), true)
-		s.listener.metrics.loginHashes.Inc()
-		authState = s.state.Auth() // The password may have changed during the wait.
-		identity, err = authState.CheckPassword(request.Name, request.Password)
+		response, hasHashed, err = s.checkQueuedLogin(ctx, request)
+		return hasHashed
 	}); waitErr != nil {
 		removeWaiter(time.Now(), false)
 		return nil, waitErr
 	}
+	if err != nil && hasToken {
+		s.wave.recordFailure(initialClaims.GetID())
+	}
+	return response, err
+}
+
+// checkQueuedLogin runs in the login's turn for a hash. During the wait, the password may
+// have changed, the key of the tags may have arrived, or another login of the user may have matched.
+func (s *authService) checkQueuedLogin(ctx context.Context, request *pb.AuthenticateRequest) (response *pb.AuthenticateResponse, hasHashed bool, err error) {
+	authState := s.state.Auth()
+	claims, isMatch := s.matchOwnTag(ctx, authState, request)
+	if isMatch {
+		return s.newLoginResponse(authState, s.newClaims(claims.Identity, request.Password)), false, nil
+	}
+	s.listener.metrics.loginHashes.Inc()
+	identity, err := authState.CheckPassword(request.Name, request.Password)
 	if err != nil {
-		if client.user != "" {
-			s.wave.recordFailure(initialClaims.GetID())
-		}
-		return nil, err
+		return nil, true, err
+	}
+	issued := s.newClaims(identity, request.Password)
+	if claims.HasPasswordTag() {
+		s.tags.addVerifiedClaims(issued)
 	}
 	s.tags.resumeTag(identity.User, claims.GetPasswordTag())
-	return s.newLoginResponse(authState, identity, request.Password), nil
+	return s.newLoginResponse(authState, issued), true, nil
+}
+
+// matchOwnTag returns zero claims unless the caller has a token for the user's current password.
+func (s *authService) matchOwnTag(ctx context.Context, authState *auth.State, request *pb.AuthenticateRequest) (claims auth.Claims, isMatch bool) {
+	claims, hasToken := s.readOwnClaims(ctx, authState, request.Name)
+	if !hasToken || !authState.IsEnabled() {
+		return auth.Claims{}, false
+	}
+	return claims, s.tags.matchPassword(&claims, request.Password)
 }
 
 // readOwnClaims returns the claims of the caller's token if it is for user. It
@@ -107,59 +129,15 @@ func getRemoteAddress(ctx context.Context) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-func (s *authService) newLoginResponse(authState *auth.State, identity auth.Identity, password string) *pb.AuthenticateResponse {
+func (s *authService) newClaims(identity auth.Identity, password string) auth.Claims {
 	// A user gets one token each second, so logins without a hash cannot fill the tokenCache.
 	claims := auth.NewClaims(identity, s.tokens.computeExpiry(time.Now()))
 	if s.state.Settings().FeatureVersion >= command.FeatureBoundedApply {
 		claims.TagPassword(s.listener.tagKey.getKey(), password)
 	}
+	return claims
+}
+
+func (s *authService) newLoginResponse(authState *auth.State, claims auth.Claims) *pb.AuthenticateResponse {
 	return &pb.AuthenticateResponse{Header: s.newCurrentHeader(), Token: authState.IssueToken(claims)}
-}
-
-// maxSuspendedTags bounds the memory of a tagChecker, and the guesses that need no hash, for each user.
-const maxSuspendedTags = 8
-
-// tagChecker keeps the holder of a stolen token from guessing the password
-// without a hash, by abandoning each login that is not answered at once. One
-// mismatch suspends that tag, and maxSuspendedTags suspend all of the user's. Each
-// hash that matches resumes one, so guesses never outpace hashes. The user's other
-// clients have other tags, so one stolen token does not force hashes on them.
-type tagChecker struct {
-	mutex sync.Mutex
-	// suspendedTags is by user, and has the oldest first.
-	suspendedTags map[string][]string
-}
-
-func newTagChecker() *tagChecker { return &tagChecker{suspendedTags: map[string][]string{}} }
-
-func (c *tagChecker) matchPassword(claims *auth.Claims, tagKey []byte, password string) bool {
-	if !claims.HasPasswordTag() {
-		return false
-	}
-	tag, isMatch := claims.GetPasswordTag(), claims.MatchesPassword(tagKey, password)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	suspended := c.suspendedTags[claims.User]
-	if len(suspended) == maxSuspendedTags || slices.Contains(suspended, tag) {
-		return false
-	}
-	if !isMatch {
-		c.suspendedTags[claims.User] = append(suspended, tag)
-	}
-	return isMatch
-}
-
-// resumeTag follows a hash that matched. It resumes the caller's tag, or else the oldest if all of user's are suspended.
-func (c *tagChecker) resumeTag(user, tag string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	suspended := c.suspendedTags[user]
-	switch index := slices.Index(suspended, tag); {
-	case index >= 0 && len(suspended) == 1:
-		delete(c.suspendedTags, user)
-	case index >= 0:
-		c.suspendedTags[user] = slices.Delete(suspended, index, index+1)
-	case len(suspended) == maxSuspendedTags:
-		c.suspendedTags[user] = slices.Delete(suspended, 0, 1)
-	}
 }

@@ -30,7 +30,7 @@ import (
 
 var hashCountLine = regexp.MustCompile(`(?m)^tailrace_login_hashes_total (\d+)$`)
 
-func readHashCount(t *testing.T, member *testcluster.Member) int {
+func readHashCount(t testing.TB, member *testcluster.Member) int {
 	response, err := http.Get(member.Endpoint() + "/metrics")
 	require.NoError(t, err)
 	defer response.Body.Close()
@@ -42,7 +42,7 @@ func readHashCount(t *testing.T, member *testcluster.Member) int {
 func formatUser(index int) string { return fmt.Sprint("service-", index) }
 
 // enableAuth adds root and userCount users, who may use "services/". Each password is the user's name.
-func enableAuth(ctx context.Context, t *testing.T, client *clientv3.Client, userCount int) {
+func enableAuth(ctx context.Context, t testing.TB, client *clientv3.Client, userCount int) {
 	require.NoError(t, getError(client.RoleAdd(ctx, "service")))
 	require.NoError(t, getError(client.RoleGrantPermission(ctx, "service", "services/", "services0", clientv3.PermissionType(clientv3.PermReadWrite))))
 	roles := map[string]string{"root": "root"}
