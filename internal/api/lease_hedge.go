@@ -24,6 +24,9 @@ const (
 	// hedgeLifetime keeps a peer that was paused from renewing a lease that is abandoned by then.
 	// It covers the difference between two estimates of the store's time.
 	hedgeLifetime = 4 * time.Second
+	// hedgeWindow limits a member's hedged renewals, the urgent ones apart from the others. Every member applies
+	// each hedge, so without a limit a lag that all members share would multiply the load that causes it.
+	hedgeWindow = renewalWindow
 	// maxServedHedges limits the renewals that a member has in the log for its peers.
 	maxServedHedges = renewalWindow << maxWindowDoublings
 )
@@ -45,6 +48,8 @@ type Peers interface {
 type renewalHedges struct {
 	// proposed holds the renewals that wait for a result, by their sequence.
 	proposed map[uint64]*renewal
+	// These count the renewals in proposed that have a hedge. Each is at most hedgeWindow.
+	urgentHedgedCount, otherHedgedCount int
 	// lastSequence starts at random, so that no result for an earlier Server matches.
 	lastSequence uint64
 	// preferredPeerID is the last peer that answered.
@@ -78,7 +83,33 @@ func (h *renewalHedges) addProposed(r *renewal) {
 	r.sequence, r.hedgedAt, h.proposed[h.lastSequence] = h.lastSequence, r.proposedAt, r
 }
 
-// sendHedges asks one more peer for each renewal that is overdue.
+func (h *renewalHedges) removeProposed(r *renewal) {
+	delete(h.proposed, r.sequence)
+	if r.hedgeCount > 0 {
+		*h.getHedgedCount(r)--
+	}
+}
+
+func (h *renewalHedges) getHedgedCount(r *renewal) *int {
+	if r.allowedDelay <= maxUrgentDelay {
+		return &h.urgentHedgedCount
+	}
+	return &h.otherHedgedCount
+}
+
+// admitHedge counts one more hedge of r, unless it would be the first and exceed hedgeWindow.
+func (h *renewalHedges) admitHedge(r *renewal, now time.Time) bool {
+	if count := h.getHedgedCount(r); r.hedgeCount == 0 {
+		if *count == hedgeWindow {
+			return false
+		}
+		*count++
+	}
+	r.hedgedAt, r.hedgeCount = now, r.hedgeCount+1
+	return true
+}
+
+// sendHedges asks one more peer for each renewal that is overdue, within hedgeWindow.
 func (q *renewalQueue) sendHedges() {
 	peers := q.server.peers
 	lag := peers.GetLag()
@@ -127,10 +158,11 @@ func (q *renewalQueue) takeHedges(peerIDs []uint64) (requestsByPeerID map[uint64
 	}
 	requestsByPeerID, now := map[uint64][]hedgeRequest{}, time.Now()
 	for sequence, r := range q.hedges.proposed {
-		if now.Sub(r.hedgedAt) >= max(r.allowedDelay, minHedgeDelay)<<(r.hedgeCount/len(peerIDs)) {
-			peerID := peerIDs[(firstIndex+r.hedgeCount)%len(peerIDs)]
+		if now.Sub(r.hedgedAt) < max(r.allowedDelay, minHedgeDelay)<<(r.hedgeCount/len(peerIDs)) {
+			continue
+		}
+		if peerID := peerIDs[(firstIndex+r.hedgeCount)%len(peerIDs)]; q.hedges.admitHedge(r, now) {
 			requestsByPeerID[peerID] = append(requestsByPeerID[peerID], hedgeRequest{sequence, r.newCommand()})
-			r.hedgedAt, r.hedgeCount = now, r.hedgeCount+1
 		}
 	}
 	return requestsByPeerID

@@ -12,8 +12,14 @@ import (
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
-// maxPendingRenewals limits the unanswered requests of one stream. Flow control holds back the rest.
-const maxPendingRenewals = 4096
+// A stream is not read while it has reached one of these limits, so flow control holds back the rest.
+const (
+	// maxPendingRenewals limits the distinct renewals that its unanswered requests wait for.
+	maxPendingRenewals = 4096
+	// maxPendingRequests is far higher, because clientv3 repeats each unanswered request every 500 ms.
+	// Repeats share a renewal only once they are read, and each later one in the stream's buffer needs another.
+	maxPendingRequests = 8 * maxPendingRenewals
+)
 
 // keepAliveRequest is a request that waits for its response.
 type keepAliveRequest struct {
@@ -39,6 +45,8 @@ type keepAliveCall struct {
 	*leaseService
 	stream  *renewalStream
 	pending []keepAliveRequest
+	// renewalCount is the number of distinct renewals in pending.
+	renewalCount int
 	// denial ends the stream once all other pending requests are answered. Their
 	// client would otherwise abandon them, because it repeats the denied one on each stream.
 	denial error
@@ -60,7 +68,7 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (
 
 	for requests != nil && call.denial == nil || len(call.pending) > 0 {
 		admitted := requests
-		if len(call.pending) >= maxPendingRenewals || call.denial != nil {
+		if call.renewalCount >= maxPendingRenewals || len(call.pending) >= maxPendingRequests || call.denial != nil {
 			admitted = nil
 		}
 		select {
@@ -73,7 +81,7 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (
 			if err != nil {
 				return err
 			}
-			call.pending = append(call.pending, keepAliveRequest{call.stream.requestRenewal(request.ID, identity), 1})
+			call.pending = append(call.pending, keepAliveRequest{call.acquireRenewal(request.ID, identity), 1})
 		case <-call.stream.hasResults:
 			if err := call.sendResponses(ctx, transport); err != nil {
 				return err
@@ -85,6 +93,20 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (
 	return call.denial
 }
 
+func (c *keepAliveCall) acquireRenewal(id int64, identity auth.Identity) *renewal {
+	r := c.stream.requestRenewal(id, identity)
+	if r.requestCount++; r.requestCount == 1 {
+		c.renewalCount++
+	}
+	return r
+}
+
+func (c *keepAliveCall) releaseRenewal(r *renewal) {
+	if r.requestCount--; r.requestCount == 0 {
+		c.renewalCount--
+	}
+}
+
 // sendResponses answers the oldest requests, up to the first whose renewal is not done.
 func (c *keepAliveCall) sendResponses(ctx context.Context, transport pb.Lease_LeaseKeepAliveServer) error {
 	for len(c.pending) > 0 && c.pending[0].renewal.isDone.Load() {
@@ -94,6 +116,7 @@ func (c *keepAliveCall) sendResponses(ctx context.Context, transport pb.Lease_Le
 			return c.retryRenewals(ctx)
 		}
 		c.pending[0], c.pending = keepAliveRequest{}, c.pending[1:]
+		c.releaseRenewal(oldest)
 		if oldest.err != nil {
 			c.denial = cmp.Or(c.denial, oldest.err)
 			continue
@@ -120,7 +143,8 @@ func (c *keepAliveCall) retryRenewals(ctx context.Context) error {
 		if request.attempt == maxRenewalAttempts {
 			return rpctypes.ErrGRPCTimeout
 		}
-		c.pending[index] = keepAliveRequest{c.stream.requestRenewal(request.renewal.id, identity), request.attempt + 1}
+		c.releaseRenewal(request.renewal)
+		c.pending[index] = keepAliveRequest{c.acquireRenewal(request.renewal.id, identity), request.attempt + 1}
 	}
 	return nil
 }

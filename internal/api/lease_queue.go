@@ -50,6 +50,8 @@ type renewal struct {
 	sequence   uint64
 	hedgeCount int
 	hedgedAt   time.Time
+	// requestCount is the number of its entries in keepAliveCall.pending. Only that call uses it.
+	requestCount int
 
 	// The remaining fields are set before isDone. grantedTTL is 0 if the lease is missing.
 	isDone     atomic.Bool
@@ -266,7 +268,7 @@ func (r *renewal) resume(results []state.Result, err error) {
 func (q *renewalQueue) removeProposed(r *renewal) {
 	q.proposedCount--
 	r.stream.proposedCount--
-	delete(q.hedges.proposed, r.sequence)
+	q.hedges.removeProposed(r)
 }
 
 // finishRenewal takes the result of apply for r.

@@ -45,7 +45,7 @@ func acquireResources(ctx context.Context, t *testing.T, conn *grpc.ClientConn) 
 }
 
 func TestLoginsRenewalsAndReleasesNeedNoSharedMemory(t *testing.T) {
-	const renewalCount = 2 * maxPendingRenewals // Half of them stay in the stream's buffer.
+	const renewalCount = maxPendingRequests + maxPendingRenewals // The last ones stay in the stream's buffer.
 	f := startFixture(t)
 	f.enableAuth(t)
 	conn, ctx := f.dial(), withMetadata(t, "token", f.issueToken(t, "root"))
