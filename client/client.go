@@ -29,6 +29,7 @@ const (
 	// LockRepeatableKey marks a Lock or Campaign call whose caller chose the request ID, and may use it again.
 	LockRepeatableKey = "tailrace-lock-repeatable"
 	// LockQueuedKey is the response metadata that a member sends once such a call has its key in the queue.
+	// Later attempts send its value under LockRepeatableKey.
 	LockQueuedKey = "tailrace-lock-queued"
 	// LockSingleAttemptKey asks a proxy to make only the caller's attempt, so that the caller knows all IDs and can fail over.
 	// The proxy confirms that in the response metadata, and offers it in the trailer of a refused probe.

@@ -158,6 +158,8 @@ func TestSilentMemberCostsOneAttempt(t *testing.T) {
 
 // clientv3 repeats a write after some errors, which would generate a second ID.
 func TestWriteErrors(t *testing.T) {
+	provisional := status.Error(codes.Unavailable,
+		"tailrace: another attempt under this request ID may still take effect, but this one was refused: "+rpctypes.ErrNoSpace.Error())
 	timedOut, overloaded, noLeader := context.DeadlineExceeded, rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNoLeader
 	for name, test := range map[string]struct {
 		errs     []error
@@ -171,6 +173,8 @@ func TestWriteErrors(t *testing.T) {
 		"memory refusal after unknown outcome": {[]error{timedOut, status.Error(codes.ResourceExhausted, "no memory")}, rpctypes.ErrTimeout},
 		"reset stream":                         {[]error{status.Error(codes.Internal, "RST_STREAM"), nil}, nil},
 		"full quota after unknown outcome":     {[]error{timedOut, rpctypes.ErrGRPCNoSpace}, rpctypes.ErrTimeout},
+		"provisional refusal":                  {[]error{provisional}, rpctypes.ErrNoSpace},
+		"provisional after unknown outcome":    {[]error{timedOut, provisional}, rpctypes.ErrTimeout},
 		"token error after unknown outcome":    {[]error{timedOut, rpctypes.ErrGRPCInvalidAuthToken}, rpctypes.ErrTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -66,7 +66,7 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 		// ErrGRPCNoLeader also ends a call that has put its key.
 		mayHaveApplied = mayHaveApplied || outcome == unknownOutcome || errors.Is(err, rpctypes.ErrGRPCNoLeader)
 		hasNewToken := mayHaveApplied && isTokenError(err) && refreshToken(ctx, conn)
-		if mayHaveApplied && status.Code(err) != codes.Unavailable {
+		if mayHaveApplied && (status.Code(err) != codes.Unavailable || outcome == permanentRefusal) {
 			err = rpctypes.ErrGRPCTimeout
 		}
 		if outcome == permanentRefusal && !hasNewToken || hasEnded(ctx) {
@@ -99,8 +99,8 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 		if hasNewToken {
 			selected.avoided = nil
 		}
-		if len(header[LockQueuedKey]) > 0 {
-			ctx = setMetadata(ctx, LockRepeatableKey, "waiting") // Members let such a call outlive its request ID.
+		if queued := header[LockQueuedKey]; len(queued) > 0 {
+			ctx = setMetadata(ctx, LockRepeatableKey, queued[0]) // It identifies the key after the request ID has expired.
 		}
 		// A call can wait for days, so only failures in quick succession count, and no moves.
 		if time.Since(attempt.startTime) > exclusionPeriod || errors.Is(err, errMemberUnhealthy) {
@@ -169,7 +169,7 @@ func joinAttemptIDs(attempts []lockAttempt) string {
 	return strings.Join(ids, ",")
 }
 
-// markRepeatableLock precedes ensureRequestID. A caller of the proxy that lists its attempts has decided this itself.
+// markRepeatableLock precedes addRequestID. A caller of the proxy that lists its attempts has decided this itself.
 func markRepeatableLock(ctx context.Context) context.Context {
 	if outgoing, _ := metadata.FromOutgoingContext(ctx); len(outgoing[RequestIDKey]) > 0 && len(outgoing[LockAttemptsKey]) == 0 {
 		return metadata.AppendToOutgoingContext(ctx, LockRepeatableKey, "true")

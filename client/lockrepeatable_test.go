@@ -38,8 +38,8 @@ func TestRepeatableLockSaysThatItHasWaited(t *testing.T) {
 		second.result <- rpctypes.ErrGRPCStopped
 		third := <-calls
 		require.Equal(t, []string{"true"}, third.metadata[client.LockRepeatableKey], "a silent member may have been paused")
-		require.NoError(t, third.stream.SendHeader(metadata.Pairs("tailrace-lock-queued", "true")))
+		require.NoError(t, third.stream.SendHeader(metadata.Pairs("tailrace-lock-queued", "42")))
 		third.result <- rpctypes.ErrGRPCStopped
-		require.Equal(t, []string{"waiting"}, (<-calls).metadata[client.LockRepeatableKey])
+		require.Equal(t, []string{"42"}, (<-calls).metadata[client.LockRepeatableKey])
 	})
 }

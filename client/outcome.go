@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -19,6 +20,22 @@ var (
 	errConnectionClosed = status.Error(codes.Canceled, "grpc: the client connection is closing")
 )
 
+// provisionalRefusalPrefix starts the message of a refusal for space that the cluster could not record under
+// the request ID. Members give it the code Unavailable, because they do not know whether the ID has other attempts.
+const provisionalRefusalPrefix = "tailrace: another attempt under this request ID may still take effect, but this one was refused: "
+
+func isProvisionalRefusal(err error) bool {
+	return status.Code(err) == codes.Unavailable && strings.HasPrefix(status.Convert(err).Message(), provisionalRefusalPrefix)
+}
+
+// finalizeRefusal returns the cause of a provisional refusal, or else err. No attempt of the call may have an unknown outcome.
+func finalizeRefusal(err error) error {
+	if !isProvisionalRefusal(err) {
+		return err
+	}
+	return status.Error(codes.ResourceExhausted, strings.TrimPrefix(status.Convert(err).Message(), provisionalRefusalPrefix))
+}
+
 // finalWriteErrors are those that every copy of a write gets.
 var finalWriteErrors = []error{
 	errConnectionClosed,
@@ -30,6 +47,8 @@ var finalWriteErrors = []error{
 	rpctypes.ErrGRPCUserAlreadyExist, rpctypes.ErrGRPCRoleAlreadyExist, rpctypes.ErrGRPCRoleNotFound, rpctypes.ErrGRPCRoleNotGranted,
 	rpctypes.ErrGRPCPermissionNotGranted, rpctypes.ErrGRPCRootUserNotExist, rpctypes.ErrGRPCRootRoleNotExist, rpctypes.ErrGRPCInvalidAuthMgmt,
 	status.Error(codes.Unknown, "election: not leader"), status.Error(codes.Unknown, "mutex: session is expired"),
+	status.Error(codes.FailedPrecondition,
+		"tailrace: the call's key was deleted and its request ID has expired, so an earlier attempt may have been the owner; call again under a new request ID"),
 }
 
 // classifyWriteOutcome takes an error that it does not know as the refusal of one copy. Members check limits, identity

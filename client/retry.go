@@ -48,10 +48,12 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 	if policy.strategy == failOverCandidate {
 		ctx = markRepeatableLock(ctx)
 	}
-	if policy.isWrite {
-		if ctx, err = ensureRequestID(ctx); err != nil {
+	if policy.isWrite && !hasRequestID(ctx) {
+		if ctx, err = addRequestID(ctx); err != nil {
 			return err
 		}
+		// This call makes all attempts under the ID, and returns a refusal only if each got one.
+		defer func() { err = finalizeRefusal(err) }()
 	}
 	if policy.strategy == failOverCandidate {
 		return p.invokeCandidacy(ctx, conn, response.(proto.Message), func(ctx context.Context, header, trailer *metadata.MD) error {
@@ -145,10 +147,12 @@ func storesResult(option grpc.CallOption) bool {
 	return false
 }
 
-func ensureRequestID(ctx context.Context) (context.Context, error) {
-	if outgoing, _ := metadata.FromOutgoingContext(ctx); len(outgoing[RequestIDKey]) > 0 && outgoing[RequestIDKey][0] != "" {
-		return ctx, nil
-	}
+func hasRequestID(ctx context.Context) bool {
+	outgoing, _ := metadata.FromOutgoingContext(ctx)
+	return len(outgoing[RequestIDKey]) > 0 && outgoing[RequestIDKey][0] != ""
+}
+
+func addRequestID(ctx context.Context) (context.Context, error) {
 	requestID, err := uuid.NewV7()
 	if err != nil {
 		return nil, fmt.Errorf("generate request ID: %w", err)
@@ -175,6 +179,8 @@ func classifyOutcome(err error) outcome {
 		return finalOutcome
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests), errors.Is(err, rpctypes.ErrGRPCNoLeader):
 		return transientRefusal
+	case isProvisionalRefusal(err):
+		return permanentRefusal
 	case code == codes.Internal && isEncodingError(status.Convert(err).Message()):
 		return finalOutcome
 	case code == codes.DeadlineExceeded, code == codes.Canceled, code == codes.Unavailable, code == codes.Internal, errors.Is(err, errFinalTimeout):

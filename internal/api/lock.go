@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -82,7 +83,7 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 		return nil, nil, err
 	}
 	if attempts.isRepeatable && attempts.putID != "" {
-		transport.SendHeader(ctx, metadata.Pairs(lockQueuedKey, "true"))
+		transport.SendHeader(ctx, metadata.Pairs(lockQueuedKey, strconv.FormatInt(call.createRevision, 10)))
 	}
 	if err := call.runDetached(call.revokeAbandonedPuts); err != nil {
 		call.withdrawUnknownPuts(call.abandonedIDs)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/google/uuid"
@@ -19,7 +20,7 @@ const (
 	lockAttemptsKey = "tailrace-lock-attempts"
 	// lockRepeatableKey accompanies lockAttemptsKey if the caller chose the request ID, and so may use it again.
 	lockRepeatableKey = "tailrace-lock-repeatable"
-	// lockQueuedKey is the response metadata after which a client sets lockAttempts.isWaiting.
+	// lockQueuedKey is the response metadata with lockAttempts.queuedRevision, which later attempts send under lockRepeatableKey.
 	lockQueuedKey   = "tailrace-lock-queued"
 	maxLockAttempts = 16
 )
@@ -31,8 +32,8 @@ type lockAttempts struct {
 	grantID string
 	// isRepeatable is set if grantID may also have attempts that are not listed.
 	isRepeatable bool
-	// isWaiting is set if an earlier attempt was queued, which no repetition of a released call is.
-	isWaiting bool
+	// queuedRevision, if positive, is the create revision of the key that an earlier attempt has waited with.
+	queuedRevision int64
 	// putID is the request ID of this attempt's put, and abandonedIDs are those of the earlier attempts.
 	putID        string
 	abandonedIDs []string
@@ -43,7 +44,7 @@ func parseLockAttempts(ctx context.Context, featureVersion uint64) (attempts loc
 	text := strings.Join(transport.GetMetadata(ctx, lockAttemptsKey), ",")
 	attempts.grantID, err = parseRequestID(ctx, featureVersion)
 	attempts.isRepeatable = attempts.grantID != "" && (text == "" || getMetadata(ctx, lockRepeatableKey) != "")
-	attempts.isWaiting = getMetadata(ctx, lockRepeatableKey) == "waiting"
+	attempts.queuedRevision, _ = strconv.ParseInt(getMetadata(ctx, lockRepeatableKey), 10, 64) // Another value only marks the call.
 	if err != nil || text == "" {
 		return attempts, err
 	}

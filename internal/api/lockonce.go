@@ -32,6 +32,9 @@ const (
 	correctionStep = "correction"
 )
 
+var errLockRequestIDExpired = status.Error(codes.FailedPrecondition,
+	"tailrace: the call's key was deleted and its request ID has expired, so an earlier attempt may have been the owner; call again under a new request ID")
+
 // deriveRequestID returns the ID of one step of the call with id. It keeps the timestamp of a UUIDv7, so both expire together.
 func deriveRequestID(id, step string) string {
 	parsed, err := uuid.Parse(id)
@@ -52,8 +55,8 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 	for ; ctx.Err() == nil; creationID = deriveRequestID(creationID, "creation") {
 		creation := s.newCreation(ctx, name, put, creationID)
 		err := creation.addCandidate()
-		if attempts.isWaiting && hasRequestIDExpired(err) {
-			return s.putCandidate(ctx, name, put, attempts)
+		if attempts.queuedRevision > 0 && hasRequestIDExpired(err) {
+			return creation.rejoinQueuedCandidate(attempts)
 		}
 		if errors.Is(err, state.ErrRequestIDReused) {
 			// This repeats a response if withdrawUnknownPut has spent the ID, and fails if another request has.
@@ -82,6 +85,19 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// rejoinQueuedCandidate continues a call that has outlived the request ID of the creation c. It never
+// creates the key, because no record shows any more whether another attempt has returned and released it.
+func (c *candidacy) rejoinQueuedCandidate(attempts lockAttempts) (*candidacy, error) {
+	c.createRevision = attempts.queuedRevision
+	call := c.newJoin(attempts)
+	call.creation = nil // Its put cannot be withdrawn, and its outcome cannot be recorded.
+	err := call.addCandidate()
+	if errors.Is(err, errSessionExpired) {
+		err = errLockRequestIDExpired
+	}
+	return call, err
 }
 
 func (s *Server) newCreation(ctx context.Context, name []byte, put *pb.PutRequest, creationID string) *candidacy {
@@ -121,7 +137,7 @@ func (c *candidacy) withdrawAbandonedJoins(attempts lockAttempts) {
 // convertJoinError reports a lack of space as an unknown outcome while another attempt keeps the key of the creation c.
 // It returns nil if an attempt has abandoned that key and gone on to the next creation, which then decides.
 func (c *candidacy) convertJoinError(joinErr error) error {
-	if status.Code(joinErr) != codes.ResourceExhausted || isTransient(joinErr) {
+	if status.Code(joinErr) != codes.ResourceExhausted && !isProvisionalRefusal(joinErr) || isTransient(joinErr) {
 		return joinErr
 	}
 	found, err := c.server.readCandidates(c.callCtx, &pb.RangeRequest{Key: c.key})

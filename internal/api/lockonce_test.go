@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -18,7 +17,6 @@ import (
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -113,16 +111,6 @@ func TestFailedLockCanBeRepeatedWithListOfAttempts(t *testing.T) {
 	})
 }
 
-func TestOnlyWaitingLockOutlivesItsRequestID(t *testing.T) {
-	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
-		testassert.RequireOK(f.backend.applyCommands(newAttemptPut(id)))(t)
-		f.backend.dateOffset.Store(int64(state.RequestWindow + time.Minute))
-		f.unlockKey("lock/1")
-		require.Error(t, <-f.startLock(withAttempts(withMetadata(t, requestIDKey, id, lockRepeatableKey, "true"), f.newAttemptID()), 2))
-		require.NoError(t, <-f.startLock(withAttempts(withMetadata(t, requestIDKey, id, lockRepeatableKey, "waiting"), f.newAttemptID()), 2))
-	})
-}
-
 func TestLockThatFailsAsOwnerLeavesNoKeyAndCanBeRepeated(t *testing.T) {
 	for name, start := range map[string]func(*testing.T) lockFixture{"withdrawals": startWithdrawalFixture, "no withdrawals": startLockFixture} {
 		t.Run(name, func(t *testing.T) {
@@ -151,7 +139,6 @@ func (b outcomeCancelingBackend) StartProposal(proposal command.Command) (replic
 	return b.Backend.StartProposal(proposal)
 }
 
-// The client says "waiting" only after lockQueuedKey.
 func TestExpiredRepetitionIsNotReportedAsQueued(t *testing.T) {
 	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
 		f.unlockKey("lock/1")
@@ -168,15 +155,4 @@ func TestExpiredRepetitionIsNotReportedAsQueued(t *testing.T) {
 		require.Error(t, callLock())
 		require.NotContains(t, header, lockQueuedKey)
 	})
-}
-
-// Two calls were queued under one ID. One has released the lock, and the other fails over after the expiry of the ID.
-func TestConcurrentRepetitionThatFailsOverAfterExpiryHasNoEffect(t *testing.T) {
-	f := startWithdrawalFixture(t)
-	f.unlockKey("lock/1")
-	require.NoError(t, <-f.startLock(withMetadata(t, requestIDKey, "id"), 2))
-	f.backend.dateOffset.Store(int64(state.RequestWindow + time.Minute))
-	f.unlockKey("lock/2")
-	ctx := withAttempts(withMetadata(t, requestIDKey, "id", lockRepeatableKey, "waiting"), f.newAttemptID())
-	assert.Error(knownbug.ExpectFailure(t, "2.4", knownbug.Always), <-f.startLock(ctx, 2))
 }

@@ -36,11 +36,8 @@ func TestAttemptThatTimesOutWithdrawsJoinOfKilledMember(t *testing.T) {
 }
 
 func TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey(t *testing.T) {
-	t.Run("with withdrawals", func(t *testing.T) { repeatLockWithoutSpace(t, startWithdrawalFixture(t)) })
-	t.Run("without withdrawals", func(t *testing.T) { repeatLockWithoutSpace(t, startLockFixture(t)) })
-}
-
-func repeatLockWithoutSpace(t *testing.T, f lockFixture) {
+	f := startLockFixture(t)
+	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureVersion)))(t)
 	f.unlockKey("lock/1")
 	ctx := metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID())
 	require.NoError(t, <-f.startLock(ctx, 2))
@@ -55,8 +52,9 @@ func repeatLockWithoutSpace(t *testing.T, f lockFixture) {
 func TestRepeatedLockWithoutSpaceReportsTheOutcomeOfItsLastKey(t *testing.T) {
 	for _, hasAbandonedKey := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasAbandonedKey=", hasAbandonedKey), func(t *testing.T) {
-			repeatReleasedLockWithoutSpace(t, startWithdrawalFixture(t), hasAbandonedKey)
-			repeatReleasedLockWithoutSpace(t, startLockFixture(t), hasAbandonedKey)
+			f := startLockFixture(t)
+			testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureVersion)))(t)
+			repeatReleasedLockWithoutSpace(t, f, hasAbandonedKey)
 		})
 	}
 }

@@ -61,7 +61,7 @@ func (w *asyncWrite) answerOversizedWrite(refusal error) (result state.Result, i
 			err = nil // The request that was processed is the empty transaction.
 		}
 		if !errors.Is(err, state.ErrRequestIDReused) {
-			return state.Result{Err: cmp.Or(err, refusal)}, true
+			return state.Result{Err: cmp.Or(err, refusal), IsProvisional: spent.IsProvisional}, true
 		}
 	}
 	return s.state.AnswerOversizedWrite(&w.proposal, refusal)

@@ -204,7 +204,7 @@ func (w *asyncWrite) finishResult(result state.Result) {
 		go w.proposeIfRetry()
 		return
 	}
-	answer, err := getResponse[response](result)
+	answer, err := getResponse[response](convertProvisionalRefusal(w.Context, result))
 	w.server.chargeRead(w.Context, answer)
 	if w.returnsValues {
 		w.recordResponseSize(answer)

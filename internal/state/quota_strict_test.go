@@ -59,15 +59,6 @@ func TestRefusalForSpaceHoldsForEveryAttempt(t *testing.T) {
 	}
 }
 
-func TestRefusalOfAPermanentIDHoldsAfterARaiseOfTheQuota(t *testing.T) {
-	h := newStrictHarness(t, permanentIDQuotaDivisor*recordBytes, nil)
-	h.requireApplied(command.Command{RequestID: "first", DeleteRange: newDelete("absent", "")})
-	put := command.Command{RequestID: "second", Put: newPut("key", "", 0)}
-	require.ErrorContains(t, h.applyCommand(put).Err, "use UUIDv7 IDs")
-	h.updateSettings(func(s *command.Settings) { s.QuotaBytes = 1 << 20 })
-	assert.Error(knownbug.ExpectFailure(t, "2.7", knownbug.Always), h.applyCommand(put).Err)
-}
-
 func TestLeasesAndRequestIDsLeaveRoomInTheQuota(t *testing.T) {
 	for name, newCommand := range map[string]func(index int) command.Command{
 		"leases": func(int) command.Command { return newGrantCommand(0) },

@@ -68,6 +68,19 @@ func (a *applier) reserveRefusalRecord(id requestID) bool {
 	return true
 }
 
+// provisionalRefusal carries Result.IsProvisional to newResult. It is neither hashed nor stored.
+type provisionalRefusal struct{ error }
+
+func (r provisionalRefusal) GRPCStatus() *status.Status { return status.Convert(r.error) }
+
+// markUnrecordedRefusal takes an error of c that has left no record under id. A span covers only growth under a UUIDv7.
+func (a *applier) markUnrecordedRefusal(c *command.Command, id requestID, err error) error {
+	if status.Code(err) != codes.ResourceExhausted || isDeferral(err) || id.isUUIDv7 && IsGrowth(c) && a.isInRefusedSpan(id.timestamp) {
+		return err
+	}
+	return provisionalRefusal{err}
+}
+
 // AnnotateRefusal reports whether apply can record a member's own refusal of c. If so, c must be proposed.
 func (m *Machine) AnnotateRefusal(c *command.Command, refusal error) bool {
 	if c.RequestID == "" || status.Code(refusal) != codes.ResourceExhausted || !m.committed.Load().isStrict() {

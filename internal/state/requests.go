@@ -231,7 +231,7 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 	}
 	if err != nil {
 		a.hashError(err)
-		return nil, err
+		return nil, a.markUnrecordedRefusal(c, id, err)
 	}
 	if found {
 		a.isRepeat = true
@@ -253,7 +253,7 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 	}
 	lacksSpace := c.Annotations.Refusal != "" || errors.Is(refusal, rpctypes.ErrGRPCNoSpace)
 	if refusal != nil && (!isClientError(refusal) || isDeferral(refusal) || lacksSpace && !a.reserveRefusalRecord(id)) {
-		return nil, refusal
+		return nil, a.markUnrecordedRefusal(c, id, refusal)
 	}
 	record = requestRecord{user: c.Identity.User, fingerprint: fingerprint, revision: a.batch.Stats().Revision, date: a.getDate()}
 	if a.isStrict() {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"errors"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -57,6 +59,9 @@ func (a *applier) newResult(c *command.Command, response proto.Message, err erro
 	switch {
 	case deferred != nil:
 	case err != nil:
+		if refusal, isProvisional := errors.AsType[provisionalRefusal](err); isProvisional {
+			return Result{Err: refusal.error, IsProvisional: true}
+		}
 		return Result{Err: err}
 	case budget.isExceeded() || budget.used > 0 && a.resultBytes+budget.used > maxResultBytes:
 		a.resultBytes += budget.peak // It was read in vain.

@@ -80,6 +80,8 @@ type Result struct {
 	Response proto.Message
 	// Err is a gRPC status error.
 	Err error
+	// IsProvisional marks an Err that refuses a request ID for space without a record or a span, so another attempt may still apply.
+	IsProvisional bool
 	// Deferred replaces Response if that must be read with Machine.ReadResponse.
 	Deferred *DeferredResponse
 	// IsAuthRepeat marks the stored Response of a change of access. Apply has not compared the passwords.

@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+)
+
+// lockUntilExpiry takes the lock with lease 2 under id, and lets id expire. It returns the context of an attempt that fails over.
+func (f lockFixture) lockUntilExpiry(id string) context.Context {
+	f.unlockKey("lock/1")
+	var header metadata.MD
+	firstID := f.newAttemptID()
+	ctx := withAttempts(withMetadata(f.t, requestIDKey, id, lockRepeatableKey, "true"), firstID)
+	testassert.RequireOK(f.locks.Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock"), Lease: 2}, grpc.Header(&header)))(f.t)
+	f.backend.dateOffset.Store(int64(state.RequestWindow + time.Minute))
+	testassert.RequireOK(f.backend.applyCommands(newPutCommand("other", "")))(f.t)
+	require.True(f.t, hasRequestIDExpired(<-f.startLock(withMetadata(f.t, requestIDKey, id), 2)))
+	return withAttempts(withMetadata(f.t, requestIDKey, id, lockRepeatableKey, header[lockQueuedKey][0]), firstID, f.newAttemptID())
+}
+
+func TestQueuedLockKeepsItsKeyAfterItsRequestIDHasExpired(t *testing.T) {
+	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
+		require.NoError(t, <-f.startLock(f.lockUntilExpiry(id), 2))
+		require.EqualValues(t, 1, f.countKeys("lock/2"))
+	})
+}
+
+// Two calls were queued under one ID. One has released the lock, and the other fails over after the expiry of the ID.
+func TestConcurrentRepetitionThatFailsOverAfterExpiryHasNoEffect(t *testing.T) {
+	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
+		ctx := f.lockUntilExpiry(id)
+		f.unlockKey("lock/2")
+		require.ErrorIs(t, <-f.startLock(ctx, 2), errLockRequestIDExpired)
+		// The Go client of release 0.3 sends no revision.
+		require.Error(t, <-f.startLock(withAttempts(withMetadata(t, requestIDKey, id, lockRepeatableKey, "waiting"), f.newAttemptID()), 2))
+		require.Zero(t, f.countKeys("lock/2"))
+	})
+}
+
+func TestLockWithExpiredRequestIDDoesNotJoinALaterKeyOfItsLease(t *testing.T) {
+	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
+		ctx := f.lockUntilExpiry(id)
+		f.unlockKey("lock/2")
+		require.NoError(t, <-f.startLock(t.Context(), 2))
+		require.ErrorIs(t, <-f.startLock(ctx, 2), errLockRequestIDExpired)
+	})
+}
