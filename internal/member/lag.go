@@ -310,7 +310,7 @@ func takeCensus(records []registry.Record, ownID uint64, now time.Time, ownPosit
 	if census.healthyCount = aheadCount; groupSize > 1 {
 		census.healthyCount = max(min(readyCount, groupSize-census.laggingCount-unreadyCount), 0)
 	}
-	// A healthy majority delays no expiry, so it counts even if it is outside the group.
+	// A healthy majority counts even if it is outside the group, because clients can renew only through it.
 	if aheadCount > census.laggingCount {
 		census.healthyCount = max(census.healthyCount, aheadCount)
 	}

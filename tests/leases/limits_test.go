@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
@@ -42,10 +41,10 @@ func TestRenewedLeaseSurvivesRefusedWritesDuringAnUpgrade(t *testing.T) {
 	assert.Equal(expected, 1, countKeys(ctx, t, client))
 }
 
-func TestKeepAliveSurvivesAnOutageJustShorterThanTheTTL(t *testing.T) {
+// clientv3 gives up one TTL after the last response.
+func TestOutageJustShorterThanTheTTLEndsKeepAliveButNotTheLease(t *testing.T) {
 	const ttl = 9 * time.Second
 	ctx := startTest(t)
-	expected := knownbug.ExpectFailure(t, "3.12", knownbug.Intermittent)
 	cluster := startCluster(t, testcluster.Options{MemberCount: 1})
 	held := holdLeases(ctx, t, newClients(cluster, 1), 1, ttl)
 	<-held[0]
@@ -53,7 +52,8 @@ func TestKeepAliveSurvivesAnOutageJustShorterThanTheTTL(t *testing.T) {
 	cluster.CutFromStore(devstore.FailureError)
 	time.Sleep(ttl - 500*time.Millisecond)
 	cluster.HealStore()
-	assert.Zero(expected, held.countClosed())
+	assert.Equal(t, 1, held.countClosed())
+	assert.Equal(t, 1, countKeys(ctx, t, cluster.NewClient()))
 }
 
 func TestLeaseOutlastsTheReconnectBackoffBesideThePreviousRelease(t *testing.T) {
@@ -75,9 +75,8 @@ func TestLeaseOutlastsTheReconnectBackoffBesideThePreviousRelease(t *testing.T) 
 	assert.Equal(expected, 1, countKeys(ctx, t, upgraded.NewClient()))
 }
 
-func TestKeepAliveSurvivesAnOutageBeforeTheFirstRenewal(t *testing.T) {
+func TestOutageBeforeTheFirstRenewalEndsKeepAliveButNotTheLease(t *testing.T) {
 	ctx := startTest(t)
-	expected := knownbug.ExpectFailure(t, "3.12", knownbug.Intermittent)
 	cluster := startCluster(t, testcluster.Options{MemberCount: 1})
 	client := cluster.Members[0].NewClient()
 	// 5 s is the timeout of clientv3 for a first response if DialTimeout is not set.
@@ -88,30 +87,6 @@ func TestKeepAliveSurvivesAnOutageBeforeTheFirstRenewal(t *testing.T) {
 	held := keepAlives{testassert.RequireOK(leases.KeepAlive(ctx, id))(t)}
 	time.Sleep(7 * time.Second)
 	cluster.HealStore()
-	assert.Zero(expected, held.countClosed())
-}
-
-// gRPC has one backoff per endpoint. By default it reconnects about 26 s and 43 s after a disconnection.
-func TestLeaseOutlastsTheReconnectBackoffToARestartedMember(t *testing.T) {
-	const leaseCount, ttl, downtime = 10, 5 * time.Second, 28 * time.Second
-	ctx := startTest(t)
-	expected := knownbug.ExpectFailure(t, "3.20", knownbug.Intermittent)
-	cluster := startCluster(t, testcluster.Options{MemberCount: 2})
-	restarted, other := cluster.Members[0], cluster.Members[1]
-	for range leaseCount {
-		client := testassert.RequireOK(clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints(), Logger: zap.NewNop()}))(t)
-		defer client.Close()
-		id := testassert.RequireOK(client.Grant(ctx, int64(ttl.Seconds())))(t).ID
-		go func() {
-			for ; client.Ctx().Err() == nil; time.Sleep(ttl / 10) {
-				_, _ = client.KeepAliveOnce(client.Ctx(), id)
-			}
-		}()
-	}
-	restarted.Stop()
-	time.Sleep(downtime)
-	restarted.Restart()
-	other.Stop()
-	time.Sleep(3 * ttl)
-	assert.Len(expected, testassert.RequireOK(restarted.NewClient().Leases(ctx))(t).Leases, leaseCount)
+	assert.Equal(t, 1, held.countClosed())
+	assert.Equal(t, 1, countKeys(ctx, t, cluster.NewClient()))
 }

@@ -10,8 +10,9 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// expiryGrace is how long after their deadline leases may take to expire before they count as timeouts.
-const expiryGrace = 30 * time.Second
+// expiryGrace is how long after their deadline leases may take to expire before they count as
+// timeouts. It exceeds the default reconnect period, which applies if a lease's member fails in a new cluster.
+const expiryGrace = 3 * time.Minute
 
 // expireLeases grants leases with one key each during one second, never renews
 // them, and records how long after its deadline each key's deletion arrives.

@@ -154,7 +154,7 @@ func (e *Expirer) Observe(changes state.LeaseChanges) {
 func (e *Expirer) GetLogStatus() LogStatus { return e.config.GetLogStatus() }
 
 // IsBypassed reports whether other members commit entries while this one cannot.
-// They then expire the leases of this member's clients, unless those move.
+// Its clients then get no response to their renewals, unless they move.
 func (e *Expirer) IsBypassed() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
