@@ -66,7 +66,8 @@ func startPeerFixtureWithScheduler(t *testing.T, leaseScheduler scheduler.Schedu
 			return getError(f.backend.applyCommands(proposal))
 		},
 		Barrier: func(context.Context) error { return nil }, IsStoreReachable: func() bool { return true }, GetRank: func() int { return 0 },
-		HasLaggingMember: func() bool { return false }, HasLaggingMajority: func() bool { return false },
+		HasPreviousRelease: func() bool { return false },
+		HasLaggingMember:   func() bool { return false }, HasLaggingMajority: func() bool { return false },
 	}, f.backend.machine.SnapshotLeases())
 	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(1, 1000)))(t)
 	f.server = testassert.RequireOK(f.listener.Serve(Generation{Backend: f.backend, Hub: f.backend.hub, MemberID: testMemberID, Peers: f}))(t)

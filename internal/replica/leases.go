@@ -18,8 +18,9 @@ func (r *Replica) newExpirer() *lease.Expirer {
 			return err
 		},
 		Barrier: r.Barrier, IsStoreReachable: r.IsStoreReachable, GetRank: r.getRank, GetLogStatus: r.getLeaseLogStatus,
-		CountLiveMembers: func() int { return len(r.config.Registry.GetLiveMembers()) },
-		HasLaggingMember: r.hasLaggingMember, HasLaggingMajority: r.hasLaggingMajority,
+		CountLiveMembers:   func() int { return len(r.config.Registry.GetLiveMembers()) },
+		HasPreviousRelease: r.hasPreviousRelease,
+		HasLaggingMember:   r.hasLaggingMember, HasLaggingMajority: r.hasLaggingMajority,
 	}, r.machine.SnapshotLeases())
 }
 
@@ -30,6 +31,10 @@ func (r *Replica) getLeaseLogStatus() lease.LogStatus {
 		StoreTime: r.config.Clock.EstimateTime().UnixMilli(), WriteStall: status.GetWriteStall(r.config.Scheduler.Now()),
 		IsPutFailing: status.IsPutFailing,
 	}
+}
+
+func (r *Replica) hasPreviousRelease() bool {
+	return slices.ContainsFunc(r.config.Registry.GetLiveMembers(), func(member registry.Member) bool { return member.FeatureVersion == command.FeatureStrictApply })
 }
 
 // hasLaggingMember uses the cached records, and requests newer ones for the next call.

@@ -63,6 +63,8 @@ type Config struct {
 	GetRank func() int
 	// CountLiveMembers includes this one. It does not block.
 	CountLiveMembers func() int
+	// HasPreviousRelease reports whether a live member runs release 0.3. It does not block.
+	HasPreviousRelease func() bool
 	// GetLogStatus does not block.
 	GetLogStatus func() LogStatus
 	// HasLaggingMember reports whether any member lags. HasLaggingMajority reports
@@ -358,7 +360,7 @@ func (e *Expirer) getTimeSinceTick() time.Duration { return e.timers.serving.now
 func (e *Expirer) newTickIfDue(rank time.Duration) *command.LeaseTick {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !e.timers.serving.isServing || e.getTimeSinceTick()-rank*rankDelay < e.timers.getTickInterval() {
+	if !e.timers.serving.isServing || e.getTimeSinceTick()-rank*rankDelay < e.timers.getTickInterval() || e.leavesTickToPreviousRelease() {
 		return nil
 	}
 	return e.newTick()
@@ -378,7 +380,7 @@ func (e *Expirer) LogElapsedTime(ctx context.Context) {
 
 func (e *Expirer) proposeEarlyTick(ctx context.Context) {
 	e.mutex.Lock()
-	tick, isNeeded := e.newTick(), e.timers.getTickInterval() != never && e.getTimeSinceTick() >= minTickInterval
+	tick, isNeeded := e.newTick(), e.timers.getTickInterval() != never && e.getTimeSinceTick() >= minTickInterval && !e.leavesTickToPreviousRelease()
 	e.mutex.Unlock()
 	if isNeeded && e.config.IsStoreReachable() {
 		e.propose(ctx, command.Command{LeaseTick: tick})

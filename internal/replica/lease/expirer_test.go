@@ -53,6 +53,8 @@ type member struct {
 	*Expirer
 	process       *simscheduler.Process
 	observedCount int
+	// isPreviousRelease makes the member ignore age queries.
+	isPreviousRelease bool
 }
 
 // startTime is the store's time at the start, in Unix milliseconds.
@@ -97,7 +99,9 @@ func (c *cluster) replaceMember(rank int) {
 			}
 			entry.Batches[0].NeedsResults = isOwn
 			m.Observe(changes)
-			m.ObserveMessages([]state.Entry{entry})
+			if !m.isPreviousRelease {
+				m.ObserveMessages([]state.Entry{entry})
+			}
 		}
 	}
 	waitForStore := func(ctx context.Context) error {
@@ -125,8 +129,9 @@ func (c *cluster) replaceMember(rank int) {
 			return c.allowsReads || c.sim.Now() < c.outageStart+detectionDelay || c.sim.Now() >= c.outageEnd
 		},
 		GetRank: func() int { return rank }, CountLiveMembers: func() int { return len(c.members) },
-		GetLogStatus:     func() LogStatus { return c.getLogStatus(m.process) },
-		HasLaggingMember: func() bool { return c.hasLaggingMember }, HasLaggingMajority: func() bool { return c.hasLaggingMajority },
+		GetLogStatus:       func() LogStatus { return c.getLogStatus(m.process) },
+		HasPreviousRelease: func() bool { return c.members[0].isPreviousRelease },
+		HasLaggingMember:   func() bool { return c.hasLaggingMember }, HasLaggingMajority: func() bool { return c.hasLaggingMajority },
 	}, c.machine.SnapshotLeases())
 	m.process.Go(func() { _ = m.Run(c.ctx) })
 	m.process.Go(func() {

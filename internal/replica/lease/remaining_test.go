@@ -88,17 +88,16 @@ func TestAnswerFromBeforeTheQueryIsIgnored(t *testing.T) {
 	})
 }
 
-func TestLeaseClockBoundsTheRemainingTimeWithoutAnAnswer(t *testing.T) {
-	const ttl = 1000
+func TestLeaseClockBoundsTheRemainingTimeBesideThePreviousRelease(t *testing.T) {
+	const ttl = 1000 * time.Second
 	runCluster(t, 2, func(c *cluster) {
-		c.grantLeases(1, ttl)
-		for age := int64(20); age < ttl; age += 20 {
+		c.members[0].isPreviousRelease = true
+		c.grantLeases(1, int64(ttl.Seconds()))
+		for c.sim.Now() < ttl-time.Minute {
 			c.members[1].process.Kill()
-			c.sleep(20 * time.Second)
+			c.sleep(40 * time.Second)
 			c.replaceMember(1)
-			remaining := c.members[1].GetRemainingTTL(1)
-			require.LessOrEqual(t, remaining, ttl-age)
-			require.GreaterOrEqual(t, remaining, ttl-age-200)
+			c.requireRemainingTime(c.members[1], 1, ttl, 200*time.Second)
 		}
 	})
 }

@@ -1,0 +1,9 @@
+package lease
+
+// leavesTickToPreviousRelease reports whether a new member must not log its first tick yet. The caller holds the mutex.
+//
+// That tick omits the time before the start. A member of this release prevents the loss with an early tick when it answers
+// the ageQuery. One of release 0.3 does neither, so repeated starts would leave the lease clock further behind than boundAgeByClock allows.
+func (e *Expirer) leavesTickToPreviousRelease() bool {
+	return e.timers.tickedAt == 0 && e.getTimeSinceTick() < maxTickInterval+maxProposalDelay && e.config.HasPreviousRelease()
+}
