@@ -1,5 +1,7 @@
 # Lease expiry without a leader
 
+[The failover period](lease-failover.md) replaces what this entry says about who proposes an expiry, and about dates.
+
 ## Problem
 
 etcd's leader keeps the lease timers. Public reports show what that costs: a stalled former leader revoked leases

@@ -1,6 +1,14 @@
 # 3.18 The logins after a store outage lost renewed leases
 
-Status: partly fixed; an attempt at the rest failed
+Status: fixed, within the bound of the [failover period](../lease-failover.md)
+
+## Final fix
+
+The clients of a failed member now have 20 s beyond their TTL to log in elsewhere. The failure of a member without peer links still starts no wave, so hashes that take longer than that are a documented limit.
+
+Test: `TestOnlyTheLeasesOfAKilledMemberGetTheFailoverPeriod` in `tests/leases`.
+
+The sections below describe release 0.3 and its tests.
 
 ## Found by
 

@@ -1,6 +1,14 @@
 # 3.19 Clients reconnected too late to renew after a downtime of all members
 
-Status: partly fixed. Fixed: a long replay, a renewal beyond an unwritten position, and a downtime below feature version 3, also while the log time is over 10 s ahead. Open after one failed attempt each: late expiry with a constant offset of the date and after a rolling upgrade, and [lost leases](#remaining-losses) after a corrected date or a second restart below feature version 4. No complete fix is possible beside members before 0.3. Also open: late expiry after a forward step
+Status: fixed by a [reconnect period without dates](../lease-failover.md)
+
+## Final fix
+
+A member that starts expires no lease of another process for 150 s. That replaces the measured downtime and its query.
+
+Tests: `TestReconnectPeriodDependsOnNoDate` and the others in `internal/replica/lease/restart_test.go`.
+
+The sections below describe release 0.3 and its tests.
 
 ## Found by
 

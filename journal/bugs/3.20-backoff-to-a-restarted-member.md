@@ -1,6 +1,14 @@
 # 3.20 Leases expire if the other members stop just after one has returned
 
-Status: open after one failed attempt
+Status: fixed by a [reconnect period without dates](../lease-failover.md)
+
+## Final fix
+
+Each member has its own reconnect period of 150 s from its start, whoever served meanwhile and whatever its disk holds.
+
+Tests: `TestLeaseOutlastsTheReconnectBackoffToARestartedMember` in `tests/leases`, and `TestReconnectPeriodAppliesIfOtherMembersStopAfterAStart` in `internal/replica/lease`.
+
+The sections below describe release 0.3 and its tests.
 
 ## Found by
 

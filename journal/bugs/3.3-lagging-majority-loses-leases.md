@@ -1,6 +1,14 @@
 # 3.3 Leases that were renewed through lagging members expired
 
-Status: partly fixed. Fixed: stalled writes, and a linked lagging minority. Open after [failed attempts](#late-expiries): late expiry on a slow store (two), at a tie (one) and beside a stalled minority (two). [Lost leases](#remaining-losses) without peer links: open after one failed attempt each for clients that call `KeepAlive` once (no fix is possible if entries arrive late), for lags that outlast a lease by over a minute, and for a lease that ends before the mark is written. No fix is possible beside members before 0.3
+Status: fixed, within the bound of the [failover period](../lease-failover.md)
+
+## Final fix
+
+Only the member that last renewed a lease expires it at its TTL. The others wait 20 s, which needs no mark, and up to a minute while any member is marked. That replaces the census under "Delayed expiries", and with it the late expiries beside a slow store, a lagging half or a stalled minority. A longer lag, and a single call of `KeepAlive`, are documented limits.
+
+Tests: `TestShortLeasesOutlastASuddenFaultOfTheirMember` in `tests/leases`, `TestLagDelaysExpiryWithinABound` in `internal/replica/lease`, and `TestOnlyALaggingMajorityOfOthersDelaysOwnLeases` in `internal/replica`.
+
+The sections below describe release 0.3 and its tests.
 
 ## Found by
 

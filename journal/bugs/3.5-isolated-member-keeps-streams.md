@@ -1,6 +1,14 @@
 # 3.5 An isolated member kept its keep-alive streams for too long
 
-Status: partly fixed; an attempt at the rest failed
+Status: fixed by the [failover period](../lease-failover.md)
+
+## Final fix
+
+A member without peers still takes up to 3 s to end its streams, but the other members now wait 20 s beyond the TTL.
+
+Test: `TestShortLeasesOutlastASuddenFaultOfTheirMember` in `tests/leases`.
+
+The sections below describe release 0.3 and its tests.
 
 ## Found by
 

@@ -1,6 +1,14 @@
 # 3.8 LeaseTimeToLive reported too much after a wrong store date
 
-Status: partly fixed; an attempt at the rest failed
+Status: fixed by [logged ages](../lease-failover.md#leasetimetolive)
+
+## Final fix
+
+No date is used. Running members log the ages of the leases for one that starts, which otherwise reports the bound of the lease clock.
+
+Tests: `TestRemainingTimeIsALowerBoundWhateverTheDate` and the others in `internal/replica/lease/remaining_test.go`. The simulation now checks reported TTLs under wrong dates too.
+
+The sections below describe release 0.3 and its tests.
 
 ## Found by
 

@@ -1,0 +1,84 @@
+# Only the renewer expires a lease at its TTL
+
+## Problem
+
+Up to release 0.3, any member expired a lease once its own serving time had passed. That shows that it could commit, not that the client's member could.
+The guards needed the failing member to report in time over the failing path (lag marks), or computed a downtime from dates. Bugs 3.3, 3.5, 3.18, 3.19 and 3.20 stayed open,
+and three prototypes that removed losses were undone because they made expiry late.
+
+Two runs on member processes showed how wide the fault was:
+
+- Seven members on links of 100 Mbit/s lost 16 to 107 of 140 renewed leases after a burst of 6 s, while all passed `/readyz`.
+- A pause of one of seven members lost 30 of 200 leases of 10 s, although the clients had all endpoints and gRPC's shortest keepalive.
+
+A client that is moving or in a backoff looks like a dead one, so no design has both a tight bound and no loss. The decision: a late expiry is acceptable, and an early one is not.
+
+## The write stall
+
+In the congested run, every entry of a member's group restarted its stall timer, so batches that waited for 10 s showed a stall of at most 2 s.
+
+| Option | Result |
+|---|---|
+| Restart only at an entry with an own batch | A newer batch that overtakes a starved one still hides it. Not run. |
+| The age of the oldest pending batch | A prototype lost no lease in two runs. But a store of 2 s has a write p99 of 2.8 s, above the 2.5 s at which `/readyz` fails. |
+| **Both, less the hedge delay of a PUT** | Chosen. An entry without an own batch changes nothing, and one with it leaves the time by which the oldest is overdue. |
+
+## Design
+
+[The manual](../docs/leases.md#when-a-lease-expires) has the rules. A review proposed them in outline, and these parts changed when they were checked against the code.
+The rejected options were reasoned about, and not run.
+
+| Proposal | Fault | Built instead |
+|---|---|---|
+| Apply stores the renewer with the lease | It needs a new feature version. Only the renewer itself needs to know, and only until it restarts. | One bit in memory: the renewal's batch was this process's own. Unknown means another member. |
+| The proposer of the last renewal serves the client | A hedge is proposed by a peer. A stalled renewal can commit after its client has moved, even after its renewal on the next member. | A request clears the claim, and only an answer from the member's own proposal restores it. An apply does not. |
+| Wait a minute while the renewer lags | The log names neither the member that forwarded a renewal nor the one to which the client went next. Records do not name a log incarnation either. | Any mark delays the leases that are in a failover period. Leases with a healthy renewer are not delayed, so a slow store alone delays nothing. |
+| The renewer never waits for a lag | A lease that is granted on the only healthy member, and renewed through the others, survived in 0.3. | It still waits for an unlinked lagging majority. |
+| A new member expires nothing for 144 s | Members that restart more often never expire a lease. | The period also ends that long after the TTL, on the lease clock. Members tick each second while a lease is overdue. It is 150 s, to leave time for the renewal. |
+| The period follows a start | A pause or a time out of service also causes backoffs. | Any absence of 10 s gives a period of its own length, by the monotonic clock. |
+
+The ticks for overdue leases have a side effect: they run while only the renewer is interrupted. A renewer that adopted them would have no grace period left on its return, so own renewals ignore the lease clock.
+
+### Shortening the reconnect period
+
+| Evidence | Result |
+|---|---|
+| Another member has served for longer | Used, at no cost: that member expires the lease by its own rules. |
+| The client has renewed through this process | Used: the member is then the renewer. |
+| The cluster or the member is new | Rejected. Clients that started first are in a backoff for each endpoint. |
+| Other members served during the downtime | Rejected. That is bug 3.20. |
+| The host's boot clock, stored in the data directory | Not built. It would shorten the period after a quick restart on one Linux host, for another stored format. |
+
+### Mass expiry
+
+Every member now has its own part of a mass expiry, and seven members with five commands each would fill the entries. Each proposes its first command at once, and the rest in the order of rank.
+A first version let each poll propose one more. Two waiting members then kept each other waiting: 22,000 of 60,000 leases were left 3.5 s after their TTL, on simulated time, against none.
+
+## LeaseTimeToLive
+
+A member that did not see a renewal took its age from the store's date, so a step back made it promise too much (bug 3.8).
+
+| Option | Result |
+|---|---|
+| Only the bound of the lease clock | Safe, but it allows 2.8 s for each tick that may have happened. In an old cluster, each rolling restart would report 0 for a lease past a quarter of its TTL. |
+| **Running members log the ages** | Chosen, with that bound as the fallback. The query and its answers are expiries with a position beyond the log, which every release applies as no-ops. |
+
+Without the date, the fallback had a hole. A new member's first tick omits the time before its start, so each start could take up to a minute from the lease clock.
+With a start every 40 s, a member promised 28 s too much. A member that answers a query now ticks first, and a new member leaves its first tick to a member of 0.3.
+The bound still assumes that no member crashes repeatedly while the renewer counts time and no answer arrives.
+
+## What stays
+
+The rules that end or hedge a stalled stream stay. They no longer race an expiry, but `clientv3` closes its channel one TTL after the last response, which ends a `Session`.
+The lag marks and the suspension command stay too, and members of 0.3 still act on both.
+
+The measured downtime, its query and the census of lagging members are gone. The timers' code is no smaller, at about 1,380 lines against 1,290, because the logged ages take about 160.
+
+## Cost
+
+A lock whose holder dies with its member is free 20 s later, and 150 s after a restart of all members. While a lease is overdue, an idle cluster writes about three entries a second.
+A renewal takes the timers' mutex twice more. A start logs one query, and one answer of up to 1,024 pairs from each member.
+
+## Results
+
+RESULTS
