@@ -105,6 +105,23 @@ func (w *simulatedCluster) injectLeaseFaults(ctx context.Context) error {
 		_ = w.Sleep(ctx, duration) // The next Sleep returns the error.
 		w.bucket.Outage = simstore.OutageNone
 		w.setWriteOutcomes(nil)
+		if w.scenario.LeaseFault != leaseFaultStalls {
+			w.extendInterruption(len(leases.interruptions) - 1)
+		}
+	}
+}
+
+// extendInterruption adds the time, up to one more recoveryAllowance, in which any member still reports its writes as
+// stalled. Only the renewer expires a lease at its TTL, so the recovery of the other members does not end an interruption.
+func (w *simulatedCluster) extendInterruption(index int) {
+	const step = recoveryAllowance / 10
+	for delay := recoveryAllowance; delay < 2*recoveryAllowance; delay += step {
+		w.AfterFunc(delay, func() {
+			isStalled := func(m *member) bool { return m.process.generation != nil && !m.process.generation.IsStoreReachable() }
+			if slices.ContainsFunc(w.members, isStalled) {
+				w.checker.leases.interruptions[index].end += step
+			}
+		})
 	}
 }
 
