@@ -37,7 +37,8 @@ func (b *commitBounds) observeVacancy(vacancy Vacancy, position uint64) {
 			b.reached = candidate
 		}
 	}
-	if b.ahead.Position <= position+1 {
+	// A vacancy far ahead must not hide newer ones that are reached sooner.
+	if b.ahead.Position <= position+1 || vacancy.Position <= b.ahead.Position && vacancy.At > b.ahead.At {
 		b.ahead = vacancy
 	}
 }

@@ -109,3 +109,11 @@ func TestAdjustTTL(t *testing.T) {
 		assert.Equal(t, expected, AdjustTTL(10, elapsed), elapsed)
 	}
 }
+
+func TestDistantVacancyDoesNotHideNewerOnes(t *testing.T) {
+	bounds := commitBounds{reached: Vacancy{At: unknownTime}}
+	bounds.observeVacancy(Vacancy{Position: 70, At: time.Second}, 1)
+	bounds.observeVacancy(Vacancy{Position: 10, At: 2 * time.Second}, 2)
+	assert.Equal(t, unknownTime, bounds.boundCommitTime(9))
+	assert.Equal(t, 2*time.Second, bounds.boundCommitTime(10))
+}
