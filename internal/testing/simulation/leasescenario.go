@@ -141,11 +141,13 @@ func (c *client) grantLease(ctx context.Context, ttl time.Duration) int64 {
 	return 0
 }
 
-// holdLease renews one lease through one member as clientv3 does, except that it never gives up.
+// holdLease renews one lease through one member as clientv3 does, except that it never gives up. Under a fault
+// of all members it may also move after each renewal, so that the renewer has no write that would show it the fault.
 func (c *client) holdLease(ctx context.Context) error {
 	w := c.simulatedCluster
 	ttl := chooseOne[time.Duration](w.Random, 2, 3, 5, 10) * time.Second
 	id, target := c.grantLease(ctx, ttl), chooseOne(w.Random, w.members...)
+	isMoving := w.scenario.LeaseFault != leaseFaultOneMember && w.DrawChance(0.5)
 	for ctx.Err() == nil {
 		if w.oracle.reference.leases[id] == 0 {
 			w.failf(propertyLeaseSafety, "lease %d with TTL %v expired at %v while it was being renewed", id, ttl, w.checker.leases.endTimes[id])
@@ -156,6 +158,9 @@ func (c *client) holdLease(ctx context.Context) error {
 		callCtx, cancel := w.WithTimeout(ctx, keepAliveRetryInterval)
 		if target.process.call(callCtx, c.newWrite(renewal)) {
 			nextAt = w.Now() + ttl/3 + w.DrawDuration(0, keepAliveRetryInterval)
+			if isMoving {
+				target = chooseOne(w.Random, w.members...)
+			}
 		}
 		cancel()
 		_ = w.Sleep(ctx, max(nextAt-w.Now(), 0)) // The loop condition checks ctx.
