@@ -28,6 +28,7 @@ type Config struct {
 	// Zone is the member's failure zone.
 	Zone string
 	// ListenPeerURL accepts the other members, which dial AdvertisePeerURL if that is set.
+	// Empty selects the address that reaches the store, and port 2380 if that is free and not on loopback.
 	ListenPeerURL, AdvertisePeerURL string
 
 	// MemoryMiB is the member's memory budget. Zero selects the cgroup's limit, but at most three
@@ -132,7 +133,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.DataDirectory, "data-dir", c.DataDirectory, "`directory` for the local copy of the state, which may be wiped while the member is stopped and the bucket is whole (required)")
 	flags.StringVar(&c.Name, "name", c.Name, "unique `name` of this member (default: host name and client port)")
 	flags.StringVar(&c.Zone, "zone", c.Zone, "failure `zone` of this member; racers are chosen from different zones")
-	flags.StringVar(&c.ListenPeerURL, "listen-peer-urls", c.ListenPeerURL, "`URL` on which to accept other members; port 0 selects a free port")
+	flags.StringVar(&c.ListenPeerURL, "listen-peer-urls", c.ListenPeerURL, "`URL` on which to accept other members; port 0 selects a free port (default: the address that reaches the store, and port 2380 if that is free and not on loopback)")
 	flags.StringVar(&c.AdvertisePeerURL, "advertise-peer-urls", c.AdvertisePeerURL, "`URL` at which other members reach this one (default: --listen-peer-urls)")
 	flags.Int64Var(&c.MemoryMiB, "memory-mib", c.MemoryMiB, "memory budget in `MiB` (default: the cgroup's limit, but at most three quarters of the machine)")
 	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB` (default: up to half of --memory-mib, and at most 4096)")

@@ -48,7 +48,7 @@ groups:
         expr: tailrace_log_group_members < tailrace_live_members
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} does not hear every member, which costs latency. Check --advertise-peer-urls."}
+        annotations: {summary: "{{ $labels.instance }} does not hear every member, which costs latency and the defence against a store that overwrites. See tailrace status."}
       - alert: TailraceCheckpointsStalled
         expr: max(tailrace_log_applied_position - tailrace_checkpoint_position) > 200000
         for: 15m

@@ -45,13 +45,12 @@ type Config struct {
 // DefaultConfig returns the defaults of every setting but DataDirectory.
 func DefaultConfig(version string) Config {
 	return Config{
-		Version:       version,
-		ListenPeerURL: "https://127.0.0.1:0",
-		Tuning:        log.Tuning{PutBudget: log.DefaultPutBudget},
-		Checkpoints:   checkpoint.Policy{Interval: checkpoint.DefaultInterval, UploadRate: checkpoint.DefaultUploadRate},
-		LogRetention:  retention.DefaultLogRetention,
-		LeasePeriods:  lease.Periods{Failover: lease.DefaultFailoverPeriod, Reconnect: lease.DefaultReconnectPeriod},
-		API:           api.DefaultConfig(),
+		Version:      version,
+		Tuning:       log.Tuning{PutBudget: log.DefaultPutBudget},
+		Checkpoints:  checkpoint.Policy{Interval: checkpoint.DefaultInterval, UploadRate: checkpoint.DefaultUploadRate},
+		LogRetention: retention.DefaultLogRetention,
+		LeasePeriods: lease.Periods{Failover: lease.DefaultFailoverPeriod, Reconnect: lease.DefaultReconnectPeriod},
+		API:          api.DefaultConfig(),
 	}
 }
 

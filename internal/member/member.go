@@ -88,17 +88,16 @@ func (m *member) run(ctx context.Context) error {
 	defer m.listener.Close()
 	m.peers.tagKey.key = m.listener.GetTagKey()
 	metrics.MustRegister(collector{m})
-	peerListener, peerURL, err := listenForPeers(m.config)
+	port, err := newPeerPort(m.config)
 	if err != nil {
 		return err
 	}
-	defer peerListener.Close()
 	if m.config.Name == "" {
 		if m.config.Name, err = deriveName(m.listener.AdvertisedURLs()[0]); err != nil {
 			return err
 		}
 	}
-	if err := m.waitForStore(ctx); err != nil {
+	if err := m.waitForStore(port.traceStoreRoute(ctx)); err != nil {
 		advice := recovery.ReadStop(vfs.Default, m.config.DataDirectory)
 		if advice == nil && errors.Is(err, cluster.ErrNotInitialized) {
 			advice = recovery.DescribeLostPrefix(vfs.Default, m.config.DataDirectory)
@@ -110,7 +109,7 @@ func (m *member) run(ctx context.Context) error {
 	if err := recovery.CheckDirectory(vfs.Default, m.config.DataDirectory); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-	return m.runMemberships(ctx, peerListener, peerURL)
+	return m.runMemberships(ctx, port)
 }
 
 // deriveName returns a name that differs between members on one host and survives a wipe.

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"errors"
-	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,21 +27,10 @@ var errDuplicateID = errors.New("a running member has this member's ID")
 // runMemberships runs the member under the first ID of its name that no running member has.
 // Two processes with one ID would replace each other's record and peer links. Refusing
 // to run is no option: the other one may be dead, paused, or a clone of this machine.
-func (m *member) runMemberships(ctx context.Context, peerListener net.Listener, peerURL string) error {
+func (m *member) runMemberships(ctx context.Context, port *peerPort) error {
 	for index := 0; ; index++ {
 		m.id = registry.DeriveAlternateID(m.config.Name, index)
-		err := m.checkIDIsFree(ctx, peerURL)
-		if err == nil {
-			// The transport closes the listener.
-			if err = m.runMembership(ctx, peerListener, peerURL); errors.Is(err, errDuplicateID) {
-				var listenErr error
-				if peerListener, peerURL, listenErr = listenForPeers(m.config); listenErr != nil {
-					return listenErr
-				}
-				defer peerListener.Close()
-			}
-		}
-		if !errors.Is(err, errDuplicateID) {
+		if err := m.runMembership(ctx, port); !errors.Is(err, errDuplicateID) {
 			return err
 		}
 		m.logger.Warn("another running member has the same --name, so this one takes another member ID (give each member its own name)", "name", m.config.Name)
@@ -68,7 +56,16 @@ func (m *member) checkIDIsFree(ctx context.Context, ownPeerURL string) error {
 }
 
 // runMembership runs the registry, the peer links and the generations under m.id.
-func (m *member) runMembership(ctx context.Context, peerListener net.Listener, peerURL string) error {
+func (m *member) runMembership(ctx context.Context, port *peerPort) error {
+	peerListener, peerURL, err := port.listen()
+	if err != nil {
+		return err
+	}
+	defer peerListener.Close()
+	if err := m.checkIDIsFree(ctx, peerURL); err != nil {
+		return err
+	}
+	m.logger.Info("listening for peers", "peer_url", peerURL)
 	membershipCtx, endMembership := context.WithCancelCause(ctx)
 	defer endMembership(nil)
 	m.registry = registry.New(registry.Config{
@@ -83,7 +80,7 @@ func (m *member) runMembership(ctx context.Context, peerListener net.Listener, p
 		OnChange:         m.peers.setLiveMembers,
 		OnDuplicate:      func(registry.Member) { endMembership(errDuplicateID) },
 	})
-	err := m.peers.start(peer.Config{
+	err = m.peers.start(peer.Config{
 		Identity: m.identity, Self: peer.Member{ID: m.id, Zone: m.config.Zone, URL: peerURL}, Listener: peerListener,
 		Store: m.store, Legacy: &legacyPolicy{member: m}, Logger: m.logger,
 	}, m.registry.RequestRecord)

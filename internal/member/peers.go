@@ -1,48 +1,18 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"net"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/nilvane/tailrace/internal/api"
-	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/peer"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
-
-// listenForPeers opens the peer port and returns the URL to advertise for it.
-func listenForPeers(config Config) (net.Listener, string, error) {
-	address, err := peer.ParseURL(config.ListenPeerURL)
-	if err != nil {
-		return nil, "", fmt.Errorf("--listen-peer-urls: %w", err)
-	}
-	if config.AdvertisePeerURL != "" {
-		if _, err := peer.ParseURL(config.AdvertisePeerURL); err != nil {
-			return nil, "", fmt.Errorf("--advertise-peer-urls: %w", err)
-		}
-	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, "", fmt.Errorf("--listen-peer-urls: %w (stop the process that uses the port, or choose another)", err)
-	}
-	bound := listener.Addr().(*net.TCPAddr)
-	if bound.IP.IsUnspecified() && config.AdvertisePeerURL == "" {
-		return nil, "", errors.Join(fmt.Errorf("--listen-peer-urls %s is a wildcard address, so --advertise-peer-urls is required", config.ListenPeerURL), listener.Close())
-	}
-	host, _, _ := net.SplitHostPort(address) // Listen has accepted the address.
-	return netutil.LimitListener(listener, budget.GetDescriptors().PeerCount), cmp.Or(config.AdvertisePeerURL, "https://"+net.JoinHostPort(host, strconv.Itoa(bound.Port))), nil
-}
 
 // peerLinks connects the transport, which outlives generations, to the current log.
 type peerLinks struct {

@@ -1,6 +1,6 @@
 # 6.4 A later restore starts at or below an earlier one
 
-Status: partly fixed; no fix is possible for the rest
+Status: fixed by a refusal; two clocks that are wrong alike are a documented limit
 
 ## Found by
 
@@ -24,15 +24,19 @@ A start depends only on the source and the clocks, because the earlier restore m
 - After a restore by release 0.1 it would have to exceed 1.8 × 10¹⁵. Without one, it must stay below 10¹⁴.
 - A backup that is ahead of the clock can have any revision below 10¹⁴, and its restore starts above that. No start for an older backup exceeds all of those and leaves room for writes.
 
-Rounding the lead up to fixed steps only moves the boundary. A restore that starts ahead of the clock says so.
+Rounding the lead up to fixed steps only moves the boundary. A warning did not help: with only the store's date 10 minutes ahead during one restore,
+the next started 75 million revisions lower, and only the first had warned. So `restore` now refuses if the two clocks differ by over a minute, or if it would
+start ahead of the clock. With `--start-revision` the operator, who alone knows of other restores, states the revision.
+
+Taking the earlier clock instead fails when that one is wrong. Recording each start in the source fails for a backup file, and the source is only read.
 
 ## Cost
 
-None.
+An emergency restore on a host with a wrong clock needs a second command. The error has both clocks' revisions.
 
 ## Test
 
-`internal/ops/migrate/revision_order_test.go`, with two expected failures.
+`internal/ops/migrate/revision_order_test.go` and `TestRestoreWithWrongStoreDateNeedsStartRevision`.
 
 ## Testers' runs
 

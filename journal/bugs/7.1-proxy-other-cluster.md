@@ -1,6 +1,6 @@
 # 7.1 The proxy acknowledged writes in another cluster
 
-Status: partly fixed; no fix is possible for the rest
+Status: fixed for a client that is given the [cluster's name](../cluster-name.md); the rest below is a documented limit
 
 ## Found by
 
@@ -46,7 +46,7 @@ So does a new or imported cluster there, and a restore that starts too low becau
 ## Test
 
 `TestOtherClusterAtMemberAddressGetsNoCall`, `TestCallsFollowRestoreAtConfiguredAddress`, `TestCallsFollowRestoreWithFewerMembers`, `TestOtherClusterGetsNoCallDuringOutage`, `TestOtherClusterThatAppearsDuringRestartGetsNoCall`, `TestClusterThatCannotBeRestoreGetsNoCallInLongOutage`, `TestFirstCallWaitsForMajorityOfEndpoints`, `TestCallsFollowRestoreWhileOldMembersAreSilent`.
-`TestProxyThatStartsDuringOutageAvoidsOtherCluster` is expected to fail.
+With a name: `TestProxyThatStartsDuringOutageAvoidsOtherCluster`, `TestCallsFollowOnlyRestoreWithClusterName`, `TestClientsRequireClusterNameThatRestoreInherits`.
 
 ## Independent check
 

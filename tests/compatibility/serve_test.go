@@ -107,7 +107,7 @@ func TestBackupRestores(t *testing.T) {
 	forEachFixture(t, func(t *testing.T, f fixture) {
 		server := f.startStore(t, oldAge)
 		output, err := testcluster.NewCommand(t, hangTimeout,
-			"restore", f.getPath(backupName), "--store", devcluster.StoreURL, "--s3-endpoint", server.Endpoint).CombinedOutput()
+			"restore", f.getPath(backupName), "--start-revision", "1000000", "--store", devcluster.StoreURL, "--s3-endpoint", server.Endpoint).CombinedOutput()
 		require.NoError(t, err, string(output))
 		root := f.checkContents(t, testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: server}))
 		f.checkRequestIDs(t, root, false)
