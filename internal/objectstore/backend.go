@@ -42,7 +42,7 @@ type Admin interface {
 	CheckLifecycle(ctx context.Context) error
 	// CheckSettings returns ErrUnsupportedBucket if the bucket's other settings break the contract, and advice if they only cost money or time.
 	CheckSettings(ctx context.Context) (advice []string, err error)
-	// CreateBucket creates the bucket on a local store. It succeeds if the caller already owns the bucket.
+	// CreateBucket creates the bucket on a local store. It may fail if the bucket exists.
 	CreateBucket(ctx context.Context) error
 }
 

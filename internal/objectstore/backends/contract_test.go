@@ -35,7 +35,8 @@ func runOnS3Servers(t *testing.T, kinds ...teststore.Kind) {
 			t.Parallel()
 			storetest.RunBackendChecks(t, storetest.Server{
 				Endpoint: teststore.Start(t, kind).Endpoint, BucketURL: "s3://" + devcluster.Bucket, MissingBucketURL: "s3://missing",
-				LimitPage: limitS3Page, ReplacesVacantKey: kind == teststore.MinIO,
+				LimitPage: limitS3Page, ReplacesVacantKey: kind == teststore.MinIO, CreatesBucketOnWrite: kind == teststore.SeaweedFS,
+				MayFailLosers: kind == teststore.MinIO, // It closes a connection after a 412, which fails the next request on it.
 				Open: func(t *testing.T, endpoint, storeURL string) objectstore.Backend {
 					return (&teststore.Server{Endpoint: endpoint}).Open(t, storeURL)
 				},

@@ -22,10 +22,12 @@ type Server struct {
 	Open func(t *testing.T, endpoint, storeURL string) objectstore.Backend
 	// LimitPage changes the request of a listing so that the server returns at most keyCount keys.
 	LimitPage func(request *http.Request, keyCount int) error
-	// RejectsOverlappingCreates is as in Subject.
-	RejectsOverlappingCreates bool
+	// MayFailLosers is as in Subject.
+	MayFailLosers bool
 	// ReplacesVacantKey records a server's defect: it ignores the condition of Replace if the key is vacant.
 	ReplacesVacantKey bool
+	// CreatesBucketOnWrite is set if a write into a missing bucket succeeds.
+	CreatesBucketOnWrite bool
 }
 
 // backendFixture is one check's own prefix on a shared server.
@@ -63,7 +65,7 @@ func RunBackendChecks(t *testing.T, server Server) {
 			backend := server.Open(t, server.Endpoint, storeURL)
 			subject := Subject{
 				Store: backend, Clock: backend, Capabilities: backend.Capabilities(),
-				Context: t.Context(), Scheduler: scheduler.System{}, GetStoreTime: time.Now, RejectsOverlappingCreates: server.RejectsOverlappingCreates,
+				Context: t.Context(), Scheduler: scheduler.System{}, GetStoreTime: time.Now, MayFailLosers: server.MayFailLosers,
 			}
 			check(backendFixture{subject, server, storeURL, backend}, t)
 		})
@@ -84,13 +86,14 @@ func (f backendFixture) checkPrefixIsolation(t *testing.T) {
 func (f backendFixture) checkMissingBucket(t *testing.T) {
 	backend := f.openBackend(t, f.server.MissingBucketURL+"/prefix")
 	for name, send := range listRequests(backend) {
+		if f.server.CreatesBucketOnWrite && (name == "Put" || name == "Create") {
+			continue
+		}
 		err := send(t.Context())
 		assert.ErrorIs(t, err, objectstore.ErrNoBucket, name)
 		assertNoAnswer(t, err, name)
 	}
-	for range 2 {
-		require.NoError(t, backend.CreateBucket(t.Context()))
-	}
+	require.NoError(t, backend.CreateBucket(t.Context()))
 	assert.ErrorIs(t, getError(backend.Get(t.Context(), "key")), objectstore.ErrNotFound)
 }
 

@@ -27,8 +27,8 @@ type Subject struct {
 	// Clock belongs to Store, which has not yet sent a request.
 	Clock        objectstore.Clock
 	Capabilities objectstore.Capabilities
-	// RejectsOverlappingCreates allows ErrConflict, besides ErrExists, for the loser of a race.
-	RejectsOverlappingCreates bool
+	// MayFailLosers allows the loser of a race another error than ErrExists, as from a server that rejects overlapping writes.
+	MayFailLosers bool
 	// GetStoreTime returns the true time of the store.
 	GetStoreTime func() time.Time
 }
@@ -183,7 +183,7 @@ func (s Subject) checkCreateRace(t require.TestingT) {
 		winner := slices.Index(errs[:], nil)
 		require.NotEqual(t, -1, winner, "no winner: %v", errs)
 		for racer, err := range errs {
-			require.True(t, racer == winner || errors.Is(err, objectstore.ErrExists) || s.RejectsOverlappingCreates && errors.Is(err, objectstore.ErrConflict), "racer %d: %v", racer, err)
+			require.True(t, racer == winner || errors.Is(err, objectstore.ErrExists) || s.MayFailLosers && err != nil, "racer %d: %v", racer, err)
 		}
 		s.requireBody(t, strconv.Itoa(keyIndex), []byte{byte(winner)})
 	}
