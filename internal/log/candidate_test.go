@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/stretchr/testify/require"
 )
 
 func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
@@ -45,6 +47,7 @@ func TestFingerprintIdentifiesOnlyItsCandidate(t *testing.T) {
 			p, _ := claimPosition(incarnation)
 			object := testCase.getStoredObject(p)
 			p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{Fetch: integrity.Fetch{Position: 1}, isPrefixOnly: true}, body: object[:min(len(object), maxFingerprintBytes)]})
+			p.passConfirmations()
 			require.True(t, p.slots[1].isOccupied)
 			require.Equal(t, testCase.isMatch, p.slots[1].entry != nil)
 		})
@@ -55,7 +58,9 @@ func TestProbesDoNotDownloadLargeEntries(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.tuning.LargeEntryBytes, c.bucket.SplitLatency = 1, true
 	var wholeObjectCount int
-	c.adjustConfig = func(config *Config) { config.Store = downloadCounter{config.Store, &wholeObjectCount} }
+	c.wrapStore = func(_ Config, store objectstore.Store) objectstore.Store {
+		return downloadCounter{store, &wholeObjectCount}
+	}
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 7)
 		c.runLoad(ctx, foreignClaimantTimeout+time.Second, 100, 100)
@@ -73,6 +78,8 @@ type downloadCounter struct {
 }
 
 func (d downloadCounter) Get(ctx context.Context, key string) ([]byte, error) {
-	*d.count++
+	if key != cluster.IdentityKey {
+		*d.count++
+	}
 	return d.Store.Get(ctx, key)
 }

@@ -110,7 +110,7 @@ func (p *protocol) findLastWriteTime(batches []logformat.Batch) time.Duration {
 // observeFetchedBatches notes unknown writes. A member without linked peers accepts them with no new check of the identity.
 func (p *protocol) observeFetchedBatches(batches []logformat.Batch) {
 	isUnknownWrite := func(batch logformat.Batch) bool { return len(batch.Payload) > 0 && p.pool.byID[batch.ID] == nil }
-	if p.checksIdentity && p.countGroupMembers() == 1 && slices.ContainsFunc(batches, isUnknownWrite) {
+	if p.countGroupMembers() == 1 && slices.ContainsFunc(batches, isUnknownWrite) {
 		p.checker.ObserveUncheckedWrites()
 	}
 }
@@ -118,9 +118,6 @@ func (p *protocol) observeFetchedBatches(batches []logformat.Batch) {
 // acceptResponse calls accept while s is undecided, after a confirmation if the store's response needs one.
 // It leaves s occupied meanwhile, so that it is fetched again if the confirmation gets no answer.
 func (p *protocol) acceptResponse(s *slot, lastWriteAt time.Duration, accept func(s *slot)) {
-	if !p.checksIdentity {
-		lastWriteAt = integrity.NoWrites
-	}
 	acceptIfUndecided := func() {
 		if s.entry == nil {
 			accept(s)

@@ -3,10 +3,10 @@ package log
 import (
 	"context"
 	"log/slog"
-	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -23,7 +23,7 @@ type Pins interface {
 	// It does not block.
 	Release(segment uint64)
 	// ConfirmRetirement reports whether objects of a pinned segment may have been removed: it has its
-	// retirement marker, and the log has passed its end. It retries until ctx ends.
+	// retirement record, and the log has passed its end. It retries until ctx ends.
 	ConfirmRetirement(ctx context.Context, segment, segmentSize uint64) (bool, error)
 }
 
@@ -71,9 +71,10 @@ type Delivery struct {
 // Config is the environment of a Log.
 type Config struct {
 	Scheduler scheduler.Scheduler
-	Store     objectstore.Store
-	Clock     objectstore.Clock
-	Pins      Pins
+	// Store is required, and must have ClusterID and SegmentSize.
+	Store *logstore.Store
+	Clock objectstore.Clock
+	Pins  Pins
 	// Transport may be nil, for a member that coordinates through the store alone.
 	Transport Transport
 	Logger    *slog.Logger
@@ -92,14 +93,6 @@ type Config struct {
 	// ListWitnesses, if set, reads the objects outside the log that name a
 	// committed position. It retries until ctx ends. See tailCheck for when it is called.
 	ListWitnesses func(ctx context.Context) ([]Witness, error)
-	// IsRetired reports whether the collector has retired segment. It retries until ctx ends.
-	IsRetired func(ctx context.Context, segment uint64) (bool, error)
-	// CheckIdentity returns nil if a fresh read shows that the prefix still belongs to
-	// ClusterID. It retries until ctx ends. Without it, a stray entry stops the log.
-	CheckIdentity func(ctx context.Context) error
-	// WaitForIdentity, if set, returns nil once a read that was sent at or after
-	// since has shown the same. It retries until ctx ends. Store.Create must include such a check.
-	WaitForIdentity func(ctx context.Context, since time.Duration) error
 	// OnDamage, if set, is told that an entry which this member has passed is
 	// missing or undecodable in the store. The log continues, and may report the
 	// position again. It does not block.

@@ -48,7 +48,7 @@ func TestEntryOfLatePutIsNotApplied(t *testing.T) {
 					delayFetches(c, lagging)
 				}
 				c.sleep(ctx, lagTime)
-				c.retiredSegmentCount = 1
+				c.retireSegments(1)
 				c.removeEntries(1, lastPosition)
 				lateEntry := logformat.Entry{Position: lastPosition, ClaimantID: 9}
 				require.NoError(t, c.bucket.NewClient(c.simulation).Create(ctx, logformat.FormatKey(lastPosition), logformat.EncodeEntry(lateEntry, testClusterID)))
@@ -65,7 +65,7 @@ func TestEntryOfLatePutIsNotApplied(t *testing.T) {
 func TestLinkedMemberChecksIdentityForUnknownBatch(t *testing.T) {
 	for _, isLinked := range []bool{false, true} {
 		p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
-		p.checksIdentity, p.now = true, time.Minute
+		p.now = time.Minute
 		p.pinAndObserveEmptyLog()
 		p.setPeers([]Peer{{ID: 2}})
 		if isLinked {
@@ -84,7 +84,7 @@ func TestLinkedMemberChecksIdentityForUnknownBatch(t *testing.T) {
 
 func TestEntryThatWasReadWithoutLinksIsRelayedAfterIdentityCheck(t *testing.T) {
 	p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
-	p.checksIdentity, p.now = true, time.Minute
+	p.now = time.Minute
 	p.pinAndObserveEmptyLog()
 	p.setPeers([]Peer{{ID: 2}})
 	p.step()
@@ -124,6 +124,13 @@ func (p *protocol) pinAndObserveEmptyLog() {
 	p.handleScanResult(integrity.ScanResult{ScanRequest: *c.TakeRequests().Scan})
 	c.CheckTail(false)
 	c.ObserveRaceEnd(1, p.now, 0)
+}
+
+// passConfirmations answers the confirmations that p has requested.
+func (p *protocol) passConfirmations() {
+	for _, confirmation := range p.checker.TakeRequests().Confirmations {
+		p.checker.HandleConfirmation(confirmation, false)
+	}
 }
 
 // expireTail advances the time until the tail is unverified.

@@ -6,13 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 )
 
 func (m *testMember) requireStoppedByConflict(evidence string) {
@@ -50,16 +52,19 @@ func TestSelfTestStopsIdleGroup(t *testing.T) {
 	for _, member := range c.members {
 		member.requireStoppedByConflict("overwritten by a create-only PUT")
 	}
-	require.Empty(t, c.bucket.ListKeys(""))
+	require.Equal(t, []string{cluster.IdentityKey}, c.bucket.ListKeys(""))
 }
 
-func TestBusyGroupSendsNoRequestForItsChecks(t *testing.T) {
+func TestBusyGroupSendsNoAuditOrSelfTest(t *testing.T) {
 	c := newTestCluster(t, 7)
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 3)
 		c.runLoad(ctx, time.Second, 30, 10)
 		for _, member := range c.members {
 			member.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+				if key == cluster.IdentityKey {
+					return nil
+				}
 				position, _ := logformat.ParseKey(key)
 				require.Greater(t, position, member.Status().Committed, "%v of %s", operation, key)
 				return nil
@@ -186,7 +191,7 @@ func runLatePutAfterMissedPin(t *testing.T, isOverwrite bool) error {
 		c.sleep(ctx, time.Second)
 		paused.process.Pause()
 		writer.writeEntries(ctx, segmentSize)
-		c.retiredSegmentCount = 1
+		c.retireSegments(1)
 		c.removeEntries(2, segmentSize-1)
 		winner, _ := c.bucket.Lookup(logformat.FormatKey(1))
 		if c.bucket.IgnoresCreateOnly = isOverwrite; !isOverwrite {

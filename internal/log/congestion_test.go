@@ -112,8 +112,10 @@ func (c *testCluster) congestLinks(memberCount int, scenario congestionScenario)
 		}
 	}
 	c.adjustConfig = func(config *Config) {
-		client := congestedClient{Store: config.Store, config: *config, links: links}
-		config.Store, config.Transport = client, client
+		config.Transport = congestedClient{config: *config, links: links}
+	}
+	c.wrapStore = func(config Config, store objectstore.Store) objectstore.Store {
+		return congestedClient{Store: store, config: config, links: links}
 	}
 	return links
 }

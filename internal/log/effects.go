@@ -2,12 +2,11 @@ package log
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 )
 
 // executeEffects carries out the effects of one step without blocking.
@@ -33,7 +32,7 @@ func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effect
 		l.hasDelivery.Notify()
 	}
 	for _, request := range effects.fetches {
-		group.Go(func() error { return l.sendFetch(ctx, request) })
+		group.Go(func() error { l.sendFetch(ctx, request); return nil })
 	}
 	for _, request := range effects.checks.Confirmations {
 		group.Go(func() error { l.runConfirmation(ctx, request); return nil })
@@ -76,34 +75,24 @@ func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
 	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	sentAt := l.config.Scheduler.Now()
-	err := l.config.Store.Create(ctx, logformat.FormatKey(request.entry.Position), *request.object)
+	err := l.store.CreateEntry(ctx, request.entry.Position, *request.object)
 	result := claimResult{entry: request.entry, latency: l.config.Scheduler.Now() - sentAt, err: err}
 	l.enqueueInput(func(p *protocol) { p.handleClaimResult(result) })
 }
 
-func (l *Log) sendFetch(ctx context.Context, request fetchRequest) error {
-	requestContext, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
+func (l *Log) sendFetch(ctx context.Context, request fetchRequest) {
+	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	result := fetchResult{fetchRequest: request}
 	if request.isPrefixOnly {
-		result.body, result.err = l.config.Store.GetPrefix(requestContext, logformat.FormatKey(request.Position), maxFingerprintBytes)
+		result.body, result.err = l.store.FetchPrefix(ctx, request.Position, maxFingerprintBytes)
+	} else if object, err := l.store.FetchEntry(ctx, request.Position); object.Kind == logstore.KindVacant {
+		result.err = object.Cause
 	} else {
-		result.body, result.err = l.config.Store.Get(requestContext, logformat.FormatKey(request.Position))
+		result.body, result.entry, result.decodeError, result.err = object.Body, object.Entry, object.Cause, err
 	}
 	result.latency = l.config.Scheduler.Now() - request.SentAt
-	if result.err == nil && !request.isPrefixOnly {
-		result.entry, result.decodeError = logformat.DecodeEntry(result.body, l.config.ClusterID, request.Position)
-	}
-	// The entries of a cluster that has replaced this one look like strays too.
-	if result.entry.IsStray() {
-		if l.config.CheckIdentity == nil {
-			result.decodeError = errors.New("entry has the cluster ID of another cluster")
-		} else if err := l.config.CheckIdentity(ctx); err != nil {
-			return err
-		}
-	}
 	l.enqueueInput(func(p *protocol) { p.handleFetchResult(result) })
-	return nil
 }
 
 // pinHolder controls the holdPin task of one segment.

@@ -72,7 +72,7 @@ func TestDelayedRequestsDoNotTrustCollectedPosition(t *testing.T) {
 				lagging.startWrite()
 				c.sleep(ctx, integrity.TailTimeout+time.Second)
 				writer.process.Pause()
-				c.retiredSegmentCount = 1
+				c.retireSegments(1)
 				c.removeEntries(1, 5)
 				c.sleep(ctx, 10*time.Second)
 			})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
@@ -21,8 +22,6 @@ const (
 	fetchBudgetBytes = 64 << 20
 	// assumedEntryBytes is the part of Tuning.BufferBytes that each concurrent fetch needs.
 	assumedEntryBytes = 1 << 20
-	// maxDecodeFailures allows for an object that was damaged only in transit.
-	maxDecodeFailures = 3
 )
 
 // fetchRequest is a GET of a position.
@@ -245,7 +244,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		p.failure = &TombstoneError{Position: s.position}
 	case result.decodeError != nil:
 		p.markOccupied(s, 0)
-		if s.decodeFailureCount++; s.decodeFailureCount >= maxDecodeFailures {
+		if s.decodeFailureCount++; s.decodeFailureCount >= logstore.MaxDecodeFailures {
 			p.failure = describeUndecodableObject(s.position, result.decodeError)
 		}
 	default:

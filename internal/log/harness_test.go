@@ -11,8 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -35,6 +38,8 @@ type testCluster struct {
 	// paddingBytes incompressible bytes follow the ID in each record.
 	paddingBytes int
 	adjustConfig func(*Config)
+	// wrapStore, if set, decorates the object store below each member's logstore.Store.
+	wrapStore func(Config, objectstore.Store) objectstore.Store
 	// namesPredecessors selects the entry format of the members that start next.
 	namesPredecessors bool
 	// witnesses are the checkpoints and member records in the bucket.
@@ -57,6 +62,8 @@ type testMember struct {
 	runErr           error
 	isKilled         bool
 	damagedPositions []uint64
+	// identityCheckCount is the part of the GETs that read cluster.json.
+	identityCheckCount int
 
 	position       uint64
 	pinnedSegments map[uint64]bool
@@ -70,7 +77,47 @@ type testMember struct {
 func newTestCluster(t testing.TB, seed uint64) *testCluster {
 	simulation := simscheduler.New(seed)
 	t.Cleanup(simulation.Close)
-	return &testCluster{t: t, simulation: simulation, bucket: simstore.NewBucket(simulation), network: simnetwork.New(simulation), namesPredecessors: true}
+	bucket := simstore.NewBucket(simulation)
+	bucket.Set(cluster.IdentityKey, encodeIdentity(testClusterID))
+	return &testCluster{t: t, simulation: simulation, bucket: bucket, network: simnetwork.New(simulation), namesPredecessors: true}
+}
+
+type identityCheckCounter struct {
+	objectstore.Store
+	count *int
+}
+
+func (s identityCheckCounter) Get(ctx context.Context, key string) ([]byte, error) {
+	if key == cluster.IdentityKey {
+		*s.count++
+	}
+	return s.Store.Get(ctx, key)
+}
+
+// countBudgetedGets returns the GETs since resetMeasurements without the identity checks, which no budget paces.
+func (c *testCluster) countBudgetedGets() int {
+	count := c.bucket.RequestCounts[simstore.OperationGet]
+	for _, member := range c.members {
+		count -= member.identityCheckCount
+	}
+	return count
+}
+
+func encodeIdentity(clusterID uint64) []byte {
+	return fmt.Appendf(nil, `{"cluster_id":"%d"}`, clusterID)
+}
+
+func newLogStore(config Config, store objectstore.Store) *logstore.Store {
+	bucket := retry.Store{Scheduler: config.Scheduler, Store: store, Clock: config.Clock, Logger: config.Logger, Timeout: checkTimeout}
+	return logstore.New(bucket, cluster.Identity{ClusterID: config.ClusterID, SegmentSize: config.SegmentSize})
+}
+
+// retireSegments retires the first count segments, and removes none of their objects.
+func (c *testCluster) retireSegments(count uint64) {
+	c.retiredSegmentCount = count
+	for segment := range count {
+		c.bucket.Set(logstore.FormatRetirementKey(segment), nil)
+	}
 }
 
 func (c *testCluster) run(main func(ctx context.Context)) {
@@ -91,18 +138,22 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 		}
 		endpoint := c.network.Attach(process, uint64(index+1))
 		config := Config{
-			Scheduler: process, Store: member.store, Clock: member.store, Pins: member, Transport: endpoint, Logger: slog.New(slog.DiscardHandler),
+			Scheduler: process, Clock: member.store, Pins: member, Transport: endpoint, Logger: slog.New(slog.DiscardHandler),
 			ClusterID: testClusterID, SegmentSize: 1024, MemberID: uint64(index + 1), Zone: fmt.Sprint(index % 3),
 			Tuning: c.tuning, Apply: member.apply,
 			ListWitnesses: func(context.Context) ([]Witness, error) { return c.witnesses, nil },
 			OnDamage: func(position uint64, _ *objectstore.ContradictionError) {
 				member.damagedPositions = append(member.damagedPositions, position)
 			},
-			IsRetired: func(_ context.Context, segment uint64) (bool, error) { return segment < c.retiredSegmentCount, nil },
 		}
 		if c.adjustConfig != nil {
 			c.adjustConfig(&config)
 		}
+		var store objectstore.Store = identityCheckCounter{member.store, &member.identityCheckCount}
+		if c.wrapStore != nil {
+			store = c.wrapStore(config, store)
+		}
+		config.Store = newLogStore(config, store)
 		member.Log = New(config)
 		if c.namesPredecessors {
 			member.EnablePredecessors()
@@ -122,7 +173,7 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 
 func (c *testCluster) resetMeasurements() {
 	for _, member := range c.members {
-		member.writeLatencies, member.readLatencies = nil, nil
+		member.writeLatencies, member.readLatencies, member.identityCheckCount = nil, nil, 0
 	}
 	c.bucket.RequestCounts = simstore.RequestCounts{}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -17,7 +18,7 @@ import (
 func TestDistantFollowerJoinsCoreThatHasLostTheStore(t *testing.T) {
 	t.Parallel()
 	const distantID = 8
-	figures := measureScale(t, scaleScenario{memberCount: distantID, writeRate: 50, duration: 15 * time.Second, inject: func(c *faultyCluster) {
+	scenario := scaleScenario{memberCount: distantID, writeRate: 50, duration: 15 * time.Second, countsPendingReads: true, inject: func(c *faultyCluster) {
 		require.True(t, c.members[distantID-1].Status().IsFollower)
 		c.drawDelay = func(senderID, receiverID uint64) time.Duration {
 			if senderID == distantID || receiverID == distantID {
@@ -30,8 +31,14 @@ func TestDistantFollowerJoinsCoreThatHasLostTheStore(t *testing.T) {
 				member.store.Outage = simstore.OutageRefuse
 			}
 		})
-	}}, 1)
-	require.Less(t, figures["write-p100-ms"], 3000.0)
+	}}
+	require.Less(t, measureScale(t, scenario, 1)["write-p100-ms"], 3000.0)
+	expectedFailure := knownbug.ExpectFailure(t, "1.50", knownbug.Always)
+	for seed := range uint64(64) {
+		if !assert.Zero(expectedFailure, measureScale(t, scenario, seed)["pending-reads"], "seed %d", seed) {
+			return
+		}
+	}
 }
 
 func TestReplayDoesNotFloodSlowLink(t *testing.T) {
@@ -43,7 +50,7 @@ func TestReplayDoesNotFloodSlowLink(t *testing.T) {
 		c.startMembers(ctx, 1)
 		var idleAt time.Duration
 		c.members[0].store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-			if _, exists := c.bucket.Lookup(key); !exists || operation != simstore.OperationGet {
+			if _, exists := c.bucket.Lookup(key); !exists || operation != simstore.OperationGet || key == cluster.IdentityKey {
 				return nil
 			}
 			idleAt = max(idleAt, c.simulation.Now()) + entryTime

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 )
 
 // requestTimeout only frees the connection: a slow request is hedged much earlier.
@@ -15,7 +16,9 @@ const requestTimeout = 15 * time.Second
 
 // Log is one member's access to the shared log. Its methods are safe for concurrent use.
 type Log struct {
-	config            Config
+	config Config
+	// store is config.Store with checkTimeout.
+	store             *logstore.Store
 	intake            intake
 	deliveries        deliveryQueue
 	hasInput          scheduler.Signal
@@ -33,8 +36,12 @@ type Log struct {
 
 // New returns a Log that starts after config.Position once Run is called.
 func New(config Config) *Log {
+	if config.Store == nil || config.Store.ClusterID() != config.ClusterID || config.Store.SegmentSize() != config.SegmentSize {
+		panic("log: config.Store is nil, or differs from config.ClusterID or config.SegmentSize")
+	}
 	return &Log{
 		config:      config,
+		store:       config.Store.WithTimeout(checkTimeout),
 		hasInput:    config.Scheduler.NewSignal(),
 		hasDelivery: config.Scheduler.NewSignal(),
 		pinHolders:  map[uint64]pinHolder{},
@@ -127,6 +134,7 @@ func (l *Log) Run(ctx context.Context) error {
 	p := newProtocol(l.config, l.config.Scheduler, &l.intake, l.config.Scheduler.Uint64())
 	group.Go(func() error { return l.runProtocol(ctx, group, p) })
 	group.Go(func() error { return l.runDeliveries(ctx) })
+	group.Go(func() error { return l.store.WaitForIdentityFailure(ctx) })
 	err := group.Wait()
 	l.mutex.Lock()
 	l.isStopped, l.inputs = true, nil

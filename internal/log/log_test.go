@@ -127,11 +127,12 @@ func TestLargeEntriesKeepAllRacersAndProbesWithinBudget(t *testing.T) {
 		c.run(func(ctx context.Context) {
 			c.startMembers(ctx, memberCount)
 			c.runLoad(ctx, 2*time.Second, 100, 100)
-			c.bucket.RequestCounts, firstPosition = simstore.RequestCounts{}, c.members[0].position
+			c.resetMeasurements()
+			firstPosition = c.members[0].position
 			c.runLoad(ctx, 2*time.Second, 100, 100)
 		})
 		positionCount := float64(c.members[0].position - firstPosition)
-		putCount, getCount := c.bucket.RequestCounts[simstore.OperationCreate], c.bucket.RequestCounts[simstore.OperationGet]
+		putCount, getCount := c.bucket.RequestCounts[simstore.OperationCreate], c.countBudgetedGets()
 		require.InDelta(t, pacing.MaxRacerCount, float64(putCount)/positionCount, 0.3)
 		require.Greater(t, float64(getCount)/positionCount, 6.5)
 		require.LessOrEqual(t, putCount, 2*DefaultPutBudget)
@@ -230,7 +231,7 @@ func TestRunStopsAtUnusableObject(t *testing.T) {
 			c := newTestCluster(t, 6)
 			c.bucket.Set(logformat.FormatKey(1), testCase.object)
 			if testCase.isRetired {
-				c.retiredSegmentCount = 1
+				c.retireSegments(1)
 			}
 			c.run(func(ctx context.Context) {
 				c.startMembers(ctx, 1)
@@ -250,7 +251,9 @@ func TestRunStopsAtUnusableObject(t *testing.T) {
 
 func TestAppendRefusesUnboundedInput(t *testing.T) {
 	c := newTestCluster(t, 7)
-	log := New(Config{Scheduler: c.simulation})
+	config := Config{Scheduler: c.simulation, SegmentSize: 1024}
+	config.Store = newLogStore(config, c.bucket.NewClient(c.simulation))
+	log := New(config)
 	_, err := log.Append(make([]byte, logformat.MaxRecordBytes+1))
 	require.ErrorContains(t, err, "above the limit")
 	record := make([]byte, 1<<20)

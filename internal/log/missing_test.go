@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
-	"github.com/stretchr/testify/require"
 )
 
 // storeLog stores the positions up to lastPosition as one sequential claimant would, and counts them as acknowledged.
@@ -206,7 +208,7 @@ func TestIdleMemberReportsLossOfItsLastEntry(t *testing.T) {
 			c.startMembers(ctx, 1)
 			c.members[0].writeEntries(ctx, 3)
 			c.sleep(ctx, 2*integrity.AuditInterval)
-			c.retiredSegmentCount = retiredSegmentCount
+			c.retireSegments(retiredSegmentCount)
 			c.removeEntries(1, 3)
 			c.sleep(ctx, integrity.AuditInterval+time.Second)
 		})
@@ -351,10 +353,9 @@ func TestRetiredSegmentAheadDoesNotHideMissingEntry(t *testing.T) {
 }
 
 func TestStrayEntryCountsAsEmptyOnlyInTheOwnPrefix(t *testing.T) {
-	replaced := &objectstore.ContradictionError{Key: "cluster.json"}
-	for _, identityErr := range []error{nil, replaced} {
+	for _, storedClusterID := range []uint64{testClusterID, testClusterID + 1} {
 		c := newTestCluster(t, 11)
-		c.adjustConfig = func(config *Config) { config.CheckIdentity = func(context.Context) error { return identityErr } }
+		c.bucket.Set(cluster.IdentityKey, encodeIdentity(storedClusterID))
 		c.storeLog(1)
 		for _, position := range []uint64{2, 500} {
 			c.bucket.Set(logformat.FormatKey(position), logformat.EncodeEntry(logformat.Entry{Position: position, Predecessor: logformat.Predecessor{Position: position - 1, Checksum: 1}}, testClusterID+1))
@@ -364,10 +365,10 @@ func TestStrayEntryCountsAsEmptyOnlyInTheOwnPrefix(t *testing.T) {
 			c.runLoad(ctx, time.Second, 10, 10)
 			c.sleep(ctx, 2*time.Second)
 		})
-		if identityErr == nil {
+		if storedClusterID == testClusterID {
 			requireAllCompleted(t, c.members)
 		} else {
-			require.ErrorIs(t, c.members[0].runErr, replaced)
+			require.ErrorContains(t, c.members[0].runErr, "initialised again")
 			require.Less(t, c.members[0].position, uint64(2))
 		}
 	}

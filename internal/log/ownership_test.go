@@ -38,6 +38,7 @@ func fetchClaim(t *testing.T, p *protocol, claim claimRequest) logformat.Entry {
 	entry, err := logformat.DecodeEntry(*claim.object, testClusterID, 1)
 	require.NoError(t, err)
 	p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{Fetch: integrity.Fetch{Position: 1}}, body: *claim.object, entry: entry})
+	p.passConfirmations()
 	return *p.slots[1].entry
 }
 
@@ -82,6 +83,7 @@ func TestFingerprintDistinguishesCopiesOfProcess(t *testing.T) {
 	prefix := (*original.effects.claims[0].object)[:maxFingerprintBytes]
 	for _, p := range []*protocol{original, restored} {
 		p.handleFetchResult(fetchResult{fetchRequest: fetchRequest{Fetch: integrity.Fetch{Position: 1}, isPrefixOnly: true}, body: prefix})
+		p.passConfirmations()
 	}
 	assert.NotNil(t, original.slots[1].entry)
 	assert.Nil(t, restored.slots[1].entry)
@@ -98,7 +100,7 @@ func TestRestoredProcessChecksItsPins(t *testing.T) {
 		restored.process.Pause()
 		restored.process.SetClockRate(0.01)
 		c.sleep(ctx, time.Minute)
-		c.retiredSegmentCount = 2
+		c.retireSegments(2)
 		c.removeEntries(1, 3)
 		restored.process.SetClockRate(1)
 		restored.process.Resume()

@@ -110,11 +110,11 @@ func TestProberForwardsOnlyValidProofs(t *testing.T) {
 func (c *testCluster) countGets(ctx context.Context, writeRate float64) (counts []int) {
 	c.resetMeasurements()
 	for _, member := range c.members {
-		member.store.RequestCounts = simstore.RequestCounts{}
+		member.store.RequestCounts, member.identityCheckCount = simstore.RequestCounts{}, 0
 	}
 	c.runLoad(ctx, 2*time.Second, writeRate, 300)
 	for _, member := range c.members {
-		counts = append(counts, member.store.RequestCounts[simstore.OperationGet])
+		counts = append(counts, member.store.RequestCounts[simstore.OperationGet]-member.identityCheckCount)
 	}
 	return counts
 }
@@ -133,7 +133,7 @@ func TestOneProberSpendsTheBudgetAndOthersKeepSamples(t *testing.T) {
 			for _, count := range counts[1:] {
 				assert.GreaterOrEqual(t, count, 3)
 			}
-			assert.LessOrEqual(t, float64(c.bucket.RequestCounts[simstore.OperationGet]), 7*shareGetCount)
+			assert.LessOrEqual(t, float64(c.countBudgetedGets()), 7*shareGetCount)
 			c.sleep(ctx, time.Second)
 		})
 		requireAllCompleted(t, c.members)
@@ -219,7 +219,7 @@ func TestMembersThatIgnoreOffersKeepTheirShare(t *testing.T) {
 			assert.InEpsilon(t, shareGetCount, counts[index], 0.2)
 		}
 		assert.Greater(t, float64(counts[1]), 2*shareGetCount)
-		assert.LessOrEqual(t, float64(c.bucket.RequestCounts[simstore.OperationGet]), 7*shareGetCount)
+		assert.LessOrEqual(t, float64(c.countBudgetedGets()), 7*shareGetCount)
 		c.sleep(ctx, time.Second)
 	})
 	requireAllCompleted(t, c.members)
@@ -243,10 +243,11 @@ func (s slowStore) GetPrefix(ctx context.Context, key string, maxBytes int) ([]b
 func runWithSlowMember(t *testing.T, index int, check func(context.Context, *testCluster)) {
 	c, isSlow := newTestCluster(t, 5), false
 	c.tuning.LargeEntryBytes = 1
-	c.adjustConfig = func(config *Config) {
+	c.wrapStore = func(config Config, store objectstore.Store) objectstore.Store {
 		if config.MemberID == uint64(index+1) {
-			config.Store = slowStore{config.Store, *config, &isSlow}
+			return slowStore{store, config, &isSlow}
 		}
+		return store
 	}
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 7)

@@ -84,8 +84,6 @@ type protocol struct {
 	logger    *slog.Logger
 	random    *rand.Rand
 	intake    *intake
-	// checksIdentity means that Config.WaitForIdentity is set.
-	checksIdentity bool
 	// incarnation distinguishes this Log's batches from all others.
 	incarnation uint64
 	// lastCutSequence belongs to the newest batch with a payload.
@@ -148,7 +146,6 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		random:          rand.New(source),
 		intake:          intake,
 		incarnation:     incarnation,
-		checksIdentity:  config.WaitForIdentity != nil,
 		committed:       config.Position,
 		occupiedThrough: config.Position,
 		frontier:        config.Position,

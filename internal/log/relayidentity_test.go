@@ -2,19 +2,22 @@ package log
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/stretchr/testify/require"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
 // A member that hears no peer still broadcasts, and the writer may hear it.
 func TestEntryThatWasReadWithoutLinksIsNotAnnounced(t *testing.T) {
 	p := newProtocol(Config{SegmentSize: 1024, MemberID: 1}, newTestCluster(t, 1).simulation, &intake{}, 1)
-	p.checksIdentity, p.now = true, time.Minute
+	p.now = time.Minute
 	p.pinAndObserveEmptyLog()
 	p.setPeers([]Peer{{ID: 2}})
 	p.step()
@@ -28,21 +31,24 @@ func TestEntryThatWasReadWithoutLinksIsNotAnnounced(t *testing.T) {
 func TestIdentityCheckAfterRestoredLinkIsRepeatedUntilItPasses(t *testing.T) {
 	c := newTestCluster(t, 1)
 	checkCount := 0
-	c.adjustConfig = func(config *Config) {
-		config.WaitForIdentity = func(context.Context, time.Duration) error {
-			if checkCount++; checkCount < 3 {
-				return errors.New("cluster.json is unreadable")
-			}
-			return nil
-		}
-	}
 	c.run(func(ctx context.Context) {
-		_, writer := c.startUnlinkedPair(ctx)
+		reader, writer := c.startUnlinkedPair(ctx)
 		writer.writeEntries(ctx, 1)
 		c.sleep(ctx, 2*idlePollInterval)
-		require.Zero(t, checkCount)
+		// The first confirmation times out before readableAt.
+		readableAt := c.simulation.Now() + requestTimeout + 5*time.Second
+		reader.store.Intercept = func(_ simstore.Operation, key string) *simstore.Outcome {
+			if key != cluster.IdentityKey {
+				return nil
+			}
+			if c.simulation.Now() < readableAt {
+				return &simstore.Outcome{DropRequest: true, Err: objectstore.ErrInternal}
+			}
+			checkCount++
+			return nil
+		}
 		c.network.RestoreLinks()
-		c.sleep(ctx, 10*integrity.MinCheckInterval)
+		c.sleep(ctx, readableAt-c.simulation.Now()+10*integrity.MinCheckInterval)
 	})
-	require.Equal(t, 3, checkCount)
+	require.Equal(t, 1, checkCount, "successful checks")
 }

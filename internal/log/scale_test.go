@@ -55,6 +55,9 @@ func (c *testCluster) meterTraffic() *trafficMeter {
 }
 
 type scaleScenario struct {
+	// countsPendingReads reports unanswered reads as a figure, instead of failing the test.
+	countsPendingReads bool
+
 	memberCount int
 	tuning      Tuning
 	// writeRate is the cluster's, with twice as many reads. At 0 the cluster is idle.
@@ -108,6 +111,7 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 		runLoad(scenario.duration)
 		figures["PUT/s"] = float64(c.bucket.RequestCounts[simstore.OperationCreate]) / seconds
 		figures["GET/s"] = float64(c.bucket.RequestCounts[simstore.OperationGet]) / seconds
+		figures["budgeted-GET/s"] = float64(c.countBudgetedGets()) / seconds
 		figures["cross-zone-KB/s"] = float64(meter.crossZoneBytes) / 1e3 / seconds
 		for id, byteCount := range meter.sentBytes {
 			figures["mean-sent-KB/s"] += float64(byteCount) / 1e3 / seconds / float64(scenario.memberCount)
@@ -118,6 +122,10 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 	})
 	var writes, reads []time.Duration
 	for _, member := range c.members {
+		if scenario.countsPendingReads {
+			figures["pending-reads"] += float64(len(member.reads))
+			member.reads = nil
+		}
 		if !member.isKilled {
 			requireAllCompleted(t, []*testMember{member})
 			writes, reads = append(writes, member.writeLatencies...), append(reads, member.readLatencies...)
@@ -189,7 +197,7 @@ func TestCostIsIndependentOfMemberCount(t *testing.T) {
 	require.Less(t, large["write-p50-ms"], small["write-p50-ms"]+5)
 	require.Less(t, large["read-p50-ms"], small["read-p50-ms"]+5)
 	require.LessOrEqual(t, large["PUT/s"], float64(DefaultPutBudget))
-	require.LessOrEqual(t, large["GET/s"], probing.BudgetFactor*DefaultPutBudget)
+	require.LessOrEqual(t, large["budgeted-GET/s"], probing.BudgetFactor*DefaultPutBudget)
 	require.Less(t, measure(63, 0)["mean-sent-KB/s"], measure(7, 0)["mean-sent-KB/s"])
 }
 

@@ -9,13 +9,14 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-const retirementReadTimeout = 2 * time.Second
+const logOnlyRequestTimeout = 2 * time.Second
 
 // RunLogOnly runs a member that registers, links to its peers and follows the log
 // from its first position, but has no state and serves no client. It passes the
@@ -26,16 +27,14 @@ func RunLogOnly(ctx context.Context, config Config, store objectstore.Backend, l
 		return err
 	}
 	m.followLog = func(ctx context.Context) error {
-		pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: store, Clock: store, Logger: logger})
+		logStore := logstore.New(retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: store, Logger: logger, Timeout: logOnlyRequestTimeout}, m.identity)
+		pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: logStore.GuardMutations(store), Clock: store, Logger: logger, LogStore: logStore})
 		log := log.New(log.Config{
-			Scheduler: scheduler.System{}, Store: store, Clock: store, Pins: pins, Transport: m.peers.transport, Logger: logger,
+			Scheduler: scheduler.System{}, Store: logStore, Clock: store, Pins: pins, Transport: m.peers.transport, Logger: logger,
 			ClusterID: m.identity.ClusterID, SegmentSize: m.identity.SegmentSize, MemberID: m.id, Zone: config.Zone, Tuning: m.config.Tuning,
 			// The member reports neither readiness nor progress. Otherwise its peers would leave
 			// checkpoints to it, and truncate nothing until it reported a matching hash.
 			Apply: func(context.Context, log.Delivery) error { return nil },
-			IsRetired: func(ctx context.Context, segment uint64) (bool, error) {
-				return retention.IsRetired(ctx, retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: store, Logger: logger, Timeout: retirementReadTimeout}, segment)
-			},
 		})
 		// Without a state, it cannot follow a later change of the feature version.
 		if m.identity.InitialSettings.FeatureVersion >= command.FeatureBoundedApply {

@@ -4,15 +4,12 @@ import (
 	"context"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/log/retention"
-	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
 	// witnessReportInterval is how often the cached member records are compared with the log's position.
 	witnessReportInterval = time.Second
-	retirementReadTimeout = 2 * time.Second
 )
 
 // GetWriteStall returns how long this member has been unable to get a write
@@ -26,11 +23,6 @@ func (r *Replica) selectEntryFormat() {
 	if r.machine.Settings().FeatureVersion >= command.FeatureBoundedApply {
 		r.log.EnablePredecessors()
 	}
-}
-
-func (r *Replica) isRetired(ctx context.Context, segment uint64) (bool, error) {
-	store := retry.Store{Scheduler: r.config.Scheduler, Store: r.config.Store, Clock: r.config.Clock, Logger: r.config.Logger, Timeout: retirementReadTimeout}
-	return retention.IsRetired(ctx, store, segment)
 }
 
 // runWitnessReports makes the log check the store when a member record is ahead of it.

@@ -122,9 +122,8 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		ClusterID: config.Identity.ClusterID, SegmentSize: config.Identity.SegmentSize,
 		MemberID: config.MemberID, Zone: config.Zone, Tuning: config.Tuning,
 		Position: r.machine.Position(), GetLogTime: r.machine.GetLogTime,
-		Apply: r.applyDelivery, Prefetch: r.decoder.prefetch, IsRetired: r.isRetired,
-		ListWitnesses: r.recovery.ListWitnesses, CheckIdentity: r.recovery.CheckIdentity, OnDamage: r.recovery.ReportDamage,
-		WaitForIdentity: r.recovery.WaitForIdentity,
+		Apply: r.applyDelivery, Prefetch: r.decoder.prefetch,
+		ListWitnesses: r.recovery.ListWitnesses, OnDamage: r.recovery.ReportDamage,
 	})
 	r.writes.measureStages, r.reads.measureStages = r.measureWriteStages, r.measureReadStages
 	r.selectEntryFormat()

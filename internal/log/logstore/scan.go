@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
@@ -53,30 +54,43 @@ func (s *Store) ScanPositions(ctx context.Context, first, last uint64, visit fun
 			return err
 		}
 	}
-	return fmt.Errorf("%d listings of %s omit %s, which exists (check the store): %w",
-		maxListingCount, logformat.KeyPrefix, logformat.FormatKey(occupiedPosition), retry.ErrUnreadable)
+	return newOmissionError(occupiedPosition)
 }
 
 // ListTail returns the positions above committed that hold an object other than a tombstone, in ascending order.
+// Its errors are those of ScanPositions.
 //
-// It confirms only an empty listing as ScanPositions does. A busy log grows during each
-// listing, so confirming the others would double the time for which a member serves nothing.
+// A member serves nothing meanwhile, and a busy log grows during each listing. So
+// only an empty listing is confirmed, by a GET that is sent beside it.
 func (s *Store) ListTail(ctx context.Context, committed uint64) (positions []uint64, err error) {
-	isEmpty := true
-	appendPosition := func(object ObjectInfo) bool {
-		if isEmpty = false; !object.IsTombstone() {
-			positions = append(positions, object.Position)
+	ctx, cancel := s.bucket.Scheduler.WithCancel(ctx)
+	defer cancel()
+	var isOccupied bool
+	confirmation, confirmationContext := scheduler.NewGroup(ctx, s.bucket.Scheduler)
+	confirmation.Go(func() (err error) {
+		isOccupied, err = s.IsOccupied(confirmationContext, committed+1)
+		return err
+	})
+	for range maxListingCount {
+		isEmpty := true
+		if _, err := s.listObjects(ctx, committed, MaxPosition, func(object ObjectInfo) bool {
+			if isEmpty = false; !object.IsTombstone() {
+				positions = append(positions, object.Position)
+			}
+			return true
+		}); err != nil || !isEmpty {
+			return positions, err
 		}
-		return true
+		if err := confirmation.Wait(); err != nil || !isOccupied {
+			return nil, err
+		}
 	}
-	if _, err := s.listObjects(ctx, committed, MaxPosition, appendPosition); err != nil || !isEmpty {
-		return positions, err
-	}
-	if isOccupied, err := s.IsOccupied(ctx, committed+1); !isOccupied {
-		return nil, err
-	}
-	err = s.ScanPositions(ctx, committed+1, MaxPosition, appendPosition)
-	return positions, err
+	return nil, newOmissionError(committed + 1)
+}
+
+func newOmissionError(position uint64) error {
+	return fmt.Errorf("%d listings of %s omit %s, which exists (check the store): %w",
+		maxListingCount, logformat.KeyPrefix, logformat.FormatKey(position), retry.ErrUnreadable)
 }
 
 // findLastMatch returns start or a matching value above it, whose successor did not match. The

@@ -96,7 +96,7 @@ func TestScansEndOnGrowingLog(t *testing.T) {
 			}
 		})
 		require.NoError(t, getError(f.ListTail(ctx, 0)))
-		assert.Equal(t, simstore.RequestCounts{simstore.OperationList: 1}, f.client.RequestCounts)
+		assert.Equal(t, simstore.RequestCounts{simstore.OperationList: 1, simstore.OperationGet: 1}, f.client.RequestCounts)
 		require.NoError(t, getError(f.collectPositions(ctx, 1, MaxPosition)))
 		assert.Equal(t, 1+2, f.client.RequestCounts[simstore.OperationList])
 	})

@@ -44,6 +44,9 @@ func New(bucket retry.Store, identity cluster.Identity) *Store {
 	}
 }
 
+// ClusterID returns the ID that the entries of this log have.
+func (s *Store) ClusterID() uint64 { return s.clusterID }
+
 // SegmentSize returns the number of positions that are pinned and retired together.
 func (s *Store) SegmentSize() uint64 { return s.segmentSize }
 

@@ -80,7 +80,6 @@ type Replica interface {
 // Manager holds one open state, from Open to Close.
 type Manager struct {
 	config     Config
-	guard      *identityGuard
 	logStore   *logstore.Store
 	store      retry.Store
 	applied    *appliedEntries
@@ -103,8 +102,6 @@ type Manager struct {
 	openedAt time.Time
 	// unlistedReportTimes belongs to listDatedReports, which Open and later the survey task call.
 	unlistedReportTimes map[string]time.Time
-	// hasReadFailed is that of logStore.
-	hasReadFailed atomic.Bool
 	// hasReleasedReplaced is the result of HasReleasedReplacedState.
 	hasReleasedReplaced atomic.Bool
 
@@ -127,11 +124,9 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 		return nil, err
 	}
 	logStore := logstore.New(retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: requestTimeout}, config.Identity)
-	guard := newIdentityGuard(config)
-	config.Store = guard
+	config.Store = logStore.GuardMutations(config.Store)
 	m := &Manager{
 		config:             config,
-		guard:              guard,
 		logStore:           logStore,
 		entryApplied:       config.Scheduler.NewSignal(),
 		auditRequested:     config.Scheduler.NewSignal(),
@@ -171,7 +166,7 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 func (m *Manager) Machine() *state.Machine { return m.machine }
 
 // Store returns the store for the log. It confirms no entry once the prefix is no longer this cluster's.
-func (m *Manager) Store() objectstore.Store { return logStore{m.guard, &m.hasReadFailed} }
+func (m *Manager) Store() *logstore.Store { return m.logStore }
 
 // Pins returns the pins for the log.
 func (m *Manager) Pins() *retention.Pins { return m.pins }
@@ -216,7 +211,7 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 	group.Go(func() error { return m.pins.Run(ctx) })
 	group.Go(func() error { return m.runPinChecks(ctx) })
 	group.Go(func() error { return m.runFlushes(ctx) })
-	group.Go(func() error { return m.guard.run(ctx) })
+	group.Go(func() error { return m.logStore.WaitForIdentityFailure(ctx) })
 	group.Go(func() error { return m.runAppliedEntrySaves(ctx) })
 	group.Go(func() error { return m.runAudits(ctx) })
 	group.Go(func() error { return m.runUnreadableEntryChecks(ctx) })
@@ -328,7 +323,7 @@ func (m *Manager) getServingPeers() (peers []registry.Record) {
 // and then ensures that the next Open restores. It turns a contradiction that no
 // restore repairs into a *StopError, which the next Open returns too.
 func (m *Manager) ClassifyFailure(cause error) error {
-	if stop := m.classifyContradiction(cmp.Or(m.guard.getFailure(), cause)); stop != nil {
+	if stop := m.classifyContradiction(cmp.Or(m.logStore.GetIdentityFailure(), cause)); stop != nil {
 		if err := m.recordStop(stop); err != nil || stop.kind != stopForGap {
 			return errors.Join(stop, err)
 		}
@@ -382,7 +377,7 @@ func (m *Manager) Close() error {
 	m.updateProgress(func(progress *registry.Progress) { progress.IsReady = false })
 	ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
-	if m.guard.getFailure() == nil {
+	if m.logStore.GetIdentityFailure() == nil {
 		if err := m.pins.ReleaseAll(ctx); err != nil {
 			m.config.Logger.Warn("pins remain in the bucket", "error", err)
 		}

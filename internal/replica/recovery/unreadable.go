@@ -31,7 +31,7 @@ func (m *Manager) runUnreadableEntryChecks(ctx context.Context) error {
 		if err := m.config.Scheduler.Sleep(ctx, reportPollInterval); err != nil {
 			return err
 		}
-		if !m.hasReadFailed.Swap(false) {
+		if !m.logStore.TakeFetchFailure() {
 			continue
 		}
 		for m.machine.Position() < position && m.isEntryUnreadable(ctx, position) && m.machine.Position() < position {

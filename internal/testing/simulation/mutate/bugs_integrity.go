@@ -13,7 +13,7 @@ var integrityBugs = []bug{
 	{"trust-tail-after-pause", "promise [13]", []substitution{{"log/integrity/checker.go",
 		"c.expireUnseenTail()", ""}}},
 	{"ignore-later-entries", "promise [123]", []substitution{
-		{"log/survey.go", "Position: entry.GetProvenPosition()", "Position: 0"},
+		{"log/tailscan.go", "Position: entry.GetProvenPosition()", "Position: 0"},
 		{"log/integrity/checker.go", "position := entry.GetProvenPosition();", "position := uint64(0);"},
 	}},
 	{"ignore-member-records", "promise [123]", []substitution{{"log/integrity/scan.go",
@@ -29,7 +29,7 @@ var integrityBugs = []bug{
 		" && r.GetWriteStall() < unreachableTimeout", ""}}},
 
 	// Guards that fire falsely.
-	{"later-entry-counts-as-proof", falseAlarm, []substitution{{"log/survey.go",
+	{"later-entry-counts-as-proof", falseAlarm, []substitution{{"log/tailscan.go",
 		"Position: entry.GetProvenPosition()", "Position: entry.Position"}}},
 	{"proof-after-request-counts", falseAlarm, []substitution{
 		{"log/fetch.go", "case isVacant && result.IsExpected:", "case isVacant && s.position <= p.occupiedThrough:"},
@@ -39,7 +39,7 @@ var integrityBugs = []bug{
 		"p.checker.GetPredecessor()", "logformat.Predecessor{Position: s.position - 1}"}}},
 	{"self-test-error-counts-as-evidence", falseAlarm, []substitution{{"objectstore/selftest/selftest.go",
 		"[]byte(\"second\")); {\n\tcase err == nil:", "[]byte(\"second\")); {\n\tcase !errors.Is(err, objectstore.ErrExists):"}}},
-	{"audit-ignores-truncation", falseAlarm, []substitution{{"log/storechecks.go",
+	{"audit-ignores-truncation", falseAlarm, []substitution{{"log/logstore/audit.go",
 		"case isRetired:", "case isRetired && false:"}}},
 	{"name-predecessor-before-upgrade", "promise 2", []substitution{{"replica/guards.go",
 		">= command.FeatureBoundedApply", ">= command.FeatureDeferredDeletion"}}},

@@ -9,19 +9,12 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
-const (
-	// checkTimeout bounds the first attempt of each request of a survey or an audit.
-	checkTimeout   = 2 * time.Second
-	surveyPageSize = 1000
-)
-
-func (l *Log) newRetryingStore() retry.Store {
-	return retry.Store{Scheduler: l.config.Scheduler, Store: l.config.Store, Clock: l.config.Clock, Logger: l.config.Logger, Timeout: checkTimeout}
-}
+// checkTimeout bounds the first attempt of each request of a tail scan or an audit.
+const checkTimeout = 2 * time.Second
 
 // scanTail needs no pin, because what a witness says stays true after truncation.
 func (l *Log) scanTail(ctx context.Context, request integrity.ScanRequest) error {
@@ -59,53 +52,48 @@ func (l *Log) scanTail(ctx context.Context, request integrity.ScanRequest) error
 	return nil
 }
 
-// listPositions returns the positions above committed that hold an object other than a tombstone.
-func (l *Log) listPositions(ctx context.Context, committed uint64) (positions []uint64, err error) {
-	for afterKey := logformat.FormatKey(committed); ; {
-		objects, err := l.listPage(ctx, committed, afterKey)
-		positions = appendPositions(positions, objects)
-		if err != nil || len(objects) < surveyPageSize {
+// listPositions repeats the listing while the store fails to confirm it, until the log has passed the doubtful position.
+func (l *Log) listPositions(ctx context.Context, committed uint64) ([]uint64, error) {
+	for {
+		positions, err := l.store.ListTail(ctx, committed)
+		if !errors.Is(err, retry.ErrUnreadable) {
 			return positions, err
 		}
-		afterKey = objects[len(objects)-1].Key
-	}
-}
-
-func appendPositions(positions []uint64, objects []objectstore.ObjectInfo) []uint64 {
-	for _, object := range objects {
-		if position, ok := logformat.ParseKey(object.Key); ok && object.Size > 0 {
-			positions = append(positions, position)
+		listedPosition := committed
+		if len(positions) > 0 {
+			listedPosition = positions[len(positions)-1]
+		}
+		if l.Status().Committed > listedPosition {
+			return positions, nil
 		}
 	}
-	return positions
 }
 
 // readLastEntries reads entries from the highest position down, until one is
 // valid and no lower one can prove more about the first gap.
 func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *integrity.ScanResult) error {
-	store, gaplessCount := l.newRetryingStore(), 0
+	gaplessCount := 0
 	for gaplessCount < len(positions) && positions[gaplessCount] == result.Committed+uint64(gaplessCount)+1 {
 		gaplessCount++
 	}
 	gap := result.Committed + uint64(gaplessCount) + 1
 	for index := len(positions) - 1; index >= max(len(positions)-2*logformat.ClaimWindow, 0); index-- {
-		key := logformat.FormatKey(positions[index])
-		object, err := store.ReadObject(ctx, key)
+		object, err := l.store.ReadEntry(ctx, positions[index])
 		for errors.Is(err, retry.ErrUnreadable) {
 			if l.Status().Committed >= positions[index] {
 				return nil // Peers have supplied this entry and all below it.
 			}
-			object, err = store.ReadObject(ctx, key)
+			object, err = l.store.ReadEntry(ctx, positions[index])
 		}
 		result.ReadCount++
-		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		if err != nil {
 			return err
 		}
-		entry, err := logformat.DecodeEntry(object, l.config.ClusterID, positions[index])
-		if err != nil || entry.IsStray() {
+		if object.Kind != logstore.KindEntry {
 			continue // A deleted or damaged object, or one of another cluster, proves nothing.
 		}
-		result.Witnesses = append(result.Witnesses, Witness{Position: entry.GetProvenPosition(), Key: key, IsProof: true})
+		entry := object.Entry
+		result.Witnesses = append(result.Witnesses, Witness{Position: entry.GetProvenPosition(), Key: logformat.FormatName(entry.Position), IsProof: true})
 		result.LastPosition = max(result.LastPosition, entry.Position)
 		isPlain := entry.Predecessor.Position == 0
 		if entry.Position > gap && result.Gap == 0 {

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/log/integrity"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
-	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/log/integrity"
+	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
 func TestSurveyRepeatsListingOnlyIfItMayBeLost(t *testing.T) {
@@ -18,9 +20,9 @@ func TestSurveyRepeatsListingOnlyIfItMayBeLost(t *testing.T) {
 		lostCount, expectedCount              int
 		isShort                               bool
 	}{
-		"slow listing":      {listingTime: 20 * time.Second, deadline: 21 * time.Second, expectedCount: maxPendingListings},
+		"slow listing":      {listingTime: 20 * time.Second, deadline: 21 * time.Second, expectedCount: 2},
 		"one lost listing":  {lostCount: 1, deadline: checkTimeout + time.Second, expectedCount: 2},
-		"two lost listings": {lostCount: 2, deadline: maxListingRetryDelay + 10*time.Second, expectedCount: 3},
+		"two lost listings": {lostCount: 2, deadline: 40 * time.Second, expectedCount: 3},
 		"short log":         {isShort: true, lostCount: 2, deadline: 4 * checkTimeout, expectedCount: 3},
 		"outage":            {lostCount: 2, outageDuration: 5 * time.Second, deadline: 15 * time.Second},
 	} {
@@ -33,9 +35,9 @@ func TestSurveyRepeatsListingOnlyIfItMayBeLost(t *testing.T) {
 			c.run(func(ctx context.Context) {
 				c.startMembers(ctx, 1)
 				outageStart := c.simulation.Now() + checkTimeout + time.Second
-				c.members[0].store.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
+				c.members[0].store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
 					isLost := c.simulation.Now() >= outageStart && c.simulation.Now() < outageStart+test.outageDuration
-					if operation != simstore.OperationList {
+					if operation != simstore.OperationList || key != logformat.KeyPrefix {
 						return &simstore.Outcome{DropResponse: isLost}
 					}
 					listingCount++
