@@ -48,6 +48,8 @@ type Config struct {
 	LeaseFailoverPeriod time.Duration
 	// LeaseReconnectPeriod is how long after its start this member expires no such lease. It should exceed the clients' longest reconnect backoff.
 	LeaseReconnectPeriod time.Duration
+	// AssumeOldMembersStopped raises a cluster to feature version 4 without waiting for the members that lack it. Any that still run stop with an error.
+	AssumeOldMembersStopped bool
 
 	API APIConfig
 }
@@ -143,6 +145,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.LogRetention, "log-retention", c.LogRetention, "least time that log entries are kept, and how long a silent member holds the log back")
 	flags.DurationVar(&c.LeaseFailoverPeriod, "lease-failover-period", c.LeaseFailoverPeriod, "time beyond its TTL before this member expires a lease that another member renewed last")
 	flags.DurationVar(&c.LeaseReconnectPeriod, "lease-reconnect-period", c.LeaseReconnectPeriod, "time after its start in which this member expires only leases that it renewed; should exceed the clients' reconnect backoff")
+	flags.BoolVar(&c.AssumeOldMembersStopped, "assume-old-members-stopped", c.AssumeOldMembersStopped, "raise a cluster to feature version 4 without waiting for the members that lack it; any that still run stop with an error")
 	(*api.Config)(&c.API).AddFlags(flags)
 }
 
@@ -152,7 +155,7 @@ func (c *Config) buildMemberConfig() member.Config {
 	return member.Config{
 		Version: Version(), DataDirectory: c.DataDirectory, Name: c.Name, Zone: c.Zone,
 		ListenPeerURL: c.ListenPeerURL, AdvertisePeerURL: c.AdvertisePeerURL,
-		MemoryMiB: c.MemoryMiB, CacheMiB: c.CacheMiB,
+		MemoryMiB: c.MemoryMiB, CacheMiB: c.CacheMiB, AssumeOldMembersStopped: c.AssumeOldMembersStopped,
 		Tuning:       log.Tuning{PutBudget: c.PutBudget},
 		Checkpoints:  checkpoint.Policy{Interval: c.CheckpointInterval, UploadRate: c.CheckpointUploadRate},
 		LogRetention: c.LogRetention,

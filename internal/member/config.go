@@ -38,6 +38,8 @@ type Config struct {
 	LogRetention     time.Duration
 	LeasePeriods     lease.Periods
 	API              api.Config
+	// AssumeOldMembersStopped skips the check of the other members before the raise to command.MinServingFeatureVersion.
+	AssumeOldMembersStopped bool
 	// OnServing, unless it is nil, is called whenever the member begins to serve clients.
 	OnServing func(clientURLs []string)
 }

@@ -114,14 +114,17 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 // serveClients serves g once it has caught up, until ctx or replicaCtx ends.
 func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, startedAt time.Time) error {
 	m.logger.Info("catching up", "name", m.config.Name, "position", g.State().Position(), "revision", g.State().Revision())
+	servingCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(replicaCtx, cancel)()
+	if err := g.RaiseToServingVersion(servingCtx, upgradeGuard{m, g}); err != nil {
+		return err
+	}
 	if err := g.WaitReady(ctx); err != nil {
 		return err
 	}
 	defer m.startDiskAlarm(replicaCtx, g)()
 	defer m.startLagMonitor(replicaCtx, g)()
-	servingCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(replicaCtx, cancel)()
 	go m.runShedding(servingCtx)
 	for g.lag.waitForMustLeave(servingCtx, false) {
 		server, err := m.listener.Serve(api.Generation{

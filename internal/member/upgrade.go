@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -44,6 +45,31 @@ func (p *legacyPolicy) IsRunning(other peer.Member) bool {
 		p.member.registry.RequestRefresh()
 	}
 	return false
+}
+
+// upgradeGuard implements replica.UpgradeGuard.
+type upgradeGuard struct {
+	member     *member
+	generation *generation
+}
+
+func (u upgradeGuard) ListMembersWithout(ctx context.Context, featureVersion uint64) ([]string, error) {
+	if u.member.config.AssumeOldMembersStopped {
+		return nil, nil
+	}
+	return u.generation.ListMembersWithout(ctx, featureVersion)
+}
+
+func (u upgradeGuard) ReportBlockers(names []string) {
+	if len(names) == 0 {
+		u.member.listener.SetStopReason(nil)
+		return
+	}
+	reason := fmt.Errorf("this member serves from feature version %d, which is unknown to these members: %q "+
+		"(stop or upgrade them; one that was killed counts for 90 s; if none of them runs, start this member with --assume-old-members-stopped)",
+		command.MinServingFeatureVersion, names)
+	u.member.listener.SetStopReason(reason)
+	u.member.logger.Warn("waiting to raise the cluster's feature version", "reason", reason)
 }
 
 // ListMembersWithout implements api.Backend.

@@ -62,8 +62,12 @@ func (r *Replica) StartBarrier() (Pending, error) {
 	return r.reads.join(func() (uint64, error) { return r.log.RequestBarrier(), nil })
 }
 
-// WaitReady returns once the replica has passed its first barrier, however long that takes.
+// WaitReady returns once the replica has passed a barrier at command.MinServingFeatureVersion
+// or above, however long that takes.
 func (r *Replica) WaitReady(ctx context.Context) error {
+	if err := r.waitForServingVersion(ctx); err != nil {
+		return err
+	}
 	for !r.isReady.Load() {
 		if err := r.Barrier(ctx); err == nil {
 			r.isReady.Store(true)

@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/replica"
-	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -191,51 +189,4 @@ func TestForwardDateStepAgesHistoryOnlyOnce(t *testing.T) {
 			assert.Less(t, started.replica.State().LogTime(), f.bucket.Now().Add(step+time.Second).UnixMilli(), "step %v", step)
 		})
 	}
-}
-
-// retryAfterRaiseAndDateStep returns the error of apply for a UUIDv7 that was evicted below command.FeatureBoundedApply.
-// onRestart runs before the member, which has restarted during a backward step, corrects the date.
-func (f *fixture) retryAfterRaiseAndDateStep(onRestart func(*testMember)) error {
-	f.initialSettings = command.DefaultSettings()
-	f.initialSettings.FeatureVersion = command.FeatureBoundedApply - 1
-	member := f.addMember()
-	propose := func(proposal command.Command) error {
-		return testassert.RequireOK(member.replica.Propose(f.ctx, proposal))(f.t).Err
-	}
-	f.sleepFor(10 * time.Second)
-	put, timestamp := newPut("key"), f.bucket.Now().Add(5*time.Second-state.RequestWindow).UnixMilli()
-	put.RequestID = fmt.Sprintf("%08x-%04x-7204-a980-0998ecf8427e", timestamp>>16, timestamp&0xffff)
-	require.NoError(f.t, propose(put))
-	f.overwriteKeyFor(75*time.Second, member)
-	require.ErrorIs(f.t, propose(put), state.ErrRequestIDTooOld)
-	require.NoError(f.t, propose(command.Command{Settings: new(command.DefaultSettings())}))
-	member.stop()
-	f.sleepFor(3 * time.Minute) // Its record would postpone the correction.
-	f.bucket.Faults.DateOffset = -27 * time.Minute
-	member = f.addMember()
-	f.sleepFor(3 * time.Second)
-	onRestart(member)
-	f.overwriteKeyFor(5*time.Minute, member)
-	f.requireCorrectedDate(member)
-	return propose(put)
-}
-
-func TestBackwardDateStepKeepsUntrackedRequestIDRefused(t *testing.T) {
-	t.Parallel()
-	runSimulation(t, 1, 0, func(f *fixture) {
-		assert.ErrorIs(t, f.retryAfterRaiseAndDateStep(func(*testMember) {}), state.ErrRequestIDTooOld)
-	})
-}
-
-func TestCorrectionWithoutHostClockKeepsUntrackedRequestIDRefused(t *testing.T) {
-	t.Parallel()
-	runSimulation(t, 1, 0, func(f *fixture) {
-		err := f.retryAfterRaiseAndDateStep(func(member *testMember) {
-			// This is the correction of release 0.2, or of a host whose clock has stepped back too.
-			date := member.client.EstimateTime().UnixMilli()
-			correction := command.TimeCorrection{Offset: member.replica.State().LogTime() - date, AheadSince: date}
-			testassert.RequireOK(member.replica.Propose(f.ctx, command.Command{TimeCorrection: &correction}))(t)
-		})
-		assert.ErrorIs(t, err, state.ErrRequestIDTooOld)
-	})
 }

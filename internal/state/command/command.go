@@ -101,6 +101,8 @@ const (
 	FeatureStrictApply = 4
 	// FeatureClusterName is the feature version from which Settings has a ClusterName.
 	FeatureClusterName = 5
+	// MinServingFeatureVersion is the lowest one at which a member serves clients. It applies older logs, and then raises the cluster.
+	MinServingFeatureVersion = FeatureStrictApply
 	// FeatureVersion is the newest version of the apply rules that this build has.
 	FeatureVersion = 5
 )
@@ -139,6 +141,18 @@ func DefaultSettings() Settings {
 	settings := FallbackSettings()
 	settings.FeatureVersion = FeatureVersion
 	return settings
+}
+
+// CheckServingVersion returns an error unless a cluster can be created at, or raised to, featureVersion.
+// The text continues the name of the option.
+func CheckServingVersion(featureVersion uint64) error {
+	reason := "a higher one needs a newer release"
+	if featureVersion < MinServingFeatureVersion {
+		reason = "members do not serve at a lower one, and raise such a cluster when they start"
+	} else if featureVersion <= FeatureVersion {
+		return nil
+	}
+	return fmt.Errorf("must be from %d to %d in this release, not %d: %s", MinServingFeatureVersion, FeatureVersion, featureVersion, reason)
 }
 
 // FallbackSettings returns the settings of a cluster whose identity names none.

@@ -84,8 +84,8 @@ func (o *oracle) addEntry(position uint64, object []byte) {
 	if o.provenPosition = max(o.provenPosition, logEntry.GetProvenPosition()); o.provenPosition > o.reference.getPosition() {
 		w.failf(propertyNoFalseAlarm, "position %d shows position %d as committed, but position %d is vacant", position, o.provenPosition, o.reference.getPosition()+1)
 	}
-	if logEntry.Predecessor.Position != 0 && w.identity.InitialSettings.FeatureVersion < command.FeatureBoundedApply {
-		w.failf(propertyAgreement, "position %d has a format that feature version %d lacks", position, w.identity.InitialSettings.FeatureVersion)
+	if logEntry.Predecessor.Position != 0 && o.reference.featureVersion < command.FeatureBoundedApply {
+		w.failf(propertyAgreement, "position %d has a format that feature version %d lacks", position, o.reference.featureVersion)
 	}
 	if position > o.reference.getPosition()+1 {
 		w.recorder.addCount("bucket: entry above a vacant position", 1)

@@ -223,11 +223,13 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	p.generation = g
 	p.updatePeers()
 	g.handlers, _ = scheduler.NewGroup(context.Background(), p)
+	raiseCtx, stopRaise := p.WithCancel(ctx)
 	g.handlers.Go(func() error {
-		g.isReady, g.readyAt = g.WaitReady(ctx) == nil, w.Now()
+		g.isReady, g.readyAt = g.RaiseToServingVersion(raiseCtx, upgradeGuard{}) == nil && g.WaitReady(ctx) == nil, w.Now()
 		return nil
 	})
 	err = g.Run(ctx)
+	stopRaise()
 	p.generation = nil
 	_ = g.handlers.Wait() // Handlers return no error.
 

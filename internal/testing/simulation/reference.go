@@ -41,6 +41,7 @@ type effect struct {
 type referenceMachine struct {
 	simulatedCluster *simulatedCluster
 	referenceClock
+	featureVersion uint64
 	// revisions is indexed by position, and changes by revision.
 	revisions         []int64
 	changes           [][]keyVersion
@@ -59,6 +60,7 @@ func newReferenceMachine(w *simulatedCluster) *referenceMachine {
 	return &referenceMachine{
 		simulatedCluster: w, revisions: []int64{1}, changes: make([][]keyVersion, 2), histories: map[string][]keyVersion{},
 		leases: map[int64]uint64{}, appliedBatches: map[logformat.BatchID]bool{}, effects: map[string]effect{},
+		featureVersion: w.scenario.FeatureVersion,
 		referenceClock: referenceClock{hasAgeClock: w.scenario.FeatureVersion >= command.FeatureAgeClock},
 	}
 }
@@ -111,12 +113,15 @@ func (r *referenceMachine) applyEntry(entry state.Entry) {
 
 func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
 	r.applyReading(c.Clocks, position)
+	if c.Settings != nil {
+		r.applyRaise(c)
+	}
 	if c.LeaseExpire != nil {
 		r.expireLeases(c.LeaseExpire, position)
 	}
 	if c.TimeCorrection != nil {
 		r.simulatedCluster.recorder.addCount("apply: time correction", 1)
-		r.correctTime(c.TimeCorrection.Offset, r.simulatedCluster.scenario.FeatureVersion >= command.FeatureStrictApply)
+		r.correctTime(c.TimeCorrection.Offset, r.featureVersion >= command.FeatureStrictApply)
 	}
 	name := c.Identity.User
 	if name == "" || r.isOutsideRequestWindow(c.RequestID) {
@@ -132,9 +137,6 @@ func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
 	r.simulatedCluster.recorder.addCount("apply: repeated request ID", 1)
 	if c.RequestID == "" {
 		r.simulatedCluster.failf(propertyAtMostOnce, "%s was sent once, but two different batches hold it", name)
-	}
-	if c.LeaseGrant != nil && r.simulatedCluster.scenario.FeatureVersion < command.FeatureStrictApply {
-		r.renewLease(c.LeaseGrant.ID, position)
 	}
 }
 

@@ -28,6 +28,7 @@ var expectedEvents = []string{
 	"apply: expiry void by renewal",
 	"apply: lease expired",
 	"apply: expiry after a failover period",
+	"apply: raise to feature version 4",
 	"apply: repeated request ID",
 	"apply: time correction",
 	"bucket: deleted position created again",

@@ -126,7 +126,7 @@ func initializeStore(t testing.TB, store *teststore.Server, executable string, o
 	require.Zero(t, options.Settings, "Options.UsePreviousRelease excludes Options.Settings")
 	initialization := exec.CommandContext(t.Context(), executable,
 		"init", "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint, "--segment-size", strconv.FormatUint(segmentSize, 10))
-	if options.Release == testtool.FeatureVersion3Release {
+	if options.Release != testtool.FeatureVersion2Release {
 		initialization.Args = append(initialization.Args, "--recovery-window", "0") // As in command.DefaultSettings.
 	}
 	initialization.Env = devcluster.BuildEnvironment(devcluster.AccessKey)

@@ -12,15 +12,16 @@ import (
 )
 
 const (
-	// PreviousRelease is the release from which members upgrade to this build.
-	PreviousRelease       = "0.1.2"
-	previousReleaseCommit = "cc6ec30dd94cea476e4bf5b0f7b49b7cdf6b8ed9"
-	// FeatureVersion3Release is the release that defines feature version 3. Members upgrade from it too.
+	// PreviousRelease is the release from which members upgrade to this build one at a time.
+	PreviousRelease = "0.3"
+	// FeatureVersion3Release and FeatureVersion2Release write data that this build opens. It does not serve beside them.
 	FeatureVersion3Release = "0.2"
+	FeatureVersion2Release = "0.1.2"
 )
 
 var releaseCommits = map[string]string{
-	PreviousRelease:        previousReleaseCommit,
+	PreviousRelease:        "83d10da0fea6b4d8d6af1e7d705ac3ba90b6d676",
+	FeatureVersion2Release: "cc6ec30dd94cea476e4bf5b0f7b49b7cdf6b8ed9",
 	FeatureVersion3Release: "04ffa0f5ad071ae0f7232ac99bab2aae7fb1ab78",
 }
 
