@@ -72,3 +72,12 @@ func TestHostClockIsTrustedAfterAJumpButNotAfterDrift(t *testing.T) {
 		assert.True(t, isTrustedAt(-time.Hour))
 	})
 }
+
+func TestHostClockThatNeverAgreedDatesCredentialsOnlyIfItIsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for storeOffset, expected := range map[time.Duration]int64{-time.Hour: time.Now().UnixMilli(), time.Hour: 0} {
+			clock := hostClock{estimateStoreTime: func() time.Time { return time.Now().Add(storeOffset) }}
+			assert.Equal(t, expected, clock.selectCredentialDate(), storeOffset)
+		}
+	})
+}

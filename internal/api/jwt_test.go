@@ -13,7 +13,6 @@ import (
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestOutsideTokenMustFollowItsUsersCredentials(t *testing.T) {
@@ -93,24 +92,28 @@ func TestRevokedJWTStaysRevokedWhenDateMovesBack(t *testing.T) {
 	}
 }
 
+// applyWithStoreOffset sets the store's date to offset from the present, and applies proposal with the reading that a replica attaches.
+func (f accessFixture) applyWithStoreOffset(offset time.Duration, proposal command.Command) {
+	f.backend.dateOffset.Store(int64(offset))
+	proposal.Clocks = &command.ClockReading{Position: f.backend.machine.Position(), StoreDate: time.Now().Add(offset).UnixMilli(), HostDate: time.Now().UnixMilli()}
+	f.applyAsRoot(proposal)
+}
+
 func TestPasswordChangeWithDateBehindEndsJWT(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureStrictApply)
+	f := startAccessFixture(t, command.FeatureAgeClock)
 	f.backend.dateOffset.Store(int64(3 * time.Second))
 	token := f.signJWT(jwt.MapClaims{"iat": time.Now().Add(3 * time.Second).Unix()})
 	assert.NoError(t, f.putWithToken(t, token))
-	f.lowerDate(-time.Hour)
-	f.applyAsRoot(newPasswordChange())
-	assert.Error(knownbug.ExpectFailure(t, "5.2", knownbug.Always), f.putWithToken(t, token))
+	f.applyWithStoreOffset(-time.Hour, newPasswordChange())
+	assert.Error(t, f.putWithToken(t, token))
 }
 
 func TestTimeCorrectionAdmitsNewJWT(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureStrictApply)
+	f := startAccessFixture(t, command.FeatureAgeClock)
 	oldToken := f.signJWT(jwt.MapClaims{"iat": time.Now().Unix()})
-	f.backend.dateOffset.Store(int64(time.Hour))
-	f.applyAsRoot(newPasswordChange())
-	f.lowerDate(0)
+	f.applyWithStoreOffset(time.Hour, newPasswordChange())
+	f.applyWithStoreOffset(0, command.Command{DeletionStep: &command.DeletionStep{}})
 	requireAccessDenied(t, f.putWithToken(t, oldToken))
 	assert.NoError(t, f.putWithToken(t, f.signJWT(jwt.MapClaims{"revision": f.backend.machine.Auth().Revision()})))
-	newToken := f.signJWT(jwt.MapClaims{"iat": time.Now().Add(2 * time.Second).Unix()})
-	assert.NoError(knownbug.ExpectFailure(t, "5.2", knownbug.Always), f.putWithToken(t, newToken))
+	assert.NoError(t, f.putWithToken(t, f.signJWT(jwt.MapClaims{"iat": time.Now().Add(2 * time.Second).Unix()})))
 }

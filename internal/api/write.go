@@ -59,9 +59,6 @@ func startWithRequestID(call asyncCall, proposal *command.Command) (err error) {
 }
 
 func startCommand(call asyncCall, proposal *command.Command) error {
-	if err := call.server.checkRequestDate(proposal.RequestID); err != nil {
-		return err
-	}
 	w := &asyncWrite{asyncCall: call, proposal: *proposal}
 	if w.startedAt.IsZero() {
 		w.startedAt = time.Now()
@@ -156,10 +153,8 @@ func (w *asyncWrite) annotateProposal() {
 	}
 	if c := &w.proposal; c.Identity.User == "" && (c.Put != nil || c.Txn != nil) {
 		c.Annotations.ProxiedCaller = getProxiedCaller(w.Context)
-	} else if c.Auth != nil {
-		if now, isTrusted := w.server.clock.readTime(); isTrusted {
-			c.Annotations.HostDate = now.UnixMilli()
-		}
+	} else if c.Auth != nil && !w.server.state.AcceptsClockReadings() {
+		c.Annotations.HostDate = w.server.clock.selectCredentialDate()
 	}
 }
 

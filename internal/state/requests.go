@@ -122,16 +122,6 @@ func newRequestID(text string, date int64) requestID {
 	return requestID{key: requestKey(digest[:]), timestamp: date}
 }
 
-func (id *requestID) isInFuture(date int64) bool {
-	return id.timestamp-date > RequestWindow.Milliseconds()
-}
-
-// IsRequestIDInFuture reports whether apply would return ErrRequestIDInFuture for text at date.
-func IsRequestIDInFuture(text string, date int64) bool {
-	id := newRequestID(text, date)
-	return id.isInFuture(date)
-}
-
 func (id *requestID) formatPermanentKey() []byte {
 	return append([]byte{prefixRequestID}, id.key[:]...)
 }

@@ -75,7 +75,7 @@ func (s *State) SettleDisputedDates(date int64) (*State, []Record) {
 	return next.finishRecords()
 }
 
-// LimitDisputedDates returns a copy for a new cluster whose log starts at date, and so needs no correction that would settle them.
+// LimitDisputedDates returns a copy for a new cluster at feature version 4 whose log starts at date, and so needs no correction that would settle them.
 func (s *State) LimitDisputedDates(date int64) *State {
 	next := s.beginChange()
 	for name, account := range s.users.iterateRows() {

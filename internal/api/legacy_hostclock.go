@@ -3,12 +3,6 @@ package api
 import (
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/nilvane/tailrace/internal/state"
-	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
@@ -19,11 +13,8 @@ const (
 	maxDriftDivisor = 1000
 )
 
-// errDateAhead is Unavailable, because this host may have been suspended, and another member may accept the write.
-var errDateAhead = status.Error(codes.Unavailable,
-	"tailrace: the store's date and the request ID are ahead of this member's clock; correct the clocks, or raise the feature version to 3")
-
 // hostClock lets the host's clock contradict the store's date, but only if they agreed until that date jumped.
+// From command.FeatureAgeClock on, apply compares the two instead.
 type hostClock struct {
 	// estimateStoreTime may be nil.
 	estimateStoreTime func() time.Time
@@ -51,18 +42,10 @@ func (c *hostClock) readTime() (now time.Time, isTrusted bool) {
 	return now, hostStep.Abs() <= maxClockDifference && difference > minDateJump+elapsed/maxDriftDivisor
 }
 
-// checkRequestDate refuses a request ID from a date jump below command.FeatureBoundedApply.
-// Apply would not track its eviction, and would accept it again after a TimeCorrection.
-func (s *Server) checkRequestDate(requestID string) error {
-	if requestID == "" || s.state.Settings().FeatureVersion >= command.FeatureBoundedApply {
-		return nil
+// selectCredentialDate returns command.Annotations.HostDate. A later date only ends more outside tokens, so it needs no trust.
+func (c *hostClock) selectCredentialDate() int64 {
+	if now, isTrusted := c.readTime(); isTrusted || c.estimateStoreTime != nil && now.After(c.estimateStoreTime()) {
+		return now.UnixMilli()
 	}
-	now, isTrusted := s.clock.readTime()
-	if !isTrusted || !state.IsRequestIDInFuture(requestID, now.UnixMilli()) {
-		return nil
-	}
-	if max(s.state.Date(), s.clock.estimateStoreTime().UnixMilli()) <= now.Add(minDateJump).UnixMilli() {
-		return nil // Only the client's clock is ahead, which apply reports.
-	}
-	return errDateAhead
+	return 0
 }
