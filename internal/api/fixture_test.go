@@ -100,6 +100,16 @@ func (b *localBackend) applyCommands(proposals ...command.Command) (state.Result
 	return applied.Outcomes[0].Results[len(proposals)-1], nil
 }
 
+// advanceTime moves the store's date and the age clock ahead by duration.
+func (f *fixture) advanceTime(duration time.Duration) {
+	for _, elapsed := range []time.Duration{0, duration} {
+		date := time.Now().Add(time.Duration(f.backend.dateOffset.Add(int64(elapsed)))).UnixMilli()
+		tick := command.ClockReading{Position: f.backend.machine.Position(), StoreDate: date, HostDate: date, IsTick: true, ElapsedMillis: elapsed.Milliseconds()}
+		_, err := f.backend.applyCommands(command.Command{DeletionStep: &command.DeletionStep{}, Clocks: &tick})
+		require.NoError(f.t, err)
+	}
+}
+
 func (b *localBackend) commitElsewhere(proposals ...command.Command) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

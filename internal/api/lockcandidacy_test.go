@@ -16,8 +16,7 @@ import (
 )
 
 func startWithdrawalFixture(t *testing.T) lockFixture {
-	f := startLockFixtureAtVersion(t, command.FeatureStrictApply)
-	return f
+	return startLockFixtureAtVersion(t, command.FeatureVersion)
 }
 
 // Each abandonLock runs on a member of its own.

@@ -21,7 +21,7 @@ func (f lockFixture) lockUntilExpiry(id string) context.Context {
 	firstID := f.newAttemptID()
 	ctx := withAttempts(withMetadata(f.t, requestIDKey, id, lockRepeatableKey, "true"), firstID)
 	testassert.RequireOK(f.locks.Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock"), Lease: 2}, grpc.Header(&header)))(f.t)
-	f.backend.dateOffset.Store(int64(state.RequestWindow + time.Minute))
+	f.advanceTime(state.RequestWindow + time.Minute)
 	testassert.RequireOK(f.backend.applyCommands(newPutCommand("other", "")))(f.t)
 	require.True(f.t, hasRequestIDExpired(<-f.startLock(withMetadata(f.t, requestIDKey, id), 2)))
 	return withAttempts(withMetadata(f.t, requestIDKey, id, lockRepeatableKey, header[lockQueuedKey][0]), firstID, f.newAttemptID())

@@ -150,7 +150,7 @@ func TestExpiredRepetitionIsNotReportedAsQueued(t *testing.T) {
 		}
 		require.NoError(t, callLock())
 		require.Contains(t, header, lockQueuedKey)
-		f.backend.dateOffset.Store(int64(state.RequestWindow + time.Minute))
+		f.advanceTime(state.RequestWindow + time.Minute)
 		f.unlockKey("lock/2")
 		require.Error(t, callLock())
 		require.NotContains(t, header, lockQueuedKey)

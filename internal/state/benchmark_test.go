@@ -96,6 +96,10 @@ func BenchmarkApply(b *testing.B) {
 					}
 					batch.Commands = append(batch.Commands, c)
 				}
+				if i%5 == 0 {
+					entry.Batches[0].Commands[0].Clocks = m.newTick()
+					entry.Batches[0].Commands[0].Clocks.Position = entry.Position - 1
+				}
 				entries[i] = entry
 			}
 			b.ReportAllocs()

@@ -21,9 +21,9 @@ import (
 )
 
 func newStrictHarness(t *testing.T, quotaBytes int64, prefixQuotas map[string]int64) *harness {
-	h := newHarnessAtVersion(t, command.FeatureStrictApply)
+	h := newHarness(t)
 	h.updateSettings(func(s *command.Settings) {
-		s.FeatureVersion, s.QuotaBytes, s.PrefixQuotas = command.FeatureStrictApply, quotaBytes, s.PrefixQuotas.Update(prefixQuotas)
+		s.QuotaBytes, s.PrefixQuotas = quotaBytes, s.PrefixQuotas.Update(prefixQuotas)
 	})
 	return h
 }

@@ -22,7 +22,7 @@ import (
 
 func (h *harness) setPrefixQuotas(quotas map[string]int64) {
 	h.updateSettings(func(s *command.Settings) {
-		s.FeatureVersion, s.PrefixQuotas = command.FeatureBoundedApply, s.PrefixQuotas.Update(quotas)
+		s.PrefixQuotas = s.PrefixQuotas.Update(quotas)
 	})
 }
 
@@ -53,8 +53,14 @@ func (h *harness) putUntilRefused(newCommand func(index int) command.Command) er
 	return nil
 }
 
+// startHistoryAge applies the entries with which members start the age of a burst's history.
+func (h *harness) startHistoryAge() {
+	require.True(h.t, h.IsWaitingForLogTime())
+	h.advanceTime(h.Settings().HistoryRetention / markCount)
+}
+
 func TestPrefixQuotaCountsHistoryAndRefusesOnlyItsPuts(t *testing.T) {
-	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
+	h := newHarness(t)
 	h.setPrefixQuotas(map[string]int64{"a/": 10_000, "a/b/": 1 << 20, "ab": 1 << 20})
 	overwrite := newPutCommand("a/b/key", strings.Repeat("x", 1000), 0)
 	err := h.putUntilRefused(func(int) command.Command { return overwrite })
@@ -70,7 +76,7 @@ func TestPrefixQuotaCountsHistoryAndRefusesOnlyItsPuts(t *testing.T) {
 	assert.Empty(t, h.Alarms())
 
 	// The refusal has asked for a compaction, although the history is far below Settings.HistoryBytes.
-	overwrite.RequestID = "retried"
+	h.startHistoryAge()
 	require.Error(t, h.applyCommand(overwrite).Err)
 	h.advanceTime(h.Settings().HistoryRetention - time.Second)
 	require.Error(t, h.applyCommand(overwrite).Err)
@@ -79,7 +85,7 @@ func TestPrefixQuotaCountsHistoryAndRefusesOnlyItsPuts(t *testing.T) {
 }
 
 func TestNewPrefixQuotaMeasuresExistingKeysInBoundedSteps(t *testing.T) {
-	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
+	h := newHarness(t)
 	var puts []command.Command
 	for index := range 3 * busyMeasurementCost {
 		puts = append(puts, newPutCommand(fmt.Sprintf("a/%05d", index), "value", 0))
@@ -120,7 +126,7 @@ func drawQuotaCommand(h *harness, random *rand.Rand, prefixes []string) command.
 func TestPrefixUsageMatchesKeysAndDependsOnlyOnTheLog(t *testing.T) {
 	prefixes := []string{"a/", "a/b/", "b/"}
 	for seed := range uint64(4) {
-		random, origin, follower := rand.New(rand.NewPCG(seed, 0)), newHarnessAtVersion(t, command.FeatureBoundedApply), newHarnessAtVersion(t, command.FeatureBoundedApply)
+		random, origin, follower := rand.New(rand.NewPCG(seed, 0)), newHarness(t), newHarness(t)
 		var entries []Entry
 		applyEntry := func(commands ...command.Command) {
 			origin.now += 100
@@ -167,7 +173,7 @@ func TestPrefixUsageMatchesKeysAndDependsOnlyOnTheLog(t *testing.T) {
 
 func TestPartialCompactionFreesPrefixHistoryWithinOneSpan(t *testing.T) {
 	const quotaBytes = 320_000
-	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
+	h := newHarness(t)
 	h.setPrefixQuotas(map[string]int64{"k": quotaBytes})
 	h.overwriteEachSecond(200)
 	h.requireApplied(command.Command{Compact: &pb.CompactionRequest{Revision: 77}})
@@ -193,8 +199,8 @@ func TestChurnLeavesRoomInTheQuotaForOtherWriters(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarnessAtVersion(t, command.FeatureBoundedApply)
-			h.updateSettings(func(s *command.Settings) { s.FeatureVersion, s.QuotaBytes = command.FeatureBoundedApply, quotaBytes })
+			h := newHarness(t)
+			h.updateSettings(func(s *command.Settings) { s.QuotaBytes = quotaBytes })
 			require.Equal(t, rpctypes.ErrGRPCNoSpace, h.putUntilRefused(newChurn))
 			require.Greater(t, h.UsedBytes(), int64(quotaBytes*3/4))
 			h.restart()
@@ -205,6 +211,7 @@ func TestChurnLeavesRoomInTheQuotaForOtherWriters(t *testing.T) {
 			}
 			assert.Empty(t, h.Alarms())
 
+			h.startHistoryAge()
 			h.advanceTime(h.Settings().HistoryRetention + time.Second)
 			assert.False(t, h.IsRefusingChurn())
 			h.requireApplied(newChurn(0))
@@ -220,8 +227,8 @@ func TestChurnOfManySizesLeavesRoomInTheQuota(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const quotaBytes = 4 << 20
-			h := newHarnessAtVersion(t, command.FeatureBoundedApply)
-			h.updateSettings(func(s *command.Settings) { s.FeatureVersion, s.QuotaBytes = command.FeatureBoundedApply, quotaBytes })
+			h := newHarness(t)
+			h.updateSettings(func(s *command.Settings) { s.QuotaBytes = quotaBytes })
 			for size := 16 << 10; size > 0; size /= 4 {
 				require.Equal(t, rpctypes.ErrGRPCNoSpace, h.putUntilRefused(func(index int) command.Command {
 					return command.Command{Put: newPut(fmt.Sprintf(test.keyFormat, index%32), strings.Repeat("x", size), 0), Identity: auth.Identity{User: test.user}}
@@ -236,14 +243,14 @@ func TestChurnOfManySizesLeavesRoomInTheQuota(t *testing.T) {
 }
 
 func TestNewKeysMayFillTheWholeQuota(t *testing.T) {
-	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
-	h.updateSettings(func(s *command.Settings) { s.FeatureVersion, s.QuotaBytes = command.FeatureBoundedApply, 100_000 })
+	h := newHarness(t)
+	h.updateSettings(func(s *command.Settings) { s.QuotaBytes = 100_000 })
 	require.Error(t, h.putUntilRefused(func(index int) command.Command { return newPutCommand(fmt.Sprint(index), strings.Repeat("x", 1000), 0) }))
 	assert.GreaterOrEqual(t, h.UsedBytes(), int64(100_000))
 }
 
 func TestChurnIsNotLimitedBelowFeatureVersion3(t *testing.T) {
-	h := newHarnessAtVersion(t, command.FeatureBoundedApply)
+	h := newHarnessAtVersion(t, command.FeatureDeferredDeletion)
 	h.updateSettings(func(s *command.Settings) { s.FeatureVersion, s.QuotaBytes = command.FeatureDeferredDeletion, 100_000 })
 	require.Error(t, h.putUntilRefused(func(int) command.Command { return newPutCommand("k", strings.Repeat("x", 1000), 0) }))
 	assert.GreaterOrEqual(t, h.UsedBytes(), int64(100_000))
