@@ -36,10 +36,12 @@ func (a *applier) compactHistory() error {
 
 // compactToOldMarks compacts to the marks that are older than the retention time, one by one, while there is too much history.
 func (a *applier) compactToOldMarks() error {
+	// A request ends with the first compaction, which may free little. Below FeatureAgeClock, each mark needs another refusal.
+	isRequested := a.hasAgeClock() && a.compactionRequest.getCauses(a.batch.Stats().CompactedRevision) != 0
 	for len(a.marks) != 0 {
 		oldest, stats := a.marks[0], a.batch.Stats()
 		if a.settings.AutoCompaction && oldest.revision > stats.CompactedRevision {
-			isOversized := stats.HistoryBytes > a.settings.HistoryBytes || a.isShortOfSpace(stats)
+			isOversized := isRequested || stats.HistoryBytes > a.settings.HistoryBytes || a.isShortOfSpace(stats)
 			if !isOversized || !a.isBeyondRetention(oldest) {
 				break
 			}

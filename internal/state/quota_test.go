@@ -53,12 +53,6 @@ func (h *harness) putUntilRefused(newCommand func(index int) command.Command) er
 	return nil
 }
 
-// startHistoryAge applies the entries with which members start the age of a burst's history.
-func (h *harness) startHistoryAge() {
-	require.True(h.t, h.IsWaitingForLogTime())
-	h.advanceTime(h.Settings().HistoryRetention / markCount)
-}
-
 func TestPrefixQuotaCountsHistoryAndRefusesOnlyItsPuts(t *testing.T) {
 	h := newHarness(t)
 	h.setPrefixQuotas(map[string]int64{"a/": 10_000, "a/b/": 1 << 20, "ab": 1 << 20})
@@ -76,7 +70,6 @@ func TestPrefixQuotaCountsHistoryAndRefusesOnlyItsPuts(t *testing.T) {
 	assert.Empty(t, h.Alarms())
 
 	// The refusal has asked for a compaction, although the history is far below Settings.HistoryBytes.
-	h.startHistoryAge()
 	require.Error(t, h.applyCommand(overwrite).Err)
 	h.advanceTime(h.Settings().HistoryRetention - time.Second)
 	require.Error(t, h.applyCommand(overwrite).Err)
@@ -211,7 +204,7 @@ func TestChurnLeavesRoomInTheQuotaForOtherWriters(t *testing.T) {
 			}
 			assert.Empty(t, h.Alarms())
 
-			h.startHistoryAge()
+			h.advanceTime(h.Settings().HistoryRetention / markCount) // An idle entry marks the burst.
 			h.advanceTime(h.Settings().HistoryRetention + time.Second)
 			assert.False(t, h.IsRefusingChurn())
 			h.requireApplied(newChurn(0))
