@@ -60,7 +60,8 @@ The design proposed a list of doubtful periods in checkpoints. A tool would need
 It stops before the first entry that follows the time by all clocks. Its state is right if no change follows the last entry that precedes the time by all clocks.
 
 A first version moved a claimant's wrong date to the nearest end of the reading's period. A seeded test showed a wrong state within that period, so the bounds now include all of it.
-The same test, over 200 seeds, found sampling to refuse right times between two wrong periods. Sampling remains for entries below version 5 and for two clocks that step together, but ignores a decrease that a reading explains.
+It also let a host that agreed with the store outvote others at the same date. A simulated test then missed a step back by the length of an idle period, so the last reading always counts.
+The seeded test, over 200 seeds, found sampling to refuse right times between two wrong periods. Sampling remains for entries below version 5 and for two clocks that step together, but ignores a decrease that a reading explains.
 
 ## Other uses of a date
 

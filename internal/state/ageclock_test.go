@@ -251,6 +251,14 @@ func TestOriginsAreIncompleteForADateOnWhichClocksDisagree(t *testing.T) {
 	}
 }
 
+func TestStepBackByTheIdleTimeIsNoticed(t *testing.T) {
+	h := newHarness(t)
+	h.advanceTime(0)
+	h.storeError = -time.Hour
+	h.advanceTime(time.Hour)
+	assert.Equal(t, DateBounds{Earliest: startTime, Latest: h.now}, h.GetDateBounds())
+}
+
 func TestUnknownClockRecordVersionIsRefused(t *testing.T) {
 	var s snapshot
 	for _, decode := range []func(*codec.Reader){s.clock.decode, s.responseAges.decode, s.decodeCheckpointAges} {

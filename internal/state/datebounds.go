@@ -25,13 +25,9 @@ type dateEvidence struct {
 	bounds DateBounds
 }
 
-// observeReading lets a host that agrees with the store outvote those that contradict the same date.
 func (e *dateEvidence) observeReading(reading *command.ClockReading) {
-	switch isSameDate := max(reading.StoreDate-e.storeDate, e.storeDate-reading.StoreDate) <= maxEstimateErrorMillis; {
-	case reading.HasEqualDates():
-		e.storeDate, e.hostLeadMillis = reading.StoreDate, 0
-	case e.hostLeadMillis != 0 || !isSameDate:
-		e.storeDate, e.hostLeadMillis = reading.StoreDate, reading.HostDate-reading.StoreDate
+	if e.storeDate, e.hostLeadMillis = reading.StoreDate, 0; !reading.HasEqualDates() {
+		e.hostLeadMillis = reading.HostDate - reading.StoreDate
 	}
 }
 
