@@ -3,6 +3,9 @@ package log
 import (
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/integrity"
+	"github.com/nilvane/tailrace/internal/log/probing"
 )
 
 // proof states that every write acknowledged before the reads of epoch arrived
@@ -20,10 +23,27 @@ type proof struct {
 	isForwarded bool
 }
 
+// probeHost is what barriers needs of the protocol.
+type probeHost interface {
+	describeProbeBudget() probing.Snapshot
+	hasForeignClaimants() bool
+	getTailSlot(offset uint64) *slot
+	fetchAsProbe(s *slot, isShared bool)
+}
+
 // barriers tracks read barriers. Reads are grouped into epochs, and evidence
 // for one epoch also serves all earlier ones.
+//
+// Invariant: releasedEpoch <= provenEpoch <= sealedEpoch.
 type barriers struct {
-	// releasedEpoch <= provenEpoch <= sealedEpoch.
+	*stepContext
+	host    probeHost
+	window  *window
+	checker *integrity.Checker
+	health  *storeHealth
+	group   *group
+	intake  *intake
+
 	sealedEpoch   uint64
 	provenEpoch   uint64
 	releasedEpoch uint64
@@ -56,30 +76,35 @@ func (b *barriers) needsToken(requestedEpoch uint64) bool {
 }
 
 // sealEpoch returns the epoch for a token or probe that is about to be created.
-func (p *protocol) sealEpoch() uint64 {
-	p.barriers.sealedEpoch = p.intake.sealEpoch()
-	p.barriers.evidenceEpoch, p.barriers.lastEvidenceAt = p.barriers.sealedEpoch, p.now
-	return p.barriers.sealedEpoch
+func (b *barriers) sealEpoch() uint64 {
+	b.sealedEpoch = b.intake.sealEpoch()
+	b.evidenceEpoch, b.lastEvidenceAt = b.sealedEpoch, b.now
+	return b.sealedEpoch
+}
+
+// sealTokenEpoch returns the epoch for a batch that is about to be cut.
+func (b *barriers) sealTokenEpoch() uint64 {
+	b.tokenEpoch = b.sealEpoch()
+	return b.tokenEpoch
 }
 
 // releaseBarriers forwards new proofs, and delivers the highest epoch whose proof the committed prefix has reached.
-func (p *protocol) releaseBarriers() {
-	b := &p.barriers
-	if !p.checker.CanReleaseReads() {
+func (b *barriers) releaseBarriers() {
+	if !b.checker.CanReleaseReads() {
 		return
 	}
 	for index, proof := range b.proofs {
 		if !proof.isForwarded {
 			b.proofs[index].isForwarded = true
-			p.forwardProof(proof)
+			b.forwardProof(proof)
 		}
-		if proof.position <= p.committed && proof.epoch > b.releasedEpoch {
+		if proof.position <= b.window.committed && proof.epoch > b.releasedEpoch {
 			b.releasedEpoch = proof.epoch
-			p.effects.delivery.BarrierEpoch = proof.epoch
+			b.effects.delivery.BarrierEpoch = proof.epoch
 		}
 	}
-	if p.effects.delivery.BarrierEpoch != 0 {
-		p.checker.MarkServing()
+	if b.effects.delivery.BarrierEpoch != 0 {
+		b.checker.MarkServing()
 		b.proofs = slices.DeleteFunc(b.proofs, func(proof proof) bool { return proof.epoch <= b.releasedEpoch })
 		b.prober.dropReaders(b.releasedEpoch)
 		b.requester.dropRequests(b.releasedEpoch)
@@ -87,4 +112,4 @@ func (p *protocol) releaseBarriers() {
 }
 
 // isStarting reports whether the log has yet to release its first read.
-func (p *protocol) isStarting() bool { return p.barriers.releasedEpoch == 0 }
+func (b *barriers) isStarting() bool { return b.releasedEpoch == 0 }

@@ -7,12 +7,11 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
+	"github.com/nilvane/tailrace/internal/log/probing"
 )
 
 const (
 	growthInterval = 250 * time.Millisecond
-	// maxProbeDebt bounds how long the fetches of entries postpone a probe.
-	maxProbeDebt = 500 * time.Millisecond
 	// defaultLargeEntryBytes is the default of Tuning.LargeEntryBytes. A larger
 	// response exceeds the initial congestion window of TCP, which is ten segments.
 	defaultLargeEntryBytes = 10 * 1460
@@ -20,6 +19,7 @@ const (
 
 // budget holds the output of package pacing, and the limits that keep a fault from exceeding it.
 type budget struct {
+	*stepContext
 	// peerCount counts the other members, even without a Transport.
 	peerCount int
 	snapshot  pacing.Snapshot
@@ -49,12 +49,12 @@ func (p *protocol) updatePlan() {
 	if _, snapshot.HasClone = p.contention.seenAt[p.group.self.ID]; snapshot.HasClone {
 		snapshot.CloneCount = max(len(p.contention.cloneIncarnations), 1)
 	}
-	if !p.role.isFollower {
-		snapshot.FollowerCount = max(p.countGroupMembers()-len(p.members), 0)
+	if !p.tree.isFollower() {
+		snapshot.FollowerCount = max(p.tree.countGroupMembers()-len(p.group.members), 0)
 	}
 	p.budget.writes.update(p.now)
-	snapshot.WriteRate = p.budget.writes.recordsPerSecond + float64(p.downstream.writeRate)
-	for _, member := range p.members {
+	snapshot.WriteRate = p.budget.writes.recordsPerSecond + float64(p.tree.getFollowerTotals().writeRate)
+	for _, member := range p.group.members {
 		snapshot.WriteRate += float64(member.link.report.writeRate) // Zero for this member.
 		snapshot.Members = append(snapshot.Members, pacing.Member{
 			ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim, Slowdown: member.slowdown, IdealRacerCount: member.idealRacerCount,
@@ -68,14 +68,25 @@ func (p *protocol) updatePlan() {
 	p.budget.snapshot, p.budget.plan = snapshot, snapshot.ComputePlan()
 }
 
+// describeProbeBudget returns the inputs of package probing, without the shares that peers donate to a prober.
+func (p *protocol) describeProbeBudget() probing.Snapshot {
+	put, get, coreCount := &p.health.putLatency, &p.health.getLatency, len(p.group.members)
+	return probing.Snapshot{
+		MemberID: p.group.self.ID, MemberCount: max(p.budget.snapshot.KnownCount, coreCount+p.budget.snapshot.ForeignCount),
+		CoreCount: coreCount, IsFollower: p.tree.isFollower(), FollowerShareCount: p.tree.getFollowerTotals().donatedShareCount,
+		PutBudget: p.tuning.PutBudget, Slowdown: p.health.slowdown * max(p.budget.plan.ProbeSlowdown, p.tree.getCoreProbeSlowdown()),
+		Put: probing.Latency{P5: put.p5, P95: put.p95}, Get: probing.Latency{P5: get.p5, P95: get.p95},
+	}
+}
+
 // acquireOpening reports whether the plan pays for another position, and charges it if so.
-func (p *protocol) acquireOpening() bool {
-	return p.acquireToken(&p.budget.openings, p.budget.plan.OpeningSpacing)
+func (b *budget) acquireOpening() bool {
+	return b.acquireToken(&b.openings, b.plan.OpeningSpacing)
 }
 
 // acquireRetry reports whether the budget allows an unplanned claim now, and charges it if so.
-func (p *protocol) acquireRetry() bool {
-	return p.acquireToken(&p.budget.retries, p.budget.plan.RetrySpacing)
+func (b *budget) acquireRetry() bool {
+	return b.acquireToken(&b.retries, b.plan.RetrySpacing)
 }
 
 // acquireFetch reports whether the budget allows a GET of s now, and charges it if so.
@@ -87,25 +98,23 @@ func (p *protocol) acquireFetch(s *slot) bool {
 		return true
 	}
 	if !s.isOccupied || s.isConfirming || s.fetches.lastSentAt >= s.fetchAt || !s.isOpen && s.fetches.inFlightCount > 0 {
-		return p.acquireToken(&p.budget.refetches, p.budget.plan.RefetchSpacing)
+		return p.budget.acquireToken(&p.budget.refetches, p.budget.plan.RefetchSpacing)
 	}
-	if p.barriers.pacedUntil < p.now+maxProbeDebt {
-		p.chargeProbeBudget()
-	}
+	p.barriers.chargeRepeatedFetch()
 	return true
 }
 
-func (p *protocol) acquireToken(limiter *pacing.Limiter, spacing time.Duration) bool {
-	if !p.isDue(limiter.ComputeReadyTime(spacing)) {
+func (b *budget) acquireToken(limiter *pacing.Limiter, spacing time.Duration) bool {
+	if !b.isDue(limiter.ComputeReadyTime(spacing)) {
 		return false
 	}
-	limiter.Charge(p.now, spacing)
+	limiter.Charge(b.now, spacing)
 	return true
 }
 
 // sumWriteRates returns the records per second that this member and all below it append.
 func (p *protocol) sumWriteRates() uint64 {
-	return uint64(math.Round(p.budget.writes.recordsPerSecond)) + p.downstream.writeRate
+	return uint64(math.Round(p.budget.writes.recordsPerSecond)) + p.tree.getFollowerTotals().writeRate
 }
 
 // writeMeter measures the rate of this member's own records, over about a second.

@@ -72,7 +72,7 @@ func (p *protocol) matchFingerprint(s *slot) {
 			}
 			p.acceptResponse(s, identitySince, func(*slot) {
 				p.handleAnnouncement(announcement(c))
-				p.broadcast(announcement(c))
+				p.group.broadcast(announcement(c))
 			})
 			return
 		}

@@ -23,7 +23,7 @@ func (p *protocol) newChecker(config Config) *integrity.Checker {
 		PutBudget: p.tuning.PutBudget, Logger: p.logger, Random: p.random,
 		Now:              func() time.Duration { return p.now },
 		IsDue:            p.isDue,
-		RequestPeerCheck: func(position uint64, isConflict bool) { p.sendToAll(checkRequest{position, isConflict}) },
+		RequestPeerCheck: func(position uint64, isConflict bool) { p.group.sendToAll(checkRequest{position, isConflict}) },
 		Stop: func(c integrity.Contradiction) {
 			p.failure = &objectstore.ContradictionError{Key: logformat.FormatKey(c.Position), Evidence: c.Evidence, IsUnreadable: !c.IsConflict}
 			p.finalMessages = []message{checkRequest{c.Position, c.IsConflict}}
@@ -35,12 +35,13 @@ func (p *protocol) newChecker(config Config) *integrity.Checker {
 func (p *protocol) runChecks() {
 	if p.checker.CheckTail(p.health.isSilent(p.now)) {
 		// The probes so far prove nothing, and must be repeated.
-		p.barriers.lastEvidenceAt, p.tailReader.lastPollAt = distantPast, distantPast
+		p.barriers.repeatProbes()
+		p.tailReader.lastPollAt = distantPast
 	}
-	if p.checker.IsNextEntryMissing() && p.checker.ResolveMissingEntry(p.group.countWitnesses(p.committed+1, p.now)) {
+	if p.checker.IsNextEntryMissing() && p.checker.ResolveMissingEntry(p.group.countWitnesses(p.committed+1)) {
 		p.refuteWitnesses()
 	}
-	p.checker.ScheduleAudits(p.countGroupMembers(), p.health.isFailing(p.now))
+	p.checker.ScheduleAudits(p.tree.countGroupMembers(), p.health.isFailing(p.now))
 	if p.checker.UpdatePins(); p.checker.IsTruncated() {
 		p.failure = ErrTruncated
 	}
@@ -61,7 +62,7 @@ func (p *protocol) refuteWitnesses() {
 		}
 	}
 	p.opener.highestOpen = min(p.opener.highestOpen, p.frontier)
-	p.barriers.lastEvidenceAt = distantPast
+	p.barriers.repeatProbes()
 }
 
 // handleSelfTestResult takes only an overwritten object as evidence. Any other lasting error makes the member try a write of the log.
@@ -79,7 +80,7 @@ func (p *protocol) handleSelfTestResult(err error) {
 }
 
 func (p *protocol) handleScanResult(result integrity.ScanResult) {
-	p.occupiedThrough = max(p.occupiedThrough, p.checker.HandleScanResult(result, time.UnixMilli(p.storeTime)))
+	p.observeOccupied(p.checker.HandleScanResult(result, time.UnixMilli(p.storeTime)))
 }
 
 // compareAnnouncement notices a peer that knows another winner than this member, or than an earlier announcement.
@@ -97,7 +98,7 @@ func (p *protocol) findLastWriteTime(batches []logformat.Batch) time.Duration {
 	for _, batch := range batches {
 		switch pooled := p.pool.byID[batch.ID]; {
 		case len(batch.Payload) == 0:
-		case pooled == nil && p.countGroupMembers() > 1:
+		case pooled == nil && p.tree.countGroupMembers() > 1:
 			// The proposal may have been lost. Its sender acknowledges the batch once this member passes the entry on.
 			return p.now
 		case pooled != nil && !pooled.isDecided:
@@ -110,7 +111,7 @@ func (p *protocol) findLastWriteTime(batches []logformat.Batch) time.Duration {
 // observeFetchedBatches notes unknown writes. A member without linked peers accepts them with no new check of the identity.
 func (p *protocol) observeFetchedBatches(batches []logformat.Batch) {
 	isUnknownWrite := func(batch logformat.Batch) bool { return len(batch.Payload) > 0 && p.pool.byID[batch.ID] == nil }
-	if p.countGroupMembers() == 1 && slices.ContainsFunc(batches, isUnknownWrite) {
+	if p.tree.countGroupMembers() == 1 && slices.ContainsFunc(batches, isUnknownWrite) {
 		p.checker.ObserveUncheckedWrites()
 	}
 }

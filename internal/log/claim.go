@@ -36,15 +36,15 @@ func (p *protocol) resolvePositions() {
 		if position < p.frontier && !s.isPassed {
 			s.isPassed, s.passedAt = true, p.now
 		}
-		if !s.isOccupied && !p.role.isFollower {
+		if !s.isOccupied && !p.tree.isFollower() {
 			p.claimIfDue(s)
 		}
-		if position <= fetchLimit && (s.isOccupied || !p.reliesOnParent()) && !p.isPolled(s) && !p.isHeldByReplayWindow(s) &&
+		if position <= fetchLimit && (s.isOccupied || !p.tree.reliesOnParent()) && !p.isPolled(s) && !p.isHeldByReplayWindow(s) &&
 			p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
 			isPrefixOnly := s.isUnidentified() && len(s.candidates) > 0 && p.prefersFingerprints()
 			p.fetch(s, isPrefixOnly)
 			if isPrefixOnly {
-				p.chargeProbeBudget()
+				p.barriers.chargeProbeBudget()
 			}
 		}
 		if isFailing {
@@ -76,7 +76,7 @@ func (p *protocol) claimIfDue(s *slot) {
 	}
 	for plan := &p.budget.plan; ; {
 		race := p.describeRace(s)
-		if !p.isDue(plan.ComputeClaimTime(race)) || (!s.isPlanned || !plan.IsPlanned(race)) && !p.acquireRetry() {
+		if !p.isDue(plan.ComputeClaimTime(race)) || (!s.isPlanned || !plan.IsPlanned(race)) && !p.budget.acquireRetry() {
 			return
 		}
 		p.claim(s)
@@ -87,11 +87,11 @@ func (p *protocol) claimIfDue(s *slot) {
 // otherwise send its first claim after a quiet time to an acknowledged entry, and leave that to one check of the store.
 // MinIO skips the check if a disk read fails. Under contention, claims of occupied positions are unavoidable.
 func (p *protocol) needsVacancyCheck(s *slot) bool {
-	isUnlinked := len(p.members) == 1 && p.budget.peerCount > 0 && len(p.downstream.followers) == 0
+	isUnlinked := len(p.group.members) == 1 && p.budget.peerCount > 0 && p.tree.countFollowers() == 0
 	// A member that has died looks like one behind a partition, so a group pays the round trip only for its first claim after a quiet time.
 	// A group that looks complete may lack a member whose record it has yet to read.
 	isPartitioned := s.openedAt-p.writes.committedAt > idlePollInterval &&
-		(p.countGroupMembers() <= p.budget.peerCount || p.health.roundTrip.mean < fastRoundTrip)
+		(p.tree.countGroupMembers() <= p.budget.peerCount || p.health.roundTrip.mean < fastRoundTrip)
 	return (isUnlinked || isPartitioned) && s.claims.count == 0 && !s.isHole && !p.schedule.IsBusy(p.now) && (!s.wasVacant || s.vacantAt < s.openedAt)
 }
 
@@ -102,22 +102,12 @@ func (p *protocol) getResolveDelay(s *slot) time.Duration {
 
 func (p *protocol) describeRace(s *slot) pacing.Race {
 	return pacing.Race{
-		Rank: s.rank, OpenedAt: s.openedAt, HasGathered: p.hasGathered(s.position),
+		Rank: s.rank, OpenedAt: s.openedAt, HasGathered: p.group.hasGathered(s.position),
 		ClaimCount: s.claims.count, LastClaimAt: s.claims.lastSentAt,
 		HasFailed: s.claims.count == 1 && s.claims.inFlightCount == 0 && p.health.slowdown == 1 && !s.isRejected,
 		HasNotice: len(s.claimedBatchIDs) > 0, LastNoticeAt: s.lastClaimAt,
 		ResolveDelay: p.getResolveDelay(s), PeerDelay: p.group.usualDelay,
 	}
-}
-
-// hasGathered reports whether every member that keeps up has proposed for position.
-func (p *protocol) hasGathered(position uint64) bool {
-	for _, member := range p.members {
-		if member.canClaim && !member.delay.IsLate(p.group.usualDelay) && member.proposedThrough < position {
-			return false
-		}
-	}
-	return true
 }
 
 // claim sends a create-only PUT with the batches that target s, and carries
@@ -144,11 +134,11 @@ func (p *protocol) claim(s *slot) {
 	s.ownChecksums = append(s.ownChecksums, request.entry.Checksum)
 	notice := claimNotice{position: s.position, batchIDs: logformat.ListBatchIDs(entry.Batches)}
 	p.recordClaim(s, notice.batchIDs)
-	p.broadcast(notice)
+	p.group.broadcast(notice)
 	if isCandidate {
 		own := candidate(describeEntry(request.entry))
 		s.candidates = append(s.candidates, own)
-		p.broadcast(own)
+		p.group.broadcast(own)
 	}
 	s.claims.observeRequest(p.now)
 	p.health.observeRequest(p.now)
@@ -169,7 +159,7 @@ func (p *protocol) recordClaim(s *slot, ids []logformat.BatchID) {
 			byteCount += len(batch.Payload)
 		}
 	}
-	p.observeClaim()
+	p.tree.observeClaim()
 	s.claimedBatchIDs = append(s.claimedBatchIDs, ids)
 	s.lastClaimAt, s.claimedBytes = p.now, max(s.claimedBytes, byteCount)
 }
@@ -200,7 +190,7 @@ func (p *protocol) handleClaimResult(result claimResult) {
 	case !isAnswer:
 		p.counters.UnknownOutcomeCount++
 	case errors.Is(result.err, objectstore.ErrExists):
-		p.checker.PostponeSelfTest(p.countGroupMembers())
+		p.checker.PostponeSelfTest(p.tree.countGroupMembers())
 	}
 	s := p.slots[result.entry.Position]
 	if s == nil || s.entry != nil || !p.checker.IsPinned(s.position) {
@@ -229,7 +219,7 @@ func (p *protocol) markLost(s *slot) {
 		if !s.isHole {
 			p.contention.observeLoss(s.usedClaimOffset)
 			// Under load an early retry takes the tokens that holes need, and raises latency.
-			if !p.schedule.IsBusy(p.now) && p.acquireRetry() {
+			if !p.schedule.IsBusy(p.now) && p.budget.acquireRetry() {
 				p.opener.pacedUntil = p.now
 			}
 		}

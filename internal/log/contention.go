@@ -47,13 +47,13 @@ func newContention() contention {
 
 // isForeign is false for a follower, which leaves foreign claimants to the core.
 func (p *protocol) isForeign(claimantID uint64) bool {
-	return !p.role.isFollower && p.group.isForeign(claimantID, p.now)
+	return !p.tree.isFollower() && p.group.isForeign(claimantID)
 }
 
 // isWonByClone reports whether another process with this member's ID has won s. It spends the same share of the budget.
 // The entries of an earlier run precede the first read.
 func (p *protocol) isWonByClone(s *slot) bool {
-	return s.entry.ClaimantID == p.group.self.ID && !slices.Contains(s.ownChecksums, s.entry.Checksum) && (s.isOpen || !p.isStarting()) && !p.role.isFollower
+	return s.entry.ClaimantID == p.group.self.ID && !slices.Contains(s.ownChecksums, s.entry.Checksum) && (s.isOpen || !p.barriers.isStarting()) && !p.tree.isFollower()
 }
 
 func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
@@ -101,4 +101,10 @@ func (c *contention) observeWin() {
 
 func (c *contention) observeHole() {
 	c.claimOffset *= 0.5
+}
+
+// hasForeignClaimants turns aiming and sharing off. Positions then fill unseen,
+// and each member needs its own probes to find those entries.
+func (p *protocol) hasForeignClaimants() bool {
+	return p.contention.countForeignClaimants(p.now) > 0
 }

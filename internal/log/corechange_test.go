@@ -18,8 +18,8 @@ func TestOldBatchIsSubmittedAgainAfterChangeOfParent(t *testing.T) {
 		p.step()
 		p.receive(testParentID, update{batches: []logformat.Batch{p.pool.ownBatches[0].Batch}})
 		p.now += age
-		p.setParent(p.upstream.parent)
-		p.submitBatches(false)
+		p.tree.setParent(p.tree.upstream.parent)
+		p.tree.submitBatches(false)
 		isSubmission := func(u unicast) bool { _, ok := u.message.(submission); return ok }
 		require.Equal(t, isSubmitted, slices.ContainsFunc(p.effects.unicasts, isSubmission), "age %v", age)
 	}
@@ -27,14 +27,14 @@ func TestOldBatchIsSubmittedAgainAfterChangeOfParent(t *testing.T) {
 
 func TestIdleMemberIsNoStraggler(t *testing.T) {
 	p := newProtocol(Config{MemberID: 1, SegmentSize: 1024}, newTestCluster(t, 1).simulation, &intake{}, 1)
-	p.members = append(p.members, newPeerState(), newPeerState())
-	for _, member := range p.members {
+	p.group.members = append(p.group.members, newPeerState(), newPeerState())
+	for _, member := range p.group.members {
 		member.roundTrip, member.roundTripExpiresAt = time.Millisecond, distantFuture
 	}
 	p.group.self.roundTrip, p.opener.lastOpenAt = 2*stragglerMargin, p.now
-	p.updateStragglerStatus()
-	require.True(t, p.isStraggler)
+	p.group.updateStragglerStatus(&p.health.roundTrip, false, p.hasLoad())
+	require.True(t, p.group.isStraggler)
 	p.now += claimGracePeriod - heartbeatInterval
-	p.updateStragglerStatus()
-	require.False(t, p.isStraggler)
+	p.group.updateStragglerStatus(&p.health.roundTrip, false, p.hasLoad())
+	require.False(t, p.group.isStraggler)
 }

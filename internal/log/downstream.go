@@ -18,9 +18,7 @@ type downstream struct {
 	followers []*peerState
 	// fanOut is from topology.ComputeFanOut.
 	fanOut int
-	// memberCount, writeRate and donatedShareCount are the sums of their reports.
-	memberCount, writeRate uint64
-	donatedShareCount      float64
+	totals followerTotals
 
 	// unsent is the next update. It waits until updateAt, if isUpdateScheduled, so that a position costs few messages.
 	unsent            update
@@ -34,6 +32,12 @@ type downstream struct {
 	isOpeningRequested bool
 }
 
+// followerTotals are the sums of the followers' reports, which cover all members below this one.
+type followerTotals struct {
+	memberCount, writeRate uint64
+	donatedShareCount      float64
+}
+
 type submittedBatch struct {
 	logformat.Batch
 	receivedAt time.Duration
@@ -45,53 +49,53 @@ type followerLink struct {
 	reportedAt time.Duration
 }
 
-func (p *protocol) handleFollowerReport(sender *peerState, m followerReport) {
-	report := parentReport{reportSentAt: m.sentAt, committed: p.committed, isInCore: !p.role.isFollower, view: p.describeGroup()}
-	switch u := &p.upstream; {
+func (t *tree) handleFollowerReport(sender *peerState, m followerReport) {
+	report := parentReport{reportSentAt: m.sentAt, committed: t.window.committed, isInCore: !t.role.isFollower, view: t.describeGroup()}
+	switch u := &t.upstream; {
 	case report.isInCore:
-		report.state = getCoreState(slices.Contains(report.view.coreIDs, p.group.self.ID))
+		report.state = getCoreState(slices.Contains(report.view.coreIDs, t.group.self.ID))
 	case u.parent == nil:
-	case u.isLate() || p.frontier >= p.committed+logformat.ClaimWindow:
+	case u.isLate() || t.window.frontier >= t.window.committed+logformat.ClaimWindow:
 		report.state = parentDegraded
 	default:
 		report.state = u.parent.parent.report.state
 	}
-	d := &p.downstream
+	d := &t.downstream
 	index := slices.Index(d.followers, sender)
 	// Without a limit, the followers of one overloaded parent would overload the next.
-	if limit := topology.LimitFollowers(p.getFanOut()); index >= limit || index < 0 && len(d.followers) >= limit {
+	if limit := topology.LimitFollowers(t.getFanOut()); index >= limit || index < 0 && len(d.followers) >= limit {
 		report.state = min(report.state, parentDegraded)
 	}
-	p.sendTo(sender.ID, report)
-	if sender.follower = (followerLink{m, p.now}); m.isAttached && index < 0 {
+	t.sendTo(sender.ID, report)
+	if sender.follower = (followerLink{m, t.now}); m.isAttached && index < 0 {
 		d.followers = append(slices.Clip(d.followers), sender)
-		p.sendBacklog(sender.ID, m.committed)
+		t.sendBacklog(sender.ID, m.committed)
 	}
 }
 
 // sendBacklog sends a new follower what it may have missed since its last parent failed.
-func (p *protocol) sendBacklog(followerID, committed uint64) {
-	if committed+logformat.ClaimWindow < p.committed || p.pool.undecidedBytes > maxBacklogBytes || !p.checker.CanRelay() {
+func (t *tree) sendBacklog(followerID, committed uint64) {
+	if committed+logformat.ClaimWindow < t.window.committed || t.pool.undecidedBytes > maxBacklogBytes || !t.checker.CanRelay() {
 		return // It reads those entries from the store.
 	}
 	var backlog update
 	var positions []uint64
-	for position := committed + 1; position <= p.committed; position++ {
+	for position := committed + 1; position <= t.window.committed; position++ {
 		positions = append(positions, position)
 	}
-	p.handleEntryRequest(followerID, entryRequest{positions})
-	for _, batch := range p.pool.batches {
-		if isSubmitted := p.role.isFollower && (batch.isOwn || batch.isAdopted) && batch.claimCount == 0; !batch.isDecided && !isSubmitted || batch.isDecided && batch.target > p.committed {
+	t.relay.handleEntryRequest(followerID, entryRequest{positions})
+	for _, batch := range t.pool.batches {
+		if isSubmitted := t.role.isFollower && (batch.isOwn || batch.isAdopted) && batch.claimCount == 0; !batch.isDecided && !isSubmitted || batch.isDecided && batch.target > t.window.committed {
 			backlog.batches = append(backlog.batches, batch.Batch)
 		}
 	}
-	for position := p.committed + 1; position <= min(p.frontier, p.committed+logformat.ClaimWindow); position++ {
-		if s := p.slots[position]; s != nil && s.entry != nil {
+	for position := t.window.committed + 1; position <= min(t.window.frontier, t.window.committed+logformat.ClaimWindow); position++ {
+		if s := t.window.slots[position]; s != nil && s.entry != nil {
 			backlog.announcements = append(backlog.announcements, describeEntry(*s.entry))
 		}
 	}
 	for _, part := range splitUpdate(backlog) {
-		p.sendTo(followerID, part)
+		t.sendTo(followerID, part)
 	}
 }
 
@@ -109,53 +113,55 @@ func splitUpdate(whole update) (parts []update) {
 }
 
 // updateFollowers drops the followers that have left, and sums the reports of the others.
-func (p *protocol) updateFollowers() {
-	d := &p.downstream
+func (t *tree) updateFollowers() {
+	d := &t.downstream
 	hasLeft := func(peer *peerState) bool {
-		return !peer.follower.report.isAttached || p.now-peer.follower.reportedAt >= silenceTimeout+p.getQueueDelay()
+		return !peer.follower.report.isAttached || t.now-peer.follower.reportedAt >= silenceTimeout+t.getQueueDelay()
 	}
 	if slices.ContainsFunc(d.followers, hasLeft) {
 		d.followers = slices.DeleteFunc(slices.Clone(d.followers), hasLeft)
 	}
-	d.fanOut = topology.ComputeFanOut(p.growth.bytesPerSecond, d.fanOut)
-	d.memberCount, d.writeRate, d.donatedShareCount = 0, 0, 0
+	d.fanOut = topology.ComputeFanOut(t.host.describePace().growthRate, d.fanOut)
+	d.totals = followerTotals{}
 	for _, peer := range d.followers {
-		memberCount := min(peer.follower.report.memberCount, uint64(len(p.group.peers)))
-		d.memberCount += memberCount
-		d.writeRate += peer.follower.report.writeRate
-		d.donatedShareCount += float64(min(peer.follower.report.donatedPercent, 100*memberCount)) / 100
+		memberCount := min(peer.follower.report.memberCount, uint64(len(t.group.peers)))
+		d.totals.memberCount += memberCount
+		d.totals.writeRate += peer.follower.report.writeRate
+		d.totals.donatedShareCount += float64(min(peer.follower.report.donatedPercent, 100*memberCount)) / 100
 	}
-	for len(d.submitted) > 0 && p.now-d.submitted[0].receivedAt >= RetryPeriod {
+	for len(d.submitted) > 0 && t.now-d.submitted[0].receivedAt >= RetryPeriod {
 		d.takeSubmitted()
 	}
 }
 
-func (p *protocol) getFanOut() int { return cmp.Or(p.tuning.FanOut, p.downstream.fanOut) }
-
-func (p *protocol) sendToFollowers(m message) {
-	if len(p.downstream.followers) > 0 {
-		p.effects.multicasts = append(p.effects.multicasts, multicast{p.downstream.followers, m})
-	}
-}
+func (t *tree) getFanOut() int { return cmp.Or(t.fixedFanOut, t.downstream.fanOut) }
 
 // forwardOpening follows the opening of position, once the pace of this member's next batches is known.
-func (p *protocol) forwardOpening(position uint64) {
-	cutAt := p.opener.pacedUntil
-	if p.role.isFollower {
-		cutAt = p.upstream.submitAt
+func (t *tree) forwardOpening(position uint64) {
+	cutAt := t.host.describePace().nextOpenAt
+	if t.role.isFollower {
+		cutAt = t.upstream.submitAt
 	}
-	p.sendToFollowers(opening{position: position, cutDelay: max(cutAt-p.now, 0)})
+	t.sendToEach(t.downstream.followers, opening{position: position, cutDelay: max(cutAt-t.now, 0)})
 }
 
-func (d *downstream) observeBatch(batch logformat.Batch) {
+// observeBatch takes a batch that has just been pooled.
+func (t *tree) observeBatch(batch *pooledBatch) {
+	// A follower passes its submissions down only once they have returned from the core.
+	if isSubmitted := t.role.isFollower && batch.hasOrigin && batch.originID == t.group.self.ID; !isSubmitted {
+		t.downstream.queueBatch(batch.Batch)
+	}
+}
+
+func (d *downstream) queueBatch(batch logformat.Batch) {
 	if len(d.followers) > 0 {
 		d.unsent.batches = append(d.unsent.batches, batch)
 	}
 }
 
 // observeEntry follows the observation of all batches of entry, which this member has decided.
-func (d *downstream) observeEntry(entry logformat.Entry) {
-	if len(d.followers) > 0 {
+func (t *tree) observeEntry(entry logformat.Entry) {
+	if d := &t.downstream; len(d.followers) > 0 {
 		d.unsent.announcements = append(d.unsent.announcements, describeEntry(entry))
 	}
 }
@@ -168,17 +174,17 @@ func (d *downstream) scheduleUpdate(deadline time.Duration) {
 
 // observeClaim schedules the pooled batches, so that they travel while the PUTs are in flight.
 // They would delay this member's own upload and its last proposals if they started at once.
-func (p *protocol) observeClaim() {
-	p.downstream.scheduleUpdate(p.now + min(p.health.putLatency.p5, p.budget.plan.Interval)/4)
+func (t *tree) observeClaim() {
+	t.downstream.scheduleUpdate(t.now + min(t.host.describePace().putP5, t.host.describePace().interval)/4)
 }
 
 // sendUpdate ends a step.
-func (p *protocol) sendUpdate() {
-	d := &p.downstream
-	isDue := len(d.unsent.batches) > 0 && d.isUpdateScheduled && p.isDue(d.updateAt)
+func (t *tree) sendUpdate() {
+	d := &t.downstream
+	isDue := len(d.unsent.batches) > 0 && d.isUpdateScheduled && t.isDue(d.updateAt)
 	if isDue || len(d.unsent.announcements) > 0 {
 		for _, part := range splitUpdate(d.unsent) {
-			p.sendToFollowers(part)
+			t.sendToEach(t.downstream.followers, part)
 		}
 		d.unsent = update{}
 	}
@@ -186,18 +192,20 @@ func (p *protocol) sendUpdate() {
 }
 
 // handleSubmission drops what exceeds maxIntakeBytes, which the follower sends again.
-func (p *protocol) handleSubmission(sender *peerState, m submission) {
-	d := &p.downstream
-	sender.follower.reportedAt = p.now
+func (t *tree) handleSubmission(sender *peerState, m submission) {
+	d := &t.downstream
+	sender.follower.reportedAt = t.now
 	d.isOpeningRequested = d.isOpeningRequested || len(m.batches) == 0
 	for _, batch := range m.batches {
 		if len(batch.Payload) > 0 && d.submittedBytes+len(batch.Payload) <= maxIntakeBytes {
-			d.submitted, d.submittedBytes = append(d.submitted, submittedBatch{batch, p.now}), d.submittedBytes+len(batch.Payload)
+			d.submitted, d.submittedBytes = append(d.submitted, submittedBatch{batch, t.now}), d.submittedBytes+len(batch.Payload)
 		}
 	}
 }
 
-func (d *downstream) hasDemand() bool { return d.isOpeningRequested || len(d.submitted) > 0 }
+func (t *tree) hasSubmissions() bool {
+	return t.downstream.isOpeningRequested || len(t.downstream.submitted) > 0
+}
 
 func (d *downstream) takeSubmitted() submittedBatch {
 	batch := d.submitted[0]
@@ -207,25 +215,25 @@ func (d *downstream) takeSubmitted() submittedBatch {
 }
 
 // adoptSubmissions appends the followers' batches to batches, and from then on treats them like this member's own.
-func (p *protocol) adoptSubmissions(batches []logformat.Batch, target uint64) []logformat.Batch {
-	d := &p.downstream
+func (t *tree) adoptSubmissions(batches []logformat.Batch, target uint64) []logformat.Batch {
+	d := &t.downstream
 	d.isOpeningRequested = false
 	for byteCount := logformat.EstimateEncodedBytes(batches); len(d.submitted) > 0 && byteCount < targetEntryBytes; {
 		submitted := d.takeSubmitted()
-		batch := p.pool.byID[submitted.ID]
+		batch := t.pool.byID[submitted.ID]
 		switch {
 		case batch == nil:
-			batch = &pooledBatch{Batch: submitted.Batch, createdAt: submitted.receivedAt, hasOrigin: true, originID: p.group.self.ID}
-			p.addToPool(batch)
+			batch = &pooledBatch{Batch: submitted.Batch, createdAt: submitted.receivedAt, hasOrigin: true, originID: t.group.self.ID}
+			t.host.addToPool(batch)
 		case batch.isDecided || batch.isOwn || batch.isAdopted || len(batch.Payload) == 0:
 			continue
-		case !batch.isPassive && !p.role.isFollower:
+		case !batch.isPassive && !t.role.isFollower:
 			// The follower's last parent has proposed it.
-			p.pool.adopt(batch, p.now)
+			t.pool.adopt(batch, t.now)
 			continue
 		}
 		batch.target, batch.isPassive = target, false
-		p.pool.adopt(batch, p.now)
+		t.pool.adopt(batch, t.now)
 		batches, byteCount = append(batches, batch.Batch), byteCount+len(batch.Payload)
 	}
 	return batches

@@ -174,7 +174,7 @@ func (p *protocol) getTailSlot(offset uint64) *slot {
 func (p *protocol) fetch(s *slot, isPrefixOnly bool) {
 	request := fetchRequest{barrierEpoch: p.barriers.sealedEpoch, isPrefixOnly: isPrefixOnly}
 	if s.position > p.frontier {
-		request.barrierEpoch = p.sealEpoch()
+		request.barrierEpoch = p.barriers.sealEpoch()
 	}
 	s.fetches.observeRequest(p.now)
 	p.sendFetch(s, request)
@@ -208,9 +208,8 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	if result.isBeyondFrontier {
 		p.adaptReadAhead(result, isVacant)
 	}
-	if b := &p.barriers; result.err == nil && (result.isBeyondFrontier || result.isUncounted) && result.barrierEpoch == b.evidenceEpoch && b.tokenEpoch < result.barrierEpoch {
-		// The probe found an entry, so it proves nothing and must be repeated.
-		b.lastEvidenceAt = distantPast
+	if result.err == nil && (result.isBeyondFrontier || result.isUncounted) {
+		p.barriers.observeOccupiedProbe(result.barrierEpoch)
 	}
 	s := p.slots[result.Position]
 	if s == nil || s.entry != nil {
@@ -225,7 +224,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	if !s.isOpen {
 		p.tailReader.replay.observeResult(result)
 	} else if result.err == nil {
-		p.barriers.findAge.observe(max(p.now-s.openedAt, 1))
+		p.barriers.observeFoundEntry(s.openedAt)
 	}
 	switch {
 	case isVacant && result.IsExpected:
@@ -275,8 +274,18 @@ func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {
 	switch {
 	case isVacant && p.tailReader.readAhead > 0:
 		p.tailReader.readAhead--
-	case result.err != nil, p.reliesOnParent():
+	case result.err != nil, p.tree.reliesOnParent():
 	case p.slots[result.Position] != nil && !p.slots[result.Position].isOpen:
 		p.tailReader.readAhead = min(p.tailReader.readAhead+1, p.tailReader.replay.size)
+	}
+}
+
+// fetchAsProbe sends a GET for waiting reads. isShared means that it spends the budget of peers too.
+func (p *protocol) fetchAsProbe(s *slot, isShared bool) {
+	if s.position > p.frontier && !isShared {
+		p.fetch(s, p.prefersFingerprints())
+	} else {
+		// So many GETs of one position would exhaust the backoff of its fetches.
+		p.sendFetch(s, fetchRequest{barrierEpoch: p.barriers.sealEpoch(), isPrefixOnly: p.prefersFingerprints(), isUncounted: true})
 	}
 }

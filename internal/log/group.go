@@ -72,7 +72,10 @@ func (s *peerState) isOldRelease(now time.Duration) bool {
 // group is this member's view of its peers. The core members that it exchanges
 // messages with in both directions share positions with it; all other claimants
 // are foreign. Views may disagree, which costs only requests.
+//
+// Invariant: members starts with self.
 type group struct {
+	*stepContext
 	self      peerState
 	peers     []*peerState
 	peersByID map[uint64]*peerState
@@ -81,12 +84,23 @@ type group struct {
 	// mesh holds the peers that a core member broadcasts to, in the order of peers.
 	// It is replaced on each change, because effects refer to it.
 	mesh []*peerState
+	// members is the core of the group as of this step, or this member alone if it follows.
+	members []*peerState
 	// coreSize is Tuning.CoreSize.
 	coreSize int
 	// nextBeaconIndex is the index in peers at which listBeaconReceivers continues.
 	nextBeaconIndex int
 	// usualDelay is the median delay of the peers in the group.
 	usualDelay time.Duration
+	// A follower's reports to its parent count as heartbeats.
+	lastHeartbeatAt, nextHeartbeatAt time.Duration
+	isStraggler                      bool
+}
+
+func newGroup(step *stepContext, self Peer, coreSize int) *group {
+	g := &group{stepContext: step, self: peerState{Peer: self, couldClaimAt: distantPast}, coreSize: coreSize, nextHeartbeatAt: distantPast}
+	g.members = []*peerState{&g.self}
+	return g
 }
 
 func (g *group) findPeer(id uint64) *peerState { return g.peersByID[id] }
@@ -111,10 +125,10 @@ func (g *group) setPeers(peers []Peer) {
 }
 
 // updateMesh selects all peers if they fit into one core, and otherwise those that are known to be in a core.
-func (g *group) updateMesh(now time.Duration) {
+func (g *group) updateMesh() {
 	g.mesh = make([]*peerState, 0, len(g.mesh)+1)
 	for _, peer := range g.peers {
-		if peer.isInMesh = len(g.peers) < g.coreSize || peer.hasRecentMessage(now) || now-peer.referredAt < silenceTimeout; peer.isInMesh {
+		if peer.isInMesh = len(g.peers) < g.coreSize || peer.hasRecentMessage(g.now) || g.now-peer.referredAt < silenceTimeout; peer.isInMesh {
 			g.mesh = append(g.mesh, peer)
 		} else {
 			peer.link.via = nil
@@ -126,18 +140,18 @@ func (g *group) clearMesh() {
 	for _, peer := range g.mesh {
 		peer.isInMesh, peer.link.via = false, nil
 	}
-	g.mesh = nil
+	g.mesh, g.members = nil, g.members[:1]
 }
 
 // addContacts adds the members of a core to the mesh, and reports whether one was missing.
-func (g *group) addContacts(ids []uint64, now time.Duration) (isChanged bool) {
+func (g *group) addContacts(ids []uint64) (isChanged bool) {
 	for _, id := range ids {
 		if peer := g.findPeer(id); peer != nil {
-			peer.referredAt, isChanged = now, isChanged || !peer.isInMesh
+			peer.referredAt, isChanged = g.now, isChanged || !peer.isInMesh
 		}
 	}
 	if isChanged {
-		g.updateMesh(now)
+		g.updateMesh()
 	}
 	return isChanged
 }
@@ -158,26 +172,15 @@ func (g *group) listBeaconReceivers(isCoreFull bool) (receivers []*peerState) {
 	return receivers
 }
 
-func (g *group) isForeign(id uint64, now time.Duration) bool {
+func (g *group) isForeign(id uint64) bool {
 	peer := g.findPeer(id)
-	return id != g.self.ID && (peer == nil || !peer.isInGroup(now))
+	return id != g.self.ID && (peer == nil || !peer.isInGroup(g.now))
 }
 
-// listMembers appends the core members of the group, this one first, to buffer.
-func (g *group) listMembers(buffer []*peerState, now time.Duration) []*peerState {
-	buffer = append(buffer, &g.self)
-	for _, peer := range g.mesh {
-		if peer.isInGroup(now) {
-			buffer = append(buffer, peer)
-		}
-	}
-	return buffer
-}
-
-func (g *group) listHeardIDs(now time.Duration) []uint64 {
+func (g *group) listHeardIDs() []uint64 {
 	var ids []uint64
 	for _, peer := range g.mesh {
-		if peer.hasRecentMessage(now) {
+		if peer.hasRecentMessage(g.now) {
 			ids = append(ids, peer.ID)
 		}
 	}
@@ -185,9 +188,9 @@ func (g *group) listHeardIDs(now time.Duration) []uint64 {
 }
 
 // countWitnesses counts the running peers that say that they have committed position.
-func (g *group) countWitnesses(position uint64, now time.Duration) (count int) {
+func (g *group) countWitnesses(position uint64) (count int) {
 	for _, peer := range g.peers {
-		if peer.committed >= position && (peer.isInGroup(now) || now-peer.parent.reportedAt < silenceTimeout && !peer.isRefuted) {
+		if peer.committed >= position && (peer.isInGroup(g.now) || g.now-peer.parent.reportedAt < silenceTimeout && !peer.isRefuted) {
 			count++
 		}
 	}
@@ -203,15 +206,87 @@ func (g *group) refuteWitnesses(position uint64) {
 	}
 }
 
-// setPeers also forgets every use of a peer that is no longer one.
-func (p *protocol) setPeers(peers []Peer) {
-	p.group.setPeers(peers)
-	if !p.role.isFollower {
-		p.group.updateMesh(p.now)
+// updateMembers runs in each step of a core member.
+func (g *group) updateMembers() {
+	if g.now >= g.nextHeartbeatAt {
+		g.updateMesh()
 	}
-	isRemoved := func(peer *peerState) bool { return p.group.findPeer(peer.ID) != peer }
-	p.downstream.followers = slices.DeleteFunc(slices.Clone(p.downstream.followers), isRemoved)
-	if p.upstream.candidates = nil; p.upstream.parent != nil && isRemoved(p.upstream.parent) {
-		p.setParent(nil)
+	g.members = g.members[:1]
+	for _, peer := range g.mesh {
+		if peer.isInGroup(g.now) {
+			g.members = append(g.members, peer)
+		}
 	}
+	delays := make([]pacing.PeerDelay, 0, 16)
+	for _, peer := range g.members[1:] {
+		peer.canClaim = peer.canClaim && g.now-peer.heardAt < racerTimeout
+		delays = append(delays, peer.delay)
+	}
+	for _, member := range g.members {
+		if member.canClaim {
+			member.couldClaimAt = g.now
+		}
+	}
+	g.usualDelay = pacing.ComputeUsualDelay(delays)
+}
+
+// broadcast sends m to the mesh, which is empty for a follower.
+func (g *group) broadcast(m message) { g.sendToEach(g.mesh, m) }
+
+// sendToAll is for the rare messages that every member needs.
+func (g *group) sendToAll(m message) { g.sendToEach(g.peers, m) }
+
+// sendHeartbeat completes report with the state of the links, and sends it with m.
+func (g *group) sendHeartbeat(m heartbeat, report linkReport) {
+	g.updateRoutes(&report)
+	receivers := slices.Concat(g.mesh, g.listBeaconReceivers(len(g.members) >= g.coreSize))
+	g.sendToEach(receivers, report)
+	g.sendToEach(receivers, m)
+	g.lastHeartbeatAt = g.now
+	g.scheduleHeartbeat()
+}
+
+func (g *group) scheduleHeartbeat() {
+	g.nextHeartbeatAt = g.now + heartbeatInterval
+	g.scheduleStep(g.nextHeartbeatAt)
+}
+
+// advanceHeartbeat has the next heartbeat sent at once, or soon if the mesh is large. When many
+// members start together, one for each new peer would take messages in the cube of their number.
+func (g *group) advanceHeartbeat() {
+	surplusCount := max(len(g.mesh)-2*g.coreSize, 0)
+	g.nextHeartbeatAt = min(g.nextHeartbeatAt, max(g.now, g.lastHeartbeatAt+time.Duration(surplusCount)*time.Millisecond))
+}
+
+// acceptsMessage reports whether sender is trusted, and trusts a refuted one again after a plausible position.
+func (g *group) acceptsMessage(sender *peerState, received message, ownCommitted uint64) bool {
+	committed := sender.committed
+	switch m := received.(type) {
+	case heartbeat:
+		committed = m.committed
+	case parentReport:
+		committed = m.committed
+	case followerReport:
+		committed = m.committed
+	}
+	sender.isRefuted = sender.isRefuted && (committed > ownCommitted || committed == sender.committed)
+	return !sender.isRefuted
+}
+
+// hasGathered reports whether every member that keeps up has proposed for position.
+func (g *group) hasGathered(position uint64) bool {
+	for _, member := range g.members {
+		if member.canClaim && !member.delay.IsLate(g.usualDelay) && member.proposedThrough < position {
+			return false
+		}
+	}
+	return true
+}
+
+func (g *group) getGroupID() uint64 {
+	id := g.self.ID
+	for _, member := range g.members {
+		id = min(id, member.ID)
+	}
+	return id
 }

@@ -9,9 +9,9 @@ import (
 
 // assert stops the log unless isTrue. Only a defect of this package makes it
 // false, so the effects of the current step are dropped.
-func (p *protocol) assert(isTrue bool, invariant string, position uint64) {
-	if !isTrue && p.failure == nil {
-		p.failure = fmt.Errorf("internal error at log position %d: expected that %s", position, invariant)
+func (c *stepContext) assert(isTrue bool, invariant string, position uint64) {
+	if !isTrue && c.failure == nil {
+		c.failure = fmt.Errorf("internal error at log position %d: expected that %s", position, invariant)
 	}
 }
 
@@ -19,6 +19,8 @@ func (p *protocol) assert(isTrue bool, invariant string, position uint64) {
 func (p *protocol) checkInvariants() {
 	p.failure = cmp.Or(p.failure, p.checker.CheckInvariants())
 	p.assert(p.committed <= p.occupiedThrough && p.occupiedThrough <= p.frontier, "committed <= occupiedThrough <= frontier", p.committed)
+	p.tree.checkInvariants()
+	p.assert(p.group.members[0] == &p.group.self, "this member is the first of its group", p.committed)
 	b := &p.barriers
 	p.assert(b.releasedEpoch <= b.provenEpoch && b.provenEpoch <= b.sealedEpoch, "releasedEpoch <= provenEpoch <= sealedEpoch", p.committed)
 	entries := p.effects.delivery.Entries

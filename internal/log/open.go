@@ -24,11 +24,16 @@ type opener struct {
 	highestOpen uint64
 }
 
+// hasLoad reports whether a position is open, or was a moment ago.
+func (p *protocol) hasLoad() bool {
+	return p.now-p.opener.lastOpenAt < claimGracePeriod/2 || p.frontier > p.committed
+}
+
 // markOpen records that the group races for s.
 func (p *protocol) markOpen(s *slot) {
 	if !s.isOpen {
 		s.isOpen, s.openedAt = true, p.now
-		s.isPlanned = !s.isHole && p.acquireOpening()
+		s.isPlanned = !s.isHole && p.budget.acquireOpening()
 		s.rank, s.usedClaimOffset = pacing.ComputeRank(p.budget.snapshot.Members, s.position), p.contention.claimOffset
 	}
 }
@@ -43,7 +48,7 @@ func (p *protocol) observeOpening(position uint64) {
 		p.opener.highestOpen, p.opener.lastOpenAt = position, p.now
 		p.schedule.ObserveOpening(position, p.now)
 		p.opener.pacedUntil = max(p.opener.pacedUntil, p.now+p.budget.plan.Interval)
-		p.forwardOpening(position)
+		p.tree.forwardOpening(position)
 	}
 }
 
@@ -116,17 +121,16 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 	for _, open := range waiting {
 		batches = append(batches, p.cutBatch(open, target).Batch)
 	}
-	batches = p.adoptSubmissions(batches, target)
+	batches = p.tree.adoptSubmissions(batches, target)
 	p.group.self.proposedThrough = target
-	p.broadcast(proposal{target: target, batches: batches})
+	p.group.broadcast(proposal{target: target, batches: batches})
 }
 
 // cutBatch pools open, which is also a barrier token for the reads that wait.
 func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
 	batch := &pooledBatch{target: target, createdAt: open.createdAt, isOwn: true, cutAt: p.now, sentAt: p.now}
 	batch.hasOrigin, batch.originID = true, p.group.self.ID
-	batch.barrierEpoch = p.sealEpoch()
-	p.barriers.tokenEpoch = batch.barrierEpoch
+	batch.barrierEpoch = p.barriers.sealTokenEpoch()
 	batch.Batch = logformat.Batch{
 		ID:        logformat.BatchID{Incarnation: p.incarnation, Sequence: open.sequence},
 		ExpiresAt: max(p.logTime, p.storeTime, p.consumerTime) + (batchLifetime - (p.now - open.createdAt)).Milliseconds(),
@@ -138,4 +142,12 @@ func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
 	}
 	p.addToPool(batch)
 	return batch
+}
+
+// cutWaitingBatches cuts the records that wait, and no token.
+func (p *protocol) cutWaitingBatches(target uint64) (batches []logformat.Batch) {
+	for _, open := range p.intake.takeBatches(p.now) {
+		batches = append(batches, p.cutBatch(open, target).Batch)
+	}
+	return batches
 }

@@ -49,92 +49,91 @@ type receivedReply struct {
 }
 
 // handleProbeMessage takes the messages between a prober and its requesters.
-func (p *protocol) handleProbeMessage(senderID uint64, received message) {
+func (b *barriers) handleProbeMessage(senderID uint64, received message) {
 	switch m := received.(type) {
 	case probeOffer:
-		p.handleProbeOffer(senderID, m)
+		b.handleProbeOffer(senderID, m)
 	case offerReply:
-		p.handleOfferReply(senderID, m)
+		b.handleOfferReply(senderID, m)
 	case proofRequest:
-		p.handleProofRequest(senderID, m)
+		b.handleProofRequest(senderID, m)
 	case proofResponse:
-		p.handleProofResponse(m)
+		b.handleProofResponse(m)
 	}
 }
 
 // updateProbeSharing renews this member's offers and its choice of a prober.
-func (p *protocol) updateProbeSharing() {
-	b := &p.barriers
-	if p.now < b.prober.nextOfferAt {
+func (b *barriers) updateProbeSharing() {
+	if b.now < b.prober.nextOfferAt {
 		return
 	}
-	snapshot := p.getProbeSnapshot()
-	b.prober.nextOfferAt = p.now + offerInterval
-	b.budget.updateUsage(p.now, snapshot.ComputeSpacing(1))
-	p.selectProber()
-	p.sumDonatedShares()
-	if b.requester.hasProber || !p.group.self.canClaim || p.hasForeignClaimants() || !snapshot.CanOffer(b.budget.usage) {
+	snapshot := b.getProbeSnapshot()
+	b.prober.nextOfferAt = b.now + offerInterval
+	b.budget.updateUsage(b.now, snapshot.ComputeSpacing(1))
+	b.selectProber()
+	b.sumDonatedShares()
+	if b.requester.hasProber || !b.group.self.canClaim || b.host.hasForeignClaimants() || !snapshot.CanOffer(b.budget.usage) {
 		return
 	}
-	p.scheduleStep(b.prober.nextOfferAt)
-	for _, peer := range p.members[1:] {
+	b.scheduleStep(b.prober.nextOfferAt)
+	for _, peer := range b.group.members[1:] {
 		// Offers go only to higher member IDs, so requests cannot form a cycle.
-		if peer.ID > p.group.self.ID {
-			offer := probeOffer{sentAt: p.now, roundTrip: b.prober.replies[peer.ID].meanRoundTrip, getP5: snapshot.Get.P5}
-			p.sendTo(peer.ID, offer)
+		if peer.ID > b.group.self.ID {
+			offer := probeOffer{sentAt: b.now, roundTrip: b.prober.replies[peer.ID].meanRoundTrip, getP5: snapshot.Get.P5}
+			b.sendTo(peer.ID, offer)
 		}
 	}
 }
 
-func (p *protocol) handleOfferReply(senderID uint64, m offerReply) {
-	prober := &p.barriers.prober
+func (b *barriers) handleOfferReply(senderID uint64, m offerReply) {
+	prober := &b.prober
 	if prober.replies == nil {
 		prober.replies = map[uint64]receivedReply{}
 	}
-	roundTrip := min(max(p.now-m.offerSentAt, 1), maxRoundTripSample)
+	roundTrip := min(max(b.now-m.offerSentAt, 1), maxRoundTripSample)
 	if previous, isKnown := prober.replies[senderID]; isKnown {
 		roundTrip = previous.meanRoundTrip + (roundTrip-previous.meanRoundTrip)/offerSmoothing
 	}
-	maxPercent := 100 * (1 + p.group.findPeer(senderID).link.report.followerCount)
-	prober.replies[senderID] = receivedReply{receivedAt: p.now, meanRoundTrip: roundTrip, donatedShare: float64(min(m.donatedPercent, maxPercent)) / 100}
-	p.sumDonatedShares()
+	maxPercent := 100 * (1 + b.group.findPeer(senderID).link.report.followerCount)
+	prober.replies[senderID] = receivedReply{receivedAt: b.now, meanRoundTrip: roundTrip, donatedShare: float64(min(m.donatedPercent, maxPercent)) / 100}
+	b.sumDonatedShares()
 }
 
-func (p *protocol) sumDonatedShares() {
-	prober := &p.barriers.prober
+func (b *barriers) sumDonatedShares() {
+	prober := &b.prober
 	prober.donatedShareCount = 0
-	for _, peer := range p.group.mesh {
-		if reply := prober.replies[peer.ID]; p.now-reply.receivedAt < offerLifetime {
+	for _, peer := range b.group.mesh {
+		if reply := prober.replies[peer.ID]; b.now-reply.receivedAt < offerLifetime {
 			prober.donatedShareCount += reply.donatedShare
 		}
 	}
 	for id := range prober.replies {
-		if p.group.findPeer(id) == nil {
+		if b.group.findPeer(id) == nil {
 			delete(prober.replies, id)
 		}
 	}
 }
 
-func (p *protocol) handleProofRequest(senderID uint64, m proofRequest) {
-	prober := &p.barriers.prober
-	epoch, _ := p.intake.addReader()
+func (b *barriers) handleProofRequest(senderID uint64, m proofRequest) {
+	prober := &b.prober
+	epoch, _ := b.intake.addReader()
 	prober.readers = prober.readers[max(len(prober.readers)+1-maxRemoteReaders, 0):]
 	prober.readers = append(prober.readers, remoteReader{senderID: senderID, requestID: m.requestID, epoch: epoch})
 }
 
 // forwardProof sends proof to each peer that gains from it. It names the peer's
 // last request that the proof covers, which stands for the earlier ones too.
-func (p *protocol) forwardProof(proof proof) {
+func (b *barriers) forwardProof(proof proof) {
 	var answeredIDs []uint64
-	for index := range slices.Backward(p.barriers.prober.readers) {
-		reader := &p.barriers.prober.readers[index]
+	for index := range slices.Backward(b.prober.readers) {
+		reader := &b.prober.readers[index]
 		if reader.epoch > proof.epoch || reader.isProven && reader.provenPosition <= proof.position {
 			continue
 		}
 		reader.isProven, reader.provenPosition = true, proof.position
 		if !slices.Contains(answeredIDs, reader.senderID) {
 			answeredIDs = append(answeredIDs, reader.senderID)
-			p.sendTo(reader.senderID, proofResponse{reader.requestID, proof.position})
+			b.sendTo(reader.senderID, proofResponse{reader.requestID, proof.position})
 		}
 	}
 }

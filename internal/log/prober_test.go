@@ -24,7 +24,7 @@ func newRequester(randomSeed uint64) *protocol {
 func requestRead(t *testing.T, p *protocol) proofRequest {
 	p.now, p.effects = p.now+time.Second, effects{}
 	epoch, _ := p.intake.addReader()
-	p.requestProof(epoch)
+	p.barriers.requestProof(epoch)
 	require.Len(t, p.effects.unicasts, 1)
 	return p.effects.unicasts[0].message.(proofRequest)
 }
@@ -34,8 +34,8 @@ func TestSharedProofServesOnlyTheProcessThatRequestedIt(t *testing.T) {
 	response := proofResponse{requestID: requestRead(t, original).requestID}
 	requestRead(t, restored)
 	for _, p := range []*protocol{original, restored} {
-		p.handleProofResponse(response)
-		p.releaseBarriers()
+		p.barriers.handleProofResponse(response)
+		p.barriers.releaseBarriers()
 	}
 	assert.EqualValues(t, 1, original.barriers.releasedEpoch)
 	assert.Zero(t, restored.barriers.releasedEpoch)
@@ -45,11 +45,11 @@ func TestSharedProofOmitsLaterReadsAndWaitsForItsPosition(t *testing.T) {
 	p := newRequester(1)
 	first := requestRead(t, p)
 	requestRead(t, p)
-	p.handleProofResponse(proofResponse{requestID: first.requestID, position: 1})
-	p.releaseBarriers()
+	p.barriers.handleProofResponse(proofResponse{requestID: first.requestID, position: 1})
+	p.barriers.releaseBarriers()
 	assert.Zero(t, p.barriers.releasedEpoch)
 	p.committed = 1
-	p.releaseBarriers()
+	p.barriers.releaseBarriers()
 	assert.EqualValues(t, 1, p.barriers.releasedEpoch)
 }
 
@@ -57,14 +57,14 @@ func TestRequesterRefusesProofThatItsOwnProbeWouldNotGive(t *testing.T) {
 	t.Run("position known to be occupied", func(t *testing.T) {
 		p := newRequester(1)
 		p.occupiedThrough = 5
-		p.handleProofResponse(proofResponse{requestID: requestRead(t, p).requestID, position: 4})
+		p.barriers.handleProofResponse(proofResponse{requestID: requestRead(t, p).requestID, position: 4})
 		assert.Empty(t, p.barriers.proofs)
 	})
 	t.Run("unverified tail", func(t *testing.T) {
 		p := newRequester(1)
 		request := requestRead(t, p)
 		p.expireTail()
-		p.handleProofResponse(proofResponse{requestID: request.requestID})
+		p.barriers.handleProofResponse(proofResponse{requestID: request.requestID})
 		assert.Empty(t, p.barriers.proofs)
 	})
 }
@@ -87,16 +87,16 @@ func TestProberForwardsOnlyValidProofs(t *testing.T) {
 			p := newProcessCopy(1)
 			p.intake.addReader()
 			if !testCase.isRequestLate {
-				p.handleProofRequest(requesterID, proofRequest{requestID})
+				p.barriers.handleProofRequest(requesterID, proofRequest{requestID})
 			}
 			testCase.beforeProbe(p)
-			p.sendProbe(p.getSlot(1))
+			p.barriers.sendProbe(p.getSlot(1))
 			if testCase.isRequestLate {
-				p.handleProofRequest(requesterID, proofRequest{requestID})
+				p.barriers.handleProofRequest(requesterID, proofRequest{requestID})
 			}
 			testCase.beforeResponse(p)
 			p.handleFetchResult(fetchResult{fetchRequest: p.effects.fetches[0], err: objectstore.ErrNotFound})
-			p.releaseBarriers()
+			p.barriers.releaseBarriers()
 			if testCase.isForwarded {
 				assert.Equal(t, []unicast{{requesterID, proofResponse{requestID, 0}}}, p.effects.unicasts)
 			} else {

@@ -40,78 +40,76 @@ type sentRequest struct {
 	occupiedThrough uint64
 }
 
-func (p *protocol) handleProbeOffer(senderID uint64, m probeOffer) {
-	b := &p.barriers
+func (b *barriers) handleProbeOffer(senderID uint64, m probeOffer) {
 	r := &b.requester
 	r.offers = slices.DeleteFunc(r.offers, func(offer receivedOffer) bool { return offer.MemberID == senderID })
 	if m.roundTrip > 0 {
-		r.offers = append(r.offers, receivedOffer{probing.Offer{MemberID: senderID, RoundTrip: m.roundTrip, GetP5: m.getP5}, p.now})
+		r.offers = append(r.offers, receivedOffer{probing.Offer{MemberID: senderID, RoundTrip: m.roundTrip, GetP5: m.getP5}, b.now})
 	}
-	p.selectProber()
+	b.selectProber()
 	reply := offerReply{offerSentAt: m.sentAt}
-	if r.hasProber && r.proberID == senderID && !p.role.isFollower {
-		reply.donatedPercent = p.computeDonatedPercent()
+	if r.hasProber && r.proberID == senderID && !b.getProbeSnapshot().IsFollower {
+		reply.donatedPercent = b.computeDonatedPercent()
 	}
-	p.sendTo(senderID, reply)
+	b.sendTo(senderID, reply)
 }
 
 // selectProber leaves a follower's choice alone, which is its parent.
-func (p *protocol) selectProber() {
-	if p.role.isFollower {
+func (b *barriers) selectProber() {
+	if b.getProbeSnapshot().IsFollower {
 		return
 	}
-	r := &p.barriers.requester
-	r.offers = slices.DeleteFunc(r.offers, func(offer receivedOffer) bool { return p.now-offer.receivedAt >= offerLifetime })
+	r := &b.requester
+	r.offers = slices.DeleteFunc(r.offers, func(offer receivedOffer) bool { return b.now-offer.receivedAt >= offerLifetime })
 	var offers []probing.Offer
 	// A member passes its first barrier by itself, which shows that it reaches the store.
-	if !p.isStarting() && !p.hasForeignClaimants() {
+	if !b.isStarting() && !b.host.hasForeignClaimants() {
 		for _, offer := range r.offers {
 			offers = append(offers, offer.Offer)
 		}
 	}
-	p.setProber(p.getProbeSnapshot().SelectProber(offers, r.proberID))
+	b.setProber(b.getProbeSnapshot().SelectProber(offers, r.proberID))
 }
 
-func (p *protocol) setProber(proberID uint64) {
-	if r := &p.barriers.requester; proberID != r.proberID {
-		r.proberID, r.hasProber, r.isWaiting = proberID, proberID != p.group.self.ID, false
-		if p.role.isFollower {
+func (b *barriers) setProber(proberID uint64) {
+	if r := &b.requester; proberID != r.proberID {
+		r.proberID, r.hasProber, r.isWaiting = proberID, proberID != b.group.self.ID, false
+		if b.getProbeSnapshot().IsFollower {
 			// No token covers a follower's reads, so the new parent must hear of those that wait.
-			r.requestedEpoch = min(r.requestedEpoch, p.barriers.releasedEpoch)
+			r.requestedEpoch = min(r.requestedEpoch, b.releasedEpoch)
 		}
 	}
 }
 
 // requestProof seals the waiting reads' epoch, and sends it to the prober under a random ID.
-func (p *protocol) requestProof(requestedEpoch uint64) {
-	b := &p.barriers
+func (b *barriers) requestProof(requestedEpoch uint64) {
 	r := &b.requester
-	if !r.hasProber || !p.checker.IsTailVerified() || requestedEpoch <= r.requestedEpoch || !p.isDue(r.lastRequestAt+p.getProbeSnapshot().ComputeRequestInterval()) {
+	if !r.hasProber || !b.checker.IsTailVerified() || requestedEpoch <= r.requestedEpoch || !b.isDue(r.lastRequestAt+b.getProbeSnapshot().ComputeRequestInterval()) {
 		return
 	}
-	b.sealedEpoch = p.intake.sealEpoch()
-	request := sentRequest{id: p.random.Uint64(), epoch: b.sealedEpoch, sentAt: p.now, occupiedThrough: p.occupiedThrough}
+	b.sealedEpoch = b.intake.sealEpoch()
+	request := sentRequest{id: b.random.Uint64(), epoch: b.sealedEpoch, sentAt: b.now, occupiedThrough: b.window.occupiedThrough}
 	r.requests = append(r.requests[max(len(r.requests)+1-maxSentRequests, 0):], request)
-	r.requestedEpoch, r.lastRequestAt = request.epoch, p.now
+	r.requestedEpoch, r.lastRequestAt = request.epoch, b.now
 	if !r.isWaiting {
-		r.isWaiting, r.waitingSince = true, p.now
+		r.isWaiting, r.waitingSince = true, b.now
 	}
-	p.sendTo(r.proberID, proofRequest{request.id})
+	b.sendTo(r.proberID, proofRequest{request.id})
 }
 
 // handleProofResponse applies the checks of a 404 that only this member can make.
 // The prober may know less of the log, and take a deleted entry for the tail.
-func (p *protocol) handleProofResponse(m proofResponse) {
-	r := &p.barriers.requester
+func (b *barriers) handleProofResponse(m proofResponse) {
+	r := &b.requester
 	index := slices.IndexFunc(r.requests, func(request sentRequest) bool { return request.id == m.requestID })
 	if index >= 0 {
 		request := r.requests[index]
-		if !p.checker.CanAcceptPeerProof(m.position, request.occupiedThrough) {
+		if !b.checker.CanAcceptPeerProof(m.position, request.occupiedThrough) {
 			return
 		}
-		p.barriers.addProof(request.epoch, m.position)
-		p.checker.ObserveVacancy(m.position+1, request.sentAt)
-		p.counters.SharedProofCount++
+		b.addProof(request.epoch, m.position)
+		b.checker.ObserveVacancy(m.position+1, request.sentAt)
+		b.counters.SharedProofCount++
 		r.answeredEpoch = max(r.answeredEpoch, request.epoch)
 	}
 	// A response to a request that a token has released also shows that the prober works.
@@ -123,22 +121,22 @@ func (p *protocol) handleProofResponse(m proofResponse) {
 
 // reliesOnProber reports whether the waiting reads need no probe by this member.
 // They do once a response is overdue, or a proof lies beyond a tail that has stopped.
-func (p *protocol) reliesOnProber() bool {
-	r := &p.barriers.requester
-	if !r.hasProber || !p.checker.IsTailVerified() {
+func (b *barriers) reliesOnProber() bool {
+	r := &b.requester
+	if !r.hasProber || !b.checker.IsTailVerified() {
 		return false
 	}
-	timeout := max(p.health.putLatency.getHedgeDelay(), p.health.getLatency.getHedgeDelay())
-	if p.role.isFollower {
+	timeout := max(b.health.putLatency.getHedgeDelay(), b.health.getLatency.getHedgeDelay())
+	if b.getProbeSnapshot().IsFollower {
 		// Its own few probes seldom help, and take its share from the core. A failed parent is replaced sooner than this.
 		timeout *= 2
-	} else if r.isWaiting && p.isDue(r.waitingSince+p.getProbeSnapshot().ComputeProofTimeout()) {
+	} else if r.isWaiting && b.isDue(r.waitingSince+b.getProbeSnapshot().ComputeProofTimeout()) {
 		return false
 	}
 	if len(r.requests) == 0 {
-		return r.requestedEpoch <= p.barriers.releasedEpoch
+		return r.requestedEpoch <= b.releasedEpoch
 	}
-	return !p.isDue(r.requests[0].sentAt + timeout)
+	return !b.isDue(r.requests[0].sentAt + timeout)
 }
 
 func (r *requester) dropRequests(releasedEpoch uint64) {

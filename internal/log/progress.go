@@ -21,6 +21,9 @@ const (
 // writeProgress tracks whether this member can get writes committed, and
 // whether its own PUTs are answered. storeHealth shows neither while GETs succeed.
 type writeProgress struct {
+	*stepContext
+	health *storeHealth
+
 	// committedAt and waitingSince are Status.WriteCommittedAt and Status.WriteWaitingSince.
 	committedAt, waitingSince time.Duration
 	// hasRecords means that the member waits for its own records, and not only for a claim.
@@ -36,8 +39,11 @@ type writeProgress struct {
 	loggedAt        time.Duration
 }
 
-func newWriteProgress() writeProgress {
-	return writeProgress{committedAt: distantPast, waitingSince: distantFuture, lastClaimAt: distantPast, retriedAt: distantFuture, loggedAt: distantPast}
+func newWriteProgress(step *stepContext, health *storeHealth) writeProgress {
+	return writeProgress{
+		stepContext: step, health: health,
+		committedAt: distantPast, waitingSince: distantFuture, lastClaimAt: distantPast, retriedAt: distantFuture, loggedAt: distantPast,
+	}
 }
 
 func (w *writeProgress) startWaiting(now time.Duration) {
@@ -91,24 +97,23 @@ func (p *protocol) observeCommit(s *slot) {
 }
 
 // trackWrites starts the wait for new records, and logs failing PUTs.
-func (p *protocol) trackWrites(hasRecords bool) {
-	w := &p.writes
+func (w *writeProgress) trackWrites(hasRecords bool) {
 	if hasRecords {
 		w.hasRecords = true
-		w.startWaiting(p.now)
+		w.startWaiting(w.now)
 	}
-	switch isFailing := p.isPutFailing(); {
-	case isFailing && p.now-putLogDelay >= w.retriedAt && p.now >= w.loggedAt+putLogInterval && w.lastClaimAt > w.loggedAt:
-		w.isFailureLogged, w.loggedAt = true, p.now
+	switch isFailing := w.isPutFailing(); {
+	case isFailing && w.now-putLogDelay >= w.retriedAt && w.now >= w.loggedAt+putLogInterval && w.lastClaimAt > w.loggedAt:
+		w.isFailureLogged, w.loggedAt = true, w.now
 		var cause any = "no response"
 		if w.lastError != nil {
 			cause = w.lastError
 		}
-		p.logger.Warn("the object store does not accept this member's log writes", "error", cause,
-			"failed_request_count", w.unansweredCount, "duration", p.now-w.unansweredSince)
+		w.logger.Warn("the object store does not accept this member's log writes", "error", cause,
+			"failed_request_count", w.unansweredCount, "duration", w.now-w.unansweredSince)
 	case w.unansweredCount == 0 && w.isFailureLogged:
 		w.isFailureLogged = false
-		p.logger.Info("the object store accepts this member's log writes again")
+		w.logger.Info("the object store accepts this member's log writes again")
 	}
 }
 
@@ -117,11 +122,11 @@ func (p *protocol) needsWriteProbe() bool {
 	return p.frontier == p.committed && p.isDue(max(p.writes.waitingSince, p.opener.lastOpenAt)+writeProbeInterval)
 }
 
-func (p *protocol) isPutFailing() bool {
-	return p.health.isOverdue(p.writes.unansweredRequests, p.now)
+func (w *writeProgress) isPutFailing() bool {
+	return w.health.isOverdue(w.unansweredRequests, w.now)
 }
 
 // canReachStore reports whether a claim by this member is likely to be answered.
-func (p *protocol) canReachStore() bool {
-	return !p.health.isFailing(p.now) && (!p.isPutFailing() || p.now > p.writes.lastClaimAt+putRetryInterval)
+func (w *writeProgress) canReachStore() bool {
+	return !w.health.isFailing(w.now) && (!w.isPutFailing() || w.now > w.lastClaimAt+putRetryInterval)
 }

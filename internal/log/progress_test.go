@@ -159,7 +159,7 @@ func TestIdleMemberNoticesRefusedWrites(t *testing.T) {
 func TestWriteStallLastsUntilTheOldestOwnBatchCommits(t *testing.T) {
 	p := newProtocol(Config{SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
 	cutBatch := func(sequence uint64) *pooledBatch {
-		p.trackWrites(true)
+		p.writes.trackWrites(true)
 		batch := &pooledBatch{Batch: logformat.Batch{ID: logformat.BatchID{Incarnation: p.incarnation, Sequence: sequence}, Payload: []byte{1}}, createdAt: p.now, isOwn: true}
 		p.pool.add(batch)
 		return batch

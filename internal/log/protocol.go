@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -38,67 +37,24 @@ func (e *TombstoneError) Error() string {
 
 func (e *TombstoneError) Unwrap() error { return ErrTruncated }
 
-// effects is the work that the protocol hands to its caller.
-type effects struct {
-	claims     []claimRequest
-	fetches    []fetchRequest
-	multicasts []multicast
-	unicasts   []unicast
-	prefetches []logformat.Batch
-	checks     integrity.Requests
-	delivery   Delivery
-	// wakeAt is when step must run again, if no input comes first.
-	wakeAt time.Duration
-}
-
-type multicast struct {
-	receivers []*peerState
-	message   message
-}
-
-type unicast struct {
-	receiverID uint64
-	message    message
-}
-
-// environment is what the protocol may know of the outside when it runs.
-type environment struct {
-	now time.Duration
-	// storeTime is the estimate of the store's time, in Unix milliseconds.
-	storeTime int64
-	// consumerTime is storeTime as the consumer's log time.
-	consumerTime int64
-	// isConsumerFull stops the committed prefix until the consumer catches up.
-	isConsumerFull bool
-	// namesPredecessors selects entry format 2 for this member's claims.
-	namesPredecessors bool
-}
-
 // protocol decides which requests and messages to send. It does no I/O, and
 // only one task uses it. That task sets environment, passes inputs to the
 // handle methods, and calls step.
+//
+// Its own methods open, claim, fetch, decide and commit positions. The checks of the store (checker),
+// the view of the peers (group), the followers (tree) and the reads (barriers) each own their state.
 type protocol struct {
-	environment
+	stepContext
+	window
 	clusterID uint64
 	tuning    Tuning
-	logger    *slog.Logger
-	random    *rand.Rand
 	intake    *intake
 	// incarnation distinguishes this Log's batches from all others.
 	incarnation uint64
 	// lastCutSequence belongs to the newest batch with a payload.
 	lastCutSequence uint64
 
-	// committed <= occupiedThrough <= frontier.
-	// Every entry up to committed has been delivered.
-	committed uint64
-	// Every position up to occupiedThrough is occupied.
-	occupiedThrough uint64
-	// frontier is the highest position that the group must resolve. A foreign
-	// entry further ahead does not move it, so the group leaves no holes below one.
-	frontier uint64
-	logTime  int64
-	slots    map[uint64]*slot
+	logTime int64
 	// decidedBytes is the size of the entries in slots.
 	decidedBytes int
 	// confirmedAt is when this member last learnt something from the store, directly or through a peer.
@@ -106,7 +62,7 @@ type protocol struct {
 
 	checker    *integrity.Checker
 	pool       batchPool
-	group      group
+	group      *group
 	health     storeHealth
 	contention contention
 	schedule   pacing.Schedule
@@ -114,26 +70,13 @@ type protocol struct {
 	budget     budget
 	opener     opener
 	tailReader tailReader
-	role       role
-	upstream   upstream
-	downstream downstream
+	tree       tree
 	barriers   barriers
 	relay      relay
 	writes     writeProgress
 
-	// members is the core of the group as of this step, or this member alone if it follows.
-	members                          []*peerState
-	lastHeartbeatAt, nextHeartbeatAt time.Duration
-	isStraggler                      bool
-	assemblyBuffer                   []byte
-	payloadEncoder                   logformat.PayloadEncoder
-
-	counters Counters
-	effects  effects
-	// failure stops the log.
-	failure error
-	// finalMessages are broadcast after a failure.
-	finalMessages []message
+	assemblyBuffer []byte
+	payloadEncoder logformat.PayloadEncoder
 }
 
 func newProtocol(config Config, source rand.Source, intake *intake, incarnation uint64) *protocol {
@@ -141,31 +84,33 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 	tuning.PutBudget = cmp.Or(tuning.PutBudget, DefaultPutBudget)
 	tuning.CoreSize = cmp.Or(tuning.CoreSize, topology.DefaultCoreSize)
 	p := &protocol{
-		clusterID:       config.ClusterID,
-		tuning:          tuning,
-		random:          rand.New(source),
-		intake:          intake,
-		incarnation:     incarnation,
-		committed:       config.Position,
-		occupiedThrough: config.Position,
-		frontier:        config.Position,
-		slots:           map[uint64]*slot{},
-		confirmedAt:     distantPast,
-		pool:            batchPool{byID: map[logformat.BatchID]*pooledBatch{}},
-		group:           group{self: peerState{Peer: Peer{ID: config.MemberID, Zone: config.Zone}, couldClaimAt: distantPast}, coreSize: tuning.CoreSize},
-		health:          storeHealth{slowdown: 1},
-		contention:      newContention(),
-		opener:          opener{lastOpenAt: distantPast, pacedUntil: distantPast},
-		tailReader:      tailReader{lastPollAt: distantPast, replay: replayWindow{size: initialReplayWindow, answeredSentAt: distantPast}},
-		barriers:        barriers{lastEvidenceAt: distantPast, pacedUntil: distantPast},
-		growth:          growthMeter{measuredAt: distantPast, largeEntryBytes: cmp.Or(tuning.LargeEntryBytes, defaultLargeEntryBytes)},
-		relay:           relay{lastRequestAt: distantPast},
-		nextHeartbeatAt: distantPast,
-		logger:          config.Logger,
-		writes:          newWriteProgress(),
+		clusterID:   config.ClusterID,
+		tuning:      tuning,
+		stepContext: stepContext{logger: config.Logger, random: rand.New(source)},
+		intake:      intake,
+		incarnation: incarnation,
+		window:      window{committed: config.Position, occupiedThrough: config.Position, frontier: config.Position, slots: map[uint64]*slot{}},
+		confirmedAt: distantPast,
+		pool:        batchPool{byID: map[logformat.BatchID]*pooledBatch{}},
+		health:      storeHealth{slowdown: 1},
+		contention:  newContention(),
+		opener:      opener{lastOpenAt: distantPast, pacedUntil: distantPast},
+		tailReader:  tailReader{lastPollAt: distantPast, replay: replayWindow{size: initialReplayWindow, answeredSentAt: distantPast}},
+		growth:      growthMeter{measuredAt: distantPast, largeEntryBytes: cmp.Or(tuning.LargeEntryBytes, defaultLargeEntryBytes)},
 	}
 	p.checker = p.newChecker(config)
-	p.members = p.group.listMembers(nil, 0)
+	p.group = newGroup(&p.stepContext, Peer{ID: config.MemberID, Zone: config.Zone}, tuning.CoreSize)
+	p.budget = budget{stepContext: &p.stepContext}
+	p.writes = newWriteProgress(&p.stepContext, &p.health)
+	p.relay = relay{stepContext: &p.stepContext, window: &p.window, checker: p.checker, health: &p.health, clusterID: p.clusterID, lastRequestAt: distantPast}
+	p.barriers = barriers{
+		stepContext: &p.stepContext, host: p, window: &p.window, checker: p.checker, health: &p.health, group: p.group, intake: intake,
+		lastEvidenceAt: distantPast, pacedUntil: distantPast,
+	}
+	p.tree = tree{
+		stepContext: &p.stepContext, host: p, window: &p.window, checker: p.checker, group: p.group, pool: &p.pool, relay: &p.relay, reads: &p.barriers,
+		fixedFanOut: tuning.FanOut,
+	}
 	p.updatePlan()
 	return p
 }
@@ -175,15 +120,15 @@ func (p *protocol) step() effects {
 	p.effects.wakeAt = distantFuture
 	p.commitPrefix()
 	p.growth.update(p.now)
-	p.releaseBarriers()
+	p.barriers.releaseBarriers()
 	p.runChecks()
 	p.updateGroup()
 	p.updateSchedule()
 
 	hasRecords, requestedEpoch := p.intake.getDemand(p.now)
-	p.trackWrites(hasRecords)
-	if hasDemand := hasRecords || p.needsWriteProbe() || p.downstream.hasDemand(); p.role.isFollower {
-		p.submitBatches(hasDemand)
+	p.writes.trackWrites(hasRecords)
+	if hasDemand := hasRecords || p.needsWriteProbe() || p.tree.hasSubmissions(); p.tree.isFollower() {
+		p.tree.submitBatches(hasDemand)
 	} else {
 		p.openPosition(hasDemand, requestedEpoch)
 	}
@@ -192,45 +137,15 @@ func (p *protocol) step() effects {
 		p.pollForeignPositions()
 	} else {
 		p.followTail()
-		p.probeTail(requestedEpoch)
+		p.barriers.probeTail(requestedEpoch)
 	}
-	p.checker.ScheduleConfirmations(p.health.getLatency.getHedgeDelay(), p.countGroupMembers() > 1)
-	p.sendUpdate()
+	p.checker.ScheduleConfirmations(p.health.getLatency.getHedgeDelay(), p.tree.countGroupMembers() > 1)
+	p.tree.sendUpdate()
 	p.checkInvariants()
 
 	result := p.effects
 	result.checks, p.effects = p.checker.TakeRequests(), effects{}
 	return result
-}
-
-// isDue reports whether deadline has come, and otherwise arranges a step for it.
-func (p *protocol) isDue(deadline time.Duration) bool {
-	if deadline <= p.now {
-		return true
-	}
-	p.scheduleStep(deadline)
-	return false
-}
-
-// scheduleStep arranges a step at deadline, if that lies in the future.
-func (p *protocol) scheduleStep(deadline time.Duration) {
-	if deadline > p.now {
-		p.effects.wakeAt = min(p.effects.wakeAt, deadline)
-	}
-}
-
-// getSlot returns the slot of a position, or nil if the position is committed
-// or too far ahead to track.
-func (p *protocol) getSlot(position uint64) *slot {
-	if position <= p.committed || position > p.committed+peerWindow {
-		return nil
-	}
-	s := p.slots[position]
-	if s == nil {
-		s = &slot{position: position}
-		p.slots[position] = s
-	}
-	return s
 }
 
 // markOccupied records that s holds an object, to be fetched after fetchDelay
@@ -239,14 +154,6 @@ func (p *protocol) markOccupied(s *slot, fetchDelay time.Duration) {
 	if !s.isOccupied || p.now+fetchDelay < s.fetchAt {
 		s.isOccupied, s.fetchAt = true, p.now+fetchDelay
 	}
-}
-
-// skipOccupied returns the last position of the occupied run that follows position.
-func (p *protocol) skipOccupied(position uint64) uint64 {
-	for s := p.slots[position+1]; s != nil && s.isOccupied; s = p.slots[position+1] {
-		position++
-	}
-	return position
 }
 
 // decide records the entry of s. The caller has it from the store under a pin,
@@ -262,7 +169,7 @@ func (p *protocol) decide(s *slot, entry logformat.Entry) {
 	if entry.IsStray() {
 		p.logger.Warn("a log object of another cluster counts as an empty entry", "key", logformat.FormatKey(s.position))
 	}
-	p.occupiedThrough = max(p.occupiedThrough, p.checker.ObserveEntry(s.entry))
+	p.observeOccupied(p.checker.ObserveEntry(s.entry))
 	if s.isOpen {
 		p.checker.ObserveRaceEnd(s.position, s.openedAt, time.Duration(p.storeTime-entry.Timestamp)*time.Millisecond)
 	}
@@ -283,7 +190,7 @@ func (p *protocol) decide(s *slot, entry logformat.Entry) {
 		pooled.isDecided, pooled.target = true, max(pooled.target, s.position)
 	}
 	if p.checker.CanRelay() {
-		p.downstream.observeEntry(entry)
+		p.tree.observeEntry(entry)
 	}
 	isForeign := p.isForeign(entry.ClaimantID)
 	p.observeMarker(s, isForeign)
@@ -303,10 +210,7 @@ func (p *protocol) decide(s *slot, entry logformat.Entry) {
 
 func (p *protocol) addToPool(batch *pooledBatch) {
 	p.pool.add(batch)
-	// A follower passes its submissions down only once they have returned from the core.
-	if isSubmitted := p.role.isFollower && batch.hasOrigin && batch.originID == p.group.self.ID; !isSubmitted {
-		p.downstream.observeBatch(batch.Batch)
-	}
+	p.tree.observeBatch(batch)
 	if len(batch.Payload) > 0 {
 		p.effects.prefetches = append(p.effects.prefetches, batch.Batch)
 	}
@@ -334,7 +238,7 @@ func (p *protocol) commitPrefix() {
 	}
 	p.occupiedThrough = p.skipOccupied(max(p.occupiedThrough, p.committed))
 	p.frontier = p.skipOccupied(max(p.frontier, p.occupiedThrough))
-	if p.committed/pruneEntryCount > previous/pruneEntryCount || p.now >= p.nextHeartbeatAt {
+	if p.committed/pruneEntryCount > previous/pruneEntryCount || p.now >= p.group.nextHeartbeatAt {
 		p.pool.prune(p.committed, p.now)
 	}
 }

@@ -3,6 +3,7 @@ package log
 import (
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
@@ -18,6 +19,12 @@ const (
 // relay passes entries to a member that the store does not answer, or answers with 404. It cannot
 // fetch those whose batches it never received, such as a foreign claimant's.
 type relay struct {
+	*stepContext
+	window    *window
+	checker   *integrity.Checker
+	health    *storeHealth
+	clusterID uint64
+
 	// entries end at the committed position, with no gap.
 	entries   []logformat.Entry
 	byteCount int
@@ -36,35 +43,35 @@ func (r *relay) addEntry(entry logformat.Entry) {
 }
 
 // requestEntries asks a peer for the entries up to peerCommitted that this member lacks.
-func (p *protocol) requestEntries(peerID, peerCommitted uint64) {
+func (r *relay) requestEntries(peerID, peerCommitted uint64) {
 	// The store can answer enough requests to count as healthy, and still fail each GET of the entry that blocks the prefix.
-	next := p.slots[p.committed+1]
+	next := r.window.slots[r.window.committed+1]
 	isBlocked := next != nil && next.entry == nil && next.fetches.count >= relayFetchCount && next.fetches.inFlightCount == 0
-	if !isBlocked && !p.health.isFailing(p.now) && !p.checker.IsNextEntryMissing() || p.now < p.relay.lastRequestAt+relayRequestInterval {
+	if !isBlocked && !r.health.isFailing(r.now) && !r.checker.IsNextEntryMissing() || r.now < r.lastRequestAt+relayRequestInterval {
 		return
 	}
 	var request entryRequest
-	for position := p.committed + 1; position <= min(peerCommitted, p.committed+fetchWindow); position++ {
-		if s := p.slots[position]; s == nil || s.entry == nil {
+	for position := r.window.committed + 1; position <= min(peerCommitted, r.window.committed+fetchWindow); position++ {
+		if s := r.window.slots[position]; s == nil || s.entry == nil {
 			request.positions = append(request.positions, position)
 		}
 	}
 	if len(request.positions) > 0 {
-		p.relay.lastRequestAt = p.now
-		p.sendTo(peerID, request)
+		r.lastRequestAt = r.now
+		r.sendTo(peerID, request)
 	}
 }
 
-func (p *protocol) handleEntryRequest(senderID uint64, m entryRequest) {
-	if !p.checker.CanRelay() {
+func (r *relay) handleEntryRequest(senderID uint64, m entryRequest) {
+	if !r.checker.CanRelay() {
 		return
 	}
-	entries, byteCount := p.relay.entries, 0
+	entries, byteCount := r.entries, 0
 	for _, position := range m.positions {
-		if position <= p.committed && p.committed-position < uint64(len(entries)) && byteCount < targetBatchBytes {
-			object := logformat.EncodeEntry(entries[position-entries[0].Position], p.clusterID)
+		if position <= r.window.committed && r.window.committed-position < uint64(len(entries)) && byteCount < targetBatchBytes {
+			object := logformat.EncodeEntry(entries[position-entries[0].Position], r.clusterID)
 			byteCount += len(object)
-			p.sendTo(senderID, entryResponse{position, object})
+			r.sendTo(senderID, entryResponse{position, object})
 		}
 	}
 }

@@ -98,7 +98,7 @@ func (p *protocol) observeProposalDelay(sender *peerState, target uint64) {
 func (p *protocol) echoAnnouncement(sender *peerState, m announcement) {
 	s := p.slots[m.position]
 	if s != nil && s.isOpen && s.entry == nil && s.announcement == nil && s.rank < echoCount &&
-		p.now < sender.erraticUntil && slices.Contains(p.members, sender) {
-		p.broadcast(m)
+		p.now < sender.erraticUntil && slices.Contains(p.group.members, sender) {
+		p.group.broadcast(m)
 	}
 }

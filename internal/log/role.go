@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/log/topology"
 )
 
@@ -41,30 +40,30 @@ type role struct {
 
 // getQueueDelay returns how long a message may wait behind batches. Every timeout that changes a
 // role or a parent includes it, because such a change sends batches again and lengthens the queues.
-func (p *protocol) getQueueDelay() time.Duration {
+func (t *tree) getQueueDelay() time.Duration {
 	const queuedEntryCount, maxQueueDelay = 8, 3 * time.Second
-	return min(estimateTransferTime(max(p.pool.undecidedBytes, queuedEntryCount*int(p.growth.meanEntryBytes))), maxQueueDelay)
+	return min(estimateTransferTime(max(t.pool.undecidedBytes, queuedEntryCount*int(t.host.describePace().meanEntryBytes))), maxQueueDelay)
 }
 
 // listCore returns the members of the group that can be parents, this one first.
-func (p *protocol) listCore() []topology.Member {
+func (t *tree) listCore() []topology.Member {
 	var core []topology.Member
 	claimantCount := 0
-	for _, member := range p.members {
+	for _, member := range t.group.members {
 		if member.canClaim {
 			claimantCount++
 		}
 	}
-	queueDelay := p.getQueueDelay()
+	queueDelay := t.getQueueDelay()
 	gracePeriod := queueDelay
-	if 2*claimantCount > min(len(p.members), p.tuning.CoreSize) {
+	if 2*claimantCount > min(len(t.group.members), t.group.coreSize) {
 		gracePeriod += claimGracePeriod
-	} else if p.now-p.writes.committedAt < racerTimeout+queueDelay {
+	} else if t.now-t.host.describePace().writeCommittedAt < racerTimeout+queueDelay {
 		gracePeriod += overloadGracePeriod
 	}
-	for index, member := range p.members {
-		if index == 0 || !member.isOldRelease(p.now) && !member.link.report.isLeaving {
-			isExcused := p.now-member.couldClaimAt < gracePeriod && (index == 0 || p.now-member.heardAt < racerTimeout+queueDelay)
+	for index, member := range t.group.members {
+		if index == 0 || !member.isOldRelease(t.now) && !member.link.report.isLeaving {
+			isExcused := t.now-member.couldClaimAt < gracePeriod && (index == 0 || t.now-member.heardAt < racerTimeout+queueDelay)
 			core = append(core, topology.Member{ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim || isExcused})
 		}
 	}
@@ -72,12 +71,12 @@ func (p *protocol) listCore() []topology.Member {
 }
 
 // describeGroup returns the view that this member passes to its followers.
-func (p *protocol) describeGroup() groupView {
-	if p.role.isFollower {
-		return p.upstream.view
+func (t *tree) describeGroup() groupView {
+	if t.role.isFollower {
+		return t.upstream.view
 	}
-	view := groupView{memberCount: uint64(p.countGroupMembers()), usualDelay: p.group.usualDelay, probeSlowdownPercent: uint64(100 * p.budget.plan.ProbeSlowdown)}
-	for _, member := range p.listCore() {
+	view := groupView{memberCount: uint64(t.countGroupMembers()), usualDelay: t.group.usualDelay, probeSlowdownPercent: uint64(100 * t.host.describePace().probeSlowdown)}
+	for _, member := range t.listCore() {
 		if member.CanClaim {
 			view.coreIDs = append(view.coreIDs, member.ID)
 		}
@@ -86,50 +85,49 @@ func (p *protocol) describeGroup() groupView {
 }
 
 // countGroupMembers counts the core and all its followers.
-func (p *protocol) countGroupMembers() int {
-	count := p.upstream.view.memberCount
-	if !p.role.isFollower {
-		count = uint64(len(p.members)) + p.downstream.memberCount
-		for _, member := range p.members[1:] {
+func (t *tree) countGroupMembers() int {
+	count := t.upstream.view.memberCount
+	if !t.role.isFollower {
+		count = uint64(len(t.group.members)) + t.downstream.totals.memberCount
+		for _, member := range t.group.members[1:] {
 			count += member.link.report.followerCount
 		}
 	}
 	// A follower that changes its parent is counted twice for a moment.
-	return int(min(max(count, 1), uint64(len(p.group.peers)+1)))
+	return int(min(max(count, 1), uint64(len(t.group.peers)+1)))
 }
 
 // leaveCoreIfSurplus runs before each heartbeat of a core member.
-func (p *protocol) leaveCoreIfSurplus() {
-	core := p.listCore()
-	if p.now < p.role.stayUntil || !topology.IsSurplus(core, p.tuning.CoreSize) {
+func (t *tree) leaveCoreIfSurplus() {
+	core := t.listCore()
+	if t.now < t.role.stayUntil || !topology.IsSurplus(core, t.group.coreSize) {
 		return
 	}
 	// Nobody forwards a follower's messages.
 	parents := slices.DeleteFunc(core[1:], func(member topology.Member) bool {
-		peer := p.group.findPeer(member.ID)
-		return !p.isReachable(peer) || p.now-peer.link.directAt >= linkTimeout
+		peer := t.group.findPeer(member.ID)
+		return !t.group.isReachable(peer) || t.now-peer.link.directAt >= linkTimeout
 	})
 	if len(parents) == 0 {
 		return
 	}
 	// The peers keep this member in their groups for silenceTimeout, so its claims in flight are not foreign.
-	p.group.self.canClaim, p.group.self.couldClaimAt = false, distantPast
-	p.broadcast(p.describeSelf())
-	p.broadcast(linkReport{isLeaving: true})
+	t.group.self.canClaim, t.group.self.couldClaimAt = false, distantPast
+	t.group.broadcast(t.host.describeSelf())
+	t.group.broadcast(linkReport{isLeaving: true})
 
-	view := p.describeGroup()
-	p.upstream = upstream{view: view, viewAt: p.now, orphanedAt: distantFuture, queriedAt: distantPast, submitAt: p.now}
+	view := t.describeGroup()
+	t.upstream = upstream{view: view, viewAt: t.now, orphanedAt: distantFuture, queriedAt: distantPast, submitAt: t.now}
 	for _, member := range parents {
 		// A heartbeat says as much as a parentReport.
-		peer := p.group.findPeer(member.ID)
+		peer := t.group.findPeer(member.ID)
 		peer.parent.report = parentReport{state: getCoreState(member.CanClaim), isInCore: true, view: view}
-		peer.parent.reportedAt, peer.parent.askedAt = p.now, distantFuture
+		peer.parent.reportedAt, peer.parent.askedAt = t.now, distantFuture
 	}
-	p.role = role{isFollower: true, leftCoreAt: p.now, vacantSince: distantFuture}
-	p.group.clearMesh()
-	p.members, p.contention = p.members[:1], newContention()
-	p.counters.CoreExitCount++
-	p.logger.Debug("this member follows the core of its group")
+	t.role = role{isFollower: true, leftCoreAt: t.now, vacantSince: distantFuture}
+	t.group.clearMesh()
+	t.counters.CoreExitCount++
+	t.logger.Debug("this member follows the core of its group")
 }
 
 func getCoreState(canClaim bool) parentState {
@@ -140,56 +138,52 @@ func getCoreState(canClaim bool) parentState {
 }
 
 // isCoreNeeded reports whether this follower should join the core now.
-func (p *protocol) isCoreNeeded() bool {
-	r, u := &p.role, &p.upstream
+func (t *tree) isCoreNeeded() bool {
+	r, u := &t.role, &t.upstream
 	if u.parent == nil {
-		return p.isDue(u.orphanedAt + racerTimeout + p.getQueueDelay())
+		return t.isDue(u.orphanedAt + racerTimeout + t.getQueueDelay())
 	}
 	// A late member would slow the races, unless no other can claim.
-	if u.vacancyCount == 0 || !p.isFitToClaim() || u.isLate() && len(u.view.coreIDs) > 0 {
+	if u.vacancyCount == 0 || !t.host.isFitToClaim() || u.isLate() && len(u.view.coreIDs) > 0 {
 		r.vacantSince = distantFuture
 		return false
 	}
 	if r.vacantSince == distantFuture {
-		r.vacantSince, r.vacancyDraw = max(p.now, r.leftCoreAt+rejoinDelay), p.random.Float64()
+		r.vacantSince, r.vacancyDraw = max(t.now, r.leftCoreAt+rejoinDelay), t.random.Float64()
 	}
 	// About one follower for each vacancy joins before the others hear of it.
-	followerCount := max(p.countGroupMembers()-len(u.view.coreIDs), 1)
+	followerCount := max(t.countGroupMembers()-len(u.view.coreIDs), 1)
 	spread := heartbeatInterval * time.Duration(followerCount) / time.Duration(u.vacancyCount)
-	return p.isDue(r.vacantSince + minVacancyDelay + 2*p.getQueueDelay() + time.Duration(r.vacancyDraw*float64(spread)))
+	return t.isDue(r.vacantSince + minVacancyDelay + 2*t.getQueueDelay() + time.Duration(r.vacancyDraw*float64(spread)))
 }
 
 // joinCore takes the parent's view as the first heartbeats of the core. Otherwise this
 // member would race alone until they arrive, and take the others' entries for foreign.
-func (p *protocol) joinCore() {
-	u := &p.upstream
-	for _, member := range p.listViewedCore() {
-		peer := p.group.findPeer(member.ID)
+func (t *tree) joinCore() {
+	u := &t.upstream
+	for _, member := range t.listViewedCore() {
+		peer := t.group.findPeer(member.ID)
 		peer.heardAt, peer.isBidirectional, peer.canClaim = max(peer.heardAt, u.viewAt), true, true
-		peer.idealRacerCount, peer.proposedThrough = p.group.self.idealRacerCount, p.opener.highestOpen
+		peer.idealRacerCount, peer.proposedThrough = t.group.self.idealRacerCount, t.host.describePace().highestOpen
 		peer.link = link{reportedAt: u.viewAt, directAt: u.viewAt}
 	}
-	p.group.addContacts(u.view.coreIDs, p.now)
-	p.group.updateMesh(p.now)
-	p.group.self.proposedThrough = p.opener.highestOpen
-	for _, s := range p.slots {
-		// The racers of the positions that are open already do not include this member.
-		s.isPlanned, s.rank = false, pacing.MaxRacerCount
+	t.group.addContacts(u.view.coreIDs)
+	t.group.updateMesh()
+	t.group.self.proposedThrough = t.host.describePace().highestOpen
+	if t.now-t.role.leftCoreAt < rejoinDelay {
+		t.role.stayUntil = t.now + rejoinDelay
 	}
-	if p.now-p.role.leftCoreAt < rejoinDelay {
-		p.role.stayUntil = p.now + rejoinDelay
-	}
-	p.role.isFollower, p.upstream, p.nextHeartbeatAt = false, upstream{}, p.now
-	p.setProber(p.group.self.ID)
-	p.expediteOwnBatches()
-	p.counters.CoreEntryCount++
-	p.logger.Debug("this member joins the core of its group")
+	t.role.isFollower, t.upstream, t.group.nextHeartbeatAt = false, upstream{}, t.now
+	t.reads.setProber(t.group.self.ID)
+	t.expediteOwnBatches()
+	t.counters.CoreEntryCount++
+	t.logger.Debug("this member joins the core of its group")
 }
 
 // listViewedCore returns the known peers that the parent's view lists as the core.
-func (p *protocol) listViewedCore() (core []topology.Member) {
-	for _, id := range p.upstream.view.coreIDs {
-		if peer := p.group.findPeer(id); peer != nil {
+func (t *tree) listViewedCore() (core []topology.Member) {
+	for _, id := range t.upstream.view.coreIDs {
+		if peer := t.group.findPeer(id); peer != nil {
 			core = append(core, topology.Member{ID: id, Zone: peer.Zone, CanClaim: true})
 		}
 	}
@@ -197,8 +191,15 @@ func (p *protocol) listViewedCore() (core []topology.Member) {
 }
 
 // referToCore answers a core member that this follower's core may not know of.
-func (p *protocol) referToCore(senderID uint64) {
-	if p.role.isFollower && p.upstream.parent != nil && !slices.Contains(p.upstream.view.coreIDs, senderID) {
-		p.sendTo(senderID, parentReport{committed: p.committed, view: p.upstream.view})
+func (t *tree) referToCore(senderID uint64) {
+	if t.role.isFollower && t.upstream.parent != nil && !slices.Contains(t.upstream.view.coreIDs, senderID) {
+		t.sendTo(senderID, parentReport{committed: t.window.committed, view: t.upstream.view})
+	}
+}
+
+// addContacts has a heartbeat sent at once to the members of a core that this one has not heard of.
+func (t *tree) addContacts(ids []uint64) {
+	if !t.role.isFollower && t.group.addContacts(ids) {
+		t.group.advanceHeartbeat()
 	}
 }

@@ -21,54 +21,52 @@ type link struct {
 
 // isReachable reports whether peer is known to hear this member directly.
 // A peer that has never heard it may not have it in its mesh, and then does not list it as unheard.
-func (p *protocol) isReachable(peer *peerState) bool {
-	return p.now-peer.link.reportedAt < linkTimeout && peer.isBidirectional && !slices.Contains(peer.link.report.unheardIDs, p.group.self.ID)
+func (g *group) isReachable(peer *peerState) bool {
+	return g.now-peer.link.reportedAt < linkTimeout && peer.isBidirectional && !slices.Contains(peer.link.report.unheardIDs, g.self.ID)
 }
 
-// updateRoutes runs with each heartbeat, and returns the report that accompanies it.
-func (p *protocol) updateRoutes() linkReport {
-	report := linkReport{followerCount: p.downstream.memberCount, writeRate: p.sumWriteRates()}
+// updateRoutes runs with each heartbeat, and fills in the lists of the report that accompanies it.
+func (g *group) updateRoutes(report *linkReport) {
 	var forwarders []*peerState
-	for _, peer := range p.group.mesh {
-		if p.now-peer.link.directAt >= linkTimeout {
+	for _, peer := range g.mesh {
+		if g.now-peer.link.directAt >= linkTimeout {
 			report.unheardIDs = append(report.unheardIDs, peer.ID)
 		}
-		if peer.delay.IsLate(p.group.usualDelay) {
+		if peer.delay.IsLate(g.usualDelay) {
 			report.lateIDs = append(report.lateIDs, peer.ID)
 		}
-		if p.isReachable(peer) {
+		if g.isReachable(peer) {
 			forwarders = append(forwarders, peer)
 		} else {
 			report.unreachableIDs = append(report.unreachableIDs, peer.ID)
 		}
 	}
-	for _, peer := range p.group.mesh {
+	for _, peer := range g.mesh {
 		peer.link.via = nil
 		if !slices.Contains(report.unreachableIDs, peer.ID) {
 			continue
 		}
 		for index := range forwarders {
 			// Starting at an offset spreads the routes over the members.
-			forwarder := forwarders[((p.group.self.ID^peer.ID)+uint64(index))%uint64(len(forwarders))]
+			forwarder := forwarders[((g.self.ID^peer.ID)+uint64(index))%uint64(len(forwarders))]
 			if slices.Contains(forwarder.heardIDs, peer.ID) && !slices.Contains(forwarder.link.report.unreachableIDs, peer.ID) {
 				peer.link.via = forwarder
 				break
 			}
 		}
 	}
-	return report
 }
 
 // isLate reports whether most peers find this member late. It then leaves the
 // races to them, because they would also hear late of its wins.
-func (p *protocol) isLate() bool {
+func (g *group) isLate() bool {
 	reportCount := 0
-	for _, peer := range p.members[1:] {
-		if slices.Contains(peer.link.report.lateIDs, p.group.self.ID) {
+	for _, peer := range g.members[1:] {
+		if slices.Contains(peer.link.report.lateIDs, g.self.ID) {
 			reportCount++
 		}
 	}
-	return 2*reportCount > len(p.members)
+	return 2*reportCount > len(g.members)
 }
 
 // receive takes a message that arrived over the direct link from senderID.

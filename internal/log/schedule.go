@@ -16,16 +16,8 @@ func (p *protocol) writesMarkers() bool {
 	return p.budget.snapshot.ForeignCount > 0 && !p.budget.snapshot.HasOldRelease()
 }
 
-func (p *protocol) getGroupID() uint64 {
-	id := p.group.self.ID
-	for _, member := range p.members {
-		id = min(id, member.ID)
-	}
-	return id
-}
-
 func (p *protocol) createMarker() logformat.Batch {
-	marker := pacing.Marker{GroupID: p.getGroupID(), Lag: p.schedule.GetLag()}
+	marker := pacing.Marker{GroupID: p.group.getGroupID(), Lag: p.schedule.GetLag()}
 	if p.schedule.IsActive() {
 		marker.Interval = p.budget.plan.ScheduleInterval
 	}
@@ -52,12 +44,12 @@ func (p *protocol) observeMarker(s *slot, isForeign bool) {
 func (p *protocol) updateSchedule() {
 	wasActive := p.schedule.IsActive()
 	p.schedule.Update(pacing.View{
-		GroupID:      p.getGroupID(),
+		GroupID:      p.group.getGroupID(),
 		CanFollow:    p.writesMarkers() && p.checker.IsTailVerified() && p.occupiedThrough < p.committed+logformat.ClaimWindow && !p.health.isFailing(p.now),
 		Interval:     p.budget.plan.ScheduleInterval,
 		NextPosition: p.occupiedThrough + 1,
 		ResolveDelay: p.health.putLatency.getHedgeDelay(),
-		IsForeign:    func(memberID uint64) bool { return p.group.isForeign(memberID, p.now) },
+		IsForeign:    func(memberID uint64) bool { return p.group.isForeign(memberID) },
 	}, p.now)
 	if p.schedule.IsActive() != wasActive {
 		p.logger.Debug("changed whether this member's group takes turns with foreign groups", "group_count", p.schedule.CountGroups())
@@ -125,7 +117,7 @@ func (p *protocol) pollForeignPositions() {
 	}
 	if target != nil {
 		target.pollCount++
-		p.sendFetch(target, fetchRequest{barrierEpoch: p.sealEpoch(), isUncounted: true})
+		p.sendFetch(target, fetchRequest{barrierEpoch: p.barriers.sealEpoch(), isUncounted: true})
 		// The random part keeps the members of a group from polling at the same moments.
 		p.budget.polledUntil = p.now + time.Duration((0.5+p.random.Float64())*float64(p.budget.plan.PollSpacing))
 		p.scheduleStep(p.budget.polledUntil)
@@ -135,9 +127,9 @@ func (p *protocol) pollForeignPositions() {
 // shareEntry passes on the entry of s, which this member has just read from the store as object.
 func (p *protocol) shareEntry(s *slot, object []byte) {
 	switch {
-	case p.schedule.IsActive() && p.group.isForeign(s.entry.ClaimantID, p.now) && !s.entry.IsStray():
+	case p.schedule.IsActive() && p.group.isForeign(s.entry.ClaimantID) && !s.entry.IsStray():
 		// The peers have none of its batches.
-		for _, peer := range p.members[1:] {
+		for _, peer := range p.group.members[1:] {
 			p.sendTo(peer.ID, entryResponse{s.position, object})
 		}
 	case s.isOpen:

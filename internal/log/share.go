@@ -11,83 +11,71 @@ import (
 // announcementDelay is how long a message that another message implies may take to arrive.
 const announcementDelay = 10 * time.Millisecond
 
-// broadcast sends m to the mesh, which is empty for a follower.
-func (p *protocol) broadcast(m message) {
-	if len(p.group.mesh) > 0 {
-		p.effects.multicasts = append(p.effects.multicasts, multicast{p.group.mesh, m})
-	}
-}
-
-// sendToAll is for the rare messages that every member needs.
-func (p *protocol) sendToAll(m message) {
-	p.effects.multicasts = append(p.effects.multicasts, multicast{p.group.peers, m})
-}
-
-func (p *protocol) sendTo(receiverID uint64, m message) {
-	p.effects.unicasts = append(p.effects.unicasts, unicast{receiverID, m})
+func (p *protocol) setPeers(peers []Peer) {
+	p.group.setPeers(peers)
+	p.tree.observePeerChange()
 }
 
 // updateGroup refreshes the view of the group and this member's role in it.
 func (p *protocol) updateGroup() {
-	p.updateFollowers()
-	if !p.role.isFollower {
+	p.tree.updateFollowers()
+	if !p.tree.isFollower() {
 		p.updateCore()
 	}
-	if p.role.isFollower {
+	if p.tree.isFollower() {
 		p.updatePlan()
-		if p.updateUpstream(); p.isCoreNeeded() {
+		if p.tree.updateUpstream(); p.tree.isCoreNeeded() {
 			p.joinCore()
 			p.updateCore()
 		}
 	}
 }
 
+func (p *protocol) joinCore() {
+	p.tree.joinCore()
+	for _, s := range p.slots {
+		// The racers of the positions that are open already do not include this member.
+		s.isPlanned, s.rank = false, pacing.MaxRacerCount
+	}
+}
+
+func (p *protocol) describePace() pace {
+	return pace{
+		highestOpen: p.opener.highestOpen, nextOpenAt: p.opener.pacedUntil, interval: p.budget.plan.Interval, probeSlowdown: p.budget.plan.ProbeSlowdown,
+		putP5: p.health.putLatency.p5, putHedgeDelay: p.health.putLatency.getHedgeDelay(), writeCommittedAt: p.writes.committedAt,
+		growthRate: p.growth.bytesPerSecond, meanEntryBytes: p.growth.meanEntryBytes,
+	}
+}
+
 // isFitToClaim reports whether nothing that this member knows without its peers speaks against its claims.
 func (p *protocol) isFitToClaim() bool {
-	return p.canReachStore() && p.checker.CanClaim(p.frontier+1)
+	return p.writes.canReachStore() && p.checker.CanClaim(p.frontier+1)
 }
 
 // updateCore sends a core member's heartbeats.
 func (p *protocol) updateCore() {
-	if p.now >= p.nextHeartbeatAt {
-		p.group.updateMesh(p.now)
-	}
-	p.members = p.group.listMembers(p.members[:0], p.now)
-	delays := make([]pacing.PeerDelay, 0, 16)
-	for _, peer := range p.members[1:] {
-		peer.canClaim = peer.canClaim && p.now-peer.heardAt < racerTimeout
-		delays = append(delays, peer.delay)
-	}
-	for _, member := range p.members {
-		if member.canClaim {
-			member.couldClaimAt = p.now
-		}
-	}
-	p.group.usualDelay = pacing.ComputeUsualDelay(delays)
+	p.group.updateMembers()
 	p.updatePlan()
 	isThrottledAlone := p.budget.plan.IsThrottledAlone(p.health.slowdown)
-	if p.now >= p.nextHeartbeatAt {
-		p.updateStragglerStatus()
+	if p.now >= p.group.nextHeartbeatAt {
+		p.group.updateStragglerStatus(&p.health.roundTrip, p.growth.hasLargeEntries(), p.hasLoad())
 		if isThrottledAlone {
 			// The member sends too few requests to learn from them that throttling has ended.
 			p.health.slowdown *= idleSlowdownDecay
 		}
 	}
-	hasClaimingPeer := slices.ContainsFunc(p.members[1:], func(peer *peerState) bool { return peer.canClaim })
-	canClaim := !p.isStraggler && (!p.isLate() || !hasClaimingPeer) && !isThrottledAlone && p.isFitToClaim()
-	if canClaim == p.group.self.canClaim && !p.isDue(p.nextHeartbeatAt) {
+	hasClaimingPeer := slices.ContainsFunc(p.group.members[1:], func(peer *peerState) bool { return peer.canClaim })
+	canClaim := !p.group.isStraggler && (!p.group.isLate() || !hasClaimingPeer) && !isThrottledAlone && p.isFitToClaim()
+	if canClaim == p.group.self.canClaim && !p.isDue(p.group.nextHeartbeatAt) {
 		return
 	}
 	p.group.self.canClaim = canClaim
-	if p.leaveCoreIfSurplus(); p.role.isFollower {
+	if p.tree.leaveCoreIfSurplus(); p.tree.isFollower() {
+		p.contention = newContention()
 		return
 	}
 	p.updatePlan()
-	report := p.updateRoutes()
-	receivers := slices.Concat(p.group.mesh, p.group.listBeaconReceivers(len(p.members) >= p.tuning.CoreSize))
-	p.effects.multicasts = append(p.effects.multicasts, multicast{receivers, report}, multicast{receivers, p.describeSelf()})
-	p.lastHeartbeatAt, p.nextHeartbeatAt = p.now, p.now+heartbeatInterval
-	p.scheduleStep(p.nextHeartbeatAt)
+	p.group.sendHeartbeat(p.describeSelf(), linkReport{followerCount: p.tree.getFollowerTotals().memberCount, writeRate: p.sumWriteRates()})
 }
 
 func (p *protocol) describeSelf() heartbeat {
@@ -101,61 +89,34 @@ func (p *protocol) describeSelf() heartbeat {
 		canClaim:        self.canClaim,
 		slowdownPercent: uint64(slowdown * 100),
 		idealRacerCount: uint64(self.idealRacerCount),
-		heardIDs:        p.group.listHeardIDs(p.now),
+		heardIDs:        p.group.listHeardIDs(),
 	}
-}
-
-// addContacts has a heartbeat sent at once to the members of a core that this one has not heard of.
-func (p *protocol) addContacts(ids []uint64) {
-	if !p.role.isFollower && p.group.addContacts(ids, p.now) {
-		p.advanceHeartbeat()
-	}
-}
-
-// advanceHeartbeat has the next heartbeat sent at once, or soon if the mesh is large. When many
-// members start together, one for each new peer would take messages in the cube of their number.
-func (p *protocol) advanceHeartbeat() {
-	surplusCount := max(len(p.group.mesh)-2*p.tuning.CoreSize, 0)
-	p.nextHeartbeatAt = min(p.nextHeartbeatAt, max(p.now, p.lastHeartbeatAt+time.Duration(surplusCount)*time.Millisecond))
-}
-
-// acceptsMessage reports whether sender is trusted, and trusts a refuted one again after a plausible position.
-func (p *protocol) acceptsMessage(sender *peerState, received message) bool {
-	committed := sender.committed
-	switch m := received.(type) {
-	case heartbeat:
-		committed = m.committed
-	case parentReport:
-		committed = m.committed
-	case followerReport:
-		committed = m.committed
-	}
-	sender.isRefuted = sender.isRefuted && (committed > p.committed || committed == sender.committed)
-	return !sender.isRefuted
 }
 
 func (p *protocol) handleMessage(senderID uint64, received message) {
 	sender := p.group.findPeer(senderID)
-	if sender == nil || !p.acceptsMessage(sender, received) {
+	if sender == nil || !p.group.acceptsMessage(sender, received, p.committed) {
 		return
 	}
 	switch m := received.(type) {
 	case followerReport:
-		p.handleFollowerReport(sender, m)
+		p.tree.handleFollowerReport(sender, m)
 	case parentReport:
-		p.handleParentReport(sender, m)
+		p.tree.handleParentReport(sender, m)
 	case submission:
-		p.handleSubmission(sender, m)
+		p.tree.handleSubmission(sender, m)
 	case opening:
-		p.handleOpening(sender, m)
+		if p.tree.handleOpening(sender, m); p.tree.isFollower() {
+			p.observeOpening(m.position)
+		}
 	case update:
 		p.handleUpdate(m)
 	case checkRequest:
 		p.checker.HandleCheckRequest(m.position, m.isConflict)
 	case probeOffer, offerReply, proofRequest, proofResponse:
-		p.handleProbeMessage(senderID, m)
+		p.barriers.handleProbeMessage(senderID, m)
 	case entryRequest:
-		p.handleEntryRequest(senderID, m)
+		p.relay.handleEntryRequest(senderID, m)
 	case entryResponse:
 		p.handleEntryResponse(m)
 	default:
@@ -165,9 +126,9 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 
 // handleCoreMessage takes the messages that only a core member sends.
 func (p *protocol) handleCoreMessage(sender *peerState, received message) {
-	if !sender.hasRecentMessage(p.now) && !p.role.isFollower {
+	if !sender.hasRecentMessage(p.now) && !p.tree.isFollower() {
 		// Answer at once, so that the two members form a group without delay.
-		p.advanceHeartbeat()
+		p.group.advanceHeartbeat()
 	}
 	sender.heardAt = p.now
 	switch m := received.(type) {
@@ -203,18 +164,18 @@ func (p *protocol) handleCoreMessage(sender *peerState, received message) {
 
 func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
 	sender.heardIDs, sender.isBidirectional = m.heardIDs, slices.Contains(m.heardIDs, p.group.self.ID)
-	p.referToCore(sender.ID)
-	p.addContacts(m.heardIDs)
+	p.tree.referToCore(sender.ID)
+	p.tree.addContacts(m.heardIDs)
 	sender.canClaim = m.canClaim
 	sender.committed = m.committed
 	sender.slowdown = min(float64(m.slowdownPercent)/100, maxSlowdown)
 	sender.idealRacerCount = int(min(max(m.idealRacerCount, 1), logformat.ClaimWindow))
-	if p.reliesOnParent() {
+	if p.tree.reliesOnParent() {
 		return // Its updates may lag a little, which is no reason to fetch.
 	}
-	p.occupiedThrough = max(p.occupiedThrough, m.committed)
+	p.observeOccupied(m.committed)
 	if sender.isBidirectional {
-		p.requestEntries(sender.ID, m.committed)
+		p.relay.requestEntries(sender.ID, m.committed)
 	}
 }
 
@@ -249,6 +210,14 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 	p.assembleEntries()
 }
 
+func (p *protocol) handleUpdate(m update) {
+	p.tree.poolUpdate(m.batches)
+	p.assembleEntries()
+	for _, a := range m.announcements {
+		p.handleAnnouncement(a)
+	}
+}
+
 // assembleEntries retries the announced entries that lacked a batch.
 func (p *protocol) assembleEntries() {
 	for position := p.committed + 1; position <= min(p.frontier, p.committed+logformat.ClaimWindow); position++ {
@@ -259,7 +228,7 @@ func (p *protocol) assembleEntries() {
 }
 
 func (p *protocol) announce(entry logformat.Entry) {
-	p.broadcast(describeEntry(entry))
+	p.group.broadcast(describeEntry(entry))
 }
 
 func describeEntry(entry logformat.Entry) announcement {

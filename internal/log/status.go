@@ -59,8 +59,8 @@ func (p *protocol) getStatus() Status {
 	vacantPosition, vacantAt := p.checker.GetLastVacancy()
 	return Status{
 		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, ConfirmedAt: p.confirmedAt,
-		GroupSize: p.countGroupMembers(), IsFollower: p.role.isFollower, FollowerCount: len(p.downstream.followers),
+		GroupSize: p.tree.countGroupMembers(), IsFollower: p.tree.isFollower(), FollowerCount: p.tree.countFollowers(),
 		VacantPosition: vacantPosition, VacantAt: vacantAt,
-		WriteCommittedAt: p.writes.committedAt, WriteWaitingSince: p.writes.waitingSince, IsPutFailing: p.isPutFailing(),
+		WriteCommittedAt: p.writes.committedAt, WriteWaitingSince: p.writes.waitingSince, IsPutFailing: p.writes.isPutFailing(),
 	}
 }

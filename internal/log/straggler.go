@@ -30,26 +30,25 @@ func (m *roundTripMeter) observe(latency time.Duration) {
 // updateStragglerStatus runs with each heartbeat. A straggler leaves the races
 // to others: it would seldom win, and its claims lack batches that all other
 // claims hold, which has those batches stored twice.
-func (p *protocol) updateStragglerStatus() {
-	self, meter := &p.group.self, &p.health.roundTrip
-	if meter.sampleCount > 0 && meter.totalCount == roundTripSmoothing && p.growth.hasLargeEntries() {
-		self.roundTrip, self.roundTripExpiresAt, meter.sampleCount = meter.mean, p.now+silenceTimeout, 0
-		p.broadcast(roundTripReport{meter.mean})
+func (g *group) updateStragglerStatus(meter *roundTripMeter, hasLargeEntries, hasLoad bool) {
+	self := &g.self
+	if meter.sampleCount > 0 && meter.totalCount == roundTripSmoothing && hasLargeEntries {
+		self.roundTrip, self.roundTripExpiresAt, meter.sampleCount = meter.mean, g.now+silenceTimeout, 0
+		g.broadcast(roundTripReport{meter.mean})
 	}
 	var roundTrips []time.Duration
-	for _, member := range p.members {
-		if member.hasRoundTrip(p.now) {
+	for _, member := range g.members {
+		if member.hasRoundTrip(g.now) {
 			roundTrips = append(roundTrips, member.roundTrip)
 		}
 	}
 	slices.Sort(roundTrips)
 	margin := stragglerMargin
-	if p.isStraggler {
+	if g.isStraggler {
 		margin /= 2
 	}
 	// When a load ends, a prober's last responses are its slowest, and few later samples correct its mean.
-	hasLoad := p.now-p.opener.lastOpenAt < claimGracePeriod/2 || p.frontier > p.committed
-	p.isStraggler = hasLoad && self.hasRoundTrip(p.now) && self.roundTrip > roundTrips[len(roundTrips)/2]+margin
+	g.isStraggler = hasLoad && self.hasRoundTrip(g.now) && self.roundTrip > roundTrips[len(roundTrips)/2]+margin
 }
 
 func (s *peerState) hasRoundTrip(now time.Duration) bool {

@@ -138,7 +138,7 @@ func newFollower(t *testing.T) *protocol {
 	p.receive(testParentID, linkReport{})
 	p.receive(testParentID, heartbeat{canClaim: true, heardIDs: []uint64{9}})
 	p.step()
-	require.NotNil(t, p.upstream.parent)
+	require.NotNil(t, p.tree.upstream.parent)
 	return p
 }
 
@@ -186,15 +186,15 @@ func TestMemberStaysInTheCoreWithoutADirectLink(t *testing.T) {
 	p.receive(2, linkReport{unheardIDs: []uint64{9}})
 	p.receive(2, heartbeat{canClaim: true, heardIDs: []uint64{9}})
 	p.step()
-	require.False(t, p.role.isFollower)
+	require.False(t, p.tree.isFollower())
 }
 
 func TestOverloadedCoreKeepsItsMembersWhileEntriesCommit(t *testing.T) {
 	p := newProtocol(Config{MemberID: 1, SegmentSize: 1024}, rand.NewPCG(1, 1), &intake{}, 1)
 	p.group.self.couldClaimAt, p.now = 0, 2*claimGracePeriod
-	require.Empty(t, p.describeGroup().coreIDs)
+	require.Empty(t, p.tree.describeGroup().coreIDs)
 	p.writes.committedAt = p.now
-	require.Equal(t, []uint64{1}, p.describeGroup().coreIDs)
+	require.Equal(t, []uint64{1}, p.tree.describeGroup().coreIDs)
 }
 
 func TestFullParentSendsFollowersElsewhere(t *testing.T) {

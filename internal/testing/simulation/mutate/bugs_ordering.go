@@ -12,11 +12,11 @@ var orderingBugs = []bug{
 	{"never-fill-holes", "progress", []substitution{{"log/claim.go",
 		"if !s.isPassed ||", "if true || !s.isPassed ||"}}},
 	{"ignore-request-limits", "request budget", []substitution{{"log/budget.go",
-		"if !p.isDue(limiter.ComputeReadyTime(spacing)) {", "if false {"}}},
+		"if !b.isDue(limiter.ComputeReadyTime(spacing)) {", "if false {"}}},
 
 	// Peers.
 	{"announce-before-response", "promise [12]", []substitution{{"log/claim.go",
-		"p.broadcast(notice)", "p.broadcast(notice)\n\tp.announce(request.entry)"}}},
+		"p.group.broadcast(notice)", "p.group.broadcast(notice)\n\tp.announce(request.entry)"}}},
 	{"assemble-entry-with-missing-batches", "promise 2", []substitution{
 		{"log/share.go", "if !isComplete {", "if !isComplete && false {"},
 		{"log/share.go", "== m.checksum {", "== m.checksum || !isComplete {\n\t\tentry.Checksum = m.checksum"},
@@ -24,19 +24,19 @@ var orderingBugs = []bug{
 	{"any-candidate-matches", "promise [12]", []substitution{{"log/candidate.go",
 		"bytes.HasPrefix(s.objectPrefix, fingerprint)", "bytes.HasPrefix(s.objectPrefix, fingerprint[:0])"}}},
 	{"heartbeat-serves-as-barrier", "promise [35]", []substitution{{"log/share.go",
-		"sender.canClaim = m.canClaim", "sender.canClaim = m.canClaim\n\tp.barriers.addProof(p.sealEpoch(), m.committed)"}}},
+		"sender.canClaim = m.canClaim", "sender.canClaim = m.canClaim\n\tp.barriers.addProof(p.barriers.sealEpoch(), m.committed)"}}},
 	{"peer-batch-serves-as-token", "promise [35]", []substitution{{"log/protocol.go",
 		"if entry.Batches[index].IsOwn {", "if !pooled.isOwn {\n\t\t\tp.barriers.addProof(p.barriers.sealedEpoch, s.position-1)\n\t\t} else {"}}},
 
 	// Followers.
 	{"follower-takes-parent-report-as-barrier", "promise [35]", []substitution{{"log/upstream.go",
-		"p.requestEntries(sender.ID, m.committed)", "p.barriers.addProof(p.sealEpoch(), m.committed)"}}},
+		"t.relay.requestEntries(sender.ID, m.committed)", "t.reads.(*barriers).addProof(t.reads.(*barriers).sealEpoch(), m.committed)"}}},
 	{"follower-is-told-of-claim-as-entry", "promise [12]", []substitution{{"log/claim.go",
-		"p.broadcast(notice)", "p.broadcast(notice)\n\tp.downstream.observeEntry(request.entry)"}}},
+		"p.group.broadcast(notice)", "p.group.broadcast(notice)\n\tp.tree.observeEntry(request.entry)"}}},
 	{"follower-proof-from-earlier-evidence", "promise [35]", []substitution{{"log/prober.go",
-		"reader.epoch > proof.epoch || ", "reader.epoch > proof.epoch && !p.role.isFollower || "}}},
+		"reader.epoch > proof.epoch || ", "reader.epoch > proof.epoch && !b.getProbeSnapshot().IsFollower || "}}},
 	{"follower-never-joins-core", "progress", []substitution{{"log/share.go",
-		"p.isCoreNeeded() {", "false {"}}},
+		"p.tree.isCoreNeeded() {", "false {"}}},
 	{"follower-batches-are-dropped", "progress", []substitution{{"log/open.go",
-		"batches = p.adoptSubmissions(batches, target)", "p.adoptSubmissions(nil, 0)\n\tp.pool.removeBatches(func(b *pooledBatch) bool { return b.isAdopted })"}}},
+		"batches = p.tree.adoptSubmissions(batches, target)", "p.tree.adoptSubmissions(nil, 0)\n\tp.pool.removeBatches(func(b *pooledBatch) bool { return b.isAdopted })"}}},
 }
