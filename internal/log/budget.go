@@ -58,7 +58,7 @@ func (p *protocol) updatePlan() {
 		snapshot.WriteRate += float64(member.link.report.writeRate) // Zero for this member.
 		snapshot.Members = append(snapshot.Members, pacing.Member{
 			ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim, Slowdown: member.slowdown, IdealRacerCount: member.idealRacerCount,
-			IsOldRelease: member != &p.group.self && member.isOldRelease(p.now),
+			LacksLinkReport: member != &p.group.self && member.lacksLinkReport(p.now),
 		})
 	}
 	p.group.self.idealRacerCount = cmp.Or(p.tuning.RacerCount, snapshot.ComputeIdealRacerCount())

@@ -125,8 +125,8 @@ func (p *protocol) claim(s *slot) {
 		}
 	}
 	isCandidate := p.prepareCandidate(s, &entry)
-	if p.writesMarkers() {
-		entry.Batches = append(entry.Batches, p.createMarker())
+	if p.writesScheduleHints() {
+		entry.Batches = append(entry.Batches, p.createScheduleHint())
 	}
 	request := claimRequest{entry: entry, object: objectBuffers.Get().(*[]byte)}
 	*request.object = logformat.AppendEntry((*request.object)[:0], entry, p.clusterID)

@@ -34,7 +34,7 @@ type contention struct {
 	// cloneIncarnations is the same for the processes that share this member's element of seenAt.
 	cloneIncarnations map[uint64]time.Duration
 	cloneSeenAt       time.Duration
-	// groupSeenAt is the same for the groups that markers name.
+	// groupSeenAt is the same for the groups that hints name.
 	groupSeenAt map[uint64]time.Duration
 }
 
@@ -63,7 +63,7 @@ func (c *contention) observeForeignEntry(claimantID uint64, now time.Duration) {
 // observeCloneEntry identifies a clone by the first batch of its entry, which is its own unless it has peers.
 func (c *contention) observeCloneEntry(entry *logformat.Entry, now time.Duration) {
 	c.cloneSeenAt = now
-	if len(entry.Batches) > 0 && !isMarkerID(entry.Batches[0].ID) {
+	if len(entry.Batches) > 0 && !isScheduleHintID(entry.Batches[0].ID) {
 		c.cloneIncarnations[entry.Batches[0].ID.Incarnation] = now
 	}
 }

@@ -64,8 +64,8 @@ func (s *peerState) isInGroup(now time.Duration) bool {
 	return s.isBidirectional && s.hasRecentMessage(now)
 }
 
-// isOldRelease is also true of a peer that has only just been heard.
-func (s *peerState) isOldRelease(now time.Duration) bool {
+// lacksLinkReport is true of a peer that has only just been heard.
+func (s *peerState) lacksLinkReport(now time.Duration) bool {
 	return now-s.link.reportedAt > foreignClaimantTimeout
 }
 

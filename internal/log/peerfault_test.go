@@ -304,13 +304,13 @@ func TestBrokenInvariantStopsTheLog(t *testing.T) {
 	require.ErrorContains(t, p.failure, "position 1: expected that a claimed position is pinned")
 }
 
-func TestMarkerKeepsItsStoredLayout(t *testing.T) {
-	marker := pacing.Marker{GroupID: 9, Interval: 13400 * time.Microsecond, Lag: 50 * time.Millisecond}
-	batch := encodeMarker(marker)
+func TestHintKeepsItsStoredLayout(t *testing.T) {
+	hint := pacing.ScheduleHint{GroupID: 9, Interval: 13400 * time.Microsecond, Lag: 50 * time.Millisecond}
+	batch := encodeScheduleHint(hint)
 	require.Equal(t, logformat.Batch{ID: logformat.BatchID{Incarnation: 0x54525301_0086_01f4, Sequence: 9}}, batch)
-	decoded, hasMarker := decodeMarker(&logformat.Entry{Batches: []logformat.Batch{sampleEntry.Batches[0], batch}})
-	require.True(t, hasMarker)
-	require.Equal(t, marker, decoded)
-	_, hasMarker = decodeMarker(&sampleEntry)
-	require.False(t, hasMarker)
+	decoded, hasHint := decodeScheduleHint(&logformat.Entry{Batches: []logformat.Batch{sampleEntry.Batches[0], batch}})
+	require.True(t, hasHint)
+	require.Equal(t, hint, decoded)
+	_, hasHint = decodeScheduleHint(&sampleEntry)
+	require.False(t, hasHint)
 }

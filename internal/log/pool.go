@@ -112,6 +112,6 @@ func (pool *batchPool) findBatch(id logformat.BatchID) (batch logformat.Batch, i
 	if pooled := pool.byID[id]; pooled != nil {
 		return pooled.Batch, true
 	}
-	// The ID of a marker is all of its content.
-	return logformat.Batch{ID: id}, isMarkerID(id)
+	// The ID of a hint is all of its content.
+	return logformat.Batch{ID: id}, isScheduleHintID(id)
 }

@@ -193,7 +193,7 @@ func (p *protocol) decide(s *slot, entry logformat.Entry) {
 		p.tree.observeEntry(entry)
 	}
 	isForeign := p.isForeign(entry.ClaimantID)
-	p.observeMarker(s, isForeign)
+	p.observeScheduleHint(s, isForeign)
 	switch {
 	case isForeign, p.isWonByClone(s):
 		p.contention.observeForeignEntry(entry.ClaimantID, p.now)

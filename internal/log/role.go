@@ -62,7 +62,7 @@ func (t *tree) listCore() []topology.Member {
 		gracePeriod += overloadGracePeriod
 	}
 	for index, member := range t.group.members {
-		if index == 0 || !member.isOldRelease(t.now) && !member.link.report.isLeaving {
+		if index == 0 || !member.lacksLinkReport(t.now) && !member.link.report.isLeaving {
 			isExcused := t.now-member.couldClaimAt < gracePeriod && (index == 0 || t.now-member.heardAt < racerTimeout+queueDelay)
 			core = append(core, topology.Member{ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim || isExcused})
 		}

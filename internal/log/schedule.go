@@ -11,33 +11,33 @@ import (
 // This file applies a pacing.Schedule. It changes only when a position is opened,
 // polled or taken for a hole. Any member may still claim any position.
 
-// writesMarkers is false in a group with an old release, whose members open positions of any class.
-func (p *protocol) writesMarkers() bool {
-	return p.budget.snapshot.ForeignCount > 0 && !p.budget.snapshot.HasOldRelease()
+// writesScheduleHints is false in a group with an old release, whose members open positions of any class.
+func (p *protocol) writesScheduleHints() bool {
+	return p.budget.snapshot.ForeignCount > 0 && !p.budget.snapshot.LacksLinkReport()
 }
 
-func (p *protocol) createMarker() logformat.Batch {
-	marker := pacing.Marker{GroupID: p.group.getGroupID(), Lag: p.schedule.GetLag()}
+func (p *protocol) createScheduleHint() logformat.Batch {
+	hint := pacing.ScheduleHint{GroupID: p.group.getGroupID(), Lag: p.schedule.GetLag()}
 	if p.schedule.IsActive() {
-		marker.Interval = p.budget.plan.ScheduleInterval
+		hint.Interval = p.budget.plan.ScheduleInterval
 	}
-	return encodeMarker(marker)
+	return encodeScheduleHint(hint)
 }
 
-// observeMarker takes the entry of s, which has just been decided.
-func (p *protocol) observeMarker(s *slot, isForeign bool) {
-	marker, hasMarker := decodeMarker(s.entry)
+// observeScheduleHint takes the entry of s, which has just been decided.
+func (p *protocol) observeScheduleHint(s *slot, isForeign bool) {
+	hint, hasHint := decodeScheduleHint(s.entry)
 	switch {
-	case !hasMarker && isForeign:
-		p.schedule.ObserveUnmarkedEntry(p.now)
+	case !hasHint && isForeign:
+		p.schedule.ObserveEntryWithoutHint(p.now)
 	// The group's entries from before a replay do not show that it can win a position now.
-	case hasMarker && (isForeign || s.isOpen):
+	case hasHint && (isForeign || s.isOpen):
 		if isForeign {
-			p.contention.groupSeenAt[marker.GroupID] = p.now
-			p.schedule.Synchronize(s.position, marker, p.health.putLatency.p5, p.now)
+			p.contention.groupSeenAt[hint.GroupID] = p.now
+			p.schedule.Synchronize(s.position, hint, p.health.putLatency.p5, p.now)
 		}
 		hasRecords := slices.ContainsFunc(s.entry.Batches, func(batch logformat.Batch) bool { return len(batch.Payload) > 0 })
-		p.schedule.ObserveMarker(marker, hasRecords, p.now)
+		p.schedule.ObserveScheduleHint(hint, hasRecords, p.now)
 	}
 }
 
@@ -45,7 +45,7 @@ func (p *protocol) updateSchedule() {
 	wasActive := p.schedule.IsActive()
 	p.schedule.Update(pacing.View{
 		GroupID:      p.group.getGroupID(),
-		CanFollow:    p.writesMarkers() && p.checker.IsTailVerified() && p.occupiedThrough < p.committed+logformat.ClaimWindow && !p.health.isFailing(p.now),
+		CanFollow:    p.writesScheduleHints() && p.checker.IsTailVerified() && p.occupiedThrough < p.committed+logformat.ClaimWindow && !p.health.isFailing(p.now),
 		Interval:     p.budget.plan.ScheduleInterval,
 		NextPosition: p.occupiedThrough + 1,
 		ResolveDelay: p.health.putLatency.getHedgeDelay(),

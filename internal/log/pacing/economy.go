@@ -14,7 +14,7 @@ const (
 // unknown beside foreign groups and old releases, which get the whole budget.
 func (s Snapshot) computeEconomyBudget() float64 {
 	budget := float64(s.PutBudget)
-	if s.ForeignCount > 0 || s.HasOldRelease() {
+	if s.ForeignCount > 0 || s.LacksLinkReport() {
 		return budget
 	}
 	return min(budget, max(budget*(idleBudgetShare+(1-idleBudgetShare)*s.WriteRate/fullBudgetWriteRate), minEconomyBudget))

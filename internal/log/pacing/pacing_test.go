@@ -37,7 +37,7 @@ func TestOneMemberDoesNotChangeThePlan(t *testing.T) {
 	snapshot.Members[3].Slowdown, snapshot.Members[3].IdealRacerCount = 32, MinRacerCount
 	require.Equal(t, expected, snapshot.ComputePlan())
 
-	snapshot.Members[6].IsOldRelease = true
+	snapshot.Members[6].LacksLinkReport = true
 	require.Equal(t, MinRacerCount, snapshot.ComputePlan().RacerCount)
 }
 
@@ -73,7 +73,7 @@ func TestSchedulesConvergeWithoutACommonClock(t *testing.T) {
 	const interval, entryDelay = 13 * time.Millisecond, 50 * time.Millisecond
 	type entry struct {
 		position uint64
-		marker   Marker
+		hint   ScheduleHint
 	}
 	for _, offset := range []time.Duration{0, 30 * time.Millisecond, 300 * time.Millisecond} {
 		groups := []*scheduledGroup{{id: 1}, {id: 2}}
@@ -83,14 +83,14 @@ func TestSchedulesConvergeWithoutACommonClock(t *testing.T) {
 				// Until the first entries arrive, each group knows of both.
 				for id := uint64(1); id <= 2 && now <= offset; id++ {
 					for range startEntryCount {
-						group.ObserveMarker(Marker{GroupID: id}, true, now)
+						group.ObserveScheduleHint(ScheduleHint{GroupID: id}, true, now)
 					}
 				}
 				for _, arrived := range arrivals[now] {
-					if arrived.marker.GroupID != group.id {
-						group.Synchronize(arrived.position, arrived.marker, entryDelay/2, now)
+					if arrived.hint.GroupID != group.id {
+						group.Synchronize(arrived.position, arrived.hint, entryDelay/2, now)
 					}
-					group.ObserveMarker(arrived.marker, true, now)
+					group.ObserveScheduleHint(arrived.hint, true, now)
 				}
 				group.Update(View{
 					GroupID: group.id, CanFollow: index == 0 || now >= offset, Interval: interval, NextPosition: 1,
@@ -103,7 +103,7 @@ func TestSchedulesConvergeWithoutACommonClock(t *testing.T) {
 					require.Equal(t, uint64(index), next%2)
 					group.position = next
 					group.ObserveOpening(next, now)
-					arrivals[now+entryDelay] = append(arrivals[now+entryDelay], entry{next, Marker{group.id, interval, group.GetLag()}})
+					arrivals[now+entryDelay] = append(arrivals[now+entryDelay], entry{next, ScheduleHint{group.id, interval, group.GetLag()}})
 				}
 			}
 		}

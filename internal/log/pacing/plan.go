@@ -51,8 +51,8 @@ type Member struct {
 	// Slowdown is at least 1, and grows while the store answers the member with 503.
 	Slowdown        float64
 	IdealRacerCount int
-	// IsOldRelease means that the member runs release 0.1.2 or earlier, or has only just been heard.
-	IsOldRelease bool
+	// LacksLinkReport means that the member runs release 0.1.2 or earlier, or has only just been heard.
+	LacksLinkReport bool
 }
 
 // Snapshot is one member's view of the cluster.
@@ -207,15 +207,15 @@ func (s Snapshot) agreeOnRacerCount() int {
 	slices.Sort(counts)
 	if s.ForeignCount > 0 && !s.IsRacingObstructed {
 		return min(MinRacerCount, len(s.Members))
-	} else if s.HasOldRelease() {
+	} else if s.LacksLinkReport() {
 		return min(counts[0], len(counts))
 	}
 	return min(counts[(len(counts)-1)/2], len(counts))
 }
 
-// HasOldRelease reports whether IsOldRelease is set for any member of the group.
-func (s Snapshot) HasOldRelease() bool {
-	return slices.ContainsFunc(s.Members, func(member Member) bool { return member.IsOldRelease })
+// LacksLinkReport reports whether any member of the group does.
+func (s Snapshot) LacksLinkReport() bool {
+	return slices.ContainsFunc(s.Members, func(member Member) bool { return member.LacksLinkReport })
 }
 
 // limitUploads has fewer members race when bandwidth is short, since each

@@ -34,8 +34,8 @@ const (
 	maxCorrectionDivisor = 8
 )
 
-// Marker is what a group that has seen foreign claimants says in each of its entries.
-type Marker struct {
+// ScheduleHint is what a group that has seen foreign claimants says in each of its entries.
+type ScheduleHint struct {
 	// GroupID is the lowest member ID in the group.
 	GroupID uint64
 	// Interval is the shortest time between positions that the group accepts, or 0 if it follows no schedule.
@@ -45,7 +45,7 @@ type Marker struct {
 }
 
 type groupState struct {
-	Marker
+	ScheduleHint
 	seenAt, wroteAt time.Duration
 }
 
@@ -59,9 +59,9 @@ type groupState struct {
 //
 // Views of the schedule may disagree, which costs only lost races and holes.
 type Schedule struct {
-	// groups have written a marker recently, and are sorted by ID.
+	// groups have written a hint recently, and are sorted by ID.
 	groups []groupState
-	// blockedUntil follows the entry of a foreign claimant that writes no markers, or too many groups.
+	// blockedUntil follows the entry of a foreign claimant that writes no hints, or too many groups.
 	blockedUntil, busyUntil time.Duration
 	// writeCount entries with records have been seen since countedSince.
 	writeCount   int
@@ -89,12 +89,12 @@ func (s *Schedule) HasFollowers() bool {
 // CountGroups returns the number of classes, or 0 unless the schedule is active.
 func (s *Schedule) CountGroups() int { return int(s.classCount) }
 
-// GetLag returns the value for Marker.Lag.
+// GetLag returns the value for ScheduleHint.Lag.
 func (s *Schedule) GetLag() time.Duration { return max(s.lag, 0) }
 
-// ObserveMarker records an entry of this member's group or of a foreign one.
-func (s *Schedule) ObserveMarker(marker Marker, hasRecords bool, now time.Duration) {
-	index, isKnown := slices.BinarySearchFunc(s.groups, marker.GroupID, func(g groupState, id uint64) int { return cmp.Compare(g.GroupID, id) })
+// ObserveScheduleHint records an entry of this member's group or of a foreign one.
+func (s *Schedule) ObserveScheduleHint(hint ScheduleHint, hasRecords bool, now time.Duration) {
+	index, isKnown := slices.BinarySearchFunc(s.groups, hint.GroupID, func(g groupState, id uint64) int { return cmp.Compare(g.GroupID, id) })
 	if !isKnown {
 		if !hasRecords {
 			return
@@ -102,7 +102,7 @@ func (s *Schedule) ObserveMarker(marker Marker, hasRecords bool, now time.Durati
 		s.groups = slices.Insert(s.groups, index, groupState{})
 	}
 	group := &s.groups[index]
-	group.Marker, group.seenAt = marker, now
+	group.ScheduleHint, group.seenAt = hint, now
 	if !hasRecords {
 		return
 	}
@@ -110,19 +110,19 @@ func (s *Schedule) ObserveMarker(marker Marker, hasRecords bool, now time.Durati
 	if now-s.countedSince > busyWindow {
 		s.writeCount, s.countedSince = 0, now
 	}
-	if s.writeCount++; s.writeCount >= startEntryCount || s.writeCount >= keepEntryCount && marker.Interval > 0 {
+	if s.writeCount++; s.writeCount >= startEntryCount || s.writeCount >= keepEntryCount && hint.Interval > 0 {
 		s.busyUntil = now + busyPeriod
 	}
 }
 
-// ObserveUnmarkedEntry suspends the schedule, because that entry's foreign claimant does not follow it.
-func (s *Schedule) ObserveUnmarkedEntry(now time.Duration) {
+// ObserveEntryWithoutHint suspends the schedule, because that entry's foreign claimant does not follow it.
+func (s *Schedule) ObserveEntryWithoutHint(now time.Duration) {
 	s.blockedUntil = max(s.blockedUntil, now+minGroupTimeout)
 }
 
 // Synchronize corrects the due times by a foreign entry that has just become known. minLatency is that of a fast PUT.
-func (s *Schedule) Synchronize(position uint64, marker Marker, minLatency, now time.Duration) {
-	if !s.IsActive() || marker.Interval == 0 || s.groups[position%s.classCount].GroupID != marker.GroupID {
+func (s *Schedule) Synchronize(position uint64, hint ScheduleHint, minLatency, now time.Duration) {
+	if !s.IsActive() || hint.Interval == 0 || s.groups[position%s.classCount].GroupID != hint.GroupID {
 		return
 	}
 	if s.ComputeDueTime(position) > now {
@@ -131,16 +131,16 @@ func (s *Schedule) Synchronize(position uint64, marker Marker, minLatency, now t
 	}
 	foreignCount := time.Duration(s.classCount - 1)
 	s.lag += (min(now-s.ComputeDueTime(position), minGroupTimeout) - s.lag) / (lagSmoothing * foreignCount)
-	if marker.Lag > 0 {
+	if hint.Lag > 0 {
 		limit := s.interval / maxCorrectionDivisor
-		s.anchorAt += min(max((s.lag-marker.Lag)/(phaseSmoothing*foreignCount), -limit), limit)
+		s.anchorAt += min(max((s.lag-hint.Lag)/(phaseSmoothing*foreignCount), -limit), limit)
 	}
 }
 
 // View is what Update needs to know of this member.
 type View struct {
 	GroupID uint64
-	// CanFollow means that the group writes markers, and that this member is at the tail.
+	// CanFollow means that the group writes hints, and that this member is at the tail.
 	CanFollow bool
 	// Interval is that of Plan.ScheduleInterval.
 	Interval time.Duration
