@@ -16,7 +16,6 @@ import (
 
 func TestUnlinkedMemberDoesNotClaimAcknowledgedPosition(t *testing.T) {
 	c := newTestCluster(t, 1)
-	c.tuning.RacerCount = 1
 	c.bucket.DrawLatency = func() time.Duration { return 20 * time.Millisecond }
 	c.run(func(ctx context.Context) {
 		first, second := c.startUnlinkedPair(ctx)

@@ -1,7 +1,6 @@
 package log
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -61,7 +60,7 @@ func (p *protocol) updatePlan() {
 			LacksLinkReport: member != &p.group.self && member.lacksLinkReport(p.now),
 		})
 	}
-	p.group.self.idealRacerCount = cmp.Or(p.tuning.RacerCount, snapshot.ComputeIdealRacerCount())
+	p.group.self.idealRacerCount = snapshot.ComputeIdealRacerCount()
 	if len(snapshot.Members) > 0 {
 		snapshot.Members[0].IdealRacerCount = p.group.self.idealRacerCount
 	}

@@ -53,8 +53,6 @@ type Tuning struct {
 	// CoreSize members of a group race, and each member is the parent of up to FanOut others.
 	// Tests lower both to reach deep trees with few members, and raise CoreSize for a full mesh.
 	CoreSize, FanOut int
-	// RacerCount replaces the measured choice. Tests set it to compare that choice with every fixed one.
-	RacerCount int
 }
 
 // Delivery is the next part of the log.

@@ -74,12 +74,10 @@ func (s storeScenario) report(b *testing.B, name string) {
 	})
 }
 
-// BenchmarkStores compares the policy, which has 0 racers in its name, with fixed numbers of racers. Run it with -benchtime 1x.
+// BenchmarkStores gives the number of racers and the write latency on each preset. Run it with -benchtime 1x.
 func BenchmarkStores(b *testing.B) {
 	for _, preset := range latency.Presets {
-		for _, racerCount := range []int{0, 1, 2, 3, 5} {
-			storeScenario{preset, Tuning{RacerCount: racerCount}, 7, 2000, 500, time.Minute}.report(b, fmt.Sprintf("%s/%d-racers", preset, racerCount))
-		}
+		storeScenario{preset, Tuning{}, 7, 2000, 500, time.Minute}.report(b, string(preset))
 	}
 }
 
