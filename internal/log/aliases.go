@@ -14,7 +14,7 @@ const KeyPrefix = logformat.KeyPrefix
 
 // Temporary aliases.
 var (
-	FormatKey    = logformat.FormatKey
+	FormatKey    = logformat.FormatName
 	ParseKey     = logformat.ParseKey
 	DecodeEntry  = logformat.DecodeEntry
 	ReadChecksum = logformat.ReadChecksum

@@ -25,7 +25,7 @@ func (p *protocol) newChecker(config Config) *integrity.Checker {
 		IsDue:            p.isDue,
 		RequestPeerCheck: func(position uint64, isConflict bool) { p.group.sendToAll(checkRequest{position, isConflict}) },
 		Stop: func(c integrity.Contradiction) {
-			p.failure = &objectstore.ContradictionError{Key: logformat.FormatKey(c.Position), Evidence: c.Evidence, IsUnreadable: !c.IsConflict}
+			p.failure = &objectstore.ContradictionError{Key: logformat.FormatName(c.Position), Evidence: c.Evidence, IsUnreadable: !c.IsConflict}
 			p.finalMessages = []message{checkRequest{c.Position, c.IsConflict}}
 		},
 	})
@@ -50,7 +50,7 @@ func (p *protocol) runChecks() {
 // refuteWitnesses discards every statement that an undecided position is occupied. A true one costs a 412 to learn again.
 func (p *protocol) refuteWitnesses() {
 	p.logger.Error("ignoring a report of a committed log position, because nothing in the store confirms it",
-		"key", logformat.FormatKey(p.committed+1), "reported_position", p.occupiedThrough)
+		"key", logformat.FormatName(p.committed+1), "reported_position", p.occupiedThrough)
 	p.group.refuteWitnesses(p.committed + 1)
 	p.occupiedThrough, p.frontier = p.committed, p.committed
 	for position, s := range p.slots {

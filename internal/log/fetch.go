@@ -265,9 +265,9 @@ func (p *protocol) acceptFetchedEntry(s *slot, result fetchResult) {
 
 func describeUndecodableObject(position uint64, cause error) error {
 	if errors.Is(cause, logformat.ErrUnknownFormat) {
-		return fmt.Errorf("log object %s is damaged, or needs a newer release: %w", logformat.FormatKey(position), cause)
+		return fmt.Errorf("log object %s is damaged, or needs a newer release: %w", logformat.FormatName(position), cause)
 	}
-	return &objectstore.ContradictionError{Key: logformat.FormatKey(position), Evidence: "is damaged: " + cause.Error(), IsUnreadable: true}
+	return &objectstore.ContradictionError{Key: logformat.FormatName(position), Evidence: "is damaged: " + cause.Error(), IsUnreadable: true}
 }
 
 func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {

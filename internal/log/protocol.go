@@ -32,7 +32,7 @@ var ErrTruncated = errors.New("the log has been truncated past this member's pos
 type TombstoneError struct{ Position uint64 }
 
 func (e *TombstoneError) Error() string {
-	return fmt.Sprintf("%v: %s is a tombstone", ErrTruncated, logformat.FormatKey(e.Position))
+	return fmt.Sprintf("%v: %s is a tombstone", ErrTruncated, logformat.FormatName(e.Position))
 }
 
 func (e *TombstoneError) Unwrap() error { return ErrTruncated }
@@ -167,7 +167,7 @@ func (p *protocol) decide(s *slot, entry logformat.Entry) {
 	p.decidedBytes += logformat.EstimateEncodedBytes(entry.Batches)
 	p.observeRace(s)
 	if entry.IsStray() {
-		p.logger.Warn("a log object of another cluster counts as an empty entry", "key", logformat.FormatKey(s.position))
+		p.logger.Warn("a log object of another cluster counts as an empty entry", "key", logformat.FormatName(s.position))
 	}
 	p.observeOccupied(p.checker.ObserveEntry(s.entry))
 	if s.isOpen {

@@ -170,7 +170,7 @@ func (c *Checker) ObserveEntry(entry *logformat.Entry) (occupiedThrough uint64) 
 		c.RequestAudit(entry.Position)
 	}
 	if position := entry.GetProvenPosition(); position > max(c.committed, c.witnesses.proof.Position) {
-		return c.witnesses.add(Witness{Position: position, Key: logformat.FormatKey(entry.Position), IsProof: true})
+		return c.witnesses.add(Witness{Position: position, Key: logformat.FormatName(entry.Position), IsProof: true})
 	}
 	return 0
 }

@@ -73,7 +73,7 @@ func (c *Checker) CompareAnnouncement(position uint64, checksum uint32) {
 // SuspectConflict has the store checked, because members know different entries at position.
 func (c *Checker) SuspectConflict(position uint64) {
 	if now := c.config.Now(); now >= c.suspension.startedAt+suspensionInterval {
-		c.config.Logger.Error("members know different entries at one log position; checking the store", "key", logformat.FormatKey(position))
+		c.config.Logger.Error("members know different entries at one log position; checking the store", "key", logformat.FormatName(position))
 		c.suspension = suspension{isActive: true, startedAt: now}
 		c.config.RequestPeerCheck(position, true)
 	}
@@ -98,7 +98,7 @@ func (c *Checker) checkPredecessor(entry *logformat.Entry) bool {
 	if known == 0 || named.Checksum == 0 || known == named.Checksum {
 		return true
 	}
-	c.stopOnConflict(named.Position, fmt.Sprintf("was written twice: this member read checksum %08x, but %s follows checksum %08x", known, logformat.FormatKey(entry.Position), named.Checksum))
+	c.stopOnConflict(named.Position, fmt.Sprintf("was written twice: this member read checksum %08x, but %s follows checksum %08x", known, logformat.FormatName(entry.Position), named.Checksum))
 	return false
 }
 

@@ -169,7 +169,7 @@ func (c *Checker) waitAtGap(gap uint64, plainEntryCount int) {
 	s, now, delay := &c.scanner, c.config.Now(), GapDelay
 	if plainEntryCount >= SuspectEntryCount && !c.isWitnessed(gap) {
 		c.config.Logger.Warn("waiting for other members to report whether a missing log object was committed",
-			"key", logformat.FormatKey(gap), "later_entry_count", plainEntryCount)
+			"key", logformat.FormatName(gap), "later_entry_count", plainEntryCount)
 		delay, s.dueAt = SuspectGapDelay, min(s.dueAt, now+suspectScanInterval)
 	}
 	s.gap, s.gapDeadline = gap, min(s.gapDeadline, now+delay)
