@@ -11,16 +11,14 @@ import (
 const (
 	messageVersion = 1
 
-	kindHeartbeat    = 1
-	kindProposal     = 2
-	kindClaimNotice  = 3
-	kindAnnouncement = 4
-	// Releases up to 0.1.1 ignore the kinds below.
-	kindCandidate       = 5
-	kindRoundTripReport = 6
-	kindEntryRequest    = 7
-	kindEntryResponse   = 8
-	// Releases up to 0.1.2 ignore the kinds below.
+	kindHeartbeat          = 1
+	kindProposal           = 2
+	kindClaimNotice        = 3
+	kindAnnouncement       = 4
+	kindCandidate          = 5
+	kindRoundTripReport    = 6
+	kindEntryRequest       = 7
+	kindEntryResponse      = 8
 	kindLinkedAnnouncement = 9
 	kindLinkedCandidate    = 10
 	kindCheckRequest       = 11

@@ -24,8 +24,6 @@ type faultyCluster struct {
 	*testCluster
 	drawDelay func(senderID, receiverID uint64) time.Duration
 	onSend    func(data []byte)
-	// The first oldMemberCount members neither send nor receive the messages that release 0.1.2 lacks.
-	oldMemberCount uint64
 }
 
 type faultyTransport struct {
@@ -35,9 +33,6 @@ type faultyTransport struct {
 
 func (t faultyTransport) Send(receiverID uint64, data []byte) {
 	c := t.cluster
-	if min(receiverID, t.config.MemberID) <= c.oldMemberCount && data[1] > kindEntryResponse {
-		return
-	}
 	if c.onSend != nil {
 		c.onSend(data)
 	}
@@ -81,8 +76,7 @@ type peerFault struct {
 	// inject runs before the warm-up, and change, if set, at the start of the measurement.
 	inject, change func(c *faultyCluster)
 	// The latencies omit the first faultyCount members.
-	faultyCount    int
-	oldMemberCount uint64
+	faultyCount int
 	// maxP99Ratio, unless zero, bounds the write p99 relative to that without a fault.
 	maxP99Ratio float64
 	// testStore replaces the store of the test, for a fault that is hardest on another one.
@@ -139,9 +133,6 @@ func listPeerFaults() []peerFault {
 		{name: "all-cut-off", maxP99Ratio: 4, inject: split(1, 1, 1, 1, 1, 1, 1)},
 		{name: "all-cut-off-entered", inject: func(*faultyCluster) {}, change: split(1, 1, 1, 1, 1, 1, 1)},
 		{name: "chain", inject: cut(func(senderID, receiverID uint64) bool { return max(senderID, receiverID)-min(senderID, receiverID) > 1 })},
-		{name: "old-members", oldMemberCount: 3, maxP99Ratio: 1.1, inject: func(*faultyCluster) {}},
-		{name: "old-members-cut-link", testStore: "s3", oldMemberCount: 3, inject: cutOneLink},
-		{name: "old-members-3+4", oldMemberCount: 3, inject: split(3, 4)},
 	}
 }
 
@@ -152,8 +143,7 @@ type faultResult struct {
 
 func measurePeerFault(t testing.TB, fault peerFault, store string, seed uint64, duration time.Duration) faultResult {
 	const requestRate = 150
-	c := &faultyCluster{testCluster: newTestCluster(t, seed), oldMemberCount: fault.oldMemberCount}
-	c.namesPredecessors = fault.oldMemberCount == 0
+	c := &faultyCluster{testCluster: newTestCluster(t, seed)}
 	c.tuning.LargeEntryBytes = 1
 	c.adjustConfig = func(config *Config) { config.Transport = faultyTransport{c, *config} }
 	c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}

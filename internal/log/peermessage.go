@@ -5,7 +5,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
-// The messages that work around a faulty peer link. Releases up to 0.1.2 ignore them.
+// The messages that work around a faulty peer link.
 const (
 	kindLinkReport     = 20
 	kindForwardRequest = 21

@@ -191,8 +191,7 @@ func TestSharedProbesAnswerNothingDuringAnOutage(t *testing.T) {
 	requireAllCompleted(t, c.members)
 }
 
-// mixedTransport drops the messages that release 0.1.2 neither sends nor understands,
-// if either member has an odd ID.
+// mixedTransport drops the messages that share probes, if either member has an odd ID.
 type mixedTransport struct {
 	Transport
 	senderID uint64

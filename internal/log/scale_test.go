@@ -67,16 +67,13 @@ type scaleScenario struct {
 	// delayUnit, unless zero, adds the link queues of BenchmarkCongestedLinks.
 	delayUnit time.Duration
 	duration  time.Duration
-	// oldMemberCount is that of faultyCluster.
-	oldMemberCount uint64
 	// inject, if set, runs at the start of the measurement.
 	inject func(c *faultyCluster)
 }
 
 // measureScale returns figures by unit. Latencies are in milliseconds, and rates per second.
 func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]float64 {
-	c := &faultyCluster{testCluster: newTestCluster(t, seed), oldMemberCount: scenario.oldMemberCount}
-	c.namesPredecessors = scenario.oldMemberCount == 0
+	c := &faultyCluster{testCluster: newTestCluster(t, seed)}
 	c.tuning, c.paddingBytes = scenario.tuning, scenario.paddingBytes
 	c.tuning.LargeEntryBytes = 1
 	c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
@@ -84,9 +81,6 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 		c.congestLinks(scenario.memberCount, congestionScenario{delayUnit: scenario.delayUnit})
 	} else {
 		c.adjustConfig = func(config *Config) {
-			if config.MemberID <= c.oldMemberCount {
-				config.Tuning.CoreSize = fullMesh
-			}
 			config.Transport = faultyTransport{c, *config}
 		}
 	}
@@ -208,13 +202,6 @@ func TestModerateLoadCostsTheSameWithFollowers(t *testing.T) {
 	small, large := measure(7), measure(21)
 	require.InEpsilon(t, small["PUT/s"], large["PUT/s"], 0.15)
 	require.Less(t, large["write-p50-ms"], small["write-p50-ms"]+5)
-}
-
-func TestOldMembersRaceBesideTheCore(t *testing.T) {
-	figures := measureScale(t, scaleScenario{memberCount: 20, oldMemberCount: 9, writeRate: 400, duration: 3 * time.Second}, 1)
-	require.EqualValues(t, 9+7, figures["core-members"])
-	require.Less(t, figures["write-p99-ms"], 100.0)
-	require.LessOrEqual(t, figures["PUT/s"], float64(DefaultPutBudget))
 }
 
 // measureBulkWrites keeps inFlightCount writes of 1 MB in flight on each member, which saturates the links.

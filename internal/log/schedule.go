@@ -11,9 +11,8 @@ import (
 // This file applies a pacing.Schedule. It changes only when a position is opened,
 // polled or taken for a hole. Any member may still claim any position.
 
-// writesScheduleHints is false in a group with an old release, whose members open positions of any class.
 func (p *protocol) writesScheduleHints() bool {
-	return p.budget.snapshot.ForeignCount > 0 && !p.budget.snapshot.LacksLinkReport()
+	return p.budget.snapshot.ForeignCount > 0
 }
 
 func (p *protocol) createScheduleHint() logformat.Batch {

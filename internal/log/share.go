@@ -79,15 +79,11 @@ func (p *protocol) updateCore() {
 }
 
 func (p *protocol) describeSelf() heartbeat {
-	self, slowdown := &p.group.self, p.health.slowdown
-	if !self.canClaim {
-		// Releases up to 0.1.2 adopt the largest slowdown that they hear of.
-		slowdown = min(slowdown, p.budget.plan.Slowdown)
-	}
+	self := &p.group.self
 	return heartbeat{
 		committed:       p.committed,
 		canClaim:        self.canClaim,
-		slowdownPercent: uint64(slowdown * 100),
+		slowdownPercent: uint64(p.health.slowdown * 100),
 		idealRacerCount: uint64(self.idealRacerCount),
 		heardIDs:        p.group.listHeardIDs(),
 	}

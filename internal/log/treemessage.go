@@ -7,7 +7,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
-// The messages between a follower and its parent. Releases up to 0.1.2 ignore them.
+// The messages between a follower and its parent.
 const (
 	kindFollowerReport = 30
 	kindParentReport   = 31

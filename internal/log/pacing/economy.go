@@ -11,7 +11,7 @@ const (
 )
 
 // computeEconomyBudget returns the PUTs per second that WriteRate justifies. The rate is
-// unknown beside foreign groups and old releases, which get the whole budget.
+// unknown beside foreign groups and peers that have only just been heard, which get the whole budget.
 func (s Snapshot) computeEconomyBudget() float64 {
 	budget := float64(s.PutBudget)
 	if s.ForeignCount > 0 || s.LacksLinkReport() {

@@ -36,9 +36,6 @@ func TestOneMemberDoesNotChangeThePlan(t *testing.T) {
 	expected := snapshot.ComputePlan()
 	snapshot.Members[3].Slowdown, snapshot.Members[3].IdealRacerCount = 32, MinRacerCount
 	require.Equal(t, expected, snapshot.ComputePlan())
-
-	snapshot.Members[6].LacksLinkReport = true
-	require.Equal(t, MinRacerCount, snapshot.ComputePlan().RacerCount)
 }
 
 func TestOnlyTheUploadLimitLowersTheRacerCountUnderLoad(t *testing.T) {
@@ -73,7 +70,7 @@ func TestSchedulesConvergeWithoutACommonClock(t *testing.T) {
 	const interval, entryDelay = 13 * time.Millisecond, 50 * time.Millisecond
 	type entry struct {
 		position uint64
-		hint   ScheduleHint
+		hint     ScheduleHint
 	}
 	for _, offset := range []time.Duration{0, 30 * time.Millisecond, 300 * time.Millisecond} {
 		groups := []*scheduledGroup{{id: 1}, {id: 2}}

@@ -198,7 +198,7 @@ func (s Snapshot) ComputePlan() Plan {
 }
 
 // agreeOnRacerCount returns the lower median of the ideal counts, so that one
-// member's estimate changes nothing. Old releases use the lowest, and open positions at its pace.
+// member's estimate changes nothing.
 func (s Snapshot) agreeOnRacerCount() int {
 	counts := make([]int, 0, 16)
 	for _, member := range s.Members {
@@ -207,8 +207,6 @@ func (s Snapshot) agreeOnRacerCount() int {
 	slices.Sort(counts)
 	if s.ForeignCount > 0 && !s.IsRacingObstructed {
 		return min(MinRacerCount, len(s.Members))
-	} else if s.LacksLinkReport() {
-		return min(counts[0], len(counts))
 	}
 	return min(counts[(len(counts)-1)/2], len(counts))
 }
