@@ -52,7 +52,7 @@ func (c *Collector) getChecksumStore() *logstore.Store {
 
 // putRetirementRecord retires a segment. It keeps the body of an existing record, because the entries
 // that a later collector finds may be incomplete, or be from late PUTs. isStored is false
-// if the store keeps rejecting the PUT and the segment may be skipped.
+// if the store keeps rejecting the PUT.
 func (c *Collector) putRetirementRecord(ctx context.Context, current segmentObjects) (isStored bool, err error) {
 	key, body := logstore.FormatRetirementKey(current.segment), current.retirementRecord
 	if c.config.GetEntryChecksum != nil && !current.lacksRetirementRecord {
@@ -62,12 +62,11 @@ func (c *Collector) putRetirementRecord(ctx context.Context, current segmentObje
 			return false, err
 		}
 	}
-	// Below firstConcurrentSegment the records must not get a new gap.
-	isSkippable, failureCount := current.segment >= c.firstConcurrentSegment || current.segment < c.nextSegment, 0
+	failureCount := 0
 	err = c.putStore.Do(ctx, key, func(ctx context.Context) error {
 		err := c.putStore.Store.Put(ctx, key, body)
 		isStored = err == nil
-		if isSkippable && (errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrInternal)) {
+		if errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrInternal) {
 			if failureCount++; failureCount == maxRetirementRecordFailures {
 				c.config.Logger.Warn("keeping the entries of a segment, because the store rejects its retirement record", "key", key, "error", err)
 				return nil

@@ -26,7 +26,6 @@ func (f fixture) newChecksumCollector(ctx context.Context, lastPosition uint64) 
 	f.sleepFor(ctx, 2*testRetention)
 	collector := f.newCollector()
 	collector.config.GetEntryChecksum = func(uint64) (uint32, bool) { return 0, false }
-	collector.AllowMarkerGapsAbove(0)
 	return collector
 }
 

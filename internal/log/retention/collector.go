@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -71,8 +70,6 @@ type Collector struct {
 	// their age if the store's clock was ahead when they were written.
 	observedEnd  uint64
 	observedTime time.Duration
-	// firstConcurrentSegment is set by AllowMarkerGapsAbove.
-	firstConcurrentSegment uint64
 	// tombstonePositions are entries of retired, pinned segments that are yet to be overwritten.
 	tombstonePositions []uint64
 	sweep              sweep
@@ -93,14 +90,7 @@ func NewCollector(config CollectorConfig) *Collector {
 	store := retry.Store{Scheduler: config.Scheduler, Store: config.LogStore.GuardMutations(config.Store), Clock: config.Clock, Logger: config.Logger, Timeout: pageTimeout}
 	putStore := store
 	putStore.Timeout = emptyPutTimeout
-	return &Collector{config: config, store: store, putStore: putStore, logStore: config.LogStore.WithTimeout(pageTimeout), firstConcurrentSegment: math.MaxUint64, dueTime: config.Scheduler.Now()}
-}
-
-// AllowMarkerGapsAbove lets the collector retire the segments above position concurrently,
-// so that its pace does not depend on their size. A collector of release 0.1.2 takes
-// a record for proof of all lower ones, so that release must be unable to apply position.
-func (c *Collector) AllowMarkerGapsAbove(position uint64) {
-	c.firstConcurrentSegment = min(c.firstConcurrentSegment, (position+c.logStore.SegmentSize()-1)/c.logStore.SegmentSize())
+	return &Collector{config: config, store: store, putStore: putStore, logStore: config.LogStore.WithTimeout(pageTimeout), dueTime: config.Scheduler.Now()}
 }
 
 // IsDue reports, without a request, whether Collect may find work below floor.
@@ -226,12 +216,12 @@ func (c *Collector) listSegmentPositions(segment uint64) []uint64 {
 // the objects of those without a pin, and queues tombstones for the others.
 // It returns the segments whose records were stored. The rest keep their objects until a sweep stores theirs.
 func (c *Collector) clearSegments(ctx context.Context, segments []segmentObjects) (retired []segmentObjects, err error) {
-	concurrency := putConcurrency
-	if segments[0].segment < c.firstConcurrentSegment {
-		concurrency = 1
+	// Otherwise each of the concurrent PUTs would send its own check.
+	if err := c.logStore.CheckIdentity(ctx); err != nil {
+		return nil, err
 	}
 	isStored := make([]bool, len(segments))
-	err = scheduler.ForEach(ctx, c.config.Scheduler, len(segments), concurrency, func(ctx context.Context, index int) (err error) {
+	err = scheduler.ForEach(ctx, c.config.Scheduler, len(segments), putConcurrency, func(ctx context.Context, index int) (err error) {
 		isStored[index], err = c.putRetirementRecord(ctx, segments[index])
 		return err
 	})

@@ -54,27 +54,9 @@ func TestCollectorOutpacesLogWithSmallestSegments(t *testing.T) {
 		f.bucket.DrawLatency = func() time.Duration { return 80 * time.Millisecond }
 		f.bucket.Faults.LostRequest = 0.01
 		collector, startTime := f.newCollector(), f.simulation.Now()
-		collector.AllowMarkerGapsAbove(0)
 		f.collectAll(ctx, collector, positionCount)
 		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
 		assert.Less(t, f.simulation.Now()-startTime, positionCount/maxLogRate*time.Second/2, "simulated time")
-	})
-}
-
-func TestRetirementRecordsHaveNoGapWherePreviousReleaseCollects(t *testing.T) {
-	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		f.bucket.Faults = simstore.Faults{LostRequest: 0.3}
-		retirementRecordCount := uint64(0)
-		f.bucket.OnMutation = func(mutation simstore.Mutation) {
-			if mutation.Operation == simstore.OperationPut && mutation.Key != logstore.FormatRetirementKey(max(retirementRecordCount, 1)-1) || retirementRecordCount == 0 {
-				require.Equal(t, logstore.FormatRetirementKey(retirementRecordCount), mutation.Key)
-				retirementRecordCount++
-			}
-		}
-		collector := f.newCollector()
-		collector.AllowMarkerGapsAbove(400)
-		f.collectAll(ctx, collector, 400)
-		assert.EqualValues(t, 100, retirementRecordCount)
 	})
 }
 

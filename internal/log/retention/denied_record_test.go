@@ -2,7 +2,6 @@ package retention
 
 import (
 	"context"
-	"math"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -55,11 +53,9 @@ func TestDeniedRetirementRecordBlocksNoSweep(t *testing.T) {
 
 // collectBesideDeniedRetirementRecords collects three segments of pageSize positions for 5 minutes, during
 // which the store denies the PUTs under deniedPrefix.
-func (f fixture) collectBesideDeniedRetirementRecords(ctx context.Context, deniedPrefix string, allowsGaps bool) *Collector {
+func (f fixture) collectBesideDeniedRetirementRecords(ctx context.Context, deniedPrefix string) *Collector {
 	collector := f.newChecksumCollector(ctx, 3*pageSize)
-	if collector.logStore = f.newLogStore(f.client, pageSize); !allowsGaps {
-		collector.firstConcurrentSegment = math.MaxUint64
-	}
+	collector.logStore = f.newLogStore(f.client, pageSize)
 	client := collector.config.Store.(*simstore.Client)
 	client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
 		if operation == simstore.OperationPut && strings.HasPrefix(key, deniedPrefix) {
@@ -80,7 +76,7 @@ func (f fixture) collectBesideDeniedRetirementRecords(ctx context.Context, denie
 
 func TestDeniedRetirementRecordBlocksNoCollection(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		collector := f.collectBesideDeniedRetirementRecords(ctx, logstore.FormatRetirementKey(1), true)
+		collector := f.collectBesideDeniedRetirementRecords(ctx, logstore.FormatRetirementKey(1))
 		require.Equal(t, []string{logstore.FormatRetirementKey(0), logstore.FormatRetirementKey(2)}, f.bucket.ListKeys(logstore.RetirementPrefix))
 		var expectedKeys []string
 		for _, position := range append(collector.listSegmentPositions(1), 3*pageSize) {
@@ -94,19 +90,11 @@ func TestDeniedRetirementRecordBlocksNoCollection(t *testing.T) {
 
 func TestDenialOfAllRetirementRecordsSkipsNoSegment(t *testing.T) {
 	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		collector := f.collectBesideDeniedRetirementRecords(ctx, logstore.RetirementPrefix, true)
+		collector := f.collectBesideDeniedRetirementRecords(ctx, logstore.RetirementPrefix)
 		require.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 3*pageSize)
 		f.sleepFor(ctx, time.Minute)
 		f.collectAll(ctx, collector, 3*pageSize)
 		assert.Len(t, f.bucket.ListKeys(logstore.RetirementPrefix), 3)
 		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
-	})
-}
-
-func TestDeniedRetirementRecordLeavesNoGapBelowFeatureVersion3(t *testing.T) {
-	runFixture(t, 1, func(ctx context.Context, f fixture) {
-		collector := f.collectBesideDeniedRetirementRecords(ctx, logstore.FormatRetirementKey(1), false)
-		assert.Equal(t, []string{logstore.FormatRetirementKey(0)}, f.bucket.ListKeys(logstore.RetirementPrefix))
-		assert.EqualValues(knownbug.ExpectFailure(t, "1.43", knownbug.Always), 3, collector.nextSegment)
 	})
 }

@@ -128,3 +128,6 @@ func HasEmptyMarker(ctx context.Context, store retry.Store, segment uint64) (boo
 func ReadRetiredChecksums(ctx context.Context, store retry.Store, segment, segmentSize uint64) ([]uint32, error) {
 	return logstore.New(store, cluster.Identity{SegmentSize: segmentSize}).ReadRetiredChecksums(ctx, segment)
 }
+
+// AllowMarkerGapsAbove does nothing, because gaps are always allowed. It goes with its last caller.
+func (*Collector) AllowMarkerGapsAbove(uint64) {}

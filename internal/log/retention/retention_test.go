@@ -220,7 +220,6 @@ func TestValidPinNeverSeesVacancy(t *testing.T) {
 			f.bucket.Faults = simstore.Faults{LostRequest: 0.05, ErrorAfterCommit: 0.05, LateCommit: 0.2, SlowRequest: 0.1, MaxDelay: 4 * time.Second}
 			for range 2 {
 				collector := f.newCollector()
-				collector.AllowMarkerGapsAbove(seed % 2 * testTail)
 				f.simulation.Go(func() {
 					_ = collector.Collect(ctx, 16)
 					_, _ = collector.Sweep(ctx, 16)
