@@ -138,6 +138,18 @@ linters:
               desc: the log orders opaque records
             - pkg: github.com/nilvane/tailrace/internal/state$
               desc: replica joins the log to the state
+        logformat-does-no-io:
+          files: ["**/internal/log/logformat/**"]
+          list-mode: lax
+          allow: [github.com/nilvane/tailrace/internal/base/codec]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/
+        logstore-is-below-its-users:
+          files: ["**/internal/log/logstore/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/nilvane/tailrace/internal/log/logformat]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/log
         integrity-does-no-io:
           files: ["**/internal/log/integrity/**", "!$test"]
           list-mode: strict
@@ -169,7 +181,7 @@ linters:
             - pkg: github.com/stretchr/testify
             - pkg: pgregory.net/rapid
             - pkg: testing
-    # Applies only to the packages that the simulation runs: see the exclusion rules.
+    # All but the last pattern apply only to the packages that the simulation runs: see the exclusion rules.
     forbidigo:
       analyze-types: true
       forbid:
@@ -181,11 +193,20 @@ linters:
           msg: draw random numbers from a scheduler.Scheduler
         - pattern: ^os\.(Create|Open|Read|Write|Mkdir|Remove|Rename|Stat|Lstat|Link|Symlink|Truncate|Ch|Copy|DirFS).*$|^vfs\.Default$
           msg: access files through the injected vfs.FS
+        - pattern: ^logformat\.(FormatKey|ParseKey|KeyPrefix|DecodeEntry)$
+          msg: access the log through package logstore, and use FormatName in messages
   exclusions:
     presets:
       - std-error-handling
     rules:
       - linters: [forbidigo]
+        text: use of .logformat\.
+        path: ^(internal/(log/logstore|testing)|tests)/
+      # It decodes entries from peers.
+      - { linters: [forbidigo], text: logformat\.DecodeEntry, path: ^internal/log/relay\.go$ }
+      - { linters: [forbidigo], text: use of .logformat\., path: ^internal/replica/.*/ } # Temporary
+      - linters: [forbidigo]
+        text: use of .(time|context|rand|os|vfs)\.
         path-except: ^internal/(base/(codec|keyrange|localfs)|log/(integrity/|logformat/|logstore/|pacing/|probing/|retention/|topology/)?[^/]+$|objectstore/(retry|storeclock)/|replica|state|testing/simulation)
       - linters: [forbidigo]
         path: _test\.go$|^internal/testing/simulation/(mutate|simulate)/

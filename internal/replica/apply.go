@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -36,10 +37,10 @@ func (r *Replica) applyDelivery(ctx context.Context, delivery log.Delivery) erro
 }
 
 // convertNextEntries converts as many of logEntries as one call of Apply takes.
-func (r *Replica) convertNextEntries(logEntries []log.Entry) (entries []state.Entry, err error) {
+func (r *Replica) convertNextEntries(logEntries []logformat.Entry) (entries []state.Entry, err error) {
 	for size := int64(0); len(entries) < len(logEntries) && size < targetApplyBytes; {
 		logEntry := logEntries[len(entries)]
-		entry, err := convertEntry(logEntry, func(batch log.Batch) ([]command.Command, error) {
+		entry, err := convertEntry(logEntry, func(batch logformat.Batch) ([]command.Command, error) {
 			commands, err := r.decoder.take(batch)
 			size += estimateTxnBytes(commands)
 			return commands, err
@@ -52,7 +53,7 @@ func (r *Replica) convertNextEntries(logEntries []log.Entry) (entries []state.En
 	return entries, nil
 }
 
-func (r *Replica) applyEntries(logEntries []log.Entry, entries []state.Entry) error {
+func (r *Replica) applyEntries(logEntries []logformat.Entry, entries []state.Entry) error {
 	applied, err := r.machine.Apply(entries)
 	if err != nil {
 		return fmt.Errorf("apply positions %d to %d: %w", entries[0].Position, entries[len(entries)-1].Position, err)

@@ -64,7 +64,7 @@ func convertEntry(entry logformat.Entry, decode func(logformat.Batch) ([]command
 		}
 		commands, err := decode(batch)
 		if err != nil {
-			return state.Entry{}, fmt.Errorf("log object %s cannot be decoded (it may need a newer release): %w", logformat.FormatKey(entry.Position), err)
+			return state.Entry{}, fmt.Errorf("log object %s cannot be decoded (it may need a newer release): %w", logformat.FormatName(entry.Position), err)
 		}
 		converted.Batches = append(converted.Batches, state.Batch{
 			Incarnation: batch.ID.Incarnation, Sequence: batch.ID.Sequence, ExpiresAt: batch.ExpiresAt,

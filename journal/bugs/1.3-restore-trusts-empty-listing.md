@@ -16,7 +16,7 @@ The end of a listing was taken for the end of the log.
 
 ## Fix
 
-`Source.ScanLog`, which all tools use, confirms the end with a GET of the next position. If that exists, it finds a vacant position by bisection, which also ends on a growing log, and lists again until the listing reaches it. It fails after five listings.
+`logstore.Store.ScanPositions`, which all tools use, confirms the end with a GET of the next position. If that exists, it finds a vacant position by bisection, which also ends on a growing log, and lists again until the listing reaches it. It fails after five listings.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 1.43 A denied retirement marker blocked a start and the truncation
 
-Status: fixed for a start, for a sweep, and for a new marker from feature version 3. For a new marker of a segment written before that version, skipping is impossible, because release 0.1.2 relies on markers without gaps
+Status: open only for two adjacent denied records. The sequential mode for log below feature version 3 was deleted, with its test.
 
 ## Found by
 

@@ -26,7 +26,7 @@ Such a process polls half as often or less, so it finds foreign entries a little
 
 ## Test
 
-`TestScheduledClonesSharePollBudget` in `internal/log/pacing`, and `TestUnlinkedClonesKeepGetBudget` in `internal/testing/simulation`.
+`TestScheduledClonesSharePollBudget` in `internal/log/pacing`, and `TestUnlinkedClonesKeepGetBudget` in `internal/log`.
 
 ## Testers' runs
 

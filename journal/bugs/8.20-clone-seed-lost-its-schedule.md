@@ -1,6 +1,6 @@
 # 8.20 The simulation test of 1.44 passes without its fix
 
-Status: open (a gap in the tests)
+Status: fixed
 
 ## Found by
 
@@ -16,12 +16,16 @@ Later changes altered the schedule of its seed.
 
 ## Fix
 
-None. A fixed scenario of four unlinked processes without faults stayed within the budget without the fix (4 seeds). A wider search over latencies and faults did not finish.
+The test is now a fixed scenario in `internal/log`: six unlinked processes under two names, with a PUT budget of 100, measured after 10 s of load.
+Without identity checks, they send 391-485 GETs a second with the fix of 1.44 and 876-909 without it, against a limit of 600 (4 seeds).
+Four processes are too few: without the fix they send 593-627, which may be why an earlier attempt with four stayed within the budget.
+
+On one seed, two of the six completed no write in the measured 5 s. That also happens without the fix, and was not investigated.
 
 ## Cost
 
-No test shows that the log passes `CloneCount` to its plan.
+None.
 
 ## Test
 
-`TestScheduledClonesSharePollBudget` in `internal/log/pacing` covers the division of the polls.
+`TestUnlinkedClonesKeepGetBudget` fails on all four seeds if the log passes no `CloneCount` to its plan.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -143,8 +143,8 @@ func (f *fixture) listObjects(prefix string) (objects []objectstore.ObjectInfo) 
 
 // getTail returns the highest occupied position, or 0.
 func (f *fixture) getTail() (position uint64) {
-	if objects := f.listObjects(log.KeyPrefix); len(objects) > 0 {
-		position, _ = log.ParseKey(objects[len(objects)-1].Key)
+	if objects := f.listObjects(logformat.KeyPrefix); len(objects) > 0 {
+		position, _ = logformat.ParseKey(objects[len(objects)-1].Key)
 	}
 	return position
 }

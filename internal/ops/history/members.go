@@ -174,7 +174,7 @@ func (h *memberHistory) reportEvents(ctx context.Context, events []*mvccpb.Event
 		}
 		err := h.source.ReadLog(ctx, slices.Values(slices.Compact(positions)), nil, func(record *replay.Record) (_ bool, err error) {
 			if record.Err != nil {
-				return false, fmt.Errorf("read %s: %w", logformat.FormatKey(record.Position), record.Err)
+				return false, fmt.Errorf("read %s: %w", logformat.FormatName(record.Position), record.Err)
 			}
 			events, err = h.reportEntry(events, record)
 			return true, err

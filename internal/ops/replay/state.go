@@ -29,7 +29,7 @@ type GapError struct {
 }
 
 func (e *GapError) Error() string {
-	return fmt.Sprintf("%s %s; the last whole revision is %d, of %s", cmp.Or(e.ReportKey, logformat.FormatKey(e.Position)), e.Description, e.Revision, FormatTime(e.Time))
+	return fmt.Sprintf("%s %s; the last whole revision is %d, of %s", cmp.Or(e.ReportKey, logformat.FormatName(e.Position)), e.Description, e.Revision, FormatTime(e.Time))
 }
 
 // State is a private copy of a cluster's state, in a temporary directory.
@@ -136,7 +136,7 @@ func (s *State) classifyUnreadable(record *Record, tail Tail) error {
 	if errors.Is(record.Err, objectstore.ErrNotFound) {
 		if record.Position > tail.Committed.Position {
 			s.source.Store.Logger.Warn("the replay ends at a vacant position below later entries; that is normal under load or after a crash, "+
-				"but a replica may lack acknowledged writes there", "key", logformat.FormatKey(record.Position), "last_position", tail.Position)
+				"but a replica may lack acknowledged writes there", "key", logformat.FormatName(record.Position), "last_position", tail.Position)
 			return nil
 		}
 		gap.Description = fmt.Sprintf("is missing, but %s shows that position %d is committed", tail.Committed.Key, tail.Committed.Position)
@@ -149,13 +149,13 @@ func (s *State) applyRecord(record *Record) (applied state.Applied, err error) {
 	named := record.Entry.Predecessor
 	if known := s.checksums[named.Position%checksumCount]; named.Checksum != 0 && known.Position == named.Position && known != named {
 		return applied, unusableEntryError{fmt.Errorf("%s has checksum %08x, but %s follows an entry with checksum %08x (see `tailrace verify`)",
-			logformat.FormatKey(named.Position), known.Checksum, logformat.FormatKey(record.Position), named.Checksum)}
+			logformat.FormatName(named.Position), known.Checksum, logformat.FormatName(record.Position), named.Checksum)}
 	}
 	s.checksums[record.Position%checksumCount] = logformat.Predecessor{Position: record.Position, Checksum: record.Entry.Checksum}
 	revision := s.Revision()
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = unusableEntryError{fmt.Errorf("%s crashes apply (%v); --revision %d selects the state before it", logformat.FormatKey(record.Position), cause, revision)}
+			err = unusableEntryError{fmt.Errorf("%s crashes apply (%v); --revision %d selects the state before it", logformat.FormatName(record.Position), cause, revision)}
 		}
 	}()
 	s.RetainHistoryFrom(revision)
