@@ -200,8 +200,8 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        text: use of .logformat\.
-        path: ^(internal/(log/logstore|testing)|tests)/
+        text: through package logstore
+        path: ^(internal/(log/logformat|log/logstore|testing)|tests)/
       # It decodes entries from peers.
       - { linters: [forbidigo], text: logformat\.DecodeEntry, path: ^internal/log/relay\.go$ }
       - { linters: [forbidigo], text: use of .logformat\., path: ^internal/replica/.*/ } # Temporary
