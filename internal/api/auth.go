@@ -59,11 +59,8 @@ func changeAuth[Response response](ctx context.Context, s *authService, request 
 	if err != nil {
 		return none, err
 	}
-	if err := s.awaitFeatureVersion(ctx); err != nil {
-		return none, err
-	}
 	proposal := command.Command{Auth: operation}
-	if proposal.RequestID, err = parseRequestID(ctx, s.state.Settings().FeatureVersion); err != nil {
+	if proposal.RequestID, err = parseRequestID(ctx); err != nil {
 		return none, err
 	}
 	if err := s.checkAuthSpace(ctx, &proposal); err != nil {

@@ -43,6 +43,9 @@ const (
 	pollInterval  = 5 * time.Millisecond
 )
 
+// servedVersions are the feature versions at which a Server can run.
+var servedVersions = []uint64{command.MinServingFeatureVersion, command.FeatureVersion}
+
 // localBackend applies each proposal to a real state machine, without a log.
 type localBackend struct {
 	machine *state.Machine

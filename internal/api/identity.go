@@ -149,7 +149,7 @@ func isLoopbackCall(ctx context.Context) bool {
 // getRecordedAddress returns the ClientAddress for proposal. A renewal changes no key, so it has none.
 func (s *Server) getRecordedAddress(ctx context.Context, proposal *command.Command) netip.AddrPort {
 	client, found := peer.FromContext(ctx)
-	if !found || proposal.LeaseRenew != nil || s.state.Settings().FeatureVersion < command.FeatureBoundedApply {
+	if !found || proposal.LeaseRenew != nil {
 		return netip.AddrPort{}
 	}
 	remote, _ := client.Addr.(*net.TCPAddr)

@@ -46,7 +46,7 @@ func TestOutsideTokenMustFollowItsUsersCredentials(t *testing.T) {
 }
 
 func TestLaggingMemberAcceptsJWTIssuedAfterPasswordChange(t *testing.T) {
-	for _, featureVersion := range []uint64{command.FeatureBoundedApply, command.FeatureStrictApply} {
+	for _, featureVersion := range servedVersions {
 		for method, request := range map[string]proto.Message{
 			pb.KV_Put_FullMethodName:               &pb.PutRequest{Key: testKey},
 			pb.KV_Range_FullMethodName:             &pb.RangeRequest{Key: testKey},

@@ -54,10 +54,7 @@ func (s *lockService) Unlock(ctx context.Context, request *concurrencypb.UnlockR
 
 // acquireOwnership adds a candidate and returns its key once it is the owner. See candidacy for a call that fails.
 func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int64, value []byte) (*mvccpb.KeyValue, *pb.ResponseHeader, error) {
-	if err := s.awaitFeatureVersion(ctx); err != nil {
-		return nil, nil, err
-	}
-	attempts, err := parseLockAttempts(ctx, s.state.Settings().FeatureVersion)
+	attempts, err := parseLockAttempts(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -75,9 +72,9 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 	}
 	var call *candidacy
 	if attempts.isRepeatable {
-		call, err = s.joinSharedCandidate(ctx, name, put, creationID, attempts)
+		call, err = s.joinSharedCandidate(ctx, put, creationID, attempts)
 	} else {
-		call, err = s.putCandidate(ctx, name, put, attempts)
+		call, err = s.putCandidate(ctx, put, attempts)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -94,7 +91,7 @@ func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int6
 	if err == nil && call.creation != nil {
 		err = call.recordReturn()
 	}
-	if err == nil && call.canWithdrawOwner(owner) {
+	if err == nil {
 		err = checkResponseMargin(ctx)
 	}
 	if err != nil && !errors.Is(err, errSessionExpired) {

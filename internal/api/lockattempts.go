@@ -39,10 +39,10 @@ type lockAttempts struct {
 	abandonedIDs []string
 }
 
-func parseLockAttempts(ctx context.Context, featureVersion uint64) (attempts lockAttempts, err error) {
+func parseLockAttempts(ctx context.Context) (attempts lockAttempts, err error) {
 	// A proxy of release 0.2 sends its caller's list and its own as two values.
 	text := strings.Join(transport.GetMetadata(ctx, lockAttemptsKey), ",")
-	attempts.grantID, err = parseRequestID(ctx, featureVersion)
+	attempts.grantID, err = parseRequestID(ctx)
 	attempts.isRepeatable = attempts.grantID != "" && (text == "" || getMetadata(ctx, lockRepeatableKey) != "")
 	attempts.queuedRevision, _ = strconv.ParseInt(getMetadata(ctx, lockRepeatableKey), 10, 64) // Another value only marks the call.
 	if err != nil || text == "" {
@@ -71,8 +71,6 @@ func (c *candidacy) revokeAbandonedPuts(ctx context.Context) error {
 			continue
 		case !errors.Is(err, state.ErrRequestIDReused):
 			return err
-		case !c.hasWithdrawals():
-			continue
 		}
 		// The put has applied, so repeating it only returns its version.
 		abandoned := *c

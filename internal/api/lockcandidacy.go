@@ -10,7 +10,6 @@ import (
 
 	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/state"
@@ -31,9 +30,9 @@ const (
 type candidacy struct {
 	server *Server
 	// callCtx supplies the caller's identity, also after the call has ended.
-	callCtx   context.Context
-	name, key []byte
-	put       command.Command
+	callCtx context.Context
+	key     []byte
+	put     command.Command
 	// user is the caller as of the put, and abandonedIDs are those of lockAttempts.
 	user         string
 	abandonedIDs []string
@@ -47,20 +46,15 @@ type candidacy struct {
 }
 
 // newCandidacy takes the request ID that the client has chosen for put, or an empty one.
-func (s *Server) newCandidacy(ctx context.Context, name []byte, put *pb.PutRequest, putID string) *candidacy {
-	return &candidacy{server: s, callCtx: ctx, name: name, key: put.Key, put: command.Command{RequestID: putID, Put: put}}
+func (s *Server) newCandidacy(ctx context.Context, put *pb.PutRequest, putID string) *candidacy {
+	return &candidacy{server: s, callCtx: ctx, key: put.Key, put: command.Command{RequestID: putID, Put: put}}
 }
 
 // putCandidate adds the candidate of a call that has no attempts but the listed ones.
-func (s *Server) putCandidate(ctx context.Context, name []byte, put *pb.PutRequest, attempts lockAttempts) (*candidacy, error) {
-	call := s.newCandidacy(ctx, name, put, attempts.putID)
+func (s *Server) putCandidate(ctx context.Context, put *pb.PutRequest, attempts lockAttempts) (*candidacy, error) {
+	call := s.newCandidacy(ctx, put, attempts.putID)
 	call.abandonedIDs = attempts.abandonedIDs
 	return call, call.addCandidate()
-}
-
-// hasWithdrawals is false while members without command.Withdrawal may run. That can end while a call waits.
-func (c *candidacy) hasWithdrawals() bool {
-	return c.server.state.Settings().FeatureVersion >= command.FeatureBoundedApply
 }
 
 // newRequestID returns a UUIDv7 with the given timestamp, because apply refuses one that is far from the log's date.
@@ -82,7 +76,7 @@ func (c *candidacy) runDetached(step func(context.Context) error) error {
 func (c *candidacy) addCandidate() error {
 	c.user = c.server.getCaller(c.callCtx).Client.User
 	propose := c.proposePut
-	if c.put.RequestID == "" && c.hasWithdrawals() {
+	if c.put.RequestID == "" {
 		propose = c.proposePutWithNewID
 	}
 	err := c.runDetached(propose)
@@ -94,9 +88,6 @@ func (c *candidacy) addCandidate() error {
 
 // withdrawUnknownPuts withdraws the copies of c.put with ids in the background, whether or not they have applied.
 func (c *candidacy) withdrawUnknownPuts(ids []string) {
-	if !c.hasWithdrawals() {
-		return
-	}
 	c.user = cmp.Or(c.server.getCaller(c.callCtx).Client.User, c.user) // A member that lagged may not have known the user.
 	for _, id := range ids {
 		unknown := *c
@@ -171,14 +162,6 @@ func (c *candidacy) withdrawUnknownPut(ctx context.Context) error {
 	return c.proposeWithdrawal(ctx)
 }
 
-// canWithdrawOwner reports whether withdrawCandidate can release owner if this call fails now.
-func (c *candidacy) canWithdrawOwner(owner *mvccpb.KeyValue) bool {
-	return c.hasWithdrawals() || c.isFirstCall() && owner.Version == c.version
-}
-
-// isFirstCall reports whether no other call had put the key before this one.
-func (c *candidacy) isFirstCall() bool { return c.version == 1 || c.creation != nil && c.version == 2 }
-
 // withdrawCandidate waits for the first attempt, except in an outage, so that a caller that still listens finds its key gone.
 func (c *candidacy) withdrawCandidate() {
 	if !c.server.backend.IsStoreReachable() || needsCleanupRetry(c.runDetached(c.proposeWithdrawal)) {
@@ -190,13 +173,6 @@ func (c *candidacy) withdrawCandidate() {
 }
 
 func (c *candidacy) proposeWithdrawal(ctx context.Context) error {
-	if !c.hasWithdrawals() {
-		removal, err := proposeCommand[*pb.TxnResponse](ctx, c.server, command.Command{Txn: c.newRemoval()})
-		if removal.GetSucceeded() && c.isFirstCall() && c.afterDeletion != nil {
-			c.afterDeletion(ctx, c)
-		}
-		return err
-	}
 	withdrawal := &command.Withdrawal{Key: c.key, CreateRevision: c.createRevision, Version: c.version}
 	result, err := c.server.backend.Propose(ctx, command.Command{Withdrawal: withdrawal})
 	if err != nil {
@@ -274,25 +250,4 @@ func (c *candidacy) retryInBackground(step func(context.Context) error) {
 			s.listener.lockCleanups.addStep(c, step)
 		}
 	})
-}
-
-// newRemoval replaces a withdrawal below command.FeatureBoundedApply. It deletes
-// the key unless another call may have returned it as the owner. A later put
-// shows in the mod revision. After an earlier put, only an older candidate that
-// still exists proves that the key has never been the owner.
-func (c *candidacy) newRemoval() *pb.TxnRequest {
-	key := c.key
-	removal := newDeleteOperation(key)
-	if !c.isFirstCall() {
-		candidates := getCandidateRange(c.name)
-		isOldest := &pb.Compare{
-			Key: candidates.Key, RangeEnd: candidates.End, Target: pb.Compare_CREATE, Result: pb.Compare_GREATER,
-			TargetUnion: &pb.Compare_CreateRevision{CreateRevision: c.createRevision - 1},
-		}
-		removal = &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{
-			RequestTxn: &pb.TxnRequest{Compare: []*pb.Compare{isOldest}, Failure: []*pb.RequestOp{removal}},
-		}}
-	}
-	unchanged := &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: c.putRevision}}
-	return &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: []*pb.RequestOp{removal}}
 }

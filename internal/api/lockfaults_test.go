@@ -29,7 +29,7 @@ func TestLockWorksAtAnyDate(t *testing.T) {
 		t.Run(fmt.Sprint("the store's date differs by ", offset), func(t *testing.T) {
 			f := startFixture(t)
 			f.backend.dateOffset.Store(int64(min(offset, 0)))
-			testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureBoundedApply), newGrantCommand(1, 100_000)))(t)
+			testassert.RequireOK(f.backend.applyCommands(newGrantCommand(1, 100_000)))(t)
 			f.backend.dateOffset.Store(int64(offset))
 			locks := lockFixture{fixture: f, locks: concurrencypb.NewLockClient(f.dial())}
 			require.NoError(t, <-locks.startLock(t.Context(), 1))
@@ -47,7 +47,7 @@ func TestKeyGoesAfterManyCallsFailOutOfOrder(t *testing.T) {
 	member := f.newMember(f.backend)
 	calls := make([]*candidacy, 200)
 	for index := range calls {
-		calls[index] = member.newCandidacy(t.Context(), []byte("lock"), &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}, "")
+		calls[index] = member.newCandidacy(t.Context(), &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}, "")
 		require.NoError(t, calls[index].addCandidate())
 	}
 	for first := range 2 {
@@ -68,7 +68,6 @@ func TestKeyGoesAfterCallsFromBeforeAndAfterTheRaiseFail(t *testing.T) {
 		return err
 	})
 	f.waitForRevision(revision + 1)
-	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureBoundedApply)))(t)
 	f.abandonLock(func() {
 		cancelFirst()
 		require.Error(t, <-first)
@@ -136,7 +135,7 @@ func TestLastListOfLockAttemptsNamesThePut(t *testing.T) {
 	f := startWithdrawalFixture(t)
 	first, second := f.newAttemptID(), f.newAttemptID()
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(lockAttemptsKey, first, lockAttemptsKey, second))
-	require.Equal(t, second, testassert.RequireOK(parseLockAttempts(ctx, command.FeatureStrictApply))(t).putID)
+	require.Equal(t, second, testassert.RequireOK(parseLockAttempts(ctx))(t).putID)
 }
 
 func TestProclaimWithoutLeaseKeepsThatOfTheCampaign(t *testing.T) {

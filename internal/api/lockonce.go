@@ -51,9 +51,9 @@ func deriveRequestID(id, step string) string {
 // The put that creates the key has an ID that all attempts share, so it applies once. No attempt
 // relies on it, because any that fails withdraws it. Each keeps the key by a put of its own, which
 // neither changes the value nor creates the key.
-func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.PutRequest, creationID string, attempts lockAttempts) (*candidacy, error) {
+func (s *Server) joinSharedCandidate(ctx context.Context, put *pb.PutRequest, creationID string, attempts lockAttempts) (*candidacy, error) {
 	for ; ctx.Err() == nil; creationID = deriveRequestID(creationID, "creation") {
-		creation := s.newCreation(ctx, name, put, creationID)
+		creation := s.newCreation(ctx, put, creationID)
 		err := creation.addCandidate()
 		if attempts.queuedRevision > 0 && hasRequestIDExpired(err) {
 			return creation.rejoinQueuedCandidate(attempts)
@@ -64,7 +64,7 @@ func (s *Server) joinSharedCandidate(ctx context.Context, name []byte, put *pb.P
 				continue
 			}
 		}
-		if (errors.Is(err, rpctypes.ErrGRPCTimeout) || isServerStopped(err)) && len(attempts.abandonedIDs) > 0 && creation.hasWithdrawals() {
+		if (errors.Is(err, rpctypes.ErrGRPCTimeout) || isServerStopped(err)) && len(attempts.abandonedIDs) > 0 {
 			creation.withdrawAbandonedJoins(attempts)
 		}
 		if err != nil {
@@ -100,12 +100,12 @@ func (c *candidacy) rejoinQueuedCandidate(attempts lockAttempts) (*candidacy, er
 	return call, err
 }
 
-func (s *Server) newCreation(ctx context.Context, name []byte, put *pb.PutRequest, creationID string) *candidacy {
-	creation := s.newCandidacy(ctx, name, put, creationID)
+func (s *Server) newCreation(ctx context.Context, put *pb.PutRequest, creationID string) *candidacy {
+	creation := s.newCandidacy(ctx, put, creationID)
 	// A withdrawal that deletes the key proves that no attempt has returned it, whichever has recorded outcomeReturned.
 	creation.afterDeletion = func(ctx context.Context, last *candidacy) {
 		// The withdrawal may have moved to a later Server.
-		creation := last.server.newCandidacy(last.callCtx, name, put, creationID)
+		creation := last.server.newCandidacy(last.callCtx, put, creationID)
 		creation.user = last.user
 		if _, err := creation.proposeWithoutToken(ctx, creation.newOutcomeCommand(correctionStep, outcomeAbandoned)); err != nil {
 			// A member that lagged may not have known the user. Without the correction, a repetition may be refused, which is safe.
@@ -126,7 +126,7 @@ func (c *candidacy) withdrawAbandonedJoins(attempts lockAttempts) {
 			join.withdrawUnknownPuts(join.abandonedIDs)
 		}
 		// An earlier attempt may have gone on to create the key again.
-		next := c.server.newCreation(c.callCtx, c.name, c.put.Put, deriveRequestID(c.put.RequestID, "creation"))
+		next := c.server.newCreation(c.callCtx, c.put.Put, deriveRequestID(c.put.RequestID, "creation"))
 		if next.user = c.user; c.server.state.HasRequestRecord(next.put.RequestID) {
 			next.withdrawAbandonedJoins(attempts)
 		}

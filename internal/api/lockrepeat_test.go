@@ -26,9 +26,9 @@ func TestAttemptThatTimesOutWithdrawsJoinOfKilledMember(t *testing.T) {
 			testassert.RequireOK(f.backend.applyCommands(newEmptyTxnCommand(requestID)))(t)
 		}
 		put := &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}
-		testassert.RequireOK(f.server.joinSharedCandidate(t.Context(), []byte("lock"), put, requestID, lockAttempts{putID: abandonedID}))(t)
+		testassert.RequireOK(f.server.joinSharedCandidate(t.Context(), put, requestID, lockAttempts{putID: abandonedID}))(t)
 		member := f.newMember(&timingOutBackend{Backend: f.backend})
-		_, err := member.joinSharedCandidate(t.Context(), []byte("lock"), put, requestID, lockAttempts{putID: f.newAttemptID(), abandonedIDs: []string{abandonedID}})
+		_, err := member.joinSharedCandidate(t.Context(), put, requestID, lockAttempts{putID: f.newAttemptID(), abandonedIDs: []string{abandonedID}})
 		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
 		member.tasks.Wait()
 		assert.Zero(t, f.countKeys("lock/2"), "isFirstCreationSpent=%v", isFirstCreationSpent)
@@ -90,7 +90,7 @@ func TestLockCanBeRepeatedAfterAttemptFailsWithEndedToken(t *testing.T) {
 	requestID, put := newRequestID(f.backend.machine.Date()), &pb.PutRequest{Key: []byte("lock/1"), Lease: 1, PrevKv: true}
 	joinWithNewToken := func() *candidacy {
 		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("token", f.issueToken(t, "alice")))
-		return testassert.RequireOK(f.server.joinSharedCandidate(ctx, []byte("lock"), put, requestID, lockAttempts{}))(t)
+		return testassert.RequireOK(f.server.joinSharedCandidate(ctx, put, requestID, lockAttempts{}))(t)
 	}
 	failed := joinWithNewToken()
 	require.NoError(t, failed.recordReturn())

@@ -19,7 +19,7 @@ func TestLockCanBeRepeatedAfterOverlappingAttemptsFail(t *testing.T) {
 	f.unlockKey("lock/1")
 	joinCandidate := func() *candidacy {
 		put := &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}
-		return testassert.RequireOK(f.server.joinSharedCandidate(t.Context(), []byte("lock"), put, "id", lockAttempts{}))(t)
+		return testassert.RequireOK(f.server.joinSharedCandidate(t.Context(), put, "id", lockAttempts{}))(t)
 	}
 	first, second := joinCandidate(), joinCandidate()
 	require.NoError(t, first.recordReturn())

@@ -23,7 +23,6 @@ func newDeleteCommand(key string) command.Command {
 func TestWorkOfHandOffDoesNotGrowWithWaitersOrHistory(t *testing.T) {
 	const waiterCount, historyCount, observerCount, handOffCount = 5000, 20_000, 20, 50
 	f, ctx, name := startFixture(t), t.Context(), []byte("name")
-	f.backend.commitElsewhere(newFeatureCommand(command.FeatureBoundedApply))
 	for index := range historyCount {
 		key := fmt.Sprintf("name/%xf", index)
 		f.backend.commitElsewhere(newPutCommand(key, ""), newDeleteCommand(key))
@@ -152,7 +151,6 @@ func TestWaiterLearnsAtOnceThatItsLeaseEnded(t *testing.T) {
 func TestLargeDeletionOfCandidatesIsNotReadAsEvents(t *testing.T) {
 	const keyCount = 3000
 	f, ctx, query := startFixture(t), t.Context(), &concurrencypb.LeaderRequest{Name: []byte("name")}
-	f.backend.commitElsewhere(newFeatureCommand(command.FeatureBoundedApply))
 	for index := range keyCount {
 		f.backend.commitElsewhere(newPutCommand(fmt.Sprint("name/a", index, strings.Repeat("-", 2<<10)), ""))
 	}

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/state/auth"
-	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // errLoginInterrupted replaces etcd's errors for a timeout and a stop. clientv3 logs in to resume
@@ -132,9 +131,7 @@ func getRemoteAddress(ctx context.Context) netip.AddrPort {
 func (s *authService) newClaims(identity auth.Identity, password string) auth.Claims {
 	// A user gets one token each second, so logins without a hash cannot fill the tokenCache.
 	claims := auth.NewClaims(identity, s.tokens.computeExpiry(time.Now()))
-	if s.state.Settings().FeatureVersion >= command.FeatureBoundedApply {
-		claims.TagPassword(s.listener.tagKey.getKey(), password)
-	}
+	claims.TagPassword(s.listener.tagKey.getKey(), password)
 	return claims
 }
 

@@ -61,7 +61,7 @@ func (f loginFixture) requireFailedLogin(password, token string) {
 }
 
 func TestRepeatedLoginNeedsNoHashOnAnyMember(t *testing.T) {
-	commands := append(newAuthCommands(t), newFeatureCommand(command.FeatureBoundedApply))
+	commands := newAuthCommands(t)
 	first, second := startLoginFixture(t, commands), startLoginFixture(t, commands)
 	authState := first.server.state.Auth()
 	issued := testassert.RequireOK(authState.ReadClaims(first.requireLogin("alice", first.requireLogin("alice", "", 1), 0)))(t)
@@ -79,7 +79,7 @@ func TestRepeatedLoginNeedsNoHashOnAnyMember(t *testing.T) {
 }
 
 func TestRepeatedLoginsShareFewTokens(t *testing.T) {
-	f := startLoginFixture(t, append(newAuthCommands(t), newFeatureCommand(command.FeatureBoundedApply)))
+	f := startLoginFixture(t, newAuthCommands(t))
 	first, tokens, start := f.requireLogin("alice", "", 1), map[string]bool{}, time.Now()
 	for range 20 {
 		tokens[f.requireLogin("alice", first, 0)] = true
@@ -88,18 +88,12 @@ func TestRepeatedLoginsShareFewTokens(t *testing.T) {
 	require.LessOrEqual(t, len(tokens), 2+int(time.Since(start).Seconds()))
 }
 
-func TestTokenHasNoTagWhileOlderMembersMayRun(t *testing.T) {
-	f := startLoginFixture(t, append(newAuthCommands(t), newFeatureCommand(command.FeatureDeferredDeletion)))
-	claims := testassert.RequireOK(f.server.state.Auth().ReadClaims(f.requireLogin("alice", "", 1)))(t)
-	require.False(t, claims.HasPasswordTag())
-}
-
 func TestTokenDoesNotReplacePassword(t *testing.T) {
 	for name, operation := range map[string]*auth.Operation{
 		"changed": {Kind: auth.UserChangePassword, User: "alice"}, "deleted": {Kind: auth.UserDelete, User: "alice"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startLoginFixture(t, append(newAuthCommands(t), newFeatureCommand(command.FeatureBoundedApply)))
+			f := startLoginFixture(t, newAuthCommands(t))
 			token := f.requireLogin("alice", "", 1)
 			f.requireFailedLogin("incorrect", token)
 			f.requireFailedLogin("incorrect", token)
@@ -284,7 +278,7 @@ func TestFullConnectionCausesNoRefusalOfJSONLogins(t *testing.T) {
 }
 
 func TestStolenTokenForcesNoHashOnOtherTokens(t *testing.T) {
-	f := startLoginFixture(t, append(newAuthCommands(t), newFeatureCommand(command.FeatureBoundedApply)))
+	f := startLoginFixture(t, newAuthCommands(t))
 	authState, own := f.server.state.Auth(), f.requireLogin("alice", "", 1)
 	identity := testassert.RequireOK(authState.ReadClaims(own))(t).Identity
 	var stolen []string

@@ -44,7 +44,7 @@ func TestWritesOfManySlowConnectionsLeaveMemoryToOtherHosts(t *testing.T) {
 }
 
 func TestAuthStateIsLimited(t *testing.T) {
-	for _, featureVersion := range []uint64{command.FeatureBoundedApply, command.FeatureStrictApply} {
+	for _, featureVersion := range servedVersions {
 		f, limits := startFixture(t), testLimits
 		testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(featureVersion)))(t)
 		limits.ResponseBytes = 4 << 20

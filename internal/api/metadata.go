@@ -38,34 +38,13 @@ func requiresLeader(ctx context.Context) bool {
 	return getMetadata(ctx, rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 }
 
-// needsVersionBarrier reports whether the call's request ID depends on a raise that this member may not have applied.
-func (s *Server) needsVersionBarrier(ctx context.Context) bool {
-	if s.state.Settings().FeatureVersion >= command.FeatureStrictApply {
-		return false
-	}
-	id := getMetadata(ctx, requestIDKey)
-	return command.EscapeRequestID(id) != id
-}
-
-// awaitFeatureVersion precedes parseRequestID, so that a retry has the ID under which its write has applied elsewhere.
-func (s *Server) awaitFeatureVersion(ctx context.Context) error {
-	if !s.needsVersionBarrier(ctx) {
-		return nil
-	}
-	return s.backend.Barrier(ctx)
-}
-
-func parseRequestID(ctx context.Context, featureVersion uint64) (string, error) {
+func parseRequestID(ctx context.Context) (string, error) {
 	values := transport.GetMetadata(ctx, requestIDKey)
 	switch len(values) {
 	case 0:
 		return "", nil
 	case 1:
-		id := values[0]
-		// An earlier release would refuse the retry of a write that has applied under an escaped ID.
-		if featureVersion >= command.FeatureStrictApply {
-			id = command.EscapeRequestID(id)
-		}
+		id := command.EscapeRequestID(values[0])
 		return id, cmp.Or(command.ValidateRequestID(id), command.CheckRequestIDIsDistinct(id))
 	}
 	return "", status.Errorf(codes.InvalidArgument, "tailrace: %s has %d values, expected one", requestIDKey, len(values))

@@ -11,7 +11,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -28,8 +27,9 @@ func TestWriteThatWasTooLargeDoesNotApplyAfterLimitIsRaised(t *testing.T) {
 		testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(featureVersion), command.Command{RequestID: "id", Put: put}))(t)
 		return f.backend.machine.Revision() != revision
 	}
-	assert.False(t, isApplied(command.FeatureStrictApply))
-	assert.False(knownbug.ExpectFailure(t, "2.7", knownbug.Always), isApplied(command.FeatureBoundedApply))
+	for _, featureVersion := range servedVersions {
+		assert.False(t, isApplied(featureVersion), "feature version %d", featureVersion)
+	}
 }
 
 func TestRequestIDDoesNotRaiseTheMessageLimitOfARange(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -37,10 +36,4 @@ func TestDigestWithFutureTimestampIsARequestID(t *testing.T) {
 	kv := pb.NewKVClient(startAccessFixture(t, command.FeatureStrictApply).dial())
 	ctx := withMetadata(t, requestIDKey, "02e000d98f007204a9800998ecf8427e") // As a UUIDv7, it is from 2070.
 	assert.NoError(knownbug.ExpectFailure(t, "2.28", knownbug.Always), getError(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")})))
-}
-
-func TestDigestGetsTheAnswerOfEarlierReleasesBelowFeatureVersion4(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureBoundedApply)
-	ctx := withMetadata(t, "token", f.issueToken(t, "root"), requestIDKey, "d41d8cd98f007204a9800998ecf8427e")
-	require.ErrorIs(t, getError(pb.NewKVClient(f.dial()).Put(ctx, &pb.PutRequest{Key: []byte("key")})), state.ErrRequestIDInFuture)
 }

@@ -46,23 +46,21 @@ func (w *asyncWrite) proposeIfRetry() {
 	}
 }
 
-// answerOversizedWrite spends the request ID on an empty transaction before a refusal, from command.FeatureStrictApply.
+// answerOversizedWrite spends the request ID on an empty transaction before a refusal.
 // Otherwise a delayed attempt could apply once the limit is raised.
 func (w *asyncWrite) answerOversizedWrite(refusal error) (result state.Result, isAnswered bool) {
 	s := w.server
-	if s.state.Settings().FeatureVersion >= command.FeatureStrictApply {
-		empty := newEmptyTxnCommand(w.proposal.RequestID)
-		empty.Identity = w.proposal.Identity
-		spent, err := s.proposeWithinLimit(w.Context, empty, w.startedAt)
-		if err == nil {
-			spent, err = s.completeResult(w.Context, empty, w.startedAt, spent)
-		}
-		if err = cmp.Or(err, spent.Err); status.Code(err) == codes.AlreadyExists {
-			err = nil // The request that was processed is the empty transaction.
-		}
-		if !errors.Is(err, state.ErrRequestIDReused) {
-			return state.Result{Err: cmp.Or(err, refusal), IsProvisional: spent.IsProvisional}, true
-		}
+	empty := newEmptyTxnCommand(w.proposal.RequestID)
+	empty.Identity = w.proposal.Identity
+	spent, err := s.proposeWithinLimit(w.Context, empty, w.startedAt)
+	if err == nil {
+		spent, err = s.completeResult(w.Context, empty, w.startedAt, spent)
+	}
+	if err = cmp.Or(err, spent.Err); status.Code(err) == codes.AlreadyExists {
+		err = nil // The request that was processed is the empty transaction.
+	}
+	if !errors.Is(err, state.ErrRequestIDReused) {
+		return state.Result{Err: cmp.Or(err, refusal), IsProvisional: spent.IsProvisional}, true
 	}
 	return s.state.AnswerOversizedWrite(&w.proposal, refusal)
 }

@@ -39,7 +39,7 @@ func startUndelayedFixture(t *testing.T) *fixture {
 }
 
 func TestRetryAboveLoweredLimitsGetsItsFirstResponse(t *testing.T) {
-	for _, featureVersion := range []uint64{command.FeatureBoundedApply, command.FeatureStrictApply} {
+	for _, featureVersion := range servedVersions {
 		for id, request := range map[string]*pb.TxnRequest{
 			"large response":                 commandtest.NewTxn(commandtest.NewPut("key", strings.Repeat("x", 1<<20), 0), commandtest.NewRange("key", ""), commandtest.NewRange("key", "")),
 			"many operations":                newSquareTxn(6),
@@ -75,9 +75,7 @@ func TestRetryAboveLoweredLimitsGetsItsFirstResponse(t *testing.T) {
 			require.Error(t, refusal)
 			require.ErrorIs(t, getError(kv.Txn(withMetadata(t, requestIDKey, "new"), request)), refusal)
 			require.ErrorIs(t, getError(kv.Txn(ctx, newSquareTxn(7))), state.ErrRequestIDReused)
-			if featureVersion >= command.FeatureStrictApply {
-				position += 2 // Each refusal under an ID proposes one empty transaction.
-			}
+			position += 2 // Each refusal under an ID proposes one empty transaction.
 			require.Equal(t, position, f.backend.machine.Position(), "only a retry reaches the log")
 		}
 	}

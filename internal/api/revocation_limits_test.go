@@ -39,9 +39,7 @@ func newPasswordChange() command.Command {
 }
 
 func TestRotationRefusesQueuedWrite(t *testing.T) {
-	for featureVersion, expected := range map[uint64]assert.TestingT{
-		command.FeatureBoundedApply: knownbug.ExpectFailure(t, "5.1", knownbug.Always), command.FeatureStrictApply: t,
-	} {
+	for _, featureVersion := range servedVersions {
 		f := startAccessFixture(t, featureVersion)
 		token := f.issueToken(t, "alice")
 		f.interceptProposals(func(proposal command.Command) {
@@ -49,20 +47,8 @@ func TestRotationRefusesQueuedWrite(t *testing.T) {
 				f.rotateKeysElsewhere()
 			}
 		})
-		assert.Error(expected, f.putWithToken(t, token))
+		assert.Error(t, f.putWithToken(t, token))
 	}
-}
-
-func TestLaggingMemberRefusesRenewalAtFeatureVersion3(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureBoundedApply)
-	token := f.issueToken(t, "alice")
-	f.interceptProposals(func(proposal command.Command) {
-		if proposal.LeaseRenew != nil {
-			f.rotateKeysElsewhere()
-		}
-	})
-	assert.Error(knownbug.ExpectFailure(t, "5.1", knownbug.Always),
-		f.callWithToken(t, token, pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: 1}))
 }
 
 // stalledBarrierBackend times out each barrier while isStalled is set.
@@ -93,13 +79,6 @@ func TestMemberWithoutStoreRefusesDiagnosticsAfterRotation(t *testing.T) {
 	for _, method := range []string{pb.Cluster_MemberList_FullMethodName, pb.Maintenance_Status_FullMethodName} {
 		assert.Error(knownbug.ExpectFailure(t, "5.10", knownbug.Always), f.callWithToken(t, token, method, new(emptypb.Empty)), method)
 	}
-}
-
-func TestPasswordChangeAtFeatureVersion3EndsJWTWithoutRevision(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureBoundedApply)
-	token := f.signJWT(jwt.MapClaims{"iat": time.Now().Unix()})
-	f.applyAsRoot(newPasswordChange())
-	assert.Error(knownbug.ExpectFailure(t, "5.2", knownbug.Always), f.putWithToken(t, token))
 }
 
 func TestRevokedJWTWithConstantRevisionStaysRevoked(t *testing.T) {

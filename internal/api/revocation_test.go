@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -95,7 +94,7 @@ func (f accessFixture) newCallContext(t *testing.T, credential credentialKind) c
 }
 
 func runForEachRevocation(t *testing.T, run func(t *testing.T, featureVersion uint64, credential credentialKind, changes []command.Command)) {
-	for _, featureVersion := range []uint64{command.FeatureBoundedApply, command.FeatureStrictApply} {
+	for _, featureVersion := range servedVersions {
 		for name, revocation := range revocations {
 			var changes []command.Command
 			for _, operation := range revocation.operations {
@@ -146,9 +145,6 @@ func TestLaggingMemberRefusesRevokedCredentials(t *testing.T) {
 				ctx, conn := f.newCallContext(t, credential), f.dial()
 				testassert.RequireOK(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: testKey}))(t)
 				f.backend.commitElsewhere(changes...)
-				if method == pb.Lease_LeaseKeepAlive_FullMethodName && featureVersion < command.FeatureStrictApply {
-					require.NoError(t, f.backend.Barrier(ctx)) // At these versions, the member's own state authorizes a renewal.
-				}
 				requireAccessDenied(t, startCall(ctx, t, conn, method, request).RecvMsg(new(emptypb.Empty)))
 			})
 		}
@@ -227,15 +223,6 @@ func TestApplyAuthorizesSettings(t *testing.T) {
 	})
 	_, err := adminpb.NewAdminClient(f.dial()).UpdateSettings(t.Context(), &adminpb.Settings{QuotaBytes: new(int64(1 << 30))})
 	require.ErrorIs(t, err, rpctypes.ErrGRPCPermissionDenied)
-}
-
-func TestCommandsOfFeatureVersion3KeepTheirFormat(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureBoundedApply)
-	f.interceptProposals(func(proposal command.Command) { assert.LessOrEqual(t, command.Encode(proposal)[0], byte(4)) })
-	ctx, conn := f.newCallContext(t, memberToken), f.dial()
-	testassert.RequireOK(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: testKey}))(t)
-	require.NoError(t, startCall(ctx, t, conn, pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveRequest{ID: 1}).RecvMsg(new(emptypb.Empty)))
-	testassert.RequireOK(adminpb.NewAdminClient(conn).UpdateSettings(ctx, &adminpb.Settings{FeatureVersion: new(uint64(command.FeatureStrictApply))}))(t)
 }
 
 func TestLaggingMemberAllowsStaleReadAfterGrant(t *testing.T) {

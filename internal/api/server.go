@@ -132,7 +132,7 @@ type Server struct {
 // Serve starts to serve generation. The previous Server must have stopped.
 func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s := &Server{
-		listener: l, config: &l.config, backend: versionedBackend{generation.Backend}, state: generation.Backend.State(),
+		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers, peers: generation.Peers,
 		replacePeerCA: generation.ReplacePeerCA, usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
 		clock:  hostClock{estimateStoreTime: generation.EstimateStoreTime},

@@ -33,29 +33,11 @@ type asyncWrite struct {
 }
 
 // startWrite proposes the one command of a call, under the call's request ID.
-func startWrite(call asyncCall, proposal command.Command) error {
-	if call.server.needsVersionBarrier(call.Context) {
-		go startWriteAfterBarrier(call, proposal)
-		return nil
-	}
-	return startWithRequestID(call, &proposal)
-}
-
-func startWriteAfterBarrier(call asyncCall, proposal command.Command) {
-	err := call.server.awaitFeatureVersion(call.Context)
-	if err == nil {
-		err = startWithRequestID(call, &proposal)
-	}
-	if err != nil {
-		call.finish(nil, err)
-	}
-}
-
-func startWithRequestID(call asyncCall, proposal *command.Command) (err error) {
-	if proposal.RequestID, err = parseRequestID(call.Context, call.server.state.Settings().FeatureVersion); err != nil {
+func startWrite(call asyncCall, proposal command.Command) (err error) {
+	if proposal.RequestID, err = parseRequestID(call.Context); err != nil {
 		return err
 	}
-	return startCommand(call, proposal)
+	return startCommand(call, &proposal)
 }
 
 func startCommand(call asyncCall, proposal *command.Command) error {
@@ -78,10 +60,7 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 
 // proposeRequest is startWrite for a handler that waits.
 func proposeRequest[Response response](ctx context.Context, s *Server, proposal command.Command) (none Response, err error) {
-	if err := s.awaitFeatureVersion(ctx); err != nil {
-		return none, err
-	}
-	if proposal.RequestID, err = parseRequestID(ctx, s.state.Settings().FeatureVersion); err != nil {
+	if proposal.RequestID, err = parseRequestID(ctx); err != nil {
 		return none, err
 	}
 	return proposeCommand[Response](ctx, s, proposal)
@@ -99,7 +78,7 @@ func (w *asyncWrite) finish(result response, err error) {
 }
 
 func (w *asyncWrite) run() error {
-	if identity, err := w.server.authorizeLocally(w.Context, (*auth.State).CheckUser); err == nil && w.server.canApplyAuthorize(identity, &w.proposal) {
+	if identity, err := w.server.authorizeLocally(w.Context, (*auth.State).CheckUser); err == nil {
 		return w.propose(identity)
 	}
 	go w.proposeAfterAuthorization()
@@ -148,9 +127,6 @@ func (w *asyncWrite) propose(identity auth.Identity) error {
 }
 
 func (w *asyncWrite) annotateProposal() {
-	if w.server.state.Settings().FeatureVersion < command.FeatureStrictApply {
-		return
-	}
 	if c := &w.proposal; c.Identity.User == "" && (c.Put != nil || c.Txn != nil) {
 		c.Annotations.ProxiedCaller = getProxiedCaller(w.Context)
 	} else if c.Auth != nil && !w.server.state.AcceptsClockReadings() {
@@ -194,7 +170,7 @@ func (w *asyncWrite) finishResult(result state.Result) {
 		go w.proposeAfterAuthorization()
 		return
 	}
-	// Below command.FeatureStrictApply, apply checks the limits before the request ID.
+	// A member that lagged behind a lowered limit has not spent the request ID yet.
 	if state.IsLimitError(result.Err) && w.proposal.RequestID != "" && !w.hasCheckedRecord {
 		go w.proposeIfRetry()
 		return

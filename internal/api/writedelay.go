@@ -21,7 +21,7 @@ func (s *Server) recordDelay(proposal *command.Command, acceptedAt time.Time) er
 	if delay >= writeLifetime {
 		return rpctypes.ErrGRPCTimeout
 	}
-	if delay >= minRecordedDelay && s.state.Settings().FeatureVersion >= command.FeatureStrictApply {
+	if delay >= minRecordedDelay {
 		proposal.DelayMillis = delay.Milliseconds()
 	}
 	return nil

@@ -65,14 +65,14 @@ func TestPutCannotKeepWhatItsTransactionHasDeleted(t *testing.T) {
 	}
 }
 
-func TestKeysOnlyRangeOfWriteHasLeaseFromFeatureVersion4(t *testing.T) {
-	for version, expectedLease := range map[uint64]int64{command.FeatureBoundedApply: 0, command.FeatureStrictApply: 1} {
+func TestKeysOnlyRangeOfWriteHasLease(t *testing.T) {
+	for _, version := range servedVersions {
 		f := startFixture(t)
 		f.backend.commitElsewhere(newFeatureCommand(version), newGrantCommand(1, 1000))
 		kv := pb.NewKVClient(f.dial())
 		for index := range 100 { // The later responses are deferred.
 			request := commandtest.NewTxn(commandtest.NewPut(fmt.Sprint("key", index), "", 1), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), KeysOnly: true})
-			require.Equal(t, expectedLease, testassert.RequireOK(kv.Txn(t.Context(), request))(t).Responses[1].GetResponseRange().Kvs[0].Lease)
+			require.EqualValues(t, 1, testassert.RequireOK(kv.Txn(t.Context(), request))(t).Responses[1].GetResponseRange().Kvs[0].Lease)
 		}
 	}
 }
@@ -97,15 +97,14 @@ func (b *consumingBackend) Propose(ctx context.Context, proposal command.Command
 }
 
 func TestRangeComparisonIsDecidedWhileItsQueueIsConsumed(t *testing.T) {
-	t.Run("long", func(t *testing.T) { runRangeComparisonBesideQueue(t, command.FeatureBoundedApply, 500) })
-	t.Run("short", func(t *testing.T) { runRangeComparisonBesideQueue(t, command.FeatureStrictApply, 1) })
+	t.Run("long", func(t *testing.T) { runRangeComparisonBesideQueue(t, 500) })
+	t.Run("short", func(t *testing.T) { runRangeComparisonBesideQueue(t, 1) })
 }
 
-func runRangeComparisonBesideQueue(t *testing.T, featureVersion uint64, queueLength int64) {
+func runRangeComparisonBesideQueue(t *testing.T, queueLength int64) {
 	f := openFixture(t)
 	backend := &consumingBackend{localBackend: f.backend, queueLength: queueLength}
 	require.NoError(t, f.serveBackend(backend))
-	backend.commitElsewhere(newFeatureCommand(featureVersion))
 	for index := range 500 {
 		backend.commitElsewhere(newPutCommand(fmt.Sprint("done/", index), "done"))
 	}
