@@ -85,3 +85,8 @@ groups:
         expr: tailrace_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
         labels: {severity: warning}
         annotations: {summary: "A certificate of {{ $labels.instance }} expires within 14 days."}
+      - alert: TailraceUpgradeUnfinished
+        expr: max(tailrace_feature_version) < max(tailrace_max_feature_version)
+        for: 24h
+        labels: {severity: warning}
+        annotations: {summary: "The cluster still has feature version {{ $value }}, and lacks the fixes of the newest. Raise it with tailrace settings."}

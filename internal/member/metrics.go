@@ -10,6 +10,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/catalog"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // statistic is a figure of the process or its generation. It is exported as a metric
@@ -40,6 +41,8 @@ var generationStatistics = []statistic[*generation]{
 	{"revision", "Current revision.", func(g *generation) float64 { return float64(g.State().Revision()) }},
 	{"used_bytes", "Size that counts against the quota.", func(g *generation) float64 { return float64(g.State().UsedBytes()) }},
 	{"quota_bytes", "Storage quota.", func(g *generation) float64 { return float64(g.State().Settings().QuotaBytes) }},
+	{"feature_version", "Feature version of the cluster.", func(g *generation) float64 { return float64(g.State().Settings().FeatureVersion) }},
+	{"max_feature_version", "Newest feature version that this member can apply.", func(*generation) float64 { return command.FeatureVersion }},
 	{"alarms", "Active alarms, such as NOSPACE.", func(g *generation) float64 { return float64(len(g.State().Alarms())) }},
 	{"keys", "Keys at the current revision.", func(g *generation) float64 { return float64(g.State().Store().Stats().KeyCount) }},
 	{"history_bytes", "Part of used_bytes that compaction can free.", func(g *generation) float64 { return float64(g.State().Store().Stats().HistoryBytes) }},

@@ -31,6 +31,8 @@ type Status struct {
 	// Stops are the reports of members that found the store contradicting itself.
 	Stops        []Problem     `json:"stops,omitempty"`
 	MissingLinks []MissingLink `json:"missing_links,omitempty"`
+	// Upgrade is nil unless a member has a newer feature version than the cluster.
+	Upgrade *PendingUpgrade `json:"pending_upgrade,omitempty"`
 	// ServingByZone counts the serving members of each zone.
 	ServingByZone map[string]int `json:"serving_by_zone"`
 }
@@ -129,6 +131,7 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 	status.summarizeLog(objects)
 	status.Recovery.addCost(status.Log.Bytes, prices)
 	status.Space, status.MissingLinks = selectSpace(records), findMissingLinks(records, status.Time)
+	status.Upgrade = findPendingUpgrade(records, status.Time)
 	for _, record := range records {
 		status.addMember(record, objects)
 	}

@@ -36,6 +36,7 @@ func (s Status) WriteTable(output io.Writer) error {
 		fmt.Fprintf(table, "\nStop\t%s", commandline.EscapeText(stop.String()))
 	}
 	writeMissingLinks(table, s.MissingLinks)
+	writePendingUpgrade(table, s.Upgrade)
 	for _, m := range s.Members {
 		if m.SlowReason != "" {
 			fmt.Fprintf(table, "\nSlow\t%s: %s", commandline.EscapeText(m.Name), m.SlowReason)
